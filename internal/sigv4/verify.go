@@ -1,0 +1,211 @@
+package sigv4
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	maxClockSkew       = 15 * time.Minute
+	maxPresignLifetime = 7 * 24 * time.Hour
+	maxRegionLength    = 64
+)
+
+// Errors of Verify and of the OpenPayload reader. Their messages contain no secrets.
+var (
+	ErrAnonymous         = errors.New("the request is not signed")
+	ErrUnsupportedScheme = errors.New("the authorization mechanism is not supported; use " + algorithm)
+	ErrMalformedHeader   = errors.New("malformed Authorization header")
+	ErrMalformedQuery    = errors.New("malformed query parameters")
+	ErrMissingDate       = errors.New("authentication requires a valid Date or x-amz-date header")
+	ErrClockSkew         = errors.New("the request time differs from the server time by more than 15 minutes")
+	ErrExpired           = errors.New("the presigned request has expired or is not yet valid")
+	ErrUnsignedHeader    = errors.New("the request has a header that is not signed")
+	ErrSignatureMismatch = errors.New("the signature does not match; check the secret key and the signing method")
+	ErrInvalidHash       = errors.New("x-amz-content-sha256 must be a SHA-256 hash, " + UnsignedPayload + " or a supported STREAMING value")
+	ErrHashMismatch      = errors.New("the body does not match x-amz-content-sha256")
+	ErrMalformedChunk    = errors.New("malformed aws-chunked body")
+)
+
+// Verifier authenticates incoming requests. The zero value is ready and safe for concurrent use.
+type Verifier struct{ keys keyCache }
+
+// Authorization is the result of verifying a request's headers or URL. The
+// body is authenticated only when it is read through OpenPayload.
+type Authorization struct {
+	AccessKey string
+
+	payloadHash string
+	timestamp   string
+	key         *signingKey
+	seed        signature // starts the chain of chunk signatures
+}
+
+// claim holds the unverified authentication fields of a request.
+type claim struct {
+	accessKey, scope, signedHeaders, signature, timestamp, payloadHash string
+}
+
+// Verify checks the signature of r, made for any region. hostBucket is the
+// bucket named by a virtual-host Host header, otherwise "". An error of
+// getSecret is returned unchanged. The x-amz-* parameters of a presigned URL
+// are copied into r.Header, because S3 treats them as headers.
+func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(accessKey string) (string, error)) (Authorization, error) {
+	var (
+		query   url.Values
+		claimed claim
+		err     error
+	)
+	if r.URL.RawQuery != "" {
+		if query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+			return Authorization{}, fmt.Errorf("%w: %w", ErrMalformedQuery, err)
+		}
+	}
+	header := r.Header.Get("Authorization")
+	switch {
+	case header != "":
+		err = claimed.parseHeader(header, r.Header)
+	case query.Has("X-Amz-Algorithm"):
+		err = claimed.parseQuery(query)
+		query.Del("X-Amz-Signature")
+	case query.Has("AWSAccessKeyId"):
+		return verifyVersion2(r, query, hostBucket, getSecret)
+	default:
+		err = ErrAnonymous
+	}
+	if err != nil {
+		return Authorization{}, err
+	}
+	if err := checkSignedHeaders(r.Header, claimed.signedHeaders); err != nil {
+		return Authorization{}, err
+	}
+	secret, err := getSecret(claimed.accessKey)
+	if err != nil {
+		return Authorization{}, err
+	}
+	key := v.keys.getKey(keyID{secret, claimed.scope})
+	canonical := canonicalRequest{request: r, query: query, signedHeaders: claimed.signedHeaders, payloadHash: claimed.payloadHash}
+	// Clients such as curl sign the path as they send it, which need not be its canonical encoding.
+	for _, canonical.useRawPath = range [...]bool{false, true} {
+		digest := canonical.computeDigest()
+		if expected := key.signDigest(algorithm, claimed.timestamp, digest[:]); expected.matches(claimed.signature) {
+			if header == "" {
+				copyParametersToHeader(query, r.Header)
+				claimed.payloadHash = cmp.Or(r.Header.Get(payloadHashHeader), UnsignedPayload)
+			}
+			return Authorization{claimed.accessKey, claimed.payloadHash, claimed.timestamp, key, expected}, nil
+		}
+	}
+	return Authorization{}, ErrSignatureMismatch
+}
+
+func (c *claim) parseHeader(authorization string, header http.Header) error {
+	fields, found := strings.CutPrefix(authorization, algorithm+" ")
+	if !found {
+		return ErrUnsupportedScheme
+	}
+	var credential string
+	for field := range strings.SplitSeq(fields, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
+		case "Credential":
+			credential = value
+		case "SignedHeaders":
+			c.signedHeaders = value
+		case "Signature":
+			c.signature = value
+		}
+	}
+	c.timestamp = cmp.Or(header.Get(dateHeader), header.Get("Date"))
+	signedAt, err := time.Parse(timestampFormat, c.timestamp)
+	if err != nil {
+		if signedAt, err = time.Parse(time.RFC1123Z, strings.Replace(c.timestamp, "GMT", "+0000", 1)); err != nil {
+			return ErrMissingDate
+		}
+		c.timestamp = signedAt.UTC().Format(timestampFormat)
+	}
+	if time.Since(signedAt).Abs() > maxClockSkew {
+		return ErrClockSkew
+	}
+	c.payloadHash = cmp.Or(header.Get(payloadHashHeader), EmptyPayloadHash)
+	return c.parseCredential(credential, ErrMalformedHeader)
+}
+
+func (c *claim) parseQuery(query url.Values) error {
+	if query.Get("X-Amz-Algorithm") != algorithm {
+		return ErrUnsupportedScheme
+	}
+	c.signedHeaders = query.Get("X-Amz-SignedHeaders")
+	c.signature = query.Get("X-Amz-Signature")
+	c.timestamp = query.Get(dateHeader)
+	c.payloadHash = cmp.Or(query.Get(payloadHashHeader), UnsignedPayload)
+	signedAt, err := time.Parse(timestampFormat, c.timestamp)
+	if err != nil {
+		return fmt.Errorf("%w: X-Amz-Date must have the format YYYYMMDDTHHMMSSZ", ErrMalformedQuery)
+	}
+	seconds, err := strconv.ParseUint(query.Get("X-Amz-Expires"), 10, 32)
+	lifetime := time.Duration(seconds) * time.Second
+	if err != nil || lifetime > maxPresignLifetime {
+		return fmt.Errorf("%w: X-Amz-Expires must be between 0 and 604800 seconds", ErrMalformedQuery)
+	}
+	if age := time.Since(signedAt); age > lifetime || age < -maxClockSkew {
+		return ErrExpired
+	}
+	return c.parseCredential(query.Get("X-Amz-Credential"), ErrMalformedQuery)
+}
+
+// parseCredential completes the claim. Its errors wrap category.
+func (c *claim) parseCredential(credential string, category error) error {
+	c.accessKey, c.scope, _ = strings.Cut(credential, "/")
+	dateAndRegion, hasSuffix := strings.CutSuffix(c.scope, scopeSuffix)
+	date, region, hasRegion := strings.Cut(dateAndRegion, "/")
+	switch {
+	case c.signedHeaders == "" || c.signature == "":
+		return fmt.Errorf("%w: SignedHeaders and Signature are required", category)
+	case !hasSuffix || !hasRegion || len(region) > maxRegionLength || strings.Contains(region, "/"):
+		return fmt.Errorf("%w: Credential must have the format ACCESS_KEY/DATE/REGION%s", category, scopeSuffix)
+	case date != c.timestamp[:dateLength]:
+		return fmt.Errorf("%w: the Credential date differs from the request date %s", category, c.timestamp)
+	}
+	return nil
+}
+
+// checkSignedHeaders requires the signature to cover the host and the x-amz-*
+// headers. Otherwise x-amz-copy-source could turn a presigned upload into a copy.
+func checkSignedHeaders(header http.Header, signedHeaders string) error {
+	if !isListed(signedHeaders, "host") {
+		return fmt.Errorf("%w: host", ErrUnsignedHeader)
+	}
+	for name := range header {
+		if strings.HasPrefix(name, "X-Amz-") && name != payloadHashHeader && !isListed(signedHeaders, name) {
+			return fmt.Errorf("%w: %s", ErrUnsignedHeader, strings.ToLower(name))
+		}
+	}
+	return nil
+}
+
+func isListed(signedHeaders, name string) bool {
+	for signed := range strings.SplitSeq(signedHeaders, ";") {
+		if strings.EqualFold(signed, name) {
+			return true
+		}
+	}
+	return false
+}
+
+func copyParametersToHeader(query url.Values, header http.Header) {
+	for name, values := range query {
+		switch name = http.CanonicalHeaderKey(name); name {
+		case "X-Amz-Algorithm", "X-Amz-Credential", dateHeader, "X-Amz-Expires", "X-Amz-Signedheaders":
+		default:
+			if strings.HasPrefix(name, "X-Amz-") {
+				header[name] = values
+			}
+		}
+	}
+}
