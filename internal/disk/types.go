@@ -1,0 +1,144 @@
+// Package disk stores the records, inline shards and extent shards of one disk.
+//
+// A segmented, checksummed log is the source of truth. Pebble, with its WAL disabled, is an
+// ordered index over the log, and an in-memory overlay holds the changes that the index lacks.
+// docs/disk-format.md describes the files and the recovery rules.
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"time"
+)
+
+// Size limits of the Store's arguments, in bytes.
+const (
+	MaxKeySize    = 16 << 10
+	MaxHeaderSize = 64 << 10
+	MaxShardSize  = 4 << 20
+	MaxStateSize  = 16 << 20
+	MaxOwnerSize  = 4 << 10
+)
+
+var (
+	// ErrUnformatted reports a directory without an identity file.
+	ErrUnformatted = errors.New("disk is not formatted")
+	// ErrOffline is wrapped, together with the cause, by every error of a failed or closed Store.
+	ErrOffline = errors.New("disk is offline")
+	// ErrDamaged reports a checksum failure in record headers, the index or the identity.
+	ErrDamaged = errors.New("disk metadata is damaged")
+	// ErrCorrupt reports a checksum failure that affects one shard only.
+	ErrCorrupt = errors.New("shard is corrupt")
+	// ErrBusy reports a full queue. The operation had no effect.
+	ErrBusy = errors.New("disk queue is full")
+	// ErrFull reports that only reserved space is left. The operation had no effect.
+	ErrFull = errors.New("disk is full")
+	// ErrNotFound reports an extent or shard that the Store does not hold.
+	ErrNotFound = errors.New("shard not found")
+	// ErrTrimmed reports a change log position that is no longer retained.
+	ErrTrimmed = errors.New("change log position is no longer retained")
+)
+
+// Identity names the position of a disk in a cluster.
+type Identity struct {
+	ClusterID     string
+	Set, Position int
+}
+
+// Version orders the writes of one key.
+type Version struct{ Token, Sequence uint64 }
+
+// Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
+func (v Version) Compare(other Version) int {
+	if v.Token != other.Token {
+		return cmp.Compare(v.Token, other.Token)
+	}
+	return cmp.Compare(v.Sequence, other.Sequence)
+}
+
+// IsZero reports whether v is the zero Version.
+func (v Version) IsZero() bool { return v == Version{} }
+
+// Flags is a bit set of record properties.
+type Flags uint8
+
+const (
+	// Tombstone denotes a deletion.
+	Tombstone Flags = 1 << iota
+	// Marked denotes a version that is known to be committed.
+	Marked
+	// HasExtents denotes a record that references extents.
+	HasExtents
+	// NoShard denotes a version whose shard this disk does not hold.
+	NoShard
+)
+
+// Record is one version of a key.
+type Record struct {
+	Version    Version
+	Flags      Flags
+	DataShards uint8
+	// ShardSize is set by Put to the length of the shard, unless Flags has NoShard.
+	ShardSize uint32
+	// Header is opaque to the Store. Callers must not modify a returned Header.
+	Header []byte
+
+	location location
+}
+
+// ShardRef names a shard for ReadShards.
+type ShardRef struct {
+	Key    string
+	Record Record
+}
+
+// Priority selects a share of the disk's I/O queue.
+type Priority uint8
+
+// Priorities in descending order of weight.
+const (
+	Client Priority = iota
+	Heal
+	Scrub
+	priorityCount
+)
+
+// Cursor is a change log position within the run (one Open of the Store) that reported it.
+type Cursor struct{ Run, Position uint64 }
+
+// Change describes one Put.
+type Change struct {
+	Key     string
+	Version Version
+	Flags   Flags
+}
+
+// ExtentID names an extent.
+type ExtentID [16]byte
+
+// ExtentInfo describes this disk's shard of an extent.
+type ExtentInfo struct {
+	ID      ExtentID
+	Size    int64
+	Owner   []byte
+	Created time.Time
+	Fenced  bool
+}
+
+// Stats is a snapshot of a Store's gauges, and of its counters since Open.
+type Stats struct {
+	// CapacityBytes and FreeBytes describe the filesystem; FreeBytes excludes the reserve.
+	// UsedBytes is the size of this Store's log, index and extent files.
+	CapacityBytes, FreeBytes, UsedBytes uint64
+	// RecordCount is an estimate.
+	RecordCount uint64
+	// Reads and ReadBytes cover the log and extent files. IndexReads counts block cache misses.
+	Reads, ReadBytes, IndexReads uint64
+	Writes, WrittenBytes, Fsyncs uint64
+	// Latencies are exponentially weighted moving averages.
+	ReadLatency, FsyncLatency time.Duration
+	// CorruptCount counts shard checksum failures.
+	CorruptCount uint64
+	// ReclaimedBytes counts log bytes freed by compaction.
+	ReclaimedBytes uint64
+}
