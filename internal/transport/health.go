@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// healthTick is the period of the health monitor. Ages advance by one
+	// healthTick per tick that this process actually ran, so its own pause or
+	// overload does not count against a peer.
+	healthTick = 50 * time.Millisecond
+	// piggybackPingInterval spaces the pings that share a write with calls.
+	piggybackPingInterval = 25 * time.Millisecond
+	// idlePingInterval exceeds the interval of lease refreshes, whose writes
+	// therefore carry all pings of a healthy cluster.
+	idlePingInterval = 350 * time.Millisecond
+	// silenceTimeout applies to an unanswered ping when nothing else arrives, and
+	// pongTimeout when other frames do, as in a one-way partition.
+	silenceTimeout    = 250 * time.Millisecond
+	pongTimeout       = time.Second
+	disconnectTimeout = 5 * time.Second
+
+	// A peer is slow after its round trip has exceeded slowMargin plus slowFactor
+	// times the median for slowDuration, and until it falls below 3/4 of that.
+	slowFactor   = 4
+	slowMargin   = 50 * time.Millisecond
+	slowDuration = 500 * time.Millisecond
+	// recoveryPongCount is the number of timely pongs that end silence.
+	recoveryPongCount = 3
+	// smoothingDivisor is the inverse weight of a new round-trip sample.
+	smoothingDivisor = 4
+)
+
+type peerHealth string
+
+const (
+	healthResponsive peerHealth = "responsive"
+	healthSlow       peerHealth = "slow"
+	healthSilent     peerHealth = "silent"
+	healthDead       peerHealth = "dead"
+)
+
+type pingState uint8
+
+const (
+	pingAnswered pingState = iota
+	pingRequested
+	pingSent
+)
+
+// probe derives the health of one connection from pings. It performs no I/O.
+type probe struct {
+	state      pingState
+	lastPongAt time.Duration
+	roundTrip  time.Duration // smoothed
+
+	stateAge   time.Duration // since the last pong, or the start of the unanswered ping
+	silenceAge time.Duration // with an unanswered ping and no input
+	slowAge    time.Duration // with a round trip above the limit
+	// missingPongCount is positive while the peer counts as silent.
+	missingPongCount int
+}
+
+// takePing reports whether the batch being written must include a ping. With
+// calls pending a reply is expected anyway, so the pong needs no extra write.
+func (p *probe) takePing(now time.Duration, hasCalls bool) bool {
+	if p.state == pingAnswered && hasCalls && now-p.lastPongAt >= piggybackPingInterval {
+		p.state, p.stateAge = pingRequested, 0
+	}
+	if p.state != pingRequested {
+		return false
+	}
+	p.state = pingSent
+	return true
+}
+
+func (p *probe) recordPong(sample, now time.Duration) {
+	// Time beyond the observed ticks was this process's own pause.
+	sample = min(max(sample, 0), p.stateAge+healthTick, pongTimeout)
+	if p.roundTrip == 0 {
+		p.roundTrip = sample
+	}
+	p.roundTrip += (sample - p.roundTrip) / smoothingDivisor
+	p.state, p.lastPongAt, p.stateAge, p.silenceAge = pingAnswered, now, 0, 0
+	p.missingPongCount = max(0, p.missingPongCount-1)
+}
+
+// advanceTick accounts for one healthTick. received states whether any bytes
+// arrived during it.
+func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHealth {
+	p.stateAge += healthTick
+	p.silenceAge += healthTick
+	if received || p.state == pingAnswered {
+		p.silenceAge = 0
+	}
+	limit := slowMargin + slowFactor*medianRoundTrip
+	if p.state != pingAnswered {
+		if p.stateAge >= disconnectTimeout {
+			return healthDead
+		}
+		if p.silenceAge >= max(silenceTimeout, limit) || p.stateAge >= max(pongTimeout, limit) {
+			p.missingPongCount = recoveryPongCount
+		}
+	}
+	if p.slowAge >= slowDuration {
+		limit -= limit / 4
+	}
+	p.slowAge += healthTick
+	if p.roundTrip <= limit {
+		p.slowAge = 0
+	}
+
+	suspected := p.missingPongCount > 0 || p.slowAge > 0
+	if p.state == pingAnswered && (suspected || p.stateAge >= idlePingInterval) {
+		p.state, p.stateAge = pingRequested, 0
+	}
+	switch {
+	case p.missingPongCount > 0:
+		return healthSilent
+	case p.slowAge >= slowDuration:
+		return healthSlow
+	default:
+		return healthResponsive
+	}
+}
+
+func (t *Transport) monitorPeers() {
+	ticker := time.NewTicker(healthTick)
+	defer ticker.Stop()
+	roundTrips := make([]time.Duration, 0, len(t.peers))
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		median := t.computeMedianRoundTrip(roundTrips)
+		for _, peer := range t.peers {
+			t.updateHealth(peer, median)
+		}
+	}
+}
+
+// computeMedianRoundTrip returns the lower median over the connected peers.
+func (t *Transport) computeMedianRoundTrip(scratch []time.Duration) time.Duration {
+	for index, peer := range t.peers {
+		if s := peer.session.Load(); s != nil && !s.isLocal() {
+			scratch = append(scratch, t.RoundTrip(index))
+		}
+	}
+	if len(scratch) == 0 {
+		return 0
+	}
+	slices.Sort(scratch)
+	return scratch[(len(scratch)-1)/2]
+}
+
+func (t *Transport) updateHealth(peer *peerState, medianRoundTrip time.Duration) {
+	s := peer.session.Load()
+	if s == nil || s.isLocal() {
+		return
+	}
+	health := s.sender.checkHealth(medianRoundTrip)
+	if health == healthDead {
+		s.close(fmt.Errorf("ping unanswered for %v", disconnectTimeout))
+	}
+	if peer.setResponsive(s, health == healthResponsive) {
+		t.options.Logger.Info("peer health changed", "peer", peer.index, "health", health, "round_trip", t.RoundTrip(peer.index))
+	}
+}

@@ -1,0 +1,170 @@
+// Package transport multiplexes prioritized requests and replies over one
+// mutually authenticated TLS connection per server pair.
+//
+// Handlers and callbacks run on a connection's read loop and must not block.
+// docs/wire-format.md specifies the protocol.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"time"
+)
+
+// Class is a message's scheduling class. A reply travels in the class of its
+// request, except that a Control reply over 1 KiB travels as Small.
+type Class uint8
+
+// Control has strict priority. The other classes share a connection by weight.
+const (
+	Control Class = iota
+	Small
+	Bulk
+	Heal
+)
+
+// ClassCount is the number of classes.
+const ClassCount = 4
+
+// String returns the lowercase name of the class.
+func (c Class) String() string {
+	return [ClassCount]string{"control", "small", "bulk", "heal"}[c]
+}
+
+// Method selects the handler of a request.
+type Method uint8
+
+// MaxMessageSize is the largest payload of a request or reply, in bytes.
+const MaxMessageSize = 128 << 20
+
+var (
+	// ErrNotSent means that the request certainly never left this server.
+	ErrNotSent = errors.New("request not sent")
+	// ErrTimeout means that no reply arrived in time. The request may still run.
+	ErrTimeout = errors.New("request timed out")
+	// ErrDisconnected means that the connection closed before the reply arrived.
+	// The request may still run.
+	ErrDisconnected = errors.New("peer disconnected")
+
+	errNotConnected = fmt.Errorf("%w: peer is not connected", ErrNotSent)
+	errQueueFull    = fmt.Errorf("%w: queue to peer is full", ErrNotSent)
+	errClosed       = errors.New("transport closed")
+)
+
+// RemoteError carries the text of the error that a handler passed to Request.Fail.
+type RemoteError struct {
+	Peer    int
+	Message string
+}
+
+func (e *RemoteError) Error() string { return fmt.Sprintf("server %d: %s", e.Peer, e.Message) }
+
+// Options configures a Transport.
+type Options struct {
+	// Self is this server's index in Addresses.
+	Self      int
+	Addresses []string
+	// Listener accepts peer connections and is closed by Transport.Close. The
+	// default listens on Addresses[Self] with TCP.
+	Listener net.Listener
+	// Dial opens a connection to a peer. The default uses TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// ClusterID, Secret and TopologyDigest must be equal on all servers.
+	ClusterID      string
+	Secret         []byte
+	TopologyDigest [32]byte
+	Logger         *slog.Logger
+}
+
+// Transport is one server's endpoint. It is safe for concurrent use.
+type Transport struct {
+	options   Options
+	tlsConfig *tls.Config
+	handlers  [math.MaxUint8 + 1]func(*Request)
+	peers     []*peerState
+	flusher   *flusher
+	clock     monotonicClock
+	waiters   sync.Pool // of *callWaiter
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+}
+
+// monotonicClock measures time since the creation of a Transport.
+type monotonicClock struct{ origin time.Time }
+
+func (c monotonicClock) now() time.Duration { return time.Since(c.origin) }
+
+// New returns a Transport that connects to its peers once Start is called.
+func New(options Options) (*Transport, error) {
+	if options.Self < 0 || options.Self >= len(options.Addresses) {
+		return nil, fmt.Errorf("transport: Self=%d is not an index into %d addresses", options.Self, len(options.Addresses))
+	}
+	tlsConfig, err := newTLSConfig(options.Secret)
+	if err != nil {
+		return nil, fmt.Errorf("transport: derive certificate: %w", err)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Dial == nil {
+		options.Dial = dialTCP
+	}
+	if options.Listener == nil {
+		options.Listener, err = net.Listen("tcp", options.Addresses[options.Self])
+		if err != nil {
+			return nil, fmt.Errorf("transport: %w", err)
+		}
+	}
+
+	t := &Transport{options: options, tlsConfig: tlsConfig, clock: monotonicClock{time.Now()}}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.flusher = newFlusher(t.clock)
+	t.waiters.New = func() any { return newCallWaiter() }
+	for index := range options.Addresses {
+		t.peers = append(t.peers, &peerState{index: index})
+	}
+	self := t.peers[options.Self]
+	self.session.Store(newSession(t, self))
+	self.responsive.Store(true)
+	return t, nil
+}
+
+// Handle registers the handler of method. It must be called before Start.
+func (t *Transport) Handle(method Method, handler func(*Request)) {
+	if t.handlers[method] != nil {
+		panic(fmt.Sprintf("transport: method=%d already has a handler", method))
+	}
+	t.handlers[method] = handler
+}
+
+// Start begins to connect to the peers and returns without waiting for them.
+func (t *Transport) Start() {
+	t.goroutines.Go(func() { t.flusher.run(t.ctx) })
+	t.goroutines.Go(t.monitorPeers)
+	t.goroutines.Go(t.acceptConnections)
+	// Only the lower index of a pair dials, so a pair never has two connections.
+	for _, peer := range t.peers[t.options.Self+1:] {
+		t.goroutines.Go(func() { t.maintainConnection(peer) })
+	}
+}
+
+// Close fails all pending calls and waits for the Transport's goroutines. It
+// must not be called from a handler or callback.
+func (t *Transport) Close() {
+	t.flusher.flushAll()
+	t.cancel(errClosed)
+	_ = t.options.Listener.Close() // fails only if already closed
+	t.peers[t.options.Self].session.Load().calls.close()
+	t.goroutines.Wait()
+}
+
+// Self returns this server's index.
+func (t *Transport) Self() int { return t.options.Self }
