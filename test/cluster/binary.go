@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// binaryVariable names the environment variable with the path of the binary
+// under test. Set it to test a prebuilt binary, such as one built with -race.
+const binaryVariable = "SKERRY_TEST_BINARY"
+
+// Main builds the skerry binary once, runs the tests and exits. Call it from
+// the TestMain of every package that uses this one.
+func Main(m *testing.M) {
+	exitCode, err := runWithBinary(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode)
+}
+
+func runWithBinary(m *testing.M) (exitCode int, err error) {
+	if os.Getenv(binaryVariable) != "" {
+		return m.Run(), nil
+	}
+	directory, err := os.MkdirTemp("", "skerry-binary-")
+	if err != nil {
+		return 1, err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	binary := filepath.Join(directory, "skerry")
+	if output, err := exec.Command("go", "build", "-o", binary, "skerry/cmd/skerry").CombinedOutput(); err != nil {
+		return 1, fmt.Errorf("build skerry: %w\n%s", err, output)
+	}
+	if err := os.Setenv(binaryVariable, binary); err != nil {
+		return 1, err
+	}
+	return m.Run(), nil
+}
+
+// FindBinary returns the path of the binary that Main built.
+func FindBinary(t testing.TB) string {
+	t.Helper()
+	binary := os.Getenv(binaryVariable)
+	require.NotEmpty(t, binary, "%s is not set: call cluster.Main from TestMain", binaryVariable)
+	registerSourceFiles(t)
+	return binary
+}
+
+// registerSourceFiles reads the binary's source directories. The go command
+// tracks the directories that a test reads, so a source change then invalidates
+// the cached result of a test that imports none of the changed packages.
+func registerSourceFiles(t testing.TB) {
+	t.Helper()
+	output, err := exec.Command("go", "env", "GOMOD").Output()
+	require.NoError(t, err)
+	moduleDirectory := filepath.Dir(strings.TrimSpace(string(output)))
+	for _, name := range []string{"cmd", "internal"} {
+		require.NoError(t, filepath.WalkDir(filepath.Join(moduleDirectory, name),
+			func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+}
