@@ -1,0 +1,214 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"skerry/internal/buffer"
+	"skerry/internal/disk"
+	"skerry/internal/quorum"
+	"skerry/internal/transport"
+	"skerry/internal/wire"
+)
+
+const (
+	// maxQueuedBytes bounds the requests waiting for one disk. Each is charged
+	// its payload, and requestOverheadBytes for its goroutine and reply.
+	maxQueuedBytes       = 256 << 20
+	requestOverheadBytes = 32 << 10
+	// maxBulkReads bounds one disk's read buffers, and keeps downloads from
+	// filling the disk's queue ahead of small requests.
+	maxBulkReads = 8
+)
+
+// localDisk is the protocol state of one of this server's disks.
+type localDisk struct {
+	queuedBytes, bulkReads *semaphore.Weighted
+
+	mutex   sync.Mutex
+	uploads map[disk.ExtentID]*shardUpload
+	// abortedIDs keeps a write that arrives after its abort from opening a new file.
+	abortedIDs recentIDs
+}
+
+func newLocalDisk() *localDisk {
+	return &localDisk{
+		queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
+		bulkReads:   semaphore.NewWeighted(maxBulkReads),
+		uploads:     make(map[disk.ExtentID]*shardUpload),
+	}
+}
+
+// diskRequest is a request that was admitted to a local disk.
+type diskRequest struct {
+	*transport.Request
+	set        *quorum.Set
+	viewDigest uint64
+	store      *disk.Store
+	body       *wire.Decoder
+}
+
+// diskHandler returns the whole reply, in a buffer that the transport recycles.
+type diskHandler func(diskRequest) []byte
+
+func (s *Service) registerHandlers() {
+	for method, serve := range map[transport.Method]func(diskRequest) ([]byte, error){
+		methodWrite:    s.serveWrite,
+		methodRead:     s.serveRead,
+		methodVerify:   s.serveVerify,
+		methodRepair:   s.serveRepair,
+		methodGetOwner: serveGetOwner,
+	} {
+		handler := func(request diskRequest) []byte { return appendStatus(serve(request)) }
+		s.transport.Handle(method, func(request *transport.Request) {
+			if err := s.dispatchRequest(request, handler); err != nil {
+				request.Reply(appendStatus(nil, err))
+			}
+		})
+	}
+	s.transport.Handle(methodBatch, func(request *transport.Request) {
+		if err := s.dispatchRequest(request, s.serveBatch); err != nil {
+			request.Fail(err)
+		}
+	})
+}
+
+func appendStatus(b []byte, err error) []byte { return append(b, byte(classifyError(err))) }
+
+// findStore returns the local disk of set.
+func (s *Service) findStore(set int) (*disk.Store, error) {
+	if s.disks[set] != nil {
+		if store := s.replicas.Store(set); store != nil {
+			return store, nil
+		}
+	}
+	return nil, fmt.Errorf("set=%d: %w", set, disk.ErrOffline)
+}
+
+// dispatchRequest moves request off the transport's read loop, or refuses it.
+func (s *Service) dispatchRequest(request *transport.Request, handler diskHandler) error {
+	payload := request.Payload.Keep()
+	body := wire.NewDecoder(payload)
+	set, viewDigest := quorum.ReadPrefix(body, s.sets)
+	if body.Err() != nil {
+		return body.Err()
+	}
+	store, err := s.findStore(set.Index)
+	if err != nil {
+		return err
+	}
+	queuedBytes, cost := s.disks[set.Index].queuedBytes, int64(len(payload)+requestOverheadBytes)
+	if !queuedBytes.TryAcquire(cost) {
+		return disk.ErrBusy
+	}
+	s.workers.Go(func() {
+		request.ReplyOwned(handler(diskRequest{Request: request, set: set, viewDigest: viewDigest, store: store, body: body}))
+		buffer.Put(payload)
+		queuedBytes.Release(cost)
+	})
+	return nil
+}
+
+func (s *Service) serveRead(request diskRequest) ([]byte, error) {
+	e := readExtent(request.body, DataID{})
+	r := shardRange{index: s.findLocalShardIndex(request.set.Index, e), offset: request.body.Int(e.shardSize())}
+	r.length = request.body.Int(min(e.shardSize()-r.offset, repairStepSize))
+	if request.body.Err() != nil || r.length == 0 {
+		return nil, wire.ErrMalformed
+	}
+	priority := disk.Client
+	switch request.Class {
+	case transport.Heal:
+		priority = disk.Heal
+	case transport.Bulk:
+		bulkReads := s.disks[request.set.Index].bulkReads
+		if !bulkReads.TryAcquire(1) { // Avoids building a context in the common case.
+			if err := bulkReads.Acquire(request.Context(), 1); err != nil {
+				return nil, err
+			}
+		}
+		defer bulkReads.Release(1)
+	}
+	data, err := readLocalRange(request.store, e, r, priority)
+	if isDamage(err) {
+		s.reportDamage(request.set.Index, e)
+	}
+	return data, err
+}
+
+func (s *Service) serveVerify(request diskRequest) ([]byte, error) {
+	return nil, s.serveExtent(request, func(ctx context.Context, set int, e Extent) error {
+		_, err := s.VerifyShard(ctx, set, e, nil)
+		return err
+	})
+}
+
+func (s *Service) serveRepair(request diskRequest) ([]byte, error) {
+	return nil, s.serveExtent(request, func(ctx context.Context, set int, e Extent) error {
+		err := s.CheckShard(set, e)
+		if isDamage(err) {
+			_, err = s.RepairShard(ctx, set, e, nil, nil)
+		}
+		return err
+	})
+}
+
+// serveExtent runs a long operation, which ends with its request or the Service.
+func (s *Service) serveExtent(request diskRequest, operation func(ctx context.Context, set int, e Extent) error) error {
+	e := readExtent(request.body, DataID{})
+	if request.body.Err() != nil {
+		return request.body.Err()
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	return operation(ctx, request.set.Index, e)
+}
+
+func serveGetOwner(request diskRequest) ([]byte, error) {
+	id := readExtentID(request.body)
+	if request.body.Err() != nil {
+		return nil, request.body.Err()
+	}
+	info, err := request.store.StatExtent(id)
+	return append([]byte(nil), info.Owner...), err
+}
+
+func (s *Service) serveBatch(request diskRequest) []byte {
+	stamp := request.set.View.ReadStamp(wire.NewDecoder(request.set.View.AppendStamp(nil, request.viewDigest)))
+	a, ids := readBatch(request.body)
+	if request.body.Err() != nil {
+		return request.set.AppendReplyPrefix(nil, request.viewDigest, stamp, quorum.ErrBadRequest)
+	}
+	var reports []byte
+	for _, id := range ids {
+		info, err := s.applyAction(request, a, id)
+		reports = shardReport{status: classifyError(err), fenced: info.Fenced, storedSize: info.Size}.appendTo(reports)
+	}
+	return append(request.set.AppendReplyPrefix(nil, request.viewDigest, stamp, 0), reports...)
+}
+
+// applyAction returns the state of the shard after a.
+func (s *Service) applyAction(request diskRequest, a action, id disk.ExtentID) (info disk.ExtentInfo, err error) {
+	store := request.store
+	switch a {
+	case actionFence, actionUnfence:
+		err = store.SetExtentFence(id, a == actionFence)
+	case actionRemoveFenced:
+		if info, err = store.StatExtent(id); info.Fenced {
+			err = store.RemoveExtent(id)
+		}
+	case actionAbort:
+		s.disks[request.set.Index].abortUpload(id)
+	case actionDiscard:
+		s.disks[request.set.Index].abortUpload(id)
+		err = store.RemoveExtent(id)
+	}
+	if err != nil {
+		return disk.ExtentInfo{}, err
+	}
+	return store.StatExtent(id)
+}

@@ -1,0 +1,69 @@
+package extent
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"skerry/internal/disk"
+	"skerry/internal/quorum"
+	"skerry/internal/transport"
+	"skerry/internal/wire"
+)
+
+// Locate returns, for each of ids, the disks that hold a shard, and the disks
+// that answered for all of them.
+func (s *Service) Locate(ctx context.Context, set int, ids []disk.ExtentID) (holders []quorum.Mask, answered quorum.Mask) {
+	answered = s.sets[set].AllPositions()
+	for batch := range slices.Chunk(ids, maxBatchSize) {
+		replies := s.statShards(ctx, set, batch)
+		answered &= replies.Accepted
+		holders = append(holders, matchReports(replies, len(batch), isPresent)...)
+	}
+	return holders, answered
+}
+
+func isPresent(_ int, report shardReport) bool { return report.status == statusOK }
+
+// statShards returns the replies that arrive, even if they are not a quorum.
+func (s *Service) statShards(ctx context.Context, set int, ids []disk.ExtentID) *quorum.Replies {
+	replies, _ := s.gatherBatch(ctx, set, actionStat, ids, s.hasWriteQuorum)
+	return replies
+}
+
+// ShardState is the state of one disk's shard of an extent.
+type ShardState struct {
+	Position, ShardIndex int
+	Fenced               bool
+	// Err is nil for an intact shard. It matches disk.ErrNotFound or
+	// disk.ErrCorrupt for a damaged one. Any other error leaves the state unknown.
+	Err error
+}
+
+// Inspect returns the state of each shard of e, by position. With verify, the
+// disks check every checksum.
+func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) []ShardState {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	replies := s.statShards(ctx, set, []disk.ExtentID{e.ID})
+	states := make([]ShardState, s.geometry.DiskCount)
+	var verifications sync.WaitGroup
+	for position := range states {
+		state := &states[position]
+		*state = ShardState{Position: position, ShardIndex: e.findShardIndex(position, len(states)), Err: disk.ErrOffline}
+		if !replies.Accepted.Has(position) {
+			continue
+		}
+		report := readShardReport(wire.NewDecoder(replies.Bodies[position]))
+		if state.Fenced, state.Err = report.fenced, report.status.toError(); state.Err == nil {
+			state.Err = e.checkStoredSize(report.storedSize)
+		}
+		if verify && state.Err == nil {
+			verifications.Go(func() {
+				_, state.Err = s.callDisk(ctx, set, position, transport.Small, methodVerify, s.newExtentRequest(set, e))
+			})
+		}
+	}
+	verifications.Wait()
+	return states
+}

@@ -1,0 +1,217 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"skerry/internal/disk"
+	"skerry/internal/quorum"
+	"skerry/internal/transport"
+	"skerry/internal/wire"
+)
+
+// Every request starts with the set's prefix. A reply to methodBatch starts with
+// the disk's stamp. The other replies end with a status, so that the data before
+// it starts at the beginning of a pooled buffer.
+const (
+	methodWrite transport.Method = 60 + iota
+	methodRead
+	methodBatch
+	methodVerify
+	methodRepair
+	methodGetOwner
+)
+
+var errStalled = errors.New("disk did not answer in time")
+
+// status is the outcome of an operation on one shard.
+type status uint8
+
+const (
+	statusOK status = iota
+	statusNotFound
+	statusCorrupt
+	statusFull
+	statusBusy
+	statusOffline
+	statusMalformed
+	statusFailed
+)
+
+func (s status) toError() error {
+	errorsByStatus := [...]error{
+		statusNotFound:  disk.ErrNotFound,
+		statusCorrupt:   disk.ErrCorrupt,
+		statusFull:      disk.ErrFull,
+		statusBusy:      disk.ErrBusy,
+		statusOffline:   disk.ErrOffline,
+		statusMalformed: wire.ErrMalformed,
+		statusFailed:    quorum.ErrDiskFailed,
+	}
+	return errorsByStatus[min(s, statusFailed)]
+}
+
+func classifyError(err error) status {
+	for s := range statusFailed {
+		if errors.Is(err, s.toError()) {
+			return s
+		}
+	}
+	return statusFailed
+}
+
+func describeDiskError(position int, err error) error {
+	return fmt.Errorf("position=%d: %w", position, err)
+}
+
+func (s *Service) newRequest(set int) []byte { return s.sets[set].AppendPrefix(make([]byte, 0, 64)) }
+
+func (s *Service) newExtentRequest(set int, e Extent) []byte {
+	return appendExtent(s.newRequest(set), e, DataID{})
+}
+
+// callDisk returns the reply without its status, in a buffer that may be recycled.
+func (s *Service) callDisk(
+	ctx context.Context, set, position int, class transport.Class, method transport.Method, parts ...[]byte,
+) ([]byte, error) {
+	reply, err := s.transport.Call(ctx, s.findServer(set, position), class, method, parts...)
+	if err != nil {
+		return nil, err
+	}
+	if len(reply) == 0 {
+		return nil, wire.ErrMalformed
+	}
+	if err := status(reply[len(reply)-1]).toError(); err != nil {
+		return nil, err
+	}
+	return reply[:len(reply)-1], nil
+}
+
+func readExtentID(d *wire.Decoder) (id disk.ExtentID) {
+	copy(id[:], d.Fixed(len(id)))
+	return id
+}
+
+// writeHeader precedes the stored blocks of a methodWrite request.
+type writeHeader struct {
+	id           disk.ExtentID
+	owner        []byte
+	storedOffset int
+	// commit marks the last write. It is sent after all others are acknowledged.
+	commit bool
+}
+
+func (h writeHeader) isWholeShard() bool { return h.commit && h.storedOffset == 0 }
+
+func (h writeHeader) appendTo(b []byte) []byte {
+	b = wire.AppendBytes(append(b, h.id[:]...), h.owner)
+	return wire.AppendBool(wire.AppendInt(b, h.storedOffset), h.commit)
+}
+
+func readWriteHeader(d *wire.Decoder) writeHeader {
+	return writeHeader{id: readExtentID(d), owner: d.Bytes(), storedOffset: d.Int(computeStoredSize(MaxSize)), commit: d.Bool()}
+}
+
+// action is what a methodBatch request does to each of its shards.
+type action uint8
+
+const (
+	actionStat action = iota
+	actionFence
+	actionUnfence
+	actionRemoveFenced
+	actionAbort   // drops an uncommitted shard
+	actionDiscard // drops a shard in any state
+	actionCount
+)
+
+// maxBatchSize bounds a batch to about two seconds of seeks.
+const maxBatchSize = 256
+
+func appendBatch(b []byte, a action, ids []disk.ExtentID) []byte {
+	b = wire.AppendInt(wire.AppendInt(b, int(a)), len(ids))
+	for _, id := range ids {
+		b = append(b, id[:]...)
+	}
+	return b
+}
+
+func readBatch(d *wire.Decoder) (action, []disk.ExtentID) {
+	a, ids := action(d.Int(int(actionCount-1))), make([]disk.ExtentID, d.Int(maxBatchSize))
+	for index := range ids {
+		ids[index] = readExtentID(d)
+	}
+	return a, ids
+}
+
+// shardReport is the state of a shard after a batch's action.
+type shardReport struct {
+	status     status
+	fenced     bool
+	storedSize int64
+}
+
+func (r shardReport) appendTo(b []byte) []byte {
+	return wire.AppendUvarint(wire.AppendBool(append(b, byte(r.status)), r.fenced), uint64(r.storedSize))
+}
+
+func readShardReport(d *wire.Decoder) shardReport {
+	report := shardReport{status: status(d.Byte()), fenced: d.Bool(), storedSize: int64(d.Uvarint())}
+	if d.Err() != nil {
+		return shardReport{status: statusMalformed}
+	}
+	return report
+}
+
+// gatherBatch applies a to at most maxBatchSize shards on every disk of set.
+func (s *Service) gatherBatch(
+	ctx context.Context, set int, a action, ids []disk.ExtentID, isSufficient func(*quorum.Replies) bool,
+) (*quorum.Replies, error) {
+	request := appendBatch(nil, a, ids)
+	return s.sets[set].Gather(ctx, quorum.GatherPlan{
+		Class:        transport.Small,
+		Method:       methodBatch,
+		Targets:      s.sets[set].AllPositions(),
+		BuildRequest: func(int) []byte { return request },
+		IsSufficient: isSufficient,
+	})
+}
+
+func (s *Service) hasWriteQuorum(replies *quorum.Replies) bool {
+	return replies.Accepted.Count() >= s.geometry.WriteQuorum()
+}
+
+// matchReports returns, for each of the first count shards of a batch, the disks
+// whose report matches.
+func matchReports(replies *quorum.Replies, count int, matches func(index int, report shardReport) bool) []quorum.Mask {
+	masks := make([]quorum.Mask, count)
+	for position := range replies.Accepted.Positions() {
+		d := wire.NewDecoder(replies.Bodies[position])
+		for index := range masks {
+			if matches(index, readShardReport(d)) {
+				masks[index] |= quorum.MaskOf(position)
+			}
+		}
+	}
+	return masks
+}
+
+// notifyDisks applies a without waiting. The messages may be lost.
+func (s *Service) notifyDisks(set int, targets quorum.Mask, a action, ids []disk.ExtentID) {
+	for batch := range slices.Chunk(ids, maxBatchSize) {
+		request := appendBatch(s.newRequest(set), a, batch)
+		for position := range targets.Positions() {
+			s.transport.Notify(s.findServer(set, position), transport.Bulk, methodBatch, request)
+		}
+	}
+}
+
+func listIDs(extents []Extent) []disk.ExtentID {
+	ids := make([]disk.ExtentID, len(extents))
+	for index, e := range extents {
+		ids[index] = e.ID
+	}
+	return ids
+}

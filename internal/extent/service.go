@@ -1,0 +1,146 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"skerry/internal/erasure"
+	"skerry/internal/lock"
+	"skerry/internal/quorum"
+	"skerry/internal/replica"
+	"skerry/internal/topology"
+	"skerry/internal/transport"
+	"skerry/internal/worker"
+)
+
+var (
+	// ErrUnavailable reports that too few disks stored or returned a shard. The
+	// error also wraps each disk's failure, such as disk.ErrFull.
+	ErrUnavailable = errors.New("too few extent shards are available")
+	// ErrNotDurable reports that Confirm found too few shards of an extent and
+	// could not repair them. Reencode produces extents that can be confirmed.
+	ErrNotDurable = errors.New("extent is durable on too few disks")
+	// ErrFenced accompanies ErrNotDurable when garbage collection has fenced shards.
+	ErrFenced = errors.New("extent is fenced by garbage collection")
+)
+
+const (
+	defaultMemoryBytes = 2 << 30
+	// minMemoryBytes leaves writes the memory for one encoded stripe.
+	minMemoryBytes = 2 * erasure.MaxShards * unitSize
+)
+
+// Options configures a Service.
+type Options struct {
+	Transport *transport.Transport
+	Topology  *topology.Topology
+	Locks     *lock.Service
+	Replicas  *replica.Service
+	// MemoryBytes bounds the gateway's buffers: half for uploads, which wait for
+	// memory, and half for read-ahead, which shrinks. Zero selects 2 GiB.
+	MemoryBytes int64
+	Logger      *slog.Logger
+}
+
+// Service is one server's part of the extent protocol.
+type Service struct {
+	transport *transport.Transport
+	sets      []*quorum.Set
+	geometry  topology.Geometry
+	locks     *lock.Service
+	replicas  *replica.Service
+	logger    *slog.Logger
+	codec     *erasure.Codec
+
+	// Separate budgets keep a copy, whose read feeds a write, from deadlocking.
+	writeMemory, readMemory *semaphore.Weighted
+	repairMemory            *semaphore.Weighted
+
+	health                [][erasure.MaxShards]diskHealth // by set and position
+	smallReads, bulkReads *readPolicy
+	healReads             *readPolicy
+	disks                 []*localDisk // by set; nil where this server has no disk
+	damageHandler         atomic.Pointer[func(set int, e Extent)]
+	counters              counters
+
+	lifetime context.Context
+	cancel   context.CancelFunc
+	workers  worker.Pool
+}
+
+// NewService registers the disk-side handlers, so it must precede Transport.Start.
+func NewService(options Options) *Service {
+	memoryBytes := max(cmp.Or(options.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
+	s := &Service{
+		transport:    options.Transport,
+		sets:         options.Replicas.Sets(),
+		geometry:     options.Topology.Geometry,
+		locks:        options.Locks,
+		replicas:     options.Replicas,
+		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		codec:        erasure.NewCodec(options.Topology.Geometry.DiskCount),
+		writeMemory:  semaphore.NewWeighted(memoryBytes / 2),
+		readMemory:   semaphore.NewWeighted(memoryBytes / 2),
+		repairMemory: semaphore.NewWeighted(maxRepairBytes),
+		health:       make([][erasure.MaxShards]diskHealth, len(options.Topology.Sets)),
+		smallReads:   newReadPolicy(transport.Small),
+		bulkReads:    newReadPolicy(transport.Bulk),
+		healReads:    newReadPolicy(transport.Heal),
+		disks:        make([]*localDisk, len(options.Topology.Sets)),
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	for _, set := range s.sets {
+		if set.Position >= 0 {
+			s.disks[set.Index] = newLocalDisk()
+		}
+	}
+	s.registerHandlers()
+	return s
+}
+
+// Close stops background work and aborts uncommitted shards.
+func (s *Service) Close() {
+	s.cancel()
+	s.workers.Close()
+}
+
+func (s *Service) findServer(set, position int) int { return s.sets[set].Servers[position] }
+
+type counters struct {
+	writtenBytes, readBytes, hedgedReads, degradedReads, reencoded atomic.Uint64
+	damagedShards, repairedShards, repairedBytes                   atomic.Uint64
+	openWriters                                                    atomic.Int64
+}
+
+// Stats holds a Service's counters since its start.
+type Stats struct {
+	WrittenBytes       uint64 // object bytes stored by this gateway
+	ReadBytes          uint64 // object bytes delivered by this gateway
+	HedgedReadCount    uint64 // shard reads that were late enough to ask other disks
+	DegradedReadCount  uint64 // shard ranges that a client read decoded from parity
+	ReencodedCount     uint64 // extents encoded again because a disk failed
+	DamagedShardCount  uint64 // reads that found a local shard missing or corrupt
+	RepairedShardCount uint64
+	RepairedBytes      uint64
+	OpenWriterCount    int // uncommitted shards on local disks
+}
+
+// Stats returns the current counters.
+func (s *Service) Stats() Stats {
+	return Stats{
+		WrittenBytes:       s.counters.writtenBytes.Load(),
+		ReadBytes:          s.counters.readBytes.Load(),
+		HedgedReadCount:    s.counters.hedgedReads.Load(),
+		DegradedReadCount:  s.counters.degradedReads.Load(),
+		ReencodedCount:     s.counters.reencoded.Load(),
+		DamagedShardCount:  s.counters.damagedShards.Load(),
+		RepairedShardCount: s.counters.repairedShards.Load(),
+		RepairedBytes:      s.counters.repairedBytes.Load(),
+		OpenWriterCount:    int(s.counters.openWriters.Load()),
+	}
+}

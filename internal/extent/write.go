@@ -1,0 +1,137 @@
+package extent
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// WriteRequest describes an upload.
+type WriteRequest struct {
+	Set    int
+	DataID DataID
+	// Owner is stored with every shard, so that garbage collection can find the record.
+	Owner []byte
+	// Body is read up to io.EOF on the calling goroutine. Write wraps its errors.
+	Body io.Reader
+	// Size is the exact size of Body, or -1 if it is unknown.
+	Size int64
+}
+
+// Write stores the body as extents, each durable on DataShards+ParityCount disks
+// and on a write quorum. An empty body yields no extents. On failure Write
+// discards what it wrote.
+func (s *Service) Write(ctx context.Context, request WriteRequest) ([]Extent, error) {
+	source, err := newBodySource(request.Body, request.Size)
+	if err != nil {
+		return nil, err
+	}
+	target := destination{set: request.Set, dataID: request.DataID, owner: request.Owner}
+	var extents []Extent
+	for !source.atEnd {
+		e, err := s.writeExtent(ctx, target, source)
+		if errors.Is(err, ErrNotDurable) {
+			// The failed disk's acknowledged stripes were never synced, and the
+			// body is gone, so the data must come from the other shards.
+			original := e
+			e, err = s.reencodeExtent(ctx, target, original)
+			s.Discard(request.Set, []Extent{original})
+		}
+		if err != nil {
+			s.Discard(request.Set, extents)
+			return nil, err
+		}
+		s.counters.writtenBytes.Add(uint64(e.Size))
+		extents = append(extents, e)
+	}
+	return extents, nil
+}
+
+// destination is what the extents of one upload have in common.
+type destination struct {
+	set    int
+	dataID DataID
+	owner  []byte
+}
+
+// reencodeExtent copies original to a new extent whose data shard count suits
+// the disks now available. Each failed attempt excludes at least one more disk.
+func (s *Service) reencodeExtent(ctx context.Context, target destination, original Extent) (Extent, error) {
+	s.counters.reencoded.Add(1)
+	for attemptCount := 1; ; attemptCount++ {
+		e, err := s.copyExtent(ctx, target, original)
+		if !errors.Is(err, ErrNotDurable) {
+			return e, err
+		}
+		s.Discard(target.set, []Extent{e})
+		if attemptCount > s.geometry.ParityCount {
+			return Extent{}, fmt.Errorf("re-encode %v: disks failed in attemptCount=%d attempts: %w",
+				original, attemptCount, ErrUnavailable)
+		}
+	}
+}
+
+func (s *Service) copyExtent(ctx context.Context, target destination, original Extent) (Extent, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, writer := io.Pipe()
+	defer reader.CloseWithError(context.Canceled)
+	s.workers.Go(func() {
+		writer.CloseWithError(s.Read(ctx, target.set, []Extent{original}, 0, original.Size, writer))
+	})
+	source, err := newBodySource(reader, original.Size)
+	if err != nil {
+		return Extent{}, err
+	}
+	return s.writeExtent(ctx, target, source)
+}
+
+// bodySource reads a body one byte ahead, so that the last stripe is known to be
+// the last, and an error that the body reports at its end precedes the commit.
+type bodySource struct {
+	reader       *bufio.Reader
+	expectedSize int64 // negative if unknown
+	readSize     int64
+	atEnd        bool
+}
+
+func newBodySource(body io.Reader, size int64) (*bodySource, error) {
+	// bufio raises the size to its minimum, and passes larger reads through without a copy.
+	source := &bodySource{reader: bufio.NewReaderSize(body, 1), expectedSize: size}
+	_, err := source.fill(nil)
+	return source, err
+}
+
+// limitSize returns size, or the size of the rest of the body if that is known and smaller.
+func (b *bodySource) limitSize(size int) int {
+	if b.expectedSize < 0 {
+		return size
+	}
+	return int(min(int64(size), b.expectedSize-b.readSize))
+}
+
+// fill reads until output is full or the body ends. Unlike io.ReadFull, it
+// distinguishes the body's own io.ErrUnexpectedEOF from its end.
+func (b *bodySource) fill(output []byte) (size int, err error) {
+	for size < len(output) && err == nil {
+		var readSize int
+		readSize, err = b.reader.Read(output[size:])
+		size += readSize
+	}
+	if err == nil {
+		_, err = b.reader.Peek(1)
+	}
+	b.readSize += int64(size)
+	b.atEnd = err == io.EOF //nolint:errorlint // An error that wraps io.EOF is a failure.
+	switch {
+	case err != nil && !b.atEnd:
+		return 0, fmt.Errorf("read body at offset=%d: %w", b.readSize, err)
+	case b.atEnd && b.readSize < b.expectedSize:
+		return 0, fmt.Errorf("body has size=%d, expected %d: %w", b.readSize, b.expectedSize, io.ErrUnexpectedEOF)
+	case !b.atEnd && b.readSize == b.expectedSize:
+		return 0, fmt.Errorf("body exceeds its declared size=%d", b.expectedSize)
+	}
+	return size, nil
+}
