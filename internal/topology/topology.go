@@ -49,7 +49,7 @@ type Topology struct {
 // New assigns disks to sets round-robin and spreads the slots evenly over the
 // sets. A parityCount of 0 selects a quarter of the set size.
 func New(serverCount, disksPerServer, parityCount int, placementKey [16]byte) (*Topology, error) {
-	geometry, err := chooseGeometry(serverCount, disksPerServer, parityCount)
+	geometry, err := ChooseGeometry(serverCount, disksPerServer, parityCount)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,9 @@ func New(serverCount, disksPerServer, parityCount int, placementKey [16]byte) (*
 	return t, t.AssignSlots([]SlotRange{{LastSlot: SlotCount - 1, LastSet: len(t.Sets) - 1}})
 }
 
-func chooseGeometry(serverCount, disksPerServer, parityCount int) (Geometry, error) {
+// ChooseGeometry returns the set shape for a cluster, or an error that names
+// the nearest cluster that can form sets.
+func ChooseGeometry(serverCount, disksPerServer, parityCount int) (Geometry, error) {
 	if disksPerServer < 1 || disksPerServer > MaxDisksPerServer {
 		return Geometry{}, fmt.Errorf("%d disks per server cannot form sets: the count must be between 1 and %d",
 			disksPerServer, MaxDisksPerServer)

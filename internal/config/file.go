@@ -1,0 +1,110 @@
+// Package config reads, validates and writes cluster.yaml, the one file that
+// describes a cluster. docs/configuration.md is its reference.
+package config
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"skerry/internal/topology"
+)
+
+// FormatVersion is the configuration format that this release reads.
+const FormatVersion = 1
+
+// Defaults of optional fields.
+const (
+	DefaultS3Port       = 9000
+	DefaultRegion       = "us-east-1"
+	DefaultDrainTimeout = 30 * time.Second
+)
+
+// File is the content of cluster.yaml. A zero value selects the default.
+type File struct {
+	Version   int           `yaml:"version"`
+	ClusterID string        `yaml:"cluster_id"`
+	Servers   []ServerGroup `yaml:"servers"`
+	// BindAddress overrides the IP address on which both ports listen.
+	BindAddress string  `yaml:"bind_address,omitempty"`
+	S3          S3      `yaml:"s3,omitempty"`
+	Memory      Memory  `yaml:"memory,omitempty"`
+	Heal        Heal    `yaml:"heal,omitempty"`
+	Layout      Layout  `yaml:"layout"`
+	Secrets     Secrets `yaml:"secrets"`
+}
+
+// ServerGroup describes servers that differ only in their host.
+type ServerGroup struct {
+	Hosts    Patterns `yaml:"hosts,flow"`
+	S3Port   int      `yaml:"s3_port,omitempty"`
+	PeerPort int      `yaml:"peer_port,omitempty"`
+	Disks    Patterns `yaml:"disks,flow"`
+}
+
+// S3 configures the client listener.
+type S3 struct {
+	Region         string        `yaml:"region,omitempty"`
+	Domains        []string      `yaml:"domains,omitempty,flow"`
+	TLSCertificate string        `yaml:"tls_certificate,omitempty"`
+	TLSKey         string        `yaml:"tls_key,omitempty"`
+	AllowHTTP      bool          `yaml:"allow_http,omitempty"`
+	MaxConnections int           `yaml:"max_connections,omitempty"`
+	MaxRequests    int           `yaml:"max_requests,omitempty"`
+	DrainDelay     time.Duration `yaml:"drain_delay,omitempty"`
+	DrainTimeout   time.Duration `yaml:"drain_timeout,omitempty"`
+}
+
+// Memory bounds the caches and buffers of each server.
+type Memory struct {
+	ObjectCache    ByteSize `yaml:"object_cache,omitempty"`
+	IndexCache     ByteSize `yaml:"index_cache,omitempty"`
+	RequestBuffers ByteSize `yaml:"request_buffers,omitempty"`
+	StreamBuffers  ByteSize `yaml:"stream_buffers,omitempty"`
+}
+
+// Heal configures healing, sweeps and space reclamation.
+type Heal struct {
+	MinDutyCycle float64       `yaml:"min_duty_cycle,omitempty"`
+	MaxDutyCycle float64       `yaml:"max_duty_cycle,omitempty"`
+	SweepCycle   time.Duration `yaml:"sweep_cycle,omitempty"`
+	GarbageGrace time.Duration `yaml:"garbage_grace,omitempty"`
+	UploadExpiry time.Duration `yaml:"upload_expiry,omitempty"`
+	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
+}
+
+// Layout determines where each key is stored. It must not change once the
+// cluster holds data.
+type Layout struct {
+	Version      int                  `yaml:"version"`
+	Parity       int                  `yaml:"parity"`
+	PlacementKey string               `yaml:"placement_key"`
+	Slots        []topology.SlotRange `yaml:"slots,flow"`
+	// Checksum detects an edit that would make stored keys unreachable.
+	Checksum string `yaml:"checksum"`
+}
+
+// Secrets holds the peer secret and the root access key.
+type Secrets struct {
+	ClusterSecret string `yaml:"cluster_secret"`
+	AccessKey     string `yaml:"access_key"`
+	SecretKey     string `yaml:"secret_key"`
+}
+
+// ByteSize is a number of bytes, written as in "512MiB".
+type ByteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *ByteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil {
+		return err
+	}
+	if size > math.MaxInt64 {
+		return fmt.Errorf("size %q is too large", text)
+	}
+	*s = ByteSize(size)
+	return nil
+}
