@@ -112,7 +112,7 @@ func (t *Transport) serveConnection(conn *securedConn) {
 	if peer.connectCount.Load() > 1 {
 		t.options.Logger.Info("peer reconnected", "peer", peer.index)
 	}
-	s.close(s.readMessages(newFrameDecoder(conn.tls)))
+	s.close(s.readMessages(newFrameDecoder(conn.tls, &peer.receivedBytes)))
 	peer.recordError(context.Cause(s.ctx))
 	peer.detachSession()
 	s.calls.close()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"skerry/internal/buffer"
 )
@@ -88,13 +89,15 @@ func (m *inboundMessage) ownsBuffer() bool { return m.header.length < m.header.s
 // frameDecoder reassembles messages from a stream of frames. Each class has at
 // most one multi-frame message in progress, which bounds the decoder's memory.
 type frameDecoder struct {
-	source   io.Reader
-	buffered *bufio.Reader
-	partial  [ClassCount]inboundMessage
+	source     io.Reader
+	buffered   *bufio.Reader
+	partial    [ClassCount]inboundMessage
+	byteCounts *[ClassCount]atomic.Uint64
 }
 
-func newFrameDecoder(source io.Reader) *frameDecoder {
-	return &frameDecoder{source: source, buffered: bufio.NewReaderSize(source, maxFramePayload)}
+// newFrameDecoder returns a decoder that adds the size of each frame to byteCounts.
+func newFrameDecoder(source io.Reader, byteCounts *[ClassCount]atomic.Uint64) *frameDecoder {
+	return &frameDecoder{source: source, buffered: bufio.NewReaderSize(source, maxFramePayload), byteCounts: byteCounts}
 }
 
 // readMessage returns the next complete message.
@@ -108,6 +111,7 @@ func (d *frameDecoder) readMessage() (inboundMessage, error) {
 		if err != nil {
 			return inboundMessage{}, err
 		}
+		d.byteCounts[h.class].Add(uint64(headerSize + h.length))
 		if h.kind != kindContinuation && h.length == h.size {
 			body, err := d.borrowBytes(h.length)
 			return inboundMessage{h, body}, err

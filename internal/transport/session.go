@@ -71,7 +71,6 @@ func (s *session) readMessages(decoder *frameDecoder) error {
 		if err != nil {
 			return err
 		}
-		s.peer.receivedBytes[message.header.class].Add(uint64(headerSize + len(message.body)))
 		if message.ownsBuffer() {
 			s.dispatchOwned(message.header, message.body)
 		} else {

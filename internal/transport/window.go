@@ -10,10 +10,10 @@ const (
 	// targetQueueDelay is the standing queue above which the window shrinks.
 	targetQueueDelay = 4 * time.Millisecond
 	// creditsPerWindow is the number of credit requests per window of bytes.
-	creditsPerWindow = 2
+	creditsPerWindow = 4
 	// samplesPerRound is the number of round-trip samples per window adjustment.
 	// Their minimum reflects a standing queue but not CPU scheduling noise.
-	samplesPerRound = 6
+	samplesPerRound = 4
 
 	// A queue that never drains would become part of the base round trip and grow
 	// without limit. So all connections use minWindow for drainDuration at the
@@ -60,7 +60,7 @@ func (w *sendWindow) consume(byteCount int) {
 }
 
 func (w *sendWindow) needsCreditRequest() bool {
-	return w.unrequested >= w.getLimit()/creditsPerWindow
+	return w.unrequested >= max(w.getLimit()/creditsPerWindow, minWindow/2)
 }
 
 // takeCreditRequest returns the byte count of the credit request that is due, or 0.
@@ -85,8 +85,11 @@ func (w *sendWindow) release(byteCount int, roundTrip time.Duration, wallTime ti
 	w.inFlight = max(w.unrequested, w.inFlight-byteCount)
 	w.draining = time.Duration(wallTime.UnixNano())%drainPeriod < drainDuration
 	w.observeRoundTrip(roundTrip, wallTime)
-	w.roundMinimum = min(w.roundMinimum, roundTrip)
-	if w.sampleCount++; w.sampleCount < samplesPerRound {
+	// The first samples of a round were requested under the previous window size.
+	if w.sampleCount++; w.sampleCount > creditsPerWindow {
+		w.roundMinimum = min(w.roundMinimum, roundTrip)
+	}
+	if w.sampleCount < creditsPerWindow+samplesPerRound {
 		return
 	}
 
