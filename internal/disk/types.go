@@ -18,6 +18,7 @@ const (
 	MaxShardSize  = 4 << 20
 	MaxStateSize  = 16 << 20
 	MaxOwnerSize  = 4 << 10
+	MaxExtentSize = 64 << 30
 )
 
 var (

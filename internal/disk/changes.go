@@ -1,0 +1,162 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The change log has three sources: memory for recent changes, the segments, and the index for
+// the changes that were still current when their segment was compacted.
+
+// loggedChange is a Change and the log position just after its entry.
+type loggedChange struct {
+	Change
+	end uint64
+}
+
+func newLoggedChange(put *entry) loggedChange {
+	return loggedChange{Change{Key: put.key, Version: put.Version, Flags: put.Flags}, put.location.getEnd()}
+}
+
+func (e *entry) isChange() bool { return e.kind == kindPut && e.table == recordTable }
+
+// recentChanges holds every change in its span, which ends at the head of the change log.
+type recentChanges struct {
+	span
+	changes  []loggedChange
+	capacity int
+}
+
+func (r *recentChanges) add(change loggedChange) {
+	if len(r.changes) >= r.capacity {
+		droppedCount := (len(r.changes) + 1) / 2
+		r.start = r.changes[droppedCount-1].end
+		r.changes = slices.Delete(r.changes, 0, droppedCount)
+	}
+	r.changes, r.end = append(r.changes, change), change.end
+}
+
+// Head returns the end of the change log. Within a run, only Put advances it.
+func (s *Store) Head() Cursor {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Cursor{Run: s.runID, Position: s.changes.end}
+}
+
+// Resolve returns the position from which a reader at cursor continues: a crash may have cut off
+// the end of cursor.Run. ok is false if the run is unknown or later changes are not retained.
+func (s *Store) Resolve(cursor Cursor) (position uint64, ok bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	runEnd := s.changes.end
+	for _, candidate := range slices.Backward(s.history.runs) {
+		if candidate.id == cursor.Run {
+			position = min(cursor.Position, runEnd)
+			return position, position >= s.history.changeFloor
+		}
+		runEnd = candidate.start
+	}
+	return 0, false
+}
+
+// changePage collects the result of ReadChanges.
+type changePage struct {
+	changes []Change
+	next    uint64
+	limit   int
+}
+
+func (p *changePage) hasCapacity() bool { return len(p.changes) < p.limit }
+
+func (p *changePage) add(change loggedChange) (hasCapacity bool) {
+	p.changes, p.next = append(p.changes, change.Change), change.end
+	return p.hasCapacity()
+}
+
+// ReadChanges returns up to limit changes after a position, one per Put, whether durable or not.
+// It may omit versions that the Store no longer holds. At the end, next is Head().Position.
+func (s *Store) ReadChanges(after uint64, limit int) (changes []Change, next uint64, err error) {
+	page := changePage{next: after, limit: limit}
+	for isAtHead := false; !isAtHead && page.hasCapacity(); {
+		if isAtHead, err = s.extendPage(&page); err != nil {
+			return nil, after, fmt.Errorf("read changes after position=%d: %w", after, err)
+		}
+	}
+	return page.changes, page.next, nil
+}
+
+// extendPage adds changes from the source that holds page.next.
+func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
+	s.mutex.Lock()
+	if page.next < s.history.changeFloor || page.next > s.changes.end {
+		s.mutex.Unlock()
+		return false, ErrTrimmed
+	}
+	if page.next >= s.changes.start {
+		defer s.mutex.Unlock()
+		recent := s.changes.changes
+		recent = recent[sort.Search(len(recent), func(index int) bool { return recent[index].end > page.next }):]
+		recent = recent[:min(len(recent), page.limit-len(page.changes))]
+		page.changes = slices.Grow(page.changes, len(recent))
+		for _, change := range recent {
+			page.add(change)
+		}
+		return page.next == s.changes.end, s.Err()
+	}
+	source, bounds := s.log.findSegment(page.next), span{page.next, s.changes.start}
+	v, err := s.acquireViewLocked()
+	s.mutex.Unlock()
+	if err != nil {
+		return false, err
+	}
+	defer v.release()
+
+	if source.contains(bounds.start) {
+		bounds.end = min(bounds.end, source.end)
+		err = s.scanSegmentChanges(bounds, page.add)
+	} else {
+		bounds.end = min(bounds.end, source.start)
+		err = v.index.checkError(scanArchivedChanges(v.reader, bounds, page.add))
+	}
+	if err == nil && page.hasCapacity() {
+		page.next = bounds.end
+	}
+	return false, ignoreNotFound(err) // the index has the changes of a deleted segment
+}
+
+// scanSegmentChanges returns ErrTrimmed at damaged bytes, which may have held a change.
+func (s *Store) scanSegmentChanges(bounds span, visit func(loggedChange) bool) error {
+	isDamaged := false
+	err := s.scanEntries(bounds, func(e *entry) bool {
+		isDamaged = !e.kind.isValid()
+		return !isDamaged && (!e.isChange() || visit(newLoggedChange(e)))
+	})
+	if !isDamaged && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.history.changeFloor = max(s.history.changeFloor, bounds.end)
+	return ErrTrimmed
+}
+
+func scanArchivedChanges(reader pebble.Reader, bounds span, visit func(loggedChange) bool) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: encodeChangeKey(bounds.start + 1),
+		UpperBound: encodeChangeKey(bounds.end + 1),
+	})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		var change loggedChange
+		if change, err = decodeChange(iterator.Value()); err != nil || !visit(change) {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}

@@ -1,0 +1,127 @@
+package disk
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+type checkpointRequest struct {
+	discardsRecords bool
+	// obsolete lists compacted segments, which are deleted after the checkpoint.
+	obsolete []span
+	result   chan error
+}
+
+// requestCheckpoint returns when the index and the catalog reflect every earlier mutation.
+func (s *Store) requestCheckpoint(request checkpointRequest) error {
+	request.result = make(chan error, 1)
+	select {
+	case s.checkpointRequests <- request:
+	case <-s.device.stopped:
+	}
+	select {
+	case err := <-request.result:
+		return err
+	case <-s.device.stopped:
+		return s.Err()
+	}
+}
+
+// runCheckpointer is the only writer of the index and the catalog after Open.
+func (s *Store) runCheckpointer() {
+	timer := time.NewTimer(s.options.CheckpointInterval)
+	defer timer.Stop()
+	for {
+		request := checkpointRequest{result: make(chan error, 1)}
+		select {
+		case <-s.device.stopped:
+			return
+		case request = <-s.checkpointRequests:
+		case <-s.checkpointSignal:
+		case <-timer.C:
+		}
+		request.result <- s.writeCheckpoint(request)
+		timer.Reset(s.options.CheckpointInterval)
+		notify(s.compactionSignal)
+	}
+}
+
+// writeCheckpoint makes durable, in this order, the log, the index, the catalog and the deletion
+// of segments. Every error has taken the disk offline.
+func (s *Store) writeCheckpoint(request checkpointRequest) error {
+	s.mutex.Lock()
+	position := s.log.getEnd()
+	if position == s.summary.position && !request.discardsRecords && len(request.obsolete) == 0 {
+		s.mutex.Unlock()
+		return nil
+	}
+	if request.discardsRecords {
+		s.history.recordFloor = position
+		s.active = s.active.withoutRecords()
+	}
+	s.freezeOverlayLocked(position)
+	s.mutex.Unlock()
+
+	if err := s.syncTo(context.Background(), position); err != nil {
+		return err
+	}
+	if err := s.indexFrozenOverlay(); err != nil {
+		return err
+	}
+
+	s.mutex.Lock()
+	s.log.segments = slices.DeleteFunc(s.log.segments, func(candidate segment) bool {
+		return slices.Contains(request.obsolete, candidate.span)
+	})
+	for _, obsolete := range request.obsolete {
+		s.log.size -= obsolete.size()
+	}
+	updated := catalog{history: s.history, spans: s.log.listSpans(position)}
+	s.mutex.Unlock()
+	if err := s.writeCatalog(&updated); err != nil {
+		return err
+	}
+	for _, obsolete := range request.obsolete {
+		if err := s.removeFile(s.newSegment(obsolete).path); err != nil {
+			return err
+		}
+		s.device.reclaimedBytes.Add(uint64(obsolete.size()))
+	}
+	return nil
+}
+
+// freezeOverlayLocked starts a new overlay for the entries from position on.
+func (s *Store) freezeOverlayLocked(position uint64) {
+	s.frozen, s.active, s.activeStart = s.active, &overlay{}, position
+	select {
+	case <-s.checkpointSignal: // it referred to the frozen overlay
+	default:
+	}
+}
+
+// indexFrozenOverlay durably moves the frozen overlay, whose entries are durable, into the index.
+func (s *Store) indexFrozenOverlay() error {
+	s.mutex.Lock()
+	frozen, previous, recordFloor, spans := s.frozen, s.summary, s.history.recordFloor, s.log.listSpans(s.activeStart)
+	s.mutex.Unlock()
+
+	updated, err := s.index.applyOverlay(frozen, previous, spans, recordFloor)
+	if err = s.index.checkError(err); err != nil {
+		return err
+	}
+	s.publishSummary(updated)
+	return nil
+}
+
+// publishSummary atomically replaces the frozen overlay with the current state of the index.
+func (s *Store) publishSummary(current summary) {
+	created, indexBytes := s.index.newSnapshot(), s.index.db.Metrics().DiskSpaceUsage()
+	s.mutex.Lock()
+	previous := s.snapshot
+	s.snapshot, s.summary, s.indexBytes, s.frozen = created, current, indexBytes, &overlay{}
+	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)
+	s.history.changeFloor = max(s.history.changeFloor, current.changeFloor)
+	s.mutex.Unlock()
+	previous.release()
+}

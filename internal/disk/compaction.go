@@ -1,0 +1,138 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// maxCompactedSegments bounds the segments that share one checkpoint.
+	maxCompactedSegments = 32
+	// relocationSyncSize bounds the bytes that compaction adds to a client's commit group.
+	relocationSyncSize = 1 << 20
+	maxCachedLookups   = 16 << 10
+)
+
+// compactor reclaims log space. It copies to the end of the log whatever a replay of the remaining
+// segments needs to reproduce the index, and then has the segment deleted.
+type compactor struct {
+	store *Store
+	// lastActiveTime is when the change log, then at lastActiveHead, last advanced significantly.
+	lastActiveTime time.Time
+	lastActiveHead uint64
+	// unreadable holds the start positions of segments with read errors.
+	unreadable   map[uint64]bool
+	unsyncedSize int
+}
+
+func (s *Store) runCompactor() {
+	c := compactor{store: s, lastActiveHead: s.Head().Position, unreadable: map[uint64]bool{}}
+	for {
+		select {
+		case <-s.device.stopped:
+			return
+		case <-s.compactionSignal:
+		}
+		if err := c.compactSegments(c.selectSegments()); err != nil && s.Err() == nil {
+			s.options.Logger.Warn("log compaction failed", "error", err)
+		}
+	}
+}
+
+// computeGarbageLimit returns the garbage, in bytes, above which compaction starts. It is higher
+// under writes, because a segment that waits has fewer live entries to copy.
+func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
+	s, segmentSize := c.store, c.store.options.SegmentSize
+	if head := s.Head().Position; int64(head-c.lastActiveHead) > segmentSize/8 {
+		c.lastActiveHead, c.lastActiveTime = head, time.Now()
+	}
+	switch {
+	case s.space.isLow():
+		return retainedBytes/50 + segmentSize/32
+	case time.Since(c.lastActiveTime) < s.options.CheckpointInterval:
+		return retainedBytes/4 + 4*segmentSize
+	default:
+		return retainedBytes/10 + segmentSize/8
+	}
+}
+
+// selectSegments returns the segments with the highest share of garbage.
+func (c *compactor) selectSegments() []span {
+	s := c.store
+	s.mutex.Lock()
+	candidates := slices.DeleteFunc(slices.Clone(s.summary.usage), func(usage segmentUsage) bool {
+		// The usage of a segment that has grown significantly since the checkpoint is unknown.
+		current := s.log.findSegment(usage.start)
+		return usage.size() == 0 || current.start != usage.start || current.size() > usage.size()+usage.size()/8 ||
+			c.unreadable[usage.start]
+	})
+	s.mutex.Unlock()
+
+	var retainedBytes, garbageBytes, removalBytes int64
+	for _, usage := range candidates {
+		retainedBytes += usage.getRetainedBytes()
+		garbageBytes += usage.getGarbageBytes()
+		removalBytes += usage.removalBytes
+	}
+	limit := c.computeGarbageLimit(retainedBytes)
+	// Only the oldest segment can drop its removals, so an excess of them selects in log order.
+	inLogOrder := garbageBytes <= limit
+	if inLogOrder && removalBytes <= limit {
+		return nil
+	}
+	if !inLogOrder {
+		slices.SortStableFunc(candidates, func(a, b segmentUsage) int {
+			return cmp.Compare(b.getGarbageBytes()*a.size(), a.getGarbageBytes()*b.size())
+		})
+	}
+	var selected []span
+	budget := min(s.space.getAvailable(true), max(s.space.reserve.Load()/4, s.space.getAvailable(false)/2))
+	for _, usage := range candidates[:min(len(candidates), maxCompactedSegments)] {
+		if budget -= usage.getRetainedBytes(); budget < 0 && usage.getRetainedBytes() > 0 {
+			break
+		}
+		selected = append(selected, usage.span)
+		if garbageBytes -= usage.getGarbageBytes(); !inLogOrder && garbageBytes <= limit*3/4 {
+			break
+		}
+	}
+	return selected
+}
+
+func (c *compactor) compactSegments(selected []span) error {
+	s := c.store
+	var obsolete []span
+	var err error
+	for _, bounds := range selected {
+		s.mutex.Lock()
+		if s.log.getActiveSegment().start == bounds.start {
+			s.sealSegmentLocked()
+		}
+		job := segmentCompaction{compactor: c, source: s.log.findSegment(bounds.start).span, lookups: map[string][]Record{}}
+		job.isOldest = !slices.ContainsFunc(s.log.segments, func(other segment) bool {
+			return other.start < bounds.start && !slices.Contains(obsolete, other.span)
+		})
+		s.mutex.Unlock()
+		if err = job.copyEntries(); err != nil {
+			c.unreadable[bounds.start] = errors.Is(err, ErrCorrupt)
+			break
+		}
+		obsolete = append(obsolete, job.source)
+	}
+	if len(obsolete) == 0 {
+		return err
+	}
+	return errors.Join(err, s.requestCheckpoint(checkpointRequest{obsolete: obsolete}))
+}
+
+// limitUnsyncedSize waits for fsync after every relocationSyncSize bytes.
+func (c *compactor) limitUnsyncedSize(appended location) error {
+	if c.unsyncedSize += int(appended.size); c.unsyncedSize < relocationSyncSize {
+		return nil
+	}
+	c.unsyncedSize = 0
+	return c.store.Sync(context.Background())
+}

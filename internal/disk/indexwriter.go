@@ -1,0 +1,152 @@
+package disk
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The index retains one archived change per recordsPerArchivedChange records, and at least
+// minArchivedChanges. Beyond that, comparing indexes costs about as much as following changes.
+const (
+	minArchivedChanges       = 32 << 10
+	recordsPerArchivedChange = 4
+	typicalIndexRowSize      = 192
+)
+
+// indexWriter builds the batch of one checkpoint.
+type indexWriter struct {
+	db      *pebble.DB
+	batch   *pebble.Batch
+	summary summary
+	// key, value and records are reused between rows.
+	key, value []byte
+	records    []Record
+}
+
+// applyOverlay writes changes as one atomic, sorted batch and flushes it. spans describes the log
+// up to the last entry of changes.
+func (x *index) applyOverlay(changes *overlay, previous summary, spans []span, recordFloor uint64) (summary, error) {
+	w := indexWriter{db: x.db, batch: x.db.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous}
+	w.summary.position, w.summary.recordFloor = spans[len(spans)-1].end, recordFloor
+	w.summary.usage = make([]segmentUsage, len(spans))
+	for index, bounds := range spans {
+		if usage := previous.findUsage(bounds.start); usage != nil {
+			w.summary.usage[index] = *usage
+		}
+		w.summary.usage[index].span = bounds
+	}
+	for _, removal := range changes.removals {
+		w.summary.findUsage(removal.position).removalBytes += int64(removal.size)
+	}
+	err := w.commitBatch(changes, recordFloor > previous.recordFloor)
+	return w.summary, errors.Join(err, w.batch.Close())
+}
+
+func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error {
+	if err := w.trimArchivedChanges(); err != nil {
+		return err
+	}
+	if err := w.archiveChanges(changes.archivedChanges); err != nil {
+		return err
+	}
+	if discardsRecords {
+		if err := w.discardRecords(); err != nil {
+			return err
+		}
+	}
+	if err := w.mergeTables(changes); err != nil {
+		return err
+	}
+	if err := w.batch.Set([]byte{summaryPrefix}, w.summary.encode(), nil); err != nil {
+		return err
+	}
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return w.db.Flush()
+}
+
+// discardRecords requires that either the overlay or the index has no records.
+func (w *indexWriter) discardRecords() error {
+	w.summary.recordCount = 0
+	for index := range w.summary.usage {
+		w.summary.usage[index].liveBytes[recordTable] = 0
+	}
+	return w.batch.DeleteRange(appendIndexKey(nil, recordTable, ""), appendIndexKey(nil, recordTable+1, ""), nil)
+}
+
+func (w *indexWriter) mergeTables(changes *overlay) error {
+	iterator, err := w.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	for t := table(0); t < tableCount && err == nil; t++ {
+		changes.tables[t].sorted.Scan(func(key string, change *delta) bool {
+			err = w.mergeKey(iterator, t, key, change.operations)
+			return err == nil
+		})
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// mergeKey reads the previous row, because it names the log entries that become garbage.
+func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t table, key string, operations []operation) error {
+	w.key, w.records = appendIndexKey(w.key[:0], t, key), w.records[:0]
+	var err error
+	existed := iterator.SeekPrefixGE(w.key)
+	if existed {
+		w.records, err = decodeIndexValue(w.records, iterator.Value())
+	}
+	if err = errors.Join(err, iterator.Error()); err != nil {
+		return err
+	}
+	w.summary.accountRecords(t, w.records, -1)
+	w.records = applyOperations(w.records, operations)
+	w.summary.accountRecords(t, w.records, 1)
+	switch {
+	case len(w.records) > 0:
+		w.value = appendIndexValue(w.value[:0], w.records)
+		return w.batch.Set(w.key, w.value, nil)
+	case existed:
+		return w.batch.Delete(w.key, nil)
+	default:
+		return nil
+	}
+}
+
+func (w *indexWriter) archiveChanges(changes []loggedChange) error {
+	for _, change := range changes {
+		if change.end <= w.summary.changeFloor {
+			continue
+		}
+		w.summary.archivedChangeCount++
+		w.value = appendChange(w.value[:0], change)
+		if err := w.batch.Set(encodeChangeKey(change.end), w.value, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *indexWriter) trimArchivedChanges() error {
+	limit := max(minArchivedChanges, w.summary.recordCount/recordsPerArchivedChange)
+	excessCount := w.summary.archivedChangeCount - limit
+	if excessCount <= 0 {
+		return nil
+	}
+	w.summary.archivedChangeCount = limit
+	err := scanArchivedChanges(w.db, span{w.summary.changeFloor, w.summary.position}, func(change loggedChange) bool {
+		w.summary.changeFloor = change.end
+		excessCount--
+		return excessCount > 0
+	})
+	if err != nil {
+		return err
+	}
+	if excessCount > 0 {
+		// Repeating an interrupted compaction counts its changes twice.
+		w.summary.archivedChangeCount = 0
+	}
+	return w.batch.DeleteRange(encodeChangeKey(0), encodeChangeKey(w.summary.changeFloor+1), nil)
+}

@@ -1,3 +1,0 @@
-package disk
-
-type location struct{}

@@ -1,0 +1,48 @@
+package disk
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configures a Store. Only Directory is required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Cache is the index block cache, shared by a server's disks. Default: 8 MiB, private.
+	Cache  *pebble.Cache
+	Logger *slog.Logger
+	// SegmentSize is the segment size of a small log, in bytes. Segments grow with the log, up
+	// to 32 times this size. Default: 8 MiB.
+	SegmentSize int64
+	// A checkpoint moves the overlay into the index after CheckpointKeyCount changed keys (default
+	// 32,768), CheckpointBytes of log (128 MiB) or CheckpointInterval (10 s), whichever is first.
+	CheckpointKeyCount int
+	CheckpointBytes    int64
+	CheckpointInterval time.Duration
+	// MaxPendingBytes bounds the shard bytes that wait for fsync. Default: 64 MiB.
+	MaxPendingBytes int64
+	// ReserveBytes is the free space that new shards cannot use. Default: 2% of the filesystem,
+	// between 16 MiB and 4 GiB, and at most a quarter of it.
+	ReserveBytes int64
+	// IOTimeout is the duration of one system call that takes the disk offline. Default: 20 s.
+	IOTimeout time.Duration
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler)).With("directory", o.Directory)
+	o.SegmentSize = cmp.Or(o.SegmentSize, 8<<20)
+	o.CheckpointKeyCount = cmp.Or(o.CheckpointKeyCount, 32<<10)
+	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 128<<20)
+	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 10*time.Second)
+	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
+	o.IOTimeout = cmp.Or(o.IOTimeout, 20*time.Second)
+	return o
+}

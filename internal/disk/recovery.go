@@ -1,0 +1,190 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+)
+
+const maxRetainedRuns = 64
+
+// recovery is the state of Open.
+type recovery struct {
+	*Store
+	catalog catalog
+}
+
+// recoverDirectory brings the index up to date with the log and starts a new run.
+func (s *Store) recoverDirectory() error {
+	r := &recovery{Store: s}
+	for _, step := range []func() error{
+		r.measureSpace, r.repairIdentity, r.loadCatalog, r.loadSegments, r.loadIndex,
+		r.discardTornTail, r.replayLog, r.recoverState, r.startRun,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportLoss durably notes that a record may have been lost, before a repair removes the evidence.
+func (r *recovery) reportLoss(cause error) error {
+	if !r.catalog.lossDetected {
+		r.options.Logger.Error("disk may have lost records and must be compared with its peers", "cause", cause)
+	}
+	r.catalog.lossDetected = true
+	return r.writeCatalog(&r.catalog)
+}
+
+// reportMissingLog is reportLoss for log bytes to which the index may still refer.
+func (r *recovery) reportMissingLog(cause error) error {
+	r.catalog.rebuildingIndex = true
+	return r.reportLoss(cause)
+}
+
+func (r *recovery) repairIdentity() error {
+	path, body := r.resolvePath(identityFile), r.label.encode()
+	data, err := readFile(r.device.fs, path)
+	if err != nil || bytes.Equal(data, encodeMetafile(body)) {
+		return err
+	}
+	return writeMetafile(r.device.fs, path, body)
+}
+
+func (r *recovery) loadCatalog() error {
+	body, err := readMetafile(r.device.fs, r.resolvePath(catalogFile))
+	if err == nil {
+		r.catalog, err = decodeCatalog(body)
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		r.catalog = catalog{spans: []span{{}}}
+		return r.reportMissingLog(fmt.Errorf("read catalog: %w", err))
+	}
+	r.history = r.catalog.history
+	return err
+}
+
+// loadIndex opens the index, or replaces it with an empty one if it cannot be trusted.
+func (r *recovery) loadIndex() error {
+	cause := r.openVerifiedIndex()
+	if cause == nil || r.Err() != nil {
+		return r.Err()
+	}
+	r.options.Logger.Warn("rebuilding the index from the log", "cause", cause)
+	r.closeIndex()
+	r.catalog.rebuildingIndex = true
+	if err := r.writeCatalog(&r.catalog); err != nil {
+		return err
+	}
+	if r.history.logIncomplete || errors.Is(cause, errLogTruncated) {
+		if err := r.reportLoss(fmt.Errorf("the log does not reproduce the index: %w", cause)); err != nil {
+			return err
+		}
+	}
+	path := r.resolvePath(indexDirectory)
+	if err := r.device.fs.RemoveAll(path); err != nil {
+		return err
+	}
+	if err := createDirectories(r.device.fs, path); err != nil {
+		return err
+	}
+	var err error
+	if r.index, err = r.openIndex(); err == nil {
+		r.publishSummary(summary{recordFloor: r.history.recordFloor})
+	}
+	return err
+}
+
+var errLogTruncated = errors.New("log is truncated")
+
+func (r *recovery) openVerifiedIndex() error {
+	_, err := r.device.fs.Stat(r.resolvePath(indexDamagedFile))
+	if err == nil || r.catalog.rebuildingIndex {
+		return ErrDamaged
+	}
+	if r.index, err = r.openIndex(); err != nil {
+		return err
+	}
+	value, err := getValue(r.index.db, []byte{summaryPrefix})
+	if err != nil {
+		return err
+	}
+	stored, err := decodeSummary(value)
+	switch {
+	case err != nil:
+		return err
+	case stored.position < r.catalog.getEnd():
+		// Pebble treats a damaged MANIFEST record as the end of the file.
+		return fmt.Errorf("index ends at position=%d, expected at least %d", stored.position, r.catalog.getEnd())
+	case stored.position > r.log.getEnd():
+		return fmt.Errorf("%w at position=%d, expected at least %d", errLogTruncated, r.log.getEnd(), stored.position)
+	}
+	r.publishSummary(stored)
+	return nil
+}
+
+// replayLog moves the entries after the index's position into the index.
+func (r *recovery) replayLog() error {
+	start := r.summary.position
+	for _, source := range r.log.segments {
+		var replayErr error
+		scanErr := r.scanEntries(span{max(start, source.start), source.end}, func(e *entry) bool {
+			replayErr = r.replayEntry(e)
+			return replayErr == nil
+		})
+		if errors.Is(scanErr, ErrCorrupt) {
+			scanErr = r.reportLoss(scanErr)
+		}
+		if err := errors.Join(scanErr, replayErr); err != nil {
+			return err
+		}
+	}
+	if r.activeStart = r.summary.position; r.activeStart == r.log.getEnd() {
+		return nil
+	}
+	r.freezeOverlayLocked(r.log.getEnd())
+	return r.indexFrozenOverlay()
+}
+
+func (r *recovery) replayEntry(e *entry) error {
+	if !e.kind.isValid() && !r.catalog.lossDetected {
+		return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.location.position, e.location.size))
+	}
+	if !e.kind.isValid() || r.history.isDiscarded(e) {
+		return nil
+	}
+	e.Header = bytes.Clone(e.Header)
+	if r.active.add(e); r.active.keyCount < 2*maxCheckpointBacklog*r.options.CheckpointKeyCount {
+		return nil
+	}
+	r.freezeOverlayLocked(e.location.getEnd())
+	return r.indexFrozenOverlay()
+}
+
+func (r *recovery) recoverState() error {
+	if r.catalog.lossDetected {
+		return nil
+	}
+	err := r.loadState(r.history.stateFloor)
+	if errors.Is(err, ErrCorrupt) {
+		return r.reportLoss(err)
+	}
+	return err
+}
+
+// startRun commits all decisions of the recovery with one catalog.
+func (r *recovery) startRun() error {
+	end := r.log.getEnd()
+	if r.catalog.rebuildingIndex {
+		r.history.changeFloor, r.history.logIncomplete = end, false
+	}
+	if r.catalog.lossDetected {
+		clear(r.state)
+		r.history.stateFloor, r.history.changeFloor, r.history.runs = end, end, nil
+	}
+	r.history.runs = append(r.history.runs[max(0, len(r.history.runs)+1-maxRetainedRuns):], run{id: r.runID, start: end})
+	r.changes = recentChanges{span: span{end, end}, capacity: r.options.CheckpointKeyCount}
+	return r.writeCatalog(&catalog{history: r.history, spans: r.log.listSpans(end)})
+}

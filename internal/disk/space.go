@@ -1,0 +1,98 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	minDefaultReserve = 16 << 20
+	maxDefaultReserve = 4 << 30
+	// maxMetadataReserve bounds the part of the reserve that only the index and catalog may use.
+	maxMetadataReserve = 32 << 20
+	maxBallastSize     = 256 << 20
+)
+
+// space estimates the filesystem's free bytes between two measurements.
+type space struct{ capacity, free, reserve atomic.Int64 }
+
+// getAvailable returns the bytes that the log and extent files may still consume.
+func (s *space) getAvailable(mayUseReserve bool) int64 {
+	if mayUseReserve {
+		return s.free.Load() - min(s.reserve.Load()/8, maxMetadataReserve)
+	}
+	return s.free.Load() - s.reserve.Load()
+}
+
+func (s *space) allocate(size int, mayUseReserve bool) error {
+	if s.getAvailable(mayUseReserve) < int64(size) {
+		return ErrFull
+	}
+	s.free.Add(-int64(size))
+	return nil
+}
+
+func (s *space) isLow() bool { return s.free.Load() < 2*s.reserve.Load() }
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// measureSpace refreshes s.space. A filesystem that reports no usage has no limit.
+func (s *Store) measureSpace() error {
+	usage, err := s.device.fs.GetDiskUsage(s.options.Directory)
+	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
+		s.space.free.Store(math.MaxInt64)
+		s.space.reserve.Store(maxDefaultReserve)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	capacity := int64(usage.TotalBytes)
+	defaultReserve := min(max(capacity/50, minDefaultReserve), maxDefaultReserve, capacity/4)
+	s.space.capacity.Store(capacity)
+	s.space.reserve.Store(cmp.Or(s.options.ReserveBytes, defaultReserve))
+	s.mutex.Lock()
+	s.space.free.Store(int64(usage.AvailBytes) - s.log.getPendingSize())
+	s.mutex.Unlock()
+	return s.adjustBallast()
+}
+
+// adjustBallast keeps part of the reserve in a preallocated file, and frees it when another
+// program has filled the filesystem. Only a filesystem's root directory has a ballast, because
+// directories that share a filesystem would multiply it.
+func (s *Store) adjustBallast() error {
+	fs, path := s.device.fs, s.resolvePath(ballastFile)
+	size := min(s.space.reserve.Load()/2, maxBallastSize)
+	if s.space.free.Load() < size {
+		s.isBallastSettled = false
+		return ignoreNotExist(fs.Remove(path))
+	}
+	if s.isBallastSettled || s.space.isLow() {
+		return nil
+	}
+	s.isBallastSettled = true
+	if !isMountPoint(fs, s.options.Directory) {
+		return nil
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := file.Preallocate(0, size); err != nil {
+		s.options.Logger.Warn("cannot preallocate the ballast file", "size", size, "error", err)
+	}
+	return file.Close()
+}
+
+func isMountPoint(fs vfs.FS, directory string) bool {
+	info, err := fs.Stat(directory)
+	parentInfo, parentErr := fs.Stat(directory + "/..")
+	return err == nil && parentErr == nil && info.DeviceID() != parentInfo.DeviceID()
+}

@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// movingAverage smooths durations. Concurrent observations may overwrite each other.
+type movingAverage struct{ nanoseconds atomic.Int64 }
+
+func (a *movingAverage) observeSince(start time.Time) {
+	const sampleCount = 16
+	previous := a.nanoseconds.Load()
+	a.nanoseconds.Store(previous + (int64(time.Since(start))-previous)/sampleCount)
+}
+
+type counters struct {
+	reads, readBytes, indexReads atomic.Uint64
+	writes, writtenBytes, fsyncs atomic.Uint64
+	corruptCount, reclaimedBytes atomic.Uint64
+	readLatency, fsyncLatency    movingAverage
+}
+
+// Stats does no I/O. RecordCount and UsedBytes lag by up to Options.CheckpointInterval.
+func (s *Store) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d := s.device
+	stats := Stats{
+		CapacityBytes:  uint64(s.space.capacity.Load()),
+		UsedBytes:      uint64(s.log.size+s.summary.extentFileBytes) + s.indexBytes,
+		RecordCount:    uint64(max(s.summary.recordCount, int64(len(s.active.tables[recordTable].byKey)))),
+		Reads:          d.reads.Load(),
+		ReadBytes:      d.readBytes.Load(),
+		IndexReads:     d.indexReads.Load(),
+		Writes:         d.writes.Load(),
+		WrittenBytes:   d.writtenBytes.Load(),
+		Fsyncs:         d.fsyncs.Load(),
+		ReadLatency:    time.Duration(d.readLatency.nanoseconds.Load()),
+		FsyncLatency:   time.Duration(d.fsyncLatency.nanoseconds.Load()),
+		CorruptCount:   d.corruptCount.Load(),
+		ReclaimedBytes: d.reclaimedBytes.Load(),
+	}
+	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
+	return stats
+}

@@ -1,0 +1,202 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+)
+
+// healthCheckInterval is the period of checking the identity file and the free space.
+const healthCheckInterval = time.Second
+
+// Store is the storage engine of one disk. It is safe for concurrent use.
+type Store struct {
+	options Options
+	label   label
+	runID   uint64
+	device  *device
+	index   *index
+	handles handleCache
+	space   space
+	// isBallastSettled is set if the ballast file needs no allocation. Only measureSpace uses it.
+	isBallastSettled bool
+
+	commitSignal, checkpointSignal, compactionSignal chan struct{}
+	checkpointRequests                               chan checkpointRequest
+	// released is closed when all files are closed and the directory is unlocked.
+	released chan struct{}
+
+	// mutex protects the following fields. It is never held during I/O.
+	mutex     sync.Mutex
+	log       logState
+	waiters   []waiter
+	lazyTimer *time.Timer
+	changes   recentChanges
+	history   history
+	state     map[string][]byte
+	// The current records are snapshot, then frozen (which a checkpoint is moving into the index),
+	// then active (the entries from activeStart on).
+	snapshot       *snapshot
+	frozen, active *overlay
+	activeStart    uint64
+	summary        summary
+	indexBytes     uint64
+}
+
+// Open recovers the formatted directory and starts a new run. It rebuilds a damaged index from
+// the log. If any record may have been lost, it durably deletes all state values.
+func Open(options Options) (*Store, error) {
+	options = options.withDefaults()
+	d := newDevice(options.FS)
+	s := &Store{
+		options:            options,
+		runID:              rand.Uint64() | 1,
+		device:             d,
+		handles:            handleCache{fs: d.fs, handles: map[string]*handle{}},
+		commitSignal:       make(chan struct{}, 1),
+		checkpointSignal:   make(chan struct{}, 1),
+		compactionSignal:   make(chan struct{}, 1),
+		checkpointRequests: make(chan checkpointRequest),
+		released:           make(chan struct{}),
+		state:              map[string][]byte{},
+		active:             &overlay{},
+	}
+	ready := make(chan struct{})
+	go d.runWatchdog(options.IOTimeout, s.released)
+	go func() {
+		defer close(s.released)
+		_ = d.stop(s.run(ready))
+	}()
+	select {
+	case <-ready:
+		return s, nil
+	case <-d.stopped:
+		return nil, errors.Join(s.Err(), s.waitUntilReleased())
+	}
+}
+
+// run owns the Store's files and goroutines. It has a goroutine of its own, so that neither Open
+// nor Close waits for a hung system call.
+func (s *Store) run(ready chan<- struct{}) error {
+	fs := s.device.fs
+	var err error
+	if s.label, err = readLabel(fs, s.options.Directory); err != nil {
+		return err
+	}
+	if err := createDirectories(fs, listSubdirectories(fs, s.options.Directory)...); err != nil {
+		return err
+	}
+	lock, err := fs.Lock(s.resolvePath(lockFile))
+	if err != nil {
+		return fmt.Errorf("lock directory=%q: %w", s.options.Directory, err)
+	}
+	var workers sync.WaitGroup
+	if s.device.runCritical("recover", s.recoverDirectory) == nil {
+		for _, worker := range []func(){s.runCommitter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.removeOrphanedFiles} {
+			workers.Go(worker)
+		}
+		close(ready)
+	}
+	<-s.device.stopped
+	s.failWaiters()
+	workers.Wait()
+	s.closeIndex()
+	s.handles.evictAll(true)
+	return errors.Join(s.Err(), lock.Close())
+}
+
+func (s *Store) failWaiters() {
+	s.mutex.Lock()
+	waiters := s.waiters
+	s.waiters = nil
+	if s.lazyTimer != nil {
+		s.lazyTimer.Stop()
+	}
+	s.mutex.Unlock()
+	for _, pending := range waiters {
+		pending.done(s.Err())
+	}
+}
+
+func (s *Store) closeIndex() {
+	if s.index != nil {
+		s.snapshot.release()
+		s.index.close()
+		s.index, s.snapshot = nil, nil
+	}
+}
+
+// Close makes earlier mutations durable, unless the disk is offline, and releases the directory.
+// It does not wait for a hung system call; the directory then stays locked until the call returns.
+func (s *Store) Close() error {
+	var err error
+	if s.Err() == nil {
+		err = s.requestCheckpoint(checkpointRequest{})
+	}
+	_ = s.device.stop(errClosed)
+	return errors.Join(err, s.waitUntilReleased())
+}
+
+func (s *Store) waitUntilReleased() error {
+	select {
+	case <-s.released:
+	case <-s.device.hung:
+	case <-time.After(s.options.IOTimeout):
+	}
+	select {
+	case <-s.released:
+		return nil
+	default:
+		return fmt.Errorf("directory=%q stays locked by an unfinished call: %w", s.options.Directory, os.ErrDeadlineExceeded)
+	}
+}
+
+// Identity returns the identity that Format stored.
+func (s *Store) Identity() Identity { return s.label.Identity }
+
+// Failed is closed when a fault takes the disk offline. The owner then closes the Store and may
+// open it again. Close alone does not close the channel.
+func (s *Store) Failed() <-chan struct{} { return s.device.failed }
+
+// Err returns nil while the Store is online, and afterwards ErrOffline with its cause.
+func (s *Store) Err() error { return s.device.getError() }
+
+func (s *Store) resolvePath(relativePath string) string {
+	return s.device.fs.PathJoin(s.options.Directory, relativePath)
+}
+
+func (s *Store) runHealthChecks() {
+	ticker := time.NewTicker(healthCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.device.stopped:
+			return
+		case <-ticker.C:
+			_ = s.device.runCritical("health check", s.checkHealth)
+		}
+	}
+}
+
+func (s *Store) checkHealth() error {
+	current, err := readLabel(s.device.fs, s.options.Directory)
+	if errors.Is(err, ErrUnformatted) {
+		return fmt.Errorf("directory was emptied or unmounted: %w", err)
+	}
+	if err != nil {
+		return err
+	}
+	if current != s.label {
+		return fmt.Errorf("directory=%q now holds another disk, identity=%+v", s.options.Directory, current.Identity)
+	}
+	for _, relativePath := range []string{lockFile, indexDirectory} {
+		if _, err := s.device.fs.Stat(s.resolvePath(relativePath)); err != nil {
+			return err
+		}
+	}
+	s.handles.evictAll(false) // an open handle would conceal the deletion of its file
+	return s.measureSpace()
+}
