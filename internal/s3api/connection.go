@@ -57,7 +57,8 @@ func (l *limitedListener) Close() error {
 // net/http splits a response at 4 KiB, and TLS writes each record separately.
 type connection struct {
 	net.Conn
-	releaseSlot func()
+	releaseSlot   func()
+	cancelContext context.CancelFunc // cancels the requests on this connection
 	// hasExplicitDeadline is true while a caller's write deadline overrides downloadStallTimeout.
 	hasExplicitDeadline atomic.Bool
 
@@ -71,6 +72,7 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		conn = tlsConn.NetConn()
 	}
+	ctx, conn.(*connection).cancelContext = context.WithCancel(ctx)
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
@@ -95,6 +97,10 @@ func (c *connection) endBatch() (err error) {
 		_, err = c.writeSocket(batch)
 	}
 	buffer.Put(batch)
+	if err != nil {
+		// net/http counted the batch as sent, and would reuse the connection.
+		_ = c.Conn.Close()
+	}
 	return err
 }
 

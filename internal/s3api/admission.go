@@ -1,0 +1,119 @@
+package s3api
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"skerry/internal/object"
+)
+
+// Admission control has three independent gates. A small request holds a slot
+// of the request gate only while the cluster works on it: its body is read
+// before, and its response is written after. A streamed transfer holds bytes of
+// the upload or download gate instead. Slow clients therefore cannot starve
+// small requests.
+const (
+	defaultMaxRequests      = 1024
+	defaultMaxBufferedBytes = 2 << 30
+
+	// maxSmallBytes is the largest body that needs no transfer gate. The
+	// connection limit bounds the memory of such bodies.
+	maxSmallBytes = object.MaxInlineBytes
+	// transferReservationBytes covers the buffers that one transfer holds outside
+	// the shared read-ahead and stripe budgets of package extent.
+	transferReservationBytes = 1 << 20
+
+	// A queue takes burstQueueFactor times the gate's concurrency for up to
+	// burstDuration, which outlasts a failover. A queue that has not drained by
+	// then indicates overload, where waiting only adds latency, so it shrinks to
+	// the concurrency divided by overloadQueueDivisor.
+	burstQueueFactor     = 4
+	burstDuration        = 3 * time.Second
+	overloadQueueDivisor = 4
+	// queueTimeout leaves time to execute within deltalake's 30-second timeout.
+	queueTimeout = 15 * time.Second
+)
+
+var errSlowDown = errors.New("the server is overloaded; reduce the request rate")
+
+// gate is a weighted FIFO semaphore with a bounded queue.
+type gate struct {
+	semaphore   *semaphore.Weighted
+	capacity    int64
+	concurrency int64 // number of typical holders that fit in capacity
+
+	used, queued atomic.Int64
+	queuedSince  atomic.Pointer[time.Time] // when the queue last became non-empty
+}
+
+func newGate(capacity, typicalWeight int64) *gate {
+	capacity = max(capacity, typicalWeight)
+	g := &gate{semaphore: semaphore.NewWeighted(capacity), capacity: capacity, concurrency: capacity / typicalWeight}
+	g.queuedSince.Store(new(time.Now()))
+	return g
+}
+
+// permit is a held share of a gate. The zero value holds nothing.
+type permit struct {
+	gate   *gate
+	weight int64
+}
+
+func (p *permit) release() {
+	if p.gate != nil {
+		p.gate.used.Add(-p.weight)
+		p.gate.semaphore.Release(p.weight)
+		p.gate = nil
+	}
+}
+
+func (g *gate) acquire(ctx context.Context, weight int64) (permit, error) {
+	weight = min(weight, g.capacity)
+	if !g.semaphore.TryAcquire(weight) && !g.waitInQueue(ctx, weight) {
+		return permit{}, errSlowDown
+	}
+	g.used.Add(weight)
+	return permit{g, weight}, nil
+}
+
+func (g *gate) waitInQueue(ctx context.Context, weight int64) (acquired bool) {
+	queueLength := g.queued.Add(1)
+	defer g.queued.Add(-1)
+	if queueLength == 1 {
+		g.queuedSince.Store(new(time.Now()))
+	}
+	maxLength := g.concurrency * burstQueueFactor
+	if time.Since(*g.queuedSince.Load()) > burstDuration {
+		maxLength = g.concurrency / overloadQueueDivisor
+	}
+	if queueLength > maxLength {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	return g.semaphore.Acquire(ctx, weight) == nil
+}
+
+// admit waits until the request may execute.
+func (r *request) admit() error {
+	size := r.http.ContentLength
+	if size < 0 || size > maxSmallBytes {
+		return r.enterGate(r.uploads, transferReservationBytes)
+	}
+	if err := r.body.prefetch(int(size)); err != nil {
+		return err
+	}
+	return r.enterGate(r.requests, 1)
+}
+
+// enterGate replaces the request's permit. Holding one permit at a time rules out deadlock.
+func (r *request) enterGate(g *gate, weight int64) (err error) {
+	r.permit.release()
+	r.observation.Bulk = g != r.requests
+	r.permit, err = g.acquire(r.ctx, weight)
+	return err
+}

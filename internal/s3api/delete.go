@@ -1,0 +1,85 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net/http"
+
+	"skerry/internal/object"
+)
+
+type deleteDocument struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []deleteTarget `xml:"Object"`
+}
+
+type deleteTarget struct {
+	Key, ETag              string
+	VersionID              string `xml:"VersionId"`
+	LastModifiedTime, Size string
+}
+
+type deleteOutcome struct {
+	Key       string
+	VersionID string `xml:"VersionId,omitempty"`
+	Code      string `xml:",omitempty"`
+	Message   string `xml:",omitempty"`
+}
+
+type deleteResult struct {
+	Deleted []deleteOutcome
+	Errors  []deleteOutcome `xml:"Error"`
+}
+
+func (r *request) deleteObject() error {
+	condition, err := parseWriteCondition(r.header)
+	if err != nil {
+		return err
+	}
+	return r.writeEmpty(http.StatusNoContent, r.objects.DeleteObject(r.ctx, r.bucket, r.key, condition))
+}
+
+func (r *request) deleteObjects() error {
+	var document deleteDocument
+	if err := readXML(r, &document); err != nil {
+		return err
+	}
+	if count := len(document.Objects); count == 0 || count > object.MaxPageEntries {
+		return fmt.Errorf("%w: %d objects, expected 1 to %d", errMalformedXML, count, object.MaxPageEntries)
+	}
+	var result deleteResult
+	addOutcome := func(target deleteTarget, err error) {
+		if err != nil {
+			failure := r.reportError(err)
+			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.code, failure.message})
+		} else if !document.Quiet {
+			result.Deleted = append(result.Deleted, deleteOutcome{Key: target.Key, VersionID: target.VersionID})
+		}
+	}
+	var validTargets []deleteTarget
+	var entries []object.DeleteEntry
+	for _, target := range document.Objects {
+		if err := target.validate(); err != nil {
+			addOutcome(target, err)
+			continue
+		}
+		validTargets = append(validTargets, target)
+		entries = append(entries, object.DeleteEntry{Key: target.Key, Condition: object.Condition{IfMatch: target.ETag}})
+	}
+	entryErrors, err := r.objects.DeleteObjects(r.ctx, r.bucket, entries)
+	if err != nil {
+		return err
+	}
+	for i, err := range entryErrors {
+		addOutcome(validTargets[i], err)
+	}
+	return writeXML(r, "DeleteResult", result)
+}
+
+func (t *deleteTarget) validate() error {
+	if t.LastModifiedTime != "" || t.Size != "" {
+		return newUnsupportedError("a delete condition on LastModifiedTime or Size")
+	}
+	return checkVersionID(t.VersionID)
+}

@@ -1,0 +1,160 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"skerry/internal/object"
+)
+
+func (r *request) getObject() error {
+	read, err := r.parseGetRequest()
+	if err != nil {
+		return err
+	}
+	result, err := r.objects.GetObject(r.ctx, read)
+	if read.Range != nil && (err == nil || errors.Is(err, object.ErrInvalidRange)) && !r.matchesIfRange(&result.Info) {
+		read.Range = nil
+		result, err = r.objects.GetObject(r.ctx, read)
+	}
+	if err != nil {
+		return r.handleReadError(&result.Info, err)
+	}
+	if result.Length > maxSmallBytes {
+		if err := r.enterGate(r.downloads, min(result.Length, transferReservationBytes)); err != nil {
+			return err
+		}
+	}
+	if r.bodyStatus, err = r.setObjectHeaders(&result); err != nil || result.Length == 0 {
+		return r.writeEmpty(r.bodyStatus, err)
+	}
+	return result.WriteBody(r.ctx, r)
+}
+
+func (r *request) headObject() error {
+	read, err := r.parseGetRequest()
+	if err != nil {
+		return err
+	}
+	result, err := r.objects.HeadObject(r.ctx, read)
+	if err != nil {
+		return r.handleReadError(&result.Info, err)
+	}
+	return r.writeEmpty(r.setObjectHeaders(&result))
+}
+
+func (r *request) parseGetRequest() (read object.GetRequest, err error) {
+	read = object.GetRequest{
+		Bucket:    r.bucket,
+		Key:       r.key,
+		Range:     parseRange(r.header.Get("Range")),
+		Condition: parseReadCondition(r.header, ""),
+	}
+	if !r.query.Has("partNumber") {
+		return read, nil
+	}
+	if read.Range != nil {
+		return read, fmt.Errorf("%w: Range and partNumber are mutually exclusive", object.ErrInvalidRequest)
+	}
+	read.PartNumber, err = r.parsePartNumber()
+	return read, err
+}
+
+// parseRange returns nil unless text is exactly one valid byte range. S3 ignores any other Range header.
+func parseRange(text string) *object.Range {
+	bounds, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasHyphen := strings.Cut(bounds, "-")
+	first, isFirstValid := parseRangeBound(firstText)
+	last, isLastValid := parseRangeBound(lastText)
+	if !hasUnit || !hasHyphen || !isFirstValid || !isLastValid || max(first, last) < 0 || 0 <= last && last < first {
+		return nil
+	}
+	return &object.Range{First: first, Last: last}
+}
+
+// parseRangeBound returns -1 for an empty bound and saturates on overflow.
+func parseRangeBound(text string) (bound int64, valid bool) {
+	if text == "" {
+		return -1, true
+	}
+	bound, _ = strconv.ParseInt(text, 10, 64)
+	return min(bound, math.MaxInt64-1), strings.Trim(text, "0123456789") == ""
+}
+
+// matchesIfRange reports whether a resumed download still refers to this version.
+func (r *request) matchesIfRange(info *object.Info) bool {
+	validator := r.header.Get("If-Range")
+	return validator == "" || validator == quoteETag(info.ETag) || validator == formatModTime(info)
+}
+
+func formatModTime(info *object.Info) string { return info.ModTime.UTC().Format(http.TimeFormat) }
+
+// handleReadError handles the failures whose response describes the object.
+func (r *request) handleReadError(info *object.Info, err error) error {
+	switch {
+	case errors.Is(err, object.ErrNotModified):
+		r.setValidatorHeaders(info)
+		r.setHeader("Cache-Control", info.CacheControl)
+		r.setHeader("Expires", info.Expires)
+		return r.writeEmpty(http.StatusNotModified, nil)
+	case errors.Is(err, object.ErrInvalidRange):
+		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
+	}
+	return err
+}
+
+func (r *request) setValidatorHeaders(info *object.Info) {
+	r.setHeader("ETag", quoteETag(info.ETag))
+	r.setHeader("Last-Modified", formatModTime(info))
+}
+
+func (r *request) setObjectHeaders(result *object.Object) (status int, err error) {
+	if err := r.setMetadataHeaders(result.Metadata); err != nil {
+		return 0, err
+	}
+	r.setValidatorHeaders(&result.Info)
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setHeader("Content-Length", strconv.FormatInt(result.Length, 10))
+	if result.PartCount > 0 && r.query.Has("partNumber") {
+		r.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(result.PartCount))
+	}
+	if strings.EqualFold(r.header.Get(checksumModeHeader), "ENABLED") {
+		r.setChecksumHeaders(result.BodyChecksum, result.Checksum.Type())
+	}
+	if r.header.Get("Authorization") == "" {
+		// A browser can open a presigned URL. A stored page must not run in the console's origin.
+		r.setHeader("Content-Security-Policy", "sandbox allow-scripts allow-downloads")
+		r.setHeader("X-Content-Type-Options", "nosniff")
+	}
+	if !result.Partial {
+		return http.StatusOK, nil
+	}
+	r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", result.Offset, result.Offset+result.Length-1, result.Size))
+	return http.StatusPartialContent, nil
+}
+
+func (r *request) setMetadataHeaders(metadata object.Metadata) error {
+	metadata.ContentType = cmp.Or(metadata.ContentType, defaultContentType)
+	for _, stored := range listStoredHeaders(&metadata) {
+		override := r.query.Get(stored.overrideParameter)
+		if override != "" {
+			if err := checkHeaderField(stored.overrideParameter, override); err != nil {
+				return err
+			}
+		}
+		r.setHeader(stored.name, cmp.Or(override, *stored.value))
+	}
+	for _, pair := range metadata.User {
+		// boto3 reports names as the header spells them, and an empty value is significant.
+		r.writer.Header()["x-amz-meta-"+pair.Name] = []string{pair.Value}
+	}
+	if len(metadata.Tags) > 0 {
+		r.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(metadata.Tags)))
+	}
+	return nil
+}

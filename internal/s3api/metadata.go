@@ -1,0 +1,120 @@
+package s3api
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"skerry/internal/object"
+)
+
+const defaultContentType = "binary/octet-stream"
+
+// storedHeader binds a standard header to its field of an object.Metadata.
+type storedHeader struct {
+	name              string
+	overrideParameter string // replaces the stored value in one response
+	value             *string
+}
+
+func listStoredHeaders(metadata *object.Metadata) [6]storedHeader {
+	return [...]storedHeader{
+		{"Content-Type", "response-content-type", &metadata.ContentType},
+		{"Content-Encoding", "response-content-encoding", &metadata.ContentEncoding},
+		{"Content-Disposition", "response-content-disposition", &metadata.ContentDisposition},
+		{"Content-Language", "response-content-language", &metadata.ContentLanguage},
+		{"Cache-Control", "response-cache-control", &metadata.CacheControl},
+		{"Expires", "response-expires", &metadata.Expires},
+	}
+}
+
+func parseMetadata(header http.Header) (metadata object.Metadata, err error) {
+	for _, stored := range listStoredHeaders(&metadata) {
+		*stored.value = strings.Join(header[stored.name], ",")
+	}
+	metadata.ContentEncoding = removeChunkedEncoding(metadata.ContentEncoding)
+	for name, values := range header {
+		name, isUser := strings.CutPrefix(name, "X-Amz-Meta-")
+		if !isUser {
+			continue
+		}
+		pair := object.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")}
+		// A presigned URL can carry text that is not valid in a response header.
+		if err := checkHeaderField("x-amz-meta-"+pair.Name, pair.Value); err != nil {
+			return metadata, err
+		}
+		metadata.User = append(metadata.User, pair)
+	}
+	sortPairs(metadata.User)
+	metadata.Tags, err = parseTaggingHeader(header.Get("X-Amz-Tagging"))
+	return metadata, err
+}
+
+func checkHeaderField(name, value string) error {
+	isInvalidInName := func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) }
+	isInvalidInValue := func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }
+	if strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(value, isInvalidInValue) {
+		return fmt.Errorf("%w: %q has a character that is not valid in an HTTP header", object.ErrInvalidArgument, name)
+	}
+	return nil
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
+func removeChunkedEncoding(encoding string) string {
+	if encoding == "" {
+		return ""
+	}
+	names := slices.DeleteFunc(strings.Split(encoding, ","), func(name string) bool {
+		return strings.EqualFold(strings.TrimSpace(name), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(names, ","))
+}
+
+func parseTaggingHeader(text string) (tags []object.Pair, err error) {
+	if text == "" {
+		return nil, nil
+	}
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: x-amz-tagging: %v", object.ErrInvalidArgument, err)
+	}
+	for name, values := range query {
+		for _, value := range values {
+			tags = append(tags, object.Pair{Name: name, Value: value})
+		}
+	}
+	sortPairs(tags)
+	return tags, nil
+}
+
+func sortPairs(pairs []object.Pair) {
+	slices.SortFunc(pairs, func(a, b object.Pair) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// parseReadCondition reads the conditional headers whose names start with
+// prefix. It ignores invalid dates, as HTTP requires.
+func parseReadCondition(header http.Header, prefix string) object.ReadCondition {
+	parseDate := func(name string) (date time.Time) {
+		if values := header[prefix+name]; values != nil {
+			date, _ = http.ParseTime(values[0])
+		}
+		return date
+	}
+	return object.ReadCondition{
+		IfMatch:           strings.Join(header[prefix+"If-Match"], ","),
+		IfNoneMatch:       strings.Join(header[prefix+"If-None-Match"], ","),
+		IfModifiedSince:   parseDate("If-Modified-Since"),
+		IfUnmodifiedSince: parseDate("If-Unmodified-Since"),
+	}
+}
+
+func parseWriteCondition(header http.Header) (object.Condition, error) {
+	parsed := parseReadCondition(header, "")
+	if !parsed.IfUnmodifiedSince.IsZero() || strings.Contains(parsed.IfMatch, ",") || strings.Contains(parsed.IfNoneMatch, ",") {
+		return object.Condition{}, newUnsupportedError("a write with If-Unmodified-Since or with a list of ETags")
+	}
+	return object.Condition{IfMatch: parsed.IfMatch, IfNoneMatch: parsed.IfNoneMatch}, nil
+}

@@ -1,0 +1,178 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"skerry/internal/object"
+)
+
+type createUploadResult struct {
+	Bucket, Key string
+	UploadID    string `xml:"UploadId"`
+}
+
+type completeDocument struct {
+	XMLName xml.Name `xml:"CompleteMultipartUpload"`
+	Parts   []struct {
+		PartNumber int
+		ETag       string
+		Others     []textElement `xml:",any"`
+	} `xml:"Part"`
+}
+
+type completeResult struct {
+	Location, Bucket, Key string
+	ETag                  xmlETag
+	Checksum              *textElement
+	ChecksumType          object.ChecksumType `xml:",omitempty"`
+}
+
+type uploadEntry struct {
+	Key               string
+	UploadID          string `xml:"UploadId"`
+	Initiator, Owner  *owner
+	StorageClass      string
+	Initiated         string              `xml:",omitempty"`
+	ChecksumAlgorithm string              `xml:",omitempty"`
+	ChecksumType      object.ChecksumType `xml:",omitempty"`
+}
+
+type listUploadsResult struct {
+	Bucket             string
+	KeyMarker          string
+	UploadIDMarker     string `xml:"UploadIdMarker"`
+	NextKeyMarker      string
+	NextUploadIDMarker string `xml:"NextUploadIdMarker"`
+	MaxUploads         int
+	listPage
+	Uploads []uploadEntry `xml:"Upload"`
+}
+
+func (r *request) getUploadRef() object.UploadRef {
+	return object.UploadRef{Bucket: r.bucket, Key: r.key, UploadID: r.query.Get("uploadId")}
+}
+
+func (r *request) createUpload() error {
+	metadata, metadataErr := parseMetadata(r.header)
+	algorithm, algorithmErr := parseAlgorithm(r.header.Get(checksumAlgorithmHeader))
+	checksumType, typeErr := r.parseChecksumType()
+	if err := cmp.Or(metadataErr, algorithmErr, typeErr); err != nil {
+		return err
+	}
+	upload, err := r.objects.CreateUpload(r.ctx, object.CreateUploadRequest{
+		Bucket: r.bucket, Key: r.key, Metadata: metadata, Algorithm: algorithm, ChecksumType: checksumType,
+	})
+	if err != nil {
+		return err
+	}
+	r.setHeader(checksumAlgorithmHeader, upload.Algorithm.String())
+	r.setHeader(checksumTypeHeader, string(upload.ChecksumType))
+	return writeXML(r, "InitiateMultipartUploadResult", createUploadResult(upload.UploadRef))
+}
+
+func (r *request) uploadPart() error {
+	partNumber, numberErr := r.parsePartNumber()
+	body, bodyErr := r.openBody()
+	if err := cmp.Or(numberErr, bodyErr); err != nil {
+		return err
+	}
+	part, err := r.objects.PutPart(r.ctx, r.getUploadRef(), partNumber, body)
+	if err != nil {
+		return err
+	}
+	r.writeUploadResult(part.ETag, part.Checksum, "")
+	return nil
+}
+
+// completeUpload sends nothing before the commit. S3 may answer 200 with an
+// error body, but samtools takes that for success.
+func (r *request) completeUpload() error {
+	const sizeHeader = "X-Amz-Mp-Object-Size"
+	size, sizeErr := parseCount(sizeHeader, r.header.Get(sizeHeader), -1)
+	condition, conditionErr := parseWriteCondition(r.header)
+	checksum, checksumErr := parseChecksumHeader(r.header)
+	checksumType, typeErr := r.parseChecksumType()
+	parts, partsErr := r.readCompletedParts()
+	if err := cmp.Or(sizeErr, conditionErr, checksumErr, typeErr, partsErr); err != nil {
+		return err
+	}
+	completion := object.CompleteRequest{
+		UploadRef: r.getUploadRef(), Parts: parts, Checksum: checksum, ChecksumType: checksumType, Condition: condition,
+	}
+	if size >= 0 {
+		completion.Size = new(int64(size))
+	}
+	info, err := r.objects.CompleteUpload(r.ctx, completion)
+	if err != nil {
+		return err
+	}
+	location := url.URL{Scheme: "http", Host: r.http.Host, Path: r.http.URL.Path}
+	if r.http.TLS != nil {
+		location.Scheme = "https"
+	}
+	return writeXML(r, "CompleteMultipartUploadResult", completeResult{
+		location.String(), r.bucket, r.key, newXMLETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type(),
+	})
+}
+
+func (r *request) readCompletedParts() ([]object.CompletedPart, error) {
+	// The checksum header of this operation describes the object, not the request body.
+	body, _, err := r.openPayload()
+	if err != nil {
+		return nil, err
+	}
+	var document completeDocument
+	if err := readXMLFrom(r, body, &document); err != nil {
+		return nil, err
+	}
+	parts := make([]object.CompletedPart, len(document.Parts))
+	for i, part := range document.Parts {
+		parts[i] = object.CompletedPart{Number: part.PartNumber, ETag: strings.TrimSpace(part.ETag)}
+		if parts[i].Checksum, err = parseChecksumElements(part.Others); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
+}
+
+func (r *request) abortUpload() error {
+	return r.writeEmpty(http.StatusNoContent, r.objects.AbortUpload(r.ctx, r.getUploadRef()))
+}
+
+func (r *request) listUploads() error {
+	page, limit, err := r.parseListArguments("max-uploads")
+	if err != nil {
+		return err
+	}
+	list := object.ListUploadsRequest{
+		Bucket: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"),
+		KeyMarker: r.query.Get("key-marker"), UploadIDMarker: r.query.Get("upload-id-marker"), Limit: limit,
+	}
+	listing, err := r.objects.ListUploads(r.ctx, list)
+	if err != nil {
+		return err
+	}
+	page.setResult(listing.Prefixes, listing.Truncated)
+	result := listUploadsResult{
+		Bucket: r.bucket, MaxUploads: limit, listPage: page,
+		KeyMarker: page.encodeKey(list.KeyMarker), UploadIDMarker: list.UploadIDMarker,
+		NextKeyMarker: page.encodeKey(listing.NextKeyMarker), NextUploadIDMarker: listing.NextUploadIDMarker,
+	}
+	for _, upload := range listing.Uploads {
+		entry := newUploadEntry(upload)
+		entry.Key, entry.Initiated = page.encodeKey(upload.Key), formatXMLTime(upload.Initiated)
+		result.Uploads = append(result.Uploads, entry)
+	}
+	return writeXML(r, "ListMultipartUploadsResult", result)
+}
+
+func newUploadEntry(upload object.Upload) uploadEntry {
+	return uploadEntry{
+		Key: upload.Key, UploadID: upload.UploadID, Initiator: newOwner(), Owner: newOwner(), StorageClass: standardStorageClass,
+		ChecksumAlgorithm: upload.Algorithm.String(), ChecksumType: upload.ChecksumType,
+	}
+}

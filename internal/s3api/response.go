@@ -1,0 +1,70 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+var errClientDisconnected = errors.New("the client stopped receiving the response")
+
+// setHeader sets a response header unless value is empty. It keeps the spelling
+// of name, because htslib looks for "ETag" and not for the canonical "Etag".
+func (r *request) setHeader(name, value string) {
+	if value == "" {
+		return
+	}
+	r.headerValues = append(r.headerValues, value)
+	end := len(r.headerValues)
+	r.writer.Header()[name] = r.headerValues[end-1 : end : end]
+}
+
+// writeHeader ends the work of a small request: what remains depends on the client.
+func (r *request) writeHeader(status int) {
+	if !r.observation.Bulk {
+		r.permit.release()
+	}
+	r.observation.Status = status
+	r.observation.FirstByte = time.Since(r.started)
+	r.setHeader("X-Amz-Request-Id", r.id)
+	r.writer.WriteHeader(status)
+}
+
+// writeEmpty sends status without a body if err is nil. It returns err.
+func (r *request) writeEmpty(status int, err error) error {
+	if err == nil {
+		r.writeHeader(status)
+	}
+	return err
+}
+
+func (r *request) writeEncodedXML(status int, encoded []byte) error {
+	r.setHeader("Content-Type", "application/xml")
+	r.setHeader("Content-Length", strconv.Itoa(len(encoded)))
+	r.bodyStatus = status
+	_, err := r.Write(encoded)
+	return err
+}
+
+// Write sends body bytes in one system call. The header, with bodyStatus, waits
+// for the first of them, so an earlier failure still gets an error response.
+func (r *request) Write(p []byte) (n int, err error) {
+	if r.observation.Status == 0 {
+		r.writeHeader(r.bodyStatus)
+	}
+	if r.connection == nil {
+		n, err = r.writer.Write(p)
+	} else {
+		r.connection.beginBatch()
+		n, err = r.writer.Write(p)
+		err = cmp.Or(err, http.NewResponseController(r.writer).Flush(), r.connection.endBatch())
+	}
+	r.observation.BytesSent += int64(n)
+	if err != nil {
+		return n, fmt.Errorf("%w: %v", errClientDisconnected, err)
+	}
+	return n, nil
+}

@@ -1,0 +1,69 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"skerry/internal/object"
+)
+
+type tag struct {
+	Name  string `xml:"Key"`
+	Value string
+}
+
+type taggingDocument struct {
+	XMLName xml.Name `xml:"Tagging"`
+	TagSet  struct{ Tag []tag }
+}
+
+func (r *request) getTagging() error {
+	tags, err := r.loadTags()
+	if err != nil {
+		return err
+	}
+	var document taggingDocument
+	for _, pair := range tags {
+		document.TagSet.Tag = append(document.TagSet.Tag, tag(pair))
+	}
+	return writeXML(r, "Tagging", document)
+}
+
+func (r *request) putTagging() error {
+	var document taggingDocument
+	if err := readXML(r, &document); err != nil {
+		return err
+	}
+	var tags []object.Pair
+	for _, element := range document.TagSet.Tag {
+		tags = append(tags, object.Pair(element))
+	}
+	status := http.StatusOK
+	if r.key == "" {
+		status = http.StatusNoContent
+	}
+	return r.writeEmpty(status, r.storeTags(tags))
+}
+
+func (r *request) deleteTagging() error {
+	return r.writeEmpty(http.StatusNoContent, r.storeTags(nil))
+}
+
+func (r *request) loadTags() ([]object.Pair, error) {
+	if r.key != "" {
+		info, err := r.objects.StatObject(r.ctx, r.bucket, r.key)
+		return info.Tags, err
+	}
+	tags, err := r.objects.GetBucketTags(r.ctx, r.bucket)
+	if err == nil && len(tags) == 0 {
+		return nil, newError(http.StatusNotFound, "NoSuchTagSet", "the bucket has no tags")
+	}
+	return tags, err
+}
+
+func (r *request) storeTags(tags []object.Pair) error {
+	if r.key != "" {
+		return r.objects.SetObjectTags(r.ctx, r.bucket, r.key, tags)
+	}
+	return r.objects.SetBucketTags(r.ctx, r.bucket, tags)
+}
