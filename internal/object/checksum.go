@@ -1,7 +1,7 @@
 package object
 
 import (
-	"crypto/sha1" //nolint:gosec // S3 defines a SHA-1 checksum.
+	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -66,7 +66,7 @@ func (a ChecksumAlgorithm) newHash() hash.Hash {
 	case ChecksumCRC64NVME:
 		return crc64nvme.New()
 	case ChecksumSHA1:
-		return sha1.New() //nolint:gosec // S3 defines a SHA-1 checksum.
+		return sha1.New()
 	case ChecksumSHA256:
 		return sha256.New()
 	default:

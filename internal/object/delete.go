@@ -1,0 +1,40 @@
+package object
+
+import (
+	"context"
+	"fmt"
+
+	"skerry/internal/record"
+)
+
+// DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
+func (s *Service) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
+	// A closed scope does not refuse deletes, so the bucket needs its own check.
+	if _, err := s.findBucket(ctx, bucket, s.topology.LocateSet(bucket, key)); err != nil {
+		return err
+	}
+	return s.deleteEntry(ctx, bucket, DeleteEntry{key, condition})
+}
+
+// DeleteObjects deletes entries concurrently and returns the result of each.
+func (s *Service) DeleteObjects(ctx context.Context, bucket string, entries []DeleteEntry) (results []error, err error) {
+	if len(entries) > MaxPageEntries {
+		return nil, fmt.Errorf("%w: %d keys, maximum %d", ErrInvalidRequest, len(entries), MaxPageEntries)
+	}
+	if _, err := s.GetBucket(ctx, bucket); err != nil {
+		return nil, err
+	}
+	return runConcurrently(len(entries), func(index int) error { return s.deleteEntry(ctx, bucket, entries[index]) }), nil
+}
+
+func (s *Service) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {
+	if err := validateObjectName(bucket, entry.Key); err != nil {
+		return err
+	}
+	key := s.LocateObject(bucket, entry.Key)
+	err := s.runInScope(ctx, bucket, key.Set, func() error {
+		_, err := s.records.Write(ctx, key, record.Write{Delete: true, Condition: entry.Condition.convert()})
+		return err
+	})
+	return s.translateError(ctx, bucket, key.Set, err)
+}

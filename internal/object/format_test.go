@@ -1,0 +1,224 @@
+package object
+
+import (
+	"bytes"
+	"encoding/hex"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/disk"
+	"skerry/internal/extent"
+	"skerry/internal/record"
+	"skerry/internal/wire"
+)
+
+func convertToValue(write record.Write) record.Value {
+	return record.Value{ETag: write.ETag, Meta: write.Meta, Data: write.Data, DataSize: len(write.Data), HasExtents: write.HasExtents}
+}
+
+func buildMultipartObject(partCount, extentsPerPart int) (storedObject, []Part, []extent.Extent) {
+	random := rand.New(rand.NewPCG(1, 2))
+	stored := storedObject{hasLayout: true, uploadDataID: extent.DataID{7}}
+	stored.PartCount, stored.Checksum = partCount, Checksum{ChecksumSHA256, make([]byte, 32), partCount}
+	var extents []extent.Extent
+	parts := make([]Part, partCount)
+	for index := range parts {
+		parts[index] = Part{Number: index + 1, Checksum: Checksum{Algorithm: ChecksumSHA256, Value: bytes.Repeat([]byte{byte(index)}, 32)}}
+		for range extentsPerPart {
+			id := disk.ExtentID{0: 7, 14: byte(len(extents) >> 8), 15: byte(len(extents))}
+			extents = append(extents, extent.Extent{ID: id, Size: 1 + random.Int64N(extent.MaxSize), DataShards: 12})
+			parts[index].Size += extents[len(extents)-1].Size
+		}
+	}
+	stored.Size, stored.content = extent.SumSizes(extents), encodeLayout(parts, ChecksumSHA256, extents)
+	return stored, parts, extents
+}
+
+func TestInlineMetaHasStableEncoding(t *testing.T) {
+	stored := storedObject{content: make([]byte, 4096)}
+	stored.Size, stored.ContentType = 4096, "application/octet-stream"
+	stored.Checksum = Checksum{Algorithm: ChecksumCRC32, Value: []byte{0xaa, 0xbb, 0xcc, 0xdd}}
+	write := stored.encode(KindObject)
+	assert.Equal(t, "01802001aabbccdd000100", hex.EncodeToString(write.Meta))
+
+	write.Meta[0]++
+	_, err := decodeObject(convertToValue(write))
+	assert.ErrorIs(t, err, wire.ErrMalformed, "unknown format version")
+}
+
+func TestLargestObjectFitsItsRecord(t *testing.T) {
+	stored, _, _ := buildMultipartObject(MaxPartCount, 6)
+	stored.ContentType = strings.Repeat("t", maxHeaderBytes)
+	stored.User = slices.Repeat([]Pair{{Name: "n"}}, MaxUserMetadataBytes)
+	for index := range maxObjectTagCount {
+		stored.Tags = append(stored.Tags, Pair{strings.Repeat(string('𝒜'+rune(index)), maxTagNameLength), strings.Repeat("𝒜", maxTagValueLength)})
+	}
+	require.NoError(t, stored.validate())
+	write := stored.encode(KindObject)
+	assert.LessOrEqual(t, len(write.Meta), record.MaxMetaSize)
+	assert.LessOrEqual(t, len(write.Data), record.MaxDataSize)
+	decoded, err := decodeObject(convertToValue(write))
+	require.NoError(t, err)
+	assert.Equal(t, stored, decoded)
+}
+
+func TestLayoutLocatesPartsAndRanges(t *testing.T) {
+	stored, parts, extents := buildMultipartObject(100, 2)
+	parsed, err := stored.parseLayout()
+	require.NoError(t, err)
+	for index, expected := range parts {
+		part, offset := parsed.getPart(index)
+		require.Equal(t, expected, part)
+		require.Equal(t, extent.SumSizes(extents[:2*index]), offset)
+	}
+	for index := 1; index < len(extents); index++ {
+		boundary := extent.SumSizes(extents[:index])
+		for _, selected := range []Range{{boundary - 1, boundary - 1}, {boundary - 1, boundary}, {boundary, stored.Size - 1}} {
+			offset := selected.First
+			for offset <= selected.Last {
+				next, err := parsed.findSpan(offset, selected.Last+1-offset)
+				require.NoError(t, err)
+				firstIndex := slices.Index(extents, next.extents[0])
+				require.Equal(t, extents[firstIndex:][:len(next.extents)], next.extents)
+				require.Equal(t, offset, extent.SumSizes(extents[:firstIndex])+next.offset)
+				require.LessOrEqual(t, next.offset+next.length, extent.SumSizes(next.extents))
+				offset += next.length
+			}
+			require.Equal(t, selected.Last+1, offset)
+		}
+	}
+}
+
+func computeDigest(algorithm ChecksumAlgorithm, data []byte) Checksum {
+	digest := algorithm.newHash()
+	digest.Write(data)
+	return Checksum{Algorithm: algorithm, Value: digest.Sum(nil)}
+}
+
+func TestChecksumsMatchStandardCheckValues(t *testing.T) {
+	for name, expected := range map[string]string{
+		"crc32":     "cbf43926",
+		"CRC32C":    "e3069283",
+		"CRC64NVME": "ae8b14860a799888",
+		"SHA1":      "f7c3bc1d808e04732adf679965ccc34ca7ae3441",
+		"SHA256":    "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225",
+	} {
+		algorithm, err := ParseChecksumAlgorithm(name)
+		require.NoError(t, err)
+		checksum := computeDigest(algorithm, []byte("123456789"))
+		assert.Equal(t, expected, hex.EncodeToString(checksum.Value))
+		checksum.PartCount = 3
+		parsed, err := ParseChecksum(algorithm, checksum.String())
+		require.NoError(t, err)
+		assert.Equal(t, checksum, parsed)
+	}
+	for _, malformed := range []string{"", "AAAA", "!!!!!!==", "AAAAAA==-", "AAAAAA==--1"} {
+		_, err := ParseChecksum(ChecksumCRC32, malformed)
+		assert.ErrorIs(t, err, ErrBadDigest, malformed)
+	}
+}
+
+func FuzzCombinedCRCEqualsCRCOfConcatenation(f *testing.F) {
+	f.Add([]byte("first"), bytes.Repeat([]byte("second"), 10000), []byte{})
+	f.Add([]byte{}, []byte{0}, []byte("third"))
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		for _, algorithm := range []ChecksumAlgorithm{ChecksumCRC32, ChecksumCRC32C, ChecksumCRC64NVME} {
+			var parts []Part
+			for _, data := range [][]byte{first, second, third} {
+				parts = append(parts, Part{Size: int64(len(data)), Checksum: computeDigest(algorithm, data)})
+			}
+			assert.Equal(t, computeDigest(algorithm, slices.Concat(first, second, third)), combineChecksums(algorithm, ChecksumFullObject, parts))
+		}
+	})
+}
+
+func FuzzNamesPreserveKeysAndTheirOrder(f *testing.F) {
+	f.Add("a", "a\x00")
+	f.Add("a\x00\x00", "a\x00\x01")
+	f.Add("\x00\x01\xff", "\x00")
+	f.Fuzz(func(t *testing.T, key, otherKey string) {
+		ref := UploadRef{"bucket", key, newUploadID(time.Unix(1, 0))}
+		for recordName, expected := range map[string]Name{
+			formatObjectName("bucket", key): {Kind: KindObject, UploadRef: UploadRef{Bucket: "bucket", Key: key}},
+			ref.formatName(KindUpload):      {Kind: KindUpload, UploadRef: ref},
+			ref.formatPartName(256):         {Kind: KindPart, UploadRef: ref, PartNumber: 256},
+		} {
+			parsed, isValid := ParseName(recordName)
+			assert.True(t, isValid)
+			assert.Equal(t, expected, parsed)
+		}
+		name, otherName := ref.formatName(KindUpload), UploadRef{"bucket", otherKey, ref.UploadID}.formatName(KindUpload)
+		assert.Equal(t, strings.Compare(key, otherKey), strings.Compare(name, otherName))
+		assert.Equal(t, strings.HasPrefix(key, otherKey), strings.HasPrefix(name, formatEscapedPrefix(KindUpload, "bucket", otherKey)))
+	})
+}
+
+func FuzzDecodeObject(f *testing.F) {
+	for _, partCount := range []int{1, 40} {
+		stored, _, _ := buildMultipartObject(partCount, 1)
+		write := stored.encode(KindObject)
+		f.Add(write.Meta, write.Data, true)
+	}
+	f.Fuzz(func(t *testing.T, meta, data []byte, hasExtents bool) {
+		stored, err := decodeObject(convertToValue(record.Write{Meta: meta, Data: data, HasExtents: hasExtents}))
+		if err == nil {
+			_, err = stored.listExtents()
+		}
+		if err != nil {
+			require.ErrorIs(t, err, wire.ErrMalformed)
+			return
+		}
+		decoded, err := decodeObject(convertToValue(stored.encode(KindObject)))
+		require.NoError(t, err)
+		require.Equal(t, stored.encode(KindObject).Meta, decoded.encode(KindObject).Meta)
+		if parsed, err := stored.parseLayout(); err == nil && stored.Size > 0 {
+			if next, err := parsed.findSpan(stored.Size-1, 1); err == nil {
+				require.Less(t, next.offset, extent.SumSizes(next.extents))
+			}
+		}
+	})
+}
+
+func FuzzDecodeBucketAndUpload(f *testing.F) {
+	f.Add((&bucketRecord{state: bucketActive, epoch: 3}).encodeMeta())
+	f.Add((&uploadRecord{state: uploadCompleting, predecessor: "predecessor"}).encodeMeta())
+	f.Add((&uploadRecord{state: uploadCompleted, object: Info{ETag: "etag-1"}}).encodeMeta())
+	key := record.Key{Name: UploadRef{"bucket", "key", newUploadID(time.Unix(1, 0))}.formatName(KindUpload)}
+	f.Fuzz(func(t *testing.T, meta []byte) {
+		if bucket, err := decodeBucket(record.Value{Meta: meta}); err == nil {
+			decoded, err := decodeBucket(record.Value{Meta: bucket.encodeMeta()})
+			require.NoError(t, err)
+			require.Equal(t, bucket, decoded)
+		}
+		if upload, err := decodeUpload(key, record.Value{Meta: meta}); err == nil {
+			decoded, err := decodeUpload(key, record.Value{Meta: upload.encodeMeta()})
+			require.NoError(t, err)
+			require.Equal(t, upload.encodeMeta(), decoded.encodeMeta())
+		}
+	})
+}
+
+func BenchmarkLayoutOf10000Parts(b *testing.B) {
+	stored, _, _ := buildMultipartObject(MaxPartCount, 1)
+	b.Run("findSpan", func(b *testing.B) {
+		for b.Loop() {
+			parsed, _ := stored.parseLayout()
+			if _, err := parsed.findSpan(stored.Size/2, 64<<10); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("listExtents", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := stored.listExtents(); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,209 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"skerry/internal/extent"
+	"skerry/internal/record"
+)
+
+// Object is one version of an object and the bytes of it that a request selected.
+// It holds no resources and blocks no writer.
+type Object struct {
+	Info
+	Offset, Length int64    // the selected bytes
+	Partial        bool     // the answer is 206 with Content-Range
+	BodyChecksum   Checksum // checksum of exactly the selected bytes, if one is stored
+
+	body    []byte
+	layout  layout
+	set     int
+	extents *extent.Service // nil for an inline object
+}
+
+// GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, the result's Info is valid.
+func (s *Service) GetObject(ctx context.Context, request GetRequest) (Object, error) {
+	if err := request.validate(); err != nil {
+		return Object{}, err
+	}
+	stored, err := s.getObject(ctx, request.Bucket, request.Key, true)
+	if err != nil {
+		return Object{}, err
+	}
+	o, err := selectBytes(&stored, &request)
+	if err != nil {
+		return o, err
+	}
+	if !stored.hasLayout {
+		o.body = stored.content
+		return o, nil
+	}
+	o.set, o.extents = s.topology.LocateSet(request.Bucket, request.Key), s.extents
+	o.layout, err = stored.parseLayout()
+	return o, err
+}
+
+// HeadObject is GetObject without the body. A HEAD response has no error code,
+// so an absent bucket is reported as ErrNoSuchKey, which saves its lookup.
+func (s *Service) HeadObject(ctx context.Context, request GetRequest) (Object, error) {
+	if err := request.validate(); err != nil {
+		return Object{}, err
+	}
+	stored, err := s.readObject(ctx, request.Bucket, request.Key, request.PartNumber != 0)
+	if errors.Is(err, record.ErrNotFound) {
+		err = ErrNoSuchKey
+	}
+	if err != nil {
+		return Object{}, err
+	}
+	return selectBytes(&stored, &request)
+}
+
+// StatObject describes an object. Unlike HeadObject, it distinguishes ErrNoSuchBucket.
+func (s *Service) StatObject(ctx context.Context, bucket, key string) (Info, error) {
+	stored, err := s.getObject(ctx, bucket, key, false)
+	return stored.Info, err
+}
+
+// GetObjectParts describes an object and, if a multipart upload created it, its parts.
+func (s *Service) GetObjectParts(ctx context.Context, bucket, key string) (Info, []Part, error) {
+	o, err := s.GetObject(ctx, GetRequest{Bucket: bucket, Key: key})
+	if err != nil {
+		return Info{}, nil, err
+	}
+	parts := make([]Part, o.PartCount)
+	for index := range parts {
+		parts[index], _ = o.layout.getPart(index)
+	}
+	return o.Info, parts, nil
+}
+
+// WriteBody writes the selected bytes of a GetObject result to w.
+func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
+	offset, end := o.Offset, o.Offset+o.Length
+	if o.extents == nil {
+		_, err := w.Write(o.body[offset:end])
+		return err
+	}
+	for offset < end {
+		next, err := o.layout.findSpan(offset, end-offset)
+		if err != nil {
+			return err
+		}
+		if offset == o.Offset && next.length < o.Length {
+			// Read pins the data only for its own duration. All extents of an object share one DataID.
+			defer o.extents.Protect(o.set, extent.GetDataID(next.extents[0].ID))()
+		}
+		if err := o.extents.Read(ctx, o.set, next.extents, next.offset, next.length, w); err != nil {
+			return err
+		}
+		offset += next.length
+	}
+	return nil
+}
+
+// readObject returns record.ErrNotFound for an absent key.
+func (s *Service) readObject(ctx context.Context, bucket, key string, withData bool) (storedObject, error) {
+	if err := validateObjectName(bucket, key); err != nil {
+		return storedObject{}, err
+	}
+	recordKey := s.LocateObject(bucket, key)
+	var value record.Value
+	err := s.runInScope(ctx, bucket, recordKey.Set, func() (err error) {
+		value, err = s.records.Get(ctx, recordKey, withData)
+		return err
+	})
+	if err != nil {
+		return storedObject{}, err
+	}
+	return decodeObject(value)
+}
+
+// getObject is readObject with S3 errors.
+func (s *Service) getObject(ctx context.Context, bucket, key string, withData bool) (storedObject, error) {
+	stored, err := s.readObject(ctx, bucket, key, withData)
+	if err != nil {
+		err = s.translateError(ctx, bucket, s.topology.LocateSet(bucket, key), err)
+	}
+	return stored, err
+}
+
+func (r *GetRequest) validate() error {
+	switch {
+	case r.PartNumber == 0:
+		return nil
+	case r.Range != nil:
+		return fmt.Errorf("%w: Range and partNumber are mutually exclusive", ErrInvalidRequest)
+	default:
+		return validatePartNumber(r.PartNumber)
+	}
+}
+
+// selectBytes evaluates the condition, range and part number of request.
+func selectBytes(stored *storedObject, request *GetRequest) (Object, error) {
+	o := Object{Info: stored.Info, Length: stored.Size}
+	if err := request.Condition.evaluate(&stored.Info); err != nil {
+		return o, err
+	}
+	switch {
+	case request.Range != nil:
+		var err error
+		if o.Offset, o.Length, err = request.Range.resolve(o.Size); err != nil {
+			return o, err
+		}
+	case request.PartNumber > max(1, o.PartCount):
+		return o, fmt.Errorf("%w: partNumber=%d, maximum %d", ErrInvalidPart, request.PartNumber, max(1, o.PartCount))
+	case request.PartNumber > 0 && o.PartCount > 0:
+		parsed, err := stored.parseLayout()
+		if err != nil {
+			return o, err
+		}
+		part, offset := parsed.getPart(request.PartNumber - 1)
+		o.Offset, o.Length, o.BodyChecksum = offset, part.Size, part.Checksum
+	default:
+		o.BodyChecksum = o.Checksum
+	}
+	// Content-Range cannot express an empty selection.
+	o.Partial = o.Length > 0 && (request.Range != nil || request.PartNumber > 0)
+	return o, nil
+}
+
+func (r *Range) resolve(size int64) (offset, length int64, err error) {
+	offset, end := r.First, size
+	if r.First < 0 {
+		offset = size - min(r.Last, size)
+	} else if r.Last >= 0 && r.Last < size {
+		end = r.Last + 1
+	}
+	if offset >= end {
+		return 0, 0, fmt.Errorf("%w: object size=%d", ErrInvalidRange, size)
+	}
+	return offset, end - offset, nil
+}
+
+// evaluate applies the precedence of RFC 9110 section 13.2.2. HTTP dates have a resolution of one second.
+func (c *ReadCondition) evaluate(info *Info) error {
+	switch modified := info.ModTime.Unix(); {
+	case c.IfMatch != "" && !containsETag(c.IfMatch, info.ETag),
+		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && modified > c.IfUnmodifiedSince.Unix():
+		return ErrPreconditionFailed
+	case c.IfNoneMatch != "" && containsETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), info.ETag),
+		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && modified <= c.IfModifiedSince.Unix():
+		return ErrNotModified
+	default:
+		return nil
+	}
+}
+
+func containsETag(list, etag string) bool {
+	for element := range strings.SplitSeq(list, ",") {
+		if element = unquoteETag(strings.TrimSpace(element)); element == "*" || element == etag {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,132 @@
+package object
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"skerry/internal/extent"
+	"skerry/internal/wire"
+)
+
+const (
+	extentsPerGroup = 32
+	// A part entry is the part's end offset and its number, followed by its checksum.
+	partEntryHeaderBytes = 8 + 2
+	// An index entry is a group's object offset and its position in layout.groups.
+	indexEntryBytes = 8 + 4
+)
+
+// layout is a view of the encoded list of an object's parts and extents. Its
+// tables have fixed-width entries and are searched without decoding, so a range
+// read of a 10,000-part object decodes one group and needs no cache.
+type layout struct {
+	algorithm  ChecksumAlgorithm
+	parts      []byte
+	groupCount int
+	index      []byte // one entry for each group but the first
+	groups     []byte // concatenated extent lists
+}
+
+// encodeLayout encodes extents, and the parts of a multipart object with their checksums of algorithm.
+func encodeLayout(parts []Part, algorithm ChecksumAlgorithm, extents []extent.Extent) []byte {
+	var encoded, index, groups []byte
+	var partEnd, groupStart int64
+	for _, part := range parts {
+		partEnd += part.Size
+		encoded = binary.LittleEndian.AppendUint16(wire.AppendUint64(encoded, uint64(partEnd)), uint16(part.Number))
+		encoded = append(encoded, part.Checksum.Value[:algorithm.digestSize()]...)
+	}
+	groupCount := 0
+	for group := range slices.Chunk(extents, extentsPerGroup) {
+		if groupCount++; groupCount > 1 {
+			index = binary.LittleEndian.AppendUint32(wire.AppendUint64(index, uint64(groupStart)), uint32(len(groups)))
+		}
+		groups = extent.AppendExtents(groups, group)
+		groupStart += extent.SumSizes(group)
+	}
+	return slices.Concat(wire.AppendInt(encoded, groupCount), index, groups)
+}
+
+func parseLayout(encoded []byte, partCount int, algorithm ChecksumAlgorithm) (layout, error) {
+	d := wire.NewDecoder(encoded)
+	l := layout{algorithm: algorithm}
+	l.parts = d.Fixed(partCount * (partEntryHeaderBytes + algorithm.digestSize()))
+	l.groupCount = d.Count()
+	l.index = d.Fixed(max(0, l.groupCount-1) * indexEntryBytes)
+	l.groups = d.Rest()
+	return l, checkDecoded(d, KindObject)
+}
+
+// getPart returns the part at partIndex and its offset in the object.
+func (l *layout) getPart(partIndex int) (part Part, offset int64) {
+	entryBytes := partEntryHeaderBytes + l.algorithm.digestSize()
+	if partIndex > 0 {
+		offset = int64(binary.LittleEndian.Uint64(l.parts[(partIndex-1)*entryBytes:]))
+	}
+	entry := l.parts[partIndex*entryBytes:][:entryBytes]
+	part.Size = int64(binary.LittleEndian.Uint64(entry)) - offset
+	part.Number = int(binary.LittleEndian.Uint16(entry[8:]))
+	if l.algorithm != ChecksumNone {
+		part.Checksum = Checksum{Algorithm: l.algorithm, Value: entry[partEntryHeaderBytes:]}
+	}
+	return part, offset
+}
+
+// getGroupStart returns a group's offset in the object and its position in l.groups.
+func (l *layout) getGroupStart(groupIndex int) (offset int64, position int) {
+	if groupIndex == 0 {
+		return 0, 0
+	}
+	entry := l.index[(groupIndex-1)*indexEntryBytes:]
+	return int64(binary.LittleEndian.Uint64(entry)), int(binary.LittleEndian.Uint32(entry[8:]))
+}
+
+// findGroup returns the index of the group that contains the object's byte at offset.
+func (l *layout) findGroup(offset int64) int {
+	return sort.Search(l.groupCount-1, func(groupIndex int) bool {
+		nextOffset, _ := l.getGroupStart(groupIndex + 1)
+		return nextOffset > offset
+	})
+}
+
+func (l *layout) decodeGroups(firstIndex, count int) ([]extent.Extent, error) {
+	if count == 0 {
+		return nil, nil
+	}
+	_, position := l.getGroupStart(firstIndex)
+	d := wire.NewDecoder(l.groups)
+	d.Fixed(position)
+	extents := extent.ReadExtents(d)
+	for range count - 1 {
+		extents = append(extents, extent.ReadExtents(d)...)
+	}
+	return extents, checkDecoded(d, KindObject)
+}
+
+// span is a byte range of the concatenation of some extents.
+type span struct {
+	extents        []extent.Extent
+	offset, length int64
+}
+
+// findSpan returns a non-empty prefix of the object's length bytes at offset. It
+// decodes at most two groups, because clients abandon most open-ended ranges.
+func (l *layout) findSpan(offset, length int64) (span, error) {
+	firstIndex := l.findGroup(offset)
+	groupCount := 1
+	if l.findGroup(offset+length-1) > firstIndex {
+		groupCount = 2
+	}
+	extents, err := l.decodeGroups(firstIndex, groupCount)
+	if err != nil {
+		return span{}, err
+	}
+	groupOffset, _ := l.getGroupStart(firstIndex)
+	offset -= groupOffset
+	length = min(length, extent.SumSizes(extents)-offset)
+	if offset < 0 || length <= 0 {
+		return span{}, wire.ErrMalformed
+	}
+	return span{extents, offset, length}, nil
+}

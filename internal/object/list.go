@@ -1,0 +1,126 @@
+package object
+
+import (
+	"context"
+	"strings"
+
+	"skerry/internal/record"
+	"skerry/internal/replica"
+)
+
+// ListObjects returns one page of a bucket's objects and common prefixes.
+func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing Listing, err error) {
+	var entries []record.ScanEntry
+	namePrefix := formatObjectName(request.Bucket, "")
+	if hasBucketSyntax(request.Bucket) && request.Limit > 0 {
+		scan := record.ScanRequest{Prefix: namePrefix + request.Prefix, Delimiter: request.Delimiter, Limit: min(request.Limit, MaxPageEntries)}
+		scan.StartAt = namePrefix + request.After + "\x00"
+		// A common prefix is listed only if it sorts after the marker.
+		if commonPrefix, found := findCommonPrefix(request.After, request.Prefix, request.Delimiter); found {
+			scan.StartAt = replica.ComputePrefixEnd(namePrefix + commonPrefix)
+		}
+		err = s.runInScope(ctx, request.Bucket, allSets, func() (err error) {
+			entries, listing.Truncated, err = s.records.Scan(ctx, scan)
+			return err
+		})
+		if err != nil {
+			return Listing{}, err
+		}
+	}
+	if len(entries) == 0 {
+		// Any object proves that the bucket exists.
+		_, err := s.GetBucket(ctx, request.Bucket)
+		return Listing{}, err
+	}
+	listing.Objects = make([]Summary, 0, len(entries))
+	for index := range entries {
+		entry := &entries[index]
+		key := entry.Key.Name[len(namePrefix):]
+		if listing.Truncated {
+			listing.NextMarker = key
+		}
+		if entry.IsPrefix {
+			listing.Prefixes = append(listing.Prefixes, key)
+			continue
+		}
+		d := newDecoder(entry.Value.Meta)
+		size, checksum := readSummary(d)
+		if err := checkDecoded(d, KindObject); err != nil {
+			return Listing{}, err
+		}
+		listing.Objects = append(listing.Objects, Summary{key, size, entry.Value.ETag, entry.Value.ModTime, checksum})
+	}
+	return listing, nil
+}
+
+func findCommonPrefix(key, prefix, delimiter string) (commonPrefix string, found bool) {
+	request := replica.ScanRequest{Prefix: prefix, Delimiter: delimiter}
+	return request.FindCommonPrefix(key)
+}
+
+// ListUploads returns one page of a bucket's open multipart uploads.
+func (s *Service) ListUploads(ctx context.Context, request ListUploadsRequest) (UploadListing, error) {
+	var listing UploadListing
+	identity, err := s.findBucketInAnySet(ctx, request.Bucket)
+	if err != nil || request.Limit <= 0 {
+		return listing, err
+	}
+	// Disks cannot group common prefixes here: names are escaped, and only some records are open uploads.
+	scan := record.ScanRequest{Prefix: formatEscapedPrefix(KindUpload, request.Bucket, request.Prefix), StartAt: request.computeStartName(), Limit: MaxPageEntries}
+	var lastKey, lastUploadID string
+	for upload, err := range s.scanUploads(ctx, scan) {
+		if err != nil {
+			return UploadListing{}, err
+		}
+		commonPrefix, isGrouped := findCommonPrefix(upload.Key, request.Prefix, request.Delimiter)
+		if upload.state == uploadCompleted || upload.generation != identity.generation || isGrouped && commonPrefix == lastKey {
+			continue
+		}
+		if len(listing.Uploads)+len(listing.Prefixes) == min(request.Limit, MaxPageEntries) {
+			listing.Truncated, listing.NextKeyMarker, listing.NextUploadIDMarker = true, lastKey, lastUploadID
+			break
+		}
+		if isGrouped {
+			listing.Prefixes = append(listing.Prefixes, commonPrefix)
+			lastKey, lastUploadID = commonPrefix, ""
+		} else {
+			listing.Uploads = append(listing.Uploads, upload.Upload)
+			lastKey, lastUploadID = upload.Key, upload.UploadID
+		}
+	}
+	return listing, nil
+}
+
+// computeStartName returns the smallest upload record name after the markers.
+func (r *ListUploadsRequest) computeStartName() string {
+	if commonPrefix, found := findCommonPrefix(r.KeyMarker, r.Prefix, r.Delimiter); found {
+		return replica.ComputePrefixEnd(formatEscapedPrefix(KindUpload, r.Bucket, commonPrefix))
+	}
+	markerName := UploadRef{r.Bucket, r.KeyMarker, r.UploadIDMarker}.formatName(KindUpload)
+	if r.UploadIDMarker == "" {
+		return replica.ComputePrefixEnd(markerName)
+	}
+	return markerName + "\x00"
+}
+
+// ListBuckets returns, in order, up to limit buckets whose names start with prefix and sort after after.
+func (s *Service) ListBuckets(ctx context.Context, prefix, after string, limit int) (buckets []Bucket, truncated bool, err error) {
+	const namePrefix = string(KindBucket)
+	for entry, err := range s.scanRecords(ctx, record.ScanRequest{Prefix: namePrefix + prefix, StartAt: namePrefix + after + "\x00", Limit: MaxPageEntries}) {
+		if err != nil {
+			return nil, false, err
+		}
+		bucket, err := decodeBucket(entry.Value)
+		if err != nil {
+			return nil, false, err
+		}
+		if bucket.state == bucketDeleted {
+			continue
+		}
+		if len(buckets) >= limit {
+			return buckets, true, nil
+		}
+		buckets = append(buckets, Bucket{strings.TrimPrefix(entry.Key.Name, namePrefix), bucket.created})
+	}
+	return buckets, false, nil
+}

@@ -1,0 +1,190 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"skerry/internal/buffer"
+	"skerry/internal/extent"
+	"skerry/internal/record"
+)
+
+// PutObject stores an object. A body that fails verification changes nothing.
+func (s *Service) PutObject(ctx context.Context, request PutRequest) (Info, error) {
+	if err := validateObjectName(request.Bucket, request.Key); err != nil {
+		return Info{}, err
+	}
+	if err := request.Metadata.validate(); err != nil {
+		return Info{}, err
+	}
+	target := destination{
+		bucket:    request.Bucket,
+		key:       s.LocateObject(request.Bucket, request.Key),
+		condition: request.Condition.convert(),
+	}
+	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
+		// Do not receive gigabytes for a bucket that does not exist.
+		if _, err := s.findBucket(ctx, request.Bucket, target.key.Set); err != nil {
+			return Info{}, err
+		}
+		target.dataID = extent.NewDataID()
+	}
+	info, err := s.storeBody(ctx, target, request.Body, request.Metadata)
+	return info, s.translateError(ctx, request.Bucket, target.key.Set, err)
+}
+
+// destination is the object or part record that a write replaces.
+type destination struct {
+	bucket      string
+	key         record.Key
+	condition   record.Condition
+	keepModTime bool
+	dataID      extent.DataID // for new extents
+}
+
+func (d *destination) getKind() Kind { return Kind(d.key.Name[0]) }
+
+func (c Condition) convert() record.Condition {
+	return record.Condition{IfMatch: unquoteETag(c.IfMatch), IfNoneMatch: unquoteETag(c.IfNoneMatch)}
+}
+
+// unquoteETag leaves an empty pair of quotes intact, so that it remains a condition that matches nothing.
+func unquoteETag(etag string) string {
+	if len(etag) > 2 && strings.HasPrefix(etag, `"`) && strings.HasSuffix(etag, `"`) {
+		return etag[1 : len(etag)-1]
+	}
+	return etag
+}
+
+// translateError turns the error of an object record's read or write into an S3 error.
+func (s *Service) translateError(ctx context.Context, bucket string, set int, err error) error {
+	switch {
+	case errors.Is(err, record.ErrPreconditionFailed):
+		return ErrPreconditionFailed
+	case errors.Is(err, record.ErrNotFound):
+		if _, err := s.findBucket(ctx, bucket, set); err != nil {
+			return err
+		}
+		return ErrNoSuchKey
+	default:
+		return err
+	}
+}
+
+// storeBody reads, verifies and commits body. Parts are never inline, so that completion moves no data.
+func (s *Service) storeBody(ctx context.Context, target destination, body Body, metadata Metadata) (Info, error) {
+	if body.Size > MaxPutBytes {
+		return Info{}, fmt.Errorf("%w: size=%d, maximum %d", ErrEntityTooLarge, body.Size, MaxPutBytes)
+	}
+	headSize := MaxInlineBytes
+	if body.Size >= 0 && body.Size < MaxInlineBytes {
+		headSize = int(body.Size)
+	}
+	head := buffer.Get(headSize + 1) // The extra byte detects a longer body.
+	defer buffer.Put(head)
+	reader := bodyReader{Body: body}
+	isComplete, err := reader.readHead(head)
+	if err != nil {
+		return Info{}, err
+	}
+	head = head[:reader.readBytes]
+	if len(head) > MaxInlineBytes || target.getKind() == KindPart {
+		return s.storeExtents(ctx, target, newHashingReader(reader, head, isComplete), metadata)
+	}
+	stored := storedObject{content: bytes.Clone(head)}
+	if stored.Info, err = reader.verifyInline(head); err != nil {
+		return Info{}, err
+	}
+	stored.Metadata = metadata
+	stored.ModTime, err = s.writeObject(ctx, target, &stored, nil)
+	return stored.Info, err
+}
+
+func (s *Service) storeExtents(ctx context.Context, target destination, reader *hashingReader, metadata Metadata) (Info, error) {
+	defer reader.stopHashing()
+	release := s.extents.Protect(target.key.Set, target.dataID)
+	defer release()
+	extents, err := s.extents.Write(ctx, extent.WriteRequest{
+		Set: target.key.Set, DataID: target.dataID, Owner: []byte(target.key.Name), Body: reader, Size: reader.body.Size,
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	stored := storedObject{Info: reader.info, hasLayout: true}
+	stored.Metadata = metadata
+	if err = s.commitExtents(ctx, target, &stored, extents); isRefused(err) {
+		s.extents.Discard(target.key.Set, extents)
+	}
+	return stored.Info, err
+}
+
+// isRefused reports whether err proves that a record write was not applied.
+func isRefused(err error) bool {
+	return isConditionFailure(err) || errors.Is(err, record.ErrOverloaded) || errors.Is(err, ErrNoSuchBucket) ||
+		errors.Is(err, extent.ErrNotDurable)
+}
+
+// commitExtents writes stored with a layout of extents and sets its ModTime. If a
+// disk has left since an extent was written, the extent is re-encoded first.
+func (s *Service) commitExtents(ctx context.Context, target destination, stored *storedObject, extents []extent.Extent) (err error) {
+	set := target.key.Set
+	for reencodeCount := 0; ; reencodeCount++ {
+		committed := extents
+		stored.content = encodeLayout(nil, ChecksumNone, committed)
+		stored.ModTime, err = s.writeObject(ctx, target, stored, func(ctx context.Context) error {
+			return s.extents.Confirm(ctx, set, committed)
+		})
+		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == s.topology.Geometry.ParityCount {
+			return err
+		}
+		if extents, err = s.extents.Reencode(ctx, set, extents, []byte(target.key.Name)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) writeObject(ctx context.Context, target destination, stored *storedObject, confirm func(context.Context) error) (modTime time.Time, err error) {
+	write := stored.encode(target.getKind())
+	write.Condition, write.KeepModTime, write.Confirm = target.condition, target.keepModTime, confirm
+	err = s.runInScope(ctx, target.bucket, target.key.Set, func() (err error) {
+		modTime, err = s.records.Write(ctx, target.key, write)
+		return err
+	})
+	return modTime, err
+}
+
+// updateObject applies modify to an object's record by compare-and-swap. The
+// record references its extents without interruption, so they need no confirmation.
+func (s *Service) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*Info) error) (info Info, err error) {
+	err = retryOnConflict(ctx, func() error {
+		stored, err := s.getObject(ctx, bucket, key, true)
+		if err != nil {
+			return err
+		}
+		if err := modify(&stored.Info); err != nil {
+			return err
+		}
+		target := destination{bucket: bucket, key: s.LocateObject(bucket, key), keepModTime: keepModTime}
+		target.condition.IfVersion = stored.version
+		info = stored.Info
+		info.ModTime, err = s.writeObject(ctx, target, &stored, nil)
+		return convertToConflict(err)
+	})
+	return info, err
+}
+
+// SetObjectTags replaces an object's tags and keeps its ETag and modification time.
+func (s *Service) SetObjectTags(ctx context.Context, bucket, key string, tags []Pair) error {
+	if err := validateTags(tags, maxObjectTagCount); err != nil {
+		return err
+	}
+	_, err := s.updateObject(ctx, bucket, key, true, func(info *Info) error {
+		info.Tags = tags
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,92 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"skerry/internal/record"
+)
+
+const (
+	// allSets is a valid set argument of writeScope and runInScope.
+	allSets = -1
+	// maxFallbackSetCount bounds the further sets that findBucketInAnySet tries.
+	maxFallbackSetCount = 3
+)
+
+func locateScope(bucket string, set int) record.Key {
+	return record.Key{Set: set, Name: record.ScopeName(bucket)}
+}
+
+// writeScope copies the main record to the scope record of set, unless that has a
+// higher epoch. An equal epoch is written again, for disks that missed it.
+func (s *Service) writeScope(ctx context.Context, name string, set int, bucket bucketRecord) error {
+	if set == allSets {
+		return cmp.Or(runConcurrently(len(s.topology.Sets), func(set int) error { return s.writeScope(ctx, name, set, bucket) })...)
+	}
+	key := locateScope(name, set)
+	return retryOnConflict(ctx, func() error {
+		scope, err := s.readBucketRecord(ctx, key)
+		if err != nil || scope.epoch > bucket.epoch {
+			return err
+		}
+		_, err = s.swapRecord(ctx, key, scope.revision, bucket.encodeMeta(), nil)
+		if errors.Is(err, errConflict) && scope.epoch == bucket.epoch {
+			return nil // Another request has just written this epoch or a higher one.
+		}
+		return err
+	})
+}
+
+// runInScope runs an operation on object records. If the disks refuse it because
+// the scope is closed, runInScope opens the scope and repeats it, or returns ErrNoSuchBucket.
+func (s *Service) runInScope(ctx context.Context, name string, set int, operation func() error) error {
+	if err := operation(); !errors.Is(err, record.ErrScopeClosed) {
+		return err
+	}
+	return retryOnConflict(ctx, func() error {
+		bucket, err := s.readActiveBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		if err := s.writeScope(ctx, name, set, bucket); err != nil {
+			return err
+		}
+		if err = operation(); errors.Is(err, record.ErrScopeClosed) {
+			return fmt.Errorf("%w: %v", errConflict, err)
+		}
+		return err
+	})
+}
+
+// findBucket checks that a bucket exists. An open scope proves that, so the check
+// normally depends on set alone.
+func (s *Service) findBucket(ctx context.Context, name string, set int) (bucketIdentity, error) {
+	if !hasBucketSyntax(name) {
+		return bucketIdentity{}, ErrNoSuchBucket
+	}
+	bucket, err := s.readBucketRecord(ctx, locateScope(name, set))
+	if err == nil && bucket.state != bucketActive {
+		bucket, err = s.readBucket(ctx, name)
+	}
+	return bucket.bucketIdentity, err
+}
+
+// findBucketInAnySet checks that a bucket exists, from its main record or, if that
+// is unavailable, from an open scope.
+func (s *Service) findBucketInAnySet(ctx context.Context, name string) (bucketIdentity, error) {
+	bucket, err := s.readBucket(ctx, name)
+	if !errors.Is(err, record.ErrUnavailable) {
+		return bucket.bucketIdentity, err
+	}
+	mainSet, setCount := s.locateBucket(name).Set, len(s.topology.Sets)
+	for distance := 1; distance <= min(maxFallbackSetCount, setCount-1); distance++ {
+		scope, scopeErr := s.readBucketRecord(ctx, locateScope(name, (mainSet+distance)%setCount))
+		if scopeErr == nil && scope.state == bucketActive {
+			return scope.bucketIdentity, nil
+		}
+	}
+	return bucketIdentity{}, err
+}

@@ -1,0 +1,165 @@
+// Package object implements the semantics of S3 buckets, objects and multipart
+// uploads on top of records and extents, without HTTP. docs/object-format.md
+// describes the stored formats and the protocols that span several records.
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/extent"
+	"skerry/internal/pace"
+	"skerry/internal/record"
+	"skerry/internal/topology"
+)
+
+const (
+	// maxConcurrency bounds the record operations that one request runs at once.
+	maxConcurrency = 64
+
+	// A compare-and-swap loop gives up after about 5 s of backoff.
+	maxAttemptCount = 48
+	maxBackoff      = 250 * time.Millisecond
+
+	// takeoverTimeout is how long a request waits for another one's bucket deletion
+	// or upload completion before it cancels that operation. It affects only liveness.
+	takeoverTimeout = 2 * time.Second
+	pollInterval    = 20 * time.Millisecond
+
+	// cleanupTimeout bounds work that continues after its client has disconnected.
+	cleanupTimeout = 5 * time.Second
+)
+
+// errConflict makes retryOnConflict run another attempt.
+var errConflict = errors.New("record changed concurrently")
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Topology *topology.Topology
+	Records  *record.Service
+	Extents  *extent.Service
+	Logger   *slog.Logger
+}
+
+// Service executes S3 operations. It has no state and no background goroutines.
+type Service struct {
+	topology *topology.Topology
+	records  *record.Service
+	extents  *extent.Service
+	logger   *slog.Logger
+}
+
+// NewService returns a Service that is safe for concurrent use.
+func NewService(options Options) *Service {
+	return &Service{options.Topology, options.Records, options.Extents, options.Logger}
+}
+
+// retryOnConflict repeats attempt, with randomized backoff, while it returns errConflict.
+func retryOnConflict(ctx context.Context, attempt func() error) error {
+	backoff := time.Millisecond
+	for attemptCount := 1; ; attemptCount++ {
+		err := attempt()
+		if !errors.Is(err, errConflict) {
+			return err
+		}
+		if attemptCount == maxAttemptCount {
+			return fmt.Errorf("%w: attemptCount=%d: %v", ErrOperationAborted, attemptCount, err)
+		}
+		if !pace.Sleep(ctx, rand.N(backoff)) {
+			return ctx.Err()
+		}
+		backoff = min(2*backoff, maxBackoff)
+	}
+}
+
+// waitUntil polls isDone for at most timeout and returns its last result.
+func waitUntil(ctx context.Context, timeout time.Duration, isDone func() (bool, error)) (bool, error) {
+	deadline := time.Now().Add(timeout)
+	for {
+		done, err := isDone()
+		if done || err != nil || !time.Now().Before(deadline) {
+			return done, err
+		}
+		if !pace.Sleep(ctx, pollInterval) {
+			return false, ctx.Err()
+		}
+	}
+}
+
+// runConcurrently calls task for each index below count and returns each call's error.
+func runConcurrently(count int, task func(index int) error) []error {
+	results := make([]error, count)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for index := range count {
+		group.Go(func() error {
+			results[index] = task(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in results.
+	return results
+}
+
+func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+}
+
+// swapRecord replaces a bucket, scope or upload record if its revision is
+// unchanged; the empty revision requires absence. A revision is a random ETag,
+// which a recovery or rewrite preserves, unlike the record's version.
+func (s *Service) swapRecord(ctx context.Context, key record.Key, revision string, meta, data []byte) (newRevision string, err error) {
+	write := record.Write{ETag: strconv.FormatUint(rand.Uint64(), 36), Meta: meta, Data: data}
+	return write.ETag, s.writeIfRevision(ctx, key, revision, write)
+}
+
+func (s *Service) writeIfRevision(ctx context.Context, key record.Key, revision string, write record.Write) error {
+	write.Condition.IfMatch = revision
+	if revision == "" {
+		write.Condition.IfNoneMatch = "*"
+	}
+	_, err := s.records.Write(ctx, key, write)
+	return convertToConflict(err)
+}
+
+// convertToConflict turns the failure of an internal write condition into errConflict.
+func convertToConflict(err error) error {
+	if isConditionFailure(err) {
+		return errConflict
+	}
+	return err
+}
+
+func isConditionFailure(err error) bool {
+	return errors.Is(err, record.ErrPreconditionFailed) || errors.Is(err, record.ErrNotFound)
+}
+
+// scanRecords iterates over all pages of request, which must have no delimiter. An error is the last element.
+func (s *Service) scanRecords(ctx context.Context, request record.ScanRequest) iter.Seq2[record.ScanEntry, error] {
+	return func(yield func(record.ScanEntry, error) bool) {
+		for {
+			entries, truncated, err := s.records.Scan(ctx, request)
+			if err != nil {
+				yield(record.ScanEntry{}, err)
+				return
+			}
+			for _, entry := range entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if !truncated {
+				return
+			}
+			request.StartAt = entries[len(entries)-1].Key.Name + "\x00"
+		}
+	}
+}
