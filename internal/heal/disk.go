@@ -1,0 +1,144 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"skerry/internal/disk"
+	"skerry/internal/extent"
+	"skerry/internal/object"
+	"skerry/internal/pace"
+	"skerry/internal/record"
+	"skerry/internal/wire"
+)
+
+const (
+	stateFormatVersion = 1
+	minRetryDelay      = time.Second
+	maxRetryDelay      = 15 * time.Second
+	// failureReportDelay is how long a task must fail before the cause is logged.
+	failureReportDelay = 30 * time.Second
+)
+
+// localDisk is what all tasks of one disk share.
+type localDisk struct {
+	Options
+	store         *disk.Store
+	set, position int
+}
+
+// taskStep does a bounded amount of work and returns the delay until its next
+// call. A step that returns an error is repeated with backoff.
+type taskStep func(ctx context.Context) (delay time.Duration, err error)
+
+// runTask calls step until ctx ends or the disk fails.
+func (d *localDisk) runTask(ctx context.Context, name string, step taskStep) {
+	var firstFailure time.Time
+	for isReported := false; d.store.Err() == nil; {
+		delay, err := step(ctx)
+		switch {
+		case err == nil:
+			firstFailure, isReported = time.Time{}, false
+		case firstFailure.IsZero():
+			firstFailure, delay = time.Now(), minRetryDelay
+		default:
+			delay = computeRetryDelay(firstFailure)
+			if !isReported && time.Since(firstFailure) > failureReportDelay && ctx.Err() == nil {
+				d.Logger.Warn("background task is failing and will be retried", "task", name, "cause", err)
+				isReported = true
+			}
+		}
+		if !pace.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func computeRetryDelay(firstFailure time.Time) time.Duration {
+	return min(minRetryDelay+time.Since(firstFailure)/2, maxRetryDelay)
+}
+
+func (d *localDisk) isVoting() bool { return d.Replicas.Status(d.set).Voting }
+
+func (d *localDisk) throttleSince(ctx context.Context, startTime time.Time) {
+	d.Pacer.Throttle(ctx, time.Since(startTime))
+}
+
+func (d *localDisk) makeKey(name string) record.Key { return record.Key{Set: d.set, Name: name} }
+
+// loadState decodes a value written by saveState. It returns the zero T for an
+// absent or unreadable value, which makes every task start from the beginning.
+func loadState[T any](store *disk.Store, name string, decode func(*wire.Decoder) T) (value T) {
+	d := wire.NewDecoder(store.State(name))
+	if d.Byte() != stateFormatVersion {
+		return value
+	}
+	if decoded := decode(d); d.Err() == nil {
+		value = decoded
+	}
+	return value
+}
+
+// saveState stores value behind all earlier writes to the disk, so that it
+// never survives a crash or rollback that they do not.
+func (d *localDisk) saveState(name string, value []byte) error {
+	return d.store.SetState(name, append([]byte{stateFormatVersion}, value...))
+}
+
+// listExtents returns the extents that any local version of a record references.
+// With an error, the result lacks those of the unreadable versions.
+func (d *localDisk) listExtents(ctx context.Context, name string) (extents []extent.Extent, err error) {
+	versions, err := d.store.Get(name)
+	for _, version := range versions {
+		if version.Flags&disk.HasExtents == 0 {
+			continue
+		}
+		listed, versionErr := d.listVersionExtents(ctx, name, version)
+		extents, err = append(extents, listed...), errors.Join(err, versionErr)
+	}
+	if len(versions) > 1 {
+		extents = removeDuplicates(extents)
+	}
+	return extents, err
+}
+
+func (d *localDisk) listVersionExtents(ctx context.Context, name string, version disk.Record) ([]extent.Extent, error) {
+	value, err := record.ParseValue(version)
+	if err == nil && object.NeedsData(value) {
+		value, err = d.Records.ReadVersion(ctx, d.makeKey(name), version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return object.ListExtents(name, value)
+}
+
+// findObjectName returns the name of the object record that a part record or an
+// extent's owner belongs to. That record inherits the extents of completed parts.
+func (d *localDisk) findObjectName(name string) (objectName string, canOwnExtents bool) {
+	parsed, isValid := object.ParseName(name)
+	if isValid && parsed.Kind == object.KindPart {
+		return d.Objects.LocateObject(parsed.Bucket, parsed.Key).Name, true
+	}
+	return name, isValid && parsed.Kind == object.KindObject
+}
+
+func hasExtents(versions []disk.Record) bool {
+	return slices.ContainsFunc(versions, func(r disk.Record) bool { return r.Flags&disk.HasExtents != 0 })
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, disk.ErrNotFound) || errors.Is(err, disk.ErrCorrupt)
+}
+
+// removeDuplicates keeps the first occurrence of each value, in place.
+func removeDuplicates[T comparable](values []T) []T {
+	seen := make(map[T]bool, len(values))
+	return slices.DeleteFunc(values, func(value T) bool {
+		isDuplicate := seen[value]
+		seen[value] = true
+		return isDuplicate
+	})
+}

@@ -1,0 +1,225 @@
+package heal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/disk"
+	"skerry/internal/erasure"
+	"skerry/internal/extent"
+	"skerry/internal/quorum"
+	"skerry/internal/record"
+)
+
+const (
+	// repairBatchSize is the number of records whose layouts are in memory at once.
+	repairBatchSize = 128
+	// repairConcurrency keeps all source disks busy while the local one commits.
+	repairConcurrency = 8
+	// maxWriteDuration is the age at which an unmarked version is no longer a write in flight.
+	maxWriteDuration = 10 * time.Second
+)
+
+// repairJob is the work for one record.
+type repairJob struct {
+	name   string
+	entry  queueEntry // zero unless the job comes from the queue
+	shards []*missingShard
+	// err is the reason why shards may be incomplete.
+	err           error
+	finishedCount atomic.Int64
+}
+
+// missingShard is an extent whose local shard is absent or corrupt.
+type missingShard struct {
+	job    *repairJob
+	extent extent.Extent
+	// spareCount is the number of further shards that the extent can lose.
+	spareCount int
+	err        error
+}
+
+func newJobs(names []string) []*repairJob {
+	jobs := make([]*repairJob, len(names))
+	for index, name := range names {
+		jobs[index] = &repairJob{name: name}
+	}
+	return jobs
+}
+
+func (s *missingShard) getSize() int64 {
+	return int64(erasure.ShardSize(int(s.extent.Size), s.extent.DataShards))
+}
+
+func (j *repairJob) sumMissingBytes() (size int64) {
+	for _, shard := range j.shards {
+		size += shard.getSize()
+	}
+	return size
+}
+
+func (j *repairJob) findFailure() error {
+	failure := j.err
+	for _, shard := range j.shards {
+		failure = cmp.Or(failure, shard.err)
+	}
+	return failure
+}
+
+func listShards(jobs []*repairJob) (shards []*missingShard) {
+	for _, job := range jobs {
+		shards = append(shards, job.shards...)
+	}
+	return shards
+}
+
+// runConcurrently calls run for each item, in order of start, on at most limit goroutines.
+func runConcurrently[T any](items []T, limit int, run func(T)) {
+	var workers sync.WaitGroup
+	var startedCount atomic.Int64
+	for range min(limit, len(items)) {
+		workers.Go(func() {
+			for count := startedCount.Add(1); count <= int64(len(items)); count = startedCount.Add(1) {
+				run(items[count-1])
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// repairer is the repair path that the follower, reads and sweeps share.
+type repairer struct {
+	*localDisk
+	queue                          *repairQueue
+	repairedObjects, repairedBytes atomic.Uint64
+}
+
+// inspectRecords fills in the missing shards of jobs, and returns those that need repair.
+func (r *repairer) inspectRecords(ctx context.Context, jobs []*repairJob) []*repairJob {
+	defer r.throttleSince(ctx, time.Now())
+	runConcurrently(jobs, repairConcurrency, func(job *repairJob) { r.findMissingShards(ctx, job) })
+	shards := listShards(jobs)
+	ids := make([]disk.ExtentID, len(shards))
+	for index, shard := range shards {
+		ids[index] = shard.extent.ID
+	}
+	holders, _ := r.Extents.Locate(ctx, r.set, ids)
+	for index, shard := range shards {
+		shard.spareCount = (holders[index] &^ quorum.MaskOf(r.position)).Count() - shard.extent.DataShards
+	}
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return len(job.shards) == 0 && job.err == nil })
+}
+
+func (r *repairer) findMissingShards(ctx context.Context, job *repairJob) {
+	var extents []extent.Extent
+	extents, job.err = r.listExtents(ctx, job.name)
+	for _, e := range extents {
+		err := r.Extents.CheckShard(r.set, e)
+		if err == nil && job.entry.suspects.contains(e.ID) {
+			_, err = r.Extents.VerifyShard(ctx, r.set, e, nil)
+		}
+		if isDamage(err) {
+			job.shards = append(job.shards, &missingShard{job: job, extent: e})
+		} else {
+			job.err = cmp.Or(job.err, err)
+		}
+	}
+}
+
+// repairRecords rebuilds the missing shards of inspected jobs, least redundant
+// first, and queues the jobs that fail. It fails only if ctx has ended.
+func (r *repairer) repairRecords(ctx context.Context, jobs []*repairJob, reportProgress func(objectCount, byteCount int64)) error {
+	shards := listShards(jobs)
+	// A stable sort keeps log order, in which the sources read almost sequentially.
+	slices.SortStableFunc(shards, func(a, b *missingShard) int { return cmp.Compare(a.spareCount, b.spareCount) })
+	runConcurrently(shards, repairConcurrency, func(shard *missingShard) {
+		// The owner is copied from a peer. The record's name would be wrong for a
+		// part's extent, and could hide the part's reference from garbage collection.
+		var size int64
+		size, shard.err = r.Extents.RepairShard(ctx, r.set, shard.extent, nil, r.Pacer.Throttle)
+		r.repairedBytes.Add(uint64(size))
+		reportProgress(shard.job.finishedCount.Add(1)/int64(len(shard.job.shards)), shard.getSize())
+	})
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for _, job := range jobs {
+		if failure := job.findFailure(); failure != nil {
+			r.queue.addFailure(job.name, failure)
+		} else {
+			r.repairedObjects.Add(1)
+		}
+	}
+	return nil
+}
+
+// runQueueStep repairs one batch of the queue.
+func (r *repairer) runQueueStep(ctx context.Context) (time.Duration, error) {
+	if r.queue.countPending() == 0 {
+		select {
+		case <-r.queue.wakeup:
+		case <-ctx.Done():
+		}
+		return 0, nil
+	}
+	runConcurrently(r.queue.listReports(), repairConcurrency, func(id disk.ExtentID) { r.resolveReport(ctx, id) })
+	jobs := r.queue.listDueJobs()
+	if len(jobs) == 0 {
+		return minRetryDelay, nil
+	}
+	if err := r.repairRecords(ctx, r.inspectRecords(ctx, jobs), func(int64, int64) {}); err != nil {
+		return 0, err
+	}
+	var err error
+	for _, job := range jobs {
+		if job.findFailure() == nil {
+			r.queue.removeRepaired(job)
+		} else if err == nil {
+			// The extents of a write that never committed may be gone for good.
+			err = r.resolveUnmarked(ctx, job.name)
+		}
+	}
+	return 0, errors.Join(err, r.queue.save())
+}
+
+// resolveReport queues the records that may reference a reported extent. If no
+// disk knows its owner, the extent was collected or the follower has yet to reach it.
+func (r *repairer) resolveReport(ctx context.Context, id disk.ExtentID) {
+	defer r.queue.removeReport(id)
+	info, _ := r.store.StatExtent(id) // The owner is also known for a deleted file.
+	if len(info.Owner) == 0 {
+		info.Owner, _ = r.Extents.FetchOwner(ctx, r.set, id)
+	}
+	if objectName, isKnown := r.findObjectName(string(info.Owner)); isKnown {
+		reported := suspects{ids: []disk.ExtentID{id}}
+		r.queue.addSuspects(string(info.Owner), reported)
+		r.queue.addSuspects(objectName, reported)
+	}
+}
+
+// isAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.
+func isAbandoned(versions []disk.Record) bool {
+	if len(versions) == 0 || versions[len(versions)-1].Flags&disk.Marked != 0 {
+		return false
+	}
+	value, err := record.ParseValue(versions[len(versions)-1])
+	return err != nil || time.Since(value.ModTime).Abs() > maxWriteDuration
+}
+
+// resolveUnmarked commits or supersedes an abandoned version of a record. A read
+// would not suffice, because its lock quorum need not include this disk.
+func (r *repairer) resolveUnmarked(ctx context.Context, name string) error {
+	if versions, err := r.store.Get(name); err != nil || !isAbandoned(versions) {
+		return err
+	}
+	_, err := r.Records.Rewrite(ctx, r.makeKey(name))
+	if errors.Is(err, record.ErrNotFound) || errors.Is(err, record.ErrScopeClosed) {
+		return nil
+	}
+	return err
+}
