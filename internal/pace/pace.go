@@ -24,8 +24,9 @@ const (
 	maxPause = 10 * time.Second
 
 	tailQuantile = 0.99
-	// latencyTolerance leaves a margin for control error below the target of 1.25.
-	latencyTolerance = 1.15
+	// latencyTolerance is about 1.16 after rounding to histogram buckets, which
+	// leaves a margin for control error below the target of 1.25.
+	latencyTolerance = 1.12
 	// minTargetLatency keeps the controller from reacting to scheduling noise.
 	minTargetLatency = time.Millisecond
 
@@ -87,6 +88,7 @@ type Pacer struct {
 	activity        float64 // smoothed worker time per unit of time
 	lastUpdate      time.Time
 	lastSample      time.Time
+	lastBaseline    time.Time
 	lastCalibration time.Time
 }
 
@@ -166,11 +168,15 @@ func (p *Pacer) recordWork(worked time.Duration) float64 {
 	return p.selectDutyCycle(now)
 }
 
+func (p *Pacer) isCalibrating(now time.Time) bool {
+	return now.Sub(p.lastCalibration) < calibrationDuration
+}
+
 func (p *Pacer) selectDutyCycle(now time.Time) float64 {
 	switch {
 	case now.Sub(p.lastSample) >= idleTimeout:
 		return p.limits.MaxDutyCycle
-	case now.Sub(p.lastCalibration) < calibrationDuration:
+	case p.isCalibrating(now):
 		return p.limits.MinDutyCycle
 	default:
 		return p.dutyCycle
@@ -184,7 +190,9 @@ func (p *Pacer) update(now time.Time) {
 		return
 	}
 	wasInactive := p.activity < p.limits.MinDutyCycle/2
-	wasAtFloor := p.selectDutyCycle(p.lastUpdate) == p.limits.MinDutyCycle
+	wasCalibrating := p.isCalibrating(p.lastUpdate)
+	// The first window of a calibration still shows the effect of earlier work.
+	wasAtFloor := p.selectDutyCycle(p.lastUpdate) == p.limits.MinDutyCycle && p.lastUpdate.After(p.lastCalibration)
 	p.lastUpdate = now
 	p.activity *= computeRetention(elapsed, activityMemory)
 
@@ -201,11 +209,12 @@ func (p *Pacer) update(now time.Time) {
 		// Latency says nothing about a duty cycle that no worker has used.
 		p.dutyCycle = min(2*p.limits.MinDutyCycle, p.limits.MaxDutyCycle)
 		p.lastCalibration = now.Add(-calibrationDuration)
-	} else {
+	} else if !wasCalibrating {
 		p.adjustDutyCycle(&window)
 	}
 	if wasInactive || wasAtFloor {
-		p.baseline.merge(&window, computeRetention(elapsed, baselineMemory))
+		p.baseline.merge(&window, computeRetention(now.Sub(p.lastBaseline), baselineMemory))
+		p.lastBaseline = now
 	}
 	if now.Sub(p.lastCalibration) >= calibrationPeriod {
 		p.lastCalibration = now
