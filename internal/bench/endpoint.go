@@ -1,0 +1,167 @@
+package bench
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// deadlineRenewalBytes is the progress after which an attempt's timeout
+// restarts, so that one timeout suits objects of any size.
+const deadlineRenewalBytes = 4 << 20
+
+// endpoint is one S3 server and its idle connections. http.Transport would add
+// two goroutines per connection and four context switches per request.
+type endpoint struct {
+	url     string
+	host    string
+	address string
+	tls     *tls.Config // nil for HTTP
+
+	responseCount atomic.Uint64
+	ejectionCount atomic.Uint64
+	isEjected     atomic.Bool
+
+	maxIdleCount int
+	mutex        sync.Mutex
+	idle         []*connection
+}
+
+func newEndpoint(rawURL string, tlsConfig *tls.Config, maxIdleCount int) (*endpoint, error) {
+	rawURL = strings.TrimSuffix(rawURL, "/")
+	parsed, err := url.Parse(rawURL)
+	if err != nil || parsed.Host == "" || rawURL != "http://"+parsed.Host && rawURL != "https://"+parsed.Host {
+		return nil, fmt.Errorf("endpoint %q: expected http://HOST[:PORT] or https://HOST[:PORT]", rawURL)
+	}
+	e := &endpoint{
+		url: rawURL, host: parsed.Host, maxIdleCount: maxIdleCount,
+		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
+	}
+	if parsed.Scheme == "https" {
+		e.tls = cmp.Or(tlsConfig, &tls.Config{})
+	}
+	return e, nil
+}
+
+// acquireConnection returns an idle or new connection that expires after timeout.
+func (e *endpoint) acquireConnection(timeout time.Duration) (*connection, error) {
+	deadline := time.Now().Add(timeout)
+	c := e.takeIdleConnection()
+	for c != nil && time.Now().After(c.trustedUntil) && c.isClosedByServer() {
+		c.socket.Close()
+		c = e.takeIdleConnection()
+	}
+	if c == nil {
+		dialer := &net.Dialer{Deadline: deadline, KeepAlive: -1}
+		c = &connection{}
+		var err error
+		if e.tls == nil {
+			c.socket, err = dialer.Dial("tcp", e.address)
+		} else {
+			c.socket, err = tls.DialWithDialer(dialer, "tcp", e.address, e.tls)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	c.timeout = timeout
+	c.setDeadline(deadline)
+	return c, nil
+}
+
+func (e *endpoint) takeIdleConnection() *connection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.idle) == 0 {
+		return nil
+	}
+	c := e.idle[len(e.idle)-1]
+	e.idle = e.idle[:len(e.idle)-1]
+	return c
+}
+
+func (e *endpoint) releaseConnection(c *connection, isReusable bool) {
+	e.mutex.Lock()
+	isReusable = isReusable && len(e.idle) < e.maxIdleCount
+	if isReusable {
+		e.idle = append(e.idle, c)
+	}
+	e.mutex.Unlock()
+	if !isReusable {
+		c.socket.Close()
+	}
+}
+
+func (e *endpoint) closeIdleConnections() {
+	e.mutex.Lock()
+	idle := e.idle
+	e.idle = nil
+	e.mutex.Unlock()
+	for _, c := range idle {
+		c.socket.Close()
+	}
+}
+
+// connection is a socket whose deadline is renewed by progress.
+type connection struct {
+	socket        net.Conn
+	timeout       time.Duration
+	progressBytes int64
+	// After trustedUntil, reuse costs a system call to check the socket.
+	trustedUntil time.Time
+}
+
+// isClosedByServer reports whether the idle socket has reached EOF or has
+// unsolicited data, such as a TLS close notification.
+func (c *connection) isClosedByServer() bool {
+	socket := c.socket
+	if tlsSocket, isTLS := socket.(*tls.Conn); isTLS {
+		socket = tlsSocket.NetConn()
+	}
+	rawSocket, err := socket.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return true
+	}
+	var peekErr error
+	err = rawSocket.Control(func(descriptor uintptr) {
+		_, _, peekErr = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	})
+	return err != nil || !errors.Is(peekErr, syscall.EAGAIN)
+}
+
+func (c *connection) setDeadline(deadline time.Time) {
+	c.progressBytes = 0
+	_ = c.socket.SetDeadline(deadline) // The next read or write reports a closed socket.
+}
+
+func (c *connection) addProgress(byteCount int64) {
+	if c.progressBytes += byteCount; c.progressBytes >= deadlineRenewalBytes {
+		c.setDeadline(time.Now().Add(c.timeout))
+	}
+}
+
+func (c *connection) Read(b []byte) (int, error) {
+	count, err := c.socket.Read(b)
+	c.addProgress(int64(count))
+	return count, err
+}
+
+func (c *connection) writeSlices(data [][]byte) error {
+	for batch := range slices.Chunk(data, deadlineRenewalBytes/segmentSize) {
+		buffers := net.Buffers(slices.Clone(batch)) // WriteTo modifies its receiver.
+		count, err := buffers.WriteTo(c.socket)
+		if err != nil {
+			return err
+		}
+		c.addProgress(count)
+	}
+	return nil
+}

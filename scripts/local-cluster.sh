@@ -1,0 +1,189 @@
+#!/usr/bin/env bash
+# Runs a Skerry or MinIO cluster on this host, for benchmarks.
+#
+#   local-cluster.sh start DIR skerry|minio [SERVERS=16] [DISKS=4] [BASE_PORT=9000]
+#   local-cluster.sh bench DIR WORKLOAD [FLAG...]  run `skerry bench`, with the servers' CPU time
+#   local-cluster.sh fault DIR WORKLOAD [FLAG...]  the same, pausing a server and replacing a disk
+#   local-cluster.sh restart DIR                   restart all servers, which empties their caches
+#   local-cluster.sh stop DIR                      stop all servers and delete DIR
+#
+# Environment:
+#   SKERRY          binary to use; by default `start` builds the working tree
+#   SERVER_FLAGS    additional flags for each server
+#   PHASE_SECONDS   fault: length of the healthy and of the fault window (30)
+#   PAUSED_SERVER   fault: index of the paused server (1)
+#   WIPED_SERVER    fault: index of the server whose disk0 is replaced (2)
+set -euo pipefail
+
+readonly READY_TIMEOUT_SECONDS=120 EXIT_TIMEOUT_SECONDS=60 WARM_UP_SECONDS=5 RECOVERY_SECONDS=10
+
+exit_with_error() {
+  echo "local-cluster.sh: $*" >&2
+  exit 1
+}
+
+exit_with_usage() {
+  sed -n '2,/^set /s/^# \?//p' "$0" >&2
+  exit 2
+}
+
+wait_until() {
+  local deadline=$((SECONDS + $1))
+  shift
+  until "$@"; do
+    ((SECONDS < deadline)) || exit_with_error "timeout in: $*; see $directory/server*.log"
+    sleep 0.2
+  done
+}
+
+sleep_until() {
+  local milliseconds=$(($1 * 1000 - $(date +%s%3N)))
+  ((milliseconds <= 0)) || sleep "${milliseconds}e-3"
+}
+
+load_settings() {
+  [[ -f $directory/local-cluster.env ]] || exit_with_error "$directory was not created by 'start'"
+  source "$directory/local-cluster.env"
+  export SKERRY_ACCESS_KEY SKERRY_SECRET_KEY
+  skerry=${SKERRY:-$directory/skerry}
+  config_file=$directory/cluster.yaml
+}
+
+format_address() {
+  echo "127.0.0.1:$((base_port + 2 * $1))"
+}
+
+# Prints the PIDs that still belong to this cluster's servers.
+list_running_pids() {
+  local pid
+  for pid in $(<"$directory/pids"); do
+    if grep -qsF "$directory/" "/proc/$pid/cmdline"; then echo "$pid"; fi
+  done
+}
+
+are_servers_stopped() {
+  [[ -z $(list_running_pids) ]]
+}
+
+is_server_ready() {
+  (($(list_running_pids | wc -l) == server_count)) || exit_with_error "a server exited; see $directory/server*.log"
+  local path=/-/health/ready
+  [[ $product == skerry ]] || path=/minio/health/cluster
+  curl --silent --fail --noproxy '*' --max-time 5 --output /dev/null "http://$(format_address "$1")$path"
+}
+
+is_cluster_healthy() {
+  [[ $("$skerry" status --config "$config_file" --json | jq -r .state) == healthy ]]
+}
+
+exec_skerry() {
+  exec "$skerry" server --config "$config_file" --name "server$1" ${SERVER_FLAGS:-}
+}
+
+exec_minio() {
+  local disk server urls=()
+  # Ordered by disk and then by server, so that each set spans the servers.
+  for ((disk = 0; disk < disk_count; disk++)); do
+    for ((server = 0; server < server_count; server++)); do
+      urls+=("http://127.0.0.1:$((base_port + 2 * server))$directory/server$server/disk$disk")
+    done
+  done
+  MINIO_ROOT_USER=$SKERRY_ACCESS_KEY MINIO_ROOT_PASSWORD=$SKERRY_SECRET_KEY \
+    MINIO_CI_CD=1 MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
+    _MINIO_SERVER_LOCAL=$(format_address "$1") \
+    exec minio server --certs-dir "$directory/certificates" --address "$(format_address "$1")" ${SERVER_FLAGS:-} "${urls[@]}"
+}
+
+start_servers() {
+  local server
+  for ((server = 0; server < server_count; server++)); do
+    "exec_$product" "$server" </dev/null >>"$directory/server$server.log" 2>&1 &
+    echo $!
+  done >"$directory/pids"
+  for ((server = 0; server < server_count; server++)); do
+    wait_until $READY_TIMEOUT_SECONDS is_server_ready "$server"
+  done
+  [[ $product == minio ]] || wait_until $READY_TIMEOUT_SECONDS is_cluster_healthy
+}
+
+stop_servers() {
+  local pid
+  for pid in $(list_running_pids); do kill "-$1" "$pid"; done
+  wait_until $EXIT_TIMEOUT_SECONDS are_servers_stopped
+}
+
+create_cluster() {
+  [[ ${1:-} =~ ^(skerry|minio)$ && ${2:-0}${3:-0}${4:-0} =~ ^[0-9]+$ ]] || exit_with_usage
+  [[ ! -e $directory ]] || exit_with_error "$directory already exists"
+  mkdir -p -m 700 "$directory"
+  : >"$directory/pids"
+  printf '%s\n' "product=$1" "server_count=${2:-16}" "disk_count=${3:-4}" "base_port=${4:-9000}" \
+    SKERRY_ACCESS_KEY=benchmark "SKERRY_SECRET_KEY=$(od -An -N20 -tx1 /dev/urandom | tr -d ' \n')" >"$directory/local-cluster.env"
+  if [[ -n ${SKERRY:-} ]]; then
+    cp "$SKERRY" "$directory/skerry"
+  else
+    CGO_ENABLED=0 go build -C "$(dirname "$0")/.." -o "$directory/skerry" ./cmd/skerry
+  fi
+  load_settings
+  if [[ $product == skerry ]]; then
+    "$skerry" init --dir "$directory" --servers "$server_count" --disks "$disk_count" --base-port "$base_port" >/dev/null
+  fi
+  start_servers
+  echo "$product is ready: $server_count servers x $disk_count disks, first endpoint http://$(format_address 0)"
+}
+
+exec_bench() {
+  local server flags=(--server-pid "$(paste -sd, "$directory/pids")")
+  if [[ $product == skerry ]]; then
+    flags+=(--config "$config_file")
+  else
+    for ((server = 0; server < server_count; server++)); do
+      flags+=(--endpoint "http://$(format_address "$server")")
+    done
+  fi
+  exec "$skerry" bench "$@" "${flags[@]}"
+}
+
+replace_disk() {
+  local path=$directory/server$1/disk0
+  mv "$path" "$path.removed"
+  mkdir "$path"
+  # MinIO detects an empty disk by itself.
+  [[ $product == minio ]] || "$skerry" disk replace --config "$config_file" "server$1" "$path" >&2
+  rm -rf "$path.removed"
+}
+
+run_fault_test() {
+  local phase=${PHASE_SECONDS:-30} pids start_at
+  mapfile -t pids <"$directory/pids"
+  paused_pid=${pids[${PAUSED_SERVER:-1}]}
+  start_at=$(($(date +%s) + 3))
+  exec_bench "$@" --phase run --start-at $start_at --warm-up ${WARM_UP_SECONDS}s \
+    --duration $((2 * phase + RECOVERY_SECONDS))s --window "healthy=0s-${phase}s" --window "fault=${phase}s-$((2 * phase))s" \
+    --window "resumed=$((2 * phase))s-$((2 * phase + RECOVERY_SECONDS))s" &
+  bench_pid=$!
+  trap 'kill -CONT $paused_pid; kill $bench_pid 2>/dev/null' EXIT
+
+  sleep_until $((start_at + WARM_UP_SECONDS + phase))
+  kill -0 $bench_pid 2>/dev/null || exit_with_error "skerry bench exited before the fault"
+  kill -STOP "$paused_pid"
+  replace_disk "${WIPED_SERVER:-2}"
+  sleep_until $((start_at + WARM_UP_SECONDS + 2 * phase))
+  kill -CONT "$paused_pid"
+  [[ $product == minio ]] || "$skerry" status --config "$config_file" >&2
+  trap - EXIT
+  wait $bench_pid
+}
+
+(($# >= 2)) || exit_with_usage
+action=$1
+directory=$(realpath -m -- "$2")
+shift 2
+case $action in
+start) create_cluster "$@" ;;
+bench) load_settings && exec_bench "$@" ;;
+fault) load_settings && run_fault_test "$@" ;;
+restart) load_settings && stop_servers TERM && start_servers ;;
+stop) load_settings && stop_servers KILL && rm -rf "$directory" ;;
+*) exit_with_usage ;;
+esac
