@@ -79,6 +79,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 				}
 				require.NoError(b, f.Close())
 				b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
+				b.ReportMetric(float64(f.Stats().WrittenBytes)/float64(b.N*shardSize), "write-amplification")
 			})
 		}
 	}

@@ -16,6 +16,7 @@ type table uint8
 const (
 	stateTable table = iota
 	extentTable
+	ownerTable
 	recordTable
 	tableCount
 )

@@ -1,10 +1,12 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -121,4 +123,32 @@ func listFiles(t testing.TB, fs vfs.FS, directory string) (paths []string, total
 		paths, totalSize = append(paths, children...), totalSize+size
 	}
 	return paths, totalSize
+}
+
+// runWithFixture runs test in a synctest bubble, which also detects leaked goroutines.
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture), configure ...func(*Options)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t, configure...)) })
+}
+
+// waitForMaintenance advances the bubble's clock until checkpoints and compaction have finished.
+func waitForMaintenance() {
+	time.Sleep(10 * time.Second)
+	synctest.Wait()
+}
+
+func (f *fixture) listPaths(subdirectory string) []string {
+	paths, _ := listFiles(f.t, f.options.FS, f.resolvePath(subdirectory))
+	return paths
+}
+
+func (f *fixture) putTombstone(index, token int) error {
+	_, err := f.Put(formatKey(index), Record{Version: Version{Token: uint64(token)}, Flags: Tombstone | Marked}, nil, nil)
+	return errors.Join(err, f.Sync(f.t.Context()))
+}
+
+// openImageWithout cuts the power and deletes path before the restart.
+func (f *fixture) openImageWithout(path string) {
+	image := f.cloneDurableFiles()
+	require.NoError(f.t, image.RemoveAll(path))
+	f.openImage(image)
 }

@@ -22,10 +22,11 @@ const (
 	ballastFile          = "log/ballast"
 	indexDirectory       = "index"
 	indexDamagedFile     = "index/damaged"
+	extentDirectory      = "extents"
 	extentDirectoryCount = 16
 )
 
-func formatExtentDirectory(index int) string { return fmt.Sprintf("extents/%x", index) }
+func formatExtentDirectory(index int) string { return fmt.Sprintf("%s/%x", extentDirectory, index) }
 
 // label is the content of the identity file.
 type label struct {
@@ -63,8 +64,8 @@ func ReadIdentity(fs vfs.FS, directory string) (Identity, error) {
 	return stored.Identity, err
 }
 
-// Format creates an empty store in directory, which must have no identity file. It deletes the
-// log, index and extents of a previous store.
+// Format creates an empty store in directory, which must hold neither an identity nor foreign
+// files. It deletes the log, index and extents of a previous store.
 func Format(fs vfs.FS, directory string, identity Identity) error {
 	if err := formatDirectory(fs, directory, identity); err != nil {
 		return fmt.Errorf("format directory=%q: %w", directory, err)
@@ -73,11 +74,16 @@ func Format(fs vfs.FS, directory string, identity Identity) error {
 }
 
 func formatDirectory(fs vfs.FS, directory string, identity Identity) error {
-	identityPath := fs.PathJoin(directory, identityFile)
-	if _, err := fs.Stat(identityPath); err == nil {
-		return fmt.Errorf("identity %w", os.ErrExist)
-	} else if !errors.Is(err, os.ErrNotExist) {
+	names, err := fs.List(directory)
+	if ignoreNotExist(err) != nil {
 		return err
+	}
+	for _, name := range names {
+		switch name {
+		case logDirectory, indexDirectory, extentDirectory, identityFile + temporarySuffix, "lost+found":
+		default:
+			return fmt.Errorf("directory is not empty: name=%q: %w", name, os.ErrExist)
+		}
 	}
 	subdirectories := listSubdirectories(fs, directory)
 	for _, path := range subdirectories {
@@ -92,7 +98,7 @@ func formatDirectory(fs vfs.FS, directory string, identity Identity) error {
 	if err := writeMetafile(fs, fs.PathJoin(directory, catalogFile), empty.encode()); err != nil {
 		return err
 	}
-	return writeMetafile(fs, identityPath, label{Identity: identity, salt: rand.Uint64()}.encode())
+	return writeMetafile(fs, fs.PathJoin(directory, identityFile), label{Identity: identity, salt: rand.Uint64()}.encode())
 }
 
 func listSubdirectories(fs vfs.FS, directory string) []string {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -161,10 +162,16 @@ type indexFS struct {
 }
 
 func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if file, err := fs.FS.Create(path, category); err == nil {
-		return file, nil
+	file, err := fs.FS.Create(path, category)
+	if err != nil {
+		return fs.memory.Create(fs.PathBase(path), category)
 	}
-	return fs.memory.Create(fs.PathBase(path), category)
+	// Pebble does not order this directory entry before the marker file that refers to it. If a
+	// power loss kept only the marker, the index would have to be rebuilt.
+	if strings.HasPrefix(fs.PathBase(path), "MANIFEST") {
+		_ = syncDirectory(fs.FS, fs.PathDir(path)) // containCall handles an error
+	}
+	return file, nil
 }
 
 func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

@@ -67,7 +67,7 @@ func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error 
 	return w.db.Flush()
 }
 
-// discardRecords requires that either the overlay or the index has no records.
+// discardRecords requires that the overlay has no records.
 func (w *indexWriter) discardRecords() error {
 	w.summary.recordCount = 0
 	for index := range w.summary.usage {
@@ -82,6 +82,9 @@ func (w *indexWriter) mergeTables(changes *overlay) error {
 		return err
 	}
 	for t := table(0); t < tableCount && err == nil; t++ {
+		if t == ownerTable {
+			continue // mergeKey derives its rows
+		}
 		changes.tables[t].sorted.Scan(func(key string, change *delta) bool {
 			err = w.mergeKey(iterator, t, key, change.operations)
 			return err == nil
@@ -101,9 +104,13 @@ func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t table, key string, o
 	if err = errors.Join(err, iterator.Error()); err != nil {
 		return err
 	}
+	previousOwnerKey := deriveOwnerKey(t, key, w.records)
 	w.summary.accountRecords(t, w.records, -1)
 	w.records = applyOperations(w.records, operations)
 	w.summary.accountRecords(t, w.records, 1)
+	if err := w.replaceOwnerRow(previousOwnerKey, deriveOwnerKey(t, key, w.records)); err != nil {
+		return err
+	}
 	switch {
 	case len(w.records) > 0:
 		w.value = appendIndexValue(w.value[:0], w.records)

@@ -16,8 +16,9 @@ import (
 // A metafile is a small file that is replaced atomically. It holds two identical copies of
 // (checksum, magic, format version, body), so that one damaged byte loses nothing.
 const (
-	metafileMagic = "skerry"
-	formatVersion = 1
+	metafileMagic   = "skerry"
+	formatVersion   = 1
+	temporarySuffix = ".tmp"
 )
 
 func encodeMetafile(body []byte) []byte {
@@ -58,7 +59,7 @@ func readMetafile(fs vfs.FS, path string) ([]byte, error) {
 }
 
 func writeMetafile(fs vfs.FS, path string, body []byte) error {
-	temporaryPath := path + ".tmp"
+	temporaryPath := path + temporarySuffix
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

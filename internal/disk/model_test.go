@@ -212,6 +212,7 @@ func (m *modelRun) runUntilCrash() {
 	fault := faultfs.NewIOError(hookfs.Write | hookfs.Sync | hookfs.Create | hookfs.Modify | hookfs.Remove)
 	fault.SkipCount = m.random.Int64N(1000)
 	m.faults.Inject(fault)
+	m.faults.Inject(faultfs.Fault{Delay: time.Duration(m.random.IntN(2)) * time.Millisecond})
 	for range 400 {
 		if err := m.runStep(); err != nil {
 			require.ErrorIs(m.t, err, fault.Err)

@@ -94,22 +94,28 @@ type overlay struct {
 
 // add applies e, whose Header must not alias a reusable buffer.
 func (o *overlay) add(e *entry) {
-	deltas := &o.tables[e.table]
-	target := deltas.byKey[e.key]
+	o.addOperation(e.table, e.key, e.operation)
+	if e.kind == kindRemove {
+		o.removals = append(o.removals, e.location)
+	} else if ownerKey := deriveOwnerKey(e.table, e.key, []Record{e.Record}); ownerKey != "" {
+		o.addOperation(ownerTable, ownerKey, operation{kind: kindPut})
+	}
+}
+
+func (o *overlay) addOperation(t table, key string, next operation) {
+	deltas := &o.tables[t]
+	target := deltas.byKey[key]
 	if target == nil {
 		if deltas.byKey == nil {
 			deltas.byKey = map[string]*delta{}
 		}
 		target = &delta{}
 		target.operations = target.inline[:0]
-		deltas.byKey[e.key] = target
-		deltas.sorted.Set(e.key, target)
+		deltas.byKey[key] = target
+		deltas.sorted.Set(key, target)
 		o.keyCount++
 	}
-	target.add(e.operation)
-	if e.kind == kindRemove {
-		o.removals = append(o.removals, e.location)
-	}
+	target.add(next)
 }
 
 func (o *overlay) getOperations(t table, key string) []operation {
@@ -131,6 +137,6 @@ func (o *overlay) seekKey(t table, start string) (first string, found bool) {
 // withoutRecords returns an overlay that shares the other tables with o. Neither may be modified.
 func (o *overlay) withoutRecords() *overlay {
 	result := &overlay{removals: o.removals, archivedChanges: o.archivedChanges}
-	result.tables[stateTable], result.tables[extentTable] = o.tables[stateTable], o.tables[extentTable]
+	copy(result.tables[:recordTable], o.tables[:])
 	return result
 }

@@ -19,7 +19,7 @@ type recovery struct {
 func (s *Store) recoverDirectory() error {
 	r := &recovery{Store: s}
 	for _, step := range []func() error{
-		r.measureSpace, r.repairIdentity, r.loadCatalog, r.loadSegments, r.loadIndex,
+		r.manageSpace, r.repairIdentity, r.loadCatalog, r.loadSegments, r.loadIndex,
 		r.discardTornTail, r.replayLog, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {

@@ -137,8 +137,10 @@ func decodeSummary(value []byte) (summary, error) {
 	decodeCounts(decoder, &m.recordCount, &m.archivedChangeCount, &m.extentFileBytes)
 	for range decoder.Count() {
 		usage := segmentUsage{span: decodeSpan(decoder)}
-		live := &usage.liveBytes
-		decodeCounts(decoder, &live[stateTable], &live[extentTable], &live[recordTable], &usage.removalBytes)
+		for t := range usage.liveBytes {
+			decodeCounts(decoder, &usage.liveBytes[t])
+		}
+		decodeCounts(decoder, &usage.removalBytes)
 		m.usage = append(m.usage, usage)
 	}
 	return m, decoder.Err()

@@ -61,18 +61,21 @@ func (s *Store) measureSpace() error {
 	s.mutex.Lock()
 	s.space.free.Store(int64(usage.AvailBytes) - s.log.getPendingSize())
 	s.mutex.Unlock()
-	return s.adjustBallast()
+	return nil
 }
 
-// adjustBallast keeps part of the reserve in a preallocated file, and frees it when another
-// program has filled the filesystem. Only a filesystem's root directory has a ballast, because
-// directories that share a filesystem would multiply it.
-func (s *Store) adjustBallast() error {
+// manageSpace measures the free space and maintains the ballast: a preallocated file that is
+// deleted when another program has consumed the reserve. Only a filesystem's root directory has
+// one, because directories that share a filesystem would multiply it.
+func (s *Store) manageSpace() error {
+	if err := s.measureSpace(); err != nil {
+		return err
+	}
 	fs, path := s.device.fs, s.resolvePath(ballastFile)
 	size := min(s.space.reserve.Load()/2, maxBallastSize)
 	if s.space.free.Load() < size {
 		s.isBallastSettled = false
-		return ignoreNotExist(fs.Remove(path))
+		return errors.Join(ignoreNotExist(fs.Remove(path)), s.measureSpace())
 	}
 	if s.isBallastSettled || s.space.isLow() {
 		return nil
@@ -88,7 +91,7 @@ func (s *Store) adjustBallast() error {
 	if err := file.Preallocate(0, size); err != nil {
 		s.options.Logger.Warn("cannot preallocate the ballast file", "size", size, "error", err)
 	}
-	return file.Close()
+	return errors.Join(file.Close(), s.measureSpace())
 }
 
 func isMountPoint(fs vfs.FS, directory string) bool {

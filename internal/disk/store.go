@@ -21,7 +21,7 @@ type Store struct {
 	index   *index
 	handles handleCache
 	space   space
-	// isBallastSettled is set if the ballast file needs no allocation. Only measureSpace uses it.
+	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
 
 	commitSignal, checkpointSignal, compactionSignal chan struct{}
@@ -198,5 +198,5 @@ func (s *Store) checkHealth() error {
 		}
 	}
 	s.handles.evictAll(false) // an open handle would conceal the deletion of its file
-	return s.measureSpace()
+	return s.manageSpace()
 }
