@@ -178,7 +178,7 @@ func serveGetOwner(request diskRequest) ([]byte, error) {
 }
 
 func (s *Service) serveBatch(request diskRequest) []byte {
-	stamp := request.set.View.ReadStamp(wire.NewDecoder(request.set.View.AppendStamp(nil, request.viewDigest)))
+	stamp := request.set.View.LocalStamp()
 	a, ids := readBatch(request.body)
 	if request.body.Err() != nil {
 		return request.set.AppendReplyPrefix(nil, request.viewDigest, stamp, quorum.ErrBadRequest)

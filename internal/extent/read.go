@@ -38,8 +38,8 @@ func (s *Service) Read(ctx context.Context, set int, extents []Extent, offset, l
 	}
 	if length <= maxEagerSize {
 		r.readAhead = maxEagerSize
-	}
-	if rest := r.cursor; length <= maxEagerSize {
+		// A range within one stripe needs no read-ahead and no pin.
+		rest := r.cursor
 		if first := rest.takeSpan(r.readAhead); rest.remaining == 0 && r.reserveMemory(first) {
 			defer s.readMemory.Release(first.reservedBytes)
 			r.fetchSpan(ctx, first)

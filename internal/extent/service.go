@@ -68,6 +68,8 @@ type Service struct {
 	damageHandler         atomic.Pointer[func(set int, e Extent)]
 	counters              counters
 
+	uploadIdleTimeout time.Duration
+
 	lifetime context.Context
 	cancel   context.CancelFunc
 	workers  worker.Pool
@@ -92,6 +94,8 @@ func NewService(options Options) *Service {
 		bulkReads:    newReadPolicy(transport.Bulk),
 		healReads:    newReadPolicy(transport.Heal),
 		disks:        make([]*localDisk, len(options.Topology.Sets)),
+
+		uploadIdleTimeout: defaultUploadIdleTimeout,
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	for _, set := range s.sets {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// uploadIdleTimeout aborts the shard of a gateway that died. A client that
-	// sends less than one stripe in this time loses its upload too.
-	uploadIdleTimeout = 10 * time.Minute
+	// defaultUploadIdleTimeout aborts the shard of a gateway that died. A client
+	// that sends less than one stripe in this time loses its upload too.
+	defaultUploadIdleTimeout = 10 * time.Minute
 	// maxUploadCount bounds one disk's uncommitted shards and their file descriptors.
 	maxUploadCount = 2048
 )
@@ -70,7 +70,7 @@ func (s *Service) openUpload(local *localDisk, id disk.ExtentID, file *shardFile
 	local.uploads[id] = upload
 	s.counters.openWriters.Add(1)
 	s.workers.Go(func() {
-		upload.cancel(upload.applyWrites(file))
+		upload.cancel(upload.applyWrites(file, s.uploadIdleTimeout))
 		s.counters.openWriters.Add(-1)
 		local.mutex.Lock()
 		defer local.mutex.Unlock()
@@ -96,9 +96,9 @@ func (r *recentIDs) add(id disk.ExtentID) { r[id[len(id)-1]] = id }
 func (r *recentIDs) contains(id disk.ExtentID) bool { return r[id[len(id)-1]] == id }
 
 // applyWrites runs until the shard is committed, fails, is aborted or expires.
-func (u *shardUpload) applyWrites(file *shardFile) error {
+func (u *shardUpload) applyWrites(file *shardFile, idleTimeout time.Duration) error {
 	defer file.abortUnlessCommitted()
-	idleTimer := time.NewTimer(uploadIdleTimeout)
+	idleTimer := time.NewTimer(idleTimeout)
 	defer idleTimer.Stop()
 	for {
 		select {
@@ -108,7 +108,7 @@ func (u *shardUpload) applyWrites(file *shardFile) error {
 			if err != nil || write.commit {
 				return err
 			}
-			idleTimer.Reset(uploadIdleTimeout)
+			idleTimer.Reset(idleTimeout)
 		case <-idleTimer.C:
 			return context.DeadlineExceeded
 		case <-u.ctx.Done():
@@ -121,7 +121,7 @@ func (u *shardUpload) applyWrites(file *shardFile) error {
 type shardFile struct {
 	store       *disk.Store
 	priority    disk.Priority
-	writer      *disk.ExtentWriter // nil before the first write and after the commit
+	writer      *disk.ExtentWriter // nil before the first write
 	writtenSize int
 }
 
@@ -143,11 +143,9 @@ func (f *shardFile) applyWrite(header writeHeader, stored []byte) (err error) {
 	}
 	f.writtenSize += len(stored)
 	if header.commit {
-		if err = f.writer.Commit(); err == nil {
-			f.writer = nil
-		}
+		return f.writer.Commit()
 	}
-	return err
+	return nil
 }
 
 func (f *shardFile) abortUnlessCommitted() {

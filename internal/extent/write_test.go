@@ -1,0 +1,156 @@
+package extent
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/disk"
+)
+
+func TestWriteAndReadAtBoundarySizes(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		for _, size := range []int{0, 1, blockSize + 1, 300_001, testStripeSize - 1, testStripeSize, testStripeSize + 1, 2*testStripeSize + 77} {
+			data := generateData(size)
+			for _, declaredSize := range []int{size, -1} {
+				extents, err := c.writeBody(iotest.HalfReader(bytes.NewReader(data)), declaredSize)
+				require.NoError(c, err)
+				require.EqualValues(c, size, SumSizes(extents))
+				require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
+				c.requireRange(extents, data, 0, size)
+				c.requireSurvivesLoss(extents, data)
+			}
+		}
+		require.Zero(c, c.gateway.Stats().ReencodedCount)
+	})
+}
+
+func TestWriteCutsExtentsAtMaxSize(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		tail := generateData(2000)
+		unspecified := streamFunc(func(b []byte) (int, error) { return len(b), nil })
+		extents, err := c.writeBody(io.MultiReader(io.LimitReader(unspecified, MaxSize-1000), bytes.NewReader(tail)), -1)
+		require.NoError(c, err)
+		require.Len(c, extents, 2)
+		require.EqualValues(c, MaxSize, extents[0].Size)
+
+		var actual bytes.Buffer
+		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, MaxSize-1000, 2000, &actual))
+		require.Equal(c, tail, actual.Bytes())
+	})
+}
+
+func TestSmallExtentTakesOneRoundTripDespitePausedServer(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.network.Pause(c.servers[5].address)
+		data, startedAt := generateData(130<<10), time.Now()
+		extents, err := c.writeBody(bytes.NewReader(data), len(data))
+		require.NoError(c, err)
+		require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
+		require.Less(c, time.Since(startedAt), pollInterval)
+		c.requireSurvivesLoss(extents, data)
+	})
+}
+
+func TestUploadSurvivesDiskFault(t *testing.T) {
+	data := generateData(7*testStripeSize + 5)
+	for name, injectFault := range listFaults() {
+		for stage, offset := range map[string]int{"early": testStripeSize + 9, "before commit": len(data)} {
+			t.Run(name+"/"+stage, func(t *testing.T) {
+				runCluster(t, 0, func(c *testCluster) {
+					startedAt := time.Now()
+					extents, err := c.writeBody(newInterruptedReader(data, offset, func() { injectFault(c, 5) }), -1)
+					require.NoError(c, err)
+					require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
+					require.Less(c, time.Since(startedAt), 2*stallTimeout, "virtual time")
+					for _, e := range extents {
+						require.Equal(c, testDataShards-1, e.DataShards)
+					}
+					c.requireRange(extents, data, 0, len(data))
+					c.requireSurvivesLoss(extents, data)
+				})
+			})
+		}
+	}
+}
+
+func TestWriteWithoutQuorumFailsAndLeavesNothing(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		for _, position := range []int{3, 4, 5} {
+			c.detachDisk(position)
+		}
+		_, err := c.writeBody(bytes.NewReader(generateData(6*testStripeSize)), -1)
+		require.ErrorIs(c, err, ErrUnavailable)
+		require.ErrorIs(c, err, disk.ErrOffline)
+		time.Sleep(time.Second)
+		require.Zero(c, c.countShards())
+		require.Zero(c, c.countOpenWriters())
+	})
+}
+
+func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
+	runCluster(t, minMemoryBytes, func(c *testCluster) {
+		data, errChecksum := generateData(2*testStripeSize), errors.New("checksum mismatch")
+
+		_, err := c.writeBody(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(errChecksum)), len(data))
+		require.ErrorIs(c, err, errChecksum)
+		_, err = c.writeBody(io.MultiReader(bytes.NewReader(data[1:]), iotest.ErrReader(io.ErrUnexpectedEOF)), -1)
+		require.ErrorIs(c, err, io.ErrUnexpectedEOF)
+		_, err = c.writeBody(bytes.NewReader(data), len(data)+1)
+		require.ErrorIs(c, err, io.ErrUnexpectedEOF)
+		_, err = c.writeBody(bytes.NewReader(data), len(data)-1)
+		require.ErrorContains(c, err, "exceeds its declared size")
+
+		time.Sleep(time.Second)
+		require.Zero(c, c.countShards())
+		require.Zero(c, c.countOpenWriters())
+		require.True(c, c.gateway.writeMemory.TryAcquire(minMemoryBytes/2))
+	})
+}
+
+func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		for _, server := range c.servers {
+			server.uploadIdleTimeout = 5 * time.Second
+		}
+		body := newInterruptedReader(generateData(2*testStripeSize), testStripeSize+100, func() {
+			time.Sleep(time.Second)
+			require.Equal(c, testDiskCount, c.countOpenWriters())
+			time.Sleep(c.gateway.uploadIdleTimeout)
+			require.Zero(c, c.countOpenWriters())
+		})
+		_, err := c.writeBody(body, -1)
+		require.ErrorIs(c, err, ErrUnavailable)
+		require.Zero(c, c.countShards())
+	})
+}
+
+func TestConcurrentCopiesCompleteWithMinimalMemory(t *testing.T) {
+	runCluster(t, minMemoryBytes, func(c *testCluster) {
+		data := generateData(3 * testStripeSize)
+		source, copies := c.writeData(data), make([][]Extent, 4)
+		var group errgroup.Group
+		for index := range copies {
+			reader, writer := io.Pipe()
+			group.Go(func() error {
+				return writer.CloseWithError(c.gateway.Read(c.Context(), 0, source, 0, SumSizes(source), writer))
+			})
+			group.Go(func() (err error) {
+				copies[index], err = c.writeBody(reader, len(data))
+				return err
+			})
+		}
+		require.NoError(c, group.Wait())
+		for _, extents := range copies {
+			c.requireRange(extents, data, 0, len(data))
+		}
+		require.True(c, c.gateway.writeMemory.TryAcquire(minMemoryBytes/2))
+		require.True(c, c.gateway.readMemory.TryAcquire(minMemoryBytes/2))
+	})
+}
