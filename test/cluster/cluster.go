@@ -124,6 +124,9 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	}
 	_, err := c.RunCommand(arguments...)
 	require.NoError(t, err)
+	generated, err := os.ReadFile(c.ConfigFile)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(c.ConfigFile, append(generated, options.ExtraConfig...), 0o600))
 	t.Cleanup(c.shutDown)
 	return c
 }
