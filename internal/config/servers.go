@@ -18,8 +18,9 @@ var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]{0,252})$`
 
 // Server is one server of a Config.
 type Server struct {
-	Name string
-	Host string
+	Name   string
+	Host   string
+	S3Port int
 	// S3URL and PeerAddress are where clients and peers reach the server.
 	S3URL, PeerAddress string
 	// S3BindAddress and PeerBindAddress are where it listens.
@@ -188,6 +189,7 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host strin
 	b.servers = append(b.servers, Server{
 		Name:            FormatServerName(len(b.servers)),
 		Host:            host,
+		S3Port:          group.S3Port,
 		S3URL:           scheme + joinHostPort(host, group.S3Port),
 		PeerAddress:     joinHostPort(host, group.PeerPort),
 		S3BindAddress:   joinHostPort(bindHost, group.S3Port),

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/admin"
+	"skerry/internal/config"
+	"skerry/internal/report"
+	"skerry/internal/server"
+)
+
+type diskCommand struct {
+	Replace     diskReplaceCommand     `cmd:"" help:"Adopt an emptied or new disk on a running server and rebuild it."`
+	Format      diskFormatCommand      `cmd:"" help:"Format this machine's empty disks before the server's first start."`
+	DeclareLost diskDeclareLostCommand `cmd:"" help:"Tell a set to stop waiting for a disk that will not return."`
+}
+
+type diskArguments struct {
+	adminFlags
+	Server string `arg:"" help:"Server name, such as server3."`
+	Path   string `arg:"" type:"path" help:"The disk's path in the configuration."`
+}
+
+// makeRequest translates Path to the configured path if both name the same local directory.
+func (a diskArguments) makeRequest(cluster *config.Config) admin.DiskRequest {
+	request := admin.DiskRequest{Server: a.Server, Path: filepath.Clean(a.Path)}
+	index, err := cluster.FindServer(a.Server)
+	if err != nil || slices.Contains(cluster.Servers[index].Disks, request.Path) {
+		return request
+	}
+	for _, path := range cluster.Servers[index].Disks {
+		if isSameDirectory(path, a.Path) {
+			request.Path = path
+		}
+	}
+	return request
+}
+
+func isSameDirectory(first, second string) bool {
+	firstInfo, firstErr := os.Stat(first)
+	secondInfo, secondErr := os.Stat(second)
+	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
+}
+
+type diskReplaceCommand struct {
+	diskArguments
+}
+
+func (c *diskReplaceCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatReplacement, func(ctx context.Context, s *session) (admin.DiskStatus, error) {
+		return s.ReplaceDisk(ctx, c.makeRequest(s.cluster))
+	})
+}
+
+type diskDeclareLostCommand struct {
+	diskArguments
+	Yes bool `required:"" help:"Confirm that the disk's data will not return. It counts against the set's parity until it is rebuilt."`
+}
+
+func (c *diskDeclareLostCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatLostDisk, func(ctx context.Context, s *session) (admin.LostDiskReport, error) {
+		return s.DeclareLost(ctx, c.makeRequest(s.cluster))
+	})
+}
+
+type diskFormatCommand struct {
+	localServerFlags
+}
+
+func (c *diskFormatCommand) Run() error {
+	cluster, index, err := c.loadServer()
+	if err != nil {
+		return err
+	}
+	formatted, err := server.DescribeDisks(cluster, index).FormatDisks(vfs.Default)
+	for _, path := range formatted {
+		fmt.Println("Formatted", path)
+	}
+	if err == nil {
+		fmt.Printf("All disks of %s are formatted.\n", cluster.Servers[index].Name)
+	}
+	return err
+}

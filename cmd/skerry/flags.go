@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"skerry/internal/admin"
+	"skerry/internal/config"
+)
+
+type configFlag struct {
+	Config string `short:"c" env:"SKERRY_CONFIG" default:"skerry-data/cluster.yaml" placeholder:"FILE" help:"Cluster configuration (default: ${default})."`
+}
+
+func (f configFlag) loadConfig() (*config.Config, error) {
+	cluster, err := config.Load(f.Config)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; pass --config, or create a cluster with `skerry dev` or `skerry init`", err)
+	}
+	return cluster, err
+}
+
+// localServerFlags select a server that runs on this machine.
+type localServerFlags struct {
+	configFlag
+	Name string `placeholder:"server<i>" help:"Server name or host (default: this machine's host name)."`
+}
+
+func (f localServerFlags) loadServer() (cluster *config.Config, index int, err error) {
+	if cluster, err = f.loadConfig(); err != nil {
+		return nil, 0, err
+	}
+	if f.Name == "" {
+		if f.Name, err = os.Hostname(); err != nil {
+			return nil, 0, err
+		}
+	}
+	if index, err = cluster.FindServer(f.Name); err != nil {
+		return nil, 0, fmt.Errorf("--name: %w", err)
+	}
+	return cluster, index, nil
+}
+
+// adminFlags are shared by the commands that call the admin API.
+type adminFlags struct {
+	configFlag
+	JSON    bool          `help:"Print JSON."`
+	Timeout time.Duration `default:"1m" help:"Time limit of each request."`
+}
+
+// session is the connection of one admin command.
+type session struct {
+	*admin.Client
+	cluster *config.Config
+}
+
+func (f adminFlags) openSession() (*session, error) {
+	cluster, err := f.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(cluster)
+	return &session{Client: client, cluster: cluster}, err
+}
+
+// runRequest prints the result of one admin request.
+func runRequest[Result any](ctx context.Context, flags adminFlags, format func(Result) string, request func(context.Context, *session) (Result, error)) error {
+	s, err := flags.openSession()
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	ctx, cancel := context.WithTimeout(ctx, flags.Timeout)
+	defer cancel()
+	result, err := request(ctx, s)
+	if err != nil {
+		return err
+	}
+	return printResult(flags, result, format)
+}
+
+func printResult[Result any](flags adminFlags, result Result, format func(Result) string) error {
+	if flags.JSON {
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	}
+	_, err := fmt.Print(format(result))
+	return err
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"golang.org/x/term"
+
+	"skerry/internal/admin"
+	"skerry/internal/report"
+)
+
+// clearScreen moves the cursor to the top left corner and erases the terminal.
+const clearScreen = "\x1b[H\x1b[J"
+
+type healCommand struct {
+	Status   healStatusCommand   `cmd:"" default:"withargs" help:"Show progress, rate, ETA and unrepairable objects (the default)."`
+	Throttle healThrottleCommand `cmd:"" help:"Bound the share of time spent healing, until the servers restart."`
+	Sweep    healSweepCommand    `cmd:"" help:"Verify and repair shards now."`
+}
+
+type healStatusCommand struct {
+	adminFlags
+	Watch bool `short:"w" help:"Refresh until the cluster is healthy and no requested sweep remains."`
+}
+
+func (c *healStatusCommand) Run(ctx context.Context) error {
+	err := c.pollStatus(ctx, func(status *admin.ClusterStatus) (bool, error) {
+		if c.Watch && !c.JSON && term.IsTerminal(int(os.Stdout.Fd())) {
+			fmt.Print(clearScreen)
+		}
+		isIdle := status.State == admin.Healthy && status.Healing.PendingSweeps == 0
+		return !c.Watch || isIdle, printResult(c.adminFlags, status, report.FormatHealing)
+	})
+	if c.Watch && ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+type healThrottleCommand struct {
+	adminFlags
+	Min *float64 `placeholder:"SHARE" help:"Share under any client load, from 0.01 to 1 (default: as configured)."`
+	Max *float64 `placeholder:"SHARE" help:"Share without client load, from --min to 1 (default: as configured)."`
+}
+
+func (c *healThrottleCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatThrottle, func(ctx context.Context, s *session) (admin.ThrottleReport, error) {
+		limits := s.cluster.Heal.Limits()
+		limits.MaxDutyCycle = getOrDefault(c.Max, limits.MaxDutyCycle)
+		limits.MinDutyCycle = getOrDefault(c.Min, min(limits.MinDutyCycle, limits.MaxDutyCycle))
+		return s.SetThrottle(ctx, limits)
+	})
+}
+
+type healSweepCommand struct {
+	adminFlags
+	Target string `arg:"" optional:"" name:"bucket[/key]" help:"One bucket or object (default: everything)."`
+	Set    []int  `placeholder:"INDEX" help:"Only these sets."`
+}
+
+func (c *healSweepCommand) Run(ctx context.Context) error {
+	bucket, key := splitObjectPath(c.Target)
+	return runRequest(ctx, c.adminFlags, report.FormatSweep, func(ctx context.Context, s *session) (admin.SweepReport, error) {
+		return s.StartSweep(ctx, admin.SweepRequest{Sets: c.Set, Bucket: bucket, Key: key})
+	})
+}

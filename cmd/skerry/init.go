@@ -1,0 +1,97 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"skerry/internal/config"
+	"skerry/internal/launch"
+	"skerry/internal/report"
+	"skerry/internal/topology"
+)
+
+const (
+	defaultServerCount    = 8
+	defaultDisksPerServer = 4
+)
+
+// clusterFlags describe a new cluster. A nil field was not given.
+type clusterFlags struct {
+	Dir      string `default:"skerry-data" placeholder:"DIR" help:"Directory for cluster.yaml and local disks (default: ${default})."`
+	Servers  *int   `placeholder:"8" help:"Number of local servers."`
+	Disks    *int   `placeholder:"4" help:"Number of disks per local server."`
+	BasePort *int   `placeholder:"9000" help:"S3 port of server0. Each server also uses the next port for its peers."`
+	Parity   *int   `placeholder:"M" help:"Disks that each set can lose (default: a quarter of the set)."`
+}
+
+func getOrDefault[Value int | float64](flag *Value, defaultValue Value) Value {
+	if flag == nil {
+		return defaultValue
+	}
+	return *flag
+}
+
+func (f clusterFlags) getConfigPath() string { return filepath.Join(f.Dir, config.FileName) }
+
+// createCluster creates a local cluster unless file already lists servers.
+func (f clusterFlags) createCluster(file config.File) (*config.Config, error) {
+	if f.Parity != nil && *f.Parity < 1 {
+		return nil, fmt.Errorf("--parity %d is invalid: the nearest valid parity is 1", *f.Parity)
+	}
+	file.Layout.Parity = getOrDefault(f.Parity, 0)
+	file.Secrets = config.Secrets{AccessKey: os.Getenv("SKERRY_ACCESS_KEY"), SecretKey: os.Getenv("SKERRY_SECRET_KEY")}
+	if (file.Secrets.AccessKey == "") != (file.Secrets.SecretKey == "") {
+		return nil, errors.New("set both SKERRY_ACCESS_KEY and SKERRY_SECRET_KEY, or neither to generate a key")
+	}
+	isLocal := file.Servers == nil
+	if isLocal {
+		serverCount, diskCount := getOrDefault(f.Servers, defaultServerCount), getOrDefault(f.Disks, defaultDisksPerServer)
+		if _, err := topology.ChooseGeometry(serverCount, diskCount, file.Layout.Parity); err != nil {
+			return nil, err
+		}
+		file.Servers = config.ListLocalGroups(serverCount, diskCount, getOrDefault(f.BasePort, config.DefaultS3Port))
+	}
+	return launch.CreateCluster(f.getConfigPath(), file, isLocal)
+}
+
+type initCommand struct {
+	clusterFlags
+	Hosts          []string `and:"hosts" placeholder:"PATTERN" help:"Real hosts, such as 'node{01...48}.example.org', instead of local servers."`
+	Mounts         []string `and:"hosts" placeholder:"PATTERN" help:"Mount points on each of --hosts, such as '/mnt/disk{1...12}'."`
+	TLSCertificate string   `and:"tls" type:"path" placeholder:"FILE" help:"PEM certificate chain of the S3 port, at this path on each server."`
+	TLSKey         string   `and:"tls" type:"path" placeholder:"FILE" help:"PEM private key of --tls-certificate."`
+	AllowHTTP      bool     `help:"Serve S3 without TLS outside loopback."`
+}
+
+func (c *initCommand) Validate() error {
+	if len(c.Hosts) > 0 && (c.Servers != nil || c.Disks != nil) {
+		return errors.New("--hosts and --mounts replace --servers and --disks; pass only one pair")
+	}
+	for _, mount := range c.Mounts {
+		if !filepath.IsAbs(mount) {
+			return fmt.Errorf("--mounts %q is not an absolute path", mount)
+		}
+	}
+	return nil
+}
+
+func (c *initCommand) Run() error {
+	file := config.File{S3: config.S3{TLSCertificate: c.TLSCertificate, TLSKey: c.TLSKey, AllowHTTP: c.AllowHTTP}}
+	nextSteps := fmt.Sprintf("Start all servers:  skerry dev --dir %s\nStart one server:   skerry server --config %s --name server0",
+		c.Dir, c.getConfigPath())
+	if len(c.Hosts) > 0 {
+		port := getOrDefault(c.BasePort, config.DefaultS3Port)
+		file.Servers = []config.ServerGroup{{Hosts: c.Hosts, S3Port: port, PeerPort: port + 1, Disks: c.Mounts}}
+		nextSteps = "Copy the file to every host with mode 0600, and run there:\n" +
+			"  skerry disk format --config FILE\n  skerry server --config FILE"
+	}
+	cluster, err := c.createCluster(file)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Created %s: %s.\nThe root access key is %s; its secret key is in that file.\n\n%s\n",
+		c.getConfigPath(), report.DescribeTopology(cluster.Topology), cluster.AccessKey, nextSteps)
+	return nil
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"skerry/internal/admin"
+	"skerry/internal/pace"
+	"skerry/internal/report"
+)
+
+const statusPollInterval = 500 * time.Millisecond
+
+// pollStatus passes each status to visit until visit reports that it is done.
+func (f adminFlags) pollStatus(ctx context.Context, visit func(*admin.ClusterStatus) (isDone bool, err error)) error {
+	s, err := f.openSession()
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for {
+		requestContext, cancel := context.WithTimeout(ctx, f.Timeout)
+		status, err := s.GetStatus(requestContext)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if isDone, err := visit(status); isDone || err != nil {
+			return err
+		}
+		if !pace.Sleep(ctx, statusPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+type statusCommand struct {
+	adminFlags
+	Disks       bool          `help:"List every disk with its latencies and device counters."`
+	WaitHealthy time.Duration `placeholder:"DURATION" help:"Wait up to DURATION for the state healthy, and fail otherwise."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	format := report.FormatStatus
+	if c.Disks {
+		format = report.FormatDisks
+	}
+	deadline := time.Now().Add(c.WaitHealthy)
+	return c.pollStatus(ctx, func(status *admin.ClusterStatus) (bool, error) {
+		var waitErr error
+		if c.WaitHealthy > 0 && status.State != admin.Healthy {
+			if time.Now().Before(deadline) {
+				return false, nil
+			}
+			waitErr = fmt.Errorf("the cluster is still %s after %v", status.State, c.WaitHealthy)
+		}
+		return true, errors.Join(printResult(c.adminFlags, status, format), waitErr)
+	})
+}
+
+type canStopCommand struct {
+	adminFlags
+	Servers []string `arg:"" name:"server" help:"Servers to be stopped together."`
+}
+
+func (c *canStopCommand) Run(ctx context.Context) error {
+	var verdict admin.StopVerdict
+	err := runRequest(ctx, c.adminFlags, report.FormatStopVerdict, func(ctx context.Context, s *session) (admin.StopVerdict, error) {
+		names := make([]string, len(c.Servers))
+		for position, name := range c.Servers {
+			index, err := s.cluster.FindServer(name)
+			if err != nil {
+				return verdict, err
+			}
+			names[position] = s.cluster.Servers[index].Name
+		}
+		status, err := s.GetStatus(ctx)
+		if err == nil {
+			verdict = status.CheckStop(names)
+		}
+		return verdict, err
+	})
+	if err == nil && !verdict.Safe {
+		return fmt.Errorf("%s cannot be stopped safely", strings.Join(verdict.Servers, ", "))
+	}
+	return err
+}
+
+// splitObjectPath parses BUCKET/KEY, with or without the prefix s3://.
+func splitObjectPath(path string) (bucket, key string) {
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "s3://"), "/")
+	return bucket, key
+}
+
+type locateCommand struct {
+	adminFlags
+	Object string `arg:"" name:"bucket/key" help:"The object."`
+	Verify bool   `help:"Read all shards of a large object and verify their checksums."`
+}
+
+func (c *locateCommand) Run(ctx context.Context) error {
+	bucket, key := splitObjectPath(c.Object)
+	return runRequest(ctx, c.adminFlags, report.FormatLocation, func(ctx context.Context, s *session) (admin.ObjectLocation, error) {
+		return s.LocateObject(ctx, admin.LocateRequest{Bucket: bucket, Key: key, Verify: c.Verify})
+	})
+}
+
+type locksCommand struct {
+	adminFlags
+	Limit     int  `default:"20" help:"Number of locks to list."`
+	Contended bool `help:"Rank by the number of requests that have ever waited for the key."`
+}
+
+func (c *locksCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatLocks, func(ctx context.Context, s *session) (admin.LockReport, error) {
+		return s.ListLocks(ctx, admin.LockRequest{Limit: c.Limit, Contended: c.Contended})
+	})
+}
+
+type peersCommand struct {
+	adminFlags
+	Links bool `help:"List every connection instead of one summary per server."`
+}
+
+func (c *peersCommand) Run(ctx context.Context) error {
+	format := report.FormatPeers
+	if c.Links {
+		format = report.FormatPeerLinks
+	}
+	return runRequest(ctx, c.adminFlags, format, func(ctx context.Context, s *session) (admin.PeerReport, error) {
+		return s.ListPeers(ctx)
+	})
+}
+
+type uploadsCommand struct {
+	adminFlags
+}
+
+func (c *uploadsCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatUploads, func(ctx context.Context, s *session) (admin.UploadReport, error) {
+		return s.MeasureUploads(ctx)
+	})
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+
+	"skerry/internal/admin"
+	"skerry/internal/report"
+)
+
+type keyCommand struct {
+	Create keyCreateCommand `cmd:"" help:"Generate an access key and print its secret, once."`
+	List   keyListCommand   `cmd:"" help:"List access keys."`
+	Revoke keyRevokeCommand `cmd:"" help:"Delete an access key."`
+}
+
+type keyCreateCommand struct {
+	adminFlags
+	Role        string   `default:"read-write" enum:"read-only,read-write,admin" help:"One of ${enum}."`
+	Bucket      []string `placeholder:"NAME" help:"Restrict the key to these buckets."`
+	Description string   `placeholder:"TEXT" help:"What the key is for."`
+}
+
+func (c *keyCreateCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatCreatedKey, func(ctx context.Context, s *session) (admin.Key, error) {
+		return s.CreateKey(ctx, admin.KeyRequest{Role: c.Role, Buckets: c.Bucket, Description: c.Description})
+	})
+}
+
+type keyListCommand struct {
+	adminFlags
+}
+
+func (c *keyListCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatKeys, func(ctx context.Context, s *session) ([]admin.Key, error) {
+		return s.ListKeys(ctx)
+	})
+}
+
+type keyRevokeCommand struct {
+	adminFlags
+	AccessKey string `arg:"" help:"The key to delete."`
+}
+
+func (c *keyRevokeCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatRevokedKey, func(ctx context.Context, s *session) (admin.KeyID, error) {
+		return s.RevokeKey(ctx, admin.KeyID{AccessKey: c.AccessKey})
+	})
+}

@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"skerry/internal/config"
+)
+
+const (
+	// probeTimeout bounds one health check. A paused server accepts connections but never answers.
+	probeTimeout = 3 * time.Second
+	// probeStagger is the wait for one server's answer before the next is probed as well.
+	probeStagger = 25 * time.Millisecond
+	// readyServerWait is how long a ready server is still sought after one that is not ready has answered.
+	readyServerWait = 300 * time.Millisecond
+)
+
+var errNotReady = errors.New("the server is not ready")
+
+// NoServerError reports that no server answered on its S3 port.
+type NoServerError struct {
+	// Causes is indexed by server.
+	Causes []error
+}
+
+func (e *NoServerError) Error() string {
+	return fmt.Sprintf("none of the %d servers answered; server0: %v", len(e.Causes), e.Causes[0])
+}
+
+// CheckReadiness returns nil if the server with the given index is ready.
+func (c *Client) CheckReadiness(ctx context.Context, server int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("no answer within %v", probeTimeout))
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.cluster.Servers[server].S3URL+ReadyPath, nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return failure.Err
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errNotReady
+	}
+	return nil
+}
+
+// selectServer prefers a ready server, which is on the majority side of any partition.
+func (c *Client) selectServer(ctx context.Context) (config.Server, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type probeResult struct {
+		server int
+		err    error
+	}
+	servers := c.cluster.Servers
+	results, causes := make(chan probeResult, len(servers)), make([]error, len(servers))
+	var readyDeadline <-chan time.Time
+probing:
+	for startedCount, finishedCount := 0, 0; finishedCount < len(servers); {
+		if server := startedCount; server < len(servers) {
+			startedCount++
+			go func() { results <- probeResult{server, c.CheckReadiness(ctx, server)} }()
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return servers[result.server], nil
+			}
+			finishedCount++
+			causes[result.server] = result.err
+			if errors.Is(result.err, errNotReady) && readyDeadline == nil {
+				readyDeadline = time.After(readyServerWait)
+			}
+		case <-readyDeadline:
+			break probing
+		case <-time.After(probeStagger):
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return config.Server{}, err
+	}
+	if index := slices.Index(causes, errNotReady); index >= 0 {
+		return servers[index], nil
+	}
+	return config.Server{}, &NoServerError{Causes: causes}
+}

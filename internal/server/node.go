@@ -1,0 +1,176 @@
+// Package server assembles the services of one server and runs it.
+package server
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/access"
+	"skerry/internal/admin"
+	"skerry/internal/config"
+	"skerry/internal/disk"
+	"skerry/internal/extent"
+	"skerry/internal/heal"
+	"skerry/internal/localdisk"
+	"skerry/internal/lock"
+	"skerry/internal/object"
+	"skerry/internal/pace"
+	"skerry/internal/record"
+	"skerry/internal/replica"
+	"skerry/internal/transport"
+)
+
+// defaultIndexCachePerDisk includes Pebble's memtables, which it charges to the cache.
+const defaultIndexCachePerDisk = 64 << 20
+
+// NodeOptions configures a Node. Config, Self and Logger are required.
+type NodeOptions struct {
+	Config *config.Config
+	// Self is the server's index in Config.Servers.
+	Self    int
+	Version string
+	Logger  *slog.Logger
+
+	// Listener and Dial are as in transport.Options.
+	Listener net.Listener
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
+
+	// Store, WrapFS and IsMountRoot are as in localdisk.Options.
+	Store       disk.Options
+	WrapFS      func(vfs.FS) vfs.FS
+	IsMountRoot func(path string) bool
+}
+
+// Node is a running server without its HTTP listener.
+type Node struct {
+	Transport *transport.Transport
+	Locks     *lock.Service
+	Replicas  *replica.Service
+	Records   *record.Service
+	Extents   *extent.Service
+	Objects   *object.Service
+	Keys      *access.Service
+	Pacer     *pace.Pacer
+	Healer    *heal.Service
+	Disks     *localdisk.Manager
+	Admin     *admin.Service
+
+	indexCache *pebble.Cache
+}
+
+// NewNode starts a Node. Its disks open and its peers connect in the background.
+func NewNode(options NodeOptions) (*Node, error) {
+	cluster := options.Config
+	n := &Node{Pacer: pace.New()}
+	if err := n.Pacer.SetLimits(cluster.Heal.Limits()); err != nil {
+		return nil, err
+	}
+	addresses := make([]string, len(cluster.Servers))
+	for index, server := range cluster.Servers {
+		addresses[index] = server.PeerAddress
+	}
+	var err error
+	n.Transport, err = transport.New(transport.Options{
+		Self: options.Self, Addresses: addresses, Listener: options.Listener, Dial: options.Dial,
+		ClusterID: cluster.ClusterID, Secret: cluster.ClusterSecret, TopologyDigest: cluster.Topology.Digest(),
+		Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := n.createServices(cluster, options.Logger); err != nil {
+		n.Transport.Close()
+		return nil, err
+	}
+	n.createDiskManager(options)
+	n.Admin = admin.NewService(admin.Options{
+		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
+		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
+		Logger: options.Logger,
+	})
+	n.Transport.Start()
+	n.Locks.Start()
+	n.Disks.Start()
+	return n, nil
+}
+
+func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
+	layout := cluster.Topology
+	n.Locks = lock.NewService(n.Transport, layout, logger)
+	n.Replicas = replica.NewService(replica.Options{
+		Transport: n.Transport, Topology: layout, Locks: n.Locks, Throttle: n.Pacer.Throttle, Logger: logger,
+	})
+	n.Records = record.NewService(record.Options{
+		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
+		CacheBytes: int64(cluster.Memory.ObjectCache), Logger: logger,
+	})
+	n.Keys, err = access.NewService(access.Options{
+		Topology: layout, Records: n.Records, RootID: cluster.AccessKey, RootSecret: cluster.SecretKey,
+		ClusterSecret: cluster.ClusterSecret, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.Extents = extent.NewService(extent.Options{
+		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
+		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
+	})
+	n.Objects = object.NewService(object.Options{Topology: layout, Records: n.Records, Extents: n.Extents, Logger: logger})
+	n.Healer = heal.NewService(heal.Options{
+		Topology: layout, Replicas: n.Replicas, Records: n.Records,
+		Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
+		Settings: heal.Settings{
+			SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
+			UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
+		},
+	})
+	return nil
+}
+
+func (n *Node) createDiskManager(options NodeOptions) {
+	owner := DescribeDisks(options.Config, options.Self)
+	n.indexCache = pebble.NewCache(
+		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))
+	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
+	options.Store.Cache, options.Store.Logger = n.indexCache, options.Logger
+	n.Disks = localdisk.NewManager(localdisk.Options{
+		Server: owner, Store: options.Store, WrapFS: options.WrapFS, IsMountRoot: options.IsMountRoot,
+		Logger: options.Logger,
+		Attach: func(store *disk.Store) {
+			n.Replicas.Attach(store)
+			n.Healer.Attach(store)
+		},
+		Detach: func(set int) {
+			n.Healer.Detach(set)
+			n.Replicas.Detach(set)
+		},
+	})
+}
+
+// DescribeDisks returns the disks of the server with the given index.
+func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
+	return localdisk.Server{
+		ClusterID: cluster.ClusterID, Topology: cluster.Topology, Index: index, Paths: cluster.Servers[index].Disks,
+	}
+}
+
+// Close stops the services and closes the disks. To hand over locks without
+// waiting for their leases to expire, call Records.Drain first.
+func (n *Node) Close() {
+	n.Admin.Close()
+	n.Keys.Close()
+	n.Disks.Close()
+	n.Healer.Close()
+	// No handler runs after the transport has closed.
+	n.Transport.Close()
+	n.Extents.Close()
+	n.Records.Close()
+	n.Replicas.Close()
+	n.Locks.Close()
+	n.indexCache.Unref()
+}

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/config"
+	"skerry/internal/disk/harddisk"
+	"skerry/internal/localdisk"
+	"skerry/internal/s3api"
+)
+
+// lockDrainTimeout bounds the handover of locks. Those left over expire with their lease.
+const lockDrainTimeout = 3 * time.Second
+
+// Options configures Run.
+type Options struct {
+	Config *config.Config
+	// Self is the server's index in Config.Servers.
+	Self    int
+	Version string
+	// SimulateHardDisks delays I/O as a rotating disk would. It only slows the
+	// server; use it to benchmark on storage that conceals seeks.
+	SimulateHardDisks bool
+	Logger            *slog.Logger
+}
+
+// Run serves until ctx ends, then drains the server and returns nil.
+func Run(ctx context.Context, options Options) error {
+	self := options.Config.Servers[options.Self]
+	// Binding first keeps a second process of the same server away from the disks.
+	s3Listener, err := net.Listen("tcp", self.S3BindAddress)
+	if err != nil {
+		return fmt.Errorf("S3 port of %s: %w", self.Name, err)
+	}
+	defer s3Listener.Close()
+	peerListener, err := net.Listen("tcp", self.PeerBindAddress)
+	if err != nil {
+		return fmt.Errorf("peer port of %s: %w", self.Name, err)
+	}
+	defer peerListener.Close()
+
+	nodeOptions := NodeOptions{
+		Config: options.Config, Self: options.Self, Version: options.Version, Logger: options.Logger,
+		Listener: peerListener, IsMountRoot: localdisk.IsMountRoot,
+	}
+	if options.SimulateHardDisks {
+		nodeOptions.WrapFS = func(fs vfs.FS) vfs.FS { return harddisk.New(fs, harddisk.Model{}) }
+	}
+	node, err := NewNode(nodeOptions)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	httpServer, err := newHTTPServer(node, options)
+	if err != nil {
+		return err
+	}
+	served := make(chan error, 1)
+	go func() { served <- httpServer.Serve(s3Listener) }()
+	options.Logger.Info("server started", "version", options.Version, "s3", self.S3URL, "peer", self.PeerAddress)
+	select {
+	case err := <-served:
+		return errors.Join(err, httpServer.Close())
+	case <-ctx.Done():
+		drainServer(node, httpServer, options)
+		return <-served
+	}
+}
+
+func newHTTPServer(node *Node, options Options) (*s3api.Server, error) {
+	settings := options.Config.S3
+	internalRoutes := http.NewServeMux()
+	node.Admin.RegisterRoutes(internalRoutes)
+	handler := s3api.NewHandler(s3api.Options{
+		Objects: node.Objects, Keys: node.Keys, Region: settings.Region, Domains: settings.Domains,
+		MaxRequests: settings.MaxRequests, MaxBufferedBytes: int64(options.Config.Memory.RequestBuffers),
+		Internal: internalRoutes, Logger: options.Logger,
+		Observe: func(observation s3api.Observation) {
+			if !observation.Bulk {
+				node.Pacer.ObserveClientLatency(observation.Duration)
+			}
+		},
+	})
+	return s3api.NewServer(s3api.ServerOptions{
+		Handler: handler, CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
+		MaxConnections: settings.MaxConnections, Logger: options.Logger,
+	})
+}
+
+// drainServer withdraws readiness, hands over the locks, and completes the
+// active requests. The disks serve their peers throughout.
+func drainServer(node *Node, httpServer *s3api.Server, options Options) {
+	settings := options.Config.S3
+	options.Logger.Info("server is draining")
+	node.Admin.StartDraining()
+	stopAccepting := time.After(settings.DrainDelay)
+
+	lockContext, cancelLocks := context.WithTimeout(context.Background(), lockDrainTimeout)
+	defer cancelLocks()
+	node.Records.Drain(lockContext)
+	<-stopAccepting
+
+	requestContext, cancelRequests := context.WithTimeout(context.Background(), settings.DrainTimeout)
+	defer cancelRequests()
+	if err := httpServer.Shutdown(requestContext); err != nil {
+		options.Logger.Warn("aborted the requests that exceeded s3.drain_timeout",
+			"timeout", settings.DrainTimeout, "cause", errors.Join(err, httpServer.Close()))
+	}
+}
