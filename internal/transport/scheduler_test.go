@@ -107,3 +107,14 @@ func TestWindowRequestsCreditAfterShrinking(t *testing.T) {
 	w.release(maxWindow/8, time.Millisecond, time.Unix(1, 0))
 	require.Equal(t, maxWindow, w.getAvailable())
 }
+
+func TestUnusedWindowResets(t *testing.T) {
+	w := newSendWindow()
+	w.size = maxWindow
+	start := time.Unix(1, 0)
+	w.release(0, time.Millisecond, start)
+	w.observeRoundTrip(time.Millisecond, start.Add(drainPeriod))
+	require.Equal(t, maxWindow, w.getAvailable())
+	w.observeRoundTrip(time.Millisecond, start.Add(2*drainPeriod))
+	require.Equal(t, initialWindow, w.getAvailable())
+}

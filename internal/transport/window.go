@@ -37,6 +37,7 @@ type sendWindow struct {
 
 	period         int64
 	draining       bool
+	active         bool             // credit was released during this period
 	periodMinimums [2]time.Duration // round trips of the current and previous period
 }
 
@@ -71,11 +72,16 @@ func (w *sendWindow) takeCreditRequest() (byteCount int) {
 	return byteCount
 }
 
-// observeRoundTrip updates the base round trip.
+// observeRoundTrip updates the base round trip. It resets a window that was
+// unused for a whole period, because other senders may now share the link.
 func (w *sendWindow) observeRoundTrip(roundTrip time.Duration, wallTime time.Time) {
 	if period := wallTime.UnixNano() / int64(drainPeriod); period != w.period {
 		w.period = period
 		w.periodMinimums = [2]time.Duration{noSample, w.periodMinimums[0]}
+		if !w.active {
+			w.size = initialWindow
+		}
+		w.active = false
 	}
 	w.periodMinimums[0] = min(w.periodMinimums[0], roundTrip)
 }
@@ -85,6 +91,7 @@ func (w *sendWindow) release(byteCount int, roundTrip time.Duration, wallTime ti
 	w.inFlight = max(w.unrequested, w.inFlight-byteCount)
 	w.draining = time.Duration(wallTime.UnixNano())%drainPeriod < drainDuration
 	w.observeRoundTrip(roundTrip, wallTime)
+	w.active = true
 	// The first samples of a round were requested under the previous window size.
 	if w.sampleCount++; w.sampleCount > creditsPerWindow {
 		w.roundMinimum = min(w.roundMinimum, roundTrip)
