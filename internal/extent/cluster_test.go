@@ -49,6 +49,7 @@ type testCluster struct {
 
 // runCluster runs test in virtual time.
 func runCluster(t *testing.T, memoryBytes int64, test func(c *testCluster)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		layout, err := topology.New(testDiskCount, 1, testDiskCount-testDataShards, [16]byte{})
 		require.NoError(t, err)

@@ -124,7 +124,7 @@ func (b *bodySource) fill(output []byte) (size int, err error) {
 		_, err = b.reader.Peek(1)
 	}
 	b.readSize += int64(size)
-	b.atEnd = err == io.EOF //nolint:errorlint // An error that wraps io.EOF is a failure.
+	b.atEnd = err == io.EOF // An error that wraps io.EOF is a failure.
 	switch {
 	case err != nil && !b.atEnd:
 		return 0, fmt.Errorf("read body at offset=%d: %w", b.readSize, err)
