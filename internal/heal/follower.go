@@ -97,7 +97,7 @@ func (f *follower) advanceSurvey(ctx context.Context) (isAtHead bool, err error)
 		f.throttleSince(ctx, startTime)
 	}
 	hasDeferred := f.rebuild != f.survey
-	repairsAll := page.isLast && !hasDeferred
+	repairsAll := page.isLast && !hasDeferred && len(page.names) <= repairBatchSize
 	for names := range slices.Chunk(page.names, repairBatchSize) {
 		jobs := f.inspectRecords(ctx, newJobs(names))
 		jobs = slices.DeleteFunc(jobs, func(job *repairJob) bool {

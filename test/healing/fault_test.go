@@ -1,0 +1,157 @@
+package healing
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/admin"
+	"skerry/internal/disk/faultfs"
+	"skerry/internal/disk/hookfs"
+	"skerry/internal/heal"
+	"skerry/internal/object"
+	"skerry/internal/testnode"
+)
+
+// diskFault starts a fault on the first disk of damagedServer, and returns the function that ends it.
+type diskFault func(*fixture) (clearFault func())
+
+func injectFault(fault faultfs.Fault) diskFault {
+	fault.PathContains = testnode.DiskPath(0)
+	return func(f *fixture) func() { return f.faults[damagedServer].Inject(fault) }
+}
+
+// unmountDisk leaves an empty mount point, which must stay empty.
+func (f *fixture) unmountDisk(index int) (mount func()) {
+	fs, path := f.cluster.FS(index), testnode.DiskPath(0)
+	require.NoError(f, fs.Rename(path, "/unmounted"))
+	require.NoError(f, fs.MkdirAll(path, 0o700))
+	return func() {
+		assert.Empty(f, f.listFiles(index, ""))
+		require.NoError(f, fs.RemoveAll(path))
+		require.NoError(f, fs.Rename("/unmounted", path))
+	}
+}
+
+func emptyDisk(f *fixture) (replace func()) {
+	f.removeFiles(damagedServer, f.listFiles(damagedServer, ""))
+	return func() { f.cluster.ReplaceDisk(damagedServer, 0) }
+}
+
+func TestServerSurvivesDiskFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		start         diskFault
+		expectedCause string
+	}{
+		"EIO":          {injectFault(faultfs.NewIOError(0)), "input/output error"},
+		"failed write": {injectFault(faultfs.NewIOError(hookfs.Write)), "input/output error"},
+		"failed fsync": {injectFault(faultfs.NewIOError(hookfs.Sync)), "input/output error"},
+		"hung fsync":   {injectFault(faultfs.Fault{Operations: hookfs.Sync, Hang: true}), "timeout"},
+		"hung disk":    {injectFault(faultfs.Fault{Hang: true}), "timeout"},
+		"ENOSPC":       {injectFault(faultfs.NewOutOfSpace()), "no space left"},
+		"read-only":    {injectFault(faultfs.NewReadOnly()), "read-only"},
+		"unmount":      {func(f *fixture) func() { return f.unmountDisk(damagedServer) }, "not formatted|identity"},
+		"emptied":      {emptyDisk, "not formatted|identity"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, testnode.Options{DisksPerServer: 2}, func(f *fixture) {
+				f.putAllSizes("before")
+				clearFault := test.start(f)
+				f.putAllSizes("during")
+				f.requireExpectedObjects()
+				time.Sleep(30 * time.Second)
+
+				status := f.cluster.GetStatus()
+				disks := status.Servers[damagedServer].Disks
+				assert.Equal(f, admin.Degraded, status.State)
+				assert.False(f, disks[0].State.IsInService())
+				assert.Regexp(f, test.expectedCause, disks[0].Cause)
+				assert.Equal(f, admin.DiskOnline, disks[1].State)
+				f.putAllSizes("before")
+
+				clearFault()
+				f.requireFullRedundancy()
+			})
+		})
+	}
+}
+
+func TestSlowDiskIsReportedAndDelaysNoRequest(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		const delay = 2 * time.Second
+		for _, fs := range f.faults {
+			fs.Inject(faultfs.Fault{Operations: hookfs.Read | hookfs.Sync, Delay: time.Millisecond})
+		}
+		clearFault := injectFault(faultfs.Fault{Operations: hookfs.Read | hookfs.Sync, Delay: delay})(f)
+		for range 20 {
+			startTime := time.Now()
+			f.putObject("inline", inlineSize)
+			f.putObject("extent", loggedExtentSize)
+			f.requireExpectedObjects()
+			assert.Less(f, time.Since(startTime), delay)
+			time.Sleep(time.Second)
+		}
+		assert.True(f, f.cluster.GetStatus().Servers[damagedServer].Disks[0].Slow)
+		clearFault()
+		time.Sleep(2 * delay)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestUnrepairableObjectIsListedAndRetried(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("large", fileExtentSize)
+		f.putObject("small", loggedExtentSize)
+		time.Sleep(2 * time.Second)
+		moveExtentFiles := func(from, to string) {
+			for _, index := range []int{1, 2} {
+				require.NoError(f, f.cluster.FS(index).Rename(from, to))
+			}
+		}
+		extentDirectory := testnode.DiskPath(0) + "/extents"
+		moveExtentFiles(extentDirectory, "/hidden")
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		time.Sleep(10 * time.Second)
+		f.cluster.Crash(damagedServer)
+		f.cluster.Restart(damagedServer)
+		time.Sleep(4 * time.Minute)
+
+		body, err := f.readObject("large")
+		require.Error(f, err)
+		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
+		assert.True(f, bytes.HasPrefix(f.expected["large"], body))
+		assert.NotEqual(f, admin.Healthy, f.cluster.GetStatus().State)
+		listed := f.getHealStatus(damagedServer).Unrepairable
+		require.Len(f, listed, 1)
+		assert.Equal(f, []string{bucket, "large"}, []string{listed[0].Bucket, listed[0].Key})
+		assert.Contains(f, listed[0].Reason, "too few")
+
+		moveExtentFiles("/hidden", extentDirectory)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestNothingIsDeletedWhileTooManyDisksAreMissing(t *testing.T) {
+	settings := heal.Settings{SweepCycle: time.Minute, GarbageGrace: time.Second, TombstoneAge: 10 * time.Second}
+	runSimulation(t, testnode.Options{Heal: settings}, func(f *fixture) {
+		f.putAllSizes("a")
+		var mounts []func()
+		for _, index := range []int{1, 2, 3, 4} {
+			mounts = append(mounts, f.unmountDisk(index))
+		}
+		time.Sleep(4 * time.Minute)
+		assert.Equal(f, admin.Unavailable, f.cluster.GetStatus().State)
+		_, err := f.readObject("a/multipart")
+		require.Error(f, err)
+		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
+		require.Error(f, f.tryPutObject("refused", inlineSize))
+
+		for _, mount := range mounts {
+			mount()
+		}
+		f.requireFullRedundancy()
+	})
+}

@@ -1,0 +1,175 @@
+package healing
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/disk"
+	"skerry/internal/disk/faultfs"
+	"skerry/internal/disk/hookfs"
+	"skerry/internal/heal"
+	"skerry/internal/testnode"
+)
+
+// slowDownDisk makes a rebuild last long enough to be observed and interrupted.
+func (f *fixture) slowDownDisk(index int) {
+	f.faults[index].Inject(faultfs.Fault{Operations: hookfs.Sync, Delay: 50 * time.Millisecond})
+}
+
+func (f *fixture) putSmallExtents(count int) {
+	for index := range count {
+		f.putObject(fmt.Sprintf("extent/%04d", index), loggedExtentSize)
+	}
+}
+
+func TestReplacedDisksRegainFullRedundancy(t *testing.T) {
+	for _, serverCount := range []int{4, 8, 16} {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			runSimulation(t, testnode.Options{ServerCount: serverCount}, func(f *fixture) {
+				f.putAllSizes("a")
+				f.completeUpload(f.uploadParts("long-layout", longLayoutPartCount))
+				for index := range f.cluster.Topology.Geometry.ParityCount {
+					f.cluster.ReplaceDisk(index, 0)
+				}
+				f.requireFullRedundancy()
+			})
+		})
+	}
+}
+
+func TestRebuildOfWholeServer(t *testing.T) {
+	runSimulation(t, testnode.Options{DisksPerServer: 3}, func(f *fixture) {
+		f.putAllSizes("a")
+		for diskIndex := range 3 {
+			f.cluster.ReplaceDisk(damagedServer, diskIndex)
+		}
+		f.requireFullRedundancy()
+	})
+}
+
+func TestRebuildIncludesPartsOfOpenUpload(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		upload := f.uploadParts("multipart", 2)
+		for index := range f.cluster.Nodes {
+			f.cluster.ReplaceDisk(index, 0)
+			f.cluster.WaitUntilHealthy()
+		}
+		f.completeUpload(upload)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestCatchUpRepairsOnlyMissedWrites(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putSmallExtents(100)
+		f.putAllSizes("a")
+		f.cluster.Crash(damagedServer)
+		f.putAllSizes("a")
+		f.cluster.Restart(damagedServer)
+		f.cluster.WaitUntilHealthy()
+		assert.Less(f, f.getHealStatus(damagedServer).RepairedObjects, uint64(20))
+		f.requireFullRedundancy()
+	})
+}
+
+func TestCatchUpAfterRollback(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putAllSizes("a")
+		time.Sleep(5 * time.Second)
+		snapshot := f.cluster.FS(damagedServer).CrashClone(vfs.CrashCloneCfg{})
+		f.putAllSizes("a")
+		f.putAllSizes("b")
+		time.Sleep(2 * time.Minute)
+		liveCount := len(f.listExtents(0))
+		f.cluster.Stop(damagedServer)
+		f.cluster.SetFS(damagedServer, snapshot)
+		f.cluster.Restart(damagedServer)
+		f.cluster.WaitUntilHealthy()
+		require.Empty(f, f.listDamagedShards())
+		f.waitUntil(5*time.Minute, "the restored garbage is removed", func() bool { return f.hasExtentCount(liveCount) })
+		f.requireFullRedundancy()
+	})
+}
+
+func TestRebuildUnderOverwritesDeletesAndCrashes(t *testing.T) {
+	runSimulation(t, testnode.Options{Heal: heal.Settings{GarbageGrace: time.Second}}, func(f *fixture) {
+		const keyCount = 300
+		f.putSmallExtents(keyCount)
+		f.slowDownDisk(damagedServer)
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		random := rand.New(rand.NewPCG(1, 2))
+		for step := range 300 {
+			key := fmt.Sprintf("extent/%04d", random.IntN(keyCount))
+			if size := []int{0, inlineSize, loggedExtentSize}[random.IntN(3)]; size > 0 {
+				f.putObject(key, size)
+			} else {
+				f.deleteObject(key)
+			}
+			if time.Sleep(100 * time.Millisecond); step%50 == 49 {
+				f.cluster.Crash(damagedServer)
+				f.cluster.Restart(damagedServer)
+				f.slowDownDisk(damagedServer)
+			}
+		}
+		f.requireFullRedundancy()
+	})
+}
+
+func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		const objectCount = 400
+		f.putSmallExtents(objectCount)
+		time.Sleep(2 * time.Second)
+		last := slices.MaxFunc(f.listExtents(0), func(a, b disk.ExtentInfo) int { return slices.Compare(a.Owner, b.Owner) })
+		// Only the last DataShards disks keep their shards of this extent.
+		otherServers := []int{0, 1, 2, 4, 5}
+		require.Equal(f, 2, f.readLayout("extent/0000")[0].DataShards)
+		for _, index := range otherServers {
+			require.NoError(f, f.getStore(index).RemoveExtent(last.ID))
+		}
+		f.slowDownDisk(damagedServer)
+		f.cluster.ReplaceDisk(damagedServer, 0)
+
+		f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return len(f.listExtents(damagedServer)) >= objectCount/4 })
+		status, missingCount := f.getHealStatus(damagedServer), objectCount-len(f.listExtents(damagedServer))
+		assert.Equal(f, heal.PhaseExtents, status.Phase)
+		assert.InDelta(f, missingCount, status.RemainingObjects, 10)
+		assert.InEpsilon(f, int64(missingCount)*last.Size, status.RemainingBytes, 0.05)
+		assert.Positive(f, status.BytesPerSecond)
+		_, err := f.getStore(damagedServer).StatExtent(last.ID)
+		require.NoError(f, err)
+		for _, index := range otherServers {
+			f.runSweep(index, heal.SweepRequest{})
+		}
+		f.requireFullRedundancy()
+	})
+}
+
+// An acknowledged write must survive the loss of any ParityCount disks at once,
+// before the disks that were away have received their shards.
+func TestDegradedWritesSurviveLossOfOtherDisks(t *testing.T) {
+	runSimulation(t, testnode.Options{ServerCount: 16}, func(f *fixture) {
+		upload := f.uploadParts("started-earlier", 2)
+		stopped := []int{1, 2, 3, 4}
+		for _, index := range stopped {
+			f.cluster.Crash(index)
+		}
+		f.putAllSizes("a")
+		f.putSmallExtents(50)
+		f.completeUpload(upload)
+		for index := 12; index < 16; index++ {
+			f.cluster.ReplaceDisk(index, 0)
+		}
+		for _, index := range stopped {
+			f.cluster.Restart(index)
+		}
+		f.requireFullRedundancy()
+	})
+}

@@ -1,0 +1,157 @@
+package healing
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/disk"
+	"skerry/internal/disk/faultfs"
+	"skerry/internal/heal"
+	"skerry/internal/testnode"
+)
+
+func listDamages() map[string]func(*fixture, int, []storedFile) {
+	return map[string]func(*fixture, int, []storedFile){"corrupt": (*fixture).corruptFiles, "remove": (*fixture).removeFiles}
+}
+
+func TestSweepRepairsDamageToAnyFile(t *testing.T) {
+	for damageName, damage := range listDamages() {
+		for _, pattern := range []string{"extents", ".log", "catalog", ".sst", "MANIFEST", "index"} {
+			for state, isStopped := range map[string]bool{"running": false, "stopped": true} {
+				t.Run(damageName+"/"+pattern+"/"+state, func(t *testing.T) {
+					runSimulation(t, testnode.Options{}, func(f *fixture) {
+						f.putAllSizes("a")
+						time.Sleep(15 * time.Second) // The index reaches the disk.
+						if isStopped {
+							f.cluster.Stop(damagedServer)
+						}
+						damage(f, damagedServer, slices.DeleteFunc(f.listFiles(damagedServer, ""), func(file storedFile) bool {
+							return !strings.Contains(file.path, pattern)
+						}))
+						if !isStopped {
+							f.runSweep(damagedServer, heal.SweepRequest{})
+							f.requireExpectedObjects()
+						}
+						// Files that are cached or read only at startup show their damage now.
+						f.cluster.Restart(damagedServer)
+						f.cluster.WaitUntilHealthy()
+						f.runSweep(damagedServer, heal.SweepRequest{})
+						f.requireFullRedundancy()
+					})
+				})
+			}
+		}
+	}
+}
+
+// corruptInlineShard damages the first data shard of an object, which server 0 holds.
+func (f *fixture) corruptInlineShard(key string) {
+	for _, segment := range f.listFiles(0, "log") {
+		file, err := f.cluster.FS(0).Open(segment.path)
+		require.NoError(f, err)
+		content, err := io.ReadAll(file)
+		require.NoError(f, err)
+		require.NoError(f, file.Close())
+		if offset := bytes.Index(content, f.expected[key][:32]); offset >= 0 {
+			require.NoError(f, faultfs.FlipByte(f.cluster.FS(0), segment.path, int64(offset)))
+			return
+		}
+	}
+	f.Fatalf("no log segment contains the first shard of key=%q", key)
+}
+
+func TestScheduledSweepRepairsWithoutReadsOrRequests(t *testing.T) {
+	const cycle = time.Minute
+	runSimulation(t, testnode.Options{Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
+		f.putAllSizes("a")
+		time.Sleep(2 * time.Second)
+		f.corruptInlineShard("a/10000")
+		files := f.listFiles(0, "extents")
+		f.corruptFiles(0, files)
+		time.Sleep(2 * cycle)
+		status := f.getHealStatus(0).Sweep
+		assert.EqualValues(f, len(files)+1, status.DamagedShards)
+		assert.WithinDuration(f, time.Now(), status.LastCompleted, cycle)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestScheduledSweepIsSpreadOverCycleAndResumesAfterCrash(t *testing.T) {
+	const cycle, objectCount = 2 * time.Minute, 4000
+	runSimulation(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
+		for index := range objectCount {
+			f.putObject(strconv.Itoa(index), 1)
+		}
+		f.waitUntil(2*cycle, "half of the records are verified", func() bool {
+			return f.getHealStatus(damagedServer).Sweep.VerifiedObjects > objectCount/2
+		})
+		time.Sleep(3 * time.Second)
+		f.cluster.Crash(damagedServer)
+		f.cluster.Restart(damagedServer)
+		restartTime := time.Now()
+		f.waitUntil(cycle, "the pass ends", func() bool { return f.getHealStatus(damagedServer).Sweep.LastCompleted.After(restartTime) })
+		assert.InEpsilon(f, objectCount/2, f.getHealStatus(damagedServer).Sweep.VerifiedObjects, 0.1)
+	})
+}
+
+func TestOnDemandSweepCoversOnlyItsKeys(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("inline", inlineSize)
+		f.putObject("large", fileExtentSize)
+		time.Sleep(2 * time.Second)
+		f.corruptInlineShard("inline")
+		f.corruptFiles(0, f.listFiles(0, "extents"))
+		for expectedCount, request := range []heal.SweepRequest{{Bucket: "other"}, {Bucket: bucket, Key: "inline"}, {Bucket: bucket}} {
+			f.runSweep(0, request)
+			assert.EqualValues(f, expectedCount, f.getHealStatus(0).Sweep.DamagedShards)
+		}
+		_, err := f.cluster.Nodes[0].Healer.StartSweep(heal.SweepRequest{Key: "without-bucket"})
+		require.Error(f, err)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestReadRepairsDamagedExtentShard(t *testing.T) {
+	for name, damage := range listDamages() {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, testnode.Options{}, func(f *fixture) {
+				f.completeUpload(f.uploadParts("key", 2))
+				time.Sleep(2 * time.Second)
+				dataServer := f.readLayout("key")[0].Rotation
+				damage(f, dataServer, f.listFiles(dataServer, "extents"))
+				f.requireExpectedObjects()
+				f.requireFullRedundancy()
+			})
+		})
+	}
+}
+
+func TestSweepResolvesAbandonedWrite(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("key", inlineSize)
+		time.Sleep(time.Minute)
+		name, store := f.getGateway().LocateObject(bucket, "key").Name, f.getStore(damagedServer)
+		versions, err := store.Get(name)
+		require.NoError(f, err)
+		abandoned := versions[0]
+		abandoned.Version.Sequence++
+		abandoned.Flags &^= disk.Marked
+		_, err = store.Put(name, abandoned, f.generateData(int(abandoned.ShardSize)), nil)
+		require.NoError(f, err)
+
+		f.runSweep(damagedServer, heal.SweepRequest{})
+		f.waitUntil(10*time.Second, "one marked version remains", func() bool {
+			versions, err := store.Get(name)
+			return err == nil && len(versions) == 1 && versions[0].Flags&disk.Marked != 0
+		})
+		f.requireFullRedundancy()
+	})
+}
