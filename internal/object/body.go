@@ -37,11 +37,15 @@ func (r *bodyReader) Read(p []byte) (int, error) {
 		return 0, fmt.Errorf("%w of %d bytes", ErrEntityTooLarge, MaxPutBytes)
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return 0, fmt.Errorf("%w: input ended after %d bytes", ErrIncompleteBody, r.readBytes)
-	case r.Size >= 0 && (r.readBytes > r.Size || err == io.EOF && r.readBytes < r.Size):
+	case r.Size >= 0 && (r.readBytes > r.Size || isEndOfStream(err) && r.readBytes < r.Size):
 		return 0, fmt.Errorf("%w: read %d bytes, expected %d", ErrIncompleteBody, r.readBytes, r.Size)
 	default:
 		return count, err
 	}
+}
+
+func isEndOfStream(err error) bool {
+	return err == io.EOF //nolint:errorlint // An error that wraps io.EOF is a failure.
 }
 
 // readHead fills head or reads to the end of the body. Unlike io.ReadFull, it
@@ -50,7 +54,7 @@ func (r *bodyReader) readHead(head []byte) (isComplete bool, err error) {
 	for r.readBytes < int64(len(head)) && err == nil {
 		_, err = r.Read(head[r.readBytes:])
 	}
-	if err == io.EOF { //nolint:errorlint // Only an unwrapped io.EOF is the regular end of a stream.
+	if isEndOfStream(err) {
 		return true, nil
 	}
 	return false, err
@@ -146,7 +150,7 @@ func (r *hashingReader) Read(p []byte) (count int, err error) {
 	for chunk := range slices.Chunk(p[:count], hashChunkBytes) {
 		r.chunks <- append(buffer.Get(len(chunk))[:0], chunk...)
 	}
-	if r.err == io.EOF {
+	if isEndOfStream(r.err) {
 		r.stopHashing()
 		if r.info, err = r.body.verifyDigests(r.md5Hash.Sum(nil), r.checksumHash); err != nil {
 			r.err = err

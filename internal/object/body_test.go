@@ -12,7 +12,7 @@ import (
 func BenchmarkHashing(b *testing.B) {
 	data := make([]byte, 64<<20)
 	stripe := make([]byte, 1<<20)
-	run := func(name string, newReader func() io.Reader) {
+	runCase := func(name string, newReader func() io.Reader) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
@@ -22,10 +22,10 @@ func BenchmarkHashing(b *testing.B) {
 		})
 	}
 	for _, algorithm := range []ChecksumAlgorithm{ChecksumCRC64NVME, ChecksumSHA256} {
-		run(algorithm.String()+"/sequential", func() io.Reader {
+		runCase(algorithm.String()+"/sequential", func() io.Reader {
 			return io.TeeReader(bytes.NewReader(data), io.MultiWriter(md5.New(), algorithm.newHash()))
 		})
-		run(algorithm.String()+"/pipelined", func() io.Reader {
+		runCase(algorithm.String()+"/pipelined", func() io.Reader {
 			return newHashingReader(bodyReader{Body: Body{Reader: bytes.NewReader(data), Size: -1, Algorithm: algorithm}}, nil, false)
 		})
 	}

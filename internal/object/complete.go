@@ -42,12 +42,7 @@ func (s *Service) CompleteUpload(ctx context.Context, request CompleteRequest) (
 func (s *Service) attemptCompletion(ctx context.Context, upload uploadRecord, request *CompleteRequest, etag string) (Info, error) {
 	release := s.extents.Protect(upload.key.Set, upload.dataID)
 	defer release()
-	predecessor, err := s.readObject(ctx, upload.Bucket, upload.Key, false)
-	if err != nil && !errors.Is(err, record.ErrNotFound) {
-		return Info{}, err
-	}
-	upload.predecessor = identifyWrite(&predecessor.Info)
-	if err := s.changeUploadState(ctx, &upload, uploadCompleting); err != nil {
+	if err := s.beginCompletion(ctx, &upload); err != nil {
 		return Info{}, err
 	}
 	info, mayBeApplied, err := s.commitParts(ctx, &upload, request, etag)
@@ -68,6 +63,15 @@ func (s *Service) attemptCompletion(ctx context.Context, upload uploadRecord, re
 		return Info{}, cmp.Or(s.reencodeParts(ctx, &upload), errConflict)
 	}
 	return Info{}, s.translateError(ctx, upload.Bucket, upload.key.Set, err)
+}
+
+func (s *Service) beginCompletion(ctx context.Context, upload *uploadRecord) error {
+	predecessor, err := s.readObject(ctx, upload.Bucket, upload.Key, false)
+	if err != nil && !errors.Is(err, record.ErrNotFound) {
+		return err
+	}
+	upload.predecessor = identifyWrite(&predecessor.Info)
+	return s.changeUploadState(ctx, upload, uploadCompleting)
 }
 
 // identifyWrite returns a value that distinguishes an object from the other

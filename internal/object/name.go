@@ -105,6 +105,11 @@ func formatEscapedPrefix(kind Kind, bucket, key string) string {
 	return string(kind) + bucket + "\x00" + strings.ReplaceAll(key, "\x00", escapedNUL)
 }
 
+// FormatPartPrefix returns the name prefix of the part records of all uploads of key.
+func FormatPartPrefix(bucket, key string) string {
+	return UploadRef{Bucket: bucket, Key: key}.formatName(KindPart)
+}
+
 // formatName returns the name of the upload's record, or the prefix of its part records.
 func (r UploadRef) formatName(kind Kind) string {
 	return formatEscapedPrefix(kind, r.Bucket, r.Key) + keyTerminator + r.UploadID

@@ -1,7 +1,6 @@
 package object
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +94,7 @@ func (s *Service) storeBody(ctx context.Context, target destination, body Body, 
 	if len(head) > MaxInlineBytes || target.getKind() == KindPart {
 		return s.storeExtents(ctx, target, newHashingReader(reader, head, isComplete), metadata)
 	}
-	stored := storedObject{content: bytes.Clone(head)}
+	stored := storedObject{content: head}
 	if stored.Info, err = reader.verifyInline(head); err != nil {
 		return Info{}, err
 	}

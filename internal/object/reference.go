@@ -1,10 +1,12 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"skerry/internal/disk"
 	"skerry/internal/extent"
@@ -15,7 +17,7 @@ import (
 // NeedsData reports whether ListExtents needs value to be read with its Data.
 func NeedsData(value record.Value) bool { return value.HasExtents && value.DataSize > 0 }
 
-// ListExtents returns the extents that a record references. The record's name is valid as their owner bytes.
+// ListExtents returns the extents that a record references.
 func ListExtents(name string, value record.Value) (extents []extent.Extent, err error) {
 	if !value.HasExtents {
 		return nil, nil
@@ -30,35 +32,55 @@ func ListExtents(name string, value record.Value) (extents []extent.Extent, err 
 	return extents, nil
 }
 
-// CheckReferences reports, for each extent ID with the same owner bytes, whether
-// a record references it. Without rewrite, false is only a hint. With rewrite,
-// false is final for an extent that was fenced before the call.
-func (s *Service) CheckReferences(ctx context.Context, set int, owner []byte, ids []disk.ExtentID, rewrite bool) ([]bool, error) {
-	name, isValid := ParseName(string(owner))
-	objectKey := s.LocateObject(name.Bucket, name.Key)
-	if !isValid || name.Kind != KindObject && name.Kind != KindPart || objectKey.Set != set {
-		return nil, fmt.Errorf("owner %q is not an object or part of set=%d: %w", owner, set, wire.ErrMalformed)
+// CheckReferences reports whether a record references each of shards, whose
+// owners must be one object or its parts. Without rewrite, false is only a hint.
+// With rewrite, false is final for a shard that was fenced before the call.
+func (s *Service) CheckReferences(ctx context.Context, set int, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
+	if len(shards) == 0 {
+		return nil, nil
 	}
-	keys := []record.Key{objectKey}
-	if name.Kind == KindPart {
-		// A completion writes the object before it deletes the parts. Checking in
-		// the opposite order finds the reference in at least one of them.
-		keys = []record.Key{{Set: set, Name: string(owner)}, objectKey}
-	}
-	referenced := make([]bool, len(ids))
-	for _, key := range keys {
-		if !slices.Contains(referenced, false) {
-			break
+	owner, _ := ParseName(string(shards[0].Owner))
+	objectKey := s.LocateObject(owner.Bucket, owner.Key)
+	var partNames []string
+	for _, shard := range shards {
+		name, isValid := ParseName(string(shard.Owner))
+		if !isValid || name.Kind != KindObject && name.Kind != KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key || objectKey.Set != set {
+			return nil, fmt.Errorf("owner %q is not record %q of set=%d or one of its parts: %w", shard.Owner, objectKey.Name, set, wire.ErrMalformed)
 		}
-		extents, err := s.readExtents(ctx, name.Bucket, key, rewrite)
+		if name.Kind == KindPart {
+			partNames = append(partNames, string(shard.Owner))
+		}
+	}
+	slices.Sort(partNames)
+	partNames = slices.Compact(partNames)
+
+	var mutex sync.Mutex
+	referencedIDs := map[disk.ExtentID]bool{}
+	addReferences := func(recordName string) error {
+		extents, err := s.readExtents(ctx, owner.Bucket, record.Key{Set: set, Name: recordName}, rewrite)
 		if err != nil && !errors.Is(err, record.ErrNotFound) {
-			return nil, fmt.Errorf("check references of %v: %w", name, err)
+			return fmt.Errorf("read the references of record %q: %w", recordName, err)
 		}
-		for index, id := range ids {
-			referenced[index] = referenced[index] || slices.ContainsFunc(extents, func(e extent.Extent) bool { return e.ID == id })
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, e := range extents {
+			referencedIDs[e.ID] = true
 		}
+		return nil
 	}
-	return referenced, nil
+	// A completion writes the object before it deletes the parts. Reading the parts
+	// first therefore finds the reference in at least one of them.
+	if err := cmp.Or(runConcurrently(len(partNames), func(index int) error { return addReferences(partNames[index]) })...); err != nil {
+		return nil, err
+	}
+	if err := addReferences(objectKey.Name); err != nil {
+		return nil, err
+	}
+	isReferenced := make([]bool, len(shards))
+	for index, shard := range shards {
+		isReferenced[index] = referencedIDs[shard.ID]
+	}
+	return isReferenced, nil
 }
 
 // readExtents returns the extents of the current version of an object or part record.

@@ -1,0 +1,4 @@
+package access
+
+// GetRefreshCount returns the number of table reads that lookups have caused.
+func (s *Service) GetRefreshCount() uint64 { return s.attemptCount.Load() }
