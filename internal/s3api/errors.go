@@ -51,7 +51,6 @@ var errorCodes = [...]struct {
 	{object.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
 	{object.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{object.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
-	{object.ErrOperationAborted, http.StatusConflict, "OperationAborted"},
 	{object.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
 	{object.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
 	{object.ErrEntityTooSmall, http.StatusBadRequest, "EntityTooSmall"},
@@ -83,6 +82,7 @@ var errorCodes = [...]struct {
 
 	{record.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{disk.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
+	{object.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
 	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -55,13 +55,9 @@ func (r *request) parseGetRequest() (read object.GetRequest, err error) {
 		Range:     parseRange(r.header.Get("Range")),
 		Condition: parseReadCondition(r.header, ""),
 	}
-	if !r.query.Has("partNumber") {
-		return read, nil
+	if r.query.Has("partNumber") {
+		read.PartNumber, err = r.parsePartNumber()
 	}
-	if read.Range != nil {
-		return read, fmt.Errorf("%w: Range and partNumber are mutually exclusive", object.ErrInvalidRequest)
-	}
-	read.PartNumber, err = r.parsePartNumber()
 	return read, err
 }
 

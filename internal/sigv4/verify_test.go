@@ -8,13 +8,14 @@ import (
 	"net/http/httputil"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/virtualtime"
 )
 
 // The example credentials of the Amazon S3 API reference.
@@ -95,7 +96,7 @@ func TestVerifyRejectsModifiedRequests(t *testing.T) {
 }
 
 func TestVerifyAcceptsDateHeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		r := httptest.NewRequest(http.MethodGet, "/", nil)
 		r.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 		timestamp, key := newExampleSigner().getCurrentKey()
@@ -107,7 +108,7 @@ func TestVerifyAcceptsDateHeader(t *testing.T) {
 }
 
 func TestVerifyEnforcesTimeLimits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		presign := func(lifetime time.Duration) *http.Request {
 			r := httptest.NewRequest(http.MethodGet, "/bucket/key?x-amz-checksum-mode=ENABLED", nil)
 			newExampleSigner().Presign(r, lifetime)
@@ -127,7 +128,7 @@ func TestVerifyEnforcesTimeLimits(t *testing.T) {
 }
 
 func TestVerifyVersion2URL(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		verifyWithSuffix := func(suffix string) error {
 			r := httptest.NewRequest(http.MethodGet, "/photos/puppy.jpg?AWSAccessKeyId="+exampleAccessKey+
 				"&Signature=NpgCjnDzrM%2BWFzoENXmpNDUsSn8%3D&Expires=1175139620"+suffix, nil)

@@ -51,6 +51,9 @@ func buildVersion2Message(r *http.Request, query url.Values, hostBucket string) 
 		b = append(b, "/"+hostBucket...)
 	}
 	b = append(b, r.URL.EscapedPath()...)
+	if hostBucket == "" && strings.LastIndex(r.URL.Path, "/") == 0 && r.URL.Path != "/" {
+		b = append(b, '/') // the canonical resource of a bucket ends with a slash
+	}
 	separator := "?"
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		if !isVersion2Subresource(name) {

@@ -1,0 +1,154 @@
+// Package clients_test runs real S3 clients against a cluster of server
+// processes. A client that is not on PATH is skipped, unless
+// SKERRY_REQUIRE_CLIENTS is set.
+package clients_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"skerry/test/cluster"
+)
+
+func TestMain(m *testing.M) { cluster.Main(m) }
+
+func TestClients(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		t.Run(scheme, func(t *testing.T) {
+			c := cluster.New(t, cluster.Options{HTTPS: scheme == "https"})
+			for _, client := range []struct {
+				name string
+				run  func(*session)
+			}{
+				{"aws-cli", testAWSCLI}, {"boto3", testBoto3}, {"go-sdk", testGoSDK}, {"s5cmd", testS5cmd},
+				{"rclone", testRclone}, {"samtools", testSamtools}, {"deltalake", testDeltaLake},
+			} {
+				t.Run(client.name, func(t *testing.T) {
+					t.Parallel()
+					client.run(newSession(t, c, client.name))
+				})
+			}
+		})
+	}
+}
+
+// session runs clients against server 0, with a bucket and a working directory of its own.
+type session struct {
+	t         *testing.T
+	cluster   *cluster.Cluster
+	endpoint  string
+	bucket    string
+	directory string
+	sdk       *s3.Client
+}
+
+func newSession(t *testing.T, c *cluster.Cluster, bucket string) *session {
+	s := &session{t: t, cluster: c, endpoint: c.Endpoints[0], bucket: bucket, directory: t.TempDir(), sdk: newSDKClient(c)}
+	_, err := s.sdk.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket})
+	require.NoError(t, err)
+	return s
+}
+
+// buildCommand inherits only PATH, so that no client finds the user's credentials or another endpoint.
+func (s *session) buildCommand(program string, arguments ...string) *exec.Cmd {
+	_, host, _ := strings.Cut(s.endpoint, "://")
+	command := exec.CommandContext(s.t.Context(), program, arguments...)
+	command.Dir = s.directory
+	command.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + s.directory, "LANG=C.UTF-8",
+		"AWS_ACCESS_KEY_ID=" + s.cluster.AccessKey, "AWS_SECRET_ACCESS_KEY=" + s.cluster.SecretKey,
+		"AWS_REGION=us-east-1", "AWS_DEFAULT_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
+		"AWS_ENDPOINT_URL=" + s.endpoint, "S3_ENDPOINT_URL=" + s.endpoint,
+		"RCLONE_S3_ENDPOINT=" + s.endpoint, "RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENV_AUTH=true",
+		"HTS_S3_HOST=" + host, "HTS_S3_ADDRESS_STYLE=path", "REF_PATH=" + s.directory + "/%s",
+	}
+	if s.usesHTTPS() {
+		names := []string{"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"}
+		if program == "rclone" { // fails if AWS_CA_BUNDLE is set
+			names = []string{"RCLONE_CA_CERT"}
+		}
+		for _, name := range names {
+			command.Env = append(command.Env, name+"="+s.cluster.CertificateFile)
+		}
+	}
+	return command
+}
+
+func (s *session) usesHTTPS() bool { return strings.HasPrefix(s.endpoint, "https:") }
+
+// requireClient skips the test if the probe command fails.
+func (s *session) requireClient(program string, probeArguments ...string) {
+	s.t.Helper()
+	probe := s.buildCommand(program, probeArguments...)
+	if err := probe.Run(); err != nil {
+		require.Empty(s.t, os.Getenv("SKERRY_REQUIRE_CLIENTS"), "%s: %v", probe, err)
+		s.t.Skipf("the client is not installed: %s: %v", probe, err)
+	}
+}
+
+// captureOutput returns the standard output. The error includes the standard error.
+func (s *session) captureOutput(program string, arguments ...string) (string, error) {
+	var standardError strings.Builder
+	command := s.buildCommand(program, arguments...)
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", command, err, standardError.String())
+	}
+	return string(output), nil
+}
+
+func (s *session) runClient(program string, arguments ...string) string {
+	s.t.Helper()
+	output, err := s.captureOutput(program, arguments...)
+	require.NoError(s.t, err)
+	return output
+}
+
+func generateData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, size))).Read(data)
+	return data
+}
+
+func (s *session) writeFile(name string, data []byte) {
+	path := filepath.Join(s.directory, name)
+	require.NoError(s.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(s.t, os.WriteFile(path, data, 0o600))
+}
+
+// writeSourceTree fills the directory "source" with inline, extent and multipart sizes and with names that need escaping.
+func (s *session) writeSourceTree() {
+	for name, size := range map[string]int{
+		"empty": 0, "medium": 300 << 10, "large": 17<<20 + 1, "a b/plus+sign": 1, "é/100%&<=>'#.txt": 2,
+	} {
+		s.writeFile("source/"+name, generateData(size))
+	}
+	for i := range 30 {
+		s.writeFile(fmt.Sprintf("source/small/%d/%d", i%3, i), generateData(1000*i+3))
+	}
+}
+
+func (s *session) hashTree(name string) map[string][sha256.Size]byte {
+	digests := map[string][sha256.Size]byte{}
+	tree := os.DirFS(filepath.Join(s.directory, name))
+	require.NoError(s.t, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := fs.ReadFile(tree, path)
+		digests[path] = sha256.Sum256(data)
+		return err
+	}))
+	return digests
+}
