@@ -8,13 +8,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/pace"
+	"skerry/internal/virtualtime"
 )
 
 const (
@@ -65,14 +65,14 @@ func newLinearModel(median time.Duration, slope float64) latencyModel {
 }
 
 func TestWorkerRunsAtFullSpeedWithoutClients(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		dutyCycle, _ := runLoad(t, pace.New(), 10*time.Second, true, newLinearModel(0, 0))
 		assert.InDelta(t, 1, dutyCycle, 0.01)
 	})
 }
 
 func TestWorkerApproachesFullSpeedIfClientsAreUnaffected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		pacer, model := pace.New(), newLinearModel(2*time.Millisecond, 0)
 		runLoad(t, pacer, 10*time.Second, false, model)
 		dutyCycle, _ := runLoad(t, pacer, time.Minute, true, model)
@@ -81,7 +81,7 @@ func TestWorkerApproachesFullSpeedIfClientsAreUnaffected(t *testing.T) {
 }
 
 func TestClientLatencyStaysWithinTargetAcrossLoadChanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		pacer := pace.New()
 		runLoad(t, pacer, 10*time.Second, false, newLinearModel(2*time.Millisecond, 0.5))
 		for _, median := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 2 * time.Millisecond} {
@@ -97,7 +97,7 @@ func TestClientLatencyStaysWithinTargetAcrossLoadChanges(t *testing.T) {
 }
 
 func TestNoLoadPushesWorkerBelowFloor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		pacer, startTime := pace.New(), time.Now()
 		dutyCycle, _ := runLoad(t, pacer, 30*time.Second, true, func(float64) time.Duration {
 			return time.Duration(float64(time.Millisecond) * math.Exp(time.Since(startTime).Seconds()/4))
@@ -108,7 +108,7 @@ func TestNoLoadPushesWorkerBelowFloor(t *testing.T) {
 }
 
 func TestLimitsApplyToPausedWorker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		pacer := pace.New()
 		require.NoError(t, pacer.SetLimits(pace.Limits{MinDutyCycle: 0.05, MaxDutyCycle: 0.25}))
 		dutyCycle, _ := runLoad(t, pacer, 10*time.Second, true, newLinearModel(0, 0))

@@ -11,9 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +25,7 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/testnode"
+	"skerry/internal/virtualtime"
 )
 
 const (
@@ -42,21 +41,31 @@ const (
 	damagedServer = 3
 )
 
-// fixture is a simulated cluster and the objects that it has acknowledged.
-type fixture struct {
-	*testing.T
-	cluster *testnode.Cluster
-	faults  map[int]*faultfs.FS // by server; replaced at each start
-
-	mutex    sync.Mutex
+// model generates object contents and remembers the acknowledged ones.
+type model struct {
 	random   *rand.ChaCha8
 	expected map[string][]byte // nil for a deleted key
 }
 
+func newModel() *model { return &model{rand.NewChaCha8([32]byte{1}), map[string][]byte{}} }
+
+func (m *model) generateData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = m.random.Read(data) // ChaCha8.Read never fails.
+	return data
+}
+
+// fixture is a simulated cluster and the objects that it has acknowledged.
+type fixture struct {
+	*testing.T
+	*model
+	cluster *testnode.Cluster
+	faults  map[int]*faultfs.FS // by server; replaced at each start
+}
+
 func runSimulation(t *testing.T, options testnode.Options, test func(*fixture)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, faults: map[int]*faultfs.FS{}, random: rand.NewChaCha8([32]byte{1}), expected: map[string][]byte{}}
+	virtualtime.Test(t, func(t *testing.T) {
+		f := &fixture{T: t, faults: map[int]*faultfs.FS{}, model: newModel()}
 		configure := options.Configure
 		options.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 		options.Configure = func(node *server.NodeOptions) {
@@ -73,20 +82,6 @@ func runSimulation(t *testing.T, options testnode.Options, test func(*fixture)) 
 
 func (f *fixture) getGateway() *object.Service { return f.cluster.Nodes[0].Objects }
 
-func (f *fixture) generateData(size int) []byte {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	data := make([]byte, size)
-	_, _ = f.random.Read(data) // ChaCha8.Read never fails.
-	return data
-}
-
-func (f *fixture) setExpected(key string, data []byte) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.expected[key] = data
-}
-
 func newBody(data []byte) object.Body {
 	return object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}
 }
@@ -95,7 +90,7 @@ func (f *fixture) tryPutObject(key string, size int) error {
 	data := f.generateData(size)
 	_, err := f.getGateway().PutObject(f.Context(), object.PutRequest{Bucket: bucket, Key: key, Body: newBody(data)})
 	if err == nil {
-		f.setExpected(key, data)
+		f.expected[key] = data
 	}
 	return err
 }
@@ -106,7 +101,7 @@ func (f *fixture) putObject(key string, size int) {
 
 func (f *fixture) deleteObject(key string) {
 	require.NoError(f, f.getGateway().DeleteObject(f.Context(), bucket, key, object.Condition{}))
-	f.setExpected(key, nil)
+	f.expected[key] = nil
 }
 
 // openUpload is a multipart upload with all of its parts.
@@ -130,7 +125,7 @@ func (f *fixture) uploadParts(key string, partCount int) (upload openUpload) {
 func (f *fixture) completeUpload(upload openUpload) {
 	_, err := f.getGateway().CompleteUpload(f.Context(), upload.CompleteRequest)
 	require.NoError(f, err)
-	f.setExpected(upload.Key, upload.data)
+	f.expected[upload.Key] = upload.data
 }
 
 // putAllSizes writes one object of each storage format, and one tombstone.

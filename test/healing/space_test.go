@@ -121,7 +121,7 @@ func TestSlowTransfersOutliveGarbageCollection(t *testing.T) {
 		body := object.Body{Reader: &slowReader{reader, garbageScanTimeout / time.Duration(len(expected))}, Size: -1}
 		_, err = f.getGateway().PutObject(f.Context(), object.PutRequest{Bucket: bucket, Key: "copy", Body: body})
 		require.NoError(f, err)
-		f.setExpected("copy", expected)
+		f.expected["copy"] = expected
 		f.waitForExtentCount(time.Minute, 1)
 		f.requireFullRedundancy()
 	})

@@ -87,6 +87,7 @@ func TestScheduledSweepRepairsWithoutReadsOrRequests(t *testing.T) {
 func TestScheduledSweepIsSpreadOverCycleAndResumesAfterCrash(t *testing.T) {
 	const cycle, objectCount = 2 * time.Minute, 4000
 	runSimulation(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
+		f.waitUntil(cycle, "the empty disk is swept", func() bool { return !f.getHealStatus(damagedServer).Sweep.LastCompleted.IsZero() })
 		for index := range objectCount {
 			f.putObject(strconv.Itoa(index), 1)
 		}

@@ -1,0 +1,75 @@
+// Package loopfs mounts ext4 filesystems in loop files, for tests.
+package loopfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Filesystem is unmounted when its test ends.
+type Filesystem struct {
+	t                     testing.TB
+	imagePath, mountPoint string
+	isMounted, isFrozen   bool
+}
+
+func runCommand(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, output)
+	}
+	return nil
+}
+
+// New mounts an empty filesystem of size bytes. It skips the test without root or loop devices.
+func New(t testing.TB, mountPoint string, size int64) *Filesystem {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting a loop device requires root")
+	}
+	f := &Filesystem{t: t, imagePath: filepath.Join(t.TempDir(), "ext4.img"), mountPoint: mountPoint}
+	require.NoError(t, errors.Join(os.WriteFile(f.imagePath, nil, 0o600), os.Truncate(f.imagePath, size)))
+	if err := errors.Join(runCommand("mkfs.ext4", "-q", "-m0", f.imagePath), f.tryMount()); err != nil {
+		t.Skipf("loop devices are unavailable: %v", err)
+	}
+	t.Cleanup(func() {
+		f.Unfreeze()
+		f.Unmount()
+	})
+	return f
+}
+
+func (f *Filesystem) tryMount() error {
+	err := runCommand("mount", "-o", "loop", f.imagePath, f.mountPoint)
+	f.isMounted = err == nil
+	return err
+}
+
+// Mount reverses Unmount.
+func (f *Filesystem) Mount() { require.NoError(f.t, f.tryMount()) }
+
+// Unmount detaches a mounted filesystem, even if it has open files.
+func (f *Filesystem) Unmount() {
+	if f.isMounted {
+		require.NoError(f.t, runCommand("umount", "--lazy", f.mountPoint))
+		f.isMounted = false
+	}
+}
+
+// Freeze blocks all writes until Unfreeze.
+func (f *Filesystem) Freeze() {
+	require.NoError(f.t, runCommand("fsfreeze", "--freeze", f.mountPoint))
+	f.isFrozen = true
+}
+
+// Unfreeze resumes the writes of a frozen filesystem.
+func (f *Filesystem) Unfreeze() {
+	if f.isFrozen {
+		require.NoError(f.t, runCommand("fsfreeze", "--unfreeze", f.mountPoint))
+		f.isFrozen = false
+	}
+}
