@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -60,10 +61,14 @@ func (c *diskReplaceCommand) Run(ctx context.Context) error {
 
 type diskDeclareLostCommand struct {
 	diskArguments
-	Yes bool `required:"" help:"Confirm that the disk's data will not return. It counts against the set's parity until it is rebuilt."`
+	Yes bool `help:"Confirm that the disk's data will not return."`
 }
 
 func (c *diskDeclareLostCommand) Run(ctx context.Context) error {
+	if !c.Yes {
+		return errors.New("a lost disk counts against its set's parity until it is rebuilt; " +
+			"pass --yes if its data will not return")
+	}
 	return runRequest(ctx, c.adminFlags, report.FormatLostDisk, func(ctx context.Context, s *session) (admin.LostDiskReport, error) {
 		return s.DeclareLost(ctx, c.makeRequest(s.cluster))
 	})

@@ -56,13 +56,13 @@ func (c *healThrottleCommand) Run(ctx context.Context) error {
 
 type healSweepCommand struct {
 	adminFlags
-	Target string `arg:"" optional:"" name:"bucket[/key]" help:"One bucket or object (default: everything)."`
+	Target string `arg:"" optional:"" name:"bucket[/prefix]" help:"One bucket, or its keys with a prefix (default: everything)."`
 	Set    []int  `placeholder:"INDEX" help:"Only these sets."`
 }
 
 func (c *healSweepCommand) Run(ctx context.Context) error {
-	bucket, key := splitObjectPath(c.Target)
+	bucket, prefix := splitObjectPath(c.Target)
 	return runRequest(ctx, c.adminFlags, report.FormatSweep, func(ctx context.Context, s *session) (admin.SweepReport, error) {
-		return s.StartSweep(ctx, admin.SweepRequest{Sets: c.Set, Bucket: bucket, Key: key})
+		return s.StartSweep(ctx, admin.SweepRequest{Sets: c.Set, Bucket: bucket, Prefix: prefix})
 	})
 }

@@ -25,7 +25,7 @@ type commandLine struct {
 	Uploads uploadsCommand `cmd:"" group:"Inspect:" help:"Show the space held by open multipart uploads."`
 
 	CanStop canStopCommand `cmd:"" group:"Maintain:" help:"Check whether servers can be stopped safely."`
-	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace, format or give up a disk."`
+	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace or format a disk, or declare it lost."`
 	Heal    healCommand    `cmd:"" group:"Maintain:" help:"Watch, throttle or start healing."`
 	Key     keyCommand     `cmd:"" group:"Maintain:" help:"Create, list and revoke access keys."`
 

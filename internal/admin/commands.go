@@ -131,7 +131,7 @@ func (s *Service) setLocalThrottle(_ context.Context, limits pace.Limits) (noArg
 type SweepRequest struct {
 	Sets   []int  `json:"sets,omitempty"`
 	Bucket string `json:"bucket,omitempty"`
-	Key    string `json:"key,omitempty"`
+	Prefix string `json:"prefix,omitempty"`
 }
 
 // SweepReport is the result of StartSweep.
@@ -147,7 +147,7 @@ func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepRe
 			return SweepReport{}, fmt.Errorf("%w: set %d is outside 0 to %d", ErrInvalidRequest, set, setCount-1)
 		}
 	}
-	if request.Bucket != "" || request.Key != "" {
+	if request.Bucket != "" || request.Prefix != "" {
 		if _, err := s.options.Objects.GetBucket(ctx, request.Bucket); err != nil {
 			return SweepReport{}, err
 		}
@@ -161,5 +161,5 @@ func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepRe
 }
 
 func (s *Service) startLocalSweep(_ context.Context, request SweepRequest) (diskCount int, err error) {
-	return s.options.Healer.StartSweep(heal.SweepRequest{Sets: request.Sets, Bucket: request.Bucket, Key: request.Key})
+	return s.options.Healer.StartSweep(heal.SweepRequest{Sets: request.Sets, Bucket: request.Bucket, Key: request.Prefix})
 }

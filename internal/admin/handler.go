@@ -28,7 +28,8 @@ type errorResponse struct {
 	Message string `json:"error"`
 }
 
-// RegisterRoutes adds the health checks and the authenticated admin API to routes.
+// RegisterRoutes adds the health checks and the admin API to routes. Every
+// other path under /-/ without a route of its own also requires an admin key.
 func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") })
 	routes.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
@@ -66,7 +67,7 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	api.HandleFunc("GET "+APIPrefix+"pprof/{name}", func(w http.ResponseWriter, r *http.Request) {
 		pprof.Handler(r.PathValue("name")).ServeHTTP(w, r)
 	})
-	routes.Handle(APIPrefix, s.RequireAdmin(api))
+	routes.Handle("/-/", s.RequireAdmin(api))
 }
 
 func handleQuery[Reply any](api *http.ServeMux, name string, execute func(context.Context, url.Values) (Reply, error)) {

@@ -49,7 +49,6 @@ func (s *Service) CreateKey(ctx context.Context, request KeyRequest) (Key, error
 	if err != nil {
 		return Key{}, err
 	}
-	s.options.Logger.Info("access key created", "access_key", created.ID, "role", request.Role)
 	key := describeKey(created)
 	key.SecretKey = string(created.Secret)
 	return key, nil
@@ -67,9 +66,5 @@ func (s *Service) ListKeys(ctx context.Context) ([]Key, error) {
 
 // RevokeKey deletes an access key.
 func (s *Service) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
-	if err := s.options.Keys.RevokeKey(ctx, id.AccessKey); err != nil {
-		return id, err
-	}
-	s.options.Logger.Info("access key revoked", "access_key", id.AccessKey)
-	return id, nil
+	return id, s.options.Keys.RevokeKey(ctx, id.AccessKey)
 }

@@ -101,7 +101,7 @@ func callAllServers[Reply, Request any](ctx context.Context, s *Service, method 
 }
 
 func (s *Service) waitUntilUnresponsive(ctx context.Context, server int) {
-	for pace.Sleep(ctx, unresponsiveTimeout) {
+	for pace.Sleep(ctx, unresponsiveTimeout+2*s.options.Transport.RoundTrip(server)) {
 		if !s.options.Transport.IsResponsive(server) {
 			return
 		}

@@ -151,6 +151,10 @@ func (s *Service) describeDisk(local localdisk.Status) DiskStatus {
 	if local.Store == nil {
 		return status
 	}
+	if err := local.Store.Err(); err != nil {
+		status.State, status.Cause = DiskState(localdisk.Failed), err.Error()
+		return status
+	}
 	status.Voting = s.options.Replicas.Status(local.Set).Voting
 	status.Heal = s.options.Healer.Status(local.Set)
 	status.State = DiskHealing

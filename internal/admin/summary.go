@@ -70,7 +70,7 @@ func summarizeCluster(cluster *config.Config, servers []ServerStatus) *ClusterSt
 	}
 	severity := []State{Healthy, Healing, Degraded, Unavailable}
 	for index, disks := range members {
-		markLaggingDisks(disks)
+		markLaggingDisks(disks, geometry.ParityCount)
 		markSlowDisks(disks, func(d *DiskStatus) time.Duration { return d.ReadLatency })
 		markSlowDisks(disks, func(d *DiskStatus) time.Duration { return d.FsyncLatency })
 		set := summarizeSet(index, disks, geometry)
@@ -97,14 +97,23 @@ func (h *HealSummary) addDisk(disk *DiskStatus) {
 	h.ETA = max(h.ETA, disk.EstimateRemainingTime())
 }
 
-// markLaggingDisks covers disks that have not yet noticed that they missed writes.
-func markLaggingDisks(disks []*DiskStatus) {
-	var lagging quorum.Mask
+// markLaggingDisks covers disks that have not yet noticed that they missed
+// writes. All but parityCount voting disks hold an acknowledged write and report
+// a peer that lacks it. Fewer reports come from disks that have just started,
+// which report each peer until it has polled them.
+func markLaggingDisks(disks []*DiskStatus, parityCount int) {
+	var reportCounts [topology.MaxSetSize]int
+	votingCount := 0
 	for _, disk := range disks {
-		lagging |= quorum.Mask(disk.Heal.LaggingPositions)
+		if disk.Voting {
+			votingCount++
+		}
+		for position := range quorum.Mask(disk.Heal.LaggingPositions).Positions() {
+			reportCounts[position]++
+		}
 	}
 	for _, disk := range disks {
-		if disk.State == DiskOnline && lagging.Has(disk.Position) {
+		if disk.State == DiskOnline && reportCounts[disk.Position] >= max(1, votingCount-parityCount) {
 			disk.State = DiskHealing
 		}
 	}
@@ -129,8 +138,9 @@ func markSlowDisks(disks []*DiskStatus, getLatency func(*DiskStatus) time.Durati
 
 func summarizeSet(index int, disks []*DiskStatus, geometry topology.Geometry) SetStatus {
 	set := SetStatus{Index: index, State: Healthy}
-	inServiceCount := 0
+	inServiceCount, hasLagReport := 0, false
 	for _, disk := range disks {
+		hasLagReport = hasLagReport || disk.Heal.LaggingPositions != 0
 		if disk.Voting {
 			set.VotingCount++
 		}
@@ -147,7 +157,7 @@ func summarizeSet(index int, disks []*DiskStatus, geometry topology.Geometry) Se
 		set.State = Unavailable
 	case inServiceCount < geometry.DiskCount:
 		set.State = Degraded
-	case set.CompleteCount < geometry.DiskCount:
+	case set.CompleteCount < geometry.DiskCount || hasLagReport:
 		set.State = Healing
 	}
 	return set

@@ -11,8 +11,11 @@ import (
 
 const progressBarWidth = 20
 
-func describeHealing(healing admin.HealSummary) string {
-	if healing.DiskCount == 0 {
+func describeHealing(status *admin.ClusterStatus) string {
+	healing := status.Healing
+	if healing.DiskCount == 0 && status.State == admin.Healing {
+		return "confirming that no disk lacks a write"
+	} else if healing.DiskCount == 0 {
 		return "idle"
 	}
 	text := fmt.Sprintf("%s, %s and %s left, ETA %s", formatQuantity(healing.DiskCount, "disk"),
@@ -62,7 +65,9 @@ func FormatHealing(status *admin.ClusterStatus) string {
 func (d *document) addHealingDisks(status *admin.ClusterStatus) {
 	d.startSection("SERVER", "DISK", "SET", "PHASE", "PROGRESS", "OBJECTS LEFT", "RATE", "ETA")
 	for disk := range status.AllDisks() {
-		if disk.State == admin.DiskHealing {
+		if disk.State == admin.DiskHealing && disk.Heal.Phase == heal.PhaseIdle {
+			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk), "-", "-", "-", "-")
+		} else if disk.State == admin.DiskHealing {
 			rate := fmt.Sprintf("%s/s, %s/s", formatCount(disk.Heal.ObjectsPerSecond), formatBytes(disk.Heal.BytesPerSecond))
 			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk),
 				formatProgressBar(disk.ComputeProgress()), formatCount(disk.Heal.RemainingObjects), rate,

@@ -42,7 +42,7 @@ func (d *document) addSummary(status *admin.ClusterStatus) {
 		formatQuantity(tolerance, "more failure"), status.ParityCount, status.SetSize))
 	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s",
 		formatBytes(status.UsedBytes), formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes)))
-	d.addRow("Healing:", describeHealing(status.Healing))
+	d.addRow("Healing:", describeHealing(status))
 }
 
 // addSets merges sets in the same condition into one row.

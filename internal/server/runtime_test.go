@@ -1,0 +1,19 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestProcessorsAreDividedAmongColocatedServers(t *testing.T) {
+	assert.Equal(t, 4, computeProcessorCount(32, 8))
+	assert.Equal(t, 3, computeProcessorCount(32, 12))
+	assert.Equal(t, 2, computeProcessorCount(2, 16))
+}
+
+func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 1600, 64 << 20: 400, 256 << 20: 100, 8 << 30: 100} {
+		assert.Equal(t, expected, computeGCPercent(liveBytes), "liveBytes=%d", liveBytes)
+	}
+}
