@@ -180,7 +180,7 @@ func TestOperatorCommandsOverTLS(t *testing.T) {
 	var key admin.Key
 	require.NoError(t, json.Unmarshal(runCommand(0, "key create --role read-only --json", "secret_key"), &key))
 	assert.NotContains(t, string(runCommand(0, "key list", key.AccessKey+" +read-only")), key.SecretKey)
-	runCommand(0, "locks", key.AccessKey)
+	runCommand(0, "locks", `server\d +write`)
 	runCommand(0, "key revoke "+key.AccessKey, "Revoked")
 
 	runCommand(1, "disk replace server1 server1/disk0", "holds a formatted disk")

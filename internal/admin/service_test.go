@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -19,13 +18,14 @@ import (
 	"skerry/internal/pace"
 	"skerry/internal/sigv4"
 	"skerry/internal/testnode"
+	"skerry/internal/virtualtime"
 )
 
 const bucket = "bucket"
 
 // runWithCluster passes the service of server0 in one set of 8 disks.
 func runWithCluster(t *testing.T, test func(*testing.T, *testnode.Cluster, *admin.Service)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{})
 		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), bucket))
 		test(t, c, c.Nodes[0].Admin)

@@ -63,7 +63,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"version: 1\ncluster_id", "version: 2\ncluster_id", "version: expected 1, found 2"},
 		{"s3_port:", "s3port:", "servers[0].s3port: unknown field; expected one of hosts, s3_port, peer_port, disks"},
-		{"s3_port: 9000", "s3_port: http", `expected a non-negative integer, found "http"`},
+		{"s3_port: 9000", "s3_port: http", `expected a non-negative integer, found the string "http"`},
 		{"s3_port: 9000", "s3_port: 9.5", "expected a non-negative integer"},
 		{"s3_port: 9000", "s3_port: 70000", "outside 1 to 65535"},
 		{"s3_port: 9000", "peer_port: 9000", "already used by server0"},

@@ -54,7 +54,7 @@ func decodeFile(content []byte, lines lineIndex) (File, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return file, errors.New("the file is empty; create one with `skerry init`")
 	} else if err != nil {
-		return file, err
+		return file, fmt.Errorf("%w (indent with spaces, and quote values that contain a range)", err)
 	}
 	if err := decoder.Decode(&extraDocument); err == nil {
 		return file, fmt.Errorf("line %d: expected one YAML document, found a second", extraDocument.Line)
@@ -93,10 +93,14 @@ func (lines lineIndex) checkNode(node *yaml.Node, target reflect.Type, path stri
 	if err := node.Decode(value.Addr().Interface()); err == nil && !isFraction && (!value.CanInt() || value.Int() >= 0) {
 		return nil
 	}
-	if node.Kind == yaml.ScalarNode && target.Kind() != reflect.Struct {
+	switch {
+	case node.Kind != yaml.ScalarNode || target.Kind() == reflect.Struct:
+		return rejectField(path, "expected %s", describeType(target))
+	case node.ShortTag() == "!!str":
+		return rejectField(path, "expected %s, found the string %q", describeType(target), node.Value)
+	default:
 		return rejectField(path, "expected %s, found %q", describeType(target), node.Value)
 	}
-	return rejectField(path, "expected %s", describeType(target))
 }
 
 func (lines lineIndex) checkMapping(node *yaml.Node, target reflect.Type, path string) error {

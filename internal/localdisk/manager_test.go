@@ -15,6 +15,7 @@ import (
 	"skerry/internal/disk/faultfs"
 	"skerry/internal/disk/hookfs"
 	"skerry/internal/topology"
+	"skerry/internal/virtualtime"
 )
 
 // fixture is server1 with the formatted disks /a0, /b0 and /c0, in sets 0, 1 and 2.
@@ -27,7 +28,7 @@ type fixture struct {
 }
 
 func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		layout, err := topology.New(4, 3, 0, [16]byte{})
 		require.NoError(t, err)
 		f := &fixture{
@@ -157,9 +158,11 @@ func TestFailedDiskIsReopenedWhileOthersServe(t *testing.T) {
 			f.startManager(false)
 			fault.PathContains = "/b0"
 			clearFault := f.fs.Inject(fault)
+			store := f.ListDisks()[1].Store
 			f.putRecord(1)
 			time.Sleep(5 * time.Minute)
 			f.requireStates(Open, Failed, Open)
+			assert.ErrorIs(t, f.ListDisks()[1].Cause, store.Err())
 			_, isAttached := f.attached.Load(1)
 			assert.False(t, isAttached)
 

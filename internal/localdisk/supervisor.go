@@ -44,6 +44,7 @@ type supervisor struct {
 	// Owned by run.
 	reopenDelay      time.Duration
 	failureCount     uint64
+	storeFailure     error // why the last open store was closed
 	wasAutoFormatted bool
 }
 
@@ -179,6 +180,7 @@ func (s *supervisor) closeStore(cause error) {
 	if time.Since(s.status.Since) >= stableDuration {
 		s.reopenDelay = 0
 	}
+	s.storeFailure = cause
 	s.publishStatus(classifyCause(cause), nil, cause)
 	s.manager.options.Detach(store.Identity().Set)
 	// Releasing first lets another path take over the set if Close hangs.
@@ -190,7 +192,11 @@ func (s *supervisor) closeStore(cause error) {
 
 func (s *supervisor) recordOpenFailure(cause error) {
 	s.manager.releaseSet(s)
-	s.publishStatus(classifyCause(cause), nil, cause)
+	state := classifyCause(cause)
+	if state == Failed && s.storeFailure != nil {
+		cause = fmt.Errorf("%w; reopening failed: %w", s.storeFailure, cause)
+	}
+	s.publishStatus(state, nil, cause)
 }
 
 func classifyCause(cause error) State {

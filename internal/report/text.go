@@ -110,15 +110,16 @@ func formatSeconds(duration time.Duration) string {
 // formatIndexes abbreviates ascending indexes, as in "0-2,5".
 func formatIndexes(indexes []int) string {
 	var ranges []string
-	for start, end := 0, 0; start < len(indexes); start = end {
-		for end = start + 1; end < len(indexes) && indexes[end] == indexes[end-1]+1; {
+	for start := 0; start < len(indexes); {
+		end := start + 1
+		for end < len(indexes) && indexes[end] == indexes[end-1]+1 {
 			end++
 		}
 		text := strconv.Itoa(indexes[start])
 		if end-start > 1 {
 			text += "-" + strconv.Itoa(indexes[end-1])
 		}
-		ranges = append(ranges, text)
+		ranges, start = append(ranges, text), end
 	}
 	return strings.Join(ranges, ",")
 }
