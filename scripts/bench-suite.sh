@@ -21,7 +21,7 @@ run_benchmark() {
   shift
   [[ $name =~ $name_pattern ]] || return 0
   rm -f "$output.json"
-  "$cluster_script" bench "$cluster_directory" "$@" --warm-up 2s --duration "${DURATION:-10s}" \
+  "$cluster_script" bench "$cluster_directory" "$@" --warm-up 2s --timeout 30s --duration "${DURATION:-10s}" \
     --output "$output.json" >"$output.txt" 2>&1 || {
     echo "$name failed: see $output.txt" >&2
     exit_code=1
@@ -37,12 +37,15 @@ echo "| Benchmark | Operations/s | MiB/s | p50 ms | p99 ms | Server CPU µs | Fa
 echo "|---|--:|--:|--:|--:|--:|--:|--:|"
 
 run_benchmark small-load get "${small[@]}" --phase load
-[[ ! small-get-cold =~ $name_pattern ]] || "$cluster_script" restart "$cluster_directory"
+if [[ small-get-cold =~ $name_pattern ]]; then
+  "$cluster_script" restart "$cluster_directory"
+  sleep 10 # MinIO passes its health check before it serves all requests.
+fi
 run_benchmark small-get-cold get-once "${small[@]}" --phase run
 for workload in get head list list-one list-delimiter copy put; do
   run_benchmark "small-$workload" "$workload" "${small[@]}" --phase run
 done
-run_benchmark bulk-delete bulk-delete "${small[@]}"
+run_benchmark bulk-delete bulk-delete "${small[@]}" --clients 4
 run_benchmark hot-key hot-key
 run_benchmark counter counter
 run_benchmark medium-put put --size 128KiB-8MiB --clients 64 --max-operations 2000

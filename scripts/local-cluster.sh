@@ -66,14 +66,10 @@ are_servers_stopped() {
 }
 
 is_server_ready() {
-  (($(list_running_pids | wc -l) == server_count)) || exit_with_error "a server exited; see $directory/server*.log"
+  (($(jobs -rp | wc -l) == server_count)) || exit_with_error "a server exited; see $directory/server*.log"
   local path=/-/health/ready
   [[ $product == skerry ]] || path=/minio/health/cluster
   curl --silent --fail --noproxy '*' --max-time 5 --output /dev/null "http://$(format_address "$1")$path"
-}
-
-is_cluster_healthy() {
-  [[ $("$skerry" status --config "$config_file" --json | jq -r .state) == healthy ]]
 }
 
 exec_skerry() {
@@ -103,7 +99,7 @@ start_servers() {
   for ((server = 0; server < server_count; server++)); do
     wait_until $READY_TIMEOUT_SECONDS is_server_ready "$server"
   done
-  [[ $product == minio ]] || wait_until $READY_TIMEOUT_SECONDS is_cluster_healthy
+  [[ $product == minio ]] || "$skerry" status --config "$config_file" --wait-healthy ${READY_TIMEOUT_SECONDS}s >/dev/null
 }
 
 stop_servers() {
