@@ -102,6 +102,9 @@ func (r *route) settleWrite(ctx context.Context, authorized request, cause error
 	r.service.counters.settlements.Add(1)
 	authorized.kind = settleOperation
 	answer, holder = r.call(ctx, &authorized)
+	for open := authorized.write.OpenScope; errors.Is(answer.err, ErrScopeClosed) && open != nil && open(ctx) == nil; {
+		answer, holder = r.call(ctx, &authorized)
+	}
 	if errors.Is(answer.err, errNotApplied) {
 		answer.err = cause
 	} else if answer.err != nil {

@@ -71,6 +71,9 @@ type Write struct {
 	// Confirm, if set, runs after the key's token is taken, and again whenever the
 	// token changes. The write is authorized under that token alone.
 	Confirm func(context.Context) error
+	// OpenScope, if set, runs when a closed scope prevents settling an unanswered
+	// write. Settling is repeated until it returns an error.
+	OpenScope func(context.Context) error
 }
 
 // snapshot is a version of a key, which may be a tombstone. It is immutable once shared.
