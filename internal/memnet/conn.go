@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -39,7 +40,7 @@ type pipe struct {
 
 func (n *Network) newPipe(r route) *pipe {
 	p := &pipe{route: r, state: n.getRoute(r), sender: n.getHost(r.from), receiver: n.getHost(r.to), changed: sync.NewCond(&n.mutex)}
-	n.pipes[p] = struct{}{}
+	n.pipes = append(n.pipes, p)
 	return p
 }
 
@@ -154,8 +155,7 @@ func (c *conn) Close() error { return c.applyChange(c.closeLocked) }
 func (c *conn) closeLocked() {
 	c.input.readerClosed, c.output.writerClosed = true, true
 	if c.output.readerClosed {
-		delete(c.network.pipes, c.input)
-		delete(c.network.pipes, c.output)
+		c.network.pipes = slices.DeleteFunc(c.network.pipes, func(p *pipe) bool { return p == c.input || p == c.output })
 	}
 	c.wakeWaiters()
 }

@@ -52,12 +52,12 @@ type Network struct {
 	defaultLink Link
 	hosts       map[string]*hostState
 	routes      map[route]*routeState
-	pipes       map[*pipe]struct{}
+	pipes       []*pipe // a slice, so that the order of wakeups does not depend on addresses
 }
 
 // New returns a network of ideal links. seed determines each link's jitter.
 func New(seed uint64) *Network {
-	n := &Network{seed: seed, hosts: map[string]*hostState{}, routes: map[route]*routeState{}, pipes: map[*pipe]struct{}{}}
+	n := &Network{seed: seed, hosts: map[string]*hostState{}, routes: map[route]*routeState{}}
 	n.changed = sync.NewCond(&n.mutex)
 	return n
 }
@@ -84,7 +84,7 @@ func (n *Network) applyChange(change func()) {
 	defer n.mutex.Unlock()
 	change()
 	n.changed.Broadcast()
-	for p := range n.pipes {
+	for _, p := range n.pipes {
 		p.changed.Broadcast()
 	}
 }
@@ -138,7 +138,7 @@ func (n *Network) ClearFaults() {
 // ResetConnections breaks the connections between two hosts and discards their unread bytes.
 func (n *Network) ResetConnections(first, second string) {
 	n.applyChange(func() {
-		for p := range n.pipes {
+		for _, p := range n.pipes {
 			if p.route == (route{first, second}) || p.route == (route{second, first}) {
 				p.reset = true
 			}

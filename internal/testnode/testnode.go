@@ -30,8 +30,8 @@ const (
 )
 
 const (
-	// segmentSize is small because each fsync of a crashable MemFS copies the whole file.
-	segmentSize  = 64 << 10
+	// SegmentSize is small because each fsync of a crashable MemFS copies the whole file.
+	SegmentSize  = 64 << 10
 	stateTimeout = 2 * time.Minute
 	pollInterval = 20 * time.Millisecond
 )
@@ -64,11 +64,10 @@ type Cluster struct {
 // DiskPath returns the directory of a disk in its server's filesystem.
 func DiskPath(diskIndex int) string { return fmt.Sprintf("/disk%d", diskIndex) }
 
-// Start formats and starts a cluster, and returns once it is healthy.
-func Start(t testing.TB, options Options) *Cluster {
+// NewConfig returns the configuration of a cluster with the geometry and heal settings of options.
+func NewConfig(t testing.TB, options Options) *config.Config {
 	t.Helper()
 	serverCount, diskCount := cmp.Or(options.ServerCount, 8), cmp.Or(options.DisksPerServer, 1)
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	file := config.File{
 		Servers: []config.ServerGroup{{
 			Hosts: config.Patterns{fmt.Sprintf("server{0...%d}.invalid", serverCount-1)},
@@ -86,7 +85,15 @@ func Start(t testing.TB, options Options) *Cluster {
 	// A fixed placement key puts each key in the same set in every run.
 	cluster.Topology, err = topology.New(serverCount, diskCount, options.ParityCount, [16]byte{})
 	require.NoError(t, err)
+	return cluster
+}
 
+// Start formats and starts a cluster, and returns once it is healthy.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	cluster := NewConfig(t, options)
+	serverCount := len(cluster.Servers)
 	c := &Cluster{
 		Config: cluster, Topology: cluster.Topology, Network: memnet.New(options.Seed),
 		Nodes: make([]*server.Node, serverCount), t: t, options: options,
@@ -127,7 +134,7 @@ func (c *Cluster) Restart(index int) {
 	options := server.NodeOptions{
 		Config: c.Config, Self: index, Logger: c.options.Logger.With("server", index),
 		Listener: listener, Dial: c.Network.Dialer(c.Address(index)),
-		Store: disk.Options{FS: c.FS(index), SegmentSize: segmentSize},
+		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize},
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&options)

@@ -1,0 +1,83 @@
+#!/usr/bin/env bash
+# Runs the simulation (test/simulation) on a deterministic Go runtime, one process per seed.
+#
+#   simulate.sh run [COUNT=1000] [FIRST=0]    run seeds; keep the trace of each that fails
+#   simulate.sh replay SEED                   run one seed and keep its trace
+#   simulate.sh verify [COUNT=100] [FIRST=0]  run each seed twice and compare the trace hashes
+#
+# Environment:
+#   JOBS              number of parallel processes (the number of cores)
+#   OUTPUT_DIRECTORY  directory for the binary, results and traces (a new temporary one)
+set -euo pipefail
+
+export SEED_TIMEOUT_SECONDS=600
+
+exit_with_usage() {
+  sed -n '2,/^set /s/^# \?//p' "$0" >&2
+  exit 2
+}
+
+# The overlay replaces files of the standard library for this build only.
+build_binary() {
+  local sources=test/simulation/testdata/runtime overlay=$OUTPUT_DIRECTORY/overlay library file replacements
+  library=$(go env GOROOT)/src
+  replacements="\"$library/runtime/simulation.go\": \"$PWD/$sources/simulation.go\""
+  while read -r file; do
+    install -D -m 644 "$library/$file" "$overlay/$file"
+    replacements+=", \"$library/$file\": \"$overlay/$file\""
+  done < <(sed -n 's|^+++ b/||p' "$sources/hooks.patch")
+  patch --silent --strip=1 --fuzz=0 --directory="$overlay" <"$sources/hooks.patch"
+  echo "{\"Replace\": {$replacements}}" >"$overlay/overlay.json"
+  CGO_ENABLED=0 go test -c -vet=off -tags runtimeoverlay -overlay "$overlay/overlay.json" \
+    -o "$OUTPUT_DIRECTORY/simulation.test" ./test/simulation
+}
+
+execute_seed() {
+  GOMAXPROCS=1 GOGC=off GOMEMLIMIT=off GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" \
+    "$OUTPUT_DIRECTORY/simulation.test" -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 \
+    -trace-file="$OUTPUT_DIRECTORY/$1.trace" >"$OUTPUT_DIRECTORY/$1.log" 2>&1
+}
+
+# Prints the summary of a seed that passes, and reports one that fails on stderr.
+check_seed() {
+  local prefix=$OUTPUT_DIRECTORY/$1
+  if execute_seed "$1"; then
+    grep -o 'summary .*' "$prefix.log"
+    rm "$prefix.log" "$prefix.trace"
+  else
+    echo "FAILED seed=$1 $(grep -m 1 -oE '(VIOLATION|panic:|fatal error:|SIGQUIT).*' "$prefix.log")" >&2
+  fi
+}
+
+# Arguments: seed count, first seed, name of the results file.
+run_seeds() {
+  local results=$OUTPUT_DIRECTORY/$3
+  export -f execute_seed check_seed
+  seq "$2" $(($2 + $1 - 1)) | xargs -P "${JOBS:-$(nproc)}" -I {} bash -c 'check_seed {}' >"$results"
+  awk '{ for (i = 5; i <= NF; i++) { split($i, pair, "="); totals[pair[1]] += pair[2] } }
+    END { for (name in totals) printf "%12d %s\n", totals[name], name }' "$results" | sort -k 2
+  echo "$(wc -l <"$results") of $1 seeds passed; output is in $OUTPUT_DIRECTORY"
+  [[ $(wc -l <"$results") -eq $1 ]]
+}
+
+[[ ${1:-} == run || ${1:-} == verify || ${1:-} == replay && $# -eq 2 ]] || exit_with_usage
+OUTPUT_DIRECTORY=$(realpath -m "${OUTPUT_DIRECTORY:-$(mktemp -d)}")
+export OUTPUT_DIRECTORY
+cd "$(dirname "$0")/.."
+build_binary
+
+case $1 in
+run)
+  run_seeds "${2:-1000}" "${3:-0}" results
+  ;;
+replay)
+  trap 'cat "$OUTPUT_DIRECTORY/$2.log"; echo "the trace is in $OUTPUT_DIRECTORY/$2.trace"' EXIT
+  execute_seed "$2" || exit
+  ;;
+verify)
+  run_seeds "${2:-100}" "${3:-0}" results >/dev/null
+  run_seeds "${2:-100}" "${3:-0}" repeated-results >/dev/null
+  diff <(cut -d ' ' -f 2-4 "$OUTPUT_DIRECTORY/results" | sort) <(cut -d ' ' -f 2-4 "$OUTPUT_DIRECTORY/repeated-results" | sort)
+  echo "both runs of ${2:-100} seeds have the same trace hashes"
+  ;;
+esac

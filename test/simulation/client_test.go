@@ -1,0 +1,235 @@
+package simulation
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/extent"
+	"skerry/internal/object"
+	"skerry/internal/pace"
+	"skerry/internal/record"
+)
+
+const (
+	contentPoolSize = object.MinPartBytes + 1<<20
+	requestTimeout  = 30 * time.Second
+)
+
+var errNoServer = errors.New("no server is running")
+
+// workload is the state that the clients share.
+type workload struct {
+	*cluster
+	history      *history
+	lastSequence atomic.Int64
+	// contentPool holds random bytes, of which every body is a different slice.
+	contentPool []byte
+
+	mutex       sync.Mutex
+	contents    map[string][]byte    // by ETag
+	latestETags map[objectKey]string // candidates for If-Match
+}
+
+func newWorkload(c *cluster, operations *history) *workload {
+	w := &workload{
+		cluster: c, history: operations, contentPool: make([]byte, contentPoolSize),
+		contents: map[string][]byte{}, latestETags: map[objectKey]string{},
+	}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(w.contentPool) // It never fails.
+	return w
+}
+
+func (w *workload) takeInstant() instant { return instant{w.lastSequence.Add(1), w.getElapsed()} }
+
+func (w *workload) setContent(etag string, content []byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.contents[etag] = content
+}
+
+func (w *workload) getContent(etag string) []byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.contents[etag]
+}
+
+// listKeys returns the keys of the groups from firstGroup on, in order.
+func (w *workload) listKeys(firstGroup int) (keys []objectKey) {
+	for group := firstGroup; group < w.plan.groupCount; group++ {
+		for index := range keysPerGroup {
+			keys = append(keys, objectKey{group, index})
+		}
+	}
+	return keys
+}
+
+// startClients sends random requests until stop is called.
+func (w *workload) startClients() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var clients sync.WaitGroup
+	for range w.plan.clientCount {
+		c := &client{workload: w, random: w.random.forkGenerator()}
+		clients.Go(func() { c.sendRequests(ctx) })
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+// client sends one request at a time, each to a random server.
+type client struct {
+	*workload
+	random generator
+	// mustSucceed makes an unanswered request a violation.
+	mustSucceed bool
+}
+
+func (c *client) sendRequests(ctx context.Context) {
+	kinds, keys := listRequestKinds(), c.listKeys(0)
+	popularity := rand.NewZipf(c.random.Rand, 1.3, 1, uint64(len(keys)-1))
+	key := keys[0]
+	for pace.Sleep(ctx, c.random.drawDuration(time.Millisecond, c.plan.maxThinkTime)) {
+		if c.random.drawBool(0.6) {
+			key = keys[popularity.Uint64()]
+		}
+		kinds[c.random.drawIndex(c.plan.requestWeights)].send(c, key)
+	}
+}
+
+func (c *client) drawTimeout() time.Duration {
+	switch {
+	case c.mustSucceed:
+		return requestTimeout
+	case c.random.drawBool(0.05): // a disconnect in the middle of the request
+		return c.random.drawDuration(c.plan.link.Delay, 100*time.Millisecond)
+	default:
+		return c.random.drawDuration(200*time.Millisecond, 10*time.Second)
+	}
+}
+
+// drawContent returns a new body and its ETag.
+func (c *client) drawContent(size int) (content []byte, etag string) {
+	content = c.contentPool[c.random.IntN(contentPoolSize-size):][:size]
+	sum := md5.Sum(content)
+	etag = hex.EncodeToString(sum[:])
+	c.setContent(etag, content)
+	return content, etag
+}
+
+// callServer runs request on a random server. The client disconnects, which cancels
+// the request's context, after a random timeout or when that server crashes.
+func callServer[T any](c *client, name string, request func(context.Context, *process) (T, error)) (result T, err error) {
+	processes := c.listProcesses()
+	if len(processes) == 0 {
+		return result, errNoServer
+	}
+	gateway := drawElement(c.random, processes...)
+	ctx, disconnect := context.WithCancel(gateway.lifetime)
+	defer disconnect()
+	defer time.AfterFunc(c.drawTimeout(), disconnect).Stop()
+	type response struct {
+		result T
+		err    error
+	}
+	responses, startTime := make(chan response, 1), c.getElapsed()
+	c.runInBackground(gateway, func() {
+		if result, err := request(ctx, gateway); ctx.Err() == nil {
+			responses <- response{result, err}
+		}
+	})
+	select {
+	case received := <-responses:
+		result, err = received.result, received.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	c.logEvent("request %s gateway=%d start=%.6f error=%v", name, gateway.host.index, startTime.Seconds(), err)
+	if err == nil {
+		c.addCount("succeeded."+name, 1)
+	}
+	classified := classifyError(err)
+	c.addCount("outcome."+string(classified), 1)
+	if c.mustSucceed && (classified == unknown || classified == notApplied) {
+		c.reportViolation("availability: %s on server=%d failed: %v", name, gateway.host.index, err)
+	}
+	return result, err
+}
+
+func classifyError(err error) outcome {
+	switch {
+	case err == nil:
+		return succeeded
+	case errors.Is(err, object.ErrPreconditionFailed):
+		return preconditionFailed
+	case errors.Is(err, object.ErrNoSuchKey):
+		return noSuchKey
+	case errors.Is(err, object.ErrNoSuchBucket):
+		return noSuchBucket
+	case errors.Is(err, errNoServer), errors.Is(err, object.ErrBucketNotEmpty), errors.Is(err, object.ErrInvalidPart),
+		errors.Is(err, record.ErrOverloaded), errors.Is(err, extent.ErrNotDurable):
+		return notApplied
+	default:
+		return unknown
+	}
+}
+
+// recordOperation adds an operation that has just ended with err to the history.
+func (c *client) recordOperation(op operation, err error) {
+	op.outcome, op.response = classifyError(err), c.takeInstant()
+	c.history.addOperation(op)
+	c.logEvent("  %v", op)
+	if op.outcome == succeeded && op.etag != absent {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.latestETags[op.key] = op.etag
+	}
+}
+
+// newWrite returns a write with a random condition.
+func (c *client) newWrite(key objectKey, etag string) operation {
+	op := operation{kind: writeObject, key: key, etag: etag}
+	if c.random.drawBool(0.3) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		op.ifMatch = c.latestETags[key]
+	} else {
+		op.ifAbsent = etag != absent && c.random.drawBool(0.15)
+	}
+	return op
+}
+
+func (op operation) getCondition() object.Condition {
+	if op.ifAbsent {
+		return object.Condition{IfNoneMatch: "*"}
+	}
+	return object.Condition{IfMatch: op.ifMatch}
+}
+
+// sendMutation runs and records op. It offers the injector the gateway or the key's holder as a target.
+func (c *client) sendMutation(name string, op operation, request func(context.Context, *object.Service) error) error {
+	if op.call == (instant{}) {
+		op.call = c.takeInstant()
+	}
+	targetsHolder := c.random.drawBool(0.75)
+	_, err := callServer(c, name, func(ctx context.Context, gateway *process) (struct{}, error) {
+		target := gateway.host.index
+		if targetsHolder {
+			target = gateway.Records.FindHolder(gateway.Objects.LocateObject(op.key.getBucket(), op.key.String()))
+		}
+		offerEvent(c.writeStarts, target)
+		err := request(ctx, gateway.Objects)
+		if err == nil {
+			offerEvent(c.acknowledgments, target)
+		}
+		return struct{}{}, err
+	})
+	c.recordOperation(op, err)
+	return err
+}

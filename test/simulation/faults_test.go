@@ -1,0 +1,258 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/disk/faultfs"
+	"skerry/internal/disk/hookfs"
+	"skerry/internal/memnet"
+	"skerry/internal/testnode"
+)
+
+type faultKind struct {
+	name   string
+	weight int
+	inject func(in *injector, target *host)
+}
+
+func listFaultKinds() []faultKind {
+	return []faultKind{
+		{"crash", 3, (*injector).crashServer},
+		{"powerCut", 2, (*injector).cutPower},
+		{"crashDuringCatchUp", 2, (*injector).crashDuringCatchUp},
+		{"drain", 1, (*injector).drainServer},
+		{"pause", 4, (*injector).pauseServer},
+		{"partition", 4, (*injector).partitionNetwork},
+		{"linkLoss", 4, (*injector).blockLinks},
+		{"linkDelay", 3, (*injector).delayLinks},
+		{"connectionReset", 3, (*injector).resetLinks},
+		{"diskError", 2, (*injector).failDisk},
+		{"wipe", 2, (*injector).wipeServers},
+		{"rollback", 3, (*injector).rollBackServers},
+		{"declaredLoss", 1, (*injector).declareLoss},
+		{"bitRot", 1, (*injector).corruptFiles},
+	}
+}
+
+// crashFor either kills the process, which keeps its unsynced writes, or drops or tears them.
+func (in *injector) crashFor(target *host, downtime time.Duration) {
+	in.crashHost(target, drawElement(in.random, 0, 0, 50, 100))
+	if in.random.drawBool(0.5) {
+		in.resetConnections(target)
+	}
+	in.faults[target.index].restartTime = in.recordFaultEnd(downtime)
+}
+
+func (in *injector) crashServer(target *host) { in.crashFor(target, in.drawFaultDuration()/2) }
+
+func (in *injector) cutPower(*host) {
+	for _, h := range in.hosts {
+		in.crashFor(h, in.random.drawDuration(time.Millisecond, time.Second))
+	}
+}
+
+// crashDuringCatchUp restarts a server, preferably a damaged one, and crashes it
+// or one of its sources after it has joined its set and before it votes.
+func (in *injector) crashDuringCatchUp(target *host) {
+	target = in.selectDamageTarget(target)
+	in.crashFor(target, 0)
+	for range 500 {
+		if in.superviseHosts(time.Millisecond, nil); target.process.Load().Replicas.Status(0).Joined {
+			break
+		}
+	}
+	time.Sleep(in.random.drawDuration(in.plan.link.Delay, 10*in.plan.link.Delay+2*in.plan.maxFsyncLatency))
+	in.crashServer(drawElement(in.random, in.drawGroup(target, 2)...))
+}
+
+// drainServer shuts a server down in order, and kills it if that takes too long.
+func (in *injector) drainServer(target *host) {
+	if p := target.process.Load(); p != nil {
+		in.runInBackground(p, func() {
+			p.Records.Drain(p.lifetime)
+			p.closeNode()
+		})
+		in.superviseHosts(in.random.drawDuration(10*time.Millisecond, 500*time.Millisecond), nil)
+		in.crashServer(target)
+	}
+}
+
+// pauseServer stops a process like SIGSTOP, or together with its clock like a suspended virtual machine.
+func (in *injector) pauseServer(target *host) {
+	p := target.process.Load()
+	if p == nil || p.isPaused {
+		return
+	}
+	p.isPaused = true
+	duration := in.drawFaultDuration()
+	frozenTime := drawElement(in.random, 0, duration)
+	in.logEvent("pause server=%d duration=%v frozenTime=%v", target.index, duration, frozenTime)
+	in.network.Pause(target.address)
+	p.pauseGoroutines(frozenTime)
+	in.faults[target.index].resumeTime = in.recordFaultEnd(duration)
+}
+
+// link is one direction between two hosts.
+type link struct{ from, to *host }
+
+// drawLinks returns the links between two groups, in one or both directions.
+func (in *injector) drawLinks(first, second []*host) (links []link) {
+	directions := in.random.IntN(3)
+	for _, a := range first {
+		for _, b := range second {
+			if directions != 0 {
+				links = append(links, link{a, b})
+			}
+			if directions != 1 {
+				links = append(links, link{b, a})
+			}
+		}
+	}
+	return links
+}
+
+// drawPeerLinks returns links between target and some of its peers, so that servers disagree on whether it is up.
+func (in *injector) drawPeerLinks(target *host) []link {
+	group := in.drawGroup(target, 2+in.random.IntN(len(in.hosts)-1))
+	return in.drawLinks(group[:1], group[1:])
+}
+
+// changeLinks applies a fault to links for a random duration.
+func (in *injector) changeLinks(links []link, setFault func(from, to string, isActive bool)) {
+	duration := in.drawFaultDuration()
+	var pairs [][2]int
+	for _, l := range links {
+		setFault(l.from.address, l.to.address, true)
+		pairs = append(pairs, [2]int{l.from.index, l.to.index})
+	}
+	in.logEvent("links=%v duration=%v", pairs, duration)
+	in.undoAfter(duration, func() {
+		for _, l := range links {
+			setFault(l.from.address, l.to.address, false)
+		}
+	})
+}
+
+func (in *injector) partitionNetwork(target *host) {
+	hosts, size := in.drawGroup(target, len(in.hosts)), 1+in.random.IntN(len(in.hosts)/2)
+	in.changeLinks(in.drawLinks(hosts[:size], hosts[size:]), in.network.SetBlackhole)
+}
+
+func (in *injector) blockLinks(target *host) {
+	in.changeLinks(in.drawPeerLinks(target), in.network.SetBlackhole)
+}
+
+func (in *injector) delayLinks(target *host) {
+	delay := in.random.drawDuration(5*time.Millisecond, 2*time.Second)
+	in.logEvent("delay=%v", delay)
+	in.changeLinks(in.drawPeerLinks(target), func(from, to string, isActive bool) {
+		properties := in.plan.link
+		if isActive {
+			properties = memnet.Link{Delay: delay, Jitter: delay}
+		}
+		in.network.SetLink(from, to, properties)
+	})
+}
+
+// resetLinks loses the messages in flight.
+func (in *injector) resetLinks(target *host) {
+	for _, l := range in.drawPeerLinks(target) {
+		in.network.ResetConnections(l.from.address, l.to.address)
+	}
+}
+
+func (in *injector) failDisk(target *host) {
+	p := target.process.Load()
+	if p == nil {
+		return
+	}
+	fault, duration := drawElement(in.random,
+		faultfs.Fault{Operations: hookfs.Sync, PathContains: ".log", Hang: true},
+		faultfs.Fault{Operations: hookfs.Sync, PathContains: ".log", Delay: 300 * time.Millisecond},
+		faultfs.NewIOError(hookfs.Sync), faultfs.NewIOError(hookfs.Write), faultfs.NewOutOfSpace(),
+	), in.drawFaultDuration()
+	in.logEvent("disk fault=%+v duration=%v", fault, duration)
+	in.undoAfter(duration, p.faults.Inject(fault))
+}
+
+// loseData crashes as many as ParityCount servers and calls replaceDisks for each.
+func (in *injector) loseData(target *host, replaceDisks func(*host, *hostFaults)) {
+	for _, h := range in.drawGroup(target, 1+in.random.IntN(in.plan.ParityCount)) {
+		h = in.selectDamageTarget(h)
+		in.crashFor(h, in.random.drawDuration(time.Millisecond, 2*time.Second))
+		in.faults[h.index].hasLostData = true
+		replaceDisks(h, &in.faults[h.index])
+	}
+}
+
+func (in *injector) wipeServers(target *host) {
+	in.loseData(target, func(h *host, state *hostFaults) {
+		in.logEvent("wipe server=%d", h.index)
+		in.formatHost(h)
+		if state.hasBitRot {
+			state.hasBitRot, state.snapshots = false, nil
+			in.takeSnapshot(h)
+		}
+	})
+}
+
+func (in *injector) rollBackServers(target *host) {
+	in.loseData(target, func(h *host, state *hostFaults) {
+		index := in.random.IntN(len(state.snapshots))
+		in.logEvent("roll back server=%d snapshot=%d", h.index, index)
+		h.fs = state.snapshots[index].CrashClone(vfs.CrashCloneCfg{})
+	})
+}
+
+// declareLoss tells the running servers that the disks of stopped ones are lost. They return nevertheless.
+func (in *injector) declareLoss(target *host) {
+	in.loseData(target, func(h *host, _ *hostFaults) {
+		in.logEvent("declare lost server=%d", h.index)
+		for _, p := range slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused }) {
+			for _, set := range in.config.Topology.Sets {
+				position, _ := set.FindPosition(h.index)
+				// The declaration takes effect in memory; a canceled context only skips the wait for its fsync.
+				ctx, cancel := context.WithCancel(context.Background())
+				cancel()
+				_ = p.Replicas.DeclareLost(ctx, set.Index, position)
+			}
+		}
+	})
+}
+
+// corruptFiles inverts random bytes in the log, index and extent files of a server.
+func (in *injector) corruptFiles(target *host) {
+	target = in.selectDamageTarget(target)
+	if p := target.process.Load(); p != nil && p.isPaused {
+		return // The paused process may hold a mutex of the filesystem.
+	}
+	in.faults[target.index].hasBitRot = true
+	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + drawElement(in.random, "/log", "/log", "/extents", "/index")
+	for _, path := range listFiles(target.fs, directory) {
+		info, err := target.fs.Stat(path)
+		for count := in.random.IntN(4); count > 0 && err == nil && info.Size() > 0; count-- {
+			offset := in.random.Int64N(info.Size())
+			err = faultfs.FlipByte(target.fs, path, offset)
+			in.logEvent("corrupt server=%d path=%s offset=%d error=%v", target.index, path, offset, err)
+		}
+	}
+}
+
+// listFiles ignores errors, because the server removes files concurrently.
+func listFiles(fs vfs.FS, directory string) (paths []string) {
+	names, _ := fs.List(directory)
+	slices.Sort(names)
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			paths = append(paths, listFiles(fs, path)...)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

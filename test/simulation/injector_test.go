@@ -1,0 +1,193 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/heal"
+)
+
+const supervisionInterval = 5 * time.Millisecond
+
+// hostFaults is what the injector has done to one host.
+type hostFaults struct {
+	restartTime, resumeTime time.Time
+	snapshots               []*vfs.MemFS
+	// hasLostData lasts from a wipe, rollback or declaration of loss until the disks have caught up.
+	hasLostData bool
+	// hasBitRot lasts until a wipe, because the damage may be found at any later time.
+	hasBitRot bool
+}
+
+func (f *hostFaults) isDamaged() bool { return f.hasLostData || f.hasBitRot }
+
+// injector injects faults within the fault model: any number of servers may be
+// slow, unreachable or down, but at most ParityCount are damaged at a time.
+type injector struct {
+	*cluster
+	faults []hostFaults // by host
+	// activeFaults ends when all faults stop.
+	activeFaults context.Context
+	// lastFaultEnd is when the faults injected so far will have ended.
+	lastFaultEnd time.Time
+}
+
+// injectFaults returns after the scenario's faultDuration, with every host running and no fault active.
+func (in *injector) injectFaults() {
+	var stopFaults context.CancelFunc
+	in.activeFaults, stopFaults = context.WithCancel(context.Background())
+	in.superviseHosts(time.Second, nil)
+	for _, h := range in.hosts {
+		in.takeSnapshot(h)
+	}
+	kinds := listFaultKinds()
+	for deadline := time.Now().Add(in.plan.faultDuration); time.Now().Before(deadline); {
+		in.superviseHosts(in.random.drawDuration(20*time.Millisecond, in.plan.maxFaultInterval), nil)
+		in.takeSnapshot(drawElement(in.random, in.hosts...))
+		kind, target := kinds[in.random.drawIndex(in.plan.faultWeights)], in.waitForTrigger()
+		in.logEvent("fault %s server=%d", kind.name, target.index)
+		in.addCount("fault."+kind.name, 1)
+		kind.inject(in, target)
+		if in.random.drawBool(0.05) {
+			in.superviseHosts(time.Until(in.lastFaultEnd)+2*supervisionInterval, nil)
+			if !in.checkHealthy() {
+				break
+			}
+		}
+	}
+	stopFaults()
+	for index := range in.faults {
+		in.faults[index].restartTime = time.Time{}
+	}
+	// Ending a pause early would move a frozen clock backwards.
+	for _, state := range in.faults {
+		in.superviseHosts(time.Until(state.resumeTime), nil)
+	}
+	in.superviseHosts(supervisionInterval, nil)
+}
+
+// waitForTrigger waits for a moment at which a fault is likely to matter, and returns the host concerned.
+func (in *injector) waitForTrigger() *host {
+	if events := drawElement(in.random, nil, in.fsyncStarts, in.writeStarts, in.writeStarts, in.acknowledgments); events != nil {
+		if target := in.superviseHosts(time.Second, events); target != nil {
+			if events == in.writeStarts {
+				// A write takes up to four round trips and one fsync.
+				time.Sleep(time.Duration(in.random.Int64N(int64(8*in.plan.link.Delay + 4*in.plan.link.Jitter))))
+			}
+			return target
+		}
+	}
+	return drawElement(in.random, in.hosts...)
+}
+
+// superviseHosts restarts and resumes hosts when they are due, for duration or until events names a host.
+func (in *injector) superviseHosts(duration time.Duration, events <-chan int) *host {
+	for deadline := time.Now().Add(duration); ; {
+		for _, h := range in.hosts {
+			in.superviseHost(h, &in.faults[h.index])
+		}
+		if !time.Now().Before(deadline) {
+			return nil
+		}
+		select {
+		case index := <-events:
+			return in.hosts[index]
+		case <-time.After(min(supervisionInterval, time.Until(deadline))):
+		}
+	}
+}
+
+func (in *injector) superviseHost(h *host, state *hostFaults) {
+	switch p := h.process.Load(); {
+	case p == nil:
+		if !time.Now().Before(state.restartTime) {
+			in.startHost(h)
+		}
+	case p.isPaused:
+		if !time.Now().Before(state.resumeTime) {
+			in.logEvent("resume server=%d", h.index)
+			p.isPaused = false
+			p.resumeGoroutines()
+			in.network.Resume(h.address)
+		}
+	case state.hasLostData && in.hasCaughtUp(p):
+		in.logEvent("caught up server=%d", h.index)
+		state.hasLostData = false
+	}
+}
+
+// hasCaughtUp trusts the server's own report, as an operator would before replacing the next disk.
+func (in *injector) hasCaughtUp(p *process) bool {
+	for set := range in.config.Topology.Sets {
+		status := p.Replicas.Status(set)
+		if !status.Voting || len(status.UnrepairedKeys) > 0 {
+			return false
+		}
+		var phase heal.Phase
+		p.runInProcess(func() { phase = p.Healer.Status(set).Phase })
+		if in.plan.hasExtents && phase != heal.PhaseIdle {
+			return false
+		}
+	}
+	return true
+}
+
+func (in *injector) takeSnapshot(h *host) {
+	if p := h.process.Load(); p == nil || !p.isPaused {
+		state := &in.faults[h.index]
+		state.snapshots = append(state.snapshots, h.fs.CrashClone(vfs.CrashCloneCfg{}))
+		in.logEvent("snapshot server=%d index=%d", h.index, len(state.snapshots)-1)
+	}
+}
+
+// selectDamageTarget returns preferred if the fault model allows damaging it, or else a host that is already damaged.
+func (in *injector) selectDamageTarget(preferred *host) *host {
+	var damaged []*host
+	for _, h := range in.hosts {
+		if h != preferred && in.faults[h.index].isDamaged() {
+			damaged = append(damaged, h)
+		}
+	}
+	if len(damaged) < in.plan.ParityCount {
+		return preferred
+	}
+	return drawElement(in.random, damaged...)
+}
+
+// drawFaultDuration covers both sides of every protocol timeout.
+func (in *injector) drawFaultDuration() time.Duration {
+	return in.random.drawDuration(drawElement(in.random, 10*time.Millisecond, 300*time.Millisecond), 12*time.Second)
+}
+
+func (in *injector) recordFaultEnd(duration time.Duration) time.Time {
+	end := time.Now().Add(duration)
+	if end.After(in.lastFaultEnd) {
+		in.lastFaultEnd = end
+	}
+	return end
+}
+
+// undoAfter calls undo after duration, or when all faults stop.
+func (in *injector) undoAfter(duration time.Duration, undo func()) {
+	in.recordFaultEnd(duration)
+	in.background.Go(func() {
+		select {
+		case <-time.After(duration):
+		case <-in.activeFaults.Done():
+		}
+		undo()
+	})
+}
+
+// drawGroup returns first and count-1 other hosts.
+func (in *injector) drawGroup(first *host, count int) []*host {
+	group := []*host{first}
+	for _, index := range in.random.Perm(len(in.hosts)) {
+		if index != first.index && len(group) < count {
+			group = append(group, in.hosts[index])
+		}
+	}
+	return group
+}

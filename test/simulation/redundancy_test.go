@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"skerry/internal/admin"
+	"skerry/internal/disk"
+	"skerry/internal/heal"
+	"skerry/internal/object"
+	"skerry/internal/record"
+)
+
+const (
+	recoveryTimeout = 2 * time.Minute
+	statusInterval  = 100 * time.Millisecond
+)
+
+// waitForStatus polls the status of a cluster without active faults, and reports whether isExpected accepted it in time.
+func (c *cluster) waitForStatus(isExpected func(*admin.ClusterStatus) bool) bool {
+	var status *admin.ClusterStatus
+	for startTime := time.Now(); time.Since(startTime) < recoveryTimeout; time.Sleep(statusInterval + time.Since(startTime)/8) {
+		p := drawElement(c.random, c.listProcesses()...)
+		p.runInProcess(func() { status = p.Admin.GetStatus(context.Background()) })
+		if isExpected(status) {
+			c.logEvent("status state=%s", status.State)
+			return true
+		}
+	}
+	for member := range status.AllDisks() {
+		c.logEvent("%s %s: state=%s cause=%q heal=%+v", member.Server, member.Path, member.State, member.Cause, member.Heal)
+	}
+	c.reportViolation("recovery: state=%s after timeout=%v without faults", status.State, recoveryTimeout)
+	return false
+}
+
+func isHealthy(status *admin.ClusterStatus) bool { return status.State == admin.Healthy }
+
+// checkHealthy waits for the state healthy, and then checks that the versions
+// committed before the wait would survive the loss of any ParityCount disks.
+func (in *injector) checkHealthy() bool {
+	versions := in.listCommittedVersions()
+	if !in.waitForStatus(isHealthy) {
+		return false
+	}
+	in.checkShards(versions, func(dataShards int, lacking []int) bool {
+		// No server can know of bit rot before it reads the damaged bytes.
+		lacking = slices.DeleteFunc(slices.Clone(lacking), func(index int) bool { return in.faults[index].hasBitRot })
+		return in.plan.DiskCount-len(lacking) >= max(dataShards+in.plan.ParityCount, in.plan.WriteQuorum())
+	})
+	return true
+}
+
+// checkFullRedundancy sweeps an idle cluster, after which every disk must hold an intact shard of everything.
+func (c *cluster) checkFullRedundancy() {
+	versions := c.listCommittedVersions()
+	for _, p := range c.listProcesses() {
+		p.runInProcess(func() {
+			if _, err := p.Healer.StartSweep(heal.SweepRequest{}); err != nil {
+				c.reportViolation("recovery: sweep on server=%d: %v", p.host.index, err)
+			}
+		})
+	}
+	if c.waitForStatus(func(status *admin.ClusterStatus) bool { return isHealthy(status) && status.Healing.PendingSweeps == 0 }) {
+		c.checkShards(versions, func(_ int, lacking []int) bool { return len(lacking) == 0 })
+	}
+}
+
+// listCommittedVersions returns the newest marked version of every record on the open disks.
+func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
+	versions := map[record.Key]disk.Record{}
+	for _, p := range c.listProcesses() {
+		for set := range c.config.Topology.Sets {
+			store := p.Replicas.Store(set)
+			if store == nil {
+				continue
+			}
+			// The other disks supply the versions of one that fails.
+			_ = store.Scan("", "", func(name string, records []disk.Record) (string, bool) {
+				key := record.Key{Set: set, Name: name}
+				for _, stored := range records {
+					if stored.Flags&disk.Marked != 0 && stored.Version.Compare(versions[key].Version) > 0 {
+						stored.Header = slices.Clone(stored.Header)
+						versions[key] = stored
+					}
+				}
+				return "", true
+			})
+		}
+	}
+	return versions
+}
+
+// checkShards reads the inline and extent shards of the live versions directly from
+// the disks. isSufficient receives the servers that lack an intact shard.
+func (c *cluster) checkShards(versions map[record.Key]disk.Record, isSufficient func(dataShards int, lacking []int) bool) {
+	findings := map[record.Key]string{}
+	for key, version := range versions {
+		if version.Flags&disk.Tombstone != 0 {
+			continue
+		}
+		checkHolders := func(name string, dataShards int, hasShard func(*process) bool) {
+			var lacking []int
+			for _, p := range slices.DeleteFunc(c.listProcesses(), hasShard) {
+				lacking = append(lacking, p.host.index)
+			}
+			if c.addCount("auditedStripes", 1); !isSufficient(dataShards, lacking) {
+				findings[key] = fmt.Sprintf("servers=%v lack the %s with dataShards=%d", lacking, name, dataShards)
+			}
+		}
+		checkHolders("record", int(version.DataShards), func(p *process) bool { return p.hasVersion(key, version.Version) })
+		value, err := record.ParseValue(version)
+		if err == nil && object.NeedsData(value) {
+			p := c.listProcesses()[0]
+			p.runInProcess(func() { value, err = p.Records.ReadVersion(context.Background(), key, version) })
+		}
+		extents, listErr := object.ListExtents(key.Name, value)
+		if err != nil || listErr != nil {
+			findings[key] = fmt.Sprintf("the layout is unreadable: %v, %v", err, listErr)
+		}
+		for _, e := range extents {
+			checkHolders(e.String(), e.DataShards, func(p *process) bool {
+				p.runInProcess(func() {
+					_, err = p.Extents.VerifyShard(context.Background(), key.Set, e, func(context.Context, time.Duration) {})
+				})
+				return err == nil
+			})
+		}
+	}
+	if len(findings) == 0 {
+		return
+	}
+	// The shards of a version that was replaced in the meantime may be gone.
+	current := c.listCommittedVersions()
+	maps.DeleteFunc(findings, func(key record.Key, _ string) bool { return current[key].Version != versions[key].Version })
+	for key, finding := range findings {
+		c.reportViolation("redundancy: state is healthy, but for set=%d key=%q version=%v %s", key.Set, key.Name, versions[key].Version, finding)
+	}
+}
+
+func (p *process) hasVersion(key record.Key, version disk.Version) (isIntact bool) {
+	p.runInProcess(func() {
+		store := p.Replicas.Store(key.Set)
+		if store == nil {
+			return
+		}
+		records, _ := store.Get(key.Name) // A disk that fails has no intact shard.
+		for _, stored := range records {
+			if stored.Version == version {
+				_, err := store.ReadShard(key.Name, stored, disk.Scrub)
+				isIntact = err == nil
+			}
+		}
+	})
+	return isIntact
+}

@@ -1,0 +1,250 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"skerry/internal/object"
+)
+
+type requestKind struct {
+	weight int
+	send   func(*client, objectKey)
+}
+
+func listRequestKinds() []requestKind {
+	return []requestKind{
+		{12, (*client).getObject},
+		{3, (*client).statObject},
+		{10, (*client).putObject},
+		{3, (*client).deleteObject},
+		{3, (*client).listObjects},
+		{1, (*client).uploadParts},
+		{5, (*client).useTemporaryBucket},
+	}
+}
+
+func newBody(content []byte) object.Body {
+	return object.Body{Reader: bytes.NewReader(content), Size: int64(len(content))}
+}
+
+// drawSize covers empty and inline objects, and extent shards in the log and in files.
+func (c *client) drawSize() int {
+	switch percentile := c.random.IntN(100); {
+	case percentile < 2:
+		return 0
+	case percentile < 88 || !c.plan.hasExtents:
+		return 8 + c.random.IntN(1500)
+	case percentile < 99:
+		return object.MaxInlineBytes + c.random.IntN(16<<10)
+	default:
+		return 600<<10 + c.random.IntN(1<<20)
+	}
+}
+
+func (c *client) putObject(key objectKey) {
+	content, etag := c.drawContent(c.drawSize())
+	op := c.newWrite(key, etag)
+	_ = c.sendMutation("PutObject", op, func(ctx context.Context, objects *object.Service) error {
+		_, err := objects.PutObject(ctx, object.PutRequest{
+			Bucket: key.getBucket(), Key: key.String(), Body: newBody(content), Condition: op.getCondition(),
+		})
+		return err
+	})
+}
+
+func (c *client) deleteObject(key objectKey) {
+	op := c.newWrite(key, absent)
+	_ = c.sendMutation("DeleteObject", op, func(ctx context.Context, objects *object.Service) error {
+		return objects.DeleteObject(ctx, key.getBucket(), key.String(), op.getCondition())
+	})
+}
+
+func (c *client) statObject(key objectKey) {
+	call := c.takeInstant()
+	info, err := callServer(c, "StatObject", func(ctx context.Context, gateway *process) (object.Info, error) {
+		return gateway.Objects.StatObject(ctx, key.getBucket(), key.String())
+	})
+	c.recordOperation(operation{kind: readObject, key: key, etag: info.ETag, call: call}, err)
+}
+
+// bodyVerifier compares a download, which may end early, with the expected bytes.
+type bodyVerifier struct {
+	remaining   []byte
+	hasMismatch bool
+}
+
+func (v *bodyVerifier) Write(data []byte) (int, error) {
+	var isPrefix bool
+	v.remaining, isPrefix = bytes.CutPrefix(v.remaining, data)
+	v.hasMismatch = v.hasMismatch || !isPrefix
+	return len(data), nil
+}
+
+func (c *client) getObject(key objectKey) {
+	// The size of the object is not known yet, so a range is drawn as fractions of it.
+	skippedFraction, readFraction := 0.0, 1.0
+	if !c.mustSucceed && c.random.drawBool(0.5) {
+		skippedFraction, readFraction = c.random.Float64(), c.random.Float64()
+	}
+	call := c.takeInstant()
+	etag, err := callServer(c, "GetObject", func(ctx context.Context, gateway *process) (string, error) {
+		found, err := gateway.Objects.GetObject(ctx, object.GetRequest{Bucket: key.getBucket(), Key: key.String()})
+		if err != nil {
+			return absent, err
+		}
+		expected := c.getContent(found.ETag)
+		if found.Size != int64(len(expected)) {
+			c.reportViolation("content: key=%v etag=%s has size=%d, expected %d", key, found.ETag, found.Size, len(expected))
+			return found.ETag, nil
+		}
+		found.Offset = int64(skippedFraction * float64(found.Size))
+		found.Length = int64(readFraction * float64(found.Size-found.Offset))
+		verifier := bodyVerifier{remaining: expected[found.Offset:][:found.Length]}
+		if err = found.WriteBody(ctx, &verifier); verifier.hasMismatch || err == nil && len(verifier.remaining) > 0 {
+			c.reportViolation("content: key=%v etag=%s offset=%d length=%d has wrong bytes", key, found.ETag, found.Offset, found.Length)
+		}
+		return found.ETag, err
+	})
+	c.recordOperation(operation{kind: readObject, key: key, etag: etag, call: call}, err)
+}
+
+// listObjects records a page as a read of every key that it covers, listed or not.
+func (c *client) listObjects(key objectKey) {
+	request := object.ListRequest{Bucket: key.getBucket(), Limit: drawElement(c.random, 1, 3, object.MaxPageEntries)}
+	switch c.random.IntN(4) {
+	case 0:
+		request.Prefix = key.getPrefix()
+	case 1:
+		request.After = key.String()
+	case 2:
+		request.Delimiter = "/"
+	}
+	call := c.takeInstant()
+	page, err := callServer(c, "ListObjects", func(ctx context.Context, gateway *process) (object.Listing, error) {
+		return gateway.Objects.ListObjects(ctx, request)
+	})
+	if err != nil {
+		c.recordOperation(operation{kind: readObject, key: key, call: call}, err)
+		return
+	}
+	names, etags := page.Prefixes, map[string]string{}
+	for _, summary := range page.Objects {
+		names, etags[summary.Key] = append(names, summary.Key), summary.ETag
+	}
+	var expectedNames []string
+	for _, covered := range c.listKeys(temporaryGroup) {
+		name := covered.String()
+		if request.Delimiter != "" {
+			name = covered.getPrefix()
+		}
+		if covered.getBucket() != request.Bucket || !strings.HasPrefix(name, request.Prefix) ||
+			name <= request.After || page.Truncated && name > page.NextMarker {
+			continue
+		}
+		op := operation{kind: readObject, key: covered, etag: etags[name], call: call}
+		if slices.Contains(names, name) {
+			if expectedNames = append(expectedNames, name); request.Delimiter != "" {
+				op.kind = listPrefix
+			}
+		}
+		c.recordOperation(op, nil)
+	}
+	if !slices.Equal(names, slices.Compact(expectedNames)) || len(names) > request.Limit || page.Truncated && len(names) < request.Limit {
+		c.reportViolation("listing: request=%+v returned names=%q truncated=%t", request, names, page.Truncated)
+	}
+}
+
+// useTemporaryBucket races object requests against the deletion and creation of their bucket.
+func (c *client) useTemporaryBucket(key objectKey) {
+	key.group = temporaryGroup
+	drawElement(c.random, c.putObject, c.putObject, c.getObject, c.listObjects, c.createBucket, c.deleteBucket)(key)
+}
+
+func (c *client) createBucket(key objectKey) {
+	_ = c.sendMutation("CreateBucket", operation{kind: createBucket, key: key}, func(ctx context.Context, objects *object.Service) error {
+		return objects.CreateBucket(ctx, key.getBucket())
+	})
+}
+
+// deleteBucket empties the bucket and deletes it, often while a second client writes to it.
+func (c *client) deleteBucket(key objectKey) {
+	for index := range keysPerGroup {
+		c.deleteObject(objectKey{key.group, index})
+	}
+	if c.random.drawBool(0.5) {
+		writer, finished := &client{workload: c.workload, random: c.random.forkGenerator()}, make(chan struct{})
+		time.AfterFunc(c.random.drawDuration(c.plan.link.Delay, 40*c.plan.link.Delay+2*c.plan.maxFsyncLatency), func() {
+			defer close(finished)
+			writer.putObject(key)
+		})
+		defer func() { <-finished }()
+	}
+	_ = c.sendMutation("DeleteBucket", operation{kind: deleteBucket, key: key}, func(ctx context.Context, objects *object.Service) error {
+		return objects.DeleteBucket(ctx, key.getBucket())
+	})
+}
+
+// uploadParts runs a multipart upload, which may replace a part, and completes or aborts it.
+func (c *client) uploadParts(key objectKey) {
+	if !c.plan.hasExtents {
+		return
+	}
+	upload, err := callServer(c, "CreateUpload", func(ctx context.Context, gateway *process) (object.Upload, error) {
+		return gateway.Objects.CreateUpload(ctx, object.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String()})
+	})
+	if err != nil {
+		return
+	}
+	sizes := []int{c.drawSize()}
+	if c.random.drawBool(0.01) {
+		sizes = []int{object.MinPartBytes, sizes[0]}
+	}
+	request := object.CompleteRequest{UploadRef: upload.UploadRef}
+	var content, sums []byte
+	for len(request.Parts) < len(sizes) {
+		number := len(request.Parts) + 1
+		part, etag := c.drawContent(sizes[number-1])
+		if _, err := callServer(c, "PutPart", func(ctx context.Context, gateway *process) (object.Part, error) {
+			return gateway.Objects.PutPart(ctx, upload.UploadRef, number, newBody(part))
+		}); err != nil {
+			return
+		}
+		if c.random.drawBool(0.7) {
+			sum := md5.Sum(part)
+			content, sums = append(content, part...), append(sums, sum[:]...)
+			request.Parts = append(request.Parts, object.CompletedPart{Number: number, ETag: etag})
+		}
+	}
+	// Garbage collection and upload expiry get a chance to examine the parts.
+	time.Sleep(c.random.drawDuration(time.Microsecond, 15*time.Second))
+	if c.random.drawBool(0.1) {
+		_, _ = callServer(c, "AbortUpload", func(ctx context.Context, gateway *process) (struct{}, error) {
+			return struct{}{}, gateway.Objects.AbortUpload(ctx, upload.UploadRef)
+		})
+		return
+	}
+	op := c.newWrite(key, fmt.Sprintf("%x-%d", md5.Sum(sums), len(sizes)))
+	c.setContent(op.etag, content)
+	c.completeUpload(op, request)
+}
+
+// completeUpload repeats an unanswered completion. The success of a repetition
+// may report the effect of an earlier attempt, so all attempts share one call time.
+func (c *client) completeUpload(op operation, request object.CompleteRequest) {
+	op.call, request.Condition = c.takeInstant(), op.getCondition()
+	for range 2 {
+		err := c.sendMutation("CompleteUpload", op, func(ctx context.Context, objects *object.Service) error {
+			_, err := objects.CompleteUpload(ctx, request)
+			return err
+		})
+		if classifyError(err) != unknown {
+			return
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"time"
+
+	"skerry/internal/heal"
+	"skerry/internal/memnet"
+	"skerry/internal/topology"
+)
+
+// scenario holds the parameters that a seed selects. Each seed disables or emphasizes
+// some faults and requests, which reaches rare states more often than one uniform mix.
+type scenario struct {
+	seed uint64
+	topology.Geometry
+	disksPerServer int
+	link           memnet.Link
+	heal           heal.Settings
+
+	maxFsyncLatency    time.Duration
+	checkpointKeyCount int
+	cacheBytes         int64
+	maxClockSkew       time.Duration
+	preemptionPeriod   uint64
+
+	faultDuration, maxFaultInterval time.Duration
+	faultWeights                    []int // parallel to listFaultKinds
+
+	clientCount, groupCount int
+	maxThinkTime            time.Duration
+	hasExtents              bool
+	requestWeights          []int // parallel to listRequestKinds
+}
+
+// newScenario takes the geometry from the last decimal digit of seed. Small sets
+// are more frequent because they are cheaper and reach quorum boundaries sooner.
+func newScenario(seed uint64, random generator) *scenario {
+	diskCount := [...]int{4, 4, 4, 4, 6, 6, 6, 8, 8, 16}[seed%10]
+	delay := random.drawDuration(50*time.Microsecond, 3*time.Millisecond)
+	plan := &scenario{
+		seed:           seed,
+		Geometry:       topology.Geometry{DiskCount: diskCount, ParityCount: (diskCount + 2) / 4},
+		disksPerServer: drawElement(random, 1, 1, 1, 2),
+		link:           memnet.Link{Delay: delay, Jitter: delay * drawElement[time.Duration](random, 0, 1, 4)},
+		heal: heal.Settings{
+			SweepCycle:   drawElement(random, 10*time.Second, time.Hour, time.Hour),
+			GarbageGrace: random.drawDuration(time.Millisecond, 2*time.Second),
+			UploadExpiry: drawElement(random, 3*time.Second, time.Hour, time.Hour),
+			TombstoneAge: drawElement(random, time.Millisecond, time.Second, time.Hour),
+		},
+		maxFsyncLatency:    random.drawDuration(time.Millisecond, 40*time.Millisecond),
+		checkpointKeyCount: drawElement(random, 8, 0, 0),
+		cacheBytes:         drawElement[int64](random, 64<<10, 0, 0),
+		maxClockSkew:       drawElement(random, 0, time.Second, time.Minute, 24*time.Hour),
+		preemptionPeriod:   drawElement[uint64](random, 0, 200, 2000),
+		faultDuration:      random.drawDuration(12*time.Second, 30*time.Second),
+		maxFaultInterval:   random.drawDuration(time.Second, 8*time.Second),
+		clientCount:        3 + random.IntN(5),
+		groupCount:         drawElement(random, 1, 3, 12),
+		maxThinkTime:       random.drawDuration(300*time.Millisecond, 2*time.Second),
+		hasExtents:         random.drawBool(0.5),
+	}
+	for _, kind := range listFaultKinds() {
+		plan.faultWeights = append(plan.faultWeights, kind.weight*drawElement(random, 0, 1, 1, 5))
+	}
+	for _, kind := range listRequestKinds() {
+		plan.requestWeights = append(plan.requestWeights, kind.weight*drawElement(random, 1, 3, 9))
+	}
+	plan.faultWeights[0]++ // The total must be positive.
+	return plan
+}

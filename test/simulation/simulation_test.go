@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/virtualtime"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "first seed")
+	seedCount = flag.Uint64("seeds", 10, "number of consecutive seeds")
+	tracePath = flag.String("trace-file", "", "file that receives the trace of the last seed")
+)
+
+func TestSimulation(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { checkSeed(t, seed) })
+	}
+}
+
+func checkSeed(t *testing.T, seed uint64) {
+	random := newGenerator(seed)
+	plan, events, operations := newScenario(seed, random), &trace{counters: map[string]int{}}, &history{}
+	cryptotest.SetGlobalRandom(t, seed)
+	stopRuntime := seedRuntime(plan)
+	virtualtime.Test(t, func(t *testing.T) {
+		events.startTime = time.Now()
+		events.logEvent("scenario %+v", *plan)
+		runScenario(startCluster(t, plan, random, events), operations)
+		// This value depends on the number of all earlier scheduling decisions.
+		events.logEvent("end random=%x", rand.Uint64())
+		events.addCount("virtualSeconds", int(events.getElapsed().Seconds()))
+	})
+	stopRuntime()
+
+	if *tracePath != "" {
+		require.NoError(t, os.WriteFile(*tracePath, events.text.Bytes(), 0o600))
+	}
+	summary := fmt.Sprintf("summary seed=%d n=%d trace=%.8x", seed, plan.DiskCount, sha256.Sum256(events.text.Bytes()))
+	for _, name := range slices.Sorted(maps.Keys(events.counters)) {
+		summary += fmt.Sprintf(" %s=%d", name, events.counters[name])
+	}
+	t.Log(summary)
+	for _, violation := range append(events.violations, operations.checkLinearizability()...) {
+		t.Errorf("VIOLATION %s", violation)
+	}
+	if t.Failed() {
+		t.Logf("replay with: scripts/simulate.sh replay %d", seed)
+	}
+}
+
+// runScenario injects faults under load, and then requires the cluster to recover
+// by itself and to serve every object after the loss of ParityCount servers.
+func runScenario(c *cluster, operations *history) {
+	defer c.stopHosts()
+	if !c.waitForStatus(isHealthy) {
+		return
+	}
+	load, faults := newWorkload(c, operations), &injector{cluster: c, faults: make([]hostFaults, len(c.hosts))}
+	verifier := &client{workload: load, random: c.random.forkGenerator(), mustSucceed: true}
+	verifier.createBucket(objectKey{})
+
+	stopClients := load.startClients()
+	faults.injectFaults()
+	stopClients()
+	if !faults.checkHealthy() {
+		return
+	}
+	for _, key := range load.listKeys(temporaryGroup) {
+		verifier.getObject(key)
+	}
+	c.checkFullRedundancy()
+
+	// Bit rot that no sweep reads, such as in a cached index block, still counts as a loss.
+	hosts := faults.drawGroup(drawElement(c.random, c.hosts...), len(c.hosts))
+	damaged := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return !faults.faults[h.index].hasBitRot })
+	intact := slices.DeleteFunc(hosts, func(h *host) bool { return faults.faults[h.index].hasBitRot })
+	for _, h := range slices.Concat(damaged, intact)[:c.plan.ParityCount] {
+		c.crashHost(h, 0)
+	}
+	for _, key := range load.listKeys(temporaryGroup) {
+		verifier.getObject(key)
+	}
+	verifier.putObject(objectKey{})
+	verifier.listObjects(objectKey{})
+}
