@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -91,8 +92,13 @@ func TestPutAndDeleteBucketNeverBothSucceed(t *testing.T) {
 			results := f.runRace(40*time.Millisecond, func() error { return f.tryPut(key, data) }, func() error { return f.reader.DeleteBucket(f.ctx, bucket) })
 			if results[1] == nil {
 				deletionCount++
-				require.ErrorIs(f, results[0], object.ErrNoSuchBucket)
 				require.NoError(f, f.writer.CreateBucket(f.ctx, bucket))
+				if errors.Is(results[0], record.ErrUnavailable) {
+					// The outcome is unknown, so the object may appear in the new bucket.
+					require.NoError(f, f.writer.DeleteObject(f.ctx, bucket, key, object.Condition{}))
+				} else {
+					require.ErrorIs(f, results[0], object.ErrNoSuchBucket)
+				}
 				f.requireAbsent(key)
 				continue
 			}

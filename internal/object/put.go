@@ -149,6 +149,7 @@ func (s *Service) commitExtents(ctx context.Context, target destination, stored 
 func (s *Service) writeObject(ctx context.Context, target destination, stored *storedObject, confirm func(context.Context) error) (modTime time.Time, err error) {
 	write := stored.encode(target.getKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.condition, target.keepModTime, confirm
+	write.OpenScope = s.newScopeOpener(target.bucket, target.key.Set)
 	err = s.runInScope(ctx, target.bucket, target.key.Set, func() (err error) {
 		modTime, err = s.records.Write(ctx, target.key, write)
 		return err

@@ -40,6 +40,28 @@ func (s *Service) writeScope(ctx context.Context, name string, set int, bucket b
 	})
 }
 
+// openScope opens the scope of an existing bucket, or returns ErrNoSuchBucket.
+func (s *Service) openScope(ctx context.Context, name string, set int) error {
+	return retryOnConflict(ctx, func() error {
+		bucket, err := s.readActiveBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		return s.writeScope(ctx, name, set, bucket)
+	})
+}
+
+// newScopeOpener returns the record.Write.OpenScope function of one write.
+func (s *Service) newScopeOpener(name string, set int) func(context.Context) error {
+	attemptCount := 0
+	return func(ctx context.Context) error {
+		if attemptCount++; attemptCount > maxAttemptCount {
+			return ErrOperationAborted
+		}
+		return s.openScope(ctx, name, set)
+	}
+}
+
 // runInScope runs an operation on object records. If the disks refuse it because
 // the scope is closed, runInScope opens the scope and repeats it, or returns ErrNoSuchBucket.
 func (s *Service) runInScope(ctx context.Context, name string, set int, operation func() error) error {
@@ -47,11 +69,8 @@ func (s *Service) runInScope(ctx context.Context, name string, set int, operatio
 		return err
 	}
 	return retryOnConflict(ctx, func() error {
-		bucket, err := s.readActiveBucket(ctx, name)
+		err := s.openScope(ctx, name, set)
 		if err != nil {
-			return err
-		}
-		if err := s.writeScope(ctx, name, set, bucket); err != nil {
 			return err
 		}
 		if err = operation(); errors.Is(err, record.ErrScopeClosed) {
