@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +21,7 @@ import (
 	"skerry/internal/replica"
 	"skerry/internal/topology"
 	"skerry/internal/transport"
+	"skerry/internal/virtualtime"
 )
 
 // The test cluster is one set of 8 disks with 2 parity shards. It has no healer,
@@ -49,8 +49,7 @@ type testCluster struct {
 
 // runCluster runs test in virtual time.
 func runCluster(t *testing.T, memoryBytes int64, test func(c *testCluster)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		layout, err := topology.New(testDiskCount, 1, testDiskCount-testDataShards, [16]byte{})
 		require.NoError(t, err)
 		c := &testCluster{T: t, network: memnet.New(1)}

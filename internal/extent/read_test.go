@@ -49,7 +49,7 @@ func TestRangeReadsOnlyCoveringBlocks(t *testing.T) {
 }
 
 func TestDownloadSurvivesDiskFault(t *testing.T) {
-	data := generateData(8 * testStripeSize)
+	data := generateData(maxEagerSize + 1)
 	for name, injectFault := range listFaults() {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, func(c *testCluster) {

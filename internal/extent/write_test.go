@@ -59,9 +59,9 @@ func TestSmallExtentTakesOneRoundTripDespitePausedServer(t *testing.T) {
 }
 
 func TestUploadSurvivesDiskFault(t *testing.T) {
-	data := generateData(7*testStripeSize + 5)
+	data := generateData(5*testStripeSize + 5)
 	for name, injectFault := range listFaults() {
-		for stage, offset := range map[string]int{"early": testStripeSize + 9, "before commit": len(data)} {
+		for stage, offset := range map[string]int{"early": 100, "before commit": len(data)} {
 			t.Run(name+"/"+stage, func(t *testing.T) {
 				runCluster(t, 0, func(c *testCluster) {
 					startedAt := time.Now()
