@@ -52,8 +52,24 @@ func (s *Service) isResponsive(set, position int) bool {
 	return s.transport.IsResponsive(s.findServer(set, position))
 }
 
+func (s *Service) appearsStalled(set, position int) bool {
+	return !s.isResponsive(set, position) || isWithin(s.health[set][position].stalledAt.Load(), stallMemory)
+}
+
+// isReadable reports whether to read from a disk instead of decoding its shard.
+// If more disks appear stalled than parity can replace, the likely cause is this
+// server's own pause or overload, which decoding would only worsen.
 func (s *Service) isReadable(set, position int) bool {
-	return s.isResponsive(set, position) && !isWithin(s.health[set][position].stalledAt.Load(), stallMemory)
+	if !s.appearsStalled(set, position) {
+		return true
+	}
+	stalledCount := 0
+	for other := range s.geometry.DiskCount {
+		if s.appearsStalled(set, other) {
+			stalledCount++
+		}
+	}
+	return stalledCount > s.geometry.ParityCount
 }
 
 // selectTargets returns the disks to send a new extent to, and the subset that

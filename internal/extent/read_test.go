@@ -90,6 +90,19 @@ func TestSmallRangeIsHedgedAndThenAvoidsPausedServer(t *testing.T) {
 	})
 }
 
+func TestReadDoesNotDecodeWhenAllDisksAppearStalled(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := generateData(testStripeSize)
+		extents := c.writeData(data)
+		for position := range testDiskCount {
+			c.gateway.health[0][position].recordStall()
+		}
+		before := c.countReadBytes()
+		c.requireRange(extents, data, 0, blockSize)
+		require.Equal(c, storedBlockSize, c.countReadBytes()-before)
+	})
+}
+
 func TestDamagedShardIsNeverReturnedAndIsReported(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		data := generateData(2 * testStripeSize)
