@@ -19,8 +19,12 @@ import (
 const (
 	// repairBatchSize is the number of records whose layouts are in memory at once.
 	repairBatchSize = 128
-	// repairConcurrency keeps all source disks busy while the local one commits.
-	repairConcurrency = 8
+	// repairConcurrency lets small shards share the sources' reads and the local
+	// fsyncs. Package extent bounds the memory of concurrent repairs.
+	repairConcurrency = 32
+	// largeRepairConcurrency applies to shards above largeShardSize, which share nothing.
+	largeRepairConcurrency = 8
+	largeShardSize         = 1 << 20
 	// maxWriteDuration is the age at which an unmarked version is no longer a write in flight.
 	maxWriteDuration = 10 * time.Second
 )
@@ -137,7 +141,12 @@ func (r *repairer) repairRecords(ctx context.Context, jobs []*repairJob, reportP
 	shards := listShards(jobs)
 	// A stable sort keeps log order, in which the sources read almost sequentially.
 	slices.SortStableFunc(shards, func(a, b *missingShard) int { return cmp.Compare(a.spareCount, b.spareCount) })
+	largeRepairs := make(chan struct{}, largeRepairConcurrency)
 	runConcurrently(shards, repairConcurrency, func(shard *missingShard) {
+		if shard.getSize() > largeShardSize {
+			largeRepairs <- struct{}{}
+			defer func() { <-largeRepairs }()
+		}
 		// The owner is copied from a peer. The record's name would be wrong for a
 		// part's extent, and could hide the part's reference from garbage collection.
 		var size int64
