@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	benchmarkRecordCount = flag.Int("disk.records", 50_000, "number of records of BenchmarkLargeDisk")
+	benchmarkRecordCount = flag.Int("disk.records", 500_000, "number of records of BenchmarkLargeDisk")
 	benchmarkStoreCount  = flag.Int("disk.stores", 48, "number of stores of BenchmarkIdle")
 )
 
@@ -52,6 +52,17 @@ func retryWhileBusy(b *testing.B, mutate func() error) {
 	}
 }
 
+// putAndMark waits for fsync at every 16th token.
+func (f *fixture) putAndMark(b *testing.B, key string, record Record, shard []byte) {
+	retryWhileBusy(b, func() error {
+		_, err := f.Put(key, record, shard, func(error) {})
+		return errors.Join(err, f.Mark(key, record.Version))
+	})
+	if record.Version.Token%16 == 0 {
+		require.NoError(b, f.Sync(b.Context()))
+	}
+}
+
 // BenchmarkPutAndMark reports the CPU time of all goroutines, for groups of 16 writes.
 func BenchmarkPutAndMark(b *testing.B) {
 	for _, shardSize := range []int{1 << 10, 4 << 10} {
@@ -67,15 +78,9 @@ func BenchmarkPutAndMark(b *testing.B) {
 				b.ReportAllocs()
 				b.ResetTimer()
 				start := getProcessCPUTime(b)
-				for index, key := range keys {
+				for _, key := range keys {
 					record.Version.Token++
-					retryWhileBusy(b, func() error {
-						_, err := f.Put(key, record, shard, func(error) {})
-						return errors.Join(err, f.Mark(key, record.Version))
-					})
-					if index%16 == 0 {
-						require.NoError(b, f.Sync(b.Context()))
-					}
+					f.putAndMark(b, key, record, shard)
 				}
 				require.NoError(b, f.Close())
 				b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
@@ -96,10 +101,9 @@ func (f *fixture) loadRecords(b *testing.B, firstIndex, count, shardSize int) {
 	require.NoError(b, f.Sync(b.Context()))
 }
 
-// BenchmarkLargeDisk loads -disk.records records, crashes just below both checkpoint thresholds,
-// and measures the restart and reads at uniformly random keys.
-func BenchmarkLargeDisk(b *testing.B) {
-	f, recordCount := newBenchmarkFixture(b), *benchmarkRecordCount
+// newRecoveredFixture loads records, crashes just below both checkpoint thresholds, and restarts.
+func newRecoveredFixture(b *testing.B, recordCount int) *fixture {
+	f := newBenchmarkFixture(b)
 	tailCount := min(recordCount, 30_000)
 	start, startCPUTime := time.Now(), getProcessCPUTime(b)
 	f.loadRecords(b, tailCount, recordCount-tailCount, 16)
@@ -112,16 +116,32 @@ func BenchmarkLargeDisk(b *testing.B) {
 	start = time.Now()
 	f.open()
 	b.Logf("open after crash: %v, heap %.0f MiB", time.Since(start), measureLiveHeapMiB())
+	return f
+}
 
+func (f *fixture) measureScan(pageSize int) time.Duration {
+	firstKey, start := formatScatteredKey(rand.Int()), time.Now()
+	require.NoError(f.t, f.Scan(firstKey, "", func(string, []Record) (string, bool) {
+		pageSize--
+		return "", pageSize > 0
+	}))
+	return time.Since(start)
+}
+
+// BenchmarkLargeDisk measures the restart of a disk with -disk.records records, and reads at
+// uniformly random keys. Scans alternate with those of a disk with 50,000 records.
+func BenchmarkLargeDisk(b *testing.B) {
+	recordCount := *benchmarkRecordCount
+	f, baseline := newRecoveredFixture(b, recordCount), newRecoveredFixture(b, 50_000)
 	for _, pageSize := range []int{20, 100, 1000} {
 		b.Run(fmt.Sprint("scan=", pageSize), func(b *testing.B) {
+			var elapsed, baselineElapsed time.Duration
 			for b.Loop() {
-				visitedCount := 0
-				require.NoError(b, f.Scan(formatScatteredKey(rand.IntN(recordCount)), "", func(string, []Record) (string, bool) {
-					visitedCount++
-					return "", visitedCount < pageSize
-				}))
+				elapsed += f.measureScan(pageSize)
+				baselineElapsed += baseline.measureScan(pageSize)
 			}
+			b.ReportMetric(float64(elapsed)/float64(b.N), "ns/op")
+			b.ReportMetric(float64(elapsed)/float64(baselineElapsed), "ratio-to-baseline")
 		})
 	}
 	for offset, name := range []string{"get=present", "get=absent"} {
@@ -149,4 +169,25 @@ func BenchmarkIdle(b *testing.B) {
 	}
 	b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N)/storeCount, "cpu-ns/store")
 	b.ReportMetric(heapMiB/storeCount, "heap-MiB/store")
+}
+
+// BenchmarkSpaceAfterChurn overwrites (80%) and deletes (20%) random keys out of 100,000, and
+// reports the directory's size after 30 idle seconds.
+func BenchmarkSpaceAfterChurn(b *testing.B) {
+	f, data, liveSizes := newBenchmarkFixture(b), generateBytes(0, 8<<10), make([]int, 100_000)
+	liveSize, record := 0, Record{Header: data[:80]}
+	for b.Loop() {
+		index, shard := rand.IntN(len(liveSizes)), data[:1<<10+rand.IntN(7<<10)]
+		if record.Flags = 0; rand.IntN(5) == 0 {
+			record.Flags, shard = Tombstone, nil
+		}
+		record.Version.Token++
+		f.putAndMark(b, formatScatteredKey(index), record, shard)
+		liveSize, liveSizes[index] = liveSize+len(shard)-liveSizes[index], len(shard)
+	}
+	time.Sleep(30 * time.Second)
+	require.NoError(b, f.Close())
+	_, totalSize := listFiles(b, vfs.Default, f.options.Directory)
+	b.ReportMetric(float64(totalSize)/float64(liveSize), "bytes/live-shard-byte")
+	b.ReportMetric(float64(f.indexBytes)/(1<<20), "index-MiB")
 }

@@ -3,7 +3,6 @@ package disk
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/disk/faultfs"
@@ -65,9 +64,10 @@ func TestCompactionKeepsCorruptionVisible(t *testing.T) {
 }
 
 func TestArchivedChangesAreBounded(t *testing.T) {
+	const minArchivedChanges = 100
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		cursor := f.Head()
-		for index := range minArchivedChanges * 2 {
+		for index := range 20 * minArchivedChanges {
 			_, err := f.Put(formatKey(index), Record{}, nil, nil)
 			require.NoError(t, err)
 			require.NoError(t, f.Mark(formatKey(index), Version{}))
@@ -81,6 +81,6 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 		_, _, err := f.ReadChanges(cursor.Position, 10)
 		require.ErrorIs(t, err, ErrTrimmed)
 	}, func(options *Options) {
-		options.FS, options.SegmentSize, options.CheckpointKeyCount = vfs.NewMem(), 256<<10, 0
+		options.MinArchivedChanges, options.CheckpointKeyCount = minArchivedChanges, 0
 	})
 }

@@ -21,15 +21,21 @@ import (
 
 // index is a Pebble instance whose faults take only its own device offline.
 type index struct {
-	db            *pebble.DB
-	device        *device
-	logger        *slog.Logger
-	damagedPath   string
-	openSnapshots sync.WaitGroup
+	db                 *pebble.DB
+	device             *device
+	logger             *slog.Logger
+	damagedPath        string
+	minArchivedChanges int64
+	openSnapshots      sync.WaitGroup
 }
 
 func (s *Store) openIndex() (*index, error) {
-	x := &index{device: s.device, logger: s.options.Logger, damagedPath: s.resolvePath(indexDamagedFile)}
+	x := &index{
+		device:             s.device,
+		logger:             s.options.Logger,
+		damagedPath:        s.resolvePath(indexDamagedFile),
+		minArchivedChanges: s.options.MinArchivedChanges,
+	}
 	options := &pebble.Options{
 		FS:                 &indexFS{FS: hookfs.Wrap(s.device.fs, x.containCall), memory: vfs.NewMem()},
 		Cache:              s.options.Cache,
@@ -55,6 +61,8 @@ func (s *Store) openIndex() (*index, error) {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		// With these sizes the index blocks of 50 million records fit in the block cache.
+		options.Levels[level].BlockSize, options.Levels[level].IndexBlockSize = 16<<10, 64<<10
 		options.TargetFileSizes[level] = 8 << 20 // a cache miss reads a table's whole filter
 	}
 	var err error

@@ -7,16 +7,15 @@ import (
 )
 
 // The index retains one archived change per recordsPerArchivedChange records, and at least
-// minArchivedChanges. Beyond that, comparing indexes costs about as much as following changes.
+// Options.MinArchivedChanges. Beyond that, following changes saves little over comparing indexes.
 const (
-	minArchivedChanges       = 32 << 10
 	recordsPerArchivedChange = 4
 	typicalIndexRowSize      = 192
 )
 
 // indexWriter builds the batch of one checkpoint.
 type indexWriter struct {
-	db      *pebble.DB
+	*index
 	batch   *pebble.Batch
 	summary summary
 	// key, value and records are reused between rows.
@@ -27,7 +26,7 @@ type indexWriter struct {
 // applyOverlay writes changes as one atomic, sorted batch and flushes it. spans describes the log
 // up to the last entry of changes.
 func (x *index) applyOverlay(changes *overlay, previous summary, spans []span, recordFloor uint64) (summary, error) {
-	w := indexWriter{db: x.db, batch: x.db.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous}
+	w := indexWriter{index: x, batch: x.db.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous}
 	w.summary.position, w.summary.recordFloor = spans[len(spans)-1].end, recordFloor
 	w.summary.usage = make([]segmentUsage, len(spans))
 	for index, bounds := range spans {
@@ -137,7 +136,7 @@ func (w *indexWriter) archiveChanges(changes []loggedChange) error {
 }
 
 func (w *indexWriter) trimArchivedChanges() error {
-	limit := max(minArchivedChanges, w.summary.recordCount/recordsPerArchivedChange)
+	limit := max(w.minArchivedChanges, w.summary.recordCount/recordsPerArchivedChange)
 	excessCount := w.summary.archivedChangeCount - limit
 	if excessCount <= 0 {
 		return nil

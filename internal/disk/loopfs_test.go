@@ -2,44 +2,29 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/disk/loopfs"
 )
 
 const loopImageSize = 64 << 20
 
-func runCommand(name string, arguments ...string) error {
-	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", name, err, output)
-	}
-	return nil
-}
-
-// newLoopFixture returns a Store with 100 keys on its own ext4 filesystem, and the image path.
-func newLoopFixture(t *testing.T) (*fixture, string) {
-	if os.Geteuid() != 0 {
-		t.Skip("mounting a loop device requires root")
-	}
+// newLoopFixture returns a Store with 100 keys on its own ext4 filesystem.
+func newLoopFixture(t *testing.T) (*fixture, *loopfs.Filesystem) {
 	t.Parallel()
-	imagePath, mountPoint := filepath.Join(t.TempDir(), "ext4.img"), t.TempDir()
-	require.NoError(t, errors.Join(os.WriteFile(imagePath, nil, 0o600), os.Truncate(imagePath, loopImageSize)))
-	if err := errors.Join(runCommand("mkfs.ext4", "-q", "-m0", imagePath), runCommand("mount", "-o", "loop", imagePath, mountPoint)); err != nil {
-		t.Skipf("loop devices are unavailable: %v", err)
-	}
-	t.Cleanup(func() { require.NoError(t, runCommand("umount", "--lazy", mountPoint)) })
+	mountPoint := t.TempDir()
+	filesystem := loopfs.New(t, mountPoint, loopImageSize)
 	f := newFixture(t, func(options *Options) {
 		*options = Options{FS: vfs.Default, Directory: mountPoint, CheckpointInterval: 100 * time.Millisecond}
 	})
 	f.putKeys(100, 1)
-	return f, imagePath
+	return f, filesystem
 }
 
 func waitUntil(t *testing.T, condition func() bool) {
@@ -81,26 +66,24 @@ func TestExt4FilledByAnotherProgram(t *testing.T) {
 }
 
 func TestExt4Unmounted(t *testing.T) {
-	f, imagePath := newLoopFixture(t)
-	require.NoError(t, runCommand("umount", "--lazy", f.options.Directory))
+	f, filesystem := newLoopFixture(t)
+	filesystem.Unmount()
 	waitUntil(t, func() bool { return errors.Is(f.putKey(100, 1), ErrOffline) })
 	require.NoError(t, f.Close())
 	require.Empty(t, f.listPaths(""))
-	require.NoError(t, runCommand("mount", "-o", "loop", imagePath, f.options.Directory))
+	filesystem.Mount()
 	f.open()
 	f.requireKeys(100, 1)
 }
 
 func TestExt4Frozen(t *testing.T) {
-	f, _ := newLoopFixture(t)
+	f, filesystem := newLoopFixture(t)
 	f.options.IOTimeout = 5 * time.Second
 	f.reopen()
-	func() {
-		require.NoError(t, runCommand("fsfreeze", "--freeze", f.options.Directory))
-		defer func() { require.NoError(t, runCommand("fsfreeze", "--unfreeze", f.options.Directory)) }()
-		require.ErrorIs(t, f.putKey(100, 1), os.ErrDeadlineExceeded)
-		require.ErrorIs(t, f.Close(), os.ErrDeadlineExceeded)
-	}()
+	filesystem.Freeze()
+	require.ErrorIs(t, f.putKey(100, 1), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, f.Close(), os.ErrDeadlineExceeded)
+	filesystem.Unfreeze()
 	<-f.released
 	f.open()
 	f.requireKeys(100, 1)

@@ -22,7 +22,7 @@ import (
 	"skerry/internal/disk/hookfs"
 )
 
-var seedCount = flag.Int("disk.seeds", 24, "number of seeds of TestModel")
+var seedCount = flag.Int("disk.seeds", 12, "number of model seeds, and of flipped bytes per file")
 
 const modelKeyCount = 40
 

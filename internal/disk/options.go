@@ -24,6 +24,9 @@ type Options struct {
 	CheckpointKeyCount int
 	CheckpointBytes    int64
 	CheckpointInterval time.Duration
+	// MinArchivedChanges is the number of changes of compacted segments that even a small disk
+	// retains. Default: 32,768.
+	MinArchivedChanges int64
 	// MaxPendingBytes bounds the shard bytes that wait for fsync. Default: 64 MiB.
 	MaxPendingBytes int64
 	// ReserveBytes is the free space that new shards cannot use. Default: 2% of the filesystem,
@@ -42,6 +45,7 @@ func (o Options) withDefaults() Options {
 	o.CheckpointKeyCount = cmp.Or(o.CheckpointKeyCount, 32<<10)
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 128<<20)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 10*time.Second)
+	o.MinArchivedChanges = cmp.Or(o.MinArchivedChanges, 32<<10)
 	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
 	o.IOTimeout = cmp.Or(o.IOTimeout, 20*time.Second)
 	return o
