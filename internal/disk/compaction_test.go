@@ -64,10 +64,10 @@ func TestCompactionKeepsCorruptionVisible(t *testing.T) {
 }
 
 func TestArchivedChangesAreBounded(t *testing.T) {
-	const minArchivedChanges = 100
+	const minArchivedChanges, keyCount = 100, 2000
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		cursor := f.Head()
-		for index := range 20 * minArchivedChanges {
+		for index := range keyCount {
 			_, err := f.Put(formatKey(index), Record{}, nil, nil)
 			require.NoError(t, err)
 			require.NoError(t, f.Mark(formatKey(index), Version{}))
@@ -75,7 +75,7 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 		waitForMaintenance()
 		f.putKeys(1, 1)
 		f.reopen()
-		require.EqualValues(t, minArchivedChanges, f.summary.archivedChangeCount)
+		require.EqualValues(t, keyCount/recordsPerArchivedChange, f.summary.archivedChangeCount)
 		_, ok := f.Resolve(cursor)
 		require.False(t, ok)
 		_, _, err := f.ReadChanges(cursor.Position, 10)
