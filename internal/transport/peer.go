@@ -90,6 +90,8 @@ type PeerStats struct {
 
 	QueuedBytes      [ClassCount]int
 	PendingCallCount int
+	// QueueDelay is the smoothed time that a message waits in the send queue.
+	QueueDelay [ClassCount]time.Duration
 	// WindowBytes is the current limit on Bulk and Heal bytes in flight.
 	WindowBytes int
 }
@@ -127,6 +129,7 @@ func (p *peerState) collectStats(address string) PeerStats {
 	stats.PendingCallCount = s.calls.countCalls()
 	if !s.isLocal() {
 		stats.WindowBytes = s.sender.getWindowSize()
+		stats.QueueDelay = s.sender.getQueueDelays()
 		for class := range ClassCount {
 			stats.QueuedBytes[class] = s.sender.queues[class].getSize()
 		}

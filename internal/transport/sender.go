@@ -41,6 +41,7 @@ type sender struct {
 	mutex sync.Mutex // guards the following group
 	scheduler
 	probe     probe
+	delays    [ClassCount]delaySampler
 	urgency   flushUrgency   // highest among the frames queued since the last batch
 	writing   bool           // a goroutine has the write role
 	corked    bool           // the read loop is dispatching and will call uncork
@@ -76,13 +77,16 @@ func (s *sender) enqueueFrame(h header, urgency flushUrgency, parts [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queues[h.class].pushFrame(h, parts)
+	s.delays[h.class].observeEnqueue(s.queues[h.class].getSize(), s.clock)
 	s.requestFlushLocked(urgency)
 }
 
 func (s *sender) enqueueMessage(message *outboundMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queues[message.header.class].pushMessage(message)
+	class := message.header.class
+	s.queues[class].pushMessage(message)
+	s.delays[class].observeEnqueue(s.queues[class].getSize(), s.clock)
 	s.requestFlushLocked(flushSoon)
 }
 
@@ -96,7 +100,9 @@ func (s *sender) withdrawMessage(message *outboundMessage) {
 	defer s.encryptMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queues[message.header.class].removeMessage(message)
+	class := message.header.class
+	s.queues[class].removeMessage(message)
+	s.delays[class].observeDequeue(0, s.queues[class].getSize(), s.clock.now())
 }
 
 func (s *sender) handleCredit(byteCount int, requestedAt time.Duration) {
@@ -257,6 +263,9 @@ func (s *sender) collectBatch() (sizes [ClassCount]int) {
 		s.queues[Control].pushFrame(header{kind: kindPing, id: uint64(now)}, nil)
 	}
 	sizes = s.fillBatch(&s.batch, now)
+	for class, size := range sizes {
+		s.delays[class].observeDequeue(size, s.queues[class].getSize(), now)
+	}
 	s.urgency = flushNever
 	if s.countSendableBytes() > 0 {
 		s.urgency = flushNow
