@@ -73,7 +73,7 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 func handleQuery[Reply any](api *http.ServeMux, name string, execute func(context.Context, url.Values) (Reply, error)) {
 	api.HandleFunc("GET "+APIPrefix+name, func(w http.ResponseWriter, r *http.Request) {
 		reply, err := execute(r.Context(), r.URL.Query())
-		writeResult(w, reply, err)
+		WriteResult(w, reply, err)
 	})
 }
 
@@ -87,11 +87,12 @@ func handleCommand[Request, Reply any](api *http.ServeMux, name string, execute 
 			return
 		}
 		reply, err := execute(r.Context(), request)
-		writeResult(w, reply, err)
+		WriteResult(w, reply, err)
 	})
 }
 
-func writeResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
+// WriteResult responds with reply as JSON, or with err and its HTTP status.
+func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 	switch {
 	case err == nil:
 		writeJSON(w, http.StatusOK, reply)

@@ -21,6 +21,7 @@ const (
 	methodDeclareLost
 	methodSetThrottle
 	methodStartSweep
+	methodListTraffic
 )
 
 const (

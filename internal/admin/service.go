@@ -19,6 +19,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/heal"
 	"skerry/internal/localdisk"
+	"skerry/internal/metrics/traffic"
 	"skerry/internal/object"
 	"skerry/internal/pace"
 	"skerry/internal/record"
@@ -42,6 +43,7 @@ type Options struct {
 	Keys      *access.Service
 	Healer    *heal.Service
 	Pacer     *pace.Pacer
+	Traffic   *traffic.History
 	Logger    *slog.Logger
 }
 
@@ -76,6 +78,7 @@ func NewService(options Options) *Service {
 	handleMethod(s, methodDeclareLost, s.recordLostDisk)
 	handleMethod(s, methodSetThrottle, s.setLocalThrottle)
 	handleMethod(s, methodStartSweep, s.startLocalSweep)
+	handleMethod(s, methodListTraffic, s.listLocalTraffic)
 	return s
 }
 

@@ -18,6 +18,8 @@ import (
 	"skerry/internal/heal"
 	"skerry/internal/localdisk"
 	"skerry/internal/lock"
+	"skerry/internal/metrics"
+	"skerry/internal/metrics/traffic"
 	"skerry/internal/object"
 	"skerry/internal/pace"
 	"skerry/internal/record"
@@ -59,6 +61,8 @@ type Node struct {
 	Healer    *heal.Service
 	Disks     *localdisk.Manager
 	Admin     *admin.Service
+	Metrics   *metrics.Recorder
+	Traffic   *traffic.History
 
 	indexCache *pebble.Cache
 }
@@ -66,7 +70,7 @@ type Node struct {
 // NewNode starts a Node. Its disks open and its peers connect in the background.
 func NewNode(options NodeOptions) (*Node, error) {
 	cluster := options.Config
-	n := &Node{Pacer: pace.New()}
+	n := &Node{Pacer: pace.New(), Metrics: metrics.NewRecorder(), Traffic: &traffic.History{}}
 	if err := n.Pacer.SetLimits(cluster.Heal.Limits()); err != nil {
 		return nil, err
 	}
@@ -91,7 +95,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admin = admin.NewService(admin.Options{
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Logger: options.Logger,
+		Traffic: n.Traffic, Logger: options.Logger,
 	})
 	n.Transport.Start()
 	n.Locks.Start()
@@ -102,6 +106,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
 	layout := cluster.Topology
 	n.Locks = lock.NewService(n.Transport, layout, logger)
+	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Replicas = replica.NewService(replica.Options{
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Throttle: n.Pacer.Throttle, Logger: logger,
 	})

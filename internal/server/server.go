@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,20 +76,9 @@ func Run(ctx context.Context, options Options) error {
 
 func newHTTPServer(node *Node, options Options) (*s3api.Server, error) {
 	settings := options.Config.S3
-	internalRoutes := http.NewServeMux()
-	node.Admin.RegisterRoutes(internalRoutes)
-	handler := s3api.NewHandler(s3api.Options{
-		Objects: node.Objects, Keys: node.Keys, Region: settings.Region, Domains: settings.Domains,
-		MaxRequests: settings.MaxRequests, MaxBufferedBytes: int64(options.Config.Memory.RequestBuffers),
-		Internal: internalRoutes, Logger: options.Logger,
-		Observe: func(observation s3api.Observation) {
-			if !observation.Bulk {
-				node.Pacer.ObserveClientLatency(observation.Duration)
-			}
-		},
-	})
 	return s3api.NewServer(s3api.ServerOptions{
-		Handler: handler, CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
+		Handler:         node.NewHTTPHandler(options.Config, options.Logger),
+		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
 		MaxConnections: settings.MaxConnections, Logger: options.Logger,
 	})
 }

@@ -1,0 +1,15 @@
+// The table of contended keys.
+
+import { createElement, setListContent } from "./dom.js";
+import { formatNumber } from "./format.js";
+
+function createTableRow(cellTag, values) {
+  return createElement("tr", {}, ...values.map((value) => createElement(cellTag, {}, value)));
+}
+
+// renderContention shows lock.resource, in which the server has escaped control and bidirectional characters.
+export function renderContention({ locks }) {
+  const table = createElement("table", {}, createTableRow("th", ["Key", "Holder", "Waiters", "Total waits"]),
+    ...locks.map((lock) => createTableRow("td", [lock.resource, lock.holder, formatNumber(lock.waiters), formatNumber(lock.total_waits)])));
+  setListContent("contention", locks.length > 0 ? [table] : [], "No request has waited for a lock that is now held.");
+}

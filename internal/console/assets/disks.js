@@ -1,0 +1,72 @@
+// The disk grid. Cells are updated in place, which preserves the keyboard focus.
+
+import { createElement, createLegendEntry, setContent } from "./dom.js";
+import { formatBytes, formatCount, formatDuration } from "./format.js";
+
+const grid = document.getElementById("disks");
+const usageHint = document.getElementById("disk-details").textContent;
+let disks = [];
+let cells = [];
+let selectedIndex = -1;
+
+export function isInService(disk) {
+  return disk.state === "online" || disk.state === "healing";
+}
+
+function getDisplayState(disk) {
+  return disk.state === "online" && disk.slow ? "slow" : disk.state;
+}
+
+export function describeLatency(disk) {
+  return `read ${formatDuration(disk.read_latency_ns)}, fsync ${formatDuration(disk.fsync_latency_ns)}`;
+}
+
+function describeDisk(disk) {
+  const fields = [`${disk.server} ${disk.path}`, `set ${disk.set}`, getDisplayState(disk), disk.cause];
+  if (isInService(disk)) {
+    fields.push(`${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free`,
+      formatCount(disk.record_count, "record"), describeLatency(disk));
+  }
+  return fields.filter(Boolean).join(" · ");
+}
+
+function buildGrid(servers) {
+  grid.replaceChildren(...servers.map((server, index) => createElement("div", { class: "server" },
+    createElement("span", { title: `${server.name} ${server.peer_address}` }, index),
+    ...server.disks.map(() => createElement("button", { class: "disk", tabindex: -1 })))));
+  cells = [...grid.querySelectorAll(".disk")];
+  cells[0].tabIndex = 0;
+  const rowCount = servers[0].disks.length;
+  const offsets = { ArrowUp: -1, ArrowDown: 1, ArrowLeft: -rowCount, ArrowRight: rowCount };
+  cells.forEach((cell, index) => {
+    cell.addEventListener("click", () => {
+      selectedIndex = selectedIndex === index ? -1 : index;
+      updateCells();
+    });
+    cell.addEventListener("keydown", (event) => {
+      if (!(event.key in offsets)) return;
+      event.preventDefault();
+      cells[index + offsets[event.key]]?.focus();
+    });
+  });
+}
+
+function updateCells() {
+  const selectedDisk = disks[selectedIndex];
+  disks.forEach((disk, index) => {
+    const cell = cells[index];
+    cell.dataset.tone = getDisplayState(disk);
+    cell.title = cell.ariaLabel = describeDisk(disk);
+    cell.ariaPressed = index === selectedIndex;
+    cell.classList.toggle("dimmed", selectedDisk !== undefined && disk.set !== selectedDisk.set);
+  });
+  setContent("disk-details", selectedDisk ? describeDisk(selectedDisk) : usageHint);
+}
+
+export function renderDisks(servers) {
+  disks = servers.flatMap((server) => server.disks);
+  if (cells.length !== disks.length) buildGrid(servers);
+  updateCells();
+  const disksByState = { online: [], healing: [], slow: [], unreachable: [], failed: [], ...Object.groupBy(disks, getDisplayState) };
+  setContent("disk-legend", ...Object.entries(disksByState).map(([state, members]) => createLegendEntry(state, members.length)));
+}

@@ -1,0 +1,27 @@
+// Formatting of quantities.
+
+export function formatNumber(value) {
+  return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+}
+
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+// formatWithUnit uses the largest of units, [name, size] in ascending order, that value reaches.
+function formatWithUnit(value, units) {
+  const [name, size] = units.findLast(([, size]) => value >= size) ?? units[0];
+  return `${formatNumber(value / size)} ${name}`;
+}
+
+export function formatBytes(byteCount) {
+  return formatWithUnit(byteCount, ["B", "KiB", "MiB", "GiB", "TiB", "PiB"].map((name, index) => [name, 1024 ** index]));
+}
+
+export function formatDuration(nanoseconds) {
+  return formatWithUnit(nanoseconds, [["µs", 1e3], ["ms", 1e6], ["s", 1e9], ["min", 60e9], ["h", 3600e9], ["d", 86400e9]]);
+}
+
+export function formatTime(date) {
+  return date.toLocaleTimeString("en-GB");
+}

@@ -1,0 +1,149 @@
+// Package traffic keeps a short history of request counts and latencies, so
+// that the console can plot them without a time-series database.
+package traffic
+
+import (
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// IntervalSeconds is the length of one Sample. Intervals are aligned to Unix
+	// time, so the samples of different servers can be added.
+	IntervalSeconds = 5
+	// RetentionSeconds is the age of the oldest Sample.
+	RetentionSeconds = 600
+
+	// bucketsPerOctave limits the error of a quantile to 9%.
+	bucketsPerOctave = 4
+)
+
+// Counts classifies requests. A server error counts only as an error.
+type Counts struct {
+	Reads    uint64 `json:"reads"`
+	Writes   uint64 `json:"writes"`
+	Listings uint64 `json:"listings"`
+	Errors   uint64 `json:"errors"`
+}
+
+// Sample describes the requests that ended in one interval.
+type Sample struct {
+	// Start is in Unix seconds.
+	Start int64 `json:"start"`
+	Counts
+	// Latencies maps a logarithmic bucket index to a request count.
+	Latencies map[int]uint64 `json:"latencies"`
+}
+
+// History holds the samples of one server. The zero value is ready for concurrent use.
+type History struct {
+	mutex sync.Mutex
+	// samples is a ring buffer with one additional entry for the current interval.
+	samples [RetentionSeconds/IntervalSeconds + 1]Sample
+}
+
+func getIntervalStart() int64 { return time.Now().Unix() / IntervalSeconds * IntervalSeconds }
+
+// RecordRequest counts one request. It ignores the duration of a bulk transfer,
+// which depends on the size and on the client.
+func (h *History) RecordRequest(operation string, status int, duration time.Duration, isBulk bool) {
+	start := getIntervalStart()
+	bucket := int(math.Round(bucketsPerOctave * math.Log2(float64(max(duration, time.Microsecond)))))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	sample := &h.samples[start/IntervalSeconds%int64(len(h.samples))]
+	if sample.Latencies == nil || sample.Start != start {
+		*sample = Sample{Start: start, Latencies: map[int]uint64{}}
+	}
+	switch {
+	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
+		sample.Errors++
+	case strings.HasPrefix(operation, "List"):
+		sample.Listings++
+	case strings.HasPrefix(operation, "Get"), strings.HasPrefix(operation, "Head"), operation == "Unknown":
+		sample.Reads++
+	default:
+		sample.Writes++
+	}
+	if !isBulk {
+		sample.Latencies[bucket]++
+	}
+}
+
+// ListSamples returns copies of the non-empty samples with Start >= since, in no particular order.
+func (h *History) ListSamples(since int64) (samples []Sample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, sample := range h.samples[:] {
+		if sample.Latencies != nil && sample.Start >= since {
+			sample.Latencies = maps.Clone(sample.Latencies)
+			samples = append(samples, sample)
+		}
+	}
+	return samples
+}
+
+// Point is the total of all servers for one interval. A quantile is 0 if the
+// interval has no latency.
+type Point struct {
+	Start int64 `json:"start"`
+	Counts
+	P50 time.Duration `json:"p50_ns"`
+	P99 time.Duration `json:"p99_ns"`
+}
+
+// Report has one Point for each completed interval, oldest first.
+type Report struct {
+	IntervalSeconds  int     `json:"interval_seconds"`
+	RetentionSeconds int     `json:"retention_seconds"`
+	Points           []Point `json:"points"`
+}
+
+// MergeSamples adds up samples by interval, for the retained intervals with a start >= since.
+func MergeSamples(samples []Sample, since int64) Report {
+	samplesByStart := map[int64][]Sample{}
+	for _, sample := range samples {
+		samplesByStart[sample.Start] = append(samplesByStart[sample.Start], sample)
+	}
+	report := Report{IntervalSeconds: IntervalSeconds, RetentionSeconds: RetentionSeconds, Points: []Point{}}
+	end := getIntervalStart()
+	for start := end - RetentionSeconds; start < end; start += IntervalSeconds {
+		if start >= since {
+			report.Points = append(report.Points, computePoint(start, samplesByStart[start]))
+		}
+	}
+	return report
+}
+
+func computePoint(start int64, samples []Sample) Point {
+	point, latencies := Point{Start: start}, map[int]uint64{}
+	for _, sample := range samples {
+		point.Reads += sample.Reads
+		point.Writes += sample.Writes
+		point.Listings += sample.Listings
+		point.Errors += sample.Errors
+		for bucket, count := range sample.Latencies {
+			latencies[bucket] += count
+		}
+	}
+	point.P50, point.P99 = computeQuantile(latencies, 0.5), computeQuantile(latencies, 0.99)
+	return point
+}
+
+func computeQuantile(latencies map[int]uint64, quantile float64) time.Duration {
+	var totalCount, cumulativeCount uint64
+	for _, count := range latencies {
+		totalCount += count
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(latencies)) {
+		if cumulativeCount += latencies[bucket]; float64(cumulativeCount) >= quantile*float64(totalCount) {
+			return time.Duration(math.Exp2(float64(bucket) / bucketsPerOctave))
+		}
+	}
+	return 0
+}

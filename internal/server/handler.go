@@ -1,0 +1,38 @@
+package server
+
+import (
+	"log/slog"
+	"net/http"
+
+	"skerry/internal/config"
+	"skerry/internal/console"
+	"skerry/internal/metrics"
+	"skerry/internal/s3api"
+)
+
+// NewHTTPHandler returns the handler of the S3 port: S3, health checks, the
+// admin API, metrics and the console.
+func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.Handler {
+	internalRoutes := http.NewServeMux()
+	handler := s3api.NewHandler(s3api.Options{
+		Objects: n.Objects, Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains,
+		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
+		Internal: internalRoutes, Observe: n.observeRequest, Logger: logger,
+	})
+	n.Admin.RegisterRoutes(internalRoutes)
+	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireAdmin(metrics.NewHandler(metrics.Sources{
+		Recorder: n.Metrics, Admin: n.Admin, S3: handler, Transport: n.Transport,
+		Locks: n.Locks, Records: n.Records, Extents: n.Extents,
+	}, logger)))
+	internalRoutes.Handle(console.Path,
+		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, ClusterSecret: cluster.ClusterSecret}))
+	return handler
+}
+
+func (n *Node) observeRequest(observation s3api.Observation) {
+	n.Metrics.ObserveRequest(observation)
+	n.Traffic.RecordRequest(observation.Operation, observation.Status, observation.Duration, observation.Bulk)
+	if !observation.Bulk {
+		n.Pacer.ObserveClientLatency(observation.Duration)
+	}
+}
