@@ -91,5 +91,8 @@ func (r *replica) readLog(peer int, request pollRequest) (reply pollReply, err e
 	}
 	// The new cursor precedes every write of this incarnation that is still uncommitted.
 	reply.isReset, reply.hasMore, reply.next.Position = true, true, r.missed.getStartPosition()
+	if _, isUsable := r.store.Resolve(reply.next); !isUsable {
+		reply.next = head // damage has trimmed the change log since then
+	}
 	return reply, nil
 }
