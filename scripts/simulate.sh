@@ -32,8 +32,9 @@ build_binary() {
     -o "$OUTPUT_DIRECTORY/simulation.test" ./test/simulation
 }
 
+# The garbage collector is not deterministic, so it runs only at the memory limit.
 execute_seed() {
-  GOMAXPROCS=1 GOGC=off GOMEMLIMIT=off GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" \
+  GOMAXPROCS=1 GOGC=off GOMEMLIMIT=4GiB GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" \
     "$OUTPUT_DIRECTORY/simulation.test" -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 \
     -trace-file="$OUTPUT_DIRECTORY/$1.trace" >"$OUTPUT_DIRECTORY/$1.log" 2>&1
 }

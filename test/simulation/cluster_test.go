@@ -181,4 +181,5 @@ func (c *cluster) stopHosts() {
 		c.crashHost(h, 0)
 	}
 	c.background.Wait()
+	time.Sleep(time.Second) // for timer callbacks that were preempted
 }

@@ -4,20 +4,13 @@ package simulation
 
 import (
 	"runtime"
-	"runtime/debug"
 	"time"
 )
-
-// checkerMemoryBytes starts the garbage collector during a long linearizability check.
-const checkerMemoryBytes = 4 << 30
 
 // seedRuntime makes the scenario's seed determine every scheduling decision until stop is called.
 func seedRuntime(plan *scenario) (stop func()) {
 	runtime.StartSimulation(plan.seed, plan.preemptionPeriod)
-	return func() {
-		runtime.StopSimulation()
-		debug.SetMemoryLimit(checkerMemoryBytes)
-	}
+	return runtime.StopSimulation
 }
 
 // scheduler runs the goroutines of one process on its own clock.

@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// abandonedWriteLifetime is how long after its client has disconnected a write may
+// still overtake newer ones: the lifetime of a write ticket, plus one second.
+const abandonedWriteLifetime = 4 * time.Second
+
+// groupState is the sequential specification of a group of keys and its bucket.
+type groupState struct {
+	hasBucket bool
+	etags     [keysPerGroup]string
+	// pending holds the operations with an unknown outcome. Each may still take effect, once.
+	// As concurrent operations of the history, they would make the search exponential.
+	pending []*operation
+}
+
+func newModel(group int) porcupine.Model {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{groupState{hasBucket: group != temporaryGroup}} },
+		Step: func(state, input, _ any) []any { return state.(groupState).listSuccessors(input.(*operation)) },
+		Equal: func(first, second any) bool {
+			a, b := first.(groupState), second.(groupState)
+			return a.hasSameContents(b) && slices.Equal(a.pending, b.pending)
+		},
+	}
+	return model.ToModel()
+}
+
+func (s groupState) hasSameContents(other groupState) bool {
+	return s.hasBucket == other.hasBucket && s.etags == other.etags
+}
+
+func (s groupState) meetsCondition(op *operation) bool {
+	current := s.etags[op.key.index]
+	return (op.ifMatch == "" || op.ifMatch == current) && (!op.ifAbsent || current == absent)
+}
+
+// applyOperation returns the state after op has taken effect, and whether it may.
+func (s groupState) applyOperation(op *operation) (next groupState, isAllowed bool) {
+	next = s
+	isEmpty := s.etags == [keysPerGroup]string{}
+	switch op.kind {
+	case readObject:
+		return next, s.etags[op.key.index] == op.etag
+	case listPrefix:
+		return next, !isEmpty
+	case writeObject:
+		next.etags[op.key.index], isAllowed = op.etag, s.meetsCondition(op) && (s.hasBucket || op.etag == absent)
+	default:
+		next.hasBucket = op.kind == createBucket
+		isAllowed = next.hasBucket || s.hasBucket && isEmpty
+	}
+	next.pending = slices.DeleteFunc(slices.Clone(s.pending), func(older *operation) bool { return older == op || op.excludes(older) })
+	return next, isAllowed
+}
+
+// excludes reports whether op is an acknowledged write that older must not overwrite.
+func (op *operation) excludes(older *operation) bool {
+	return op.outcome == succeeded && op.kind == writeObject && older.kind == writeObject && op.key == older.key &&
+		op.call.elapsed > older.response.elapsed+abandonedWriteLifetime
+}
+
+// explainOutcome returns the state after op, and whether its known outcome is correct in s.
+func (s groupState) explainOutcome(op *operation) (next groupState, isCorrect bool) {
+	switch op.outcome {
+	case preconditionFailed:
+		return s, !s.meetsCondition(op)
+	case noSuchKey:
+		return s, s.etags[op.key.index] == absent
+	case noSuchBucket:
+		return s, !s.hasBucket
+	default:
+		return s.applyOperation(op)
+	}
+}
+
+// listSuccessors explains op with as few pending operations as possible. Applying one
+// earlier than necessary cannot be observed, and leaves fewer explanations for later.
+func (s groupState) listSuccessors(op *operation) (successors []any) {
+	if op.outcome == unknown {
+		s.pending = append(slices.Clip(s.pending), op)
+		return []any{s}
+	}
+	// The longest useful sequence deletes every key and then the bucket.
+	for states, length := []groupState{s}, 0; ; length++ {
+		for _, state := range states {
+			if next, isCorrect := state.explainOutcome(op); isCorrect {
+				successors = append(successors, next)
+			}
+		}
+		if len(successors) > 0 || length > keysPerGroup {
+			return successors
+		}
+		states = applyOnePending(states)
+	}
+}
+
+// applyOnePending returns the states that one pending operation produces from one of states.
+func applyOnePending(states []groupState) (successors []groupState) {
+	for _, state := range states {
+		for _, op := range state.pending {
+			if next, isAllowed := state.applyOperation(op); isAllowed && !next.hasSameContents(state) &&
+				!slices.ContainsFunc(state.pending, op.outlivesEquivalent) {
+				successors = append(successors, next)
+			}
+		}
+	}
+	return successors
+}
+
+// outlivesEquivalent reports whether other has the effect of op and is excluded sooner, so that it should apply first.
+func (op *operation) outlivesEquivalent(other *operation) bool {
+	retimed := *op
+	retimed.call, retimed.response = other.call, other.response
+	return retimed == *other && other.response.sequence < op.response.sequence
+}
