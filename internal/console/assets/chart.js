@@ -64,6 +64,7 @@ export class Chart {
       this.#addShape("text", { x: scaleX(time), y: height - 4, "text-anchor": "middle" }, formatTime(new Date(time * 1000)).slice(0, 5));
     }
     for (const [name, values] of Object.entries(this.#series)) {
+      if (!values.some(Boolean)) continue;
       // "h0" renders an isolated value as a dot.
       const commands = values.map((value, index) => value === null ? "" :
         `${index === 0 || values[index - 1] === null ? "M" : "L"}${scaleX(times[index])},${scaleY(value)}h0`);
