@@ -11,8 +11,9 @@
 #   SKERRY          binary to use; by default `start` builds the working tree
 #   SERVER_FLAGS    additional flags for each server
 #   PHASE_SECONDS   fault: length of the healthy and of the fault window (30)
-#   PAUSED_SERVER   fault: index of the paused server (1)
-#   WIPED_SERVER    fault: index of the server whose disk0 is replaced (2)
+#   PAUSED_SERVER   fault: index of the paused server (1), or "holder" for the
+#                   lock holder of the hottest pipeline manifest
+#   WIPED_SERVER    fault: index of the server whose disk0 is replaced (the next one)
 set -euo pipefail
 
 readonly READY_TIMEOUT_SECONDS=120 EXIT_TIMEOUT_SECONDS=60 WARM_UP_SECONDS=5 RECOVERY_SECONDS=10
@@ -150,9 +151,12 @@ replace_disk() {
 }
 
 run_fault_test() {
-  local phase=${PHASE_SECONDS:-30} pids start_at
+  local phase=${PHASE_SECONDS:-30} paused=${PAUSED_SERVER:-1} pids start_at
+  if [[ $paused == holder ]]; then
+    paused=$("$skerry" locate --config "$config_file" --json skerry-bench/bench/pipeline-manifests/000000 | jq -er '.holder | ltrimstr("server")')
+  fi
   mapfile -t pids <"$directory/pids"
-  paused_pid=${pids[${PAUSED_SERVER:-1}]}
+  paused_pid=${pids[paused]}
   start_at=$(($(date +%s) + 3))
   exec_bench "$@" --phase run --start-at $start_at --warm-up ${WARM_UP_SECONDS}s \
     --duration $((2 * phase + RECOVERY_SECONDS))s --window "healthy=0s-${phase}s" --window "fault=${phase}s-$((2 * phase))s" \
@@ -163,7 +167,7 @@ run_fault_test() {
   sleep_until $((start_at + WARM_UP_SECONDS + phase))
   kill -0 $bench_pid 2>/dev/null || exit_with_error "skerry bench exited before the fault"
   kill -STOP "$paused_pid"
-  replace_disk "${WIPED_SERVER:-2}"
+  replace_disk "${WIPED_SERVER:-$(((paused + 1) % server_count))}"
   sleep_until $((start_at + WARM_UP_SECONDS + 2 * phase))
   kill -CONT "$paused_pid"
   [[ $product == minio ]] || "$skerry" status --config "$config_file" >&2

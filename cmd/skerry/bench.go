@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -83,6 +84,9 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	debug.SetGCPercent(benchGCPercent)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(bench.EstimateThreadCount(options, runtime.GOMAXPROCS(0)))
+	}
 	report, err := bench.Run(ctx, options, os.Stderr)
 	if err != nil || c.Phase == bench.PhaseLoad {
 		return err

@@ -17,11 +17,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"skerry/internal/sigv4"
 )
 
 const (
-	readBufferSize = 32 << 10
+	// readBufferSize lets one read return a header and a body of 64 KiB.
+	readBufferSize = 72 << 10
 	// A body up to maxCoalescedBytes is sent in one write with its header.
 	maxCoalescedBytes = 64 << 10
 	maxDrainedBytes   = 64 << 10
@@ -49,7 +52,20 @@ type target struct {
 	options  *Options
 	balancer *balancer
 	signer   *sigv4.Signer
-	scratch  sync.Pool // of *[segmentSize]byte
+	// A client holds buffers only while it is writing or reading, so a few
+	// buffers, which stay in the CPU cache, serve thousands of clients.
+	requestBuffers, responseBuffers sync.Pool
+}
+
+type requestBuffers struct {
+	message []byte
+	signed  http.Request
+}
+
+type responseBuffers struct {
+	reader  *bufio.Reader
+	request http.Request // tells http.ReadResponse the method
+	scratch []byte
 }
 
 func newTarget(options *Options) (*target, error) {
@@ -59,7 +75,12 @@ func newTarget(options *Options) (*target, error) {
 	}
 	return &target{
 		options: options, balancer: b, signer: sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region),
-		scratch: sync.Pool{New: func() any { return new([segmentSize]byte) }},
+		requestBuffers: sync.Pool{New: func() any {
+			return &requestBuffers{signed: http.Request{URL: &url.URL{}, Header: http.Header{}}}
+		}},
+		responseBuffers: sync.Pool{New: func() any {
+			return &responseBuffers{reader: bufio.NewReaderSize(nil, readBufferSize), scratch: make([]byte, segmentSize)}
+		}},
 	}, nil
 }
 
@@ -81,9 +102,6 @@ type client struct {
 	outcome outcome
 
 	failedEndpoint *endpoint // of the previous attempt, if that failed
-	reader         *bufio.Reader
-	message        []byte
-	signed         http.Request
 }
 
 // responseHandler verifies a response. It may use scratch until it returns.
@@ -92,9 +110,7 @@ type responseHandler func(response *http.Response, scratch []byte) error
 func (t *target) newClient(stream uint64) *client {
 	return &client{
 		target: t,
-		random: rand.New(rand.NewPCG(t.options.Seed, uint64(t.options.ProcessIndex)<<32|stream)),
-		reader: bufio.NewReaderSize(nil, readBufferSize),
-		signed: http.Request{URL: &url.URL{}, Header: http.Header{}},
+		random: rand.New(rand.NewPCG(t.options.Seed, xxh3.HashSeed(nil, uint64(t.options.ProcessIndex)<<48|stream))),
 	}
 }
 
@@ -129,22 +145,23 @@ func (c *client) send(r *request, handle responseHandler) error {
 	if os.IsTimeout(err) && e.isEjected.Load() && e.ejectionCount.Load() == ejectionCount+1 && c.balancer.isMostlyAvailable() {
 		c.outcome.isCaught = true
 	}
-	return fmt.Errorf("%s %s%s: %w", r.method, e.url, c.signed.URL.RequestURI(), err)
+	return fmt.Errorf("%s %s key=%q query=%q: %w", r.method, e.url, r.key, r.query, err)
 }
 
 func (c *client) exchange(e *endpoint, r *request, handle responseHandler) error {
-	remainingBody := c.encodeRequest(e, r)
 	conn, err := e.acquireConnection(c.options.Timeout)
 	if err != nil {
 		return err
 	}
-	_, writeErr := conn.socket.Write(c.message)
-	if writeErr == nil {
-		writeErr = conn.writeSlices(remainingBody)
-	}
-	// A server may answer with an error and close before it has read the body.
-	c.reader.Reset(conn)
-	response, err := http.ReadResponse(c.reader, &c.signed)
+	writeErr := conn.writeAndAwaitReply(func() error { return c.writeRequest(conn, e.host, r) })
+
+	// A server may answer with an error and close before it has read the body,
+	// so there may be a response despite writeErr.
+	buffers := c.responseBuffers.Get().(*responseBuffers)
+	defer c.responseBuffers.Put(buffers)
+	buffers.reader.Reset(conn)
+	buffers.request.Method = r.method
+	response, err := http.ReadResponse(buffers.reader, &buffers.request)
 	if err != nil {
 		e.releaseConnection(conn, false)
 		if !os.IsTimeout(err) {
@@ -155,9 +172,7 @@ func (c *client) exchange(e *endpoint, r *request, handle responseHandler) error
 	if response.StatusCode < http.StatusInternalServerError {
 		e.responseCount.Add(1)
 	}
-	scratch := c.scratch.Get().(*[segmentSize]byte)
-	err = handle(response, scratch[:])
-	c.scratch.Put(scratch)
+	err = handle(response, buffers.scratch)
 	conn.trustedUntil = time.Time{}
 	// MinIO closes a connection unannounced after it rejects a request with a body.
 	if len(r.body) == 0 || response.StatusCode == http.StatusOK {
@@ -169,11 +184,11 @@ func (c *client) exchange(e *endpoint, r *request, handle responseHandler) error
 	return err
 }
 
-// encodeRequest signs r and serializes it into c.message. It returns the body
-// if that is too large to be included.
-func (c *client) encodeRequest(e *endpoint, r *request) (remainingBody [][]byte) {
-	signed := &c.signed
-	signed.Method, signed.Host, signed.URL.RawQuery = r.method, e.host, r.query
+func (c *client) writeRequest(conn *connection, host string, r *request) error {
+	buffers := c.requestBuffers.Get().(*requestBuffers)
+	defer c.requestBuffers.Put(buffers)
+	signed := &buffers.signed
+	signed.Method, signed.Host, signed.URL.RawQuery = r.method, host, r.query
 	if r.key == "" {
 		signed.URL.Path = "/" + c.options.Bucket
 	} else {
@@ -185,7 +200,7 @@ func (c *client) encodeRequest(e *endpoint, r *request) (remainingBody [][]byte)
 	}
 	c.signer.Sign(signed, c.hashPayload(r.body))
 
-	b := appendStrings(c.message[:0], r.method, " ", signed.URL.RequestURI(), " HTTP/1.1\r\nHost: ", e.host, "\r\n")
+	b := appendStrings(buffers.message[:0], r.method, " ", signed.URL.RequestURI(), " HTTP/1.1\r\nHost: ", host, "\r\n")
 	for name, values := range signed.Header {
 		b = appendStrings(b, name, ": ", values[0], "\r\n")
 	}
@@ -196,14 +211,15 @@ func (c *client) encodeRequest(e *endpoint, r *request) (remainingBody [][]byte)
 	if r.method == http.MethodPut || r.method == http.MethodPost {
 		b = appendStrings(b, "Content-Length: ", strconv.Itoa(bodySize), "\r\n")
 	}
-	c.message = append(b, "\r\n"...)
+	buffers.message = append(b, "\r\n"...)
 	if bodySize > maxCoalescedBytes {
-		return r.body
+		return conn.writeSlices(append([][]byte{buffers.message}, r.body...))
 	}
 	for _, slice := range r.body {
-		c.message = append(c.message, slice...)
+		buffers.message = append(buffers.message, slice...)
 	}
-	return nil
+	_, err := conn.socket.Write(buffers.message)
+	return err
 }
 
 func (c *client) hashPayload(body [][]byte) string {

@@ -47,7 +47,8 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, maxIdleCount int) (*endpo
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
 	}
 	if parsed.Scheme == "https" {
-		e.tls = cmp.Or(tlsConfig, &tls.Config{})
+		e.tls = cmp.Or(tlsConfig, &tls.Config{}).Clone()
+		e.tls.ServerName = parsed.Hostname()
 	}
 	return e, nil
 }
@@ -61,20 +62,33 @@ func (e *endpoint) acquireConnection(timeout time.Duration) (*connection, error)
 		c = e.takeIdleConnection()
 	}
 	if c == nil {
-		dialer := &net.Dialer{Deadline: deadline, KeepAlive: -1}
-		c = &connection{}
 		var err error
-		if e.tls == nil {
-			c.socket, err = dialer.Dial("tcp", e.address)
-		} else {
-			c.socket, err = tls.DialWithDialer(dialer, "tcp", e.address, e.tls)
-		}
-		if err != nil {
+		if c, err = e.dialConnection(deadline); err != nil {
 			return nil, err
 		}
 	}
 	c.timeout = timeout
 	c.setDeadline(deadline)
+	return c, nil
+}
+
+func (e *endpoint) dialConnection(deadline time.Time) (*connection, error) {
+	socket, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", e.address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{socket: socket}
+	c.rawSocket, err = socket.(*net.TCPConn).SyscallConn()
+	if err == nil && e.tls != nil {
+		tlsSocket := tls.Client(socket, e.tls)
+		c.socket = tlsSocket
+		c.setDeadline(deadline)
+		err = tlsSocket.Handshake()
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
 	return c, nil
 }
 
@@ -114,6 +128,7 @@ func (e *endpoint) closeIdleConnections() {
 // connection is a socket whose deadline is renewed by progress.
 type connection struct {
 	socket        net.Conn
+	rawSocket     syscall.RawConn
 	timeout       time.Duration
 	progressBytes int64
 	// After trustedUntil, reuse costs a system call to check the socket.
@@ -123,16 +138,8 @@ type connection struct {
 // isClosedByServer reports whether the idle socket has reached EOF or has
 // unsolicited data, such as a TLS close notification.
 func (c *connection) isClosedByServer() bool {
-	socket := c.socket
-	if tlsSocket, isTLS := socket.(*tls.Conn); isTLS {
-		socket = tlsSocket.NetConn()
-	}
-	rawSocket, err := socket.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return true
-	}
 	var peekErr error
-	err = rawSocket.Control(func(descriptor uintptr) {
+	err := c.rawSocket.Control(func(descriptor uintptr) {
 		_, _, peekErr = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	})
 	return err != nil || !errors.Is(peekErr, syscall.EAGAIN)
@@ -155,9 +162,26 @@ func (c *connection) Read(b []byte) (int, error) {
 	return count, err
 }
 
+// writeAndAwaitReply calls write and waits until the socket is readable, without
+// the read that would fail with EAGAIN. RawConn.Read discards earlier readiness
+// events, so write must run inside it.
+func (c *connection) writeAndAwaitReply(write func() error) error {
+	var writeErr error
+	isWritten := false
+	waitErr := c.rawSocket.Read(func(uintptr) (isDone bool) {
+		if isWritten {
+			return true
+		}
+		writeErr, isWritten = write(), true
+		return writeErr != nil
+	})
+	return cmp.Or(writeErr, waitErr)
+}
+
+// writeSlices modifies data.
 func (c *connection) writeSlices(data [][]byte) error {
 	for batch := range slices.Chunk(data, deadlineRenewalBytes/segmentSize) {
-		buffers := net.Buffers(slices.Clone(batch)) // WriteTo modifies its receiver.
+		buffers := net.Buffers(batch)
 		count, err := buffers.WriteTo(c.socket)
 		if err != nil {
 			return err

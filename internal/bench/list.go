@@ -42,7 +42,7 @@ func (s *objectSet) listPage(c *client, query url.Values, maxKeys int, verify fu
 			err = verify(&page, startedAt)
 		}
 		if err != nil {
-			return fmt.Errorf("LIST prefix=%q from %s: %w", query.Get("prefix"), c.signed.Host, err)
+			return fmt.Errorf("LIST prefix=%q: %w", query.Get("prefix"), err)
 		}
 		return nil
 	})

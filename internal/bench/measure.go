@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/worker"
 )
 
 // measurement is the timed part of a run: the warm-up and Options.Duration.
@@ -50,10 +52,12 @@ func (r *runner) measureWorkload(ctx context.Context) (*Report, error) {
 	}
 	stopCPU()
 
+	r.recorder.flushSamples()
 	report := r.recorder.report
 	if ctx.Err() != nil {
 		report.truncateWindows(max(0, time.Since(start).Seconds()))
 	}
+	report.RunID = r.runID
 	report.CPU = <-cpuUsage
 	report.HottestManifest = r.findHottestManifest()
 	report.ReplacedVersions = r.manifests.replacedVersions
@@ -81,11 +85,11 @@ func (m *measurement) runClosedLoop(ctx context.Context) {
 // runOpenLoop starts operations as a Poisson process, regardless of answers. At
 // Options.MaxInFlight it falls behind, and the delay counts as latency.
 func (m *measurement) runOpenLoop(ctx context.Context) {
-	var clients sync.WaitGroup
-	scheduledTimes := make(chan time.Time)
+	var workers worker.Pool
+	defer workers.Close()
+	inFlight := make(chan struct{}, m.options.MaxInFlight)
 	random := m.createClient().random
 	meanInterval := float64(time.Second) * float64(m.options.ProcessCount) / m.options.Rate
-	clientCount := 0
 	for scheduled := m.warmUpStart; ctx.Err() == nil; {
 		scheduled = scheduled.Add(time.Duration(random.ExpFloat64() * meanInterval))
 		if !scheduled.Before(m.end) {
@@ -94,27 +98,13 @@ func (m *measurement) runOpenLoop(ctx context.Context) {
 		if delay := time.Until(scheduled); delay > 0 && !sleep(ctx, delay) {
 			break
 		}
-		select {
-		case scheduledTimes <- scheduled:
-			continue
-		default:
-		}
-		if clientCount == m.options.MaxInFlight {
-			scheduledTimes <- scheduled
-			continue
-		}
-		clientCount++
-		first := scheduled
-		clients.Go(func() {
-			c := m.createClient()
-			m.performOperation(c, first)
-			for next := range scheduledTimes {
-				m.performOperation(c, next)
-			}
+		inFlight <- struct{}{}
+		c := m.createClient()
+		workers.Go(func() {
+			m.performOperation(c, scheduled)
+			<-inFlight
 		})
 	}
-	close(scheduledTimes)
-	clients.Wait()
 }
 
 func (m *measurement) performOperation(c *client, scheduled time.Time) {

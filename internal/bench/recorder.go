@@ -9,7 +9,9 @@ import (
 
 const (
 	maxErrorCauses = 50
-	noSet          = -1
+	// Samples are applied in batches, which saves cache misses in the histograms.
+	sampleBatchSize = 512
+	noSet           = -1
 )
 
 // sample is a completed operation.
@@ -26,6 +28,9 @@ type sample struct {
 type recorder struct {
 	options *Options
 	start   time.Time
+
+	pendingMutex sync.Mutex
+	pending      []*sample
 
 	mutex  sync.Mutex
 	report *Report
@@ -48,23 +53,43 @@ func newRecorder(options *Options, start time.Time) *recorder {
 	return &recorder{options: options, start: start, report: report}
 }
 
-// recordSample counts errors and wrong answers during the warm-up too.
 func (r *recorder) recordSample(s *sample) {
+	r.pendingMutex.Lock()
+	r.pending = append(r.pending, s)
+	isFull := len(r.pending) == sampleBatchSize
+	r.pendingMutex.Unlock()
+	if isFull {
+		r.flushSamples()
+	}
+}
+
+func (r *recorder) flushSamples() {
+	r.pendingMutex.Lock()
+	batch := r.pending
+	r.pending = make([]*sample, 0, sampleBatchSize)
+	r.pendingMutex.Unlock()
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range batch {
+		r.applySample(s)
+	}
+}
+
+// applySample counts errors and wrong answers during the warm-up too.
+func (r *recorder) applySample(s *sample) {
 	set := noSet
 	if r.options.LocateSet != nil && s.key != "" {
 		set = r.options.LocateSet(r.options.Bucket, s.key)
 	}
 	startSeconds := s.scheduled.Sub(r.start).Seconds()
 	endSeconds := startSeconds + s.latency.Seconds()
-
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for _, err := range s.retriedErrors {
-		r.recordError(err)
+		r.recordError(err, endSeconds)
 	}
 	latency := s.latency
 	if s.err != nil {
-		r.recordError(s.err)
+		r.recordError(s.err, endSeconds)
 		latency = max(latency, r.options.Timeout) // Fast failures must not improve percentiles.
 	}
 	if startSeconds >= 0 && r.options.Rate > 0 {
@@ -121,13 +146,13 @@ func (r *recorder) recordAudit(err error) {
 	r.report.AuditedKeys++
 	if err != nil {
 		r.report.AuditFailures++
-		r.recordError(fmt.Errorf("audit: %w", err))
+		r.recordError(fmt.Errorf("audit: %w", err), time.Since(r.start).Seconds())
 	}
 }
 
-func (r *recorder) recordError(err error) {
+func (r *recorder) recordError(err error, seconds float64) {
 	if errors.Is(err, ErrWrongAnswer) {
-		r.report.addWrongAnswers(1, fmt.Sprintf("at %.3f s: %v", time.Since(r.start).Seconds(), err))
+		r.report.addWrongAnswers(1, fmt.Sprintf("at %.3f s: %v", seconds, err))
 		return
 	}
 	cause := describeCause(err)

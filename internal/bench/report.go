@@ -17,6 +17,8 @@ type Report struct {
 	FormatVersion int    `json:"format_version"`
 	Workload      string `json:"workload"`
 	Seed          uint64 `json:"seed"`
+	// RunID is the same in the processes that share Options.StartTime.
+	RunID uint32 `json:"run_id"`
 	// StartTime is the end of the warm-up, from which all offsets count.
 	StartTime      time.Time `json:"start_time"`
 	OfferedRate    float64   `json:"offered_rate,omitempty"`
@@ -78,7 +80,7 @@ func Merge(reports []*Report) (*Report, error) {
 	}
 	first := reports[0]
 	merged := &Report{
-		FormatVersion: reportFormatVersion, Workload: first.Workload, Seed: first.Seed, StartTime: first.StartTime,
+		FormatVersion: reportFormatVersion, Workload: first.Workload, Seed: first.Seed, RunID: first.RunID, StartTime: first.StartTime,
 		ProcessCount: first.ProcessCount, HottestManifest: first.HottestManifest,
 		Total: Window{Name: first.Total.Name}, Errors: map[string]int64{},
 	}
@@ -106,8 +108,8 @@ func (r *Report) checkCompatibility(other *Report) error {
 	if other.FormatVersion != reportFormatVersion {
 		return fmt.Errorf("format_version=%d, expected %d", other.FormatVersion, reportFormatVersion)
 	}
-	if other.Workload != r.Workload || !other.StartTime.Equal(r.StartTime) {
-		return fmt.Errorf("workload=%q and start_time=%v, expected %q and %v", other.Workload, other.StartTime, r.Workload, r.StartTime)
+	if other.Workload != r.Workload || other.RunID != r.RunID {
+		return fmt.Errorf("workload=%q and run_id=%d, expected %q and %d", other.Workload, other.RunID, r.Workload, r.RunID)
 	}
 	if !slices.EqualFunc(r.Windows, other.Windows, func(a, b Window) bool { return a.Name == b.Name && a.StartSeconds == b.StartSeconds }) {
 		return errors.New("windows differ from those of the first report")

@@ -38,6 +38,7 @@ func TestRecorderAssignsSamplesToWindowsAndSets(t *testing.T) {
 	record("a", -time.Second, time.Millisecond, newWrongAnswer("during the warm-up"))
 	record("a", time.Second, 1500*time.Millisecond, nil)
 	record("ab", 3*time.Second, time.Millisecond, errors.New("refused"))
+	r.flushSamples()
 	r.report.computeSummaries()
 
 	healthy, fault := r.report.Windows[0], r.report.Windows[1]
@@ -73,7 +74,7 @@ func TestMergeChecksAcrossProcesses(t *testing.T) {
 func TestMergeRejectsIncompatibleReports(t *testing.T) {
 	for expected, modify := range map[string]func(r *Report){
 		"format_version=2": func(r *Report) { r.FormatVersion = 2 },
-		"start_time":       func(r *Report) { r.StartTime = time.Now() },
+		"run_id=1":         func(r *Report) { r.RunID = 1 },
 		"windows differ":   func(r *Report) { r.Windows = []Window{{Name: "fault"}} },
 		"appears twice":    func(r *Report) { r.ProcessIndexes = []int{0} },
 	} {

@@ -28,6 +28,7 @@ type runner struct {
 	*target
 	workload *workload
 	progress io.Writer
+	runID    uint32
 
 	objects, files     *objectSet
 	manifests          *manifestSet
@@ -49,13 +50,17 @@ func Run(ctx context.Context, options Options, progress io.Writer) (*Report, err
 	if err != nil {
 		return nil, err
 	}
+	return r.runPhases(ctx)
+}
+
+func (r *runner) runPhases(ctx context.Context) (*Report, error) {
 	defer r.balancer.close()
-	if options.Phase != PhaseRun {
+	if r.options.Phase != PhaseRun {
 		if err := r.loadDataSet(ctx); err != nil {
 			return nil, fmt.Errorf("load the data set: %w", err)
 		}
 	}
-	if options.Phase == PhaseLoad {
+	if r.options.Phase == PhaseLoad {
 		return nil, nil
 	}
 	initialCounter, err := r.prepareRun(ctx)
@@ -92,7 +97,7 @@ func newRunner(options *Options, progress io.Writer) (*runner, error) {
 
 	var objectCount, fileCount, manifestCount int
 	fileSizes, manifestSizes := options.Sizes, options.Sizes
-	r := &runner{workload: w, progress: progress}
+	r := &runner{workload: w, progress: progress, runID: writer.run}
 	switch w.dataSet {
 	case pipelineKeys:
 		objectCount, fileCount, manifestCount = options.KeyCount, options.FileCount, options.ManifestCount

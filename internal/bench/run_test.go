@@ -213,13 +213,16 @@ func runProcesses(t *testing.T, options Options) *Report {
 	options.ProcessCount = 3
 	reports := make([]*Report, options.ProcessCount)
 	for _, options.Phase = range []Phase{PhaseLoad, PhaseRun} {
-		options.StartTime = time.Now().Add(2 * time.Second)
+		options.StartTime = time.Now()
 		var group errgroup.Group
 		for index := range reports {
 			processOptions := options
 			processOptions.ProcessIndex = index
+			r, err := newRunner(&processOptions, io.Discard)
+			require.NoError(t, err)
+			processOptions.StartTime = time.Time{} // The run ID is now shared; start at once.
 			group.Go(func() (err error) {
-				reports[index], err = Run(t.Context(), processOptions, io.Discard)
+				reports[index], err = r.runPhases(t.Context())
 				return err
 			})
 		}

@@ -113,6 +113,29 @@ func findWorkload(name string) (*workload, error) {
 	return nil, fmt.Errorf("unknown workload %q: expected one of %s", name, strings.Join(ListWorkloadNames(), ", "))
 }
 
+// EstimateThreadCount returns a GOMAXPROCS value, up to availableCount, with
+// enough headroom for the load. Surplus threads cost CPU for wake-ups, which
+// servers on the same host then lack (journal/bench-generator.md).
+func EstimateThreadCount(options Options, availableCount int) int {
+	const (
+		operationsPerThread   = 8000
+		spareThreadCount      = 3
+		closedLoopThreadCount = 10
+	)
+	w, err := findWorkload(options.Workload)
+	if err != nil {
+		return availableCount // Run reports the error.
+	}
+	options.applyDefaults(w)
+	switch {
+	case options.Sizes.max > maxCoalescedBytes || strings.HasPrefix(w.name, "list"):
+		return availableCount // Copying or XML decoding dominates.
+	case options.Rate > 0:
+		return min(availableCount, spareThreadCount+int(options.Rate)/max(1, options.ProcessCount)/operationsPerThread)
+	}
+	return min(availableCount, closedLoopThreadCount)
+}
+
 func (r *runner) selectPopularObject(c *client) int {
 	return permuteIndex(r.objectPopularity.sampleIndex(c.random), r.objects.count, r.options.Seed)
 }
