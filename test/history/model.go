@@ -1,0 +1,93 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// MaxWriteDelay is how long after its client has disconnected a write may still
+// overtake a newer one: the lifetime of a write authorization, plus one second.
+const MaxWriteDelay = 4 * time.Second
+
+// register is the sequential specification of one key.
+type register struct {
+	etag string
+	// pending holds the Unknown writes that may still take effect. They are applied
+	// only when an observation requires it, which keeps the search polynomial in their number.
+	pending []*Operation
+}
+
+func newModel() porcupine.Model {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{register{}} },
+		Step: func(state, input, _ any) (successors []any) {
+			for _, next := range state.(register).listSuccessors(input.(*Operation)) {
+				successors = append(successors, next)
+			}
+			return successors
+		},
+		Equal: func(first, second any) bool {
+			a, b := first.(register), second.(register)
+			return a.etag == b.etag && slices.Equal(a.pending, b.pending)
+		},
+	}
+	return model.ToModel()
+}
+
+// listSuccessors returns the states in which op has its recorded outcome, after the fewest pending writes.
+func (r register) listSuccessors(op *Operation) []register {
+	if op.Outcome == Unknown {
+		r.pending = append(slices.Clip(r.pending), op)
+		return []register{r}
+	}
+	// The longest necessary sequence is a deletion and then a write with IfAbsent.
+	for pendingCount := range 3 {
+		if successors := r.explainOutcome(op, pendingCount); len(successors) > 0 {
+			return successors
+		}
+	}
+	return nil
+}
+
+// explainOutcome applies every sequence of pendingCount pending writes, and then op.
+func (r register) explainOutcome(op *Operation, pendingCount int) (successors []register) {
+	switch {
+	case pendingCount > 0:
+		for _, write := range r.pending {
+			if write.isMetBy(r.etag) && write.ETag != r.etag {
+				successors = append(successors, r.applyWrite(write).explainOutcome(op, pendingCount-1)...)
+			}
+		}
+		return successors
+	case !r.permitsOutcome(op):
+		return nil
+	case op.IsWrite() && op.Outcome == Succeeded:
+		return []register{r.applyWrite(op)}
+	default:
+		return []register{r}
+	}
+}
+
+func (r register) permitsOutcome(op *Operation) bool {
+	switch {
+	case op.Outcome == NotFound:
+		return r.etag == absent
+	case op.Outcome == PreconditionFailed:
+		return !op.isMetBy(r.etag)
+	case op.IsWrite():
+		return op.isMetBy(r.etag)
+	default:
+		return op.ETag == r.etag
+	}
+}
+
+// applyWrite also drops the pending writes that can no longer take effect. An
+// ETag never recurs, so that includes those that are conditional on the current one.
+func (r register) applyWrite(write *Operation) register {
+	return register{etag: write.ETag, pending: slices.DeleteFunc(slices.Clone(r.pending), func(older *Operation) bool {
+		isExpired := write.Outcome == Succeeded && write.Call > older.Return+MaxWriteDelay
+		return older == write || isExpired || older.IfMatch != "" && older.IfMatch != write.ETag
+	})}
+}

@@ -1,0 +1,135 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing/iotest"
+	"time"
+
+	"skerry/internal/sigv4"
+)
+
+var errTruncatedUpload = errors.New("the client disconnected during the upload")
+
+// Interruption makes a client disconnect early. The zero value does not.
+type Interruption struct {
+	// TruncatesBody disconnects after half of the body.
+	TruncatesBody bool
+	// ResponseTimeout, if positive, disconnects that long after the request was sent.
+	ResponseTimeout time.Duration
+}
+
+type request struct {
+	server int
+	method string
+	key    string // "" addresses the bucket
+	query  url.Values
+	header http.Header
+	body   []byte
+	Interruption
+}
+
+type response struct {
+	outcome       Outcome
+	status        int
+	header        http.Header
+	contentLength int
+	body          []byte
+	err           error
+	endTime       time.Time
+}
+
+func quoteETag(etag string) string   { return `"` + etag + `"` }
+func unquoteETag(etag string) string { return strings.Trim(etag, `"`) }
+
+// sendRequest makes one attempt. It reports a response that no fault justifies as a violation.
+func (r *Recorder) sendRequest(q request) response {
+	ctx, cancel := context.WithTimeout(context.Background(), r.options.Timeout)
+	defer cancel()
+	var wasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
+	if q.ResponseTimeout > 0 {
+		trace.WroteRequest = func(httptrace.WroteRequestInfo) { time.AfterFunc(q.ResponseTimeout, cancel) }
+	}
+	reply, err := r.exchangeHeaders(httptrace.WithClientTrace(ctx, trace), q)
+	if err != nil {
+		answer := response{outcome: Unknown, err: err, endTime: time.Now()}
+		if q.TruncatesBody || !wasConnected.Load() {
+			answer.outcome = Failed
+		}
+		return answer
+	}
+	defer reply.Body.Close()
+	answer := response{status: reply.StatusCode, header: reply.Header, contentLength: int(reply.ContentLength), endTime: time.Now()}
+	answer.body, answer.err = io.ReadAll(reply.Body)
+	if !answer.classifyOutcome() {
+		r.reportViolation("unexpected response at %.6f: server=%d %s key=%q query=%q: %v",
+			answer.endTime.Sub(r.StartTime).Seconds(), q.server, q.method, q.key, q.query.Encode(), answer.err)
+	}
+	return answer
+}
+
+func (r *Recorder) exchangeHeaders(ctx context.Context, q request) (*http.Response, error) {
+	target := r.options.Endpoints[q.server] + "/" + r.options.Bucket
+	if q.key != "" {
+		target += "/" + string(sigv4.AppendEscaped(nil, r.options.Prefix+q.key, true))
+	}
+	var body io.Reader = bytes.NewReader(q.body)
+	if q.TruncatesBody {
+		body = io.MultiReader(bytes.NewReader(q.body[:len(q.body)/2]), iotest.ErrReader(errTruncatedUpload))
+	}
+	message, err := http.NewRequestWithContext(ctx, q.method, target, body)
+	if err != nil {
+		return nil, err
+	}
+	message.URL.RawQuery, message.ContentLength = q.query.Encode(), int64(len(q.body))
+	maps.Copy(message.Header, q.header)
+	// Without a payload hash, only the server's own length check rejects a truncated upload.
+	r.signer.Sign(message, sigv4.UnsignedPayload)
+	return r.transport.RoundTrip(message)
+}
+
+// classifyOutcome sets outcome and err from the status, and reports whether the status is permitted.
+func (a *response) classifyOutcome() (isPermitted bool) {
+	if a.status < http.StatusMultipleChoices {
+		a.outcome = Succeeded
+		return true
+	}
+	var failure struct{ Code, Message string }
+	_ = xml.Unmarshal(a.body, &failure) // The body is empty after HEAD, and may be truncated.
+	switch {
+	case a.status == http.StatusNotFound && (failure.Code == "NoSuchKey" || failure.Code == ""):
+		a.outcome = NotFound
+	case a.status == http.StatusPreconditionFailed:
+		a.outcome = PreconditionFailed
+	default:
+		a.outcome, a.err = Unknown, fmt.Errorf("status=%d code=%s: %s", a.status, failure.Code, failure.Message)
+		return a.status == http.StatusServiceUnavailable || a.status == http.StatusInsufficientStorage ||
+			a.status == http.StatusRequestedRangeNotSatisfiable || failure.Code == "RequestTimeout"
+	}
+	return true
+}
+
+// decodeResponse decodes the XML body of a successful response, and otherwise changes the outcome to Failed.
+func decodeResponse[Result any](answer *response) (result Result, ok bool) {
+	if answer.err == nil && answer.outcome != Succeeded {
+		answer.err = fmt.Errorf("status=%d", answer.status)
+	}
+	if answer.err == nil {
+		answer.err = xml.Unmarshal(answer.body, &result)
+	}
+	if answer.err != nil {
+		answer.outcome = Failed
+	}
+	return result, answer.err == nil
+}
