@@ -71,7 +71,7 @@ func (s *Service) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holder
 			shard.floors[index] = floor | 1
 		}
 	})
-	set.View.ObserveToken(floor | 1)
+	set.View.Merge(quorum.Knowledge{TokenFloor: floor | 1})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tables = append(slices.Clone(s.tables), t)

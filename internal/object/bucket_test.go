@@ -1,7 +1,6 @@
 package object_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -93,12 +92,7 @@ func TestPutAndDeleteBucketNeverBothSucceed(t *testing.T) {
 			if results[1] == nil {
 				deletionCount++
 				require.NoError(f, f.writer.CreateBucket(f.ctx, bucket))
-				if errors.Is(results[0], record.ErrUnavailable) {
-					// The outcome is unknown, so the object may appear in the new bucket.
-					require.NoError(f, f.writer.DeleteObject(f.ctx, bucket, key, object.Condition{}))
-				} else {
-					require.ErrorIs(f, results[0], object.ErrNoSuchBucket)
-				}
+				require.ErrorIs(f, results[0], object.ErrNoSuchBucket)
 				f.requireAbsent(key)
 				continue
 			}

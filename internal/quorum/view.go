@@ -38,6 +38,7 @@ type Stamp struct {
 type Knowledge struct {
 	Incarnations [MaxDiskCount]Incarnation
 	PurgeFloor   uint64 // highest completed purge
+	TokenFloor uint64 // some disk has restarted and refuses tokens up to this one
 }
 
 // Append appends the encoding of k to b.
@@ -45,7 +46,7 @@ func (k *Knowledge) Append(b []byte) []byte {
 	for _, incarnation := range k.Incarnations {
 		b = wire.AppendUvarint(b, uint64(incarnation))
 	}
-	return wire.AppendUvarint(b, k.PurgeFloor)
+	return wire.AppendUvarint(wire.AppendUvarint(b, k.PurgeFloor), k.TokenFloor)
 }
 
 // ReadKnowledge decodes a value written by Knowledge.Append.
@@ -53,7 +54,7 @@ func ReadKnowledge(d *wire.Decoder) (k Knowledge) {
 	for position := range k.Incarnations {
 		k.Incarnations[position] = Incarnation(d.Uvarint())
 	}
-	k.PurgeFloor = d.Uvarint()
+	k.PurgeFloor, k.TokenFloor = d.Uvarint(), d.Uvarint()
 	return k
 }
 
@@ -89,6 +90,8 @@ func (v *View) Merge(other Knowledge) {
 	defer v.mergeMutex.Unlock()
 	current := v.Knowledge()
 	other.PurgeFloor = max(other.PurgeFloor, current.PurgeFloor)
+	other.TokenFloor = max(other.TokenFloor, current.TokenFloor)
+	v.ObserveToken(other.TokenFloor)
 	for position, incarnation := range current.Incarnations {
 		other.Incarnations[position] = max(other.Incarnations[position], incarnation)
 	}

@@ -133,7 +133,10 @@ func (k *keyState) unlockAndEnqueue(op *operation) {
 
 // isUsable reports whether held is worth trying. No answer depends on it: reads are validated and writes fenced.
 func (k *keyState) isUsable(held *heldLock) bool {
-	if held == nil || held.isBroken.Load() || held.purgeEpoch < k.set.View.Knowledge().PurgeFloor || time.Since(held.acquiredAt) > lock.MaxHoldTime {
+	if held == nil || held.isBroken.Load() || time.Since(held.acquiredAt) > lock.MaxHoldTime {
+		return false
+	}
+	if known := k.set.View.Knowledge(); held.purgeEpoch < known.PurgeFloor || held.token != 0 && held.token < known.TokenFloor {
 		return false
 	}
 	grantCount := held.grantors.Count()

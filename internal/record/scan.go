@@ -83,11 +83,12 @@ type scanRound struct {
 	round   quorum.Round
 	request []byte
 	merger  replica.ScanMerger
+	awaited quorum.Mask // disks that must reply, besides the minimum count
 }
 
 func (r *scanRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
 func (r *scanRound) ReadReply(position int, d *wire.Decoder)              { r.merger.Add(position, d) }
-func (r *scanRound) IsComplete(quorum.Mask) bool                          { return true }
+func (r *scanRound) IsComplete(accepted quorum.Mask) bool                 { return r.awaited&^accepted == 0 }
 
 // scanDisks merges one page from enough voting disks.
 func (s *Service) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (*replica.ScanMerger, quorum.Mask, error) {
@@ -98,6 +99,10 @@ func (s *Service) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (
 	plan := quorum.Plan{Class: transport.Small, Method: replica.MethodScan, Initial: diskCount, Minimum: diskCount, Latency: &s.latency.scan}
 	for retries := (route{service: s, set: scan.set}); ; {
 		r := &scanRound{request: scan.request.Append(nil)}
+		if isStrict && retries.failureCount == 0 {
+			// Also find an unacknowledged write on few disks, which cannot be settled once its scope stays closed.
+			r.awaited = scan.set.ResponsivePositions()
+		}
 		result := r.round.Run(scan.set, plan, r)
 		if result.Err == nil {
 			return &r.merger, result.Accepted, ctx.Err()
