@@ -56,6 +56,8 @@ type Operation struct {
 	Server int
 	// ETag is the version that was written or read, or "" for an absent key.
 	ETag string
+	// Size is the size of the whole object that has ETag.
+	Size int
 	Condition
 	Outcome Outcome
 	// Status is the HTTP status, or 0 if there was no response.

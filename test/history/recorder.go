@@ -81,6 +81,7 @@ func (r *Recorder) endOperation(op *Operation, answer response) *Operation {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	op.Size = r.contents[op.ETag].size
 	r.operations[op.Key] = append(r.operations[op.Key], op)
 	return op
 }

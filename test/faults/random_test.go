@@ -1,0 +1,265 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/admin"
+	"skerry/test/cluster"
+	"skerry/test/history"
+)
+
+var (
+	faultSeed     = flag.Uint64("faults.seed", 1, "seed of the faults and the workload in TestRandomFaults")
+	faultDuration = flag.Duration("faults.duration", 0, "minimum length of TestRandomFaults, which always injects each kind of fault")
+	requestRate   = flag.Float64("faults.rate", 150, "requests per second in TestRandomFaults")
+)
+
+// rapidReclamation makes sweeps, garbage collection and purges run during the faults.
+const rapidReclamation = "heal: {sweep_cycle: 2m, garbage_grace: 2s, tombstone_age: 10s, upload_expiry: 2m}\n"
+
+// The seed determines the faults and the requests, but not their interleaving.
+func TestRandomFaults(t *testing.T) {
+	f := startFixture(t, cluster.Options{ServerCount: *serverCount, DisksPerServer: 2, ExtraConfig: rapidReclamation}, 2*time.Second)
+	in := &injector{fixture: f, random: rand.New(rand.NewPCG(*faultSeed, 0)), parityCount: f.config.Topology.Geometry.ParityCount}
+	in.startClients()
+	hotKey := history.FormatSharedKey(0)
+	f.waitForWrites(hotKey, 5)
+	in.takeSnapshot()
+	for deadline, isFirstPass := time.Now().Add(*faultDuration), true; isFirstPass || time.Now().Before(deadline); isFirstPass = false {
+		faults := in.listFaults()
+		in.random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
+		for len(faults) > 0 {
+			faults = in.runRound(faults)
+			f.waitForWrites(hotKey, 1)
+		}
+		in.takeSnapshot()
+	}
+	in.restoreRedundancy()
+	f.readBack()
+	f.Kill(f.ListServers()...)
+	f.Start(in.random.Perm(*serverCount)[in.parityCount:]...)
+	f.readBack()
+}
+
+// injector keeps within the fault model: at most parityCount servers have lost data and not regained it.
+type injector struct {
+	*fixture
+	random           *rand.Rand
+	parityCount      int
+	damagedCount     int
+	needsSweep       bool
+	snapshotServer   int
+	stopClients      func()
+	clientsStartTime time.Time
+}
+
+type fault struct {
+	name        string
+	serverCount int
+	losesData   bool
+	// start returns the function that ends the fault.
+	start func(servers []int) (end func())
+}
+
+const rollbackName = "roll back"
+
+func (in *injector) listFaults() []fault {
+	return []fault{
+		{"kill", 1, false, in.killServers},
+		{"kill", in.parityCount, false, in.killServers},
+		{"kill", in.parityCount + 1, false, in.killServers},
+		{"kill", *serverCount, false, in.killServers},
+		{"terminate", 1, false, in.terminateServers},
+		{"pause", 1, false, in.pauseServers},
+		{"pause", in.parityCount, false, in.pauseServers},
+		{"stutter", in.parityCount, false, in.stutterServers},
+		{"replace disks", 1, true, in.replaceDisks},
+		{"corrupt", 1, true, in.corruptDisks},
+		{rollbackName, 1, true, in.restoreSnapshot},
+	}
+}
+
+// runRound overlaps up to three of faults, on different servers, and returns the others.
+func (in *injector) runRound(faults []fault) (remaining []fault) {
+	available := in.random.Perm(*serverCount)
+	var endFunctions []func()
+	for range min(1+in.random.IntN(3), len(faults)) {
+		next := faults[0]
+		servers := slices.Clone(available[:min(next.serverCount, len(available))])
+		if next.name == rollbackName {
+			servers = slices.DeleteFunc(slices.Clone(available), func(server int) bool { return server != in.snapshotServer })
+		}
+		exceedsModel := next.losesData && in.damagedCount == in.parityCount
+		if len(servers) < next.serverCount || exceedsModel && len(endFunctions) > 0 {
+			break
+		}
+		if exceedsModel {
+			in.restoreRedundancy()
+			in.startClients()
+		}
+		if next.losesData {
+			in.damagedCount++
+		}
+		in.logEvent(next.name, servers...)
+		endFunctions = append(endFunctions, next.start(servers))
+		faults, available = faults[1:], slices.DeleteFunc(available, func(server int) bool { return slices.Contains(servers, server) })
+		in.sleepUpTo(500 * time.Millisecond)
+	}
+	// The limits lie on both sides of failure detection, lease expiry and the disconnection of a silent peer.
+	in.sleepUpTo([]time.Duration{200 * time.Millisecond, 2 * time.Second, 2 * time.Second, 8 * time.Second}[in.random.IntN(4)])
+	for _, index := range in.random.Perm(len(endFunctions)) {
+		endFunctions[index]()
+		in.sleepUpTo(500 * time.Millisecond)
+	}
+	in.logEvent("end of round")
+	in.WaitUntilReady()
+	return faults
+}
+
+func (in *injector) logEvent(name string, servers ...int) {
+	in.Logf("%.3f: %s %v", time.Since(in.recorder.StartTime).Seconds(), name, servers)
+}
+
+func (in *injector) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(in.random.Int64N(int64(limit))))
+}
+
+func (in *injector) startClients() {
+	in.clientsStartTime = time.Now()
+	in.stopClients = in.startWorkload(history.Workload{Seed: in.random.Uint64(), ClientCount: 32, Rate: *requestRate})
+}
+
+// restoreRedundancy requires healing to complete under load. It then stops the
+// clients, and checks that the state healthy is true of the keys that they wrote.
+func (in *injector) restoreRedundancy() {
+	in.waitUntilHealthy()
+	if in.needsSweep {
+		_, err := in.admin.StartSweep(in.Context(), admin.SweepRequest{})
+		require.NoError(in, err)
+		in.waitUntilHealthy()
+	}
+	in.stopClients()
+	in.waitUntilHealthy()
+	for _, key := range in.recorder.ListKeys() {
+		if len(in.listWrites(key, history.Succeeded, in.clientsStartTime)) > 0 {
+			assert.NoError(in, in.checkShards(key))
+		}
+	}
+	in.damagedCount, in.needsSweep = 0, false
+	in.logEvent("healthy")
+}
+
+func (in *injector) killServers(servers []int) (end func()) {
+	in.Kill(servers...)
+	return func() { in.Start(servers...) }
+}
+
+func (in *injector) terminateServers(servers []int) (end func()) {
+	in.Stop(servers...)
+	return func() { in.Start(servers...) }
+}
+
+func (in *injector) pauseServers(servers []int) (end func()) {
+	in.Pause(servers...)
+	return func() { in.Resume(servers...) }
+}
+
+func (in *injector) stutterServers(servers []int) (end func()) {
+	var processIDs []int
+	for _, server := range servers {
+		processIDs = append(processIDs, in.ProcessID(server))
+	}
+	seed := in.random.Uint64()
+	return startTasks(in.T, len(servers), func(ctx context.Context, index int) {
+		for random := rand.New(rand.NewPCG(seed, uint64(index))); ctx.Err() == nil; {
+			for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+				assert.NoError(in, syscall.Kill(processIDs[index], signal))
+				time.Sleep(time.Millisecond << random.IntN(10))
+			}
+		}
+	})
+}
+
+func (in *injector) replaceDisks(servers []int) (end func()) {
+	for disk := range in.config.Topology.DisksPerServer {
+		in.ReplaceDisk(servers[0], disk)
+	}
+	return func() {}
+}
+
+// getServerDirectory returns the parent of the server's disk directories.
+func (f *fixture) getServerDirectory(server int) string { return filepath.Dir(f.DiskPath(server, 0)) }
+
+func (in *injector) getSnapshotDirectory() string { return filepath.Join(in.Directory, "snapshot") }
+
+func (in *injector) takeSnapshot() {
+	in.snapshotServer = in.random.IntN(*serverCount)
+	in.logEvent("kill and copy", in.snapshotServer)
+	in.Kill(in.snapshotServer)
+	require.NoError(in, os.CopyFS(in.getSnapshotDirectory(), os.DirFS(in.getServerDirectory(in.snapshotServer))))
+	in.Start(in.snapshotServer)
+	in.WaitUntilReady()
+}
+
+func (in *injector) restoreSnapshot(servers []int) (end func()) {
+	end = in.killServers(servers)
+	require.NoError(in, os.RemoveAll(in.getServerDirectory(servers[0])))
+	require.NoError(in, os.Rename(in.getSnapshotDirectory(), in.getServerDirectory(servers[0])))
+	return end
+}
+
+// corruptDisks inverts bytes in a third of a running server's files. It ends
+// with a restart, which exposes damage to files that are read only at the start.
+func (in *injector) corruptDisks(servers []int) (end func()) {
+	in.needsSweep = true
+	random := rand.New(rand.NewPCG(in.random.Uint64(), 0))
+	for path, size := range in.listFileSizes(servers[0]) {
+		if random.IntN(3) == 0 {
+			in.invertByte(path, random.Int64N(size))
+		}
+	}
+	return func() { in.killServers(servers)() }
+}
+
+// listFileSizes returns the non-empty files of a server, which may delete them at any time.
+func (f *fixture) listFileSizes(server int) map[string]int64 {
+	sizes := map[string]int64{}
+	require.NoError(f, filepath.Walk(f.getServerDirectory(server), func(path string, info fs.FileInfo, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			sizes[path] = info.Size()
+		}
+		return err
+	}))
+	return sizes
+}
+
+// invertByte has no effect if the file has been deleted.
+func (f *fixture) invertByte(path string, offset int64) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	require.NoError(f, err)
+	defer file.Close()
+	var original [1]byte
+	_, err = file.ReadAt(original[:], offset)
+	require.NoError(f, err)
+	_, err = file.WriteAt([]byte{^original[0]}, offset)
+	require.NoError(f, err)
+}
