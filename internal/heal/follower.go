@@ -102,7 +102,7 @@ func (f *follower) advanceSurvey(ctx context.Context) (isAtHead bool, err error)
 		jobs := f.inspectRecords(ctx, newJobs(names))
 		jobs = slices.DeleteFunc(jobs, func(job *repairJob) bool {
 			f.addBacklog(1, job.sumMissingBytes())
-			isDeferred := !repairsAll && !f.isUrgent(job)
+			isDeferred := !repairsAll && !job.isUrgent()
 			hasDeferred = hasDeferred || isDeferred
 			return isDeferred
 		})
@@ -114,13 +114,6 @@ func (f *follower) advanceSurvey(ctx context.Context) (isAtHead bool, err error)
 		f.rebuild = page.next
 	}
 	return page.isLast, nil
-}
-
-// isUrgent reports whether an extent of job has lost more than this disk's shard.
-func (f *follower) isUrgent(job *repairJob) bool {
-	return slices.ContainsFunc(job.shards, func(shard *missingShard) bool {
-		return shard.spareCount < f.Topology.Geometry.ParityCount-1
-	})
 }
 
 func (f *follower) subtractBacklog(objectCount, byteCount int64) {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"skerry/internal/disk"
 	"skerry/internal/erasure"
 	"skerry/internal/extent"
@@ -41,11 +43,13 @@ type repairJob struct {
 
 // missingShard is an extent whose local shard is absent or corrupt.
 type missingShard struct {
-	job    *repairJob
-	extent extent.Extent
-	// spareCount is the number of further shards that the extent can lose.
-	spareCount int
-	err        error
+	job      *repairJob
+	extent   extent.Extent
+	isAbsent bool
+	// lostCount is the number of shards besides the local one that the extent
+	// needs to tolerate ParityCount failures again.
+	lostCount int
+	err       error
 }
 
 func newJobs(names []string) []*repairJob {
@@ -65,6 +69,11 @@ func (j *repairJob) sumMissingBytes() (size int64) {
 		size += shard.getSize()
 	}
 	return size
+}
+
+// isUrgent reports whether an extent of j has lost more redundancy than the local shard.
+func (j *repairJob) isUrgent() bool {
+	return slices.ContainsFunc(j.shards, func(shard *missingShard) bool { return shard.lostCount > 0 })
 }
 
 func (j *repairJob) findFailure() error {
@@ -100,6 +109,7 @@ func runConcurrently[T any](items []T, limit int, run func(T)) {
 type repairer struct {
 	*localDisk
 	queue                          *repairQueue
+	running                        singleflight.Group // by extent ID
 	repairedObjects, repairedBytes atomic.Uint64
 }
 
@@ -114,7 +124,8 @@ func (r *repairer) inspectRecords(ctx context.Context, jobs []*repairJob) []*rep
 	}
 	holders, _ := r.Extents.Locate(ctx, r.set, ids)
 	for index, shard := range shards {
-		shard.spareCount = (holders[index] &^ quorum.MaskOf(r.position)).Count() - shard.extent.DataShards
+		heldCount := (holders[index] | quorum.MaskOf(r.position)).Count()
+		shard.lostCount = max(0, shard.extent.DataShards+r.Topology.Geometry.ParityCount-heldCount)
 	}
 	return slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return len(job.shards) == 0 && job.err == nil })
 }
@@ -124,11 +135,12 @@ func (r *repairer) findMissingShards(ctx context.Context, job *repairJob) {
 	extents, job.err = r.listExtents(ctx, job.name)
 	for _, e := range extents {
 		err := r.Extents.CheckShard(r.set, e)
+		isAbsent := err != nil
 		if err == nil && job.entry.suspects.contains(e.ID) {
 			_, err = r.Extents.VerifyShard(ctx, r.set, e, nil)
 		}
 		if isDamage(err) {
-			job.shards = append(job.shards, &missingShard{job: job, extent: e})
+			job.shards = append(job.shards, &missingShard{job: job, extent: e, isAbsent: isAbsent})
 		} else {
 			job.err = cmp.Or(job.err, err)
 		}
@@ -140,18 +152,14 @@ func (r *repairer) findMissingShards(ctx context.Context, job *repairJob) {
 func (r *repairer) repairRecords(ctx context.Context, jobs []*repairJob, reportProgress func(objectCount, byteCount int64)) error {
 	shards := listShards(jobs)
 	// A stable sort keeps log order, in which the sources read almost sequentially.
-	slices.SortStableFunc(shards, func(a, b *missingShard) int { return cmp.Compare(a.spareCount, b.spareCount) })
+	slices.SortStableFunc(shards, func(a, b *missingShard) int { return cmp.Compare(b.lostCount, a.lostCount) })
 	largeRepairs := make(chan struct{}, largeRepairConcurrency)
 	runConcurrently(shards, repairConcurrency, func(shard *missingShard) {
 		if shard.getSize() > largeShardSize {
 			largeRepairs <- struct{}{}
 			defer func() { <-largeRepairs }()
 		}
-		// The owner is copied from a peer. The record's name would be wrong for a
-		// part's extent, and could hide the part's reference from garbage collection.
-		var size int64
-		size, shard.err = r.Extents.RepairShard(ctx, r.set, shard.extent, nil, r.Pacer.Throttle)
-		r.repairedBytes.Add(uint64(size))
+		shard.err = r.repairShard(ctx, shard)
 		reportProgress(shard.job.finishedCount.Add(1)/int64(len(shard.job.shards)), shard.getSize())
 	})
 	if ctx.Err() != nil {
@@ -165,6 +173,22 @@ func (r *repairer) repairRecords(ctx context.Context, jobs []*repairJob, reportP
 		}
 	}
 	return nil
+}
+
+// repairShard skips a shard that the queue and the follower both found absent,
+// if the other has repaired it or is doing so.
+func (r *repairer) repairShard(ctx context.Context, shard *missingShard) error {
+	_, err, _ := r.running.Do(string(shard.extent.ID[:]), func() (any, error) {
+		if shard.isAbsent && r.Extents.CheckShard(r.set, shard.extent) == nil {
+			return nil, nil
+		}
+		// The owner is copied from a peer. The record's name would be wrong for a
+		// part's extent, and could hide the part's reference from garbage collection.
+		size, err := r.Extents.RepairShard(ctx, r.set, shard.extent, nil, r.Pacer.Throttle)
+		r.repairedBytes.Add(uint64(size))
+		return nil, err
+	})
+	return err
 }
 
 // runQueueStep repairs one batch of the queue.

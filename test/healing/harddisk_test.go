@@ -28,6 +28,8 @@ import (
 var hardDiskDuration = flag.Duration("hard-disk-duration", 0,
 	"virtual time for which TestRebuildOnHardDisks repeats each rebuild; it needs about 8 GiB of memory")
 
+var minDutyCycle = flag.Float64("min-duty-cycle", pace.DefaultLimits().MinDutyCycle, "floor of the pacer in TestRebuildOnHardDisks")
+
 const (
 	// setRequestInterval is one set's share of 40,000 requests/s over 36 sets.
 	setRequestInterval = 36 * time.Second / 40_000
@@ -69,9 +71,10 @@ func measureRebuild(t *testing.T, data dataSet) {
 	runSimulation(t, testnode.Options{ServerCount: 16, Configure: configure}, func(f *fixture) {
 		f.cluster.SetFS(damagedServer, filesystems[damagedServer])
 		load := &pipelineLoad{fixture: f, dataSet: data, random: rand.New(rand.NewPCG(5, 6)), content: f.generateData(fileSize)}
+		require.NoError(f, f.cluster.Nodes[damagedServer].Pacer.SetLimits(pace.Limits{MinDutyCycle: *minDutyCycle, MaxDutyCycle: 1}))
 		load.writeDataSet()
-		load.measureP99(func() { time.Sleep(10 * time.Second) }) // Fills the caches.
-		baseline := load.measureP99(func() { time.Sleep(10 * time.Second) })
+		load.measureP99(func() { time.Sleep(5 * time.Second) }) // Fills the caches.
+		baseline := load.measureP99(func() { time.Sleep(5 * time.Second) })
 		for deadline := time.Now().Add(*hardDiskDuration); time.Now().Before(deadline); {
 			var status heal.Status
 			var seconds float64
