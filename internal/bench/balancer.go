@@ -27,7 +27,7 @@ type balancer struct {
 
 func newBalancer(options *Options) (*balancer, error) {
 	b := &balancer{}
-	maxIdleCount := max(options.ClientCount, options.MaxInFlight/len(options.Endpoints))
+	maxIdleCount := max(1, options.MaxInFlight/len(options.Endpoints))
 	for _, rawURL := range options.Endpoints {
 		e, err := newEndpoint(rawURL, options.TLS, maxIdleCount)
 		if err != nil {
@@ -57,12 +57,12 @@ func (b *balancer) close() {
 // unless there is no such endpoint.
 func (b *balancer) selectEndpoint(random *rand.Rand, previous *endpoint) *endpoint {
 	selected := b.endpoints[random.IntN(len(b.endpoints))]
-	if selected != previous && !selected.isEjected.Load() {
+	if selected != previous && !selected.isEjected() {
 		return selected
 	}
 	candidateCount := 0
 	for _, e := range b.endpoints { // reservoir sampling
-		if e != previous && !e.isEjected.Load() {
+		if e != previous && !e.isEjected() {
 			if candidateCount++; random.IntN(candidateCount) == 0 {
 				selected = e
 			}
@@ -76,7 +76,7 @@ func (b *balancer) selectEndpoint(random *rand.Rand, previous *endpoint) *endpoi
 func (b *balancer) isMostlyAvailable() bool {
 	ejectedCount := 0
 	for _, e := range b.endpoints {
-		if e.isEjected.Load() {
+		if e.isEjected() {
 			ejectedCount++
 		}
 	}
@@ -91,13 +91,13 @@ func monitorEndpoint(ctx context.Context, e *endpoint) {
 		if !sleep(ctx, probeInterval) {
 			return
 		}
-		if e.responseCount.Load() != responseCount && !e.isEjected.Load() {
+		if e.responseCount.Load() != responseCount && !e.isEjected() {
 			continue
 		}
 		if probeEndpoint(ctx, transport, e) {
-			e.isEjected.Store(false)
-		} else if e.responseCount.Load() == responseCount && !e.isEjected.Swap(true) {
-			e.ejectionCount.Add(1)
+			e.ejectionTime.Store(nil)
+		} else if e.responseCount.Load() == responseCount && !e.isEjected() {
+			e.ejectionTime.Store(new(time.Now()))
 		}
 	}
 }

@@ -89,8 +89,7 @@ type outcome struct {
 	key        string // empty for an operation on the bucket
 	byteCount  int64
 	isConflict bool
-	// isCaught is set if an attempt got no answer from an endpoint that was
-	// ejected during the attempt.
+	// isCaught is set if an attempt timed out on a paused endpoint.
 	isCaught      bool
 	retriedErrors []error
 }
@@ -134,15 +133,15 @@ func (c *client) sendWithRetries(r *request, handle responseHandler) error {
 
 // send makes one attempt on one endpoint.
 func (c *client) send(r *request, handle responseHandler) error {
+	startTime := time.Now()
 	e := c.balancer.selectEndpoint(c.random, c.failedEndpoint)
-	ejectionCount := e.ejectionCount.Load()
 	c.outcome.key, c.failedEndpoint = r.key, nil
 	err := c.exchange(e, r, handle)
 	if err == nil {
 		return nil
 	}
 	c.failedEndpoint = e
-	if os.IsTimeout(err) && e.isEjected.Load() && e.ejectionCount.Load() == ejectionCount+1 && c.balancer.isMostlyAvailable() {
+	if os.IsTimeout(err) && e.wasPausedDuring(startTime) && c.balancer.isMostlyAvailable() {
 		c.outcome.isCaught = true
 	}
 	return fmt.Errorf("%s %s key=%q query=%q: %w", r.method, e.url, r.key, r.query, err)

@@ -28,8 +28,7 @@ type endpoint struct {
 	tls     *tls.Config // nil for HTTP
 
 	responseCount atomic.Uint64
-	ejectionCount atomic.Uint64
-	isEjected     atomic.Bool
+	ejectionTime  atomic.Pointer[time.Time] // nil unless ejected
 
 	maxIdleCount int
 	mutex        sync.Mutex
@@ -51,6 +50,17 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, maxIdleCount int) (*endpo
 		e.tls.ServerName = parsed.Hostname()
 	}
 	return e, nil
+}
+
+func (e *endpoint) isEjected() bool {
+	return e.ejectionTime.Load() != nil
+}
+
+// wasPausedDuring reports whether e was ejected in the first half of an attempt
+// that has just ended, and has failed every health check since.
+func (e *endpoint) wasPausedDuring(attemptStart time.Time) bool {
+	ejectionTime := e.ejectionTime.Load()
+	return ejectionTime != nil && ejectionTime.After(attemptStart) && ejectionTime.Sub(attemptStart) < time.Since(*ejectionTime)
 }
 
 // acquireConnection returns an idle or new connection that expires after timeout.

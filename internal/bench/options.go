@@ -7,8 +7,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -146,6 +149,25 @@ func (o *Options) applyDefaults(w *workload) {
 	if w.isFinite || o.MaxOperations > 0 {
 		o.WarmUp = 0 // A warm-up could consume all the operations.
 	}
+}
+
+// limitConnections lowers MaxInFlight so that the connections in use, and as
+// many idle ones, fit RLIMIT_NOFILE.
+func (o *Options) limitConnections(progress io.Writer) error {
+	const reservedDescriptorCount = 64
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	maxCount := max(1, (int(min(limit.Cur, math.MaxInt32))-len(o.Endpoints)-reservedDescriptorCount)/2)
+	if o.Rate == 0 && o.ClientCount > maxCount {
+		return fmt.Errorf("clients=%d exceeds the %d that RLIMIT_NOFILE=%d allows", o.ClientCount, maxCount, limit.Cur)
+	}
+	if o.MaxInFlight > maxCount {
+		fmt.Fprintf(progress, "lowered max-in-flight to %d for RLIMIT_NOFILE=%d\n", maxCount, limit.Cur)
+		o.MaxInFlight = maxCount
+	}
+	return nil
 }
 
 func (o *Options) validate(w *workload) error {

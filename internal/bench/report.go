@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -56,7 +57,8 @@ type Outage struct {
 
 // CounterReport compares the increase of the counters with the increments sent.
 type CounterReport struct {
-	Increase      int64 `json:"increase"`
+	Initial       int64 `json:"initial"`
+	Final         int64 `json:"final"`
 	Acknowledged  int64 `json:"acknowledged"`
 	Indeterminate int64 `json:"indeterminate"`
 }
@@ -123,15 +125,16 @@ func (r *Report) checkCompatibility(other *Report) error {
 }
 
 func (r *Report) merge(other *Report) {
-	// The process that finishes last reads the final counter, so the sum is
-	// valid only if every process read one.
+	// The first process to start reads the initial counter and the last to
+	// finish reads the final one, so every process must have read both.
 	if len(r.ProcessIndexes) == 0 {
-		r.Counter = &CounterReport{}
+		r.Counter = &CounterReport{Initial: math.MaxInt64}
 	}
 	if r.Counter == nil || other.Counter == nil {
 		r.Counter = nil
 	} else {
-		r.Counter.Increase = max(r.Counter.Increase, other.Counter.Increase)
+		r.Counter.Initial = min(r.Counter.Initial, other.Counter.Initial)
+		r.Counter.Final = max(r.Counter.Final, other.Counter.Final)
 		r.Counter.Acknowledged += other.Counter.Acknowledged
 		r.Counter.Indeterminate += other.Counter.Indeterminate
 	}
@@ -171,13 +174,14 @@ func (r *Report) checkCounter() {
 	if c == nil {
 		return
 	}
-	if c.Increase < c.Acknowledged || len(r.ProcessIndexes) == r.ProcessCount && c.Increase > c.Acknowledged+c.Indeterminate {
+	increase := c.Final - c.Initial
+	if increase < c.Acknowledged || len(r.ProcessIndexes) == r.ProcessCount && increase > c.Acknowledged+c.Indeterminate {
 		r.addWrongAnswers(1, c.String())
 	}
 }
 
 func (c *CounterReport) String() string {
-	return fmt.Sprintf("counter increased by %d after %d acknowledged and %d indeterminate increments", c.Increase, c.Acknowledged, c.Indeterminate)
+	return fmt.Sprintf("counter increased by %d after %d acknowledged and %d indeterminate increments", c.Final-c.Initial, c.Acknowledged, c.Indeterminate)
 }
 
 func (r *Report) ensureSecond(second int) *Window {

@@ -58,8 +58,8 @@ func newProcessReport(index int) *Report {
 func TestMergeChecksAcrossProcesses(t *testing.T) {
 	for expected, modify := range map[string]func(r *Report){
 		"If-Match succeeded twice": func(r *Report) { r.ReplacedVersions = []uint64{42} },
-		"increased by 5 after 6":   func(r *Report) { r.Counter = &CounterReport{Increase: 5, Acknowledged: 3} },
-		"increased by 9 after 6":   func(r *Report) { r.Counter = &CounterReport{Increase: 9, Acknowledged: 3, Indeterminate: 1} },
+		"increased by 5 after 6":   func(r *Report) { r.Counter = &CounterReport{Final: 5, Acknowledged: 3} },
+		"increased by 9 after 6":   func(r *Report) { r.Counter = &CounterReport{Final: 9, Acknowledged: 3, Indeterminate: 1} },
 	} {
 		reports := []*Report{newProcessReport(0), newProcessReport(1)}
 		modify(reports[0])

@@ -73,7 +73,7 @@ func (r *runner) runPhases(ctx context.Context) (*Report, error) {
 	}
 	if finalCounter, isComplete := r.auditKeys(ctx); isComplete && r.workload.hasCounter {
 		report.Counter = &r.manifests.counter
-		report.Counter.Increase = finalCounter - initialCounter
+		report.Counter.Initial, report.Counter.Final = initialCounter, finalCounter
 		report.checkCounter()
 	}
 	report.computeSummaries()
@@ -87,6 +87,9 @@ func newRunner(options *Options, progress io.Writer) (*runner, error) {
 	}
 	options.applyDefaults(w)
 	if err := options.validate(w); err != nil {
+		return nil, err
+	}
+	if err := options.limitConnections(progress); err != nil {
 		return nil, err
 	}
 	// The processes of one run share StartTime, and hence the run ID and the

@@ -248,7 +248,7 @@ func TestProcessesShareKeysWithoutFalseAlarm(t *testing.T) {
 			assert.EqualValues(t, 3000, merged.Total.All.Completed)
 			assert.NotEmpty(t, merged.ReplacedVersions)
 			if workload == "counter" {
-				assert.Equal(t, merged.Counter.Acknowledged, merged.Counter.Increase)
+				assert.Equal(t, merged.Counter.Acknowledged, merged.Counter.Final)
 			}
 		})
 	}
