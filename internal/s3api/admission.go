@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,13 @@ const (
 	overloadQueueDivisor = 4
 	// queueTimeout leaves time to execute within deltalake's 30-second timeout.
 	queueTimeout = 15 * time.Second
+
+	// Receiving and refusing a request costs about a quarter of serving it, so
+	// clients that retry at once can spend all CPU time on refusals. Refusals
+	// beyond this rate for each processor are delayed, which keeps their
+	// connections silent. See journal/s3-admission.md.
+	refusalsPerSecond = 500
+	maxRefusalDelay   = 3 * time.Second
 )
 
 var errSlowDown = errors.New("the server is overloaded; reduce the request rate")
@@ -96,6 +104,23 @@ func (g *gate) waitInQueue(ctx context.Context, weight int64) (acquired bool) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	return g.semaphore.Acquire(ctx, weight) == nil
+}
+
+// refusalSchedule spaces SlowDown responses by interval, up to maxRefusalDelay.
+type refusalSchedule struct {
+	interval time.Duration
+
+	mutex sync.Mutex
+	next  time.Time
+}
+
+func (s *refusalSchedule) reserveDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	delay := min(max(s.next.Sub(now), 0), maxRefusalDelay)
+	s.next = now.Add(delay + s.interval)
+	return delay
 }
 
 // admit waits until the request may execute.

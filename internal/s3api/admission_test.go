@@ -57,6 +57,17 @@ func TestGateShedsSustainedOverload(t *testing.T) {
 	})
 }
 
+func TestRefusalsAreDelayedOnlyAboveTheirRate(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		schedule := refusalSchedule{interval: 2 * time.Second}
+		for _, expected := range []time.Duration{0, 2 * time.Second, maxRefusalDelay, maxRefusalDelay} {
+			assert.Equal(t, expected, schedule.reserveDelay())
+		}
+		time.Sleep(maxRefusalDelay + schedule.interval)
+		assert.Zero(t, schedule.reserveDelay())
+	})
+}
+
 func TestGateQueueTimesOut(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		g := newGate(10, 1)

@@ -61,7 +61,10 @@ func (b *bodyReader) prefetch(size int) error {
 	return err
 }
 
-func (b *bodyReader) releaseBuffer() { buffer.Put(b.prefetched) }
+func (b *bodyReader) releaseBuffer() {
+	buffer.Put(b.prefetched)
+	b.prefetched = nil
+}
 
 // openPayload returns the authenticated and decoded body with its Content-MD5.
 // trailer is filled when the body reaches io.EOF, and is nil if there can be none.

@@ -5,14 +5,17 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"skerry/internal/access"
 	"skerry/internal/object"
+	"skerry/internal/pace"
 	"skerry/internal/sigv4"
 )
 
@@ -60,6 +63,7 @@ type Handler struct {
 	verifier sigv4.Verifier
 
 	requests, uploads, downloads *gate
+	refusals                     refusalSchedule
 
 	lastErrorLogSecond atomic.Int64
 }
@@ -76,6 +80,7 @@ func NewHandler(options Options) *Handler {
 		requests:  newGate(int64(cmp.Or(options.MaxRequests, defaultMaxRequests)), 1),
 		uploads:   newGate(transferBytes, transferReservationBytes),
 		downloads: newGate(transferBytes, transferReservationBytes),
+		refusals:  refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*runtime.GOMAXPROCS(0))},
 	}
 }
 
@@ -98,6 +103,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	r := newRequest(h, w, httpRequest)
 	defer r.releaseResources()
 	if err := r.serve(hostBucket); err != nil {
+		if errors.Is(err, errSlowDown) {
+			r.releaseResources()
+			pace.Sleep(r.ctx, h.refusals.reserveDelay())
+		}
 		r.writeError(err)
 	}
 	if h.options.Observe != nil {

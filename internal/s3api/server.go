@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -33,7 +36,8 @@ type ServerOptions struct {
 	Handler http.Handler
 	// CertificateFile and KeyFile enable HTTPS. Changes to them apply without a restart.
 	CertificateFile, KeyFile string
-	// MaxConnections bounds open connections; further ones wait in the listen backlog. 0 means 16,384.
+	// MaxConnections bounds open connections; further ones wait in the listen backlog.
+	// 0 means 16,384, or three quarters of the process's descriptor limit if that is lower.
 	MaxConnections int
 	Logger         *slog.Logger
 }
@@ -48,8 +52,13 @@ type Server struct {
 // NewServer returns a Server, or an error if the certificate cannot be loaded.
 func NewServer(options ServerOptions) (*Server, error) {
 	logger := cmp.Or(options.Logger, slog.Default())
+	// Clients must not take the descriptors that the disks need.
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
 	s := &Server{
-		maxConnections: cmp.Or(options.MaxConnections, defaultMaxConnections),
+		maxConnections: cmp.Or(options.MaxConnections, int(min(defaultMaxConnections, descriptorLimit.Cur/4*3))),
 		server: &http.Server{
 			Handler:           options.Handler,
 			MaxHeaderBytes:    maxHeaderBytes,

@@ -106,3 +106,20 @@ func TestObservations(t *testing.T) {
 	f.sendRequest("GET /bucket/key", "", "Range: bytes=0-9")
 	expectObservation(s3api.Observation{Operation: "GetObject", Status: 206, BytesSent: 10})
 }
+
+func TestAbandonedRangeStopsReading(t *testing.T) {
+	finished := make(chan s3api.Observation, 1)
+	f := newFixture(t, s3api.Options{Observe: func(o s3api.Observation) {
+		if o.Operation == "GetObject" {
+			finished <- o
+		}
+	}})
+	const size = 48 << 20
+	f.putObject("large", generateData(size))
+	conn := f.sendPartially(f.buildRequest("GET /bucket/large", "", "Range: bytes=1-"), 0)
+	_, err := io.ReadFull(conn, make([]byte, 1000))
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	assert.Equal(t, http.StatusPartialContent, (<-finished).Status)
+	assert.Less(t, int(f.cluster.Nodes[0].Extents.Stats().ReadBytes), size/2)
+}

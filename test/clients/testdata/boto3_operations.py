@@ -76,6 +76,10 @@ class Boto3Test(unittest.TestCase):
             url = client.generate_presigned_url("list_objects", {"Bucket": BUCKET, "Prefix": "presigned/"})
             with urllib.request.urlopen(url) as response:
                 self.assertIn(b"<Key>presigned/", response.read())
+            target["UploadId"] = client.create_multipart_upload(**target)["UploadId"]
+            url = client.generate_presigned_url("upload_part", {**target, "PartNumber": 1})
+            urllib.request.urlopen(urllib.request.Request(url, b"part", {"Content-Type": ""}, method="PUT")).close()
+            self.assertEqual(reader.list_parts(**target)["Parts"][0]["Size"], 4)
 
 
 if __name__ == "__main__":
