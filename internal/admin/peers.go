@@ -22,6 +22,8 @@ type PeerLink struct {
 	SentBytes     uint64        `json:"sent_bytes"`
 	ReceivedBytes uint64        `json:"received_bytes"`
 	ConnectCount  uint64        `json:"connect_count"`
+	// QueueDelay is the smoothed wait of lock and small-object messages in the send queue.
+	QueueDelay time.Duration `json:"queue_delay_ns"`
 }
 
 // PeerReport lists the connections of every reachable server.
@@ -46,6 +48,7 @@ func (s *Service) listLocalPeers(context.Context, noArguments) ([]PeerLink, erro
 			Server: s.getLocalName(), Peer: s.getServerName(stats.Peer),
 			Connected: stats.Connected, Responsive: stats.Responsive, Cause: stats.LastError,
 			RoundTrip: stats.RoundTrip, PendingCalls: stats.PendingCallCount, ConnectCount: stats.ConnectCount,
+			QueueDelay: max(stats.QueueDelay[transport.Control], stats.QueueDelay[transport.Small]),
 		}
 		for class := range transport.ClassCount {
 			link.QueuedBytes += uint64(stats.QueuedBytes[class])

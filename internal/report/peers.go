@@ -17,7 +17,7 @@ func FormatPeers(peers admin.PeerReport) string {
 	}
 	compareNames := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 	var d document
-	d.addRow("SERVER", "CONNECTED", "RESPONSIVE", "MEDIAN ROUND TRIP", "MAX ROUND TRIP", "QUEUED", "PENDING CALLS")
+	d.addRow("SERVER", "CONNECTED", "RESPONSIVE", "MEDIAN ROUND TRIP", "MAX ROUND TRIP", "MAX QUEUE DELAY", "QUEUED", "PENDING CALLS")
 	for _, name := range slices.SortedFunc(maps.Keys(linksByPeer), compareNames) {
 		d.addPeerSummary(name, linksByPeer[name])
 	}
@@ -35,6 +35,7 @@ func (d *document) addPeerSummary(name string, links []admin.PeerLink) {
 		if link.Responsive {
 			responsiveCount++
 		}
+		total.QueueDelay = max(total.QueueDelay, link.QueueDelay)
 		total.QueuedBytes += link.QueuedBytes
 		total.PendingCalls += link.PendingCalls
 	}
@@ -43,13 +44,14 @@ func (d *document) addPeerSummary(name string, links []admin.PeerLink) {
 		median, maximum = roundTrips[len(roundTrips)/2], slices.Max(roundTrips)
 	}
 	d.addRow(name, formatRatio(len(roundTrips), len(links)), formatRatio(responsiveCount, len(links)),
-		formatDuration(median), formatDuration(maximum), formatBytes(total.QueuedBytes), formatCount(total.PendingCalls))
+		formatDuration(median), formatDuration(maximum), formatDuration(total.QueueDelay),
+		formatBytes(total.QueuedBytes), formatCount(total.PendingCalls))
 }
 
 // FormatPeerLinks shows one row per direction of each connection.
 func FormatPeerLinks(peers admin.PeerReport) string {
 	var d document
-	d.addRow("FROM", "TO", "ROUND TRIP", "QUEUED", "PENDING CALLS", "SENT", "RECEIVED", "CONNECTS", "STATE")
+	d.addRow("FROM", "TO", "ROUND TRIP", "QUEUE DELAY", "QUEUED", "PENDING CALLS", "SENT", "RECEIVED", "CONNECTS", "STATE")
 	for _, link := range peers.Links {
 		state := "responsive"
 		if !link.Connected {
@@ -57,7 +59,7 @@ func FormatPeerLinks(peers admin.PeerReport) string {
 		} else if !link.Responsive {
 			state = "slow or silent"
 		}
-		d.addRow(link.Server, link.Peer, formatDuration(link.RoundTrip), formatBytes(link.QueuedBytes),
+		d.addRow(link.Server, link.Peer, formatDuration(link.RoundTrip), formatDuration(link.QueueDelay), formatBytes(link.QueuedBytes),
 			formatCount(link.PendingCalls), formatBytes(link.SentBytes), formatBytes(link.ReceivedBytes),
 			formatCount(link.ConnectCount), state)
 	}
