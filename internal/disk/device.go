@@ -55,7 +55,8 @@ type device struct {
 func newDevice(fs vfs.FS) *device {
 	d := &device{stopped: make(chan struct{}), failed: make(chan struct{}), hung: make(chan struct{})}
 	d.fs = hookfs.Wrap(fs, d.observeCall)
-	for priority, slotCount := range [priorityCount]int{Client: 16, Heal: 4, Scrub: 1} {
+	// With one slot for healing, a client waits for at most one of its large reads.
+	for priority, slotCount := range [priorityCount]int{Client: 16, Heal: 1, Scrub: 1} {
 		d.shares[priority].slots = make(chan struct{}, slotCount)
 	}
 	return d

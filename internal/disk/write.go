@@ -87,7 +87,8 @@ func (s *Store) admitLocked(e *entry) error {
 		return newSizeError("keySize", len(e.key), MaxKeySize)
 	}
 	// Entries that free space or keep the replica voting may use the reserve and longer queues.
-	isEssential := e.kind != kindPut || e.table == stateTable || e.Flags&Tombstone != 0
+	// That includes records with extents, which garbage collection rewrites before it frees any.
+	isEssential := e.kind != kindPut || e.table == stateTable || e.Flags&(Tombstone|HasExtents) != 0
 	scale := 1
 	if isEssential {
 		scale = 2
