@@ -22,7 +22,7 @@ type healer struct {
 	tasks  sync.WaitGroup
 }
 
-func startHealer(options Options, store *disk.Store) *healer {
+func startHealer(options Options, store *disk.Store, requests *sweepRequests) *healer {
 	identity := store.Identity()
 	options.Logger = options.Logger.With("set", identity.Set)
 	local := &localDisk{Options: options, store: store, set: identity.Set, position: identity.Position}
@@ -32,7 +32,7 @@ func startHealer(options Options, store *disk.Store) *healer {
 	h.collector = newCollector(local)
 	finder := newGarbageFinder(h.collector)
 	h.follower = newFollower(h.repairer, finder.observeChanges)
-	h.sweeper = newSweeper(h.repairer)
+	h.sweeper = newSweeper(h.repairer, requests)
 	h.maintainer = &maintainer{localDisk: local}
 
 	for name, step := range map[string]taskStep{

@@ -52,7 +52,7 @@ type queueEntry struct {
 // repairQueue holds the damage that reads and sweeps found, and the failed repairs.
 type repairQueue struct {
 	local  *localDisk
-	wakeup chan struct{}
+	wakeup wakeup
 
 	mutex        sync.Mutex
 	entries      map[string]queueEntry // by record name
@@ -64,7 +64,7 @@ type repairQueue struct {
 
 func loadRepairQueue(local *localDisk) *repairQueue {
 	q := &repairQueue{
-		local: local, wakeup: make(chan struct{}, 1),
+		local: local, wakeup: newWakeup(),
 		entries: map[string]queueEntry{}, reported: map[disk.ExtentID]bool{},
 	}
 	stored := loadState(local.store, queueStateName, decodeQueue)
@@ -118,20 +118,13 @@ func (q *repairQueue) save() error {
 	return err
 }
 
-func (q *repairQueue) wakeWorker() {
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
-	}
-}
-
 // reportExtent notes a shard that a read found missing or corrupt. It does not block.
 func (q *repairQueue) reportExtent(id disk.ExtentID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.reported) < maxReportedExtents {
 		q.reported[id] = true
-		q.wakeWorker()
+		q.wakeup.send()
 	}
 }
 
@@ -163,7 +156,7 @@ func (q *repairQueue) updateEntry(name string, update func(*queueEntry)) bool {
 	q.lastRevision++
 	entry.revision = q.lastRevision
 	q.entries[name], q.isDirty = entry, q.isDirty || !found
-	q.wakeWorker()
+	q.wakeup.send()
 	return true
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -89,20 +88,6 @@ func listShards(jobs []*repairJob) (shards []*missingShard) {
 		shards = append(shards, job.shards...)
 	}
 	return shards
-}
-
-// runConcurrently calls run for each item, in order of start, on at most limit goroutines.
-func runConcurrently[T any](items []T, limit int, run func(T)) {
-	var workers sync.WaitGroup
-	var startedCount atomic.Int64
-	for range min(limit, len(items)) {
-		workers.Go(func() {
-			for count := startedCount.Add(1); count <= int64(len(items)); count = startedCount.Add(1) {
-				run(items[count-1])
-			}
-		})
-	}
-	workers.Wait()
 }
 
 // repairer is the repair path that the follower, reads and sweeps share.
@@ -194,10 +179,7 @@ func (r *repairer) repairShard(ctx context.Context, shard *missingShard) error {
 // runQueueStep repairs one batch of the queue.
 func (r *repairer) runQueueStep(ctx context.Context) (time.Duration, error) {
 	if r.queue.countPending() == 0 {
-		select {
-		case <-r.queue.wakeup:
-		case <-ctx.Done():
-		}
+		r.queue.wakeup.wait(ctx)
 		return 0, nil
 	}
 	runConcurrently(r.queue.listReports(), repairConcurrency, func(id disk.ExtentID) { r.resolveReport(ctx, id) })

@@ -6,10 +6,7 @@ package heal
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,12 +59,18 @@ type Options struct {
 type Service struct {
 	options Options
 	healers []atomic.Pointer[healer] // by set
+	// sweepRequests outlive a healer, because the damage that a sweep finds may reopen the disk.
+	sweepRequests []sweepRequests
 }
 
 // NewService registers the repair-on-read handler of options.Extents.
 func NewService(options Options) *Service {
 	options.Settings = options.Settings.applyDefaults()
 	s := &Service{options: options, healers: make([]atomic.Pointer[healer], len(options.Topology.Sets))}
+	s.sweepRequests = make([]sweepRequests, len(s.healers))
+	for set := range s.sweepRequests {
+		s.sweepRequests[set].wakeup = newWakeup()
+	}
 	options.Extents.SetDamageHandler(func(set int, e extent.Extent) {
 		if h := s.healers[set].Load(); h != nil {
 			h.queue.reportExtent(e.ID)
@@ -78,7 +81,8 @@ func NewService(options Options) *Service {
 
 // Attach starts healing store, which must already be attached to Options.Replicas.
 func (s *Service) Attach(store *disk.Store) {
-	s.healers[store.Identity().Set].Store(startHealer(s.options, store))
+	set := store.Identity().Set
+	s.healers[set].Store(startHealer(s.options, store, &s.sweepRequests[set]))
 }
 
 // Detach stops the healer of set, if any, and waits for its goroutines.
@@ -101,36 +105,4 @@ func (s *Service) Status(set int) Status {
 		return h.getStatus()
 	}
 	return Status{Set: set, Phase: PhaseOffline, RemainingObjects: 1}
-}
-
-// SweepRequest selects what an on-demand sweep verifies.
-type SweepRequest struct {
-	// Sets selects local disks by their set; nil selects all of them.
-	Sets []int
-	// Bucket, if not empty, restricts the sweep to one bucket.
-	Bucket string
-	// Key, if not empty, restricts it to the keys of Bucket with this prefix.
-	Key string
-}
-
-// StartSweep queues a sweep on each selected disk that is online, and returns
-// their number. SweepStatus.PendingRequests reports when they have finished.
-func (s *Service) StartSweep(request SweepRequest) (startedCount int, err error) {
-	if request.Bucket != "" || request.Key != "" {
-		if err := object.ValidateBucketName(request.Bucket); err != nil {
-			return 0, fmt.Errorf("sweep bucket=%q key=%q: %w", request.Bucket, request.Key, err)
-		}
-	}
-	for set := range s.healers {
-		h := s.healers[set].Load()
-		if h == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
-			continue
-		}
-		if queueErr := h.sweeper.queueRequest(request); queueErr != nil {
-			err = errors.Join(err, queueErr)
-		} else {
-			startedCount++
-		}
-	}
-	return startedCount, err
 }

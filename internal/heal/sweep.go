@@ -2,13 +2,9 @@ package heal
 
 import (
 	"context"
-	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"skerry/internal/object"
-	"skerry/internal/replica"
 	"skerry/internal/wire"
 )
 
@@ -19,7 +15,6 @@ const (
 	scheduledFraction = 0.8
 	// maxScheduleDelay makes the schedule follow the amount of data on the disk.
 	maxScheduleDelay = time.Minute
-	maxSweepRequests = 64
 )
 
 // sweepSchedule is the stored state of the periodic sweep.
@@ -46,20 +41,18 @@ func decodeSchedule(d *wire.Decoder) sweepSchedule {
 // sweeper runs the periodic and the on-demand sweeps of a disk.
 type sweeper struct {
 	verifier
-	requests     chan SweepRequest
-	pendingCount atomic.Int64
-	// requestedPasses remain of the running request, which covers the disk if isWholeDisk.
+	requests *sweepRequests
+	// requestedPasses remain of the first of requests.
 	requestedPasses []sweepPass
-	isWholeDisk     bool
 
 	mutex    sync.Mutex
 	schedule sweepSchedule
 }
 
-func newSweeper(r *repairer) *sweeper {
+func newSweeper(r *repairer, requests *sweepRequests) *sweeper {
 	return &sweeper{
 		verifier: verifier{repairer: r},
-		requests: make(chan SweepRequest, maxSweepRequests),
+		requests: requests,
 		schedule: loadState(r.store, sweepStateName, decodeSchedule),
 	}
 }
@@ -123,57 +116,11 @@ func (s *sweeper) runScheduledStep(ctx context.Context) (time.Duration, error) {
 	}
 }
 
-func (s *sweeper) queueRequest(request SweepRequest) error {
-	s.pendingCount.Add(1)
-	select {
-	case s.requests <- request:
-		return nil
-	default:
-		s.pendingCount.Add(-1)
-		return fmt.Errorf("disk of set=%d already has %d queued sweeps", s.set, maxSweepRequests)
-	}
-}
-
-func planPasses(request SweepRequest) (passes []sweepPass) {
-	if request.Bucket == "" {
-		return []sweepPass{{stage: stageLog}}
-	}
-	for _, prefix := range object.ListNamePrefixes(request.Bucket, request.Key) {
-		passes = append(passes, sweepPass{stage: stageRecords, nextName: prefix, endName: replica.ComputePrefixEnd(prefix)})
-	}
-	return passes
-}
-
-func (s *sweeper) runRequestedStep(ctx context.Context) (time.Duration, error) {
-	if len(s.requestedPasses) == 0 {
-		select {
-		case request := <-s.requests:
-			s.requestedPasses, s.isWholeDisk = planPasses(request), request.Bucket == ""
-		case <-ctx.Done():
-			return 0, nil
-		}
-	}
-	if !s.isVoting() {
-		return followInterval, nil
-	}
-	if err := s.advancePass(ctx, &s.requestedPasses[0]); err != nil || s.requestedPasses[0].stage != stageDone {
-		return 0, err
-	}
-	if s.requestedPasses = s.requestedPasses[1:]; len(s.requestedPasses) > 0 {
-		return 0, nil
-	}
-	defer s.pendingCount.Add(-1)
-	if !s.isWholeDisk {
-		return 0, nil
-	}
-	return 0, s.updateSchedule(func(schedule *sweepSchedule) { schedule.lastCompleted = time.Now() })
-}
-
 func (s *sweeper) getStatus() SweepStatus {
 	schedule := s.getSchedule()
 	status := SweepStatus{
 		LastCompleted:   schedule.lastCompleted,
-		PendingRequests: int(s.pendingCount.Load()),
+		PendingRequests: s.requests.countPending(),
 		VerifiedObjects: s.verifiedObjects.Load(),
 		VerifiedBytes:   s.verifiedBytes.Load(),
 		DamagedShards:   s.damagedShards.Load(),

@@ -2,9 +2,12 @@ package healing
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +16,7 @@ import (
 	"skerry/internal/disk/hookfs"
 	"skerry/internal/heal"
 	"skerry/internal/object"
+	"skerry/internal/server"
 	"skerry/internal/testnode"
 )
 
@@ -101,18 +105,78 @@ func TestSlowDiskIsReportedAndDelaysNoRequest(t *testing.T) {
 	})
 }
 
+func (f *fixture) hideExtentFiles(servers ...int) (restoreFiles func()) {
+	renameDirectories := func(from, to string) {
+		for _, index := range servers {
+			require.NoError(f, f.cluster.FS(index).Rename(from, to))
+		}
+	}
+	extentDirectory := testnode.DiskPath(0) + "/extents"
+	renameDirectories(extentDirectory, "/hidden")
+	return func() { renameDirectories("/hidden", extentDirectory) }
+}
+
+func TestObjectBeyondCapacityOfRepairQueueIsRetried(t *testing.T) {
+	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
+		const recordCount = 4200
+		f.putObject("queued", fileExtentSize)
+		f.putObject("refused", fileExtentSize)
+		time.Sleep(2 * time.Second)
+		restoreFiles := f.hideExtentFiles(1)
+		f.removeFiles(damagedServer, f.listFiles(damagedServer, "extents"))
+		// Local copies of one record fill the queue without more data.
+		store := f.getStore(damagedServer)
+		for index, key := range append(slices.Repeat([]string{"queued"}, recordCount), "refused") {
+			name := f.getGateway().LocateObject(bucket, key).Name
+			versions, err := store.Get(name)
+			require.NoError(f, err)
+			_, err = store.Put(fmt.Sprint(name, index), versions[0], nil, nil)
+			require.NoError(f, err)
+		}
+		time.Sleep(2 * time.Second)
+		assert.Equal(f, 4096, f.getHealStatus(damagedServer).UnrepairableCount)
+		restoreFiles()
+		f.cluster.WaitUntilHealthy()
+		assert.Empty(f, f.listDamagedShards())
+	})
+}
+
+func TestObjectsReturnAfterTooManyDisksWereReplacedByMistake(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putAllSizes("a")
+		time.Sleep(2 * time.Second)
+		originals := map[int]*vfs.MemFS{}
+		for _, index := range []int{1, 2, 3} {
+			f.cluster.Stop(index)
+			originals[index] = f.cluster.FS(index)
+			f.cluster.SetFS(index, vfs.NewCrashableMem())
+			_, err := server.DescribeDisks(f.cluster.Config, index).FormatDisks(f.cluster.FS(index))
+			require.NoError(f, err)
+		}
+		for index := range originals {
+			f.cluster.Restart(index)
+		}
+		time.Sleep(garbageScanTimeout)
+		_, err := f.readObject("a/multipart")
+		require.Error(f, err)
+		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
+		assert.Equal(f, 2, f.getHealStatus(1).UnrepairableCount)
+
+		for index, original := range originals {
+			f.cluster.Stop(index)
+			f.cluster.SetFS(index, original)
+			f.cluster.Restart(index)
+		}
+		f.requireFullRedundancy()
+	})
+}
+
 func TestUnrepairableObjectIsListedAndRetried(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putObject("large", fileExtentSize)
 		f.putObject("small", loggedExtentSize)
 		time.Sleep(2 * time.Second)
-		moveExtentFiles := func(from, to string) {
-			for _, index := range []int{1, 2} {
-				require.NoError(f, f.cluster.FS(index).Rename(from, to))
-			}
-		}
-		extentDirectory := testnode.DiskPath(0) + "/extents"
-		moveExtentFiles(extentDirectory, "/hidden")
+		restoreFiles := f.hideExtentFiles(1, 2)
 		f.cluster.ReplaceDisk(damagedServer, 0)
 		time.Sleep(10 * time.Second)
 		f.cluster.Crash(damagedServer)
@@ -129,7 +193,7 @@ func TestUnrepairableObjectIsListedAndRetried(t *testing.T) {
 		assert.Equal(f, []string{bucket, "large"}, []string{listed[0].Bucket, listed[0].Key})
 		assert.Contains(f, listed[0].Reason, "too few")
 
-		moveExtentFiles("/hidden", extentDirectory)
+		restoreFiles()
 		f.requireFullRedundancy()
 	})
 }

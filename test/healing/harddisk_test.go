@@ -54,7 +54,7 @@ func TestRebuildOnHardDisks(t *testing.T) {
 	for name, data := range map[string]dataSet{
 		"small": {indexCount: 30_000, mediumInterval: math.MaxInt, fileCount: 1},
 		"mixed": {indexCount: 4_500, mediumInterval: 9, fileCount: 1},
-		"large": {indexCount: 300, mediumInterval: math.MaxInt, fileCount: 16},
+		"large": {indexCount: 300, mediumInterval: math.MaxInt, fileCount: 32},
 	} {
 		t.Run(name, func(t *testing.T) { measureRebuild(t, data) })
 	}

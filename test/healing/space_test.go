@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +17,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/heal"
 	"skerry/internal/object"
+	"skerry/internal/server"
 	"skerry/internal/testnode"
 )
 
@@ -66,6 +69,33 @@ func TestGarbageOfDeletedBucketIsCollected(t *testing.T) {
 		f.deleteObject("key")
 		require.NoError(f, f.getGateway().DeleteBucket(f.Context(), bucket))
 		f.waitForExtentCount(time.Minute, 0)
+	})
+}
+
+// fillableFS reports that only its reserve is free once isFull is set.
+type fillableFS struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (fs fillableFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if fs.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 16 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
+}
+
+func TestOverwrittenObjectIsCollectedOnFullDisks(t *testing.T) {
+	var isFull atomic.Bool
+	configure := func(node *server.NodeOptions) { node.Store.FS = fillableFS{node.Store.FS, &isFull} }
+	runSimulation(t, testnode.Options{Configure: configure}, func(f *fixture) {
+		f.putObject("key", fileExtentSize)
+		f.putObject("key", fileExtentSize)
+		isFull.Store(true)
+		time.Sleep(2 * time.Second)
+		require.Error(f, f.tryPutObject("refused", 1))
+		f.waitForExtentCount(time.Minute, 1)
+		f.requireExpectedObjects()
 	})
 }
 
