@@ -138,7 +138,9 @@ func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
 		f.cluster.ReplaceDisk(damagedServer, 0)
 
 		f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return len(f.listExtents(damagedServer)) >= objectCount/4 })
-		status, missingCount := f.getHealStatus(damagedServer), objectCount-len(f.listExtents(damagedServer))
+		// The disk also lists shards that wait for their fsync, and are still part of the backlog.
+		missingCount := objectCount - f.cluster.Nodes[damagedServer].Extents.Stats().RepairedShardCount
+		status := f.getHealStatus(damagedServer)
 		assert.Equal(f, heal.PhaseExtents, status.Phase)
 		assert.InDelta(f, missingCount, status.RemainingObjects, 10)
 		assert.InEpsilon(f, int64(missingCount)*last.Size, status.RemainingBytes, 0.05)
