@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 )
 
 const maxRetainedRuns = 64
@@ -30,7 +31,11 @@ func (s *Store) recoverDirectory() error {
 }
 
 // reportLoss durably notes that a record may have been lost, before a repair removes the evidence.
+// A read error may be transient, so it only fails this attempt to open the disk.
 func (r *recovery) reportLoss(cause error) error {
+	if _, isReadError := errors.AsType[syscall.Errno](cause); isReadError && errors.Is(cause, ErrCorrupt) {
+		return cause
+	}
 	if !r.catalog.lossDetected {
 		r.options.Logger.Error("disk may have lost records and must be compared with its peers", "cause", cause)
 	}
