@@ -46,6 +46,9 @@ type NodeOptions struct {
 	Store       disk.Options
 	WrapFS      func(vfs.FS) vfs.FS
 	IsMountRoot func(path string) bool
+
+	// BeforeStart, if set, may register further transport handlers and observers.
+	BeforeStart func(*Node)
 }
 
 // Node is a running server without its HTTP listener.
@@ -97,6 +100,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Logger: options.Logger,
 	})
+	if options.BeforeStart != nil {
+		options.BeforeStart(n)
+	}
 	n.Transport.Start()
 	n.Locks.Start()
 	n.Disks.Start()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"skerry/internal/admin"
 	"skerry/internal/config"
@@ -38,11 +39,16 @@ type fixture struct {
 	recorder *history.Recorder
 }
 
-// startFixture starts a cluster whose clients disconnect after requestTimeout.
-// Its history is checked when the test ends.
 func startFixture(t *testing.T, options cluster.Options, requestTimeout time.Duration) *fixture {
 	t.Helper()
 	t.Parallel()
+	return startSerialFixture(t, options, requestTimeout)
+}
+
+// startSerialFixture starts a cluster whose clients disconnect after requestTimeout.
+// Its history is checked when the test ends.
+func startSerialFixture(t *testing.T, options cluster.Options, requestTimeout time.Duration) *fixture {
+	t.Helper()
 	f := &fixture{T: t, Cluster: cluster.New(t, options)}
 	var err error
 	f.config, err = config.Load(f.ConfigFile)
@@ -59,7 +65,7 @@ func startFixture(t *testing.T, options cluster.Options, requestTimeout time.Dur
 		assert.NoError(t, f.recorder.Check())
 		f.saveLogs()
 	})
-	require.NoError(t, f.recorder.CreateBucket(f.newRecoveryContext()))
+	require.NoError(t, f.recorder.CreateBucket(newRecoveryContext(f.T)))
 	return f
 }
 
@@ -78,9 +84,9 @@ func startOneSet(t *testing.T) *fixture {
 	return startFixture(t, cluster.Options{ServerCount: 8}, recoveryTimeout)
 }
 
-func (f *fixture) newRecoveryContext() context.Context {
-	ctx, cancel := context.WithTimeout(f.Context(), recoveryTimeout)
-	f.Cleanup(cancel)
+func newRecoveryContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	t.Cleanup(cancel)
 	return ctx
 }
 
@@ -153,7 +159,7 @@ func (f *fixture) waitForWrites(key string, writeCount int) {
 
 func (f *fixture) readBack() {
 	f.Helper()
-	require.NoError(f, f.recorder.ReadBack(f.newRecoveryContext()))
+	require.NoError(f, f.recorder.ReadBack(newRecoveryContext(f.T)))
 }
 
 func (f *fixture) waitUntilHealthy() {
@@ -184,9 +190,10 @@ func (f *fixture) findHolder(key string) int {
 	return holder
 }
 
-// checkShards returns an error unless every disk has its intact shards of key.
-func (f *fixture) checkShards(key string) error {
-	location := f.locateObject(key)
+func (f *fixture) checkShards(key string) error { return checkRedundancy(f.locateObject(key)) }
+
+// checkRedundancy returns an error if a disk lacks an intact shard of a committed object.
+func checkRedundancy(location admin.ObjectLocation) error {
 	if !location.Committed || location.Deleted {
 		return nil
 	}
@@ -205,4 +212,20 @@ func (f *fixture) checkShards(key string) error {
 
 func (f *fixture) listServersExcept(excluded ...int) []int {
 	return slices.DeleteFunc(f.ListServers(), func(server int) bool { return slices.Contains(excluded, server) })
+}
+
+// pauseAndWait returns once every thread of server has stopped.
+func (f *fixture) pauseAndWait(server int) {
+	f.Helper()
+	f.Pause(server)
+	f.WaitUntil(recoveryTimeout, func() error {
+		return unix.Waitid(unix.P_PID, f.ProcessID(server), nil, unix.WSTOPPED|unix.WNOWAIT, nil)
+	})
+}
+
+func formatKeys(prefix string, keyCount int) (keys []string) {
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint(prefix, index))
+	}
+	return keys
 }

@@ -2,9 +2,7 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"flag"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -232,34 +230,4 @@ func (in *injector) corruptDisks(servers []int) (end func()) {
 		}
 	}
 	return func() { in.killServers(servers)() }
-}
-
-// listFileSizes returns the non-empty files of a server, which may delete them at any time.
-func (f *fixture) listFileSizes(server int) map[string]int64 {
-	sizes := map[string]int64{}
-	require.NoError(f, filepath.Walk(f.getServerDirectory(server), func(path string, info fs.FileInfo, err error) error {
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			sizes[path] = info.Size()
-		}
-		return err
-	}))
-	return sizes
-}
-
-// invertByte has no effect if the file has been deleted.
-func (f *fixture) invertByte(path string, offset int64) {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	require.NoError(f, err)
-	defer file.Close()
-	var original [1]byte
-	_, err = file.ReadAt(original[:], offset)
-	require.NoError(f, err)
-	_, err = file.WriteAt([]byte{^original[0]}, offset)
-	require.NoError(f, err)
 }

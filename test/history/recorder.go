@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type Options struct {
 	Bucket, Prefix string
 	// Timeout limits each HTTP request. The default is 5 s.
 	Timeout time.Duration
+	// Dial opens connections. The default uses TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Recorder is an S3 client that records its operations. It is safe for concurrent use.
@@ -59,7 +62,7 @@ func NewRecorder(options Options) *Recorder {
 		StartTime:  time.Now(),
 		options:    options,
 		signer:     sigv4.NewSigner(options.AccessKey, options.SecretKey, cmp.Or(options.Region, sigv4.DefaultRegion)),
-		transport:  &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true},
+		transport:  &http.Transport{DialContext: options.Dial, MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true},
 		contents:   map[string]content{},
 		operations: map[string][]*Operation{},
 	}
@@ -108,6 +111,11 @@ func (r *Recorder) findContent(etag string) content {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.contents[etag]
+}
+
+// GenerateBody returns the content of the version that op wrote or read.
+func (r *Recorder) GenerateBody(op *Operation) []byte {
+	return r.findContent(op.ETag).generatePrefix(op.Size)
 }
 
 // ListKeys returns every key of the history, sorted.

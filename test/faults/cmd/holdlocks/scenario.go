@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/admin"
+	"skerry/internal/object"
+	"skerry/internal/pace"
+	"skerry/internal/topology"
+	"skerry/internal/transport"
+)
+
+const (
+	bucket          = "holdlocks"
+	messageBytes    = 64_000_000
+	lockConcurrency = 8
+	// settleTime lets the commit marks and log polls of the previous step end.
+	settleTime = time.Second
+)
+
+type scenario struct {
+	*command
+	*member
+}
+
+func (s *scenario) measurePhases(ctx context.Context) (r report, err error) {
+	for _, phase := range []struct {
+		name   string
+		result *measurement
+		run    func(context.Context) error
+	}{
+		{"start", &measurement{}, s.createBucket},
+		{"without locks", &r.withoutLocks, s.stayIdle},
+		{"acquire", &r.acquire, s.acquireLocks},
+		{"with locks", &r.withLocks, s.stayIdle},
+		{"saturated", &r.saturated, s.saturateLinks},
+		{"reuse", &r.reuse, s.accessKeys},
+	} {
+		own, err := s.measurePhase(ctx, phase.run)
+		if err == nil {
+			*phase.result, err = s.exchangeMeasurements(ctx, phase.name, own)
+		}
+		if err != nil {
+			return r, fmt.Errorf("phase=%q: %w", phase.name, err)
+		}
+		phase.result.name = phase.name
+	}
+	return r, nil
+}
+
+func (s *scenario) measurePhase(ctx context.Context, run func(context.Context) error) (measurement, error) {
+	s.takeRoundTrips()
+	locksBefore, sentBefore, startTime := s.Locks.Stats(), s.countSentBytes(), time.Now()
+	err := run(ctx)
+	locks, records, sent, seconds := s.Locks.Stats(), s.Records.Stats(), s.countSentBytes(), time.Since(startTime).Seconds()
+	return measurement{
+		HeldCount: records.HeldLockCount, GrantedCount: locks.GrantedCount,
+		TotalExpiryCount: locks.ExpiryCount, TotalAcquisitionCount: records.AcquisitionCount,
+		RefreshesPerSecond:    float64(locks.RefreshCount-locksBefore.RefreshCount) / seconds,
+		ControlBytesPerSecond: float64(sent[transport.Control]-sentBefore[transport.Control]) / seconds,
+		HealBytesPerSecond:    float64(sent[transport.Heal]-sentBefore[transport.Heal]) / seconds,
+		RoundTripCounts:       countRoundTrips(s.takeRoundTrips()),
+	}, err
+}
+
+func (s *scenario) countSentBytes() (total [transport.ClassCount]uint64) {
+	for _, peer := range s.Transport.PeerStats() {
+		for class, byteCount := range peer.SentBytes {
+			total[class] += byteCount
+		}
+	}
+	return total
+}
+
+func (s *scenario) createBucket(ctx context.Context) error {
+	for s.Admin.GetStatus(ctx).State != admin.Healthy {
+		if !pace.Sleep(ctx, settleTime) {
+			return fmt.Errorf("cluster is not healthy: %w", ctx.Err())
+		}
+	}
+	defer pace.Sleep(ctx, settleTime)
+	return retryUntilSuccess(ctx, func() error { return s.Objects.CreateBucket(ctx, bucket) })
+}
+
+func (s *scenario) stayIdle(ctx context.Context) error {
+	pace.Sleep(ctx, s.IdleDuration)
+	return ctx.Err()
+}
+
+func (s *scenario) acquireLocks(ctx context.Context) error {
+	defer pace.Sleep(ctx, settleTime)
+	return s.accessKeys(ctx)
+}
+
+// accessKeys writes or reads this server's share of the keys. Their holders keep the locks.
+func (s *scenario) accessKeys(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lockConcurrency)
+	for index := s.self; index < s.LockCount; index += len(s.cluster.Servers) {
+		group.Go(func() (err error) {
+			key := strconv.Itoa(index)
+			if index < s.LockCount/2 {
+				body := object.Body{Reader: strings.NewReader(key), Size: int64(len(key))}
+				_, err = s.Objects.PutObject(ctx, object.PutRequest{Bucket: bucket, Key: key, Body: body})
+			} else if _, err = s.Objects.StatObject(ctx, bucket, key); errors.Is(err, object.ErrNoSuchKey) {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// saturateLinks sends to the next servers of an erasure set, whose links also carry this server's locks.
+func (s *scenario) saturateLinks(ctx context.Context) error {
+	message, endTime := make([]byte, messageBytes), time.Now().Add(s.Duration)
+	set, position := s.cluster.Topology.LocateDisk(topology.DiskRef{Server: s.self})
+	disks := s.cluster.Topology.Sets[set].Disks
+	group, ctx := errgroup.WithContext(ctx)
+	for stream := range s.Streams {
+		peer := disks[(position+1+stream)%len(disks)].Server
+		group.Go(func() (err error) {
+			for err == nil && time.Now().Before(endTime) {
+				_, err = s.Transport.Call(ctx, peer, transport.Heal, methodDiscard, message)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
