@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -81,27 +82,62 @@ func (c countingConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func TestTLSResponseIsOneSocketWrite(t *testing.T) {
-	var writeCount atomic.Int64
-	body := strings.Repeat("0123456789", 6500)
+func startBodyServer(t testing.TB, body []byte, useTLS bool, attach func(context.Context, net.Conn) context.Context) *httptest.Server {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		writeCount.Store(0)
-		assert.NoError(t, newRequest(nil, w, r).writeEncodedXML(http.StatusOK, []byte(body)))
+		assert.NoError(t, newRequest(nil, w, r).writeEncodedXML(http.StatusOK, body))
 	}))
 	server.Listener = newLimitedListener(server.Listener, 2)
-	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		ctx = attachConnection(ctx, conn)
-		findConnection(ctx).Conn = countingConn{findConnection(ctx).Conn, &writeCount}
-		return ctx
+	server.Config.ConnContext = attach
+	if useTLS {
+		server.StartTLS()
+	} else {
+		server.Start()
 	}
-	server.StartTLS()
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return server
+}
 
+func downloadBody(t testing.TB, server *httptest.Server, output io.Writer) {
 	response, err := server.Client().Get(server.URL)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	received, err := io.ReadAll(response.Body)
+	_, err = io.Copy(output, response.Body)
 	require.NoError(t, err)
-	assert.Equal(t, body, string(received))
+}
+
+func TestTLSResponseIsOneSocketWrite(t *testing.T) {
+	var writeCount atomic.Int64
+	body := strings.Repeat("0123456789", 6500)
+	server := startBodyServer(t, []byte(body), true, func(ctx context.Context, conn net.Conn) context.Context {
+		ctx = attachConnection(ctx, conn)
+		findConnection(ctx).Conn = countingConn{findConnection(ctx).Conn, &writeCount}
+		return ctx
+	})
+	downloadBody(t, server, io.Discard)
+	writeCount.Store(0) // excludes the handshake
+	var received strings.Builder
+	downloadBody(t, server, &received)
+	assert.Equal(t, body, received.String())
 	assert.EqualValues(t, 1, writeCount.Load())
+}
+
+// BenchmarkResponse measures one round trip, client included, with and without write batching.
+func BenchmarkResponse(b *testing.B) {
+	for _, useTLS := range []bool{false, true} {
+		for _, size := range []int{1 << 10, 16 << 10, 64 << 10, 1 << 20} {
+			for _, batched := range []bool{false, true} {
+				b.Run(fmt.Sprintf("tls=%t/size=%d/batched=%t", useTLS, size, batched), func(b *testing.B) {
+					server := startBodyServer(b, make([]byte, size), useTLS, func(ctx context.Context, conn net.Conn) context.Context {
+						if batched {
+							return attachConnection(ctx, conn)
+						}
+						return ctx
+					})
+					for b.Loop() {
+						downloadBody(b, server, io.Discard)
+					}
+				})
+			}
+		}
+	}
 }
