@@ -134,7 +134,11 @@ func (s *Store) ScanLog(from uint64, limit int) (keys []string, next uint64, don
 		source := s.findSegment(next)
 		next = max(next, source.start)
 		err = s.scanEntries(span{next, source.end}, func(e *entry) bool {
-			if e.table == recordTable && len(e.shard) > 0 {
+			if !e.kind.isValid() {
+				s.mutex.Lock()
+				s.history.logIncomplete = true
+				s.mutex.Unlock()
+			} else if e.table == recordTable && len(e.shard) > 0 {
 				keys = append(keys, e.key)
 			}
 			next = e.location.getEnd()

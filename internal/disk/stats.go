@@ -40,6 +40,7 @@ func (s *Store) Stats() Stats {
 		FsyncLatency:   time.Duration(d.fsyncLatency.nanoseconds.Load()),
 		CorruptCount:   d.corruptCount.Load(),
 		ReclaimedBytes: d.reclaimedBytes.Load(),
+		LogIncomplete:  s.history.logIncomplete,
 	}
 	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
 	return stats

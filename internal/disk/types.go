@@ -142,4 +142,6 @@ type Stats struct {
 	CorruptCount uint64
 	// ReclaimedBytes counts log bytes freed by compaction.
 	ReclaimedBytes uint64
+	// LogIncomplete is set once the log is known to be damaged. ScanLog may then omit keys.
+	LogIncomplete bool
 }

@@ -138,7 +138,7 @@ func (v *verifier) verifyRecordPage(ctx context.Context, pass *sweepPass) error 
 		}
 		return "", true
 	})
-	if err == nil && isPartial {
+	if err == nil && (isPartial || v.store.Stats().LogIncomplete) {
 		err = v.verifyInlineShards(ctx, pass, names)
 	}
 	if err != nil {
