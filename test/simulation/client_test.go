@@ -19,6 +19,10 @@ import (
 const (
 	contentPoolSize = object.MinPartBytes + 1<<20
 	requestTimeout  = 30 * time.Second
+
+	burstClientCount, burstRequestCount = 4, 4
+	// maxBurstClientCount bounds the checker's search, which is exponential in the concurrency.
+	maxBurstClientCount = 8
 )
 
 var errNoServer = errors.New("no server is running")
@@ -31,6 +35,14 @@ type workload struct {
 	// contentPool holds random bytes, of which every body is a different slice.
 	contentPool []byte
 
+	// The clients run until lifetime ends.
+	clients            sync.WaitGroup
+	lifetime           context.Context
+	endLifetime        context.CancelFunc
+	activeBurstClients atomic.Int32
+	// latestKey is the key of the latest write to start or be acknowledged.
+	latestKey atomic.Pointer[objectKey]
+
 	mutex       sync.Mutex
 	contents    map[string][]byte    // by ETag
 	latestETags map[objectKey]string // candidates for If-Match
@@ -41,6 +53,7 @@ func newWorkload(c *cluster, operations *history) *workload {
 		cluster: c, history: operations, contentPool: make([]byte, contentPoolSize),
 		contents: map[string][]byte{}, latestETags: map[objectKey]string{},
 	}
+	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.contentPool) // It never fails.
 	return w
 }
@@ -69,18 +82,50 @@ func (w *workload) listKeys(firstGroup int) (keys []objectKey) {
 	return keys
 }
 
-// startClients sends random requests until stop is called.
-func (w *workload) startClients() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var clients sync.WaitGroup
+func (w *workload) newClient() *client { return &client{workload: w, random: w.random.forkGenerator()} }
+
+func (w *workload) startClients() {
 	for range w.plan.clientCount {
-		c := &client{workload: w, random: w.random.forkGenerator()}
-		clients.Go(func() { c.sendRequests(ctx) })
+		w.clients.Go(w.newClient().sendRequests)
 	}
-	return func() {
-		cancel()
-		clients.Wait()
+}
+
+func (w *workload) stopClients() {
+	w.endLifetime()
+	w.clients.Wait()
+}
+
+// startBurst makes several more clients contend for key after delay. Bursts that only
+// read expose a lost write before another write can replace it.
+func (w *workload) startBurst(key objectKey, delay time.Duration, hasWrites bool) {
+	for range burstClientCount {
+		c := w.newClient()
+		requests := []func(objectKey){c.getObject, c.statObject, c.listOneKey}
+		if hasWrites {
+			requests = []func(objectKey){c.statObject, c.putObject, c.putObject}
+		}
+		w.clients.Go(func() {
+			pace.Sleep(w.lifetime, delay)
+			defer w.activeBurstClients.Add(-1)
+			if w.activeBurstClients.Add(1) > maxBurstClientCount {
+				return
+			}
+			for range burstRequestCount {
+				drawElement(c.random, requests...)(key)
+				time.Sleep(c.random.drawDuration(time.Millisecond, 200*time.Millisecond))
+			}
+		})
 	}
+}
+
+// listLatestContents returns the bodies that the keys probably have now.
+func (w *workload) listLatestContents() (contents [][]byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, key := range w.listKeys(temporaryGroup) {
+		contents = append(contents, w.contents[w.latestETags[key]])
+	}
+	return contents
 }
 
 // client sends one request at a time, each to a random server.
@@ -91,11 +136,11 @@ type client struct {
 	mustSucceed bool
 }
 
-func (c *client) sendRequests(ctx context.Context) {
+func (c *client) sendRequests() {
 	kinds, keys := listRequestKinds(), c.listKeys(0)
 	popularity := rand.NewZipf(c.random.Rand, 1.3, 1, uint64(len(keys)-1))
 	key := keys[0]
-	for pace.Sleep(ctx, c.random.drawDuration(time.Millisecond, c.plan.maxThinkTime)) {
+	for pace.Sleep(c.lifetime, c.random.drawDuration(time.Millisecond, c.plan.maxThinkTime)) {
 		if c.random.drawBool(0.6) {
 			key = keys[popularity.Uint64()]
 		}
@@ -195,7 +240,7 @@ func (c *client) recordOperation(op operation, err error) {
 // newWrite returns a write with a random condition.
 func (c *client) newWrite(key objectKey, etag string) operation {
 	op := operation{kind: writeObject, key: key, etag: etag}
-	if c.random.drawBool(0.3) {
+	if c.random.drawBool(c.plan.ifMatchProbability) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		op.ifMatch = c.latestETags[key]
@@ -223,9 +268,11 @@ func (c *client) sendMutation(name string, op operation, request func(context.Co
 		if targetsHolder {
 			target = gateway.Records.FindHolder(gateway.Objects.LocateObject(op.key.getBucket(), op.key.String()))
 		}
+		c.latestKey.Store(&op.key)
 		offerEvent(c.writeStarts, target)
 		err := request(ctx, gateway.Objects)
 		if err == nil {
+			c.latestKey.Store(&op.key)
 			offerEvent(c.acknowledgments, target)
 		}
 		return struct{}{}, err

@@ -96,7 +96,7 @@ func (c *cluster) formatHost(h *host) {
 func (c *cluster) startHost(h *host) {
 	listener, err := c.network.Listen(h.address)
 	require.NoError(c.t, err)
-	p := &process{host: h, listener: listener, faults: faultfs.New(c.addFsyncLatency(h))}
+	p := &process{host: h, listener: listener, faults: faultfs.New(c.addDiskLatency(h))}
 	p.lifetime, p.endLifetime = context.WithCancel(context.Background())
 	skew := time.Duration((2*c.random.Float64() - 1) * float64(c.plan.maxClockSkew))
 	c.logEvent("start server=%d clockSkew=%v", h.index, skew)
@@ -119,14 +119,18 @@ func (c *cluster) startHost(h *host) {
 	h.process.Store(p)
 }
 
-// addFsyncLatency leaves out the index, because Pebble holds mutexes across its
-// fsyncs, and a goroutine that waits for a mutex stops the standard virtual clock.
-func (c *cluster) addFsyncLatency(h *host) vfs.FS {
+// addDiskLatency leaves out fsyncs of the index, because Pebble holds mutexes across
+// them, and a goroutine that waits for a mutex stops the standard virtual clock.
+func (c *cluster) addDiskLatency(h *host) vfs.FS {
 	random := c.random.forkGenerator()
 	return hookfs.Wrap(h.fs, func(call hookfs.Call) (int, error) {
 		if call.Operation == hookfs.Sync && (strings.HasSuffix(call.Path, ".log") || strings.Contains(call.Path, "/extents/")) {
 			offerEvent(c.fsyncStarts, h.index)
 			time.Sleep(random.drawDuration(c.plan.maxFsyncLatency/10, c.plan.maxFsyncLatency))
+		}
+		if call.Operation == hookfs.Lookup && strings.HasSuffix(call.Path, ".sst") {
+			// Pebble reopens a corrupt table until the store is closed. The clock must advance meanwhile.
+			time.Sleep(100 * time.Microsecond)
 		}
 		return call.Run()
 	})

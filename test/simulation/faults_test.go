@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"skerry/internal/disk/faultfs"
 	"skerry/internal/disk/hookfs"
@@ -33,8 +37,10 @@ func listFaultKinds() []faultKind {
 		{"diskError", 2, (*injector).failDisk},
 		{"wipe", 2, (*injector).wipeServers},
 		{"rollback", 3, (*injector).rollBackServers},
+		{"lagThenDataLoss", 3, (*injector).loseDataAfterLag},
 		{"declaredLoss", 1, (*injector).declareLoss},
-		{"bitRot", 1, (*injector).corruptFiles},
+		{"bitRot", 1, (*injector).corruptRandomBytes},
+		{"shardBitRot", 1, (*injector).corruptLiveShards},
 	}
 }
 
@@ -50,7 +56,9 @@ func (in *injector) crashFor(target *host, downtime time.Duration) {
 func (in *injector) crashServer(target *host) { in.crashFor(target, in.drawFaultDuration()/2) }
 
 func (in *injector) cutPower(*host) {
+	survivalPercent := drawElement(in.random, 0, 0, 50)
 	for _, h := range in.hosts {
+		in.crashHost(h, survivalPercent)
 		in.crashFor(h, in.random.drawDuration(time.Millisecond, time.Second))
 	}
 }
@@ -208,6 +216,22 @@ func (in *injector) rollBackServers(target *host) {
 	})
 }
 
+// loseDataAfterLag leaves a write with the fewest copies that the fault model allows:
+// ParityCount servers miss it, and return just as others lose it.
+func (in *injector) loseDataAfterLag(target *host) {
+	group := in.drawGroup(target, in.plan.ParityCount+1)
+	lagging, victim := group[:in.plan.ParityCount], group[in.plan.ParityCount]
+	for _, h := range lagging {
+		in.crashFor(h, time.Second)
+	}
+	in.superviseHosts(4*in.plan.maxFsyncLatency, nil)
+	in.superviseHosts(time.Second, in.acknowledgments)
+	drawElement(in.random, in.wipeServers, in.rollBackServers)(victim)
+	for _, h := range lagging {
+		in.faults[h.index].restartTime = in.newestFaultEnd
+	}
+}
+
 // declareLoss tells the running servers that the disks of stopped ones are lost. They return nevertheless.
 func (in *injector) declareLoss(target *host) {
 	in.loseData(target, func(h *host, _ *hostFaults) {
@@ -224,22 +248,54 @@ func (in *injector) declareLoss(target *host) {
 	})
 }
 
-// corruptFiles inverts random bytes in the log, index and extent files of a server.
-func (in *injector) corruptFiles(target *host) {
+// corruptFiles inverts the bytes that selectOffsets chooses in each file under directory.
+func (in *injector) corruptFiles(target *host, directory string, selectOffsets func(data []byte) []int) {
 	target = in.selectDamageTarget(target)
 	if p := target.process.Load(); p != nil && p.isPaused {
 		return // The paused process may hold a mutex of the filesystem.
 	}
 	in.faults[target.index].hasBitRot = true
-	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + drawElement(in.random, "/log", "/log", "/extents", "/index")
 	for _, path := range listFiles(target.fs, directory) {
-		info, err := target.fs.Stat(path)
-		for count := in.random.IntN(4); count > 0 && err == nil && info.Size() > 0; count-- {
-			offset := in.random.Int64N(info.Size())
-			err = faultfs.FlipByte(target.fs, path, offset)
+		file, err := target.fs.Open(path)
+		if err != nil {
+			continue // The server has removed it.
+		}
+		data, err := io.ReadAll(file)
+		require.NoError(in.t, errors.Join(err, file.Close()))
+		for _, offset := range selectOffsets(data) {
+			err = faultfs.FlipByte(target.fs, path, int64(offset))
 			in.logEvent("corrupt server=%d path=%s offset=%d error=%v", target.index, path, offset, err)
 		}
 	}
+}
+
+func (in *injector) corruptRandomBytes(target *host) {
+	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + drawElement(in.random, "/log", "/log", "/extents", "/index")
+	in.corruptFiles(target, directory, func(data []byte) (offsets []int) {
+		for range min(in.random.IntN(4), len(data)) {
+			offsets = append(offsets, in.random.IntN(len(data)))
+		}
+		return offsets
+	})
+}
+
+// corruptLiveShards finds data shards by samples of their content, because most random bytes are garbage.
+func (in *injector) corruptLiveShards(target *host) {
+	const sampleSize = 8
+	contents := in.load.listLatestContents()
+	in.corruptFiles(target, "/", func(data []byte) (offsets []int) {
+		for _, content := range contents {
+			for piece := range slices.Chunk(content, max(sampleSize, len(content)/4+1)) {
+				if len(piece) < sampleSize {
+					break
+				}
+				if offset := bytes.LastIndex(data, piece[:sampleSize]); offset >= 0 {
+					offsets = append(offsets, offset)
+				}
+			}
+		}
+		return offsets
+	})
 }
 
 // listFiles ignores errors, because the server removes files concurrently.

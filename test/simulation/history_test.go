@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -52,6 +53,7 @@ const (
 	noSuchBucket       outcome = "noSuchBucket"
 	notApplied         outcome = "notApplied"
 	unknown            outcome = "unknown"
+	appliedUnanswered  outcome = "appliedUnanswered" // inferred by the checker
 )
 
 // instant orders events, many of which share one virtual time.
@@ -98,20 +100,45 @@ func (h *history) addOperation(op operation) {
 // checkLinearizability returns one violation per group whose history Porcupine does not accept in time.
 func (h *history) checkLinearizability() (violations []string) {
 	for _, group := range slices.Sorted(maps.Keys(h.operations)) {
-		var events []porcupine.Operation
-		for _, op := range h.operations[group] {
-			event := porcupine.Operation{Input: &op, Call: op.call.sequence, Return: op.response.sequence}
-			if op.outcome == unknown {
-				event.Return = event.Call // It stays in groupState.pending.
-			}
-			events = append(events, event)
-		}
-		model := newModel(group)
-		if result := porcupine.CheckOperationsTimeout(model, events, checkerTimeout); result != porcupine.Ok {
-			violations = append(violations, fmt.Sprintf("linearizability: result=%s at %v", result, findUnexplained(model, events)))
+		model, events := newModel(group), convertOperations(h.operations[group])
+		switch porcupine.CheckOperationsTimeout(model, events, checkerTimeout) {
+		case porcupine.Illegal:
+			violations = append(violations, fmt.Sprintf("linearizability: no order explains %v", findUnexplained(model, events)))
+		case porcupine.Unknown:
+			violations = append(violations, fmt.Sprintf("checker: group=%d is unverified after timeout=%v", group, checkerTimeout))
 		}
 	}
 	return violations
+}
+
+// convertOperations shortens the search with what the whole history says about unanswered
+// writes. One whose unique ETag was seen took effect before then. Those never seen are interchangeable.
+func convertOperations(operations []operation) (events []porcupine.Operation) {
+	firstSeen, writeCounts := map[string]int64{}, map[string]int{}
+	for _, op := range operations {
+		seen := op.etag
+		if op.kind == writeObject {
+			seen = op.ifMatch
+			writeCounts[op.etag]++
+		}
+		if op.outcome == succeeded {
+			firstSeen[seen] = min(cmp.Or(firstSeen[seen], math.MaxInt64), op.response.sequence)
+		}
+	}
+	for _, op := range operations {
+		event := porcupine.Operation{Input: &op, Call: op.call.sequence, Return: op.call.sequence}
+		switch {
+		case op.outcome != unknown:
+			event.Return = op.response.sequence
+		case op.etag == absent:
+		case firstSeen[op.etag] == 0:
+			op.etag = "unseen"
+		case writeCounts[op.etag] == 1:
+			op.outcome, event.Return = appliedUnanswered, max(event.Call, firstSeen[op.etag])
+		}
+		events = append(events, event)
+	}
+	return events
 }
 
 // findUnexplained returns the first operation to end that is not in the longest partial linearization.

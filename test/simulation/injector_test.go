@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,11 +28,12 @@ func (f *hostFaults) isDamaged() bool { return f.hasLostData || f.hasBitRot }
 // slow, unreachable or down, but at most ParityCount are damaged at a time.
 type injector struct {
 	*cluster
+	load   *workload
 	faults []hostFaults // by host
 	// activeFaults ends when all faults stop.
 	activeFaults context.Context
-	// lastFaultEnd is when the faults injected so far will have ended.
-	lastFaultEnd time.Time
+	// newestFaultEnd is when the newest fault ends, and lastFaultEnd when all have ended.
+	newestFaultEnd, lastFaultEnd time.Time
 }
 
 // injectFaults returns after the scenario's faultDuration, with every host running and no fault active.
@@ -50,6 +52,13 @@ func (in *injector) injectFaults() {
 		in.logEvent("fault %s server=%d", kind.name, target.index)
 		in.addCount("fault."+kind.name, 1)
 		kind.inject(in, target)
+		key := *in.load.latestKey.Load()
+		if in.random.drawBool(0.5) {
+			in.load.startBurst(key, 0, true)
+		}
+		if in.random.drawBool(0.7) {
+			in.load.startBurst(key, time.Until(in.newestFaultEnd), in.random.drawBool(0.3))
+		}
 		if in.random.drawBool(0.05) {
 			in.superviseHosts(time.Until(in.lastFaultEnd)+2*supervisionInterval, nil)
 			if !in.checkHealthy() {
@@ -70,7 +79,7 @@ func (in *injector) injectFaults() {
 
 // waitForTrigger waits for a moment at which a fault is likely to matter, and returns the host concerned.
 func (in *injector) waitForTrigger() *host {
-	if events := drawElement(in.random, nil, in.fsyncStarts, in.writeStarts, in.writeStarts, in.acknowledgments); events != nil {
+	if events := drawElement(in.random, nil, in.fsyncStarts, in.writeStarts, in.writeStarts, in.acknowledgments, in.acknowledgments); events != nil {
 		if target := in.superviseHosts(time.Second, events); target != nil {
 			if events == in.writeStarts {
 				// A write takes up to four round trips and one fsync.
@@ -163,7 +172,7 @@ func (in *injector) drawFaultDuration() time.Duration {
 
 func (in *injector) recordFaultEnd(duration time.Duration) time.Time {
 	end := time.Now().Add(duration)
-	if end.After(in.lastFaultEnd) {
+	if in.newestFaultEnd = end; end.After(in.lastFaultEnd) {
 		in.lastFaultEnd = end
 	}
 	return end
@@ -181,13 +190,15 @@ func (in *injector) undoAfter(duration time.Duration, undo func()) {
 	})
 }
 
-// drawGroup returns first and count-1 other hosts.
+// drawGroup returns first and count-1 other hosts. These are often its successors, which it asks first.
 func (in *injector) drawGroup(first *host, count int) []*host {
 	group := []*host{first}
-	for _, index := range in.random.Perm(len(in.hosts)) {
-		if index != first.index && len(group) < count {
-			group = append(group, in.hosts[index])
-		}
+	distances := in.random.Perm(len(in.hosts) - 1)
+	if in.random.drawBool(0.5) {
+		slices.Sort(distances)
+	}
+	for _, distance := range distances[:count-1] {
+		group = append(group, in.hosts[(first.index+1+distance)%len(in.hosts)])
 	}
 	return group
 }

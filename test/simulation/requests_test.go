@@ -114,7 +114,6 @@ func (c *client) getObject(key objectKey) {
 	c.recordOperation(operation{kind: readObject, key: key, etag: etag, call: call}, err)
 }
 
-// listObjects records a page as a read of every key that it covers, listed or not.
 func (c *client) listObjects(key objectKey) {
 	request := object.ListRequest{Bucket: key.getBucket(), Limit: drawElement(c.random, 1, 3, object.MaxPageEntries)}
 	switch c.random.IntN(4) {
@@ -125,6 +124,15 @@ func (c *client) listObjects(key objectKey) {
 	case 2:
 		request.Delimiter = "/"
 	}
+	c.listPage(key, request)
+}
+
+func (c *client) listOneKey(key objectKey) {
+	c.listPage(key, object.ListRequest{Bucket: key.getBucket(), Prefix: key.String(), Limit: 1})
+}
+
+// listPage records a page as a read of every key that it covers, listed or not.
+func (c *client) listPage(key objectKey, request object.ListRequest) {
 	call := c.takeInstant()
 	page, err := callServer(c, "ListObjects", func(ctx context.Context, gateway *process) (object.Listing, error) {
 		return gateway.Objects.ListObjects(ctx, request)
@@ -178,7 +186,7 @@ func (c *client) deleteBucket(key objectKey) {
 		c.deleteObject(objectKey{key.group, index})
 	}
 	if c.random.drawBool(0.5) {
-		writer, finished := &client{workload: c.workload, random: c.random.forkGenerator()}, make(chan struct{})
+		writer, finished := c.newClient(), make(chan struct{})
 		time.AfterFunc(c.random.drawDuration(c.plan.link.Delay, 40*c.plan.link.Delay+2*c.plan.maxFsyncLatency), func() {
 			defer close(finished)
 			writer.putObject(key)

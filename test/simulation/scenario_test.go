@@ -29,6 +29,7 @@ type scenario struct {
 	clientCount, groupCount int
 	maxThinkTime            time.Duration
 	hasExtents              bool
+	ifMatchProbability      float64
 	requestWeights          []int // parallel to listRequestKinds
 }
 
@@ -40,7 +41,7 @@ func newScenario(seed uint64, random generator) *scenario {
 	plan := &scenario{
 		seed:           seed,
 		Geometry:       topology.Geometry{DiskCount: diskCount, ParityCount: (diskCount + 2) / 4},
-		disksPerServer: drawElement(random, 1, 1, 1, 2),
+		disksPerServer: 1,
 		link:           memnet.Link{Delay: delay, Jitter: delay * drawElement[time.Duration](random, 0, 1, 4)},
 		heal: heal.Settings{
 			SweepCycle:   drawElement(random, 10*time.Second, time.Hour, time.Hour),
@@ -52,13 +53,21 @@ func newScenario(seed uint64, random generator) *scenario {
 		checkpointKeyCount: drawElement(random, 8, 0, 0),
 		cacheBytes:         drawElement[int64](random, 64<<10, 0, 0),
 		maxClockSkew:       drawElement(random, 0, time.Second, time.Minute, 24*time.Hour),
-		preemptionPeriod:   drawElement[uint64](random, 0, 200, 2000),
-		faultDuration:      random.drawDuration(12*time.Second, 30*time.Second),
-		maxFaultInterval:   random.drawDuration(time.Second, 8*time.Second),
-		clientCount:        3 + random.IntN(5),
+		preemptionPeriod:   drawElement[uint64](random, 200, 2000, 2000),
+		faultDuration:      random.drawDuration(5*time.Second, 10*time.Second),
+		maxFaultInterval:   random.drawDuration(500*time.Millisecond, 4*time.Second),
+		clientCount:        2 + random.IntN(3),
 		groupCount:         drawElement(random, 1, 3, 12),
-		maxThinkTime:       random.drawDuration(300*time.Millisecond, 2*time.Second),
-		hasExtents:         random.drawBool(0.5),
+		maxThinkTime:       random.drawDuration(500*time.Millisecond, 2*time.Second),
+		ifMatchProbability: drawElement(random, 0.1, 0.4, 0.8),
+		hasExtents:         random.drawBool(0.35),
+	}
+	if plan.hasExtents && random.drawBool(0.5) {
+		// Garbage collection ignores extents that are younger than 10 s.
+		plan.faultDuration, plan.maxFaultInterval, plan.maxThinkTime = 4*plan.faultDuration, 4*plan.maxFaultInterval, 2*plan.maxThinkTime
+	}
+	if diskCount <= 8 && random.drawBool(0.2) {
+		plan.disksPerServer = 2
 	}
 	for _, kind := range listFaultKinds() {
 		plan.faultWeights = append(plan.faultWeights, kind.weight*drawElement(random, 0, 1, 1, 5))

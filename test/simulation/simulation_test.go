@@ -67,13 +67,14 @@ func runScenario(c *cluster, operations *history) {
 	if !c.waitForStatus(isHealthy) {
 		return
 	}
-	load, faults := newWorkload(c, operations), &injector{cluster: c, faults: make([]hostFaults, len(c.hosts))}
-	verifier := &client{workload: load, random: c.random.forkGenerator(), mustSucceed: true}
+	load := newWorkload(c, operations)
+	faults, verifier := &injector{cluster: c, load: load, faults: make([]hostFaults, len(c.hosts))}, load.newClient()
+	verifier.mustSucceed = true
 	verifier.createBucket(objectKey{})
 
-	stopClients := load.startClients()
+	load.startClients()
 	faults.injectFaults()
-	stopClients()
+	load.stopClients()
 	if !faults.checkHealthy() {
 		return
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const abandonedWriteLifetime = 4 * time.Second
 type groupState struct {
 	hasBucket bool
 	etags     [keysPerGroup]string
+	// latestCalls holds the latest call time among each key's acknowledged writes.
+	latestCalls [keysPerGroup]time.Duration
 	// pending holds the operations with an unknown outcome. Each may still take effect, once.
 	// As concurrent operations of the history, they would make the search exponential.
 	pending []*operation
@@ -51,19 +54,21 @@ func (s groupState) applyOperation(op *operation) (next groupState, isAllowed bo
 	case listPrefix:
 		return next, !isEmpty
 	case writeObject:
-		next.etags[op.key.index], isAllowed = op.etag, s.meetsCondition(op) && (s.hasBucket || op.etag == absent)
+		next.etags[op.key.index], isAllowed = op.etag, s.meetsCondition(op) && (s.hasBucket || op.etag == absent) && !s.isExpired(op)
+		if op.outcome == succeeded {
+			next.latestCalls[op.key.index] = max(s.latestCalls[op.key.index], op.call.elapsed)
+		}
 	default:
 		next.hasBucket = op.kind == createBucket
 		isAllowed = next.hasBucket || s.hasBucket && isEmpty
 	}
-	next.pending = slices.DeleteFunc(slices.Clone(s.pending), func(older *operation) bool { return older == op || op.excludes(older) })
+	next.pending = slices.DeleteFunc(slices.Clone(s.pending), func(older *operation) bool { return older == op || next.isExpired(older) })
 	return next, isAllowed
 }
 
-// excludes reports whether op is an acknowledged write that older must not overwrite.
-func (op *operation) excludes(older *operation) bool {
-	return op.outcome == succeeded && op.kind == writeObject && older.kind == writeObject && op.key == older.key &&
-		op.call.elapsed > older.response.elapsed+abandonedWriteLifetime
+// isExpired reports whether op is a write that ended long before an acknowledged one began.
+func (s groupState) isExpired(op *operation) bool {
+	return op.kind == writeObject && s.latestCalls[op.key.index] > op.response.elapsed+abandonedWriteLifetime
 }
 
 // explainOutcome returns the state after op, and whether its known outcome is correct in s.
@@ -85,6 +90,7 @@ func (s groupState) explainOutcome(op *operation) (next groupState, isCorrect bo
 func (s groupState) listSuccessors(op *operation) (successors []any) {
 	if op.outcome == unknown {
 		s.pending = append(slices.Clip(s.pending), op)
+		slices.SortFunc(s.pending, comparePending)
 		return []any{s}
 	}
 	// The longest useful sequence deletes every key and then the bucket.
@@ -102,21 +108,24 @@ func (s groupState) listSuccessors(op *operation) (successors []any) {
 }
 
 // applyOnePending returns the states that one pending operation produces from one of states.
+// Of several with the same effect, it applies the one that is least likely to be needed later.
 func applyOnePending(states []groupState) (successors []groupState) {
 	for _, state := range states {
+		var effects []operation
 		for _, op := range state.pending {
-			if next, isAllowed := state.applyOperation(op); isAllowed && !next.hasSameContents(state) &&
-				!slices.ContainsFunc(state.pending, op.outlivesEquivalent) {
-				successors = append(successors, next)
+			effect := operation{kind: op.kind, key: op.key, etag: op.etag, ifAbsent: op.ifAbsent}
+			if !state.meetsCondition(op) || slices.Contains(effects, effect) {
+				continue
+			}
+			if next, isAllowed := state.applyOperation(op); isAllowed && !next.hasSameContents(state) {
+				successors, effects = append(successors, next), append(effects, effect)
 			}
 		}
 	}
 	return successors
 }
 
-// outlivesEquivalent reports whether other has the effect of op and is excluded sooner, so that it should apply first.
-func (op *operation) outlivesEquivalent(other *operation) bool {
-	retimed := *op
-	retimed.call, retimed.response = other.call, other.response
-	return retimed == *other && other.response.sequence < op.response.sequence
+// comparePending puts writes with If-Match first, which no later state admits, and then those that expire sooner.
+func comparePending(a, b *operation) int {
+	return cmp.Or(cmp.Compare(b.ifMatch, a.ifMatch), cmp.Compare(a.response.sequence, b.response.sequence))
 }
