@@ -1,0 +1,65 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// newOperation takes times in milliseconds.
+func newOperation(call, end time.Duration, kind Kind, etag string, outcome Outcome) *Operation {
+	return &Operation{Kind: kind, ETag: etag, Outcome: outcome, Call: call * time.Millisecond, Return: end * time.Millisecond}
+}
+
+func (op *Operation) withCondition(condition Condition) *Operation {
+	op.Condition = condition
+	return op
+}
+
+func TestCheckKeyClassifiesHistories(t *testing.T) {
+	put := func(call time.Duration, etag string, outcome Outcome) *Operation {
+		return newOperation(call, call+5, Put, etag, outcome)
+	}
+	get := func(call time.Duration, etag string) *Operation {
+		return newOperation(call, call+5, Get, etag, Succeeded)
+	}
+	remove := func(call time.Duration, outcome Outcome) *Operation {
+		return newOperation(call, call+5, Delete, absent, outcome)
+	}
+	ifA, ifAbsent := Condition{IfMatch: "a"}, Condition{IfAbsent: true}
+
+	// Each history follows an acknowledged write of "a".
+	for name, test := range map[string]struct {
+		isLinearizable bool
+		operations     []*Operation
+	}{
+		"concurrent read":         {true, []*Operation{put(10, "b", Succeeded), get(12, "a"), get(13, "b")}},
+		"late unknown write":      {true, []*Operation{put(10, "b", Unknown), get(20, "a"), get(9000, "b")}},
+		"unknown write unapplied": {true, []*Operation{put(10, "b", Unknown), put(20, "c", Succeeded).withCondition(ifA)}},
+		"refusal after unknown":   {true, []*Operation{put(10, "b", Unknown), put(20, "c", PreconditionFailed).withCondition(ifA)}},
+		"two unknown writes":      {true, []*Operation{put(10, "b", Unknown).withCondition(ifAbsent), remove(20, Unknown), get(30, "b")}},
+
+		"stale read":           {false, []*Operation{get(10, "a"), get(11, "a"), put(20, "b", Succeeded), get(30, "a")}},
+		"early read":           {false, []*Operation{get(10, "b"), put(20, "b", Succeeded), get(30, "b"), get(40, "b")}},
+		"false absence":        {false, []*Operation{newOperation(10, 15, Head, absent, NotFound)}},
+		"resurrection":         {false, []*Operation{remove(10, Succeeded), get(20, "a")}},
+		"failed write applied": {false, []*Operation{put(10, "b", Failed), get(20, "b")}},
+		"read goes back":       {false, []*Operation{put(10, "b", Unknown), get(20, "b"), get(30, "a")}},
+		"write applied twice":  {false, []*Operation{put(10, "b", Unknown), get(20, "b"), put(30, "c", Succeeded), get(40, "b")}},
+		"expired write":        {false, []*Operation{put(10, "b", Unknown), put(9000, "c", Succeeded), get(9010, "b")}},
+		"lost update":          {false, []*Operation{put(10, "b", Succeeded).withCondition(ifA), put(11, "c", Succeeded).withCondition(ifA)}},
+		"second creation":      {false, []*Operation{put(10, "b", Succeeded).withCondition(ifAbsent)}},
+		"false refusal": {false, []*Operation{
+			put(10, "b", PreconditionFailed).withCondition(ifA), put(20, "c", Succeeded), put(30, "d", PreconditionFailed).withCondition(ifA),
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := CheckKey(append(test.operations, put(0, "a", Succeeded))); test.isLinearizable {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorContains(t, err, "is not linearizable")
+			}
+		})
+	}
+}
