@@ -40,7 +40,7 @@ func listFaultKinds() []faultKind {
 		{"lagThenDataLoss", 3, (*injector).loseDataAfterLag},
 		{"declaredLoss", 1, (*injector).declareLoss},
 		{"bitRot", 1, (*injector).corruptRandomBytes},
-		{"shardBitRot", 1, (*injector).corruptLiveShards},
+		{"shardBitRot", 2, (*injector).corruptLiveShards},
 	}
 }
 
@@ -107,20 +107,19 @@ func (in *injector) pauseServer(target *host) {
 // link is one direction between two hosts.
 type link struct{ from, to *host }
 
-// drawLinks returns the links between two groups, in one or both directions.
-func (in *injector) drawLinks(first, second []*host) (links []link) {
-	directions := in.random.IntN(3)
-	for _, a := range first {
-		for _, b := range second {
-			if directions != 0 {
-				links = append(links, link{a, b})
-			}
-			if directions != 1 {
-				links = append(links, link{b, a})
-			}
+func listLinks(senders, receivers []*host) (links []link) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			links = append(links, link{from, to})
 		}
 	}
 	return links
+}
+
+// drawLinks returns the links between two groups, in one or both directions.
+func (in *injector) drawLinks(first, second []*host) []link {
+	forward, backward := listLinks(first, second), listLinks(second, first)
+	return drawElement(in.random, forward, backward, slices.Concat(forward, backward))
 }
 
 // drawPeerLinks returns links between target and some of its peers, so that servers disagree on whether it is up.
@@ -129,9 +128,7 @@ func (in *injector) drawPeerLinks(target *host) []link {
 	return in.drawLinks(group[:1], group[1:])
 }
 
-// changeLinks applies a fault to links for a random duration.
-func (in *injector) changeLinks(links []link, setFault func(from, to string, isActive bool)) {
-	duration := in.drawFaultDuration()
+func (in *injector) changeLinks(links []link, duration time.Duration, setFault func(from, to string, isActive bool)) {
 	var pairs [][2]int
 	for _, l := range links {
 		setFault(l.from.address, l.to.address, true)
@@ -147,17 +144,20 @@ func (in *injector) changeLinks(links []link, setFault func(from, to string, isA
 
 func (in *injector) partitionNetwork(target *host) {
 	hosts, size := in.drawGroup(target, len(in.hosts)), 1+in.random.IntN(len(in.hosts)/2)
-	in.changeLinks(in.drawLinks(hosts[:size], hosts[size:]), in.network.SetBlackhole)
+	in.changeLinks(in.drawLinks(hosts[:size], hosts[size:]), in.drawFaultDuration(), in.network.SetBlackhole)
 }
 
 func (in *injector) blockLinks(target *host) {
-	in.changeLinks(in.drawPeerLinks(target), in.network.SetBlackhole)
+	in.changeLinks(in.drawPeerLinks(target), in.drawFaultDuration(), in.network.SetBlackhole)
 }
 
 func (in *injector) delayLinks(target *host) {
-	delay := in.random.drawDuration(5*time.Millisecond, 2*time.Second)
+	in.addDelay(in.drawPeerLinks(target), in.drawFaultDuration(), in.random.drawDuration(5*time.Millisecond, 2*time.Second))
+}
+
+func (in *injector) addDelay(links []link, duration, delay time.Duration) {
 	in.logEvent("delay=%v", delay)
-	in.changeLinks(in.drawPeerLinks(target), func(from, to string, isActive bool) {
+	in.changeLinks(links, duration, func(from, to string, isActive bool) {
 		properties := in.plan.link
 		if isActive {
 			properties = memnet.Link{Delay: delay, Jitter: delay}
@@ -216,20 +216,17 @@ func (in *injector) rollBackServers(target *host) {
 	})
 }
 
-// loseDataAfterLag leaves a write with the fewest copies that the fault model allows:
-// ParityCount servers miss it, and return just as others lose it.
+// loseDataAfterLag leaves a write with the fewest copies that the fault model allows.
+// ParityCount servers miss it, and reach only a server that loses it and catches up slowly.
 func (in *injector) loseDataAfterLag(target *host) {
-	group := in.drawGroup(target, in.plan.ParityCount+1)
-	lagging, victim := group[:in.plan.ParityCount], group[in.plan.ParityCount]
-	for _, h := range lagging {
-		in.crashFor(h, time.Second)
-	}
-	in.superviseHosts(4*in.plan.maxFsyncLatency, nil)
+	hosts, count := in.drawGroup(target, len(in.hosts)), in.plan.ParityCount
+	lagging, damaged, others := hosts[:count], hosts[count:count+1], hosts[count+1:]
+	in.changeLinks(append(listLinks(others, lagging), listLinks(lagging, others)...), 4*time.Second, in.network.SetBlackhole)
+	in.superviseHosts(100*time.Millisecond, nil)
+	in.load.startBurst(*in.load.latestKey.Load(), 0, true)
 	in.superviseHosts(time.Second, in.acknowledgments)
-	drawElement(in.random, in.wipeServers, in.rollBackServers)(victim)
-	for _, h := range lagging {
-		in.faults[h.index].restartTime = in.newestFaultEnd
-	}
+	in.addDelay(listLinks(others, damaged), 3*time.Second, in.random.drawDuration(10*time.Millisecond, 100*time.Millisecond))
+	drawElement(in.random, in.wipeServers, in.rollBackServers)(damaged[0])
 }
 
 // declareLoss tells the running servers that the disks of stopped ones are lost. They return nevertheless.

@@ -38,7 +38,7 @@ func (c *client) drawSize() int {
 	switch percentile := c.random.IntN(100); {
 	case percentile < 2:
 		return 0
-	case percentile < 88 || !c.plan.hasExtents:
+	case percentile < 82 || !c.plan.hasExtents:
 		return 8 + c.random.IntN(1500)
 	case percentile < 99:
 		return object.MaxInlineBytes + c.random.IntN(16<<10)

@@ -33,10 +33,10 @@ type scenario struct {
 	requestWeights          []int // parallel to listRequestKinds
 }
 
-// newScenario takes the geometry from the last decimal digit of seed. Small sets
+// newScenario takes the geometry from seed modulo 20. Small sets
 // are more frequent because they are cheaper and reach quorum boundaries sooner.
 func newScenario(seed uint64, random generator) *scenario {
-	diskCount := [...]int{4, 4, 4, 4, 6, 6, 6, 8, 8, 16}[seed%10]
+	diskCount := [...]int{4, 6, 8, 16, 4, 4, 6, 4, 4, 4, 6, 4, 8, 4, 4, 6, 4, 4, 6, 4}[seed%20]
 	delay := random.drawDuration(50*time.Microsecond, 3*time.Millisecond)
 	plan := &scenario{
 		seed:           seed,

@@ -19,7 +19,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "first seed")
-	seedCount = flag.Uint64("seeds", 10, "number of consecutive seeds")
+	seedCount = flag.Uint64("seeds", 8, "number of consecutive seeds")
 	tracePath = flag.String("trace-file", "", "file that receives the trace of the last seed")
 )
 
