@@ -68,9 +68,9 @@ func failOperations(batch []*operation, err error) {
 }
 
 // needsNewLock reports whether op cannot be served under held, which may be nil.
-// A write never takes a lock: it may have waited in the socket buffer of a paused holder.
+// A write under a token never takes a new lock: it may have waited in the socket buffer of a paused holder.
 func (op *operation) needsNewLock(held *heldLock) bool {
-	if op.kind == writeOperation {
+	if op.kind == writeOperation && op.ticket.token != 0 {
 		return false
 	}
 	if held == nil || op.kind == rewriteOperation {
@@ -113,7 +113,7 @@ func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
 		return true
 	case op.kind != writeOperation:
 		return false
-	case held == nil || held.token == 0 || op.ticket.token != held.token || time.Since(k.service.startTime)-op.ticket.issuedAt > ticketLifetime:
+	case !k.isAuthorized(held, op.ticket):
 		err = errNotAuthorized
 	case !op.write.Delete && k.service.replicas.IsScopeClosed(k.key.Set, k.key.Name):
 		err = ErrScopeClosed
@@ -129,11 +129,21 @@ func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
 	return true
 }
 
-func (k *keyState) issueTicket(held *heldLock) ticket {
+func (k *keyState) isAuthorized(held *heldLock, t ticket) bool {
 	if held == nil || held.token == 0 {
+		return false
+	}
+	if t.token == 0 {
+		return held.current != nil && held.current.Version.IsZero() && held.purgeEpoch <= t.purgeEpoch
+	}
+	return t.token == held.token && time.Since(k.service.startTime)-t.issuedAt <= ticketLifetime
+}
+
+func (k *keyState) issueTicket(held *heldLock) ticket {
+	if held == nil {
 		return ticket{}
 	}
-	return ticket{held.token, time.Since(k.service.startTime)}
+	return ticket{held.token, time.Since(k.service.startTime), held.purgeEpoch}
 }
 
 // applyWrites evaluates the writes of batch in order. It returns base if none applies.
@@ -208,7 +218,7 @@ func (k *keyState) answerOperations(held *heldLock, value *snapshot, batch []*op
 				err = ErrNotFound
 			}
 		case slices.Contains(value.requests.ids, op.identity.requestID):
-		case op.ticket.token >= value.requests.firstToken:
+		case max(op.ticket.token, op.ticket.purgeEpoch) >= value.requests.firstToken:
 			err = errNotApplied
 		default:
 			err = errUnknownOutcome

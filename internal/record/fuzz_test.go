@@ -22,7 +22,7 @@ func newExampleSnapshot() *snapshot {
 
 func FuzzDecodeRequest(f *testing.F) {
 	for kind := range rewriteOperation + 1 {
-		example := request{kind: kind, key: Key{fuzzSetCount - 1, "name"}, ticket: ticket{8, time.Second}}
+		example := request{kind: kind, key: Key{fuzzSetCount - 1, "name"}, ticket: ticket{8, time.Second, 1}}
 		example.write = &Write{ETag: "etag", Meta: []byte("meta"), Data: []byte("data"), Condition: Condition{IfMatch: "*"}}
 		head, data := example.encode(nil)
 		f.Add(append(head, data...))
@@ -43,7 +43,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	for _, err := range replyErrors {
-		f.Add(appendReplyHead(nil, reply{err: err, ticket: ticket{8, time.Second}}))
+		f.Add(appendReplyHead(nil, reply{err: err, ticket: ticket{8, time.Second, 1}}))
 	}
 	value := newExampleSnapshot()
 	stored := value.encodeRecord("name", 2)

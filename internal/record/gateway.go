@@ -57,7 +57,11 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 	held, _ := s.tickets.Get(key)
 	var confirmedToken uint64
 	for {
-		if held.token == 0 || time.Since(held.receivedAt) > ticketReuseTime || held.holder != route.selectHolder() {
+		switch holder := route.selectHolder(); {
+		case held.token != 0 && held.holder == holder && time.Since(held.receivedAt) <= ticketReuseTime:
+		case route.failureCount == 0 && write.mayCreate():
+			held = heldTicket{ticket: ticket{purgeEpoch: s.purgeEpochs[key.Set].Load()}, holder: holder}
+		default:
 			answer, holder := route.call(ctx, &request{kind: prepareOperation, key: key})
 			if answer.err != nil {
 				return modTime, answer.err

@@ -27,16 +27,23 @@ const (
 )
 
 // ticket lets a gateway authorize a write under one token, for a limited time.
+//
+// Without a token it authorizes a creation: the write applies only to a key that
+// has no record, not even a tombstone, and only before the next purge. That cannot
+// replace newer data, so a new key needs no round trip for its ticket.
 type ticket struct {
-	token    uint64        // 0 for none
-	issuedAt time.Duration // since the start of the holder's process
+	token      uint64
+	issuedAt   time.Duration // since the start of the holder's process
+	purgeEpoch uint64
 }
 
 func (t ticket) append(b []byte) []byte {
-	return wire.AppendUvarint(wire.AppendUvarint(b, t.token), uint64(t.issuedAt))
+	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, t.token), uint64(t.issuedAt)), t.purgeEpoch)
 }
 
-func readTicket(d *wire.Decoder) ticket { return ticket{d.Uvarint(), time.Duration(d.Uvarint())} }
+func readTicket(d *wire.Decoder) ticket {
+	return ticket{d.Uvarint(), time.Duration(d.Uvarint()), d.Uvarint()}
+}
 
 type request struct {
 	kind     operationKind

@@ -129,6 +129,9 @@ func (r *route) send(ctx context.Context, holder int, request *request) reply {
 	for {
 		select {
 		case answer := <-answers:
+			if epoch := &r.service.purgeEpochs[r.set.Index]; answer.ticket.purgeEpoch > epoch.Load() {
+				epoch.Store(answer.ticket.purgeEpoch)
+			}
 			if answer.ticket.token != 0 {
 				r.service.tickets.Set(request.key, heldTicket{answer.ticket, holder, time.Now()}, 1)
 			}

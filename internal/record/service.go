@@ -51,9 +51,10 @@ type Service struct {
 	counters  counters
 
 	// Gateway state.
-	pending pendingWrites
-	tickets *lru.Cache[Key, heldTicket]
-	values  *lru.Cache[Key, Value]
+	pending     pendingWrites
+	tickets     *lru.Cache[Key, heldTicket]
+	values      *lru.Cache[Key, Value]
+	purgeEpochs []atomic.Uint64 // by set, from tickets
 
 	// Holder state.
 	keys       *lru.Cache[Key, *keyState]
@@ -70,7 +71,7 @@ func NewService(options Options) *Service {
 	s := &Service{
 		transport: options.Transport, locks: options.Locks, replicas: options.Replicas, sets: options.Replicas.Sets(),
 		codec: erasure.NewCodec(options.Topology.Geometry.DiskCount), startTime: time.Now(),
-		pending: pendingWrites{origin: rand.Uint64()},
+		pending: pendingWrites{origin: rand.Uint64()}, purgeEpochs: make([]atomic.Uint64, len(options.Topology.Sets)),
 		tickets: lru.New[Key, heldTicket](cachedTicketCount, nil),
 		values:  lru.New[Key, Value](gatewayBytes, nil),
 		keys:    lru.New[Key](cacheBytes-gatewayBytes, (*keyState).evict),

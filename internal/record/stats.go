@@ -51,20 +51,19 @@ type LockInfo struct {
 
 // ListLocks returns up to limit held locks: those with most waiters, then the most recently used.
 func (s *Service) ListLocks(limit int) []LockInfo {
-	return s.selectLocks(limit, func(a, b LockInfo) int { return cmp.Compare(b.WaiterCount, a.WaiterCount) })
+	return s.selectLocks(limit, 0, func(a, b LockInfo) int { return cmp.Compare(b.WaiterCount, a.WaiterCount) })
 }
 
 // ListContendedKeys returns up to limit held locks on which requests have queued, highest WaitCount first.
 func (s *Service) ListContendedKeys(limit int) []LockInfo {
-	locks := s.selectLocks(limit, func(a, b LockInfo) int { return cmp.Compare(b.WaitCount, a.WaitCount) })
-	return slices.DeleteFunc(locks, func(info LockInfo) bool { return info.WaitCount == 0 })
+	return s.selectLocks(limit, 1, func(a, b LockInfo) int { return cmp.Compare(b.WaitCount, a.WaitCount) })
 }
 
-func (s *Service) selectLocks(limit int, compare func(a, b LockInfo) int) (locks []LockInfo) {
+func (s *Service) selectLocks(limit int, minWaitCount uint64, compare func(a, b LockInfo) int) (locks []LockInfo) {
 	now := time.Now()
 	for _, k := range slices.Backward(s.keys.Values()) {
 		k.mutex.Lock()
-		if k.lock != nil {
+		if k.lock != nil && k.waitCount >= minWaitCount {
 			mode := lock.Request{Token: k.lock.token}.Mode()
 			locks = append(locks, LockInfo{k.key, mode, now.Sub(k.lock.acquiredAt), len(k.queue), k.waitCount})
 		}

@@ -76,6 +76,11 @@ type Write struct {
 	OpenScope func(context.Context) error
 }
 
+// mayCreate reports whether w is worth sending before the key's token is known.
+func (w *Write) mayCreate() bool {
+	return !w.Delete && w.Confirm == nil && w.Condition.IfMatch == "" && w.Condition.IfVersion.IsZero()
+}
+
 // snapshot is a version of a key, which may be a tombstone. It is immutable once shared.
 type snapshot struct {
 	Value
