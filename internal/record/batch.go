@@ -154,7 +154,10 @@ func (k *keyState) applyWrites(held *heldLock, base *snapshot, batch []*operatio
 			continue
 		}
 		write := op.write
-		if op.result = write.Condition.check(next); op.result != nil {
+		if op.result = write.Condition.check(next); op.result == nil && op.ticket.token == 0 && next != base {
+			op.result = errNotAuthorized // an earlier write of the batch has created the key
+		}
+		if op.result != nil {
 			continue
 		}
 		modTime := next.ModTime
