@@ -2,8 +2,11 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/quorum"
 	"skerry/internal/transport"
@@ -12,6 +15,9 @@ import (
 
 // comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
 const comparePageSize = 1024
+
+// concurrentLogPages is the number of pages in one step of a copy in log order.
+const concurrentLogPages = 4
 
 // comparison is a resumable pass that repairs every key of the set. A blank disk
 // first copies keys in the order of one peer's log. All disks received their shards
@@ -58,7 +64,7 @@ func (f *follower) advanceComparison(ctx context.Context) error {
 	return nil
 }
 
-// copyInLogOrder copies one page of keys from the log of a voting peer. If that
+// copyInLogOrder copies some pages of keys from the log of a voting peer. If that
 // peer fails, another's log is read from its start, skipping the keys already copied.
 func (f *follower) copyInLogOrder(ctx context.Context) error {
 	pass := &f.comparison
@@ -69,34 +75,57 @@ func (f *follower) copyInLogOrder(ctx context.Context) error {
 	if !candidates.Has(pass.logPeer) {
 		pass.logPeer, pass.logPosition = slices.Collect(candidates.Positions())[0], 0
 	}
+	// Each page takes several round trips, so the pages of one step overlap.
+	var copies errgroup.Group
+	var err error
+	page, seen := logPage{nextPosition: pass.logPosition}, map[string]bool{}
+	for range concurrentLogPages {
+		if page, err = f.readLogPage(ctx, pass.logPeer, page.nextPosition); err != nil {
+			break
+		}
+		keys := slices.DeleteFunc(page.keys, func(key string) bool {
+			isDuplicate := seen[key]
+			seen[key] = true
+			return isDuplicate
+		})
+		copies.Go(func() error { return f.copyAbsentKeys(ctx, keys) })
+		if page.isLast {
+			break
+		}
+	}
+	if err = errors.Join(err, copies.Wait()); err == nil {
+		pass.logPosition, pass.isInLogOrder = page.nextPosition, !page.isLast
+	}
+	return err
+}
+
+// logPage holds consecutive keys of a peer's log.
+type logPage struct {
+	keys         []string
+	nextPosition uint64
+	isLast       bool
+}
+
+func (f *follower) readLogPage(ctx context.Context, peer int, position uint64) (logPage, error) {
 	replies, err := f.set.Gather(ctx, quorum.GatherPlan{
-		Class: transport.Heal, Method: methodScanLog, Targets: quorum.MaskOf(pass.logPeer),
-		BuildRequest: func(int) []byte { return wire.AppendUvarint(nil, pass.logPosition) },
+		Class: transport.Heal, Method: methodScanLog, Targets: quorum.MaskOf(peer),
+		BuildRequest: func(int) []byte { return wire.AppendUvarint(nil, position) },
 		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted != 0 },
 	})
 	if err != nil {
-		return err
+		return logPage{}, err
 	}
-	d := wire.NewDecoder(replies.Bodies[pass.logPeer])
-	keys, nextPosition, isDone, recordCount := readKeys(d), d.Uvarint(), d.Bool(), d.Uvarint()
-	if d.Err() != nil {
-		return d.Err()
-	}
-	f.counters.estimatedTotal.Store(recordCount)
-	seen := map[string]bool{}
-	keys = slices.DeleteFunc(keys, func(key string) bool {
-		if seen[key] {
-			return true
-		}
-		seen[key] = true
+	d := wire.NewDecoder(replies.Bodies[peer])
+	page := logPage{readKeys(d), d.Uvarint(), d.Bool()}
+	f.counters.estimatedTotal.Store(d.Uvarint())
+	return page, d.Err()
+}
+
+func (f *follower) copyAbsentKeys(ctx context.Context, keys []string) error {
+	return f.repairKeys(ctx, slices.DeleteFunc(keys, func(key string) bool {
 		records, err := f.store.Get(key)
 		return err == nil && len(records) > 0
-	})
-	if err := f.repairKeys(ctx, keys, false); err != nil {
-		return err
-	}
-	pass.logPosition, pass.isInLogOrder = nextPosition, !isDone
-	return nil
+	}), false)
 }
 
 func (r *replica) handleScanLog(c call, body []byte) error {

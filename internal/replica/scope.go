@@ -51,10 +51,14 @@ func (t *scopeTable) update(key string, record disk.Record) {
 }
 
 // checkScope refuses a key whose scope is closed. A disk that is catching up may
-// not have the scope's record yet, and then accepts the key.
+// not have the scope's record yet, and then accepts the key, unless m such disks and
+// the m that may have missed the closing would form a write quorum.
 func (r *replica) checkScope(key string) error {
 	if key == "" || key[0] < 'a' || key[0] > 'z' {
 		return nil
+	}
+	if 2*r.set.ParityCount >= r.set.WriteQuorum() && !r.isVoting.Load() {
+		return quorum.ErrNotVoting
 	}
 	name, _, _ := strings.Cut(key[1:], "\x00")
 	r.scopes.mutex.RLock()

@@ -101,8 +101,8 @@ func (r *replica) handleWrite(c call, body []byte) error {
 		return err
 	}
 	isLive := request.Record.Flags&disk.Tombstone == 0
-	if isLive && r.checkScope(request.Key) != nil {
-		return quorum.ErrScopeClosed
+	if err := r.checkScope(request.Key); isLive && err != nil {
+		return err
 	}
 	key := request.Key
 	return table.AcceptWrite(key, c.sender, request.Record.Version, func() error {
