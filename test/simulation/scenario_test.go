@@ -42,7 +42,7 @@ func newScenario(seed uint64, random generator) *scenario {
 		seed:           seed,
 		Geometry:       topology.Geometry{DiskCount: diskCount, ParityCount: (diskCount + 2) / 4},
 		disksPerServer: 1,
-		link:           memnet.Link{Delay: delay, Jitter: delay * drawElement[time.Duration](random, 0, 1, 4)},
+		link:           memnet.Link{Delay: delay, Jitter: drawElement(random, 0, delay, 4*delay)},
 		heal: heal.Settings{
 			SweepCycle:   drawElement(random, 10*time.Second, time.Hour, time.Hour),
 			GarbageGrace: random.drawDuration(time.Millisecond, 2*time.Second),

@@ -56,7 +56,7 @@ func checkSeed(t *testing.T, seed uint64) {
 		t.Errorf("VIOLATION %s", violation)
 	}
 	if t.Failed() {
-		t.Logf("replay with: scripts/simulate.sh replay %d", seed)
+		t.Logf("run this seed on the deterministic runtime: scripts/simulate.sh replay %d", seed)
 	}
 }
 
