@@ -15,9 +15,7 @@ func TestReadRepairsCorruptShard(t *testing.T) {
 	f := startOneSet(t)
 	for key, size := range map[string]int{"inline": inlineSize, "extent in the log": 200 << 10, "extent in a file": extentSize} {
 		// A holder reads its own inline shard first, and server 0 has the first shard.
-		for f.findHolder(key) != 0 {
-			key += "+"
-		}
+		key = f.findKeyOfHolder(key, 0)
 		write := f.putObject(0, key, size)
 		f.WaitUntil(recoveryTimeout, func() error { return f.checkShards(key) })
 		f.Stop(f.ListServers()...) // empties the caches

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"skerry/test/history"
 )
 
@@ -31,39 +29,34 @@ func TestResumedServerAppliesNoWriteOfDepartedClients(t *testing.T) {
 			}
 			// The shorter pause ends while the gateway's cached authorization is still valid.
 			for _, extraPause := range []time.Duration{0, history.MaxWriteDelay} {
+				createdKey, deletedKey := f.findKeyOfHolder("created/"+extraPause.String(), holder), f.findKeyOfHolder("deleted/"+extraPause.String(), holder)
 				f.putObject(gateway, key, inlineSize)
 				f.pauseAndWait(paused)
-				f.abandonWrites(gateway, key)
-				expected := f.putObject(others[1], key, inlineSize)
+				f.abandonWrites(gateway, key, createdKey, deletedKey)
+				expected := []*history.Operation{
+					f.putObject(others[1], key, inlineSize), f.putObject(others[1], createdKey, inlineSize), f.recorder.Delete(others[1], deletedKey, 0),
+				}
+				f.requireOutcome(history.Succeeded, expected...)
 				time.Sleep(extraPause)
 				f.Resume(paused)
 				for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-					f.requireVersionEverywhere(expected)
+					f.requireVersionEverywhere(expected...)
 				}
 				f.waitUntilHealthy()
-				f.requireVersionEverywhere(expected)
+				f.requireVersionEverywhere(expected...)
 			}
 		})
 	}
 }
 
 // abandonWrites sends PUTs and DELETEs whose clients disconnect before a failover can complete them.
-func (f *fixture) abandonWrites(server int, key string) {
+func (f *fixture) abandonWrites(server int, keys ...string) {
 	interruption := history.Interruption{ResponseTimeout: 50 * time.Millisecond}
-	sendConcurrently(16, func(index int) *history.Operation {
+	sendConcurrently(16*len(keys), func(index int) *history.Operation {
+		key := keys[index/16]
 		if index%4 == 0 {
 			return f.recorder.Delete(server, key, interruption.ResponseTimeout)
 		}
 		return f.recorder.Put(server, history.Write{Key: key, Size: inlineSize, Interruption: interruption})
 	})
-}
-
-// requireVersionEverywhere requires that every server returns the result of write.
-func (f *fixture) requireVersionEverywhere(write *history.Operation) {
-	f.Helper()
-	for _, server := range f.ListServers() {
-		actual := f.recorder.Get(server, write.Key)
-		require.NoError(f, actual.Err)
-		require.Equal(f, write.ETag, actual.ETag, "%v", actual)
-	}
 }

@@ -229,3 +229,24 @@ func formatKeys(prefix string, keyCount int) (keys []string) {
 	}
 	return keys
 }
+
+// findKeyOfHolder returns a key that starts with prefix and whose requests go to holder.
+func (f *fixture) findKeyOfHolder(prefix string, holder int) (key string) {
+	f.Helper()
+	for key = prefix; f.findHolder(key) != holder; {
+		key += "-"
+	}
+	return key
+}
+
+// requireVersionEverywhere requires that every server returns the result of each of writes.
+func (f *fixture) requireVersionEverywhere(writes ...*history.Operation) {
+	f.Helper()
+	for _, write := range writes {
+		for _, server := range f.ListServers() {
+			actual := f.recorder.Get(server, write.Key)
+			require.NoError(f, actual.Err)
+			require.Equal(f, write.ETag, actual.ETag, "%v", actual)
+		}
+	}
+}
