@@ -127,7 +127,9 @@ func appendReplyHead(b []byte, r reply) []byte {
 func decodeReply(payload []byte) reply {
 	d := wire.NewDecoder(payload)
 	r := reply{err: replyErrors[d.Int(len(replyErrors)-1)]}
-	if cause := d.Text(); cause != "" {
+	if cause := d.Text(); cause != "" && r.err == nil {
+		d.Fail()
+	} else if cause != "" {
 		r.err = fmt.Errorf("%w: %s", r.err, cause)
 	}
 	if r.mayBeApplied, r.ticket = d.Bool(), readTicket(d); d.Len() > 0 {
