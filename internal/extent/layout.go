@@ -17,9 +17,9 @@ const (
 	storedBlockSize = blockSize + checksumSize
 
 	// unitSize is the number of consecutive object bytes in one shard of a full
-	// stripe. With four blocks in a unit, an unaligned 64 KiB range touches 1.25
-	// disks on average instead of two.
-	unitSize = 4 * blockSize
+	// stripe. With eight blocks in a unit, an unaligned 64 KiB range touches 1.125
+	// disks on average instead of two. See journal/extent-layout.md.
+	unitSize = 8 * blockSize
 
 	// targetShardSize is the least data that justifies one more seek when a
 	// small extent is read in full.

@@ -15,8 +15,8 @@ const (
 	// Read-ahead starts at initialReadAhead, because clients often abandon an
 	// open-ended range, and grows by every byte delivered. A range of at most
 	// maxEagerSize, the part size of most clients, is requested all at once.
-	initialReadAhead = unitSize
-	maxReadAhead     = 9 << 20
+	initialReadAhead = 128 << 10
+	maxReadAhead     = 18 << 20
 	maxEagerSize     = 8 << 20
 )
 

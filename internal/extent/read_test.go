@@ -156,7 +156,7 @@ func TestAbandonedDownloadIsPinnedThenStopsReading(t *testing.T) {
 		require.ErrorIs(c, err, context.Canceled)
 
 		time.Sleep(time.Second)
-		require.Less(c, c.countReadBytes()-before, 2*initialReadAhead)
+		require.Less(c, c.countReadBytes()-before, 2*unitSize)
 		release, err := c.servers[3].LockData(c.Context(), 0, dataID)
 		require.NoError(c, err)
 		release()

@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxStripesInFlight lets reading, encoding and sending overlap.
-	maxStripesInFlight = 4
+	maxStripesInFlight = 3
 	// lingerTimeout is how long shards beyond the required count may take after
 	// an extent is durable. Healing supplies those that take longer.
 	lingerTimeout = 2 * time.Second

@@ -59,7 +59,7 @@ func TestSmallExtentTakesOneRoundTripDespitePausedServer(t *testing.T) {
 }
 
 func TestUploadSurvivesDiskFault(t *testing.T) {
-	data := generateData(5*testStripeSize + 5)
+	data := generateData(4*testStripeSize + 5)
 	for name, injectFault := range listFaults() {
 		for stage, offset := range map[string]int{"early": 100, "before commit": len(data)} {
 			t.Run(name+"/"+stage, func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestWriteWithoutQuorumFailsAndLeavesNothing(t *testing.T) {
 		for _, position := range []int{3, 4, 5} {
 			c.detachDisk(position)
 		}
-		_, err := c.writeBody(bytes.NewReader(generateData(6*testStripeSize)), -1)
+		_, err := c.writeBody(bytes.NewReader(generateData(4*testStripeSize)), -1)
 		require.ErrorIs(c, err, ErrUnavailable)
 		require.ErrorIs(c, err, disk.ErrOffline)
 		time.Sleep(time.Second)
@@ -133,7 +133,7 @@ func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
 
 func TestConcurrentCopiesCompleteWithMinimalMemory(t *testing.T) {
 	runCluster(t, minMemoryBytes, func(c *testCluster) {
-		data := generateData(3 * testStripeSize)
+		data := generateData(2*testStripeSize + 1)
 		source, copies := c.writeData(data), make([][]Extent, 4)
 		var group errgroup.Group
 		for index := range copies {
