@@ -19,7 +19,7 @@ import (
 const MaxSize = 128 << 20
 
 // formatVersion covers the list encoding, the stripe layout and the block checksums.
-const formatVersion = 1
+const formatVersion = 2
 
 // DataID names the data of one upload, and is the unit of pinning. All parts of
 // a multipart upload share one, so that one pin protects a whole download.
