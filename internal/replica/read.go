@@ -101,11 +101,15 @@ type Copy struct {
 // Inspect reads and verifies every disk's copy of key, without a lock.
 func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy {
 	set, request := s.sets[setIndex], ReadRequest{[]string{key}, DetailShards}.Append(nil)
+	purgeFloor := set.View.Knowledge().PurgeFloor
 	replies, err := set.Gather(ctx, quorum.GatherPlan{
 		Class: transport.Small, Method: MethodRead, Targets: set.AllPositions(),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == set.AllPositions() },
 	})
+	if err != nil && ctx.Err() == nil && set.View.Knowledge().PurgeFloor > purgeFloor {
+		return s.Inspect(ctx, setIndex, key) // A purge has invalidated the replies that preceded it.
+	}
 	copies := make([]Copy, set.DiskCount)
 	for position := range copies {
 		result := &copies[position]
