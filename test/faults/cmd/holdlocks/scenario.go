@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"strings"
 	"time"
@@ -43,6 +44,7 @@ func (s *scenario) measurePhases(ctx context.Context) (r report, err error) {
 		{"saturated", &r.saturated, s.saturateLinks},
 		{"reuse", &r.reuse, s.accessKeys},
 	} {
+		slog.Info("starting", "phase", phase.name)
 		own, err := s.measurePhase(ctx, phase.run)
 		if err == nil {
 			*phase.result, err = s.exchangeMeasurements(ctx, phase.name, own)
