@@ -127,9 +127,18 @@ func TestProcessesSurviveFilesystemFault(t *testing.T) {
 			f.putObjects("before", 16)
 			fault.start(filesystems[0])
 			f.putObjects("during", 16)
-			f.WaitForState("degraded", stateTimeout)
-			disks := f.readStatus().Servers[0].Disks
-			assert.NotEmpty(t, disks[0].Cause)
+			// A server that answers late also makes the state degraded.
+			var status admin.ClusterStatus
+			f.WaitUntil(stateTimeout, func() error {
+				status = f.readStatus()
+				if state := status.Servers[0].Disks[0].State; state.IsInService() || state == admin.DiskUnreachable {
+					return fmt.Errorf("disk has state=%s", state)
+				}
+				return nil
+			})
+			disks := status.Servers[0].Disks
+			assert.Equal(t, admin.Degraded, status.State)
+			assert.NotEmpty(t, disks[0].Cause, "disk=%+v", disks[0])
 			assert.True(t, disks[1].State.IsInService())
 			f.requireExpectedObjects()
 			fault.clear(filesystems[0])
