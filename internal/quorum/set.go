@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"skerry/internal/topology"
 	"skerry/internal/transport"
@@ -24,6 +26,9 @@ type Set struct {
 	// servers, so that requests share system calls, and differs between servers,
 	// so that disks share the load.
 	preference []int
+
+	fastPositions  atomic.Uint32 // a Mask
+	selectionCount atomic.Uint32
 }
 
 // NewSets returns a Set for every erasure set of layout.
@@ -60,30 +65,49 @@ func (s *Set) FindPositions(server int) Mask {
 
 // ResponsivePositions returns the disks whose servers answer promptly.
 func (s *Set) ResponsivePositions() (responsive Mask) {
-	for position := range s.Servers {
-		if s.isResponsive(position) {
+	for position, server := range s.Servers {
+		if position == s.Position || s.Transport.IsResponsive(server) {
 			responsive |= MaskOf(position)
 		}
 	}
 	return responsive
 }
 
-func (s *Set) isResponsive(position int) bool {
-	return position == s.Position || s.Transport.IsResponsive(s.Servers[position])
+// findFastPositions returns the disks whose round trip is not clearly above the
+// median. Ranking them exactly would spread validations to disks without the key in memory.
+func (s *Set) findFastPositions() (fast Mask) {
+	const selectionsPerUpdate, margin = 16, 2 * time.Millisecond
+	if s.selectionCount.Add(1)%selectionsPerUpdate != 1 {
+		return Mask(s.fastPositions.Load())
+	}
+	var roundTrips [MaxDiskCount]time.Duration
+	for position, server := range s.Servers {
+		roundTrips[position] = s.Transport.RoundTrip(server)
+	}
+	sorted := roundTrips
+	slices.Sort(sorted[:len(s.Servers)])
+	for position := range s.Servers {
+		if roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
+			fast |= MaskOf(position)
+		}
+	}
+	s.fastPositions.Store(uint32(fast))
+	return fast
 }
 
-// selectPositions returns up to count preferred positions outside excluded, responsive ones first.
+// selectPositions returns up to count preferred positions outside excluded: fast ones, then responsive ones, then any.
 func (s *Set) selectPositions(count int, excluded Mask) (selected Mask) {
+	if count == 0 {
+		return 0
+	}
 	if count >= len(s.Servers) {
 		return s.AllPositions() &^ excluded
 	}
-	for _, requireResponsive := range [...]bool{true, false} {
+	responsive := s.ResponsivePositions()
+	for _, tier := range [...]Mask{responsive & s.findFastPositions(), responsive, s.AllPositions()} {
 		for _, position := range s.preference {
-			if selected.Count() == count {
+			if selected |= tier &^ excluded & MaskOf(position); selected.Count() == count {
 				return selected
-			}
-			if !excluded.Has(position) && (!requireResponsive || s.isResponsive(position)) {
-				selected |= MaskOf(position)
 			}
 		}
 	}

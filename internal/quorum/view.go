@@ -38,7 +38,7 @@ type Stamp struct {
 type Knowledge struct {
 	Incarnations [MaxDiskCount]Incarnation
 	PurgeFloor   uint64 // highest completed purge
-	TokenFloor uint64 // some disk has restarted and refuses tokens up to this one
+	TokenFloor   uint64 // some disk has restarted and refuses tokens up to this one
 }
 
 // Append appends the encoding of k to b.

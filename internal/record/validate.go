@@ -7,6 +7,9 @@ import (
 	"skerry/internal/wire"
 )
 
+// spareValidatorCount disks are asked beyond the quorum, so that the slowest reply does not count.
+const spareValidatorCount = 1
+
 // validation checks, after its operations arrived, that V disks have accepted
 // nothing newer than a cached version under another token. V disks meet every
 // write quorum, so the answer depends on no lease or clock.
@@ -23,7 +26,7 @@ func (k *keyState) validate(held *heldLock, value *snapshot, batch ...*operation
 	v, diskCount := &validation{state: k, lock: held, value: value, batch: batch}, k.set.ValidationQuorum()
 	k.service.counters.validations.Add(1)
 	v.round.Start(k.set, quorum.Plan{
-		Class: transport.Control, Method: replica.MethodValidate, Initial: diskCount, Minimum: diskCount,
+		Class: transport.Control, Method: replica.MethodValidate, Initial: diskCount + spareValidatorCount, Minimum: diskCount,
 		Fatal: quorum.ErrNewerVersion, Latency: &k.service.latency.validate,
 	}, v, v.finish)
 }

@@ -15,8 +15,10 @@ const (
 	// writeBurst is the capacity of the bucket: an idle server sends this much at once.
 	writeBurst = 128 * writeInterval
 	// maxFlushDelay bounds the delay under load. It overrides the write rate.
-	maxFlushDelay  = 2 * time.Millisecond
+	maxFlushDelay  = 3 * time.Millisecond
 	lazyFlushDelay = 20 * time.Millisecond
+	// A connection without a write for quietConnectionTime is exempt from the rate limit.
+	quietConnectionTime = 2 * maxFlushDelay
 )
 
 // flusher writes the small frames of all connections from one goroutine:

@@ -40,12 +40,13 @@ type sender struct {
 
 	mutex sync.Mutex // guards the following group
 	scheduler
-	probe     probe
-	delays    [ClassCount]delaySampler
-	urgency   flushUrgency   // highest among the frames queued since the last batch
-	writing   bool           // a goroutine has the write role
-	corked    bool           // the read loop is dispatching and will call uncork
-	scheduled [flushNow]bool // the flusher has this sender in its list of that urgency
+	probe       probe
+	delays      [ClassCount]delaySampler
+	urgency     flushUrgency // highest among the frames queued since the last batch
+	lastBatchAt time.Duration
+	writing     bool           // a goroutine has the write role
+	corked      bool           // the read loop is dispatching and will call uncork
+	scheduled   [flushNow]bool // the flusher has this sender in its list of that urgency
 
 	// encryptMutex is held while a batch references queued messages. It is
 	// acquired before mutex.
@@ -142,6 +143,9 @@ func (s *sender) getWindowSize() int {
 
 // requestFlushLocked arranges for another goroutine to write the queued frames.
 func (s *sender) requestFlushLocked(urgency flushUrgency) {
+	if urgency == flushSoon && s.urgency < flushSoon && s.flusher.throttled.Load() && s.clock.now()-s.lastBatchAt > quietConnectionTime {
+		urgency = flushNow // on a connection this quiet, a delay would rarely save a write
+	}
 	s.urgency = max(s.urgency, urgency)
 	switch {
 	case s.writing || s.urgency == flushNever:
@@ -266,7 +270,7 @@ func (s *sender) collectBatch() (sizes [ClassCount]int) {
 	for class, size := range sizes {
 		s.delays[class].observeDequeue(size, s.queues[class].getSize(), now)
 	}
-	s.urgency = flushNever
+	s.urgency, s.lastBatchAt = flushNever, now
 	if s.countSendableBytes() > 0 {
 		s.urgency = flushNow
 	}
