@@ -37,8 +37,7 @@ func (k *keyState) runBatch(batch []*operation) {
 		base = &snapshot{requests: requestList{firstToken: held.token}}
 	}
 	next, appliedCount := k.applyWrites(held, base, batch)
-	mustCommit := appliedCount > 0 || held.current == nil || base.Version.Token != held.token &&
-		slices.ContainsFunc(batch, func(op *operation) bool { return op.kind >= settleOperation })
+	mustCommit := appliedCount > 0 || held.current == nil || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsRewrite(held) })
 	if !next.hasData() && (mustCommit || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsData(next) })) {
 		var err error
 		if next, err = k.service.fetchData(context.Background(), k.key, next, transport.Small); err != nil {
@@ -77,6 +76,12 @@ func (op *operation) needsNewLock(held *heldLock) bool {
 		return true
 	}
 	return held.isUndecided() && op.kind != prepareOperation || op.kind != readOperation && held.token <= op.ticket.token
+}
+
+// needsRewrite reports whether op needs a newer version than held.current. Settling
+// a creation always does, because a purge that is under way may remove an older tombstone.
+func (op *operation) needsRewrite(held *heldLock) bool {
+	return op.kind == rewriteOperation || op.kind == settleOperation && (op.ticket.token == 0 || held.current.Version.Token != held.token)
 }
 
 func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
@@ -134,7 +139,7 @@ func (k *keyState) isAuthorized(held *heldLock, t ticket) bool {
 		return false
 	}
 	if t.token == 0 {
-		return held.current != nil && held.current.Version.IsZero() && held.purgeEpoch <= t.purgeEpoch
+		return held.current != nil && held.current.Version.IsZero() && held.purgeEpoch <= t.purgeEpoch && t.purgeEpoch <= held.token
 	}
 	return t.token == held.token && time.Since(k.service.startTime)-t.issuedAt <= ticketLifetime
 }
