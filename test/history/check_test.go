@@ -8,8 +8,8 @@ import (
 )
 
 // newOperation takes times in milliseconds.
-func newOperation(call, end time.Duration, kind Kind, etag string, outcome Outcome) *Operation {
-	return &Operation{Kind: kind, ETag: etag, Outcome: outcome, Call: call * time.Millisecond, Return: end * time.Millisecond}
+func newOperation(call, end int, kind Kind, etag string, outcome Outcome) *Operation {
+	return &Operation{Kind: kind, ETag: etag, Outcome: outcome, Call: time.Duration(call) * time.Millisecond, Return: time.Duration(end) * time.Millisecond}
 }
 
 func (op *Operation) withCondition(condition Condition) *Operation {
@@ -18,13 +18,13 @@ func (op *Operation) withCondition(condition Condition) *Operation {
 }
 
 func TestCheckKeyClassifiesHistories(t *testing.T) {
-	put := func(call time.Duration, etag string, outcome Outcome) *Operation {
+	put := func(call int, etag string, outcome Outcome) *Operation {
 		return newOperation(call, call+5, Put, etag, outcome)
 	}
-	get := func(call time.Duration, etag string) *Operation {
+	get := func(call int, etag string) *Operation {
 		return newOperation(call, call+5, Get, etag, Succeeded)
 	}
-	remove := func(call time.Duration, outcome Outcome) *Operation {
+	remove := func(call int, outcome Outcome) *Operation {
 		return newOperation(call, call+5, Delete, absent, outcome)
 	}
 	ifA, ifAbsent := Condition{IfMatch: "a"}, Condition{IfAbsent: true}
