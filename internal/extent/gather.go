@@ -50,6 +50,9 @@ func (s *Service) gatherRanges(ctx context.Context, set int, e Extent, policy *r
 	for _, r := range ranges {
 		if !g.isHealing() && s.isReadable(set, g.findPosition(r)) {
 			g.startRead(readContext, r)
+		} else if !g.isHealing() && s.health[set][g.findPosition(r)].isSlow() && s.isResponsive(set, g.findPosition(r)) {
+			g.startRead(readContext, r) // races with the decoding, to detect the disk's recovery
+			g.reads[len(g.reads)-1].late = true
 		}
 	}
 	hedgeDelay := policy.computeHedgeDelay()
@@ -65,6 +68,7 @@ func (s *Service) gatherRanges(ctx context.Context, set int, e Extent, policy *r
 			return nil, err
 		}
 		if complete {
+			g.recordRaces()
 			return output, nil
 		}
 		if readContext.Err() != nil {
@@ -87,6 +91,16 @@ func (g *gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
 func (g *gatherer) findPosition(r shardRange) int {
 	return g.extent.findPosition(r.index, g.service.geometry.DiskCount)
+}
+
+func (g *gatherer) recordRaces() {
+	for _, read := range g.reads {
+		if count := &g.service.health[g.set][g.findPosition(read.shardRange)].lostRaceCount; read.finished {
+			count.Store(0)
+		} else if read.late {
+			count.Add(1)
+		}
+	}
 }
 
 func (g *gatherer) releaseBuffers() {

@@ -30,6 +30,8 @@ const (
 // latency and cost, never an answer.
 type diskHealth struct {
 	failedAt, stalledAt atomic.Pointer[time.Time]
+	// lostRaceCount counts the consecutive reads that were still pending when their hedge had completed.
+	lostRaceCount atomic.Int32
 }
 
 func (h *diskHealth) recordFailure() { h.failedAt.Store(new(time.Now())) }
@@ -44,6 +46,9 @@ func (h *diskHealth) recordSuccess() {
 	h.stalledAt.Store(nil)
 }
 
+// isSlow is true until a read of the disk completes in time.
+func (h *diskHealth) isSlow() bool { return h.lostRaceCount.Load() >= 2 }
+
 func isWithin(event *time.Time, duration time.Duration) bool {
 	return event != nil && time.Since(*event) < duration
 }
@@ -53,7 +58,8 @@ func (s *Service) isResponsive(set, position int) bool {
 }
 
 func (s *Service) appearsStalled(set, position int) bool {
-	return !s.isResponsive(set, position) || isWithin(s.health[set][position].stalledAt.Load(), stallMemory)
+	health := &s.health[set][position]
+	return !s.isResponsive(set, position) || health.isSlow() || isWithin(health.stalledAt.Load(), stallMemory)
 }
 
 // isReadable reports whether to read from a disk instead of decoding its shard.

@@ -113,6 +113,10 @@ func TestGatewaysThatDisagreeOnHolderBothProgress(t *testing.T) {
 		other := (holder + 1) % 8
 		c.Network.SetBlackhole(c.Address(holder), c.Address(other), true)
 		time.Sleep(2 * time.Second)
+		// The second choice would relay to the first, unless it is cut off as well.
+		other = c.Nodes[other].Records.FindHolder(key)
+		c.Network.SetBlackhole(c.Address(holder), c.Address(other), true)
+		time.Sleep(2 * time.Second)
 		require.NotEqual(t, holder, c.Nodes[other].Records.FindHolder(key))
 		var clients sync.WaitGroup
 		for _, server := range []int{holder, holder, other, other} {

@@ -72,6 +72,7 @@ func (s *Service) handleForward(caller *transport.Request) {
 		op.fail(err)
 	case s.isDraining.Load() || set.Position < 0:
 		op.fail(errDeclined)
+	case op.relayTargets != 0 && s.relayOperation(op):
 	default:
 		state, found := s.keys.Get(op.key)
 		if !found {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/disk"
+	"skerry/internal/quorum"
 	"skerry/internal/replica"
 	"skerry/internal/transport"
 	"skerry/internal/wire"
@@ -49,6 +50,8 @@ type request struct {
 	kind     operationKind
 	key      Key
 	isForced bool // other holders have failed, so this one must not decline
+	// relayTargets are the holders that the gateway would prefer if they responded to it.
+	relayTargets quorum.Mask
 
 	withData      bool         // read, rewrite
 	cachedVersion disk.Version // read: the gateway has this version's Data
@@ -60,6 +63,7 @@ type request struct {
 // encode appends the request to b, except for the Data of a write, which follows it.
 func (r *request) encode(b []byte) (head, data []byte) {
 	b = wire.AppendString(wire.AppendInt(append(b, byte(r.kind)), r.key.Set), r.key.Name)
+	b = r.relayTargets.Append(b)
 	b = replica.AppendVersion(wire.AppendBool(wire.AppendBool(b, r.isForced), r.withData), r.cachedVersion)
 	if r.kind == writeOperation || r.kind == settleOperation {
 		b = wire.AppendUvarint(r.identity.append(r.ticket.append(b)), r.identity.oldestPending)
@@ -79,7 +83,7 @@ func decodeRequest(payload []byte, setCount int) (request, error) {
 	d := wire.NewDecoder(payload)
 	r := request{
 		kind: operationKind(d.Int(int(rewriteOperation))), key: Key{d.Int(setCount - 1), d.Text()},
-		isForced: d.Bool(), withData: d.Bool(), cachedVersion: replica.ReadVersion(d),
+		relayTargets: quorum.ReadMask(d), isForced: d.Bool(), withData: d.Bool(), cachedVersion: replica.ReadVersion(d),
 	}
 	if r.kind == writeOperation || r.kind == settleOperation {
 		r.ticket, r.identity = readTicket(d), writeIdentity{readRequestID(d), d.Uvarint(), d.Uvarint()}
@@ -111,7 +115,8 @@ type reply struct {
 	err          error
 	mayBeApplied bool // a write failed after it may have reached a disk
 	ticket       ticket
-	value        Value // only ModTime for a write
+	value        Value  // only ModTime for a write
+	encoded      []byte // set instead of the other fields for a relay
 }
 
 // appendReplyHead encodes a reply up to its value. An error outside replyErrors becomes ErrUnavailable.

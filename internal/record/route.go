@@ -31,9 +31,11 @@ type route struct {
 	service      *Service
 	set          *quorum.Set
 	keyHash      uint64
+	responsive   quorum.Mask // at the latest selectHolder
 	excluded     quorum.Mask
 	failureCount int
 	firstFailure time.Time
+	isRelay      bool
 }
 
 func (s *Service) newRoute(key Key) route {
@@ -52,7 +54,7 @@ func (r *route) selectHolder() (holder int) {
 	if responsive == 0 {
 		responsive = r.set.AllPositions()
 	}
-	if responsive&^r.excluded == 0 {
+	if r.responsive = responsive; responsive&^r.excluded == 0 {
 		r.excluded = 0
 	}
 	var highestScore uint64
@@ -113,12 +115,19 @@ func (r *route) call(ctx context.Context, request *request) (answer reply, holde
 func (r *route) send(ctx context.Context, holder int, request *request) reply {
 	t, server := r.service.transport, r.set.Servers[holder]
 	wasResponsive := server != t.Self() && t.IsResponsive(server)
-	answers := make(chan *reply, 1)
+	answers, isRelay := make(chan *reply, 1), r.isRelay
 	request.isForced = r.failureCount > immediateRetryCount
+	if request.relayTargets = 0; !request.isForced && !r.isRelay {
+		request.relayTargets = r.set.AllPositions() &^ r.responsive &^ r.excluded
+	}
 	head, data := request.encode(buffer.Get(requestBufferSize)[:0])
 	t.Go(server, transport.Small, methodForward, forwardTimeout, func(payload transport.Payload, err error) {
 		if err != nil {
 			answers <- &reply{err: fmt.Errorf("%w: %w", ErrUnavailable, err), mayBeApplied: !errors.Is(err, transport.ErrNotSent)}
+			return
+		}
+		if isRelay {
+			answers <- &reply{encoded: payload.Keep()}
 			return
 		}
 		answers <- new(decodeReply(payload.Bytes))
@@ -144,4 +153,22 @@ func (r *route) send(ctx context.Context, holder int, request *request) reply {
 			}
 		}
 	}
+}
+
+// relayOperation passes op to the preferred holder, and reports true, if that responds to
+// this server but not to the gateway. Two holders would revoke each other's lock.
+func (s *Service) relayOperation(op *operation) bool {
+	r := s.newRoute(op.key)
+	holder := r.selectHolder()
+	if r.isRelay = true; holder == r.set.Position || !op.relayTargets.Has(holder) {
+		return false
+	}
+	s.workers.Go(func() {
+		if answer := r.send(op.caller.Context(), holder, &op.request); answer.err != nil {
+			op.answer(answer, nil)
+		} else {
+			op.caller.ReplyOwned(answer.encoded)
+		}
+	})
+	return true
 }

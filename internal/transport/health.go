@@ -29,6 +29,10 @@ const (
 	slowDuration = 500 * time.Millisecond
 	// recoveryPongCount is the number of timely pongs that end silence.
 	recoveryPongCount = 3
+	// A stall is a silence of twice slowMargin and twice slowFactor times the median. A peer
+	// stutters from its stutterStallCount-th stall until stallMemory passes without one.
+	stutterStallCount = 3
+	stallMemory       = 3 * time.Second
 	// smoothingDivisor is the inverse weight of a new round-trip sample.
 	smoothingDivisor = 4
 )
@@ -38,6 +42,7 @@ type peerHealth string
 const (
 	healthResponsive peerHealth = "responsive"
 	healthSlow       peerHealth = "slow"
+	healthStuttering peerHealth = "stuttering"
 	healthSilent     peerHealth = "silent"
 	healthDead       peerHealth = "dead"
 )
@@ -61,6 +66,9 @@ type probe struct {
 	slowAge    time.Duration // with a round trip above the limit
 	// missingPongCount is positive while the peer counts as silent.
 	missingPongCount int
+
+	stallCount int
+	stallAge   time.Duration // since the end of the latest stall
 }
 
 // takePing reports whether the batch being written must include a ping. With
@@ -104,6 +112,7 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 			p.missingPongCount = recoveryPongCount
 		}
 	}
+	p.countStalls(p.state != pingAnswered && p.silenceAge >= 2*slowMargin && p.silenceAge >= 2*slowFactor*medianRoundTrip)
 	if p.slowAge >= slowDuration {
 		limit -= limit / 4
 	}
@@ -112,7 +121,7 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 		p.slowAge = 0
 	}
 
-	suspected := p.missingPongCount > 0 || p.slowAge > 0
+	suspected := p.missingPongCount > 0 || p.slowAge > 0 || p.stallCount >= stutterStallCount
 	if p.state == pingAnswered && (suspected || p.stateAge >= idlePingInterval) {
 		p.state, p.stateAge = pingRequested, 0
 	}
@@ -121,8 +130,25 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 		return healthSilent
 	case p.slowAge >= slowDuration:
 		return healthSlow
+	case p.stallCount >= stutterStallCount:
+		return healthStuttering
 	default:
 		return healthResponsive
+	}
+}
+
+// countStalls accounts for one healthTick.
+func (p *probe) countStalls(isStalled bool) {
+	switch {
+	case p.slowAge >= slowDuration:
+		p.stallCount = 0 // Every ping of a slow peer resembles a stall.
+	case isStalled && (p.stallAge > 0 || p.stallCount == 0):
+		p.stallCount, p.stallAge = p.stallCount+1, 0
+	case isStalled:
+	case p.stallAge >= stallMemory:
+		p.stallCount = 0
+	default:
+		p.stallAge += healthTick
 	}
 }
 
