@@ -27,7 +27,7 @@ a cached read starts no goroutine at the holder.
   one batch. Each write instead tells the holder its gateway's oldest pending request, overall and for the key, and the
   list keeps only IDs that someone may ask about. A key written once stores one ID.
 - **Following 15 logs is filtered at the source.** Unfiltered, each disk would look up every write 15 times: about two
-  million lookups a second at peak. Marks wait up to 200 ms for the last acknowledgments and name the disks that hold
+  million lookups a second at peak. Marks wait up to 1 s for the last acknowledgments and name the disks that hold
   the write, so a healthy poll is empty. A restarted disk reads the unfiltered log, because its acknowledgments may
   have been rolled back.
 - **A cursor gap does not always cause a comparison.** Otherwise one replaced disk would make its 15 peers compare 50

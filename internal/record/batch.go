@@ -123,13 +123,12 @@ func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
 	case !op.write.Delete && k.service.replicas.IsScopeClosed(k.key.Set, k.key.Name):
 		err = ErrScopeClosed
 	default:
+		k.consumeReservation()
 		return false
 	}
-	k.mutex.Lock()
-	if !k.isRevoked || k.reservedUntil.IsZero() {
-		k.reservedUntil = time.Now().Add(reservationTime)
+	if held != nil && held.token != 0 {
+		k.reserveForWrite()
 	}
-	k.mutex.Unlock()
 	op.answer(reply{err: err, ticket: k.issueTicket(held)}, nil)
 	return true
 }
@@ -191,11 +190,6 @@ func (k *keyState) commitBatch(held *heldLock, next snapshot, batch []*operation
 	err := k.commitVersion(held, &next)
 	if err != nil || len(next.requests.ids) >= maxListedRequests {
 		held.isBroken.Store(true)
-	}
-	if slices.ContainsFunc(batch, func(op *operation) bool { return op.kind == writeOperation }) {
-		k.mutex.Lock()
-		k.reservedUntil = time.Time{}
-		k.mutex.Unlock()
 	}
 	if err == nil {
 		k.answerOperations(held, &next, batch)

@@ -17,7 +17,7 @@ import (
 
 // maxMarkDelay bounds how long a mark waits for the last acknowledgments. A mark
 // that names every disk tells them that no peer needs to copy the write.
-const maxMarkDelay = 200 * time.Millisecond
+const maxMarkDelay = time.Second
 
 // commit writes one version to all disks, and later marks it.
 type commit struct {

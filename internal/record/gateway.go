@@ -13,6 +13,8 @@ const (
 	ticketLifetime = 3 * time.Second
 	// ticketReuseTime is how long a gateway uses a ticket without asking for a new one.
 	ticketReuseTime = 2 * time.Second
+
+	maxAuthorizationCount = 64
 )
 
 type heldTicket struct {
@@ -56,10 +58,10 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 	defer s.pending.end(identity.requestID)
 	held, _ := s.tickets.Get(key)
 	var confirmedToken uint64
-	for {
+	for attempt := 1; attempt <= maxAuthorizationCount; attempt++ {
 		switch holder := route.selectHolder(); {
 		case held.token != 0 && held.holder == holder && time.Since(held.receivedAt) <= ticketReuseTime:
-		case route.failureCount == 0 && write.mayCreate():
+		case attempt == 1 && write.mayCreate():
 			held = heldTicket{ticket: ticket{purgeEpoch: s.purgeEpochs[key.Set].Load()}, holder: holder}
 		default:
 			answer, holder := route.call(ctx, &request{kind: prepareOperation, key: key})
@@ -85,13 +87,14 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 		if answer.mayBeApplied || !isRetryable(answer.err) && !errors.Is(answer.err, errNotAuthorized) {
 			return answer.value.ModTime, answer.err
 		}
-		if held.ticket, held.receivedAt = answer.ticket, time.Now(); route.failureCount >= immediateRetryCount {
-			held.token = 0 // the holder does not reserve its lock for the length of a retry delay
+		if held.ticket, held.receivedAt = answer.ticket, time.Now(); !isRetryable(answer.err) {
+			continue // a new ticket needs no delay, which would let it expire in turn
 		}
 		if err := route.prepareRetry(ctx, held.holder, answer.err); err != nil {
 			return modTime, err
 		}
 	}
+	return modTime, fmt.Errorf("%w: key=%q was not written in attemptCount=%d", ErrUnavailable, key.Name, maxAuthorizationCount)
 }
 
 // settleWrite finds the outcome of an authorized write that failed with cause.

@@ -16,9 +16,9 @@ import (
 const (
 	maxQueueLength = 8192
 	maxBatchSize   = maxListedRequests / 2
-	// reservationTime is how long a revoked holder waits for the write that follows
-	// a ticket. Without it, two holders could take a lock from each other forever.
-	reservationTime = 100 * time.Millisecond
+	// reservationTime is how long a revoked holder waits for the writes that follow
+	// its tickets. Without it, two holders could take a lock from each other forever.
+	reservationTime = 300 * time.Millisecond
 )
 
 // operation is a forwarded request at its holder.
@@ -59,6 +59,7 @@ type keyState struct {
 	queue         []*operation
 	waitCount     uint64
 	reservedUntil time.Time
+	awaitedWrites int  // tickets issued during the reservation and not yet used
 	isRunning     bool // a goroutine is in runBatches
 	isRevoked     bool
 	isEvicted     bool
@@ -174,7 +175,30 @@ func (k *keyState) runBatches() {
 
 // mustRelease requires the mutex.
 func (k *keyState) mustRelease() bool {
-	return k.lock != nil && (k.isEvicted && len(k.queue) == 0 || k.isRevoked && !time.Now().Before(k.reservedUntil))
+	return k.lock != nil && (k.isEvicted && len(k.queue) == 0 || k.isRevoked && !k.isReserved())
+}
+
+// isReserved requires the mutex.
+func (k *keyState) isReserved() bool {
+	return k.awaitedWrites > 0 && time.Now().Before(k.reservedUntil)
+}
+
+// reserveForWrite keeps the lock for one more write. A revocation ends the extensions of the deadline.
+func (k *keyState) reserveForWrite() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !k.isReserved() {
+		k.awaitedWrites = 0
+	}
+	if k.awaitedWrites++; !k.isRevoked || k.reservedUntil.IsZero() {
+		k.reservedUntil = time.Now().Add(reservationTime)
+	}
+}
+
+func (k *keyState) consumeReservation() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.awaitedWrites = max(k.awaitedWrites-1, 0)
 }
 
 // unlockAndRelease gives up the lock, if any. Its caller is the running batch, or none is running.

@@ -78,9 +78,7 @@ func (r *route) prepareRetry(ctx context.Context, holder int, cause error) error
 	if errors.Is(cause, errDeclined) || errors.Is(cause, ErrUnavailable) && r.failureCount > immediateRetryCount {
 		r.excluded |= quorum.MaskOf(holder)
 	}
-	if !errors.Is(cause, errNotAuthorized) {
-		r.service.counters.failovers.Add(1)
-	}
+	r.service.counters.failovers.Add(1)
 	if r.failureCount <= immediateRetryCount {
 		return ctx.Err()
 	}

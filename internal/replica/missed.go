@@ -12,7 +12,7 @@ import (
 
 const (
 	// markTimeout is how long a write waits for its mark before all peers are assumed to lack it.
-	markTimeout = 2 * time.Second
+	markTimeout = 3 * time.Second
 	// maxMissedWriteCount bounds memory. A peer that is further behind reads the disk's log.
 	maxMissedWriteCount = 1 << 15
 )
