@@ -1,0 +1,80 @@
+# Independent promise check
+
+## Problem
+
+The author of this check wrote none of the server before it. `docs/guarantees.md` lists what is promised and the test for each
+promise. All runs below shared a 32-core host with other work, at a load average of 35 to 1,300, so the latencies are upper bounds.
+
+## The checker
+
+Porcupine's search is exponential in concurrent operations, and an unanswered write is concurrent with everything after it.
+
+- Unanswered writes are kept in the model's state and applied only when an observation needs one. An acknowledged write that began
+  4 s after the disconnection excludes them. Otherwise one abandoned DELETE would excuse any later false 404.
+- Of the reads of one ETag, only the first to return and the last to begin are checked; they imply the others.
+
+With both, the test with 300 clients on one key ran and checked 307,757 operations in 32 s.
+
+## Random faults on real processes
+
+Each run had 2 disks a server and 32 clients at up to 150 requests/s, with purges and garbage collection after 10 s and 2 s.
+Every history was linearizable, no byte was wrong, and every key was readable at the end without `m` servers.
+
+| Servers | Filesystem | Seed | Minutes | Operations | Result |
+|--:|---|--:|--:|--:|---|
+| 8 | tmpfs | 102 | 8 | 73,198 | Passed |
+| 16 | tmpfs | 101 | 30 | 262,100 | Failed one shard audit: finding 2 |
+| 16 | tmpfs | 103 | 10 | 82,291 | Failed one shard audit: finding 2 |
+| 8 | disk | 104 | 10 | 87,635 | Passed |
+
+With 300 clients incrementing one manifest while its holder was paused and killed, the counter equalled the acknowledged increments.
+The longest gap between two increments was 324 ms on 8 servers (2 s pauses) and 516 ms on 16 servers (12 s pauses).
+
+## Findings
+
+1. **A transient read error disabled a set permanently.** After 2 s of EIO on six of eight disks, each reopened, took the error for lost
+   records, and deleted its replica state. More than `m` disks without state never rejoin. A read error now fails only that attempt to
+   open. The cost: a disk with a bad sector in its log's tail stays offline until it is replaced.
+2. **`skerry locate` showed intact shards as unknown.** Both audit failures came about 10 s after a restart, when a purge was due. A purge
+   invalidates earlier replies. `TestInspectReportsEveryDiskDuringPurge` reproduces that, and the inspection is now repeated.
+3. **A creation without a token could overwrite a newer write of the same batch.** Found by review before it was committed.
+4. **Five of the nine lagging-peer scenarios failed.** The table has the p99 through healthy servers, in virtual time, with 8 servers.
+   With the three changes, all nine are within 1.5 times normal. The changes were measured only together.
+
+| Fault | Operation | Normal | With the fault | Cause | Change |
+|---|---|--:|--:|---|---|
+| Pauses of 150 ms in every 500 | GET | 1.5 ms | 131 ms | Stalls under 250 ms were never detected | Three stalls mark a peer as stuttering |
+| Pauses of 500 ms in every 1,000 | GET | 1.5 ms | 201 ms | Three pongs restored a peer | The same |
+| Flapping link | GET | 1.5 ms | 24 ms | As above and below | |
+| Two cut links | GET | 1.5 ms | 5.6 ms | Two holders revoked each other's lock | The second choice relays to the first |
+| Disk 1 s slower | Range | 6.2 ms | 16 ms | The hedge cancelled the read before the stall timeout | Two lost hedges mark a disk as slow |
+
+Two cases outside the default parameters still fail:
+
+- `-faults.seed 3`, two cut links: GET has a p99 of 15 ms. The probable cause is that the relay cannot help a key whose second choice
+  is also cut off. Servers would have to tell each other whom they can reach.
+- `-faults.servers 16`, slow disk: ranges have a p99 of 17 ms. At the test's rate, a gateway needs about 10 s for two reads of that disk.
+
+The first version of the lagging-peer test had two errors, which were corrected with its limits unchanged. It delayed index reads, but took
+its baseline before the first checkpoint, so HEAD took 5 ms instead of 1.5 ms even without a fault. And it sent requests to the delayed server
+while bytes with the old delay were still in flight. Nobody else has reviewed these two corrections.
+
+## Locks beside healing streams
+
+| Servers | Link | Saturation | Locks | Heal MB/s | Expiries | Reacquired | Refresh p99 | p99.9 |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 48 | Loopback | 8 s | 200,004 | 6,643 | 0 | 0 | 39 ms | 57 ms |
+| 4 | 1 Gbit/s, shared | 15 s | 20,002 | 127 | 0 | 0 | 7.9 ms | 32 ms |
+| 4, without priorities or window | 1 Gbit/s, shared | 15 s | 20,002 | 125 | 32 | 19,607 | 955 ms | 998 ms |
+
+The 48 servers sent 9,212 refreshes/s without locks and 9,205 with them. Neither run met the p99.9 of 25 ms. The 48 servers had 46 ms on idle
+links, and with 4 servers p99.9 is the maximum. That target needs separate machines and the full 10 minutes.
+
+## The tests can fail
+
+| Temporarily removed | Caught by |
+|---|---|
+| The gateway's check for a disconnected client | `TestResumedServerAppliesNoWriteOfDepartedClients/gateway` |
+| Write authorization | The same test, `/holder` |
+| Read validation | `TestManifestIncrements...` and `TestRequestsWithoutQuorum...`, but not the short `TestRandomFaults` |
+| The checksum of inline shards | `TestReadRepairsCorruptShard` |
