@@ -83,7 +83,11 @@ func (c *devCommand) Run(ctx context.Context) error {
 func (c *devCommand) loadOrCreateCluster() (*config.Config, error) {
 	cluster, err := config.Load(c.getConfigPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return c.createCluster(config.File{})
+		cluster, err = c.createCluster(config.File{}, launch.CreateOptions{RequireFreePorts: true})
+		if errors.Is(err, syscall.EADDRINUSE) {
+			err = fmt.Errorf("%w; stop the program that uses the port, or pass another --base-port", err)
+		}
+		return cluster, err
 	} else if err != nil {
 		return nil, err
 	}

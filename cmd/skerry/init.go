@@ -36,7 +36,7 @@ func getOrDefault[Value int | float64](flag *Value, defaultValue Value) Value {
 func (f clusterFlags) getConfigPath() string { return filepath.Join(f.Dir, config.FileName) }
 
 // createCluster creates a local cluster unless file already lists servers.
-func (f clusterFlags) createCluster(file config.File) (*config.Config, error) {
+func (f clusterFlags) createCluster(file config.File, options launch.CreateOptions) (*config.Config, error) {
 	if f.Parity != nil && *f.Parity < 1 {
 		return nil, fmt.Errorf("--parity %d is invalid: the nearest valid parity is 1", *f.Parity)
 	}
@@ -45,15 +45,15 @@ func (f clusterFlags) createCluster(file config.File) (*config.Config, error) {
 	if (file.Secrets.AccessKey == "") != (file.Secrets.SecretKey == "") {
 		return nil, errors.New("set both SKERRY_ACCESS_KEY and SKERRY_SECRET_KEY, or neither to generate a key")
 	}
-	isLocal := file.Servers == nil
-	if isLocal {
+	if file.Servers == nil {
+		options.FormatDisks = true
 		serverCount, diskCount := getOrDefault(f.Servers, defaultServerCount), getOrDefault(f.Disks, defaultDisksPerServer)
 		if _, err := topology.ChooseGeometry(serverCount, diskCount, file.Layout.Parity); err != nil {
 			return nil, err
 		}
 		file.Servers = config.ListLocalGroups(serverCount, diskCount, getOrDefault(f.BasePort, config.DefaultS3Port))
 	}
-	return launch.CreateCluster(f.getConfigPath(), file, isLocal)
+	return launch.CreateCluster(f.getConfigPath(), file, options)
 }
 
 type initCommand struct {
@@ -87,7 +87,7 @@ func (c *initCommand) Run() error {
 		nextSteps = "Copy the file to every host with mode 0600, and run there:\n" +
 			"  skerry disk format --config FILE\n  skerry server --config FILE"
 	}
-	cluster, err := c.createCluster(file)
+	cluster, err := c.createCluster(file, launch.CreateOptions{})
 	if err != nil {
 		return err
 	}

@@ -16,10 +16,16 @@ import (
 	"skerry/internal/server"
 )
 
-// CreateCluster completes file and writes it to configPath. With formatDisks
-// it also formats the disks of all servers, which must be on this machine.
+// CreateOptions selects the steps that need all servers to be on this machine.
+type CreateOptions struct {
+	FormatDisks bool
+	// RequireFreePorts creates nothing if CheckPorts fails.
+	RequireFreePorts bool
+}
+
+// CreateCluster completes file and writes it to configPath.
 // It refuses to overwrite a configuration or a formatted disk.
-func CreateCluster(configPath string, file config.File, formatDisks bool) (*config.Config, error) {
+func CreateCluster(configPath string, file config.File, options CreateOptions) (*config.Config, error) {
 	if _, err := os.Lstat(configPath); err == nil {
 		return nil, fmt.Errorf("%s already exists; refusing to overwrite a cluster", configPath)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +36,12 @@ func CreateCluster(configPath string, file config.File, formatDisks bool) (*conf
 	if err != nil {
 		return nil, err
 	}
-	if formatDisks {
+	if options.RequireFreePorts {
+		if err := CheckPorts(cluster); err != nil {
+			return nil, err
+		}
+	}
+	if options.FormatDisks {
 		if err := checkUnformatted(cluster); err != nil {
 			return nil, err
 		}
@@ -38,7 +49,7 @@ func CreateCluster(configPath string, file config.File, formatDisks bool) (*conf
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	if err := file.Create(configPath); err != nil || !formatDisks {
+	if err := file.Create(configPath); err != nil || !options.FormatDisks {
 		return cluster, err
 	}
 	var formats errgroup.Group

@@ -39,8 +39,28 @@ func FormatLogPath(configPath, serverName string) string {
 	return filepath.Join(filepath.Dir(configPath), serverName+".log")
 }
 
+// CheckPorts returns an error if a server of cluster cannot listen on one of its ports.
+func CheckPorts(cluster *config.Config) error {
+	for _, member := range cluster.Servers {
+		for _, address := range []string{member.S3BindAddress, member.PeerBindAddress} {
+			listener, err := net.Listen("tcp", address)
+			if err == nil {
+				err = listener.Close()
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
 // StartProcesses starts all servers of cluster, which was loaded from configPath.
 func StartProcesses(cluster *config.Config, configPath string) (*Processes, error) {
+	// Otherwise another program on a port could answer the readiness probe.
+	if err := CheckPorts(cluster); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Processes{
 		Exits: make(chan error, len(cluster.Servers)), cluster: cluster, configPath: configPath, terminate: cancel,
@@ -55,16 +75,6 @@ func StartProcesses(cluster *config.Config, configPath string) (*Processes, erro
 }
 
 func (p *Processes) startServer(ctx context.Context, member config.Server) error {
-	// Otherwise another program on the port could answer the readiness probe.
-	for _, address := range []string{member.S3BindAddress, member.PeerBindAddress} {
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
-			return err
-		}
-		if err := listener.Close(); err != nil {
-			return err
-		}
-	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
