@@ -12,8 +12,13 @@ import (
 	"skerry/internal/transport"
 )
 
-// replaceTimeout covers closing the previous store and formatting the new one.
-const replaceTimeout = 45 * time.Second
+const (
+	// replaceTimeout covers closing the previous store and formatting the new one.
+	replaceTimeout = 45 * time.Second
+	// connectTimeout is how long a replacement waits for a server that is starting.
+	connectTimeout       = 5 * time.Second
+	connectRetryInterval = 100 * time.Millisecond
+)
 
 // DiskRequest names a disk by its server and its configured path.
 type DiskRequest struct {
@@ -35,9 +40,15 @@ func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (DiskSta
 	if err != nil {
 		return DiskStatus{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, replaceTimeout+queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout+replaceTimeout+queryTimeout)
 	defer cancel()
-	status, err := callServer[DiskStatus](ctx, s, server, methodReplaceDisk, request.Path)
+	var status DiskStatus
+	for start := time.Now(); ; {
+		status, err = callServer[DiskStatus](ctx, s, server, methodReplaceDisk, request.Path)
+		if !errors.Is(err, transport.ErrNotSent) || time.Since(start) >= connectTimeout || !pace.Sleep(ctx, connectRetryInterval) {
+			break
+		}
+	}
 	if refusal, ok := errors.AsType[*transport.RemoteError](err); ok {
 		return status, fmt.Errorf("%w: %s", ErrInvalidRequest, refusal.Message)
 	} else if err != nil {

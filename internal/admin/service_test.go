@@ -117,6 +117,27 @@ func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
 	})
 }
 
+func TestReplaceDiskWaitsForAStartingServer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+		request := admin.DiskRequest{Server: "server4", Path: testnode.DiskPath(0)}
+		c.Stop(4)
+		require.NoError(t, c.FS(4).RemoveAll(request.Path))
+		time.Sleep(time.Second)
+		_, err := service.ReplaceDisk(t.Context(), request)
+		require.ErrorContains(t, err, "server4 must be running")
+
+		result := make(chan error)
+		go func() {
+			_, err := service.ReplaceDisk(t.Context(), request)
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		c.Restart(4)
+		require.NoError(t, <-result)
+		c.WaitUntilHealthy()
+	})
+}
+
 func TestDeclareLostNeedsADiskOutOfService(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
 		request := admin.DiskRequest{Server: "server4", Path: testnode.DiskPath(0)}
