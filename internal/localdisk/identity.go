@@ -13,7 +13,10 @@ import (
 
 const unknownSet = -1
 
-var errForeign = errors.New("disk does not belong here")
+var (
+	errForeign         = errors.New("disk does not belong here")
+	errCorruptIdentity = errors.New("its identity file is corrupt; swap or empty the disk, then run `skerry disk replace`")
+)
 
 func (s Server) makeIdentity(set int) disk.Identity {
 	position, _ := s.Topology.Sets[set].FindPosition(s.Index)

@@ -2,6 +2,7 @@ package localdisk
 
 import (
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,7 @@ type fixture struct {
 	fs       *faultfs.FS
 	server   Server
 	attached sync.Map
+	log      strings.Builder
 }
 
 func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
@@ -44,7 +46,7 @@ func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
 
 func (f *fixture) startManager(isMountRoot bool) {
 	f.Manager = NewManager(Options{
-		Server: f.server, Store: disk.Options{FS: f.fs}, Logger: slog.New(slog.DiscardHandler),
+		Server: f.server, Store: disk.Options{FS: f.fs}, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		IsMountRoot: func(string) bool { return isMountRoot },
 		Attach: func(store *disk.Store) {
 			_, wasAttached := f.attached.LoadOrStore(store.Identity().Set, store)
@@ -129,6 +131,35 @@ func TestReplaceNeverErasesData(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		f.requireStates(Open, Unformatted, Open)
+	})
+}
+
+func TestCorruptIdentityRequiresReplacement(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.startManager(true)
+		truncated, err := f.fs.Create("/b0/identity", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, truncated.Close())
+		time.Sleep(time.Minute)
+		f.requireStates(Open, Failed, Open)
+		assert.Equal(t, errCorruptIdentity, f.ListDisks()[1].Cause)
+		_, err = f.Replace(t.Context(), "/b0")
+		require.ErrorIs(t, err, errCorruptIdentity)
+
+		f.emptyDirectory("/b0")
+		_, err = f.Replace(t.Context(), "/b0")
+		require.NoError(t, err)
+		f.requireStates(Open, Open, Open)
+	})
+}
+
+func TestEmptiedDiskIsLoggedOnce(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.startManager(false)
+		f.emptyDirectory("/b0")
+		time.Sleep(time.Minute)
+		f.Close()
+		assert.Equal(t, 1, strings.Count(f.log.String(), "state=unformatted"), f.log.String())
 	})
 }
 

@@ -94,7 +94,7 @@ func (s *supervisor) probeDisk(ctx context.Context) {
 }
 
 func (s *supervisor) replaceDisk(ctx context.Context) error {
-	_, err := disk.ReadIdentity(s.manager.options.Store.FS, s.path)
+	_, err := s.readIdentity()
 	switch {
 	case err == nil && s.wasAutoFormatted && s.status.State == Open:
 		s.wasAutoFormatted = false
@@ -115,9 +115,17 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 	return err
 }
 
+func (s *supervisor) readIdentity() (disk.Identity, error) {
+	identity, err := disk.ReadIdentity(s.manager.options.Store.FS, s.path)
+	if errors.Is(err, disk.ErrDamaged) {
+		err = errCorruptIdentity
+	}
+	return identity, err
+}
+
 func (s *supervisor) claimStoredIdentity() error {
 	options := &s.manager.options
-	identity, err := disk.ReadIdentity(options.Store.FS, s.path)
+	identity, err := s.readIdentity()
 	if err != nil {
 		return err
 	}
@@ -193,7 +201,7 @@ func (s *supervisor) closeStore(cause error) {
 func (s *supervisor) recordOpenFailure(cause error) {
 	s.manager.releaseSet(s)
 	state := classifyCause(cause)
-	if state == Failed && s.storeFailure != nil {
+	if state == Failed && s.storeFailure != nil && !errors.Is(cause, errCorruptIdentity) {
 		cause = fmt.Errorf("%w; reopening failed: %w", s.storeFailure, cause)
 	}
 	s.publishStatus(state, nil, cause)
@@ -214,7 +222,8 @@ func classifyCause(cause error) State {
 
 func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) {
 	status := s.status
-	if cause != nil && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
+	staysUnformatted := state == Unformatted && status.State == Unformatted
+	if cause != nil && !staysUnformatted && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
 		s.logger.Error("disk is out of service", "state", state, "cause", cause)
 	}
 	if status.State == Open && cause != nil {
