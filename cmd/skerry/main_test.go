@@ -122,6 +122,17 @@ func TestDevKeepsDataAndLeavesNoProcess(t *testing.T) {
 	require.Eventually(t, func() bool { return areServersStopped(target) }, waitTimeout, 50*time.Millisecond)
 }
 
+func TestDevCreatesNoClusterIfAPortIsInUse(t *testing.T) {
+	directory, basePort := t.TempDir(), cluster.ReservePorts(t, 8)
+	listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(basePort+7))
+	require.NoError(t, err)
+	defer listener.Close()
+	output, err := newCommand(t, directory, "dev", "--servers", "4", "--base-port", strconv.Itoa(basePort)).CombinedOutput()
+	require.Error(t, err)
+	assert.Regexp(t, "server3: .*address already in use.*another --base-port", string(output))
+	assert.NoDirExists(t, filepath.Join(directory, "skerry-data"))
+}
+
 func TestDrainCompletesAnActiveUpload(t *testing.T) {
 	c := cluster.New(t, cluster.Options{ServerCount: 4, DisksPerServer: 1})
 	target := loadConfig(t, c.ConfigFile)
@@ -180,7 +191,7 @@ func TestOperatorCommandsOverTLS(t *testing.T) {
 	var key admin.Key
 	require.NoError(t, json.Unmarshal(runCommand(0, "key create --role read-only --json", "secret_key"), &key))
 	assert.NotContains(t, string(runCommand(0, "key list", key.AccessKey+" +read-only")), key.SecretKey)
-	runCommand(0, "locks", `server\d +write`)
+	runCommand(0, "locks", `server\d +write .*access key table`)
 	runCommand(0, "key revoke "+key.AccessKey, "Revoked")
 
 	runCommand(1, "disk replace server1 server1/disk0", "holds a formatted disk")

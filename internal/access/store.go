@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	tableRecordName = "K"
+	// TableRecordName names the record that holds a copy of the key table.
+	TableRecordName = "K"
 	// maxCopyCount copies, in the first sets, tolerate one set without quorum.
 	maxCopyCount = 3
 	copyTimeout  = 10 * time.Second
@@ -91,7 +92,7 @@ func (s *store) gatherCopies(ctx, operationContext context.Context, quorum int, 
 }
 
 func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
-	value, err := s.records.Get(ctx, record.Key{Set: set, Name: tableRecordName}, true)
+	value, err := s.records.Get(ctx, record.Key{Set: set, Name: TableRecordName}, true)
 	if errors.Is(err, record.ErrNotFound) {
 		return tableCopy{}, nil
 	}
@@ -126,7 +127,7 @@ func (s *store) mergeIntoCopy(ctx context.Context, set int, update table) error 
 		if current.revision == "" {
 			write.Condition.IfNoneMatch = "*"
 		}
-		_, err = s.records.Write(ctx, record.Key{Set: set, Name: tableRecordName}, write)
+		_, err = s.records.Write(ctx, record.Key{Set: set, Name: TableRecordName}, write)
 		if !errors.Is(err, record.ErrPreconditionFailed) {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/access"
 	"skerry/internal/lock"
 	"skerry/internal/object"
 )
@@ -80,6 +81,8 @@ func (s *Service) listLocalLocks(_ context.Context, request LockRequest) (LockRe
 		}
 		if name, ok := object.ParseName(held.Key.Name); ok {
 			entry.Resource, entry.Bucket, entry.Key = name.String(), name.Bucket, name.Key
+		} else if held.Key.Name == access.TableRecordName {
+			entry.Resource = "access key table"
 		}
 		report.Locks = append(report.Locks, entry)
 	}

@@ -41,6 +41,20 @@ func TestStatusListsOnlyImpairedDisks(t *testing.T) {
 	assert.Regexp(t, `/mnt/disk3 .*failed +input/output error`, output)
 }
 
+func TestStatusCountsHealingDisksAsInService(t *testing.T) {
+	output := FormatStatus(&admin.ClusterStatus{ReportedBy: "server0", Servers: []admin.ServerStatus{{
+		Name: "server0", Disks: []admin.DiskStatus{{State: admin.DiskOnline}, {State: admin.DiskHealing}, {State: "failed"}},
+	}}})
+	assert.Regexp(t, `server0 .*2/3, 1 healing`, output)
+}
+
+func TestStatusCountsSetsWithoutQuorum(t *testing.T) {
+	output := FormatStatus(&admin.ClusterStatus{
+		ReportedBy: "server0", WriteQuorum: 6, Sets: []admin.SetStatus{{State: admin.Unavailable}, {State: admin.Degraded}},
+	})
+	assert.Regexp(t, `Redundancy: +1 set below the write quorum of 6 disks`, output)
+}
+
 func TestFormatIndexes(t *testing.T) {
 	assert.Equal(t, "0-2,5,7-8", formatIndexes([]int{0, 1, 2, 5, 7, 8}))
 }

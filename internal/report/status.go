@@ -33,16 +33,25 @@ func (d *document) addSummary(status *admin.ClusterStatus) {
 		d.addRow("State:", fmt.Sprintf("%s (no server answered)", status.State))
 		return
 	}
-	tolerance := status.ParityCount
-	for _, set := range status.Sets {
-		tolerance = min(tolerance, set.FailureTolerance)
-	}
 	d.addRow("State:", string(status.State))
-	d.addRow("Redundancy:", fmt.Sprintf("the weakest set can take %s (parity %d of %d)",
-		formatQuantity(tolerance, "more failure"), status.ParityCount, status.SetSize))
+	d.addRow("Redundancy:", fmt.Sprintf("%s (parity %d of %d)", describeRedundancy(status), status.ParityCount, status.SetSize))
 	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s",
 		formatBytes(status.UsedBytes), formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes)))
 	d.addRow("Healing:", describeHealing(status))
+}
+
+func describeRedundancy(status *admin.ClusterStatus) string {
+	tolerance, unavailableCount := status.ParityCount, 0
+	for _, set := range status.Sets {
+		tolerance = min(tolerance, set.FailureTolerance)
+		if set.State == admin.Unavailable {
+			unavailableCount++
+		}
+	}
+	if unavailableCount > 0 {
+		return fmt.Sprintf("%s below the write quorum of %d disks", formatQuantity(unavailableCount, "set"), status.WriteQuorum)
+	}
+	return "the weakest set can take " + formatQuantity(tolerance, "more failure")
 }
 
 // addSets merges sets in the same condition into one row.
@@ -67,21 +76,27 @@ func (d *document) addSets(status *admin.ClusterStatus) {
 func formatRatio(count, total int) string { return fmt.Sprintf("%d/%d", count, total) }
 
 func (d *document) addServers(status *admin.ClusterStatus) {
-	d.startSection("SERVER", "PEER ADDRESS", "STATE", "DISKS ONLINE", "USED", "UPTIME", "VERSION OR CAUSE")
+	d.startSection("SERVER", "PEER ADDRESS", "STATE", "DISKS IN SERVICE", "USED", "UPTIME", "VERSION OR CAUSE")
 	for _, server := range status.Servers {
-		onlineCount, usedBytes := 0, uint64(0)
+		inServiceCount, healingCount, usedBytes := 0, 0, uint64(0)
 		for _, disk := range server.Disks {
 			usedBytes += disk.UsedBytes
-			if disk.State == admin.DiskOnline {
-				onlineCount++
+			if disk.State.IsInService() {
+				inServiceCount++
 			}
+			if disk.State == admin.DiskHealing {
+				healingCount++
+			}
+		}
+		disks := formatRatio(inServiceCount, len(server.Disks))
+		if healingCount > 0 {
+			disks += fmt.Sprintf(", %d healing", healingCount)
 		}
 		used, uptime := "-", "-"
 		if server.State != admin.ServerUnreachable {
 			used, uptime = formatBytes(usedBytes), formatSeconds(status.Time.Sub(server.Started))
 		}
-		d.addRow(server.Name, server.Address, string(server.State), formatRatio(onlineCount, len(server.Disks)),
-			used, uptime, cmp.Or(server.Cause, server.Version))
+		d.addRow(server.Name, server.Address, string(server.State), disks, used, uptime, cmp.Or(server.Cause, server.Version))
 	}
 }
 

@@ -112,6 +112,9 @@ func canFormSets(serverCount, disksPerServer int) bool {
 }
 
 func describeSize(serverCount, disksPerServer int) string {
+	if disksPerServer == 1 {
+		return fmt.Sprintf("%d servers x 1 disk", serverCount)
+	}
 	return fmt.Sprintf("%d servers x %d disks", serverCount, disksPerServer)
 }
 

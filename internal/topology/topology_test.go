@@ -51,7 +51,7 @@ func TestRefusalNamesNearestTopology(t *testing.T) {
 	for arguments, expected := range map[[3]int]string{
 		{3, 2, 0}:   "4 servers x 2 disks",
 		{20, 3, 0}:  "16 servers x 3 disks or 20 servers x 4 disks",
-		{17, 1, 0}:  "16 servers x 1 disks or 17 servers x 16 disks",
+		{17, 1, 0}:  "16 servers x 1 disk or 17 servers x 16 disks",
 		{8, 0, 0}:   "between 1 and 256",
 		{8, 1, 4}:   "nearest valid parity is 3",
 		{16, 1, -1}: "nearest valid parity is 1",
