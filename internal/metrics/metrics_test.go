@@ -98,6 +98,14 @@ func TestSetMetricsFollowServerFailures(t *testing.T) {
 	})
 }
 
+func TestExtentMetricsCountObjectBytes(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, f fixture) {
+		f.sendRequest(http.MethodPut, "/bucket/key", strings.Repeat("x", 200000), http.StatusOK)
+		f.sendRequest(http.MethodGet, "/bucket/key", "", http.StatusOK)
+		f.assertSamples("skerry_extent_written_bytes_total 200000", "skerry_extent_read_bytes_total 200000")
+	})
+}
+
 func TestUploadMetricsAreCached(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, f fixture) {
 		created := f.sendRequest(http.MethodPost, "/bucket/key?uploads", "", http.StatusOK)
