@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	protocolVersion  = 1
+	protocolVersion  = 2
 	handshakeTimeout = 5 * time.Second
 	certificateName  = "peer.skerry.invalid"
 	// unknownPeer stands for the dialer of an accepted connection.
