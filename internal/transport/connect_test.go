@@ -76,7 +76,7 @@ func TestHandshakeRejectsOtherProtocolVersion(t *testing.T) {
 	hello := encodeHello(&Options{}, 1)
 	hello[2]++
 	_, err := readHello(bytes.NewReader(hello), &Options{}, 1)
-	require.ErrorContains(t, err, "protocol version=2, expected 1")
+	require.ErrorContains(t, err, "protocol version=3, expected 2")
 }
 
 func TestHandshakeRequiresClusterCertificateFromDialer(t *testing.T) {
