@@ -103,17 +103,30 @@ func (op *operation) needsData(value *snapshot) bool {
 	return op.withData && op.cachedVersion != value.Version
 }
 
-// submit validates a read under a cached lock at once, even during a commit, and queues everything else.
+// submit validates a read or a failed condition under a cached lock at once, even
+// during a commit, and queues everything else.
 func (k *keyState) submit(op *operation) {
 	k.mutex.Lock()
-	if held := k.lock; op.kind == readOperation && k.isUsable(held) {
-		if current := held.current; current != nil && (current.hasData() || !op.needsData(current)) {
-			k.mutex.Unlock()
-			k.validate(held, current, op)
-			return
-		}
+	held := k.lock
+	if !k.isUsable(held) || held.current == nil || !op.evaluateAsRead(held.current) {
+		k.unlockAndEnqueue(op)
+		return
 	}
-	k.unlockAndEnqueue(op)
+	current := held.current
+	k.mutex.Unlock()
+	if op.kind == writeOperation {
+		k.consumeReservation()
+	}
+	k.validate(held, current, op)
+}
+
+// evaluateAsRead reports whether current, once validated, answers op.
+func (op *operation) evaluateAsRead(current *snapshot) bool {
+	if op.kind == writeOperation {
+		op.result = op.write.Condition.check(current)
+		return op.result != nil
+	}
+	return op.kind == readOperation && (current.hasData() || !op.needsData(current))
 }
 
 func (k *keyState) unlockAndEnqueue(op *operation) {
