@@ -133,6 +133,36 @@ func TestDevCreatesNoClusterIfAPortIsInUse(t *testing.T) {
 	assert.NoDirExists(t, filepath.Join(directory, "skerry-data"))
 }
 
+func TestRequestToAStartingServerWaitsForItsPeers(t *testing.T) {
+	c := cluster.New(t, cluster.Options{ServerCount: 12, DisksPerServer: 1})
+	target := loadConfig(t, c.ConfigFile)
+	sendS3Request(t, target, http.MethodPut, "/bucket", "")
+	content := strings.Repeat("x", 2<<20)
+	sendS3Request(t, target, http.MethodPut, "/bucket/key", content)
+	// The other servers can read the record, but have too few shards.
+	lateServers := []int{8, 9, 10, 11}
+	c.Stop(0)
+	c.Pause(lateServers...)
+	c.Start(0)
+	var connection net.Conn
+	c.WaitUntil(waitTimeout, func() (err error) {
+		connection, err = net.Dial("tcp", target.Servers[0].S3BindAddress)
+		return err
+	})
+	defer connection.Close()
+	request := newS3Request(t, target, http.MethodGet, "/bucket/key", nil)
+	require.NoError(t, request.Write(connection))
+	time.Sleep(300 * time.Millisecond)
+	c.Resume(lateServers...)
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	assert.Len(t, body, len(content))
+}
+
 func TestDrainCompletesAnActiveUpload(t *testing.T) {
 	c := cluster.New(t, cluster.Options{ServerCount: 4, DisksPerServer: 1})
 	target := loadConfig(t, c.ConfigFile)

@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"skerry/internal/localdisk"
+	"skerry/internal/pace"
 )
 
 const (
 	// startupGrace is how long a starting server withholds readiness for a
 	// set without quorum or a local disk that is catching up.
 	startupGrace = 10 * time.Second
+	// startupQuorumTimeout is below probeTimeout, so that admin commands reach a server that starts alone.
+	startupQuorumTimeout      = 2 * time.Second
+	startupQuorumPollInterval = 20 * time.Millisecond
 	// readinessMaxAge bounds the peer traffic that unauthenticated probes can cause.
 	readinessMaxAge = 100 * time.Millisecond
 )
@@ -42,9 +46,21 @@ func (s *Service) CheckReadiness() error {
 	return err
 }
 
-func (s *Service) evaluateReadiness() error {
+// WaitForQuorum returns once this server reaches the write quorum of every set,
+// or after startupQuorumTimeout.
+func (s *Service) WaitForQuorum(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startupQuorumTimeout)
+	defer cancel()
+	for s.countAvailableSets(ctx) < len(s.options.Config.Topology.Sets) {
+		if !pace.Sleep(ctx, startupQuorumPollInterval) {
+			return
+		}
+	}
+}
+
+func (s *Service) countAvailableSets(ctx context.Context) int {
 	layout := s.options.Config.Topology
-	replies, _ := callAllServers[[]int](s.ctx, s, methodListVotingSets, noArguments{})
+	replies, _ := callAllServers[[]int](ctx, s, methodListVotingSets, noArguments{})
 	votingCounts, availableCount := map[int]int{}, 0
 	for _, sets := range replies {
 		for _, set := range sets {
@@ -53,9 +69,14 @@ func (s *Service) evaluateReadiness() error {
 			}
 		}
 	}
+	return availableCount
+}
+
+func (s *Service) evaluateReadiness() error {
+	availableCount, setCount := s.countAvailableSets(s.ctx), len(s.options.Config.Topology.Sets)
 	isStarting := !s.hasBeenReady && time.Since(s.started) < startupGrace
-	if availableCount == 0 || isStarting && availableCount < len(layout.Sets) {
-		return fmt.Errorf("%d of %d sets have write quorum", availableCount, len(layout.Sets))
+	if availableCount == 0 || isStarting && availableCount < setCount {
+		return fmt.Errorf("%d of %d sets have write quorum", availableCount, setCount)
 	}
 	if isStarting && s.hasJoiningDisk() {
 		return errors.New("local disks are catching up")

@@ -62,6 +62,8 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	// Early clients wait in the listen backlog. Without peers, a transfer would fail with 503.
+	node.Admin.WaitForQuorum(ctx)
 	served := make(chan error, 1)
 	go func() { served <- httpServer.Serve(s3Listener) }()
 	options.Logger.Info("server started", "version", options.Version, "s3", self.S3URL, "peer", self.PeerAddress)
