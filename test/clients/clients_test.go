@@ -53,7 +53,10 @@ type session struct {
 }
 
 func newSession(t *testing.T, c *cluster.Cluster, bucket string) *session {
-	s := &session{t: t, cluster: c, endpoint: c.Endpoints[0], bucket: bucket, directory: t.TempDir(), sdk: newSDKClient(c)}
+	s := &session{
+		t: t, cluster: c, endpoint: c.Endpoints[0], bucket: bucket, directory: t.TempDir(),
+		sdk: c.NewS3Client(0, c.AccessKey, c.SecretKey),
+	}
 	_, err := s.sdk.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket})
 	require.NoError(t, err)
 	return s

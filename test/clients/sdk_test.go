@@ -2,7 +2,6 @@ package clients_test
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"slices"
 
@@ -11,25 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"skerry/test/cluster"
 )
-
-// newSDKClient returns a client of server 0 that never retries, so that every failure is visible.
-func newSDKClient(c *cluster.Cluster) *s3.Client {
-	return s3.New(s3.Options{
-		BaseEndpoint: &c.Endpoints[0],
-		UsePathStyle: true,
-		Region:       "us-east-1",
-		HTTPClient:   c.HTTPClient,
-		Retryer:      aws.NopRetryer{},
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey}, nil
-		}),
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
-		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
-	})
-}
 
 func (s *session) putObject(key string, data []byte, algorithm types.ChecksumAlgorithm) {
 	_, err := s.sdk.PutObject(s.t.Context(), &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: bytes.NewReader(data), ChecksumAlgorithm: algorithm})
