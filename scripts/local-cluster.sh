@@ -4,19 +4,21 @@
 #   local-cluster.sh start DIR skerry|minio [SERVERS=16] [DISKS=4] [BASE_PORT=9000]
 #   local-cluster.sh bench DIR WORKLOAD [FLAG...]  run `skerry bench`, with the servers' CPU time
 #   local-cluster.sh fault DIR WORKLOAD [FLAG...]  the same, pausing a server and replacing a disk
+#   local-cluster.sh rebuild DIR [WORKLOAD [FLAG...]]
+#                                                  replace a Skerry disk; print objects/s, and p99 before and during
 #   local-cluster.sh restart DIR                   restart all servers, which empties their caches
 #   local-cluster.sh stop DIR                      stop all servers and delete DIR
 #
 # Environment:
 #   SKERRY          binary to use; by default `start` builds the working tree
 #   SERVER_FLAGS    additional flags for each server
-#   PHASE_SECONDS   fault: length of the healthy and of the fault window (30)
+#   PHASE_SECONDS   fault, rebuild: length of the healthy and of the fault window (30)
 #   PAUSED_SERVER   fault: index of the paused server (1), or "holder" for the
 #                   lock holder of the hottest pipeline manifest
-#   WIPED_SERVER    fault: index of the server whose disk0 is replaced (the next one)
+#   WIPED_SERVER    fault, rebuild: index of the server whose disk0 is replaced (the next one)
 set -euo pipefail
 
-readonly READY_TIMEOUT_SECONDS=120 EXIT_TIMEOUT_SECONDS=60 WARM_UP_SECONDS=5 RECOVERY_SECONDS=10
+readonly READY_TIMEOUT_SECONDS=120 EXIT_TIMEOUT_SECONDS=60 REBUILD_TIMEOUT_SECONDS=600 WARM_UP_SECONDS=5 RECOVERY_SECONDS=10
 
 exit_with_error() {
   echo "local-cluster.sh: $*" >&2
@@ -175,6 +177,48 @@ run_fault_test() {
   wait $bench_pid
 }
 
+sum_cpu_ticks() {
+  sed 's|.*|/proc/&/stat|' "$directory/pids" | xargs awk '{ ticks += $14 + $15 } END { print ticks }'
+}
+
+# Prints the number of repaired objects, and fails until disk0 of server $1 is rebuilt.
+count_rebuilt_objects() {
+  { "$skerry" status --config "$config_file" --json 2>/dev/null || true; } |
+    jq ".servers[$1].disks[0].heal | select(.phase == \"idle\") | .repaired_objects" | grep .
+}
+
+# Prints the rate and the CPU time of one rebuild, and sets rebuild_milliseconds.
+time_rebuild() {
+  local server=${WIPED_SERVER:-2} start_time start_ticks object_count
+  start_time=$(date +%s%3N) start_ticks=$(sum_cpu_ticks)
+  replace_disk "$server"
+  object_count=$(wait_until $REBUILD_TIMEOUT_SECONDS count_rebuilt_objects "$server")
+  rebuild_milliseconds=$(($(date +%s%3N) - start_time))
+  ((object_count > 0)) || exit_with_error "the disk held no objects; run 'bench' with --phase load first"
+  echo "rebuilt $object_count objects in $rebuild_milliseconds ms: $((object_count * 1000 / rebuild_milliseconds)) objects/s," \
+    "$((($(sum_cpu_ticks) - start_ticks) * 1000000 / $(getconf CLK_TCK) / object_count)) us of server CPU each, including any client load"
+}
+
+run_rebuild_test() {
+  local phase=${PHASE_SECONDS:-30} start_at
+  start_at=$(($(date +%s) + 3))
+  exec_bench "$@" --phase run --start-at $start_at --warm-up ${WARM_UP_SECONDS}s --duration $((2 * phase))s \
+    --output "$directory/rebuild.json" >"$directory/rebuild.txt" &
+  bench_pid=$!
+  trap 'kill $bench_pid 2>/dev/null' EXIT
+  sleep_until $((start_at + WARM_UP_SECONDS + phase))
+  kill -0 $bench_pid 2>/dev/null || exit_with_error "skerry bench exited before the rebuild"
+  time_rebuild
+  trap - EXIT
+  wait $bench_pid || exit_with_error "skerry bench failed; see $directory/rebuild.txt"
+  jq -r --argjson phase "$phase" --argjson duration $(((rebuild_milliseconds + 999) / 1000)) '
+    def compute_p99: [.[].operations[]?.buckets // {} | to_entries[]] | sort_by(.key | tonumber) | (map(.value) | add) as $total
+      | first(foreach .[] as $bucket (0; . + $bucket.value; select(. >= 0.99 * $total) | $bucket.key | tonumber / 1000));
+    (.seconds[:$phase] | compute_p99) as $before | (.seconds[$phase:$phase + $duration] | compute_p99) as $during
+    | "p99 before \($before) ms, during \($during) ms: ratio \($during / $before * 100 | round / 100)"' "$directory/rebuild.json"
+  ((rebuild_milliseconds <= phase * 1000)) || exit_with_error "the load ended before the rebuild; raise PHASE_SECONDS=$phase"
+}
+
 (($# >= 2)) || exit_with_usage
 action=$1
 directory=$(realpath -m -- "$2")
@@ -183,6 +227,7 @@ case $action in
 start) create_cluster "$@" ;;
 bench) load_settings && exec_bench "$@" ;;
 fault) load_settings && run_fault_test "$@" ;;
+rebuild) load_settings && if (($# > 0)); then run_rebuild_test "$@"; else time_rebuild; fi ;;
 restart) load_settings && stop_servers TERM && start_servers ;;
 stop) load_settings && stop_servers KILL && rm -rf "$directory" ;;
 *) exit_with_usage ;;

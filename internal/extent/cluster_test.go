@@ -2,7 +2,6 @@ package extent
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 	"skerry/internal/disk"
 	"skerry/internal/lock"
 	"skerry/internal/memnet"
+	"skerry/internal/pace"
 	"skerry/internal/replica"
 	"skerry/internal/topology"
 	"skerry/internal/transport"
@@ -86,7 +86,7 @@ func (c *testCluster) startServer(layout *topology.Topology, position int, memor
 	require.NoError(c, err)
 	locks := lock.NewService(peers, layout, logger)
 	replicas := replica.NewService(replica.Options{
-		Transport: peers, Topology: layout, Locks: locks, Throttle: func(context.Context, time.Duration) {}, Logger: logger,
+		Transport: peers, Topology: layout, Locks: locks, Pacer: pace.New(), Logger: logger,
 	})
 	server.Service = NewService(Options{Transport: peers, Topology: layout, Locks: locks, Replicas: replicas, MemoryBytes: memoryBytes})
 	peers.Start()

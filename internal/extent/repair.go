@@ -13,16 +13,20 @@ import (
 )
 
 const (
-	// repairStepSize is the size of one sequential read. A hard disk transfers it
+	// repairStepSize is the maximum size of one read. A hard disk transfers it
 	// in about 20 ms, so seeks take less than a third of a rebuild.
 	repairStepSize = 4 << 20
 	// maxRepairBytes bounds the source buffers of a server's repairs.
 	maxRepairBytes = 256 << 20
 )
 
-// Throttle is called after each I/O step of a verification or repair, with the
+// Throttle is called after each I/O step of a verification, with the
 // step's duration. A nil Throttle does not delay.
 type Throttle func(ctx context.Context, worked time.Duration)
+
+// Admit is called before each I/O step of a repair, and returns the step's size:
+// maxSize or a smaller multiple of the block size. A nil Admit does not delay.
+type Admit func(ctx context.Context, maxSize int) int
 
 // SetDamageHandler sets the function that learns of a local shard that a read
 // found missing or corrupt. It may be called repeatedly for one extent, also for
@@ -96,28 +100,32 @@ func (s *Service) VerifyShard(ctx context.Context, set int, e Extent, throttle T
 	if err != nil {
 		return 0, err
 	}
-	return s.walkLocalShard(ctx, set, e, throttle, func(r shardRange) error {
+	return s.walkLocalShard(ctx, set, e, nil, func(r shardRange) error {
+		startedAt := time.Now()
 		data, err := readLocalRange(store, e, r, disk.Scrub)
 		buffer.Put(data)
+		if err == nil && throttle != nil {
+			throttle(ctx, time.Since(startedAt))
+		}
 		return err
 	})
 }
 
 // walkLocalShard calls step for consecutive ranges of the local shard of e, and
 // returns the number of bytes processed.
-func (s *Service) walkLocalShard(ctx context.Context, set int, e Extent, throttle Throttle, step func(shardRange) error) (int64, error) {
+func (s *Service) walkLocalShard(ctx context.Context, set int, e Extent, admit Admit, step func(shardRange) error) (int64, error) {
 	r := shardRange{index: s.findLocalShardIndex(set, e)}
 	for ; r.offset < e.shardSize(); r.offset += r.length {
 		r.length = min(repairStepSize, e.shardSize()-r.offset)
-		startedAt, err := time.Now(), ctx.Err()
+		if admit != nil {
+			r.length = admit(ctx, r.length)
+		}
+		err := ctx.Err()
 		if err == nil {
 			err = step(r)
 		}
 		if err != nil {
 			return int64(r.offset), err
-		}
-		if throttle != nil {
-			throttle(ctx, time.Since(startedAt))
 		}
 	}
 	return int64(r.offset), nil
@@ -126,7 +134,7 @@ func (s *Service) walkLocalShard(ctx context.Context, set int, e Extent, throttl
 // RepairShard decodes the local shard of e from the other disks, and durably
 // replaces whatever the local disk holds. It returns the number of bytes written.
 // If owner is nil, it is copied from another disk.
-func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []byte, throttle Throttle) (int64, error) {
+func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []byte, admit Admit) (int64, error) {
 	store, err := s.findStore(set)
 	if err == nil && owner == nil {
 		owner, err = s.FetchOwner(ctx, set, e.ID)
@@ -136,7 +144,7 @@ func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []by
 	}
 	file := shardFile{store: store, priority: disk.Heal}
 	defer file.abortUnlessCommitted()
-	size, err := s.walkLocalShard(ctx, set, e, throttle, func(r shardRange) error {
+	size, err := s.walkLocalShard(ctx, set, e, admit, func(r shardRange) error {
 		stored, err := s.decodeStoredRange(ctx, set, e, r)
 		if err != nil {
 			return err

@@ -12,6 +12,8 @@ import (
 const (
 	followerStateName = "heal/extents"
 	followInterval    = time.Second
+	// catchUpInterval applies until the disk votes.
+	catchUpInterval = followInterval / 4
 )
 
 // backlog is what a follower knows about the extent shards that its disk lacks.
@@ -61,7 +63,7 @@ func (f *follower) runStep(ctx context.Context) (time.Duration, error) {
 	replicaStatus := f.Replicas.Status(f.set)
 	if !replicaStatus.Joined {
 		f.addBacklog(0, 0)
-		return followInterval / 4, nil
+		return catchUpInterval, nil
 	}
 	isAtHead, err := f.advanceSurvey(ctx)
 	if err == nil && isAtHead && f.rebuild != f.survey {
@@ -82,6 +84,9 @@ func (f *follower) runStep(ctx context.Context) (time.Duration, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.backlog = backlog{isEmpty: true, copiedCount: replicaStatus.RepairedCount}
+	if !replicaStatus.Voting {
+		return catchUpInterval, nil
+	}
 	return followInterval, nil
 }
 

@@ -19,7 +19,7 @@ const (
 	rateInterval = 5 * time.Second
 )
 
-var errInlineShard = errors.New("inline shard is missing or corrupt, and is not yet rebuilt")
+var errInlineShard = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
 
 // repairTotals is a sample of the repair counters.
 type repairTotals struct {
@@ -89,7 +89,7 @@ func (h *healer) getStatus() Status {
 		status.Phase = PhaseOffline
 	}
 	status.ObjectsPerSecond, status.BytesPerSecond = h.rates.computeRates(totals)
-	status.UnrepairableCount, status.Unrepairable = h.listUnrepairable(records.UnrepairedKeys)
+	status.UnrepairableCount, status.Unrepairable = h.listUnrepairable(records.FailedKeys)
 	if status.Phase != PhaseIdle {
 		recordCount, inlineBytes := estimateMissingRecords(records, h.store.Stats().RecordCount)
 		status.RemainingObjects = max(1, recordCount+uint64(extents.objectCount)+uint64(queuedCount+len(records.UnrepairedKeys)))

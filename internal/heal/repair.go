@@ -169,7 +169,7 @@ func (r *repairer) repairShard(ctx context.Context, shard *missingShard) error {
 		}
 		// The owner is copied from a peer. The record's name would be wrong for a
 		// part's extent, and could hide the part's reference from garbage collection.
-		size, err := r.Extents.RepairShard(ctx, r.set, shard.extent, nil, r.Pacer.Throttle)
+		size, err := r.Extents.RepairShard(ctx, r.set, shard.extent, nil, r.Pacer.AdmitBytes)
 		r.repairedBytes.Add(uint64(size))
 		return nil, err
 	})

@@ -1,7 +1,8 @@
 // Package pace limits background work by its effect on client latency.
 //
 // Workers call Throttle after each batch and are paused so that they work for
-// a share of the time, the duty cycle. The duty cycle rises while client p99
+// a share of the time, the duty cycle. A rebuild instead runs continuously, at a
+// rate that follows the duty cycle. The duty cycle rises while client p99
 // stays close to a baseline and falls when it does not, but never below a floor.
 package pace
 
@@ -85,6 +86,7 @@ type Pacer struct {
 	limits          Limits
 	dutyCycle       float64
 	baseline        histogram
+	records, bytes  tokenBucket
 	activity        float64 // smoothed worker time per unit of time
 	lastUpdate      time.Time
 	lastSample      time.Time
@@ -95,7 +97,10 @@ type Pacer struct {
 // New returns a Pacer with DefaultLimits.
 func New() *Pacer {
 	limits := DefaultLimits()
-	return &Pacer{limits: limits, dutyCycle: limits.MinDutyCycle, lastUpdate: time.Now()}
+	return &Pacer{
+		limits: limits, dutyCycle: limits.MinDutyCycle, lastUpdate: time.Now(),
+		records: tokenBucket{baseRate: recordRate}, bytes: tokenBucket{baseRate: byteRate},
+	}
 }
 
 // SetLimits changes the limits; paused workers follow within controlInterval.
@@ -207,7 +212,7 @@ func (p *Pacer) update(now time.Time) {
 	p.lastSample = now
 	if wasInactive {
 		// Latency says nothing about a duty cycle that no worker has used.
-		p.dutyCycle = min(2*p.limits.MinDutyCycle, p.limits.MaxDutyCycle)
+		p.dutyCycle = min(1.25*p.limits.MinDutyCycle, p.limits.MaxDutyCycle)
 		p.lastCalibration = now.Add(-calibrationDuration)
 	} else if !wasCalibrating {
 		p.adjustDutyCycle(&window)

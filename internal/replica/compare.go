@@ -13,11 +13,16 @@ import (
 	"skerry/internal/wire"
 )
 
-// comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
-const comparePageSize = 1024
-
-// concurrentLogPages is the number of pages in one step of a copy in log order.
-const concurrentLogPages = 4
+const (
+	// comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
+	comparePageSize = 1024
+	// comparisonsPerCopy is the number of compared keys that are paced like one copied key.
+	comparisonsPerCopy = 8
+	// maxLogPagesPerStep bounds the memory of one step of a copy in log order.
+	maxLogPagesPerStep = 32
+	// The number of overlapping batches rises from the minimum to the maximum with the duty cycle.
+	minCopyConcurrency, maxCopyConcurrency = 3, 8
+)
 
 // comparison is a resumable pass that repairs every key of the set. A blank disk
 // first copies keys in the order of one peer's log. All disks received their shards
@@ -53,7 +58,8 @@ func (f *follower) advanceComparison(ctx context.Context) error {
 	if f.comparison.isInLogOrder {
 		return f.copyInLogOrder(ctx)
 	}
-	nextKey, err := f.comparePage(ctx, f.comparison.nextKey)
+	keyCount := comparisonsPerCopy * f.service.options.Pacer.AdmitRecords(ctx, maxScanKeyCount/comparisonsPerCopy)
+	nextKey, err := f.comparePage(ctx, f.comparison.nextKey, keyCount)
 	if err != nil {
 		return err
 	}
@@ -75,21 +81,29 @@ func (f *follower) copyInLogOrder(ctx context.Context) error {
 	if !candidates.Has(pass.logPeer) {
 		pass.logPeer, pass.logPosition = slices.Collect(candidates.Positions())[0], 0
 	}
-	// Each page takes several round trips, so the pages of one step overlap.
+	pacer := f.service.options.Pacer
 	var copies errgroup.Group
+	copies.SetLimit(minCopyConcurrency + int((maxCopyConcurrency-minCopyConcurrency)*pacer.Status().DutyCycle))
 	var err error
 	page, seen := logPage{nextPosition: pass.logPosition}, map[string]bool{}
-	for range concurrentLogPages {
+	for range maxLogPagesPerStep {
 		if page, err = f.readLogPage(ctx, pass.logPeer, page.nextPosition); err != nil {
 			break
 		}
 		keys := slices.DeleteFunc(page.keys, func(key string) bool {
 			isDuplicate := seen[key]
 			seen[key] = true
-			return isDuplicate
+			return isDuplicate || f.holdsKey(key)
 		})
-		copies.Go(func() error { return f.copyAbsentKeys(ctx, keys) })
-		if page.isLast {
+		if skippedCount := len(page.keys) - len(keys); skippedCount >= comparisonsPerCopy {
+			pacer.AdmitRecords(ctx, skippedCount/comparisonsPerCopy)
+		}
+		for len(keys) > 0 {
+			batch := keys[:pacer.AdmitRecords(ctx, len(keys))]
+			keys = keys[len(batch):]
+			copies.Go(func() error { return f.repairKeys(ctx, batch, false) })
+		}
+		if page.isLast || !time.Now().Before(f.nextPoll) {
 			break
 		}
 	}
@@ -121,11 +135,9 @@ func (f *follower) readLogPage(ctx context.Context, peer int, position uint64) (
 	return page, d.Err()
 }
 
-func (f *follower) copyAbsentKeys(ctx context.Context, keys []string) error {
-	return f.repairKeys(ctx, slices.DeleteFunc(keys, func(key string) bool {
-		records, err := f.store.Get(key)
-		return err == nil && len(records) > 0
-	}), false)
+func (r *replica) holdsKey(key string) bool {
+	records, err := r.store.Get(key)
+	return err == nil && len(records) > 0
 }
 
 func (r *replica) handleScanLog(c call, body []byte) error {
@@ -139,8 +151,8 @@ func (r *replica) handleScanLog(c call, body []byte) error {
 }
 
 // comparePage repairs the local disk for one page of keys, and returns the start of the next or "".
-func (r *replica) comparePage(ctx context.Context, startAt string) (nextKey string, err error) {
-	request := ScanRequest{StartAt: startAt, LiveKeyLimit: comparePageSize}
+func (r *replica) comparePage(ctx context.Context, startAt string, keyCount int) (nextKey string, err error) {
+	request := ScanRequest{StartAt: startAt, LiveKeyLimit: keyCount}
 	encoded := request.Append(nil)
 	replies, found, err := r.gatherSources(ctx, MethodScan, func(int) []byte { return encoded })
 	if err != nil {
@@ -172,5 +184,5 @@ func (s *Service) Compare(ctx context.Context, set int, start string) (next stri
 	if err != nil {
 		return "", err
 	}
-	return r.comparePage(ctx, start)
+	return r.comparePage(ctx, start, comparePageSize)
 }

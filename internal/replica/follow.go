@@ -104,13 +104,11 @@ func (f *follower) saveProgress() error {
 }
 
 func (f *follower) runStep(ctx context.Context) error {
-	startTime := time.Now()
-	if f.comparison.isActive && startTime.Before(f.nextPoll) {
-		defer f.throttle(ctx, startTime)
+	if f.comparison.isActive && time.Now().Before(f.nextPoll) {
 		return f.advanceComparison(ctx)
 	}
 	sleep(ctx, time.Until(f.nextPoll))
-	startTime = time.Now()
+	startTime := time.Now()
 	hasMore, err := f.pollPeers(ctx)
 	if err != nil {
 		return err
@@ -126,7 +124,7 @@ func (f *follower) runStep(ctx context.Context) error {
 }
 
 func (r *replica) throttle(ctx context.Context, startTime time.Time) {
-	r.service.options.Throttle(ctx, time.Since(startTime))
+	r.service.options.Pacer.Throttle(ctx, time.Since(startTime))
 }
 
 // pollPeers runs one poll and acts on it. It reports whether the next poll should follow at once.

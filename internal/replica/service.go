@@ -16,6 +16,7 @@ import (
 	"skerry/internal/disk"
 	"skerry/internal/erasure"
 	"skerry/internal/lock"
+	"skerry/internal/pace"
 	"skerry/internal/quorum"
 	"skerry/internal/topology"
 	"skerry/internal/transport"
@@ -28,9 +29,8 @@ type Options struct {
 	Transport *transport.Transport
 	Topology  *topology.Topology
 	Locks     *lock.Service
-	// Throttle pauses healing after a batch that took worked.
-	Throttle func(ctx context.Context, worked time.Duration)
-	Logger   *slog.Logger
+	Pacer     *pace.Pacer
+	Logger    *slog.Logger
 }
 
 // attachment is an open disk. It runs one replica after another, one per incarnation.

@@ -20,8 +20,10 @@ type Status struct {
 	RepairedCount, RepairedBytes uint64
 	ComparedCount                uint64
 	EstimatedTotal               uint64 // records in the set
-	// UnrepairedKeys have a missing or corrupt local shard, and are retried.
+	// UnrepairedKeys may have a missing or corrupt local shard, and are queued for repair.
 	UnrepairedKeys []string
+	// FailedKeys are those whose possibly committed version was repeatedly undecodable.
+	FailedKeys []string
 }
 
 // Status returns the state of this server's disk of set.
@@ -39,5 +41,8 @@ func (s *Service) Status(set int) Status {
 		EstimatedTotal: max(r.counters.estimatedTotal.Load(), r.store.Stats().RecordCount),
 		// An unmarked version that has failed only once is usually a write in flight.
 		UnrepairedKeys: r.retries.listKeys(func(entry retry) bool { return !entry.isUnmarked || entry.failureCount > 1 }),
+		FailedKeys: r.retries.listKeys(func(entry retry) bool {
+			return entry.failureCount > 1 && (!entry.isUnmarked || entry.mayBeCommitted)
+		}),
 	}
 }

@@ -114,7 +114,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.Locks = lock.NewService(n.Transport, layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Replicas = replica.NewService(replica.Options{
-		Transport: n.Transport, Topology: layout, Locks: n.Locks, Throttle: n.Pacer.Throttle, Logger: logger,
+		Transport: n.Transport, Topology: layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})
 	n.Records = record.NewService(record.Options{
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
