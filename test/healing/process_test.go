@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ func startProcesses(t *testing.T, options cluster.Options, loopServers ...int) (
 	f := &processFixture{t, cluster.Initialize(t, options), newModel()}
 	var filesystems []*loopfs.Filesystem
 	for _, index := range loopServers {
+		// The server would reopen the formatted directory below the mount point after an unmount.
+		require.NoError(t, os.RemoveAll(f.DiskPath(index, 0)))
+		require.NoError(t, os.Mkdir(f.DiskPath(index, 0), 0o700))
 		filesystems = append(filesystems, loopfs.New(t, f.DiskPath(index, 0), loopImageSize))
 	}
 	f.Start(f.ListServers()...)
@@ -141,6 +145,7 @@ func TestProcessesSurviveFilesystemFault(t *testing.T) {
 			assert.NotEmpty(t, disks[0].Cause, "disk=%+v", disks[0])
 			assert.True(t, disks[1].State.IsInService())
 			f.requireExpectedObjects()
+			assert.False(t, f.readStatus().Servers[0].Disks[0].State.IsInService())
 			fault.clear(filesystems[0])
 			f.requireFullRedundancy()
 		})
