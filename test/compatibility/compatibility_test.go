@@ -1,0 +1,145 @@
+// Package compatibility_test opens the data directories in testdata, which
+// earlier versions wrote. To add one that the current version writes, run
+//
+//	go test ./test/compatibility -run TestCreateArchive -archive NAME
+package compatibility_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"skerry/test/cluster"
+)
+
+const (
+	serverCount = 8
+	// indexedBucket is written before a clean shutdown, and tailBucket before a crash.
+	indexedBucket = "indexed"
+	tailBucket    = "tail"
+	// storedKeyFile holds the output of `skerry key create`.
+	storedKeyFile = "stored-key.json"
+)
+
+var archiveName = flag.String("archive", "", "create testdata/`NAME`"+archiveSuffix)
+
+func TestMain(m *testing.M) { cluster.Main(m) }
+
+func TestOpenArchives(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path)+"/all servers", func(t *testing.T) {
+			c := restoreCluster(t, path)
+			startAllServers(c)
+			verifyAndModifyContents(t, c)
+		})
+		t.Run(filepath.Base(path)+"/one server down", func(t *testing.T) {
+			c := restoreCluster(t, path)
+			c.Start(c.ListServers()[:serverCount-1]...)
+			c.WaitUntilReady()
+			verifyAndModifyContents(t, c)
+			c.Start(serverCount - 1)
+			c.WaitForState("healthy", time.Minute)
+		})
+	}
+}
+
+func TestCreateArchive(t *testing.T) {
+	if *archiveName == "" {
+		t.Skip("generator; set -archive to run it")
+	}
+	path := filepath.Join("testdata", *archiveName+archiveSuffix)
+	require.NoFileExists(t, path, "an archive is never replaced")
+
+	c := cluster.New(t, cluster.Options{ServerCount: serverCount})
+	indexed := openBucket(t, c, indexedBucket)
+	indexed.writeContents()
+	indexed.putObject(deletedInTailObject)
+	storedKey, err := c.RunCommand("key", "create", "--config", c.ConfigFile, "--json",
+		"--role", "read-only", "--bucket", indexedBucket)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, storedKeyFile), storedKey, 0o600))
+	c.Stop(c.ListServers()...)
+
+	startAllServers(c)
+	tailStart := time.Now()
+	indexed.deleteObject(deletedInTailObject.key)
+	openBucket(t, c, tailBucket).writeContents()
+	c.Kill(c.ListServers()...)
+	for server := range serverCount {
+		catalog, err := os.Stat(filepath.Join(c.DiskPath(server, 0), "log", "catalog"))
+		require.NoError(t, err)
+		require.Less(t, catalog.ModTime(), tailStart, "a checkpoint of server=%d indexed the log tail; run again", server)
+		require.NoError(t, os.Remove(c.LogPath(server)))
+	}
+	writeArchive(t, path, c.Directory)
+}
+
+func startAllServers(c *cluster.Cluster) {
+	c.Start(c.ListServers()...)
+	c.WaitUntilReady()
+	c.WaitForState("healthy", time.Minute)
+}
+
+// restoreCluster returns a stopped cluster with the archive's disks and configuration, on free ports.
+func restoreCluster(t *testing.T, archivePath string) *cluster.Cluster {
+	c := cluster.Initialize(t, cluster.Options{ServerCount: serverCount})
+	servers := readConfigSections(t, c)["servers"]
+	for server := range serverCount {
+		c.WipeDisk(server, 0)
+	}
+	extractArchive(t, archivePath, c.Directory)
+
+	sections := readConfigSections(t, c)
+	sections["servers"] = servers
+	content, err := yaml.Marshal(sections)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(c.ConfigFile, content, 0o600))
+	var secrets map[string]string
+	require.NoError(t, new(sections["secrets"]).Decode(&secrets))
+	c.AccessKey, c.SecretKey = secrets["access_key"], secrets["secret_key"]
+	return c
+}
+
+func readConfigSections(t *testing.T, c *cluster.Cluster) (sections map[string]yaml.Node) {
+	content, err := os.ReadFile(c.ConfigFile)
+	require.NoError(t, err)
+	require.NoError(t, yaml.Unmarshal(content, &sections))
+	return sections
+}
+
+func verifyAndModifyContents(t *testing.T, c *cluster.Cluster) {
+	verifyStoredKey(t, c)
+	for _, name := range []string{indexedBucket, tailBucket} {
+		b := openBucket(t, c, name)
+		b.verifyContents()
+		b.modifyContents()
+	}
+}
+
+func verifyStoredKey(t *testing.T, c *cluster.Cluster) {
+	content, err := os.ReadFile(filepath.Join(c.Directory, storedKeyFile))
+	require.NoError(t, err)
+	var key struct {
+		AccessKey string `json:"access_key"`
+		SecretKey string `json:"secret_key"`
+	}
+	require.NoError(t, json.Unmarshal(content, &key))
+	client := c.NewS3Client(0, key.AccessKey, key.SecretKey)
+
+	_, err = client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(indexedBucket)})
+	require.NoError(t, err)
+	_, err = client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(tailBucket)})
+	require.ErrorContains(t, err, "AccessDenied", "the key is restricted to one bucket")
+	_, err = client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(indexedBucket), Key: new("denied")})
+	require.ErrorContains(t, err, "AccessDenied", "the key is read-only")
+}
