@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"skerry/internal/pace"
 )
 
 const (
@@ -88,7 +90,7 @@ func monitorEndpoint(ctx context.Context, e *endpoint) {
 	defer transport.CloseIdleConnections()
 	for {
 		responseCount := e.responseCount.Load()
-		if !sleep(ctx, probeInterval) {
+		if !pace.Sleep(ctx, probeInterval) {
 			return
 		}
 		if e.responseCount.Load() != responseCount && !e.isEjected() {
@@ -115,14 +117,4 @@ func probeEndpoint(ctx context.Context, transport *http.Transport, e *endpoint) 
 	}
 	defer response.Body.Close()
 	return drainBody(response) && response.StatusCode < http.StatusInternalServerError
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

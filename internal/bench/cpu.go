@@ -5,6 +5,8 @@ import (
 	"os"
 	"time"
 
+	"skerry/internal/pace"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -19,7 +21,7 @@ type CPUReport struct {
 
 // measureCPU measures from start until ctx ends.
 func measureCPU(ctx context.Context, start time.Time, serverPIDs []int) CPUReport {
-	if !sleep(ctx, time.Until(start)) {
+	if !pace.Sleep(ctx, time.Until(start)) {
 		return CPUReport{}
 	}
 	generator, servers := readCPUSeconds([]int{os.Getpid()}), readCPUSeconds(serverPIDs)

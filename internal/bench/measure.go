@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/pace"
 	"skerry/internal/worker"
 )
 
@@ -30,7 +31,7 @@ func (r *runner) measureWorkload(ctx context.Context) (*Report, error) {
 			return nil, fmt.Errorf("start-at=%d passed %v before the generator was ready", r.options.StartTime.Unix(), -delay)
 		}
 		m.warmUpStart = m.warmUpStart.Add(delay) // Unlike StartTime, this has a monotonic reading.
-		if !sleep(ctx, delay) {
+		if !pace.Sleep(ctx, delay) {
 			return nil, ctx.Err()
 		}
 	}
@@ -95,7 +96,7 @@ func (m *measurement) runOpenLoop(ctx context.Context) {
 		if !scheduled.Before(m.end) {
 			break
 		}
-		if delay := time.Until(scheduled); delay > 0 && !sleep(ctx, delay) {
+		if delay := time.Until(scheduled); delay > 0 && !pace.Sleep(ctx, delay) {
 			break
 		}
 		inFlight <- struct{}{}

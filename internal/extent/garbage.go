@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/disk"
 	"skerry/internal/lock"
+	"skerry/internal/pace"
 	"skerry/internal/quorum"
 	"skerry/internal/transport"
 )
@@ -44,10 +45,7 @@ func (s *Service) holdPin(ctx context.Context, set int, dataID DataID) {
 			<-ctx.Done()
 			release()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pinDelay):
-		}
+		pace.Sleep(ctx, pinDelay)
 	}
 }
 

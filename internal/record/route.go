@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/buffer"
+	"skerry/internal/pace"
 	"skerry/internal/quorum"
 	"skerry/internal/transport"
 )
@@ -85,10 +86,7 @@ func (r *route) prepareRetry(ctx context.Context, holder int, cause error) error
 	if time.Since(r.firstFailure) > retryTimeout {
 		return fmt.Errorf("%w after attemptCount=%d in set=%d: %s", ErrUnavailable, r.failureCount, r.set.Index, cause.Error())
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Duration(r.failureCount-immediateRetryCount) * retryDelayStep):
-	}
+	pace.Sleep(ctx, time.Duration(r.failureCount-immediateRetryCount)*retryDelayStep)
 	return ctx.Err()
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/disk"
+	"skerry/internal/pace"
 	"skerry/internal/quorum"
 	"skerry/internal/wire"
 )
@@ -85,7 +86,7 @@ func (r *replica) run(ctx context.Context) error {
 				r.logger.Warn("disk cannot catch up with its set", "cause", err)
 				isReported = true
 			}
-			sleep(ctx, min(time.Since(lastSuccess)/4+retryInterval/10, followInterval))
+			pace.Sleep(ctx, min(time.Since(lastSuccess)/4+retryInterval/10, followInterval))
 		}
 	}
 	return ctx.Err()
@@ -107,7 +108,7 @@ func (f *follower) runStep(ctx context.Context) error {
 	if f.comparison.isActive && time.Now().Before(f.nextPoll) {
 		return f.advanceComparison(ctx)
 	}
-	sleep(ctx, time.Until(f.nextPoll))
+	pace.Sleep(ctx, time.Until(f.nextPoll))
 	startTime := time.Now()
 	hasMore, err := f.pollPeers(ctx)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/buffer"
 	"skerry/internal/disk"
 	"skerry/internal/lock"
+	"skerry/internal/pace"
 	"skerry/internal/quorum"
 	"skerry/internal/transport"
 	"skerry/internal/wire"
@@ -282,7 +283,7 @@ func (r *replica) changeCopy(ctx context.Context, table *lock.Table, key string,
 		if err := table.AcceptCopy(key, version, change); !errors.Is(err, disk.ErrBusy) {
 			return err
 		}
-		sleep(ctx, retryInterval/10)
+		pace.Sleep(ctx, retryInterval/10)
 	}
 	return ctx.Err()
 }

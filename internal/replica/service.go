@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"skerry/internal/buffer"
 	"skerry/internal/disk"
@@ -152,7 +151,7 @@ func (s *Service) Attach(store *disk.Store) {
 		for ctx.Err() == nil && store.Err() == nil {
 			if err := s.runIncarnation(ctx, set, a); ctx.Err() == nil {
 				s.options.Logger.Warn("disk stopped voting", "set", set.Index, "cause", err)
-				sleep(ctx, retryInterval)
+				pace.Sleep(ctx, retryInterval)
 			}
 		}
 	}()
@@ -211,12 +210,4 @@ func (s *Service) DeclareLost(ctx context.Context, set, position int) error {
 		return r.syncMembership(ctx)
 	}
 	return nil
-}
-
-// sleep waits for duration or the end of ctx.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

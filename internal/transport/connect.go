@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/pace"
 )
 
 const (
@@ -25,20 +27,10 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-// sleepUnlessClosed reports whether the Transport is still open after duration.
-func (t *Transport) sleepUnlessClosed(duration time.Duration) bool {
-	select {
-	case <-t.ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // maintainConnection dials peer whenever it is disconnected, until Close.
 func (t *Transport) maintainConnection(peer *peerState) {
 	backoff := redialInterval
-	for delay := time.Duration(0); t.sleepUnlessClosed(delay); {
+	for delay := time.Duration(0); pace.Sleep(t.ctx, delay); {
 		delay = redialInterval
 		ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
 		conn, err := t.options.Dial(ctx, t.options.Addresses[peer.index])
@@ -78,7 +70,7 @@ func (t *Transport) acceptConnections() {
 		conn, err := t.options.Listener.Accept()
 		if err != nil {
 			logFailure(t.options.Listener.Addr(), err)
-			if errors.Is(err, net.ErrClosed) || !t.sleepUnlessClosed(redialInterval) {
+			if errors.Is(err, net.ErrClosed) || !pace.Sleep(t.ctx, redialInterval) {
 				return
 			}
 			continue

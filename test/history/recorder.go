@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/pace"
 	"skerry/internal/sigv4"
 )
 
@@ -159,19 +160,10 @@ func (r *Recorder) retryOnServers(ctx context.Context, firstServer int, attempt 
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, retryDelay) {
+		if !pace.Sleep(ctx, retryDelay) {
 			return errors.Join(err, ctx.Err())
 		}
 	}
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }
 
 // FormatSummary returns a table of operation counts by kind and outcome.

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"skerry/internal/pace"
 )
 
 const (
@@ -71,7 +73,7 @@ func (c *client) sendRequests(ctx context.Context, meanInterval float64) {
 		if err != nil {
 			delay = max(delay, retryDelay)
 		}
-		if !sleep(ctx, delay) {
+		if !pace.Sleep(ctx, delay) {
 			return
 		}
 	}
