@@ -7,8 +7,9 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"skerry/internal/virtualtime"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,7 +35,7 @@ func measureTransfer(t *testing.T, from, to net.Conn, size int) time.Duration {
 }
 
 func TestDelayAndBandwidthApplyPerDirection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		network := New(1)
 		network.SetLink("client", "server", Link{Delay: 10 * time.Millisecond, BytesPerSecond: 1_000_000})
 		client, server := connectPair(t, network)
@@ -46,7 +47,7 @@ func TestDelayAndBandwidthApplyPerDirection(t *testing.T) {
 }
 
 func TestJitterDependsOnlyOnSeed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		measureJitter := func(seed uint64) time.Duration {
 			network := New(seed)
 			network.SetDefaultLink(Link{Jitter: time.Second})
@@ -60,7 +61,7 @@ func TestJitterDependsOnlyOnSeed(t *testing.T) {
 }
 
 func TestBlackholeDelaysOneDirection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		network := New(1)
 		client, server := connectPair(t, network)
 		network.SetBlackhole("client", "server", true)
@@ -76,7 +77,7 @@ func TestBlackholeDelaysOneDirection(t *testing.T) {
 }
 
 func TestPausedHostBuffersBoundedInput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		network := New(1)
 		client, server := connectPair(t, network)
 		start := time.Now()
@@ -95,7 +96,7 @@ func TestPausedHostBuffersBoundedInput(t *testing.T) {
 }
 
 func TestResetBreaksBothEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		network := New(1)
 		client, server := connectPair(t, network)
 		time.AfterFunc(time.Second, func() { network.ResetConnections("server", "client") })

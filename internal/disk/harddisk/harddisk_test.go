@@ -2,15 +2,16 @@ package harddisk
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"skerry/internal/virtualtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
 func TestServiceTimes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const seekTime, transferTime, size = time.Second / 120, 5 * time.Millisecond, 1_000_000
 		fs := New(vfs.NewMem(), Model{})
 		file, err := fs.Create("segment", vfs.WriteCategoryUnspecified)
