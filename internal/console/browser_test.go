@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/console"
+	"skerry/internal/prerequisite"
 	"skerry/internal/sigv4"
 	"skerry/internal/testnode"
 )
@@ -29,10 +30,7 @@ type browser struct {
 
 func startBrowser(t *testing.T) browser {
 	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("SKERRY_REQUIRE_CLIENTS") == "" {
-		t.Skip("chromium is not on PATH; install it to run the browser test")
-	}
-	require.NoError(t, err)
+	prerequisite.RequireClient(t, "chromium", err)
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 5*time.Minute)
 	t.Cleanup(cancelTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],

@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/prerequisite"
 	"skerry/test/cluster"
 )
 
@@ -93,10 +94,7 @@ func (s *session) usesHTTPS() bool { return strings.HasPrefix(s.endpoint, "https
 func (s *session) requireClient(program string, probeArguments ...string) {
 	s.t.Helper()
 	probe := s.buildCommand(program, probeArguments...)
-	if err := probe.Run(); err != nil {
-		require.Empty(s.t, os.Getenv("SKERRY_REQUIRE_CLIENTS"), "%s: %v", probe, err)
-		s.t.Skipf("the client is not installed: %s: %v", probe, err)
-	}
+	prerequisite.RequireClient(s.t, strings.Join(probe.Args, " "), probe.Run())
 }
 
 // captureOutput returns the standard output. The error includes the standard error.

@@ -7,7 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
+
+	"skerry/internal/prerequisite"
 
 	"github.com/stretchr/testify/require"
 )
@@ -29,18 +32,33 @@ func runCommand(name string, arguments ...string) error {
 // New mounts an empty filesystem of size bytes. It skips the test without root or loop devices.
 func New(t testing.TB, mountPoint string, size int64) *Filesystem {
 	if os.Geteuid() != 0 {
-		t.Skip("mounting a loop device requires root")
+		prerequisite.SkipTest(t, "mounting a loop device requires root")
 	}
 	f := &Filesystem{t: t, imagePath: filepath.Join(t.TempDir(), "ext4.img"), mountPoint: mountPoint}
 	require.NoError(t, errors.Join(os.WriteFile(f.imagePath, nil, 0o600), os.Truncate(f.imagePath, size)))
 	if err := errors.Join(runCommand("mkfs.ext4", "-q", "-m0", f.imagePath), f.tryMount()); err != nil {
-		t.Skipf("loop devices are unavailable: %v", err)
+		prerequisite.SkipTest(t, fmt.Sprintf("loop devices are unavailable: %v", err))
 	}
+	f.startWatchdog()
 	t.Cleanup(func() {
 		f.Unfreeze()
 		f.Unmount()
 	})
 	return f
+}
+
+// startWatchdog starts a process that unfreezes and unmounts the filesystem if the
+// test process is interrupted or times out, in which case t runs no cleanup.
+func (f *Filesystem) startWatchdog() {
+	watchdog := exec.Command("sh", "-c", `read -r line; mountpoint -q "$0" || exit; fsfreeze --unfreeze "$0"; umount --lazy "$0"`, f.mountPoint)
+	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Excludes it from Ctrl-C.
+	_, err := watchdog.StdinPipe()                             // The kernel closes the pipe when this process exits.
+	require.NoError(f.t, err)
+	require.NoError(f.t, watchdog.Start())
+	f.t.Cleanup(func() {
+		_ = watchdog.Process.Kill()
+		_ = watchdog.Wait()
+	})
 }
 
 func (f *Filesystem) tryMount() error {
