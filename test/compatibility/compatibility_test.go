@@ -103,6 +103,8 @@ func restoreCluster(t *testing.T, archivePath string) *cluster.Cluster {
 	sections["servers"] = servers
 	content, err := yaml.Marshal(sections)
 	require.NoError(t, err)
+	// With the default, the open uploads would expire a week after the archive was created.
+	content = append(content, "heal: {upload_expiry: 876000h}\n"...)
 	require.NoError(t, os.WriteFile(c.ConfigFile, content, 0o600))
 	var secrets map[string]string
 	require.NoError(t, new(sections["secrets"]).Decode(&secrets))
