@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"skerry/internal/access"
@@ -19,6 +20,9 @@ import (
 
 // statusClientClosed is the conventional status for a request that its client abandoned.
 const statusClientClosed = 499
+
+// preconditionMessage is Amazon S3's text, by which s3fs recognizes that an open file was overwritten.
+const preconditionMessage = "At least one of the pre-conditions you specified did not hold"
 
 // apiError is an S3 error response.
 type apiError struct {
@@ -104,6 +108,9 @@ func classifyError(err error) apiError {
 		if !errors.Is(err, entry.cause) {
 			continue
 		}
+		if entry.status == http.StatusPreconditionFailed {
+			return apiError{entry.status, entry.code, preconditionMessage}
+		}
 		if entry.status >= http.StatusInternalServerError {
 			err = entry.cause
 		}
@@ -128,6 +135,22 @@ func (r *request) reportError(err error) apiError {
 	return failure
 }
 
+// findFailedCondition returns the header that caused a 412, or "" if the request has several conditions.
+func (r *request) findFailedCondition(status int) (condition string) {
+	if status != http.StatusPreconditionFailed {
+		return ""
+	}
+	for name := range r.http.Header {
+		if strings.HasPrefix(name, "If-") || strings.HasPrefix(name, "X-Amz-Copy-Source-If-") {
+			if condition != "" {
+				return ""
+			}
+			condition = name
+		}
+	}
+	return condition
+}
+
 // writeError avoids xml.Encoder, because refusing a request must stay cheap under overload.
 func (r *request) writeError(err error) {
 	failure := r.reportError(err)
@@ -145,7 +168,8 @@ func (r *request) writeError(err error) {
 	encoded := bytes.NewBuffer(make([]byte, 0, 384))
 	encoded.WriteString(xml.Header + "<Error>")
 	for _, field := range [...]struct{ name, text string }{
-		{"Code", failure.code}, {"Message", failure.message}, {"BucketName", r.bucket}, {"Key", r.key}, {"RequestId", r.id},
+		{"Code", failure.code}, {"Message", failure.message}, {"Condition", r.findFailedCondition(failure.status)},
+		{"BucketName", r.bucket}, {"Key", r.key}, {"RequestId", r.id},
 	} {
 		if field.text != "" {
 			encoded.WriteString("<" + field.name + ">")

@@ -115,6 +115,15 @@ func TestConditionalReads(t *testing.T) {
 	getObject("If-Modified-Since: " + pastDate).expectStatus("200")
 }
 
+func TestPreconditionErrorNamesItsCondition(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	f.putObject("key", "first")
+	f.sendRequest("PUT /bucket/key", "", "If-None-Match: *").expectTexts("Condition", "If-None-Match")
+	f.sendRequest("GET /bucket/key", "", `If-Match: "other"`).expectTexts("Condition", "If-Match").
+		expectTexts("Message", "At least one of the pre-conditions you specified did not hold")
+	f.sendRequest("GET /bucket/key", "", `If-Match: "other"`, `If-None-Match: "other"`).expectTexts("Condition")
+}
+
 func TestConditionalWrites(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	f.sendRequest("PUT /bucket/key", "", `If-Match: "other"`).expectStatus("404 NoSuchKey")
