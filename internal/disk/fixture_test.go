@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/disk/faultfs"
+	"skerry/internal/virtualtime"
 )
 
 // fixture is a formatted disk with small thresholds, and its current Store.
@@ -127,7 +128,7 @@ func listFiles(t testing.TB, fs vfs.FS, directory string) (paths []string, total
 
 // runWithFixture runs test in a synctest bubble, which also detects leaked goroutines.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture), configure ...func(*Options)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t, configure...)) })
+	virtualtime.Test(t, func(t *testing.T) { test(t, newFixture(t, configure...)) })
 }
 
 // waitForMaintenance advances the bubble's clock until checkpoints and compaction have finished.

@@ -20,6 +20,7 @@ import (
 
 	"skerry/internal/disk/faultfs"
 	"skerry/internal/disk/hookfs"
+	"skerry/internal/virtualtime"
 )
 
 var seedCount = flag.Int("disk.seeds", 12, "number of model seeds, and of flipped bytes per file")
@@ -253,8 +254,7 @@ func (m *modelRun) runUntilCrash() {
 func TestModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				m := &modelRun{
 					fixture: newFixture(t, func(options *Options) { options.CheckpointKeyCount = 16 }),
 					random:  rand.New(rand.NewPCG(seed, 0)),

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/memnet"
+	"skerry/internal/virtualtime"
 )
 
 const (
@@ -35,7 +35,7 @@ type testCluster struct {
 
 // runCluster runs test in a synctest bubble with serverCount connected transports.
 func runCluster(t *testing.T, serverCount int, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		c := &testCluster{t: t, network: memnet.New(1), servers: make([]*Transport, serverCount), held: make(chan heldRequest, 1<<16)}
 		c.network.SetDefaultLink(memnet.Link{Delay: 500 * time.Microsecond})
 		for index := range serverCount {
