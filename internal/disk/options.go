@@ -29,9 +29,6 @@ type Options struct {
 	MinArchivedChanges int64
 	// MaxPendingBytes bounds the shard bytes that wait for fsync. Default: 64 MiB.
 	MaxPendingBytes int64
-	// ReserveBytes is the free space that new shards cannot use. Default: 2% of the filesystem,
-	// between 16 MiB and 4 GiB, and at most a quarter of it.
-	ReserveBytes int64
 	// IOTimeout is the duration of one system call that takes the disk offline. Default: 20 s.
 	IOTimeout time.Duration
 }

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"sync/atomic"
@@ -11,8 +10,8 @@ import (
 )
 
 const (
-	minDefaultReserve = 16 << 20
-	maxDefaultReserve = 4 << 30
+	minReserveBytes = 16 << 20
+	maxReserveBytes = 4 << 30
 	// maxMetadataReserve bounds the part of the reserve that only the index and catalog may use.
 	maxMetadataReserve = 32 << 20
 	maxBallastSize     = 256 << 20
@@ -48,16 +47,15 @@ func (s *Store) measureSpace() error {
 	usage, err := s.device.fs.GetDiskUsage(s.options.Directory)
 	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
 		s.space.free.Store(math.MaxInt64)
-		s.space.reserve.Store(maxDefaultReserve)
+		s.space.reserve.Store(maxReserveBytes)
 		return nil
 	}
 	if err != nil {
 		return err
 	}
 	capacity := int64(usage.TotalBytes)
-	defaultReserve := min(max(capacity/50, minDefaultReserve), maxDefaultReserve, capacity/4)
 	s.space.capacity.Store(capacity)
-	s.space.reserve.Store(cmp.Or(s.options.ReserveBytes, defaultReserve))
+	s.space.reserve.Store(min(max(capacity/50, minReserveBytes), maxReserveBytes, capacity/4))
 	s.mutex.Lock()
 	s.space.free.Store(int64(usage.AvailBytes) - s.log.getPendingSize())
 	s.mutex.Unlock()

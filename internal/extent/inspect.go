@@ -33,8 +33,7 @@ func (s *Service) statShards(ctx context.Context, set int, ids []disk.ExtentID) 
 
 // ShardState is the state of one disk's shard of an extent.
 type ShardState struct {
-	Position, ShardIndex int
-	Fenced               bool
+	ShardIndex int
 	// Err is nil for an intact shard. It matches disk.ErrNotFound or
 	// disk.ErrCorrupt for a damaged one. Any other error leaves the state unknown.
 	Err error
@@ -50,12 +49,12 @@ func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) [
 	var verifications sync.WaitGroup
 	for position := range states {
 		state := &states[position]
-		*state = ShardState{Position: position, ShardIndex: e.findShardIndex(position, len(states)), Err: disk.ErrOffline}
+		*state = ShardState{ShardIndex: e.findShardIndex(position, len(states)), Err: disk.ErrOffline}
 		if !replies.Accepted.Has(position) {
 			continue
 		}
 		report := readShardReport(wire.NewDecoder(replies.Bodies[position]))
-		if state.Fenced, state.Err = report.fenced, report.status.toError(); state.Err == nil {
+		if state.Err = report.status.toError(); state.Err == nil {
 			state.Err = e.checkStoredSize(report.storedSize)
 		}
 		if verify && state.Err == nil {

@@ -38,12 +38,6 @@ type Status struct {
 	Space             SpaceStatus          `json:"space"`
 }
 
-// IsFullyRedundant reports whether the disk holds everything it should and
-// knows of no peer that does not. A set is healthy when all its disks report true.
-func (s *Status) IsFullyRedundant() bool {
-	return s.Phase == PhaseIdle && s.LaggingPositions == 0
-}
-
 // UnrepairableObject is an object whose local shard could not be rebuilt.
 type UnrepairableObject struct {
 	Bucket string `json:"bucket"`

@@ -156,7 +156,6 @@ func (t *Table) advanceQueue(shard *tableShard, hash keyHash, e entry, mustRevok
 			expired &^= t.set.ResponsivePositions()
 		}
 		if expired != 0 || conflicts != 0 && mustRevoke {
-			t.service.revocationCount.Add(1)
 			*pending = append(*pending, func() { t.sendRevoke(conflicts, queue.key, first.Priority) })
 		}
 		if e.holders &^= expired; conflicts != expired {

@@ -37,12 +37,6 @@ type pinState struct {
 	held    map[uint64]heldPin    // by this holder
 }
 
-func (p *pinState) countHeld() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.held)
-}
-
 // removeGrants requires the mutex.
 func (p *pinState) removeGrants(name string, matches func(pinGrant) bool) {
 	if remaining := slices.DeleteFunc(p.granted[name], matches); len(remaining) > 0 {

@@ -61,12 +61,10 @@ type heldLease struct {
 
 // Stats counts events since the start of the process.
 type Stats struct {
-	GrantedCount    int    // key locks that this server's disks have granted now
-	PinCount        int    // pins that this server holds now
-	RefreshCount    uint64 // refreshes answered by lock servers
-	ExpiryCount     uint64 // leases that this lock server expired
-	LossCount       uint64 // leases that this holder lost
-	RevocationCount uint64 // revocations that this lock server sent
+	GrantedCount int    // key locks that this server's disks have granted now
+	RefreshCount uint64 // refreshes answered by lock servers
+	ExpiryCount  uint64 // leases that this lock server expired
+	LossCount    uint64 // leases that this holder lost
 }
 
 // Service is one server's lock server and lease holder.
@@ -81,7 +79,7 @@ type Service struct {
 	held      []heldLease
 	pins      pinState
 
-	refreshCount, expiryCount, lossCount, revocationCount atomic.Uint64
+	refreshCount, expiryCount, lossCount atomic.Uint64
 
 	mutex   sync.Mutex // protects granted and tables
 	granted []grantedLease
@@ -210,8 +208,8 @@ func (s *Service) expireLeases() {
 // Stats returns the current counters.
 func (s *Service) Stats() Stats {
 	stats := Stats{
-		PinCount: s.pins.countHeld(), RefreshCount: s.refreshCount.Load(), ExpiryCount: s.expiryCount.Load(),
-		LossCount: s.lossCount.Load(), RevocationCount: s.revocationCount.Load(),
+		RefreshCount: s.refreshCount.Load(), ExpiryCount: s.expiryCount.Load(),
+		LossCount: s.lossCount.Load(),
 	}
 	s.mutex.Lock()
 	tables := s.tables

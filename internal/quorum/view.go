@@ -108,18 +108,14 @@ func (v *View) RaiseIncarnation(position int, incarnation Incarnation) {
 	v.Merge(update)
 }
 
-// SetLocalStamp sets the stamp that AppendStamp reports for this server's disk.
+// SetLocalStamp sets the stamp of this server's disk.
 func (v *View) SetLocalStamp(stamp Stamp) { v.localStamp.Store(&stamp) }
 
 // LocalStamp returns the stamp of this server's disk, or the zero Stamp if it is offline.
 func (v *View) LocalStamp() Stamp { return *v.localStamp.Load() }
 
-// AppendStamp appends the local disk's stamp, and the view's Knowledge unless
+// appendStamp appends stamp, and the view's Knowledge unless
 // requesterDigest shows that the requester has it. Digest 0 matches no view.
-func (v *View) AppendStamp(b []byte, requesterDigest uint64) []byte {
-	return v.appendStamp(b, requesterDigest, *v.localStamp.Load())
-}
-
 func (v *View) appendStamp(b []byte, requesterDigest uint64, stamp Stamp) []byte {
 	b = wire.AppendUint64(b, uint64(stamp.Incarnation))
 	b = wire.AppendUvarint(b, stamp.PurgeEpoch)

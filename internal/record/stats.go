@@ -12,8 +12,8 @@ import (
 type counters struct {
 	heldLocks, lockWaitNanoseconds atomic.Int64
 
-	acquisitions, revocations, validations, recoveries atomic.Uint64
-	commits, committedWrites, settlements, failovers   atomic.Uint64
+	acquisitions, revocations, recoveries            atomic.Uint64
+	commits, committedWrites, settlements, failovers atomic.Uint64
 }
 
 // Stats holds one gauge and counts since the start of the process.
@@ -22,7 +22,6 @@ type Stats struct {
 	AcquisitionCount    uint64
 	LockWaitTime        time.Duration // total of all acquisitions
 	RevocationCount     uint64        // locks released for another holder
-	ValidationCount     uint64        // reads checked under a cached lock
 	RecoveryCount       uint64        // acquisitions that found an unmarked version
 	CommitCount         uint64
 	CommittedWriteCount uint64 // exceeds CommitCount by the effect of batching
@@ -35,7 +34,7 @@ func (s *Service) Stats() Stats {
 	c := &s.counters
 	return Stats{
 		int(c.heldLocks.Load()), c.acquisitions.Load(), time.Duration(c.lockWaitNanoseconds.Load()),
-		c.revocations.Load(), c.validations.Load(), c.recoveries.Load(), c.commits.Load(),
+		c.revocations.Load(), c.recoveries.Load(), c.commits.Load(),
 		c.committedWrites.Load(), c.settlements.Load(), c.failovers.Load(),
 	}
 }

@@ -24,7 +24,6 @@ type validation struct {
 // validate answers batch from value, or queues it again for a new lock. It does not block.
 func (k *keyState) validate(held *heldLock, value *snapshot, batch ...*operation) {
 	v, diskCount := &validation{state: k, lock: held, value: value, batch: batch}, k.set.ValidationQuorum()
-	k.service.counters.validations.Add(1)
 	v.round.Start(k.set, quorum.Plan{
 		Class: transport.Control, Method: replica.MethodValidate, Initial: diskCount + spareValidatorCount, Minimum: diskCount,
 		Fatal: quorum.ErrNewerVersion, Latency: &k.service.latency.validate,

@@ -39,8 +39,6 @@ type Verifier struct{ keys keyCache }
 // Authorization is the result of verifying a request's headers or URL. The
 // body is authenticated only when it is read through OpenPayload.
 type Authorization struct {
-	AccessKey string
-
 	payloadHash string
 	timestamp   string
 	key         *signingKey
@@ -99,7 +97,7 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 				copyParametersToHeader(query, r.Header)
 				claimed.payloadHash = cmp.Or(r.Header.Get(payloadHashHeader), UnsignedPayload)
 			}
-			return Authorization{claimed.accessKey, claimed.payloadHash, claimed.timestamp, key, expected}, nil
+			return Authorization{claimed.payloadHash, claimed.timestamp, key, expected}, nil
 		}
 	}
 	return Authorization{}, ErrSignatureMismatch

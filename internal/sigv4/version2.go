@@ -39,7 +39,7 @@ func verifyVersion2(r *http.Request, query url.Values, hostBucket string, getSec
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(query.Get("Signature"))) {
 		return Authorization{}, ErrSignatureMismatch
 	}
-	return Authorization{AccessKey: accessKey, payloadHash: UnsignedPayload}, nil
+	return Authorization{payloadHash: UnsignedPayload}, nil
 }
 
 func buildVersion2Message(r *http.Request, query url.Values, hostBucket string) []byte {

@@ -76,7 +76,6 @@ func (t *Transport) RoundTrip(peer int) time.Duration {
 // reconnections, and arrays are indexed by Class.
 type PeerStats struct {
 	Peer       int
-	Address    string
 	Connected  bool
 	Responsive bool
 	RoundTrip  time.Duration
@@ -92,25 +91,22 @@ type PeerStats struct {
 	PendingCallCount int
 	// QueueDelay is the smoothed time that a message waits in the send queue.
 	QueueDelay [ClassCount]time.Duration
-	// WindowBytes is the current limit on Bulk and Heal bytes in flight.
-	WindowBytes int
 }
 
 // PeerStats returns one entry per server, this one included, in index order.
 func (t *Transport) PeerStats() []PeerStats {
 	stats := make([]PeerStats, len(t.peers))
 	for index, peer := range t.peers {
-		stats[index] = peer.collectStats(t.options.Addresses[index])
+		stats[index] = peer.collectStats()
 	}
 	return stats
 }
 
-func (p *peerState) collectStats(address string) PeerStats {
+func (p *peerState) collectStats() PeerStats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	stats := PeerStats{
 		Peer:         p.index,
-		Address:      address,
 		Responsive:   p.responsive.Load(),
 		RoundTrip:    time.Duration(p.roundTrip.Load()),
 		LastError:    p.lastError,
@@ -128,7 +124,6 @@ func (p *peerState) collectStats(address string) PeerStats {
 	stats.Connected = true
 	stats.PendingCallCount = s.calls.countCalls()
 	if !s.isLocal() {
-		stats.WindowBytes = s.sender.getWindowSize()
 		stats.QueueDelay = s.sender.getQueueDelays()
 		for class := range ClassCount {
 			stats.QueuedBytes[class] = s.sender.queues[class].getSize()

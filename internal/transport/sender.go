@@ -135,12 +135,6 @@ func (s *sender) checkHealth(medianRoundTrip time.Duration) peerHealth {
 	return health
 }
 
-func (s *sender) getWindowSize() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.window.size
-}
-
 // requestFlushLocked arranges for another goroutine to write the queued frames.
 func (s *sender) requestFlushLocked(urgency flushUrgency) {
 	if urgency == flushSoon && s.urgency < flushSoon && s.flusher.throttled.Load() && s.clock.now()-s.lastBatchAt > quietConnectionTime {
