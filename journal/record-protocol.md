@@ -67,3 +67,8 @@ six runs). Its p99 was 23, 25 and 69 ms before, and 37, 62 and 70 ms after: too 
   made the strict scan ask every responsive disk: 0 of 360.
 - We doubled the extent stripe unit without raising the format version, and a new binary read an old data set as wrong
   bytes with valid checksums. `skerry bench` reported it at once. The extent format is now version 2.
+- On full disks, a refused overwrite that reached one disk made the old object unreadable, because recovery's rewrite
+  was refused too. Rereading, then a test. Rewrites and catch-up copies now use the reserve.
+- While one server considered a holder to be stuttering and the others did not, writes of one manifest starved for
+  4.5 s on 48 machines. Each tenure served only the first ticket, and the other gateways backed off. A holder now waits
+  for all its tickets, up to 300 ms.

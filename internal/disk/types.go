@@ -72,6 +72,8 @@ const (
 	HasExtents
 	// NoShard denotes a version whose shard this disk does not hold.
 	NoShard
+	// Essential lets a Put use the reserve, for a copy that reads or votes depend on. It is not stored.
+	Essential
 )
 
 // Record is one version of a key.

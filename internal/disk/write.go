@@ -88,7 +88,8 @@ func (s *Store) admitLocked(e *entry) error {
 	}
 	// Entries that free space or keep the replica voting may use the reserve and longer queues.
 	// That includes records with extents, which garbage collection rewrites before it frees any.
-	isEssential := e.kind != kindPut || e.table == stateTable || e.Flags&(Tombstone|HasExtents) != 0
+	isEssential := e.kind != kindPut || e.table == stateTable || e.Flags&(Tombstone|HasExtents|Essential) != 0
+	e.Flags &^= Essential
 	scale := 1
 	if isEssential {
 		scale = 2

@@ -51,7 +51,7 @@ func (k *keyState) runBatch(batch []*operation) {
 	}
 	switch {
 	case mustCommit:
-		k.commitBatch(held, *next, batch)
+		k.commitBatch(held, *next, batch, appliedCount == 0)
 		k.service.counters.committedWrites.Add(uint64(appliedCount))
 	case isFresh: // the whole batch arrived before the lock was requested
 		k.answerOperations(held, next, batch)
@@ -181,13 +181,13 @@ func (k *keyState) applyWrites(held *heldLock, base *snapshot, batch []*operatio
 }
 
 // commitBatch writes next under the lock's token, which is also recovery's rewrite.
-func (k *keyState) commitBatch(held *heldLock, next snapshot, batch []*operation) {
+func (k *keyState) commitBatch(held *heldLock, next snapshot, batch []*operation, isRewrite bool) {
 	held.sequence++
 	next.Version = disk.Version{Token: held.token, Sequence: held.sequence}
 	if next.ModTime.IsZero() {
 		next.ModTime = time.Now()
 	}
-	err := k.commitVersion(held, &next)
+	err := k.commitVersion(held, &next, isRewrite)
 	if err != nil || len(next.requests.ids) >= maxListedRequests {
 		held.isBroken.Store(true)
 	}

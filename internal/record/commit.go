@@ -44,9 +44,12 @@ func (c *commit) ReadReply(int, *wire.Decoder) {}
 func (c *commit) IsComplete(quorum.Mask) bool  { return true }
 
 // commitVersion returns once next is durable on a write quorum and current.
-func (k *keyState) commitVersion(held *heldLock, next *snapshot) error {
+func (k *keyState) commitVersion(held *heldLock, next *snapshot, isRewrite bool) error {
 	dataShards := k.set.InlineDataShards()
 	request := replica.WriteRequest{Key: k.key.Name, PurgeEpoch: held.purgeEpoch, Record: next.encodeRecord(k.key.Name, dataShards)}
+	if isRewrite {
+		request.Record.Flags |= disk.Essential
+	}
 	c := &commit{state: k, lock: held, version: next.Version, request: request.Append(buffer.Get(requestBufferSize)[:0])}
 	var backing []byte
 	if len(next.Data) > 0 {

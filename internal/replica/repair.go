@@ -248,6 +248,9 @@ func (job *repairJob) selectSources(usable quorum.Mask, firstPeer int) (selected
 // reports it absent, and an uncommitted one is left out. Both are retried.
 func (r *replica) installVersion(ctx context.Context, job *repairJob, version *Candidate, found *sources) (err error) {
 	write := WriteRequest{job.Key, found.purgeEpoch, version.Record}
+	if !r.isVoting.Load() && !r.isBlank.Load() {
+		write.Record.Flags |= disk.Essential // without votes, no DELETE could free space
+	}
 	var shard []byte
 	if !version.HasData() {
 		// Peers drop a version as soon as a newer one is committed.
