@@ -50,7 +50,6 @@ func readComparison(d *wire.Decoder) comparison {
 func (f *follower) startComparison() {
 	if !f.comparison.isActive {
 		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.progress.isBlank, logPeer: f.set.Position}
-		f.counters.comparedCount.Store(0)
 	}
 }
 
@@ -170,7 +169,6 @@ func (r *replica) comparePage(ctx context.Context, startAt string, keyCount int)
 		}
 	}
 	keys := merger.SortKeys()
-	r.counters.comparedCount.Add(uint64(len(keys)))
 	keys = slices.DeleteFunc(keys, func(k *ScannedKey) bool {
 		return len(k.Candidates) == 1 && k.Candidates[0].ShardHolders.Has(self)
 	})

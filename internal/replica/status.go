@@ -3,8 +3,8 @@ package replica
 import "sync/atomic"
 
 type counters struct {
-	isComparing                                                             atomic.Bool
-	repairedCount, repairedBytes, comparedCount, estimatedTotal, batchCount atomic.Uint64
+	isComparing                                              atomic.Bool
+	repairedCount, repairedBytes, estimatedTotal, batchCount atomic.Uint64
 }
 
 // Status describes this server's disk of one set. The counts start with its incarnation.
@@ -18,7 +18,6 @@ type Status struct {
 	LaggingPositions uint16
 
 	RepairedCount, RepairedBytes uint64
-	ComparedCount                uint64
 	EstimatedTotal               uint64 // records in the set
 	// UnrepairedKeys may have a missing or corrupt local shard, and are queued for repair.
 	UnrepairedKeys []string
@@ -37,7 +36,6 @@ func (s *Service) Status(set int) Status {
 		Rebuilding: r.isBlank.Load(), Comparing: r.counters.isComparing.Load(),
 		LaggingPositions: uint16(r.missed.findLaggingPeers()),
 		RepairedCount:    r.counters.repairedCount.Load(), RepairedBytes: r.counters.repairedBytes.Load(),
-		ComparedCount:  r.counters.comparedCount.Load(),
 		EstimatedTotal: max(r.counters.estimatedTotal.Load(), r.store.Stats().RecordCount),
 		// An unmarked version that has failed only once is usually a write in flight.
 		UnrepairedKeys: r.retries.listKeys(func(entry retry) bool { return !entry.isUnmarked || entry.failureCount > 1 }),
