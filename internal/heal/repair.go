@@ -15,6 +15,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/quorum"
 	"skerry/internal/record"
+	"skerry/internal/worker"
 )
 
 const (
@@ -101,7 +102,7 @@ type repairer struct {
 // inspectRecords fills in the missing shards of jobs, and returns those that need repair.
 func (r *repairer) inspectRecords(ctx context.Context, jobs []*repairJob) []*repairJob {
 	defer r.throttleSince(ctx, time.Now())
-	runConcurrently(jobs, repairConcurrency, func(job *repairJob) { r.findMissingShards(ctx, job) })
+	worker.RunConcurrently(jobs, repairConcurrency, func(_ int, job *repairJob) { r.findMissingShards(ctx, job) })
 	shards := listShards(jobs)
 	ids := make([]disk.ExtentID, len(shards))
 	for index, shard := range shards {
@@ -139,7 +140,7 @@ func (r *repairer) repairRecords(ctx context.Context, jobs []*repairJob, reportP
 	// A stable sort keeps log order, in which the sources read almost sequentially.
 	slices.SortStableFunc(shards, func(a, b *missingShard) int { return cmp.Compare(b.lostCount, a.lostCount) })
 	largeRepairs := make(chan struct{}, largeRepairConcurrency)
-	runConcurrently(shards, repairConcurrency, func(shard *missingShard) {
+	worker.RunConcurrently(shards, repairConcurrency, func(_ int, shard *missingShard) {
 		if shard.getSize() > largeShardSize {
 			largeRepairs <- struct{}{}
 			defer func() { <-largeRepairs }()
@@ -182,7 +183,7 @@ func (r *repairer) runQueueStep(ctx context.Context) (time.Duration, error) {
 		r.queue.wakeup.wait(ctx)
 		return 0, nil
 	}
-	runConcurrently(r.queue.listReports(), repairConcurrency, func(id disk.ExtentID) { r.resolveReport(ctx, id) })
+	worker.RunConcurrently(r.queue.listReports(), repairConcurrency, func(_ int, id disk.ExtentID) { r.resolveReport(ctx, id) })
 	jobs := r.queue.listDueJobs()
 	if len(jobs) == 0 {
 		return minRetryDelay, nil

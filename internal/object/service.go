@@ -13,12 +13,11 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"skerry/internal/extent"
 	"skerry/internal/pace"
 	"skerry/internal/record"
 	"skerry/internal/topology"
+	"skerry/internal/worker"
 )
 
 const (
@@ -97,15 +96,7 @@ func waitUntil(ctx context.Context, timeout time.Duration, isDone func() (bool, 
 // runConcurrently calls task for each index below count and returns each call's error.
 func runConcurrently(count int, task func(index int) error) []error {
 	results := make([]error, count)
-	var group errgroup.Group
-	group.SetLimit(maxConcurrency)
-	for index := range count {
-		group.Go(func() error {
-			results[index] = task(index)
-			return nil
-		})
-	}
-	_ = group.Wait() // The errors are in results.
+	worker.RunConcurrently(results, maxConcurrency, func(index int, _ error) { results[index] = task(index) })
 	return results
 }
 
