@@ -3,6 +3,7 @@ package admin_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -84,6 +86,28 @@ func TestHealthyImpliesFullRedundancy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStatusAttributesACorruptExtentToItsDisk(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+		putObject(t, c, "large", 4<<20)
+		for index := range 16 {
+			directory := fmt.Sprintf("%s/extents/%x/", testnode.DiskPath(0), index)
+			names, err := c.FS(3).List(directory)
+			require.NoError(t, err)
+			for _, name := range names {
+				file, err := c.FS(3).OpenReadWrite(directory+name, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.WriteAt([]byte("corrupt"), 100)
+				require.NoError(t, errors.Join(err, file.Close()))
+			}
+		}
+		_, err := service.LocateObject(t.Context(), admin.LocateRequest{Bucket: bucket, Key: "large", Verify: true})
+		require.NoError(t, err)
+		for disk := range service.GetStatus(t.Context()).AllDisks() {
+			assert.Equal(t, disk.Server == "server3", disk.CorruptCount > 0, "server=%s", disk.Server)
+		}
+	})
 }
 
 func TestStatusDoesNotWaitForAPausedServer(t *testing.T) {

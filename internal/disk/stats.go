@@ -45,3 +45,6 @@ func (s *Store) Stats() Stats {
 	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
 	return stats
 }
+
+// CountCorruption adds a corrupt extent shard, whose checksums the caller verifies, to Stats.CorruptCount.
+func (s *Store) CountCorruption() { s.device.corruptCount.Add(1) }

@@ -57,9 +57,12 @@ func readLocalRange(store *disk.Store, e Extent, r shardRange, priority disk.Pri
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 	case readSize < storedSize:
+		store.CountCorruption()
 		err = fmt.Errorf("shard is truncated at storedOffset=%d: %w", storedOffset+readSize, disk.ErrCorrupt)
 	default:
-		data, err = extractRange(e.ID, r, stored)
+		if data, err = extractRange(e.ID, r, stored); err != nil {
+			store.CountCorruption()
+		}
 	}
 	if err != nil {
 		buffer.Put(stored)

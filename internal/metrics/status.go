@@ -54,7 +54,7 @@ func collectDisk(e emitter, disk *admin.DiskStatus) {
 	e.emitCounter("skerry_disk_fsyncs_total", disk.Fsyncs, "Calls of fsync.")
 	e.emitGauge("skerry_disk_read_latency_seconds", disk.ReadLatency.Seconds(), "Moving average of the duration of a read.")
 	e.emitGauge("skerry_disk_fsync_latency_seconds", disk.FsyncLatency.Seconds(), "Moving average of the duration of an fsync.")
-	e.emitCounter("skerry_disk_corrupt_shards_total", disk.CorruptCount, "Reads from the log that failed or had a wrong checksum.")
+	e.emitCounter("skerry_disk_corrupt_shards_total", disk.CorruptCount, "Shard reads that failed or had a wrong checksum.")
 }
 
 func collectHealing(e emitter, disk *admin.DiskStatus) {
