@@ -63,30 +63,35 @@ func (c *statusCommand) Run(ctx context.Context) error {
 
 type canStopCommand struct {
 	adminFlags
-	Servers []string `arg:"" name:"server" help:"Servers to be stopped together."`
+	Servers []string      `arg:"" name:"server" help:"Servers to be stopped together."`
+	Wait    time.Duration `placeholder:"DURATION" help:"Wait up to DURATION until the stop is safe."`
 }
 
 func (c *canStopCommand) Run(ctx context.Context) error {
-	var verdict admin.StopVerdict
-	err := runRequest(ctx, c.adminFlags, report.FormatStopVerdict, func(ctx context.Context, s *session) (admin.StopVerdict, error) {
-		names := make([]string, len(c.Servers))
-		for position, name := range c.Servers {
-			index, err := s.cluster.FindServer(name)
-			if err != nil {
-				return verdict, err
-			}
-			names[position] = s.cluster.Servers[index].Name
-		}
-		status, err := s.GetStatus(ctx)
-		if err == nil {
-			verdict = status.CheckStop(names)
-		}
-		return verdict, err
-	})
-	if err == nil && !verdict.Safe {
-		return fmt.Errorf("%s cannot be stopped safely", strings.Join(verdict.Servers, ", "))
+	cluster, err := c.loadConfig()
+	if err != nil {
+		return err
 	}
-	return err
+	names := make([]string, len(c.Servers))
+	for position, name := range c.Servers {
+		index, err := cluster.FindServer(name)
+		if err != nil {
+			return err
+		}
+		names[position] = cluster.Servers[index].Name
+	}
+	deadline := time.Now().Add(c.Wait)
+	return c.pollStatus(ctx, func(status *admin.ClusterStatus) (bool, error) {
+		var refusal error
+		verdict := status.CheckStop(names)
+		if !verdict.Safe {
+			if time.Now().Before(deadline) {
+				return false, nil
+			}
+			refusal = fmt.Errorf("%s cannot be stopped safely", strings.Join(names, ", "))
+		}
+		return true, errors.Join(printResult(c.adminFlags, verdict, report.FormatStopVerdict), refusal)
+	})
 }
 
 // splitObjectPath parses BUCKET/KEY, with or without the prefix s3://.

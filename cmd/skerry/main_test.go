@@ -229,6 +229,11 @@ func TestOperatorCommandsOverTLS(t *testing.T) {
 	runCommand(0, "disk replace server1 server1/disk0", "into set 0")
 	runCommand(0, "heal --watch", "healthy")
 
+	c.Stop(3)
+	runCommand(1, "can-stop server1 --wait 1ms", "cannot be stopped safely")
+	c.Start(3)
+	runCommand(0, "can-stop server1 --wait 1m", "safe to stop server1")
+
 	c.Pause(0)
 	runCommand(0, "status", `(?s)degraded.*server0 +\S+ +unreachable`)
 	runCommand(1, "can-stop server1", `server0 \(unreachable\)`)
