@@ -1,0 +1,51 @@
+# Can the simulation fail?
+
+## Problem
+
+A simulation that passes proves nothing unless it fails for a wrong protocol. Each row below is one
+edit of a copy of the tree, followed by `scripts/simulate.sh run`. The product has no such switch.
+
+The first version of the simulation ran seeds 0 to 59. The final one ran only the seeds with n=4
+(12 in 20), from 0 until the first failure, on d7995b6 and the commits that followed it. Any change
+of the code changes which seed fails.
+
+## Required mechanisms
+
+| Removed | Edit (under `internal/`) | First version: failures in 60 | Final: first failing seed | Violation |
+|---|---|---|---|---|
+| Fencing | `lock/table.go`, `AcceptWrite`: `version.Token < e.Token` becomes `false` | 0 | 5 | linearizability |
+| Read validation | `record/validate.go`, `validate`: call `v.finish(quorum.Result{})` instead of starting the round | 7 | 0 | linearizability |
+| Recovery rewrite | `record/acquire.go`, `adoptVersion`: always `setCurrent`, never `held.recovered` | 3 | 13 | linearizability |
+| Fsync before acknowledgment | `replica/missed.go`, `putRecord`: pass an empty callback to `Put`, then `go done(nil)` | 0 | 60 | linearizability |
+| Catch-up before voting | `replica/vote.go`, `getTable` and `replica/scan.go`, `handleScan`: drop the `isVoting` checks | 0 | 120 | linearizability |
+| Checksums, inline | `disk/shards.go`, `verifyShard`: drop `!decoded.isShardValid()` | 0 | 65 | content |
+| Checksums, extents | `extent/layout.go`, `extractRange`: drop the comparison | 0 | 151 | content |
+| Write authorization | `record/batch.go`: `isAuthorized` accepts any token, and `needsNewLock` lets a write take a lock | 0 | 228 | linearizability |
+
+## What made the difference
+
+1. Bursts of requests for the faulted key at the start and end of a fault, many of them read-only; power
+   cuts that drop the unsynced writes of all servers alike; and bit rot aimed at live shards. Made
+   together, these caught fencing (2 of 60 seeds), fsync (4) and inline checksums (1).
+2. A fault in which m servers miss a write and reach only a server that then loses it, and more extents
+   and shard corruption. Catch-up, extent checksums and authorization were caught after these changes,
+   but in longer runs, so their own effect was not measured.
+
+## Further mechanisms
+
+| Removed | Edit | First failing seed |
+|---|---|---|
+| Settlement | `record/batch.go`: never find a request ID in the list | 5 |
+| Creation only of an absent key | `record/batch.go`, `isAuthorized`: drop `Version.IsZero()` | 0 |
+| Check for a disconnected client | `record/gateway.go`, `Write`: use `context.WithoutCancel` | 8 |
+| Closed scopes | `replica/scope.go`, `checkScope`: accept any scope that exists | 11 |
+| Scan after closing the scopes | `object/bucket.go`, `finishDeletion`: skip `checkBucketEmpty` | 11 |
+| LIST resolves unmarked versions | `record/scan.go`, `resolveKeys`: treat them as marked | 4 |
+| Purge floor | `replica/purge.go`, `handleCompletePurge`: do not raise it | 51 |
+| Confirmation of extents | `record/gateway.go`: skip `Confirm` | none below 500 |
+| Superseded incarnations | `quorum/view.go`, `IsCurrent`: ignore the incarnation | none below 500 |
+| Ticket lifetime | `record/batch.go`, `isAuthorized`: drop the age check | none below 500 |
+
+The last three are gaps: 300 seeds each did not show that these rules are needed.
+
+The 8 seeds of plain `go test` would miss most rows. Run at least 1,000 after a change of the protocol.
