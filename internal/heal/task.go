@@ -2,8 +2,6 @@ package heal
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"skerry/internal/pace"
@@ -45,20 +43,6 @@ func (d *localDisk) runTask(ctx context.Context, name string, step taskStep) {
 
 func computeRetryDelay(firstFailure time.Time) time.Duration {
 	return min(minRetryDelay+time.Since(firstFailure)/2, maxRetryDelay)
-}
-
-// runConcurrently calls run for each item, in order of start, on at most limit goroutines.
-func runConcurrently[T any](items []T, limit int, run func(T)) {
-	var workers sync.WaitGroup
-	var startedCount atomic.Int64
-	for range min(limit, len(items)) {
-		workers.Go(func() {
-			for count := startedCount.Add(1); count <= int64(len(items)); count = startedCount.Add(1) {
-				run(items[count-1])
-			}
-		})
-	}
-	workers.Wait()
 }
 
 // wakeup ends the current or the next wait of an idle task.
