@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"skerry/internal/testbytes"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -68,7 +70,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 	for _, shardSize := range []int{1 << 10, 4 << 10} {
 		for _, newKeyPercent := range []int{0, 25, 100} {
 			b.Run(fmt.Sprintf("shard=%d/newKeys=%d%%", shardSize, newKeyPercent), func(b *testing.B) {
-				f, shard, record := newBenchmarkFixture(b), generateBytes(0, shardSize), Record{Header: generateBytes(1, 80)}
+				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), Record{Header: testbytes.Generate(1, 80)}
 				keys := make([]string, b.N)
 				for index := range keys {
 					if keys[index] = formatScatteredKey(index); index%100 >= newKeyPercent {
@@ -91,7 +93,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 }
 
 func (f *fixture) loadRecords(b *testing.B, firstIndex, count, shardSize int) {
-	shard, record := generateBytes(0, shardSize), Record{Version: Version{Token: 1 << 40}, Flags: Marked, Header: generateBytes(1, 80)}
+	shard, record := testbytes.Generate(0, shardSize), Record{Version: Version{Token: 1 << 40}, Flags: Marked, Header: testbytes.Generate(1, 80)}
 	for index := range count {
 		retryWhileBusy(b, func() error {
 			_, err := f.Put(formatScatteredKey(firstIndex+index), record, shard, nil)
@@ -174,7 +176,7 @@ func BenchmarkIdle(b *testing.B) {
 // BenchmarkSpaceAfterChurn overwrites (80%) and deletes (20%) random keys out of 100,000, and
 // reports the directory's size after 30 idle seconds.
 func BenchmarkSpaceAfterChurn(b *testing.B) {
-	f, data, liveSizes := newBenchmarkFixture(b), generateBytes(0, 8<<10), make([]int, 100_000)
+	f, data, liveSizes := newBenchmarkFixture(b), testbytes.Generate(0, 8<<10), make([]int, 100_000)
 	liveSize, record := 0, Record{Header: data[:80]}
 	for b.Loop() {
 		index, shard := rand.IntN(len(liveSizes)), data[:1<<10+rand.IntN(7<<10)]

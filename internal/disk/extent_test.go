@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/disk/faultfs"
+	"skerry/internal/testbytes"
 )
 
 func (f *fixture) requireExtent(id ExtentID, expected []byte) {
@@ -27,14 +28,14 @@ func TestExtentLifecycle(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				id := ExtentID{7}
 				require.ErrorIs(t, f.SetExtentFence(id, true), ErrNotFound)
-				require.NoError(t, f.PutExtent(id, []byte("first"), generateBytes(1, size), Client))
+				require.NoError(t, f.PutExtent(id, []byte("first"), testbytes.Generate(1, size), Client))
 				require.NoError(t, f.SetExtentFence(id, true))
-				require.NoError(t, f.PutExtent(id, []byte("second"), generateBytes(2, size), Heal))
+				require.NoError(t, f.PutExtent(id, []byte("second"), testbytes.Generate(2, size), Heal))
 				require.Len(t, f.listPaths("extents"), fileCount)
 				for range 2 {
 					f.openImageWithout(f.resolvePath(indexDirectory))
 					waitForMaintenance()
-					f.requireExtent(id, generateBytes(2, size))
+					f.requireExtent(id, testbytes.Generate(2, size))
 				}
 				info, err := f.StatExtent(id)
 				require.NoError(t, err)
@@ -63,7 +64,7 @@ func TestExtentLifecycle(t *testing.T) {
 
 func TestExtentWriter(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		data := generateBytes(1, 8000)
+		data := testbytes.Generate(1, 8000)
 		var writers []*ExtentWriter
 		for index := range byte(4) {
 			writer, err := f.CreateExtent(ExtentID{index + 1}, nil, Client)

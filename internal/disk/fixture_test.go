@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/disk/faultfs"
+	"skerry/internal/testbytes"
 	"skerry/internal/virtualtime"
 )
 
@@ -65,13 +65,7 @@ func (f *fixture) cloneDurableFiles() *vfs.MemFS { return f.memory.CrashClone(vf
 
 func formatKey(index int) string { return fmt.Sprintf("key/%06d", index) }
 
-func generateBytes(seed, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
-	return data
-}
-
-func generateShard(index, token int) []byte { return generateBytes(index*100+token, 1000) }
+func generateShard(index, token int) []byte { return testbytes.Generate(index*100+token, 1000) }
 
 // putKey durably writes a version of key number index, and then marks it.
 func (f *fixture) putKey(index, token int) error {

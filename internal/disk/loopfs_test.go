@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/disk/loopfs"
+	"skerry/internal/testbytes"
 )
 
 const loopImageSize = 64 << 20
@@ -35,7 +36,7 @@ func waitUntil(t *testing.T, condition func() bool) {
 func TestExt4FullOfShards(t *testing.T) {
 	f, _ := newLoopFixture(t)
 	initialFreeBytes := f.Stats().FreeBytes
-	shard, keyCount := generateBytes(0, 100<<10), 100
+	shard, keyCount := testbytes.Generate(0, 100<<10), 100
 	putShard := func() error {
 		keyCount++
 		_, err := f.Put(formatKey(keyCount), Record{Flags: Marked}, shard, nil)

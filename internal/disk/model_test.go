@@ -20,6 +20,7 @@ import (
 
 	"skerry/internal/disk/faultfs"
 	"skerry/internal/disk/hookfs"
+	"skerry/internal/testbytes"
 	"skerry/internal/virtualtime"
 )
 
@@ -115,7 +116,7 @@ func (m *modelRun) applyRandomMutation() (err error) {
 		flags := []Flags{0, 0, 0, Marked, Marked, Tombstone, NoShard, NoShard | Marked}[m.random.IntN(8)]
 		var shard []byte
 		if flags&(NoShard|Tombstone) == 0 {
-			shard = generateBytes(m.step, m.random.IntN(6000))
+			shard = testbytes.Generate(m.step, m.random.IntN(6000))
 		}
 		header, index := fmt.Sprint("header", m.step), int64(len(m.states))
 		_, err = m.Put(key, Record{Version: version, Flags: flags, Header: []byte(header)}, shard, func(err error) {

@@ -11,13 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/buffer"
+	"skerry/internal/testbytes"
 )
-
-func generateData(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	return data
-}
 
 func keepShards(shards [][]byte, indexes []int) [][]byte {
 	kept := make([][]byte, len(shards))
@@ -33,7 +28,7 @@ func TestAnyDataShardCountOfShardsDecodes(t *testing.T) {
 		codec := NewCodec(totalShards)
 		for dataShards := 1; dataShards <= totalShards; dataShards++ {
 			for _, size := range []int{1, 63, 4096, 70001} {
-				expected := generateData(size)
+				expected := testbytes.Generate(0, size)
 				shards, backing := codec.Encode(expected, dataShards)
 				kept := keepShards(shards, random.Perm(totalShards)[:dataShards])
 				original := slices.Clone(kept)
@@ -62,7 +57,7 @@ func TestEncodingIsStable(t *testing.T) {
 
 func TestInvalidShardsAreRefused(t *testing.T) {
 	codec := NewCodec(8)
-	shards, _ := codec.Encode(generateData(100), 2)
+	shards, _ := codec.Encode(testbytes.Generate(0, 100), 2)
 
 	_, err := codec.Decode(keepShards(shards, []int{5}), 2, 100)
 	require.ErrorIs(t, err, ErrTooFewShards)
@@ -82,7 +77,7 @@ func TestInvalidShardsAreRefused(t *testing.T) {
 func BenchmarkInline(b *testing.B) {
 	codec := NewCodec(16)
 	for _, size := range []int{1 << 10, 8<<10 + 200, 64 << 10} {
-		data := generateData(size)
+		data := testbytes.Generate(0, size)
 		b.Run(fmt.Sprintf("encode/%d", size), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {

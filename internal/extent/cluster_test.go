@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -130,12 +129,6 @@ func listFaults() map[string]func(c *testCluster, position int) {
 }
 
 func (c *testCluster) detachDisk(position int) { c.servers[position].replicas.Detach(0) }
-
-func generateData(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	return data
-}
 
 func (c *testCluster) writeBody(body io.Reader, size int) ([]Extent, error) {
 	return c.gateway.Write(c.Context(), WriteRequest{DataID: NewDataID(), Owner: []byte(testOwner), Body: body, Size: int64(size)})

@@ -10,12 +10,13 @@ import (
 
 	"skerry/internal/disk"
 	"skerry/internal/quorum"
+	"skerry/internal/testbytes"
 )
 
 func TestRepairRestoresDataAndParityShards(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		for _, size := range []int{200_000, testDataShards*repairStepSize + 99} {
-			e := c.writeData(generateData(size))[0]
+			e := c.writeData(testbytes.Generate(0, size))[0]
 			missing, corrupt := c.findHolder(e, 0), c.findHolder(e, testDiskCount-1)
 			expected := map[*testServer][]byte{missing: c.loadShard(missing, e), corrupt: c.loadShard(corrupt, e)}
 			require.NoError(c, missing.store.RemoveExtent(e.ID))
@@ -39,7 +40,7 @@ func TestRepairRestoresDataAndParityShards(t *testing.T) {
 
 func TestConfirmRepairsMissingShards(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := generateData(2 * testStripeSize)
+		data := testbytes.Generate(0, 2*testStripeSize)
 		extents := c.writeData(data)
 		require.NoError(c, c.servers[5].store.RemoveExtent(extents[0].ID))
 		require.NoError(c, c.servers[6].store.RemoveExtent(extents[0].ID))
@@ -50,14 +51,14 @@ func TestConfirmRepairsMissingShards(t *testing.T) {
 
 func TestConfirmDoesNotCountSupersededIncarnation(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		extents, view := c.writeData(generateData(testStripeSize)), c.gateway.replicas.View(0)
+		extents, view := c.writeData(testbytes.Generate(0, testStripeSize)), c.gateway.replicas.View(0)
 		view.RaiseIncarnation(5, view.Knowledge().Incarnations[5].Next())
 		require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), ErrNotDurable)
 	})
 }
 
 func TestReencodeRestoresDurabilityAfterDiskFault(t *testing.T) {
-	data := generateData(2 * testStripeSize)
+	data := testbytes.Generate(0, 2*testStripeSize)
 	for name, injectFault := range listFaults() {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, func(c *testCluster) {
@@ -79,7 +80,7 @@ func TestReencodeRestoresDurabilityAfterDiskFault(t *testing.T) {
 func TestFenceBlocksConfirmAndGuardsRemove(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		ctx, collector := c.Context(), c.servers[3]
-		extents := c.writeData(generateData(2 * testStripeSize))
+		extents := c.writeData(testbytes.Generate(0, 2*testStripeSize))
 		ids := listIDs(extents)
 
 		fenced, err := collector.Fence(ctx, 0, ids)

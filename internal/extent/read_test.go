@@ -13,11 +13,12 @@ import (
 
 	"skerry/internal/disk"
 	"skerry/internal/lock"
+	"skerry/internal/testbytes"
 )
 
 func TestRandomRangesAcrossExtents(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := generateData(3 * testStripeSize)
+		data := testbytes.Generate(0, 3*testStripeSize)
 		const split = 2*testStripeSize + 12345
 		extents := slices.Concat(c.writeData(data[:split]), c.writeData(data[split:split+3]), c.writeData(data[split+3:]))
 		random := rand.New(rand.NewPCG(1, 2))
@@ -37,7 +38,7 @@ func TestRandomRangesAcrossExtents(t *testing.T) {
 
 func TestRangeReadsOnlyCoveringBlocks(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := generateData(2 * testStripeSize)
+		data := testbytes.Generate(0, 2*testStripeSize)
 		extents := c.writeData(data)
 		c.requireRange(extents, data, 0, len(data))
 		for offset, blockCount := range map[int]int{blockSize: 1, blockSize + 1: 2, unitSize - 1: 2, testStripeSize - 1: 2} {
@@ -49,7 +50,7 @@ func TestRangeReadsOnlyCoveringBlocks(t *testing.T) {
 }
 
 func TestDownloadSurvivesDiskFault(t *testing.T) {
-	data := generateData(maxEagerSize + 1)
+	data := testbytes.Generate(0, maxEagerSize+1)
 	for name, injectFault := range listFaults() {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, func(c *testCluster) {
@@ -74,7 +75,7 @@ func TestDownloadSurvivesDiskFault(t *testing.T) {
 
 func TestSmallRangeIsHedgedAndThenAvoidsPausedServer(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := generateData(testStripeSize)
+		data := testbytes.Generate(0, testStripeSize)
 		extents := c.writeData(data)
 		position := max(1, extents[0].findPosition(0, testDiskCount))
 		offset := extents[0].findShardIndex(position, testDiskCount) * unitSize
@@ -92,7 +93,7 @@ func TestSmallRangeIsHedgedAndThenAvoidsPausedServer(t *testing.T) {
 
 func TestReadDoesNotDecodeWhenAllDisksAppearStalled(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := generateData(testStripeSize)
+		data := testbytes.Generate(0, testStripeSize)
 		extents := c.writeData(data)
 		for position := range testDiskCount {
 			c.gateway.health[0][position].recordStall()
@@ -105,7 +106,7 @@ func TestReadDoesNotDecodeWhenAllDisksAppearStalled(t *testing.T) {
 
 func TestDamagedShardIsNeverReturnedAndIsReported(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := generateData(2 * testStripeSize)
+		data := testbytes.Generate(0, 2*testStripeSize)
 		other := c.writeData(make([]byte, len(data)))[0]
 		for name, damage := range map[string]func(e Extent, stored []byte) []byte{
 			"flipped bit":  func(_ Extent, stored []byte) []byte { stored[70_000] ^= 1; return stored },
@@ -130,7 +131,7 @@ func TestDamagedShardIsNeverReturnedAndIsReported(t *testing.T) {
 
 func TestReadFailsBeyondParity(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		e := c.writeData(generateData(testStripeSize))[0]
+		e := c.writeData(testbytes.Generate(0, testStripeSize))[0]
 		for shardIndex := range 3 {
 			c.corruptShard(c.findHolder(e, shardIndex), e)
 		}
@@ -142,7 +143,7 @@ func TestReadFailsBeyondParity(t *testing.T) {
 
 func TestAbandonedDownloadIsPinnedThenStopsReading(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		extents := c.writeData(generateData(maxEagerSize + 1))
+		extents := c.writeData(testbytes.Generate(0, maxEagerSize+1))
 		dataID, before := GetDataID(extents[0].ID), c.countReadBytes()
 		ctx, cancel := context.WithCancel(c.Context())
 		defer cancel()

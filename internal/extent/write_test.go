@@ -12,12 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/disk"
+	"skerry/internal/testbytes"
 )
 
 func TestWriteAndReadAtBoundarySizes(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		for _, size := range []int{0, 1, blockSize + 1, 300_001, testStripeSize - 1, testStripeSize, testStripeSize + 1, 2*testStripeSize + 77} {
-			data := generateData(size)
+			data := testbytes.Generate(0, size)
 			for _, declaredSize := range []int{size, -1} {
 				extents, err := c.writeBody(iotest.HalfReader(bytes.NewReader(data)), declaredSize)
 				require.NoError(c, err)
@@ -33,7 +34,7 @@ func TestWriteAndReadAtBoundarySizes(t *testing.T) {
 
 func TestWriteCutsExtentsAtMaxSize(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		tail := generateData(2000)
+		tail := testbytes.Generate(0, 2000)
 		unspecified := streamFunc(func(b []byte) (int, error) { return len(b), nil })
 		extents, err := c.writeBody(io.MultiReader(io.LimitReader(unspecified, MaxSize-1000), bytes.NewReader(tail)), -1)
 		require.NoError(c, err)
@@ -49,7 +50,7 @@ func TestWriteCutsExtentsAtMaxSize(t *testing.T) {
 func TestSmallExtentTakesOneRoundTripDespitePausedServer(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		c.network.Pause(c.servers[5].address)
-		data, startedAt := generateData(130<<10), time.Now()
+		data, startedAt := testbytes.Generate(0, 130<<10), time.Now()
 		extents, err := c.writeBody(bytes.NewReader(data), len(data))
 		require.NoError(c, err)
 		require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
@@ -59,7 +60,7 @@ func TestSmallExtentTakesOneRoundTripDespitePausedServer(t *testing.T) {
 }
 
 func TestUploadSurvivesDiskFault(t *testing.T) {
-	data := generateData(4*testStripeSize + 5)
+	data := testbytes.Generate(0, 4*testStripeSize+5)
 	for name, injectFault := range listFaults() {
 		for stage, offset := range map[string]int{"early": 100, "before commit": len(data)} {
 			t.Run(name+"/"+stage, func(t *testing.T) {
@@ -85,7 +86,7 @@ func TestWriteWithoutQuorumFailsAndLeavesNothing(t *testing.T) {
 		for _, position := range []int{3, 4, 5} {
 			c.detachDisk(position)
 		}
-		_, err := c.writeBody(bytes.NewReader(generateData(4*testStripeSize)), -1)
+		_, err := c.writeBody(bytes.NewReader(testbytes.Generate(0, 4*testStripeSize)), -1)
 		require.ErrorIs(c, err, ErrUnavailable)
 		require.ErrorIs(c, err, disk.ErrOffline)
 		time.Sleep(time.Second)
@@ -96,7 +97,7 @@ func TestWriteWithoutQuorumFailsAndLeavesNothing(t *testing.T) {
 
 func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
 	runCluster(t, minMemoryBytes, func(c *testCluster) {
-		data, errChecksum := generateData(2*testStripeSize), errors.New("checksum mismatch")
+		data, errChecksum := testbytes.Generate(0, 2*testStripeSize), errors.New("checksum mismatch")
 
 		_, err := c.writeBody(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(errChecksum)), len(data))
 		require.ErrorIs(c, err, errChecksum)
@@ -119,7 +120,7 @@ func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
 		for _, server := range c.servers {
 			server.uploadIdleTimeout = 5 * time.Second
 		}
-		body := newInterruptedReader(generateData(2*testStripeSize), testStripeSize+100, func() {
+		body := newInterruptedReader(testbytes.Generate(0, 2*testStripeSize), testStripeSize+100, func() {
 			time.Sleep(time.Second)
 			require.Equal(c, testDiskCount, c.countOpenWriters())
 			time.Sleep(c.gateway.uploadIdleTimeout)
@@ -133,7 +134,7 @@ func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
 
 func TestConcurrentCopiesCompleteWithMinimalMemory(t *testing.T) {
 	runCluster(t, minMemoryBytes, func(c *testCluster) {
-		data := generateData(2*testStripeSize + 1)
+		data := testbytes.Generate(0, 2*testStripeSize+1)
 		source, copies := c.writeData(data), make([][]Extent, 4)
 		var group errgroup.Group
 		for index := range copies {

@@ -4,7 +4,6 @@ import (
 	"encoding/xml"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -17,6 +16,7 @@ import (
 	"skerry/internal/access"
 	"skerry/internal/s3api"
 	"skerry/internal/sigv4"
+	"skerry/internal/testbytes"
 	"skerry/internal/testnode"
 )
 
@@ -201,8 +201,4 @@ func (r *response) findText(pathSuffix string) string {
 	return texts[0]
 }
 
-func generateData(size int) string {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
-	return string(data)
-}
+func generateData(size int) string { return string(testbytes.Generate(size, size)) }

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"skerry/internal/testbytes"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -163,7 +165,7 @@ func (w *meshWorker) generateLoad(b *testing.B, server *Transport) (result meshR
 	chooseCall := func() (peer, size int, start time.Time) {
 		return (w.Self + 1 + rand.IntN(meshProcessCount-1)) % meshProcessCount, w.Sizes[rand.IntN(len(w.Sizes))], time.Now()
 	}
-	body := generateBytes(1, slices.Max(w.Sizes))
+	body := testbytes.Generate(1, slices.Max(w.Sizes))
 	loadStart := time.Now()
 	var pending sync.WaitGroup
 	for range w.CallerCount {
@@ -193,7 +195,7 @@ func (w *meshWorker) generateLoad(b *testing.B, server *Transport) (result meshR
 // replying server sends 64 MB Heal messages. Use -benchtime=5000x.
 func BenchmarkControlBesideHeal(b *testing.B) {
 	servers := startTCPServers(b, 2, nil)
-	saturateLink(b.Context(), servers[1], 0, generateBytes(1, 64_000_000))
+	saturateLink(b.Context(), servers[1], 0, testbytes.Generate(1, 64_000_000))
 	latencies, bytesPerSecond := measureControlLatency(b, servers[0], b.N)
 	b.ReportMetric(bytesPerSecond/1e6, "heal-MB/s")
 	reportPercentiles(b, latencies)

@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/memnet"
+	"skerry/internal/testbytes"
 )
 
 func TestCallRoundTripsAllSizesAndClasses(t *testing.T) {
 	runLocalAndRemote(t, func(t *testing.T, c *testCluster, peer int) {
 		for class := range Class(ClassCount) {
 			for _, size := range []int{0, 1, chunkSize, maxFramePayload, maxFramePayload + 1, 2 * maxFramePayload, 3<<20 + 7} {
-				body := generateBytes(byte(class), size)
+				body := testbytes.Generate(int(class), size)
 				reply, err := c.servers[0].Call(t.Context(), peer, class, methodEcho, body[:size/3], nil, body[size/3:])
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(body, reply), "class=%v, size=%d", class, size)
@@ -28,10 +29,10 @@ func TestCallRoundTripsAllSizesAndClasses(t *testing.T) {
 func TestGoCopiesParts(t *testing.T) {
 	runLocalAndRemote(t, func(t *testing.T, c *testCluster, peer int) {
 		for _, size := range []int{100, 1 << 20} {
-			body := generateBytes(1, size)
+			body := testbytes.Generate(1, size)
 			results := c.startCall(peer, Bulk, methodEcho, time.Second, body)
 			clear(body)
-			require.True(t, bytes.Equal(generateBytes(1, size), (<-results).reply))
+			require.True(t, bytes.Equal(testbytes.Generate(1, size), (<-results).reply))
 		}
 	})
 }
@@ -102,13 +103,13 @@ func TestCancellationAbandonsPartialMessage(t *testing.T) {
 		c.network.SetDefaultLink(memnet.Link{BytesPerSecond: 10 << 20})
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
-		body := generateBytes(1, 8<<20)
+		body := testbytes.Generate(1, 8<<20)
 		_, err := c.servers[0].Call(ctx, 1, Bulk, methodHold, body)
 		require.ErrorIs(t, err, ErrTimeout)
 		clear(body)
 		require.Less(t, c.servers[0].PeerStats()[1].QueuedBytes[Bulk], maxFramePayload)
 
-		body = generateBytes(2, 1<<20)
+		body = testbytes.Generate(2, 1<<20)
 		require.True(t, bytes.Equal(body, (<-c.startCall(1, Bulk, methodEcho, 0, body)).reply))
 		require.Empty(t, c.held)
 	})

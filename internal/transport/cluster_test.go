@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -76,12 +75,6 @@ func (c *testCluster) startCall(peer int, class Class, method Method, timeout ti
 	waiter := newCallWaiter()
 	c.servers[0].Go(peer, class, method, timeout, waiter.done, body)
 	return waiter.results
-}
-
-func generateBytes(seed byte, size int) []byte {
-	b := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
-	return b
 }
 
 // runLocalAndRemote runs test with server 0 as its own peer, and with another server.

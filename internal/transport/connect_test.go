@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/memnet"
+	"skerry/internal/testbytes"
 )
 
 func TestRestartedServerReconnects(t *testing.T) {
@@ -99,7 +100,7 @@ func TestEveryCallCompletesOnceUnderFaults(t *testing.T) {
 		c.network.SetDefaultLink(memnet.Link{Jitter: time.Millisecond, BytesPerSecond: 50 << 20})
 		var startedCount, succeededCount, failedCount atomic.Int64
 		callRandomPeer := func(server *Transport, random *rand.Rand) {
-			body := generateBytes(byte(random.Uint32()), random.IntN(1<<random.IntN(20)))
+			body := testbytes.Generate(int(byte(random.Uint32())), random.IntN(1<<random.IntN(20)))
 			peer, class := random.IntN(len(c.servers)), Class(random.IntN(ClassCount))
 			timeout := time.Duration(1+random.IntN(20)) * time.Millisecond
 			done := func(reply Payload, err error) {

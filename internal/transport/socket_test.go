@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"skerry/internal/testbytes"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -48,7 +50,7 @@ func TestConcurrentCallsOverTCP(t *testing.T) {
 	for index := range 16 {
 		workers.Go(func() {
 			for size := 1; size < 4<<20; size = 3*size + index {
-				body := generateBytes(byte(index), size)
+				body := testbytes.Generate(index, size)
 				reply, err := servers[index%2].Call(t.Context(), 1-index%2, Class(index/4), methodEcho, body)
 				assert.NoError(t, err)
 				assert.True(t, bytes.Equal(body, reply), "size=%d", size)
@@ -69,7 +71,7 @@ func TestFullSocketBlocksOnlyItsOwnPeer(t *testing.T) {
 		}
 	})
 	for index := range messageCount {
-		servers[0].Notify(1, Small, methodHold, generateBytes(byte(index), 8<<10))
+		servers[0].Notify(1, Small, methodHold, testbytes.Generate(index, 8<<10))
 		if index%4 == 0 {
 			_, err := servers[0].Call(t.Context(), 2, Small, methodEcho)
 			require.NoError(t, err)
@@ -77,6 +79,6 @@ func TestFullSocketBlocksOnlyItsOwnPeer(t *testing.T) {
 	}
 	require.Positive(t, servers[0].PeerStats()[1].QueuedBytes[Small])
 	for index := range messageCount {
-		require.Equal(t, generateBytes(byte(index), 8<<10), <-received)
+		require.Equal(t, testbytes.Generate(index, 8<<10), <-received)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/prerequisite"
+	"skerry/internal/testbytes"
 	"skerry/test/cluster"
 )
 
@@ -116,11 +116,7 @@ func (s *session) runClient(program string, arguments ...string) string {
 	return output
 }
 
-func generateData(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, size))).Read(data)
-	return data
-}
+func generateData(size int) []byte { return testbytes.Generate(size, size) }
 
 func (s *session) writeFile(name string, data []byte) {
 	path := filepath.Join(s.directory, name)
