@@ -41,6 +41,8 @@ func startBrowser(t *testing.T) browser {
 	t.Cleanup(cancelAllocator)
 	ctx, cancelBrowser := chromedp.NewContext(ctx)
 	t.Cleanup(cancelBrowser)
+	// A killed browser leaves its socket directory in $TMPDIR, so request a clean exit first.
+	t.Cleanup(func() { _ = chromedp.Cancel(ctx) })
 	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate("about:blank")))
 	return browser{t, ctx}
 }
