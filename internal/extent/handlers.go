@@ -133,7 +133,7 @@ func (s *Service) serveRead(request diskRequest) ([]byte, error) {
 		defer bulkReads.Release(1)
 	}
 	data, err := readLocalRange(request.store, e, r, priority)
-	if isDamage(err) {
+	if IsDamage(err) {
 		s.reportDamage(request.set.Index, e)
 	}
 	return data, err
@@ -149,7 +149,7 @@ func (s *Service) serveVerify(request diskRequest) ([]byte, error) {
 func (s *Service) serveRepair(request diskRequest) ([]byte, error) {
 	return nil, s.serveExtent(request, func(ctx context.Context, set int, e Extent) error {
 		err := s.CheckShard(set, e)
-		if isDamage(err) {
+		if IsDamage(err) {
 			_, err = s.RepairShard(ctx, set, e, nil, nil)
 		}
 		return err

@@ -40,7 +40,8 @@ func (s *Service) reportDamage(set int, e Extent) {
 	}
 }
 
-func isDamage(err error) bool {
+// IsDamage reports whether err means that a shard is missing or corrupt.
+func IsDamage(err error) bool {
 	return errors.Is(err, disk.ErrNotFound) || errors.Is(err, disk.ErrCorrupt)
 }
 

@@ -91,10 +91,6 @@ func hasExtents(versions []disk.Record) bool {
 	return slices.ContainsFunc(versions, func(r disk.Record) bool { return r.Flags&disk.HasExtents != 0 })
 }
 
-func isDamage(err error) bool {
-	return errors.Is(err, disk.ErrNotFound) || errors.Is(err, disk.ErrCorrupt)
-}
-
 // removeDuplicates keeps the first occurrence of each value, in place.
 func removeDuplicates[T comparable](values []T) []T {
 	seen := make(map[T]bool, len(values))

@@ -125,7 +125,7 @@ func (r *repairer) findMissingShards(ctx context.Context, job *repairJob) {
 		if err == nil && job.entry.suspects.contains(e.ID) {
 			_, err = r.Extents.VerifyShard(ctx, r.set, e, nil)
 		}
-		if isDamage(err) {
+		if extent.IsDamage(err) {
 			job.shards = append(job.shards, &missingShard{job: job, extent: e, isAbsent: isAbsent})
 		} else {
 			job.err = cmp.Or(job.err, err)

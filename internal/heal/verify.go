@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"skerry/internal/disk"
+	"skerry/internal/extent"
 	"skerry/internal/wire"
 )
 
@@ -193,7 +194,7 @@ func (v *verifier) verifyExtents(ctx context.Context, pass *sweepPass, name stri
 	}
 	for _, e := range extents {
 		size, err := v.Extents.VerifyShard(ctx, v.set, e, v.Pacer.Throttle)
-		if v.countVerified(pass, size); isDamage(err) {
+		if v.countVerified(pass, size); extent.IsDamage(err) {
 			v.damagedShards.Add(1)
 			isQueued = v.queue.addSuspects(name, suspects{ids: []disk.ExtentID{e.ID}}) && isQueued
 		} else if err != nil {
