@@ -14,6 +14,9 @@ import (
 const (
 	// minProcessorCount lets lease refreshes run beside one busy goroutine.
 	minProcessorCount = 2
+	// oversubscriptionFactor lets a server with several large transfers use cores
+	// that colocated servers leave idle. See journal/runtime-defaults.md.
+	oversubscriptionFactor = 2
 
 	// minHeapGrowthBytes is the allocation between two collections of a small
 	// heap. Go's default, the size of the live heap, would mean many cycles a second.
@@ -36,7 +39,7 @@ func TuneRuntime(ctx context.Context, colocatedCount int) {
 }
 
 func computeProcessorCount(hostCount, colocatedCount int) int {
-	return max(minProcessorCount, (hostCount+colocatedCount-1)/colocatedCount)
+	return max(minProcessorCount, (oversubscriptionFactor*hostCount+colocatedCount-1)/colocatedCount)
 }
 
 func adjustGCPercent(ctx context.Context) {

@@ -7,8 +7,9 @@ import (
 )
 
 func TestProcessorsAreDividedAmongColocatedServers(t *testing.T) {
-	assert.Equal(t, 4, computeProcessorCount(32, 8))
-	assert.Equal(t, 3, computeProcessorCount(32, 12))
+	assert.Equal(t, 32, computeProcessorCount(32, 2))
+	assert.Equal(t, 8, computeProcessorCount(32, 8))
+	assert.Equal(t, 6, computeProcessorCount(32, 12))
 	assert.Equal(t, 2, computeProcessorCount(2, 16))
 }
 
