@@ -64,6 +64,11 @@ No seed reached the two defects that review found, so the simulation does not gu
 |---|---|---|
 | 32c415b | 0 to 2,999 | 0 |
 | 970a6ec | 3,000 to 9,999 | 0 |
+| d7995b6 | 10,000 to 19,999 | 0 |
+| 402a306 | 20,000 to 23,999 | 0 |
+
+On d4d9f33, 240 of 240 seeds had the same trace hash in two runs, and 60 repetitions of the 8 fixed
+seeds passed on the standard runtime, without the race detector.
 
 The first 10,000 seeds had 116,678 faults, 3.2 million requests (12% unanswered), 63,228 recoveries,
 59,261 settlements, 42,604 purged tombstones, 26,989 collected extents and 9,394 bucket deletions.
