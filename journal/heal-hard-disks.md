@@ -53,3 +53,5 @@ The target is met only with `heal throttle --min 1` and few medium objects. With
 12 bytes for each one rebuilt, so 54 MB/s occupies every source for about 30% of the time, in reads of 29 ms: that cannot
 also keep p99 within 1.25 times 24 ms. Not tried: one source request for many small shards, and a larger limit for
 log-resident shards, which would save the two extra fsyncs of each file.
+
+Rebuilds are now paced by rate; see `heal-rebuild-rate.md`.

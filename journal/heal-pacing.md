@@ -42,3 +42,5 @@ One more run at 9,000/s fixed the duty cycle. The median of the per-second p99 w
   healing read at a time on each disk.
 - The floor is a share of time, not a rate. The saturated run exceeded 1,000 objects/s because the rebuild did not raise
   p99, so the duty cycle rose to 1.
+
+Rebuilds are now paced by rate; see `heal-rebuild-rate.md`.

@@ -101,7 +101,9 @@ type repairer struct {
 
 // inspectRecords fills in the missing shards of jobs, and returns those that need repair.
 func (r *repairer) inspectRecords(ctx context.Context, jobs []*repairJob) []*repairJob {
-	defer r.throttleSince(ctx, time.Now())
+	for remainingCount := len(jobs); remainingCount > 0; {
+		remainingCount -= r.Pacer.AdmitRecords(ctx, remainingCount)
+	}
 	worker.RunConcurrently(jobs, repairConcurrency, func(_ int, job *repairJob) { r.findMissingShards(ctx, job) })
 	shards := listShards(jobs)
 	ids := make([]disk.ExtentID, len(shards))

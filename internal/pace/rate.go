@@ -11,8 +11,8 @@ const (
 	// minRecordBatchSize amortizes the round trips of a batch.
 	minRecordBatchSize = 64
 	// byteRate is the limit in rebuilt extent bytes per second at a duty cycle of 0.5.
-	// At the default floor it gives 67 MB/s, or 7 TB in 29 h.
-	byteRate = 600e6
+	// At the default floor it gives 72 MB/s, or 7 TB in 27 h.
+	byteRate = 650e6
 	// ByteBatchUnit divides every result of AdmitBytes that is below its maxCount.
 	ByteBatchUnit = 256 << 10
 	// maxBurstDuration bounds the tokens that accumulate while no worker takes any.

@@ -46,6 +46,7 @@ func emptyDisk(f *fixture) (replace func()) {
 }
 
 func TestServerSurvivesDiskFault(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		start         diskFault
 		expectedCause string

@@ -64,6 +64,10 @@ type fixture struct {
 }
 
 func runSimulation(t *testing.T, options testnode.Options, test func(*fixture)) {
+	runInSubprocess(t, func() { runInVirtualTime(t, options, test) })
+}
+
+func runInVirtualTime(t *testing.T, options testnode.Options, test func(*fixture)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, faults: map[int]*faultfs.FS{}, model: newModel()}
 		configure := options.Configure

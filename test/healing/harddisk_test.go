@@ -30,6 +30,8 @@ var hardDiskDuration = flag.Duration("hard-disk-duration", 0,
 
 var minDutyCycle = flag.Float64("min-duty-cycle", pace.DefaultLimits().MinDutyCycle, "floor of the pacer in TestRebuildOnHardDisks")
 
+var maxDutyCycle = flag.Float64("max-duty-cycle", pace.DefaultLimits().MaxDutyCycle, "ceiling of the pacer in TestRebuildOnHardDisks")
+
 const (
 	// setRequestInterval is one set's share of 40,000 requests/s over 36 sets.
 	setRequestInterval = 36 * time.Second / 40_000
@@ -68,26 +70,30 @@ func measureRebuild(t *testing.T, data dataSet) {
 		require.NoError(t, err)
 		node.Store = disk.Options{FS: harddisk.New(filesystems[node.Self], harddisk.Model{})}
 	}
-	runSimulation(t, testnode.Options{ServerCount: 16, Configure: configure}, func(f *fixture) {
+	runInVirtualTime(t, testnode.Options{ServerCount: 16, Configure: configure}, func(f *fixture) {
 		f.cluster.SetFS(damagedServer, filesystems[damagedServer])
 		load := &pipelineLoad{fixture: f, dataSet: data, random: rand.New(rand.NewPCG(5, 6)), content: f.generateData(fileSize)}
-		require.NoError(f, f.cluster.Nodes[damagedServer].Pacer.SetLimits(pace.Limits{MinDutyCycle: *minDutyCycle, MaxDutyCycle: 1}))
+		require.NoError(f, f.cluster.Nodes[damagedServer].Pacer.SetLimits(pace.Limits{MinDutyCycle: *minDutyCycle, MaxDutyCycle: *maxDutyCycle}))
 		load.writeDataSet()
 		load.measureP99(func() { time.Sleep(5 * time.Second) }) // Fills the caches.
 		baseline := load.measureP99(func() { time.Sleep(5 * time.Second) })
 		for deadline := time.Now().Add(*hardDiskDuration); time.Now().Before(deadline); {
 			var status heal.Status
-			var seconds float64
+			var seconds, copySeconds float64
 			p99 := load.measureP99(func() {
 				f.cluster.ReplaceDisk(damagedServer, 0)
 				startTime := time.Now()
 				f.waitUntil(time.Hour, "the rebuild ends", func() bool {
+					previousBytes := status.RepairedBytes
 					status, seconds = f.getHealStatus(damagedServer), time.Since(startTime).Seconds()
+					if status.RepairedBytes > previousBytes {
+						copySeconds = seconds
+					}
 					return status.Phase == heal.PhaseIdle
 				})
 			})
-			f.Logf("seconds=%.1f records=%d megabytes=%d p99=%v baseline=%v dutyCycle=%.2f",
-				seconds, f.cluster.Nodes[damagedServer].Replicas.Status(0).RepairedCount, status.RepairedBytes/1e6,
+			f.Logf("seconds=%.1f copySeconds=%.1f records=%d megabytes=%d p99=%v baseline=%v dutyCycle=%.2f",
+				seconds, copySeconds, f.cluster.Nodes[damagedServer].Replicas.Status(0).RepairedCount, status.RepairedBytes/1e6,
 				p99.Round(time.Millisecond), baseline.Round(time.Millisecond), f.cluster.Nodes[damagedServer].Pacer.Status().DutyCycle)
 		}
 	})

@@ -24,8 +24,6 @@ const (
 	loopImageSize = 96 << 20
 )
 
-func TestMain(m *testing.M) { cluster.Main(m) }
-
 // processFixture is a cluster of server processes and the objects that it has acknowledged.
 type processFixture struct {
 	*testing.T
@@ -122,6 +120,7 @@ func TestProcessesKeepDegradedWritesAfterLossOfOtherDisks(t *testing.T) {
 }
 
 func TestProcessesSurviveFilesystemFault(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct{ start, clear func(*loopfs.Filesystem) }{
 		"unmount": {(*loopfs.Filesystem).Unmount, (*loopfs.Filesystem).Mount},
 		"freeze":  {(*loopfs.Filesystem).Freeze, (*loopfs.Filesystem).Unfreeze},

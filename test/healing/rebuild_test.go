@@ -30,6 +30,7 @@ func (f *fixture) putSmallExtents(count int) {
 }
 
 func TestReplacedDisksRegainFullRedundancy(t *testing.T) {
+	t.Parallel()
 	for _, serverCount := range []int{4, 8, 16} {
 		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
 			runSimulation(t, testnode.Options{ServerCount: serverCount}, func(f *fixture) {

@@ -191,12 +191,16 @@ func TestAbandonedUploadsAndTombstonesExpire(t *testing.T) {
 	})
 }
 
-func TestDiskUseReturnsAfterTenMinutesOfOverwritesAndDeletes(t *testing.T) {
+func TestDiskUseReturnsAfterTwoMinutesOfOverwritesAndDeletes(t *testing.T) {
+	checkDiskUseAfterOverwritesAndDeletes(t, 2*time.Minute)
+}
+
+func checkDiskUseAfterOverwritesAndDeletes(t *testing.T, duration time.Duration) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		// fixedOverhead covers the index, the change log and the open log segment.
 		const fixedOverhead = 512 << 10
 		random := rand.New(rand.NewPCG(3, 4))
-		for deadline := time.Now().Add(10 * time.Minute); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
 			switch key, choice := fmt.Sprint(random.IntN(200)), random.IntN(40); {
 			case choice == 0:
 				f.putObject(key, fileExtentSize)

@@ -23,6 +23,7 @@ func listDamages() map[string]func(*fixture, int, []storedFile) {
 }
 
 func TestSweepRepairsDamageToAnyFile(t *testing.T) {
+	t.Parallel()
 	for damageName, damage := range listDamages() {
 		for _, pattern := range []string{"extents", ".log", "catalog", ".sst", "MANIFEST", "index"} {
 			for state, isStopped := range map[string]bool{"running": false, "stopped": true} {
@@ -121,6 +122,7 @@ func TestOnDemandSweepCoversOnlyItsKeys(t *testing.T) {
 }
 
 func TestReadRepairsDamagedExtentShard(t *testing.T) {
+	t.Parallel()
 	for name, damage := range listDamages() {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, testnode.Options{}, func(f *fixture) {
@@ -133,6 +135,38 @@ func TestReadRepairsDamagedExtentShard(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestQueuedInlineRepairIsReportedAsBacklog(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("key", inlineSize)
+		time.Sleep(2 * time.Second)
+		f.corruptInlineShard("key")
+		require.Len(f, f.listDamagedShards(), 1) // The read queues the repair.
+		status := f.getHealStatus(0)
+		assert.Equal(f, heal.PhaseCatchingUp, status.Phase)
+		assert.EqualValues(f, 1, status.RemainingObjects)
+		assert.Zero(f, status.UnrepairableCount)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestUndecodableInlineObjectIsReportedAsUnrepairable(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("key", inlineSize)
+		time.Sleep(2 * time.Second)
+		name, store := f.getGateway().LocateObject(bucket, "key").Name, f.getStore(damagedServer)
+		versions, err := store.Get(name)
+		require.NoError(f, err)
+		// No other disk has a shard of this committed record.
+		_, err = store.Put(name+"-copy", versions[0], f.generateData(int(versions[0].ShardSize)), nil)
+		require.NoError(f, err)
+		f.runSweep(0, heal.SweepRequest{})
+		time.Sleep(3 * time.Second)
+		listed := f.getHealStatus(0).Unrepairable
+		require.Len(f, listed, 1)
+		assert.Equal(f, "key-copy", listed[0].Key)
+	})
 }
 
 func TestSweepResolvesAbandonedWrite(t *testing.T) {
