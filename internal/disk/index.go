@@ -22,6 +22,7 @@ import (
 // index is a Pebble instance whose faults take only its own device offline.
 type index struct {
 	db                 *pebble.DB
+	options            *pebble.Options
 	device             *device
 	logger             *slog.Logger
 	damagedPath        string
@@ -65,6 +66,8 @@ func (s *Store) openIndex() (*index, error) {
 		options.Levels[level].BlockSize, options.Levels[level].IndexBlockSize = 16<<10, 64<<10
 		options.TargetFileSizes[level] = 8 << 20 // a cache miss reads a table's whole filter
 	}
+	options.EnsureDefaults()
+	x.options = options
 	var err error
 	if x.db, err = pebble.Open(s.resolvePath(indexDirectory), options); err != nil {
 		return nil, err

@@ -76,7 +76,23 @@ func (v *verifier) advancePass(ctx context.Context, pass *sweepPass) error {
 	}
 }
 
+// verifyIndex covers the blocks that no scan reads: archived changes, superseded rows and cached blocks.
+func (v *verifier) verifyIndex(ctx context.Context) error {
+	paths, err := v.store.ListIndexTables()
+	for index := 0; err == nil && index < len(paths); index++ {
+		startTime := time.Now()
+		err = cmp.Or(v.store.VerifyIndexTable(paths[index]), ctx.Err())
+		v.throttleSince(ctx, startTime)
+	}
+	return err
+}
+
 func (v *verifier) verifyLogPage(ctx context.Context, pass *sweepPass) error {
+	if pass.logPosition == 0 {
+		if err := v.verifyIndex(ctx); err != nil {
+			return err
+		}
+	}
 	defer v.throttleSince(ctx, time.Now())
 	names, nextPosition, isDone, err := v.store.ScanLog(pass.logPosition, logPageSize)
 	if err == nil {
