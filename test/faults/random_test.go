@@ -62,6 +62,8 @@ type injector struct {
 	snapshotServer   int
 	stopClients      func()
 	clientsStartTime time.Time
+	// snapshotNeedsSweep is set if the snapshot may contain corruption, which a rollback restores.
+	snapshotNeedsSweep bool
 }
 
 type fault struct {
@@ -204,7 +206,7 @@ func (f *fixture) getServerDirectory(server int) string { return filepath.Dir(f.
 func (in *injector) getSnapshotDirectory() string { return filepath.Join(in.Directory, "snapshot") }
 
 func (in *injector) takeSnapshot() {
-	in.snapshotServer = in.random.IntN(*serverCount)
+	in.snapshotServer, in.snapshotNeedsSweep = in.random.IntN(*serverCount), in.needsSweep
 	in.logEvent("kill and copy", in.snapshotServer)
 	in.Kill(in.snapshotServer)
 	require.NoError(in, os.CopyFS(in.getSnapshotDirectory(), os.DirFS(in.getServerDirectory(in.snapshotServer))))
@@ -213,7 +215,7 @@ func (in *injector) takeSnapshot() {
 }
 
 func (in *injector) restoreSnapshot(servers []int) (end func()) {
-	end = in.killServers(servers)
+	end, in.needsSweep = in.killServers(servers), in.needsSweep || in.snapshotNeedsSweep
 	require.NoError(in, os.RemoveAll(in.getServerDirectory(servers[0])))
 	require.NoError(in, os.Rename(in.getSnapshotDirectory(), in.getServerDirectory(servers[0])))
 	return end
