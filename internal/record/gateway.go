@@ -56,12 +56,12 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 	route := s.newRoute(key)
 	identity := s.pending.begin(route.keyHash)
 	defer s.pending.end(identity.requestID)
-	held, _ := s.tickets.Get(key)
+	held, isKnownKey := s.tickets.Get(key)
 	var confirmedToken uint64
 	for attempt := 1; attempt <= maxAuthorizationCount; attempt++ {
 		switch holder := route.selectHolder(); {
 		case held.token != 0 && held.holder == holder && time.Since(held.receivedAt) <= ticketReuseTime:
-		case attempt == 1 && write.mayCreate():
+		case attempt == 1 && !isKnownKey && write.mayCreate():
 			held = heldTicket{ticket: ticket{purgeEpoch: s.purgeEpochs[key.Set].Load()}, holder: holder}
 		default:
 			answer, holder := route.call(ctx, &request{kind: prepareOperation, key: key})

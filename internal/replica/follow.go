@@ -114,6 +114,9 @@ func (f *follower) runStep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if hasMore && f.comparison.isActive {
+		return f.advanceComparison(ctx) // a backlog of changes must not hold up a rebuild
+	}
 	if hasMore {
 		f.throttle(ctx, startTime)
 		return nil
