@@ -4,13 +4,12 @@
 package lru
 
 import (
-	"math"
+	"container/list"
 	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-type item[V any] struct {
+type item[K comparable, V any] struct {
+	key   K
 	value V
 	cost  int64
 }
@@ -18,59 +17,82 @@ type item[V any] struct {
 // Cache is safe for concurrent use.
 type Cache[K comparable, V any] struct {
 	mutex              sync.Mutex
-	items              *simplelru.LRU[K, item[V]]
+	elements           map[K]*list.Element
+	order              list.List // of *item, least recently used first
 	totalCost, maxCost int64
 	onEvict            func(V)
 }
 
 // New returns an empty cache. onEvict may be nil, and runs without the cache's mutex.
 func New[K comparable, V any](maxCost int64, onEvict func(V)) *Cache[K, V] {
-	items, _ := simplelru.NewLRU[K, item[V]](math.MaxInt, nil) // fails only for a size below 1
-	return &Cache[K, V]{items: items, maxCost: maxCost, onEvict: onEvict}
+	return &Cache[K, V]{elements: map[K]*list.Element{}, maxCost: maxCost, onEvict: onEvict}
 }
 
-// Get returns the value of key and makes it the most recently used.
+// useItem makes key the most recently used and returns its item, or nil.
+func (c *Cache[K, V]) useItem(key K) *item[K, V] {
+	element := c.elements[key]
+	if element == nil {
+		return nil
+	}
+	c.order.MoveToBack(element)
+	return element.Value.(*item[K, V])
+}
+
+func (c *Cache[K, V]) addItem(key K, value V) *item[K, V] {
+	added := &item[K, V]{key: key, value: value}
+	c.elements[key] = c.order.PushBack(added)
+	return added
+}
+
+// Get returns the value of key.
 func (c *Cache[K, V]) Get(key K) (value V, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached, found := c.items.Get(key)
-	return cached.value, found
+	if cached := c.useItem(key); cached != nil {
+		return cached.value, true
+	}
+	return value, false
 }
 
 // Set stores value under key.
 func (c *Cache[K, V]) Set(key K, value V, cost int64) {
 	c.mutex.Lock()
-	c.unlockAndStore(key, value, cost)
+	cached := c.useItem(key)
+	if cached == nil {
+		cached = c.addItem(key, value)
+	}
+	cached.value = value
+	c.unlockAndSetCost(cached, cost)
 }
 
 // GetOrSet stores value unless key is present, and returns the value of key.
 func (c *Cache[K, V]) GetOrSet(key K, value V, cost int64) V {
 	c.mutex.Lock()
-	if cached, found := c.items.Get(key); found {
-		c.mutex.Unlock()
+	if cached := c.useItem(key); cached != nil {
+		defer c.mutex.Unlock()
 		return cached.value
 	}
-	c.unlockAndStore(key, value, cost)
+	c.unlockAndSetCost(c.addItem(key, value), cost)
 	return value
 }
 
 // SetCost changes the cost of key, if it is present.
 func (c *Cache[K, V]) SetCost(key K, cost int64) {
 	c.mutex.Lock()
-	if cached, found := c.items.Peek(key); found {
-		c.unlockAndStore(key, cached.value, cost)
+	if cached := c.useItem(key); cached != nil {
+		c.unlockAndSetCost(cached, cost)
 	} else {
 		c.mutex.Unlock()
 	}
 }
 
-func (c *Cache[K, V]) unlockAndStore(key K, value V, cost int64) {
-	previous, _ := c.items.Peek(key)
-	c.items.Add(key, item[V]{value, cost})
-	c.totalCost += cost - previous.cost
+func (c *Cache[K, V]) unlockAndSetCost(cached *item[K, V], cost int64) {
+	c.totalCost += cost - cached.cost
+	cached.cost = cost
 	var evicted []V
-	for c.totalCost > c.maxCost && c.items.Len() > 1 {
-		_, oldest, _ := c.items.RemoveOldest()
+	for c.totalCost > c.maxCost && c.order.Len() > 1 {
+		oldest := c.order.Remove(c.order.Front()).(*item[K, V])
+		delete(c.elements, oldest.key)
 		if c.totalCost -= oldest.cost; c.onEvict != nil {
 			evicted = append(evicted, oldest.value)
 		}
@@ -85,8 +107,8 @@ func (c *Cache[K, V]) unlockAndStore(key K, value V, cost int64) {
 func (c *Cache[K, V]) Values() (values []V) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, cached := range c.items.Values() {
-		values = append(values, cached.value)
+	for element := c.order.Front(); element != nil; element = element.Next() {
+		values = append(values, element.Value.(*item[K, V]).value)
 	}
 	return values
 }
