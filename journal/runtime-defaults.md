@@ -18,3 +18,18 @@ a load average of 50 to 90, so the figures are only indicative. Each cell is the
 The GC setting saved 18% once warm and cost about 25% just after a start, presumably in page faults while the heap grows. The
 GOMAXPROCS runs show no difference beyond noise. That default rests on the 16-process transport benchmark, which used about 20%
 less CPU per call with 2 threads than with 32.
+
+## Twice the share of the cores
+
+Two threads capped a gateway with several large transfers. 16 servers on an otherwise idle 32-core machine; one figure per machine.
+The first machine lost CPU time to other tenants, and its run with 2 threads was also the first to touch its memory.
+
+| GOMAXPROCS | `pipeline` at 40,000/s: p99 ms | CPU µs | 64 MiB PUT, MiB/s | GET, MiB/s |
+|---|--:|--:|--:|--:|
+| 2 | 291; 45 | 498; 503 | 1,157; 2,419 | 4,309; 5,632 |
+| **4** | 158; 25 | 542; 567 | 2,751; 3,162 | 5,248; 6,208 |
+| 8 | 152 | 584 | 2,979 | 5,419 |
+| 32 | | | 2,866 | 5,781 |
+
+Chosen: 4. By itself it gains 31% on PUT and 10% on GET, and costs 13% more CPU per small request. The p99 gain, which the commit
+message cites, did not repeat in the comparison with `baseline` (`one-host-results.md`).
