@@ -1,0 +1,60 @@
+# Latency and faults on separate machines
+
+## Problem
+
+The first run on 48 four-core machines held 40,000/s, but with a median of 53 ms and a worst p99 of 352 ms against a goal of 50.
+Machines were 68% busy, half of that in the kernel, with one core for the network tunnel. On some, stolen time was 50-90% of
+busy time.
+
+## Wrong guesses
+
+- **The disks.** Each appending fsync took 2.2 ms on that journaled loop device. On tmpfs the worst p99 was still 254 ms.
+- **BBR.** CUBIC gave 283 ms on tmpfs. Later, small peaks every 10 s looked like BBR's probing, so the final runs use CUBIC; they
+  were no faster.
+- **Our flush delay.** Flushing at once was worse: 623 ms.
+
+## The bottleneck
+
+Round trips between servers take 3.7 ms when idle and 6 to 33 ms at this load, depending on the peer's host. A read needs three
+in sequence, a DELETE five, and GET plus `If-Match` PUT six or seven. An empty HTTP request has a p99 of 17 to 33 ms, and the
+worst p99 was 88 ms at a tenth of the load. Seven such round trips do not fit in 50 ms.
+
+## Attempts
+
+A second set of machines, 30,000 indexes, 12 s runs after a restart. Milliseconds; two values are two runs.
+
+| Change | GET median | GET p99 | Worst p99 |
+|---|---|---|---|
+| None | 31; 31 | 98; 97 | 176; 174 |
+| A: prefer disks with short round trips | 28; 28 | 76; 91 | 145; 186 |
+| A + B: one spare validator | 25; 25 | 74; 72 | 139; 160 |
+| A + yield and flush at once | 28 | 88 | 158 |
+| A + flush every 4 ms | 29 | 66 | 120 |
+| A + `GOMAXPROCS=2` | 45 | 156 | 311 |
+| A + B + flush every 4 ms | 29 | 74 | 143 |
+| The same + `GOMAXPROCS=8` | 27 | 56 | 116 |
+| The same with 4 threads + C: flush quiet links at once | 26 | 73 | 152 |
+| The same with 16 threads | 25 | 71 | 137 |
+| A + B + C, flush every 6 ms | 32 | 84 | 158 |
+| A + B + C, flush every 3 ms | 24 | 70 | 133 |
+
+A, B and C each take about 3 ms off the median, and we kept them with a limit of 3 ms. The worst p99 varies as much between equal
+runs as between these rows, so we claim no gain in it. The rows with a flush period also lowered the write budget; we did not keep
+that, because closed-loop reads on one host are bound by the flush period.
+
+Not tried: validating from the gateway in parallel with the forward (one round trip less per read, more packets); a spare
+grantor, which would hide a server that has just stalled; returning keys gradually to a resumed server; a lower rebuild floor,
+which probably causes the healing set's 1.39x.
+
+## Faults on 16 machines
+
+`checkhistory` and `pipeline` at 2,000/s ran for 290 s through power loss of one, of four and twice of all servers; 4/12, 8/8 and
+one-way partitions; 3% loss with 10-30 ms delay; clock jumps of 10 minutes; a disk capped at 40 IOPS; and a machine replaced by
+an empty one. 178,599 operations were linearizable, `pipeline` saw no wrong answer in 559,410, and the cluster ended healthy.
+Operations failed during the complete power losses and the 8/8 partition, and two more around the one-way partition. A repeat at
+338d353, with 9 power losses and 10 pauses of single servers, passed with 129,185 operations.
+
+Two machines were lost, for a cause that we could not see. One ended the first 48-machine lock test after 4 minutes, with no expiry until
+then; its replacement rebuilt 12 disks in 27 s. The other was a generator, so we discarded two fault runs for which only 35,000/s
+were reported. Their worst p99 went from 150 to 104 ms and from 104 to 124 ms. In the capped lock test we lifted the cap 30 s early,
+and the streams moved 65 MB/s per machine, about half of the cap.
