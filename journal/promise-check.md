@@ -17,15 +17,26 @@ With both, the test with 300 clients on one key ran and checked 307,757 operatio
 
 ## Random faults on real processes
 
-Each run had 2 disks a server and 32 clients at up to 150 requests/s, with purges and garbage collection after 10 s and 2 s.
-Every history was linearizable, no byte was wrong, and every key was readable at the end without `m` servers.
+Each run had 2 disks a server and 32 clients at up to 150 requests/s unless noted, with purges and garbage collection after 10 s and 2 s.
+Every history was linearizable and no byte was wrong. Except in the first 12-minute run, every key was readable at the end
+without `m` servers. The rows are in chronological order. No 30-minute run passed every audit.
 
 | Servers | Filesystem | Seed | Minutes | Operations | Result |
 |--:|---|--:|--:|--:|---|
 | 8 | tmpfs | 102 | 8 | 73,198 | Passed |
 | 16 | tmpfs | 101 | 30 | 262,100 | Failed one shard audit: finding 2 |
 | 16 | tmpfs | 103 | 10 | 82,291 | Failed one shard audit: finding 2 |
-| 8 | disk | 104 | 10 | 87,635 | Passed |
+| 8 | ext4 | 104 | 10 | 87,635 | Passed |
+| 16 | tmpfs | 101 | 30 | 263,884 | Failed one shard audit: finding 5 |
+| 4 | tmpfs | 105 | 8 | 289,860 | At 800/s. Failed one shard audit: finding 5 |
+| 8 | tmpfs | 106 | 7 | 25,654 | At 60/s, servers built with `-race`. Passed, without a data race |
+| 4 | tmpfs | 105 | 12 | 515,694 | At 800/s. Failed the final read: an error of the test, see below |
+| 4 | tmpfs | 105 | 13 | 566,632 | At 800/s, commit 04af967. Passed |
+| 16 | tmpfs | 101 | 14 | 131,549 | Commit 04af967. Passed |
+| 16 | tmpfs | 107 | 10 | 162,750 | At 300/s, commit e123cc7. Failed the shard audit for one key: finding 6, open |
+
+The test's error: it copied a corrupted disk, later rolled back to that copy, and stopped `m` other servers without a sweep. That exceeds the
+fault model, and the 503 answers were correct. Such a rollback now counts as corruption. A second engineer reviewed the correction.
 
 With 300 clients incrementing one manifest while its holder was paused and killed, the counter equalled the acknowledged increments.
 The longest gap between two increments was 324 ms on 8 servers (2 s pauses) and 516 ms on 16 servers (12 s pauses).
@@ -40,6 +51,12 @@ The longest gap between two increments was 324 ms on 8 servers (2 s pauses) and 
 3. **A creation without a token could overwrite a newer write of the same batch.** Found by review before it was committed.
 4. **Five of the nine lagging-peer scenarios failed.** The table has the p99 through healthy servers, in virtual time, with 8 servers.
    With the three changes, all nine are within 1.5 times normal. The changes were measured only together.
+5. **A completed sweep left index damage undetected.** Disks went offline on damaged index blocks seconds after `healthy`. The sweep read only
+   live record rows, through the block cache. It now verifies every table file.
+6. **Open: `healthy` was reported while two of 16 disks lacked a write.** The write had its quorum, no fault was active, and both disks were
+   `healing` when the audit reached the key. The cause is inferred from timestamps, not reproduced: it was one of the clients' last writes, and
+   disks learn that a peer missed a write only from its commit mark, up to 1 s later. Counting unmarked writes as missed would keep a busy
+   cluster from ever being `healthy`. The audit is unchanged, so it can fail again. Why the two disks missed the write is unknown.
 
 | Fault | Operation | Normal | With the fault | Cause | Change |
 |---|---|--:|--:|---|---|
