@@ -33,10 +33,10 @@ without `m` servers. The rows are in chronological order. No 30-minute run passe
 | 4 | tmpfs | 105 | 12 | 515,694 | At 800/s. Failed the final read: an error of the test, see below |
 | 4 | tmpfs | 105 | 13 | 566,632 | At 800/s, commit 04af967. Passed |
 | 16 | tmpfs | 101 | 14 | 131,549 | Commit 04af967. Passed |
-| 16 | tmpfs | 107 | 10 | 162,750 | At 300/s, commit e123cc7. Failed the shard audit for one key: finding 6, open |
+| 16 | tmpfs | 107 | 10 | 162,750 | At 300/s, commit e123cc7. Failed the shard audit for one key: finding 6 |
 
 The test's error: it copied a corrupted disk, later rolled back to that copy, and stopped `m` other servers without a sweep. That exceeds the
-fault model, and the 503 answers were correct. Such a rollback now counts as corruption. A second engineer reviewed the correction.
+fault model, and the 503 answers were correct. Such a rollback now counts as corruption. A second model reviewed the correction.
 
 With 300 clients incrementing one manifest while its holder was paused and killed, the counter equalled the acknowledged increments.
 The longest gap between two increments was 324 ms on 8 servers (2 s pauses) and 516 ms on 16 servers (12 s pauses).
@@ -53,10 +53,10 @@ The longest gap between two increments was 324 ms on 8 servers (2 s pauses) and 
    With the three changes, all nine are within 1.5 times normal. The changes were measured only together.
 5. **A completed sweep left index damage undetected.** Disks went offline on damaged index blocks seconds after `healthy`. The sweep read only
    live record rows, through the block cache. It now verifies every table file.
-6. **Open: `healthy` was reported while two of 16 disks lacked a write.** The write had its quorum, no fault was active, and both disks were
-   `healing` when the audit reached the key. The cause is inferred from timestamps, not reproduced: it was one of the clients' last writes, and
-   disks learn that a peer missed a write only from its commit mark, up to 1 s later. Counting unmarked writes as missed would keep a busy
-   cluster from ever being `healthy`. The audit is unchanged, so it can fail again. Why the two disks missed the write is unknown.
+6. **`healthy` was reported while two of 16 disks lacked a write.** The write had its quorum and was one of the clients' last. Disks learn
+   that a peer missed a write only from its commit mark, up to 1 s later. `TestHealthyCoversWriteThatWasJustMissed` reproduces that. Counting
+   unmarked writes as missed would keep a busy cluster from ever being `healthy`, so a status request now waits for the marks of the writes
+   that preceded it. Why the two disks missed the write is unknown.
 
 | Fault | Operation | Normal | With the fault | Cause | Change |
 |---|---|--:|--:|---|---|

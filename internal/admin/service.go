@@ -137,7 +137,8 @@ func (s *Service) GetLocalStatus() ServerStatus {
 	return status
 }
 
-func (s *Service) describeServer(context.Context, noArguments) (ServerStatus, error) {
+func (s *Service) describeServer(ctx context.Context, _ noArguments) (ServerStatus, error) {
+	s.options.Replicas.AwaitMarks(ctx)
 	return s.GetLocalStatus(), nil
 }
 

@@ -41,6 +41,8 @@ type missedWrites struct {
 	missed  []*trackedWrite          // settled and lacked by some peer, in log order
 	// missed is complete for the positions above startPosition, up to settledPosition.
 	startPosition, settledPosition uint64
+	// overduePosition ends the writes whose marks AwaitMarks stopped waiting for.
+	overduePosition uint64
 	// lastMissed is the position of the latest write that each peer may lack.
 	lastMissed [quorum.MaxDiskCount]uint64
 	confirmed  [quorum.MaxDiskCount]uint64 // each peer's latest cursor
@@ -147,11 +149,35 @@ func (m *missedWrites) getStartPosition() uint64 {
 	return m.startPosition
 }
 
+// getPendingEnd returns the position of the latest write that is not yet settled, or 0.
+func (m *missedWrites) getPendingEnd() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.pending) == 0 {
+		return 0
+	}
+	return m.pending[len(m.pending)-1].position
+}
+
+// isAwaited reports whether a write up to position is unsettled and deadline has not passed.
+func (m *missedWrites) isAwaited(position uint64, deadline time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	if m.advance(now); now.After(deadline) {
+		m.overduePosition = max(m.overduePosition, position)
+	}
+	return position > max(m.settledPosition, m.overduePosition)
+}
+
 // findLaggingPeers returns the peers that have not confirmed every write they may lack.
 func (m *missedWrites) findLaggingPeers() quorum.Mask {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advance(time.Now())
+	if m.settledPosition < m.overduePosition {
+		return m.peers
+	}
 	lagging := m.peers &^ m.hasPolled
 	for position := range m.peers.Positions() {
 		if m.confirmed[position] < m.lastMissed[position] {

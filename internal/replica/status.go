@@ -1,6 +1,18 @@
 package replica
 
-import "sync/atomic"
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/pace"
+)
+
+const (
+	// markWaitTime exceeds the time for which a holder delays a mark.
+	markWaitTime     = 1100 * time.Millisecond
+	markPollInterval = 5 * time.Millisecond
+)
 
 type counters struct {
 	isComparing                                              atomic.Bool
@@ -23,6 +35,23 @@ type Status struct {
 	UnrepairedKeys []string
 	// FailedKeys are those whose possibly committed version was repeatedly undecodable.
 	FailedKeys []string
+}
+
+// AwaitMarks returns once LaggingPositions accounts for every write that this server's
+// disks stored before the call. Only a write's mark says which peers missed it.
+func (s *Service) AwaitMarks(ctx context.Context) {
+	deadline := time.Now().Add(markWaitTime)
+	replicas, positions := make([]*replica, len(s.sets)), make([]uint64, len(s.sets))
+	for set := range replicas {
+		if replicas[set] = s.findReplica(set); replicas[set] != nil {
+			positions[set] = replicas[set].missed.getPendingEnd()
+		}
+	}
+	for set, r := range replicas {
+		for r != nil && ctx.Err() == nil && r.missed.isAwaited(positions[set], deadline) {
+			pace.Sleep(ctx, markPollInterval)
+		}
+	}
 }
 
 // Status returns the state of this server's disk of set.

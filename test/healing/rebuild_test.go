@@ -15,6 +15,7 @@ import (
 	"skerry/internal/disk/faultfs"
 	"skerry/internal/disk/hookfs"
 	"skerry/internal/heal"
+	"skerry/internal/record"
 	"skerry/internal/testnode"
 )
 
@@ -174,5 +175,21 @@ func TestDegradedWritesSurviveLossOfOtherDisks(t *testing.T) {
 			f.cluster.Restart(index)
 		}
 		f.requireFullRedundancy()
+	})
+}
+
+func TestHealthyCoversWriteThatWasJustMissed(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		c, key := f.cluster, record.Key{Name: "Missed"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		lagging := holder%7 + 1
+		require.NotZero(f, holder, "server 0 must reach every server to report the status")
+		c.Network.SetBlackhole(c.Address(holder), c.Address(lagging), true)
+		_, err := c.Nodes[holder].Records.Write(f.Context(), key, record.Write{Data: []byte("text")})
+		require.NoError(f, err)
+		c.WaitUntilHealthy()
+		records, err := c.Nodes[lagging].Replicas.Store(0).Get(key.Name)
+		require.NoError(f, err)
+		require.Len(f, records, 1)
 	})
 }
