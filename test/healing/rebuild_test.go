@@ -185,6 +185,7 @@ func TestHealthyCoversWriteThatWasJustMissed(t *testing.T) {
 		lagging := holder%7 + 1
 		require.NotZero(f, holder, "server 0 must reach every server to report the status")
 		c.Network.SetBlackhole(c.Address(holder), c.Address(lagging), true)
+		defer time.AfterFunc(8*time.Second, c.Network.ClearFaults).Stop()
 		_, err := c.Nodes[holder].Records.Write(f.Context(), key, record.Write{Data: []byte("text")})
 		require.NoError(f, err)
 		c.WaitUntilHealthy()
