@@ -34,6 +34,8 @@ without `m` servers. The rows are in chronological order. No 30-minute run passe
 | 4 | tmpfs | 105 | 13 | 566,632 | At 800/s, commit 04af967. Passed |
 | 16 | tmpfs | 101 | 14 | 131,549 | Commit 04af967. Passed |
 | 16 | tmpfs | 107 | 10 | 162,750 | At 300/s, commit e123cc7. Failed the shard audit for one key: finding 6 |
+| 8 | tmpfs | 211 | 8 | 82,806 | Commit a61029d. Passed |
+| 16 | tmpfs | 107 | 10 | 166,714 | At 300/s, commit a61029d. Passed |
 
 The test's error: it copied a corrupted disk, later rolled back to that copy, and stopped `m` other servers without a sweep. That exceeds the
 fault model, and the 503 answers were correct. Such a rollback now counts as corruption. A second model reviewed the correction.
@@ -74,7 +76,7 @@ Two cases outside the default parameters still fail:
 
 The first version of the lagging-peer test had two errors, which were corrected with its limits unchanged. It delayed index reads, but took
 its baseline before the first checkpoint, so HEAD took 5 ms instead of 1.5 ms even without a fault. And it sent requests to the delayed server
-while bytes with the old delay were still in flight. Nobody else has reviewed these two corrections.
+while bytes with the old delay were still in flight. The final review below covers both corrections.
 
 ## Locks beside healing streams
 
@@ -95,3 +97,29 @@ links, and with 4 servers p99.9 is the maximum. That target needs separate machi
 | Write authorization | The same test, `/holder` |
 | Read validation | `TestManifestIncrements...` and `TestRequestsWithoutQuorum...`, but not the short `TestRandomFaults` |
 | The checksum of inline shards | `TestReadRepairsCorruptShard` |
+
+## Final review of commit a61029d
+
+Another model, not a person, did this review and the two random-fault runs of that commit, once each. A seed does not determine the timing,
+so the pass of seed 107 alone does not prove the fix. The experiments below used `go test -overlay` and are not committed.
+
+**P1 to P5.** `docs/guarantees.md` states all five, and every test that it names exists. Its "`healthy` only afterwards" is too strong:
+
+**Open: finding 6 is only partly fixed.** `putRecord` settles an unmarked write when a newer version arrives, without recording a lagging
+peer. `AwaitMarks` then returns, although the newer version is unmarked. To reproduce it, overwrite the key from a goroutine 50 ms after the
+write in `TestHealthyCoversWriteThatWasJustMissed`. The state was `healthy` after 55 ms while one disk had neither version, in 3 of 3 runs.
+By the code, only the status is wrong, until the newer mark arrives. The commit removed the caveat for this from `docs/guarantees.md`; it
+should be restored. Status requests and metrics scrapes can now also wait 1.1 s for marks.
+
+The regression test itself failed at a61029d in 5 of 5 runs: it never restored the link, so the state stayed `healing`. Its version in e45addb
+passes, and fails without `AwaitMarks`.
+
+**`TestLaggingPeers`.** Both corrections are valid, and both limits are enforced. All nine scenarios passed with the default parameters:
+the largest p99 ratio was 1.25 and the slowest request took 608 ms.
+
+- Index reads without a delay keep the baseline low, so the ratio is no looser, and the slow disk still delays them. The test does not
+  cover an index outside the page cache.
+- Requests through the other servers still count against 1.5 s while the delayed bytes arrive. Only the delayed server gets none, and the
+  objective excludes it. Without this correction, a creation through that server takes 2.96 s in `late grants`.
+- Independently of the corrections, the ratio excludes the fault's first 5 s and both endpoints of a cut link, and each p99 has
+  only about 150 to 250 samples.
