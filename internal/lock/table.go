@@ -220,14 +220,14 @@ func (t *Table) Unload(key string, purged disk.Version) {
 
 // dropHolder removes the locks and requests of a server whose lease expired.
 func (t *Table) dropHolder(server int) {
-	position := slices.Index(t.set.Servers, server)
-	if position < 0 {
+	expired := t.set.FindPositions(server)
+	if expired == 0 {
 		return
 	}
 	t.visitShards(func(shard *tableShard, pending *effects) {
 		for hash, e := range shard.entries {
-			if e.holders.Has(position) {
-				t.releaseLocked(shard, hash, quorum.MaskOf(position), pending)
+			if e.holders&expired != 0 {
+				t.releaseLocked(shard, hash, expired, pending)
 			}
 		}
 	})
