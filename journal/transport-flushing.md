@@ -7,7 +7,7 @@ wakeup that it causes cost far more than the frames in it.
 
 ## Method
 
-`GOMAXPROCS=2 go test -run '^$' -bench Mesh -benchtime 1x ./internal/transport`: 16 processes, TLS over
+`GOMAXPROCS=2 go test -run '^$' -bench Mesh -benchtime 1x ./internal/cluster/transport`: 16 processes, TLS over
 loopback, random peers, requests of 30 B to 8 KiB (mean 1.5 KiB), empty replies, 4 s. Shared 32-vCPU KVM
 guest with compilers running beside it; single runs, or the range of several. CPU covers both ends and
 the generator. Go's timers make the generator send in bursts of about 1 ms, which favours immediate flushing.

@@ -7,7 +7,7 @@ also at 1 Gbit/s, where one such message occupies the link for 512 ms.
 
 ## Options
 
-`go test -run '^$' -bench ControlBesideHeal -benchtime 5000x ./internal/transport`: sequential Control calls
+`go test -run '^$' -bench ControlBesideHeal -benchtime 5000x ./internal/cluster/transport`: sequential Control calls
 beside two pending 64 MB Heal calls. "1 Gbit/s" is the loopback device of a network namespace with
 `tc qdisc add dev lo root tbf rate 1gbit burst 256kb latency 100ms`. Variants were temporary patches. Single
 runs on a shared 32-vCPU guest; with 1,000 calls or fewer, p99.9 is the maximum.

@@ -13,7 +13,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"skerry/internal/bench"
+	"skerry/internal/cli/bench"
 	"skerry/internal/config"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
+	"skerry/internal/cli/launch"
+	"skerry/internal/cli/report"
 	"skerry/internal/config"
-	"skerry/internal/launch"
-	"skerry/internal/report"
 )
 
 // readinessTimeout is how long dev waits before it reports a cluster that is not ready.

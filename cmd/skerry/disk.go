@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/admin"
+	"skerry/internal/api/admin"
+	"skerry/internal/cli/report"
 	"skerry/internal/config"
-	"skerry/internal/report"
 	"skerry/internal/server"
 )
 

@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"skerry/internal/admin"
+	"skerry/internal/api/admin"
 	"skerry/internal/config"
 )
 

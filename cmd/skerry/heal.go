@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/term"
 
-	"skerry/internal/admin"
-	"skerry/internal/report"
+	"skerry/internal/api/admin"
+	"skerry/internal/cli/report"
 )
 
 // clearScreen moves the cursor to the top left corner and erases the terminal.

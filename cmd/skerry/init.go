@@ -6,10 +6,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"skerry/internal/cli/launch"
+	"skerry/internal/cli/report"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
-	"skerry/internal/launch"
-	"skerry/internal/report"
-	"skerry/internal/topology"
 )
 
 const (

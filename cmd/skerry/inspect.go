@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"skerry/internal/admin"
-	"skerry/internal/pace"
-	"skerry/internal/report"
+	"skerry/internal/api/admin"
+	"skerry/internal/base/clock"
+	"skerry/internal/cli/report"
 )
 
 const statusPollInterval = 500 * time.Millisecond
@@ -31,7 +31,7 @@ func (f adminFlags) pollStatus(ctx context.Context, visit func(*admin.ClusterSta
 		if isDone, err := visit(status); isDone || err != nil {
 			return err
 		}
-		if !pace.Sleep(ctx, statusPollInterval) {
+		if !clock.Sleep(ctx, statusPollInterval) {
 			return context.Cause(ctx)
 		}
 	}

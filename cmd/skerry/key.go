@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
-	"skerry/internal/admin"
-	"skerry/internal/report"
+	"skerry/internal/api/admin"
+	"skerry/internal/cli/report"
 )
 
 type keyCommand struct {

@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/admin"
+	"skerry/internal/api/admin"
+	"skerry/internal/api/sigv4"
 	"skerry/internal/config"
-	"skerry/internal/sigv4"
 	"skerry/test/cluster"
 )
 

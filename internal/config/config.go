@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"skerry/internal/pace"
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/pace"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
 )
 
 // FormatVersion is the configuration format that this release reads.

@@ -13,7 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
 )
 
 // FileName is the name under which `skerry init` writes the configuration.

@@ -3,7 +3,7 @@ package config
 import (
 	"encoding/hex"
 
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
 )
 
 const placementKeyBytes = 16

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
 )
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]{0,252})$`)

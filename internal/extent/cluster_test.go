@@ -13,14 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/lock"
-	"skerry/internal/memnet"
-	"skerry/internal/pace"
-	"skerry/internal/replica"
-	"skerry/internal/topology"
-	"skerry/internal/transport"
-	"skerry/internal/virtualtime"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/virtualtime"
 )
 
 // The test cluster is one set of 8 disks with 2 parity shards. It has no healer,

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/quorum"
-	"skerry/internal/transport"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
 )
 
 // maxParallelRepairs bounds the repairs or re-encodings that one commit runs at once.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/quorum"
-	"skerry/internal/testbytes"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testbytes"
 )
 
 func TestRepairRestoresDataAndParityShards(t *testing.T) {

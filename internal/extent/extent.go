@@ -9,9 +9,9 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"skerry/internal/disk"
-	"skerry/internal/erasure"
-	"skerry/internal/wire"
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/wire"
+	"skerry/internal/storage/disk"
 )
 
 // MaxSize is the largest number of object bytes in one extent. It bounds the

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/topology"
-	"skerry/internal/transport"
-	"skerry/internal/wire"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 func listSampleExtents() []Extent {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/disk"
-	"skerry/internal/lock"
-	"skerry/internal/pace"
-	"skerry/internal/quorum"
-	"skerry/internal/transport"
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/disk"
 )
 
 // pinDelay spares short requests a lock round. Pins only keep garbage collection
@@ -45,7 +45,7 @@ func (s *Service) holdPin(ctx context.Context, set int, dataID DataID) {
 			<-ctx.Done()
 			release()
 		}
-		pace.Sleep(ctx, pinDelay)
+		clock.Sleep(ctx, pinDelay)
 	}
 }
 

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"skerry/internal/buffer"
-	"skerry/internal/erasure"
-	"skerry/internal/transport"
-	"skerry/internal/wire"
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/transport"
 )
 
 // gatherer obtains shard ranges of one extent. It reads each range from its own

@@ -7,11 +7,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"skerry/internal/buffer"
-	"skerry/internal/disk"
-	"skerry/internal/quorum"
-	"skerry/internal/transport"
-	"skerry/internal/wire"
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 const (

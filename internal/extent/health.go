@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/quorum"
+	"skerry/internal/cluster/quorum"
 )
 
 const (

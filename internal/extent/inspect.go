@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"skerry/internal/disk"
-	"skerry/internal/quorum"
-	"skerry/internal/transport"
-	"skerry/internal/wire"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 // Locate returns, for each of ids, the disks that hold a shard, and the disks

@@ -6,8 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/disk"
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/disk"
 )
 
 const (

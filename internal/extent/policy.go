@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/transport"
+	"skerry/internal/cluster/transport"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"skerry/internal/disk"
-	"skerry/internal/quorum"
-	"skerry/internal/transport"
-	"skerry/internal/wire"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 // Every request starts with the set's prefix. A reply to methodBatch starts with

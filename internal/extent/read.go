@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"skerry/internal/buffer"
+	"skerry/internal/base/buffer"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/lock"
-	"skerry/internal/testbytes"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testbytes"
 )
 
 func TestRandomRangesAcrossExtents(t *testing.T) {

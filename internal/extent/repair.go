@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"skerry/internal/buffer"
-	"skerry/internal/disk"
-	"skerry/internal/transport"
+	"skerry/internal/base/buffer"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 const (

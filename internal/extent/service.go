@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"skerry/internal/erasure"
-	"skerry/internal/lock"
-	"skerry/internal/quorum"
-	"skerry/internal/replica"
-	"skerry/internal/topology"
-	"skerry/internal/transport"
-	"skerry/internal/worker"
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/replica"
 )
 
 var (

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/buffer"
-	"skerry/internal/disk"
-	"skerry/internal/erasure"
-	"skerry/internal/quorum"
-	"skerry/internal/transport"
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/erasure"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 const (

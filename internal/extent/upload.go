@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"skerry/internal/disk"
+	"skerry/internal/storage/disk"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/disk"
-	"skerry/internal/testbytes"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testbytes"
 )
 
 func TestWriteAndReadAtBoundarySizes(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/object"
-	"skerry/internal/testnode"
+	"skerry/internal/testutil/testnode"
 )
 
 // BenchmarkSmallObject includes the work of all servers. The "record" case is the cost of GET below this package.

@@ -10,7 +10,7 @@ import (
 	"io"
 	"slices"
 
-	"skerry/internal/buffer"
+	"skerry/internal/base/buffer"
 )
 
 // ReadAll returns the body after verifying its size and digests. The caller must bound Reader.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"skerry/internal/record"
-	"skerry/internal/wire"
+	"skerry/internal/base/wire"
+	"skerry/internal/kv/record"
 )
 
 type bucketState byte

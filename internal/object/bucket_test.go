@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
-	"skerry/internal/record"
 )
 
 func TestBucketNames(t *testing.T) {

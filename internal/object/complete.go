@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 )
 
 // maxReencodeConcurrency bounds the parts that one completion re-encodes at once.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
 	"skerry/internal/object"
+	"skerry/internal/storage/disk"
 )
 
 const (

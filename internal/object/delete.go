@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 )
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"skerry/internal/record"
-	"skerry/internal/replica"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
 )
 
 // completionRetention is how long a completed upload answers a repeated completion.

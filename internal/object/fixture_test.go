@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/memnet"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
-	"skerry/internal/record"
-	"skerry/internal/testnode"
-	"skerry/internal/virtualtime"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
 )
 
 const bucket = "genomes"

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
+	"skerry/internal/base/wire"
 	"skerry/internal/extent"
-	"skerry/internal/record"
-	"skerry/internal/wire"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
 )
 
 func convertToValue(write record.Write) record.Value {

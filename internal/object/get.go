@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"skerry/internal/extent"
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 )
 
 // Object is one version of an object and the bytes of it that a request selected.

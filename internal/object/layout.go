@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"skerry/internal/base/wire"
 	"skerry/internal/extent"
-	"skerry/internal/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"strings"
 
-	"skerry/internal/record"
-	"skerry/internal/replica"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
 )
 
 // ListObjects returns one page of a bucket's objects and common prefixes.

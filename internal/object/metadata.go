@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"skerry/internal/wire"
+	"skerry/internal/base/wire"
 )
 
 // formatVersion is the version of every record format of this package.

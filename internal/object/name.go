@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"skerry/internal/extent"
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 )
 
 // Kind is the first byte of a record name. Only object records are scoped, which

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"skerry/internal/record"
-	"skerry/internal/wire"
+	"skerry/internal/base/wire"
+	"skerry/internal/kv/record"
 )
 
 // storedPart is the decoded record of a part.

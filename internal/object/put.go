@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"skerry/internal/buffer"
+	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 )
 
 // PutObject stores an object. A body that fails verification changes nothing.

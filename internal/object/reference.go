@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 
-	"skerry/internal/disk"
+	"skerry/internal/base/wire"
 	"skerry/internal/extent"
-	"skerry/internal/record"
-	"skerry/internal/wire"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
 )
 
 // NeedsData reports whether ListExtents needs value to be read with its Data.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 	"strconv"
 	"time"
 
+	"skerry/internal/base/clock"
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
-	"skerry/internal/pace"
-	"skerry/internal/record"
-	"skerry/internal/topology"
-	"skerry/internal/worker"
+	"skerry/internal/kv/record"
 )
 
 const (
@@ -72,7 +72,7 @@ func retryOnConflict(ctx context.Context, attempt func() error) error {
 		if attemptCount == maxAttemptCount {
 			return fmt.Errorf("%w: attemptCount=%d: %v", ErrOperationAborted, attemptCount, err)
 		}
-		if !pace.Sleep(ctx, rand.N(backoff)) {
+		if !clock.Sleep(ctx, rand.N(backoff)) {
 			return ctx.Err()
 		}
 		backoff = min(2*backoff, maxBackoff)
@@ -87,7 +87,7 @@ func waitUntil(ctx context.Context, timeout time.Duration, isDone func() (bool, 
 		if done || err != nil || !time.Now().Before(deadline) {
 			return done, err
 		}
-		if !pace.Sleep(ctx, pollInterval) {
+		if !clock.Sleep(ctx, pollInterval) {
 			return false, ctx.Err()
 		}
 	}

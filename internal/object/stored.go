@@ -1,10 +1,10 @@
 package object
 
 import (
-	"skerry/internal/disk"
+	"skerry/internal/base/wire"
 	"skerry/internal/extent"
-	"skerry/internal/record"
-	"skerry/internal/wire"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
 )
 
 // maxMetaLayoutBytes is the longest layout in Meta, which every disk indexes and

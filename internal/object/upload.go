@@ -7,9 +7,9 @@ import (
 	"iter"
 	"time"
 
+	"skerry/internal/base/wire"
 	"skerry/internal/extent"
-	"skerry/internal/record"
-	"skerry/internal/wire"
+	"skerry/internal/kv/record"
 )
 
 // uploadState changes only by compare-and-swap. An aborted upload has no record.

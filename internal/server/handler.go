@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"net/http"
 
+	"skerry/internal/api/console"
+	"skerry/internal/api/metrics"
+	"skerry/internal/api/s3api"
 	"skerry/internal/config"
-	"skerry/internal/console"
-	"skerry/internal/metrics"
-	"skerry/internal/s3api"
 )
 
 // NewHTTPHandler returns the handler of the S3 port: S3, health checks, the

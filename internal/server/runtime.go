@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"skerry/internal/pace"
+	"skerry/internal/base/clock"
 )
 
 const (
@@ -44,7 +44,7 @@ func computeProcessorCount(hostCount, colocatedCount int) int {
 
 func adjustGCPercent(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current := defaultGCPercent; pace.Sleep(ctx, gcAdjustInterval); {
+	for current := defaultGCPercent; clock.Sleep(ctx, gcAdjustInterval); {
 		metrics.Read(samples)
 		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != current {
 			debug.SetGCPercent(percent)

@@ -10,10 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/api/s3api"
 	"skerry/internal/config"
-	"skerry/internal/disk/harddisk"
-	"skerry/internal/localdisk"
-	"skerry/internal/s3api"
+	"skerry/internal/storage/harddisk"
+	"skerry/internal/storage/localdisk"
 )
 
 // lockDrainTimeout bounds the handover of locks. Those left over expire with their lease.

@@ -16,8 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/prerequisite"
-	"skerry/internal/testbytes"
+	"skerry/internal/testutil/prerequisite"
+	"skerry/internal/testutil/testbytes"
 	"skerry/test/cluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/bench"
+	"skerry/internal/cli/bench"
 	"skerry/test/cluster"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"skerry/internal/admin"
+	"skerry/internal/api/admin"
 	"skerry/internal/config"
 	"skerry/test/cluster"
 	"skerry/test/history"

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/admin"
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/disk/hookfs"
-	"skerry/internal/virtualtime"
+	"skerry/internal/api/admin"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/virtualtime"
 )
 
 func TestRebuildWithReadErrorsEndsOnlyAtFullRedundancy(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/memnet"
-	"skerry/internal/virtualtime"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/virtualtime"
 )
 
 const (

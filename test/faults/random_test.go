@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/admin"
+	"skerry/internal/api/admin"
 	"skerry/test/cluster"
 	"skerry/test/history"
 )

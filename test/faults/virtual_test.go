@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/disk/hookfs"
-	"skerry/internal/memnet"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
 	"skerry/test/history"
 )
 

@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/admin"
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/disk/hookfs"
-	"skerry/internal/heal"
+	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testnode"
 )
 
 // diskFault starts a fault on the first disk of damagedServer, and returns the function that ends it.

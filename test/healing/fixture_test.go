@@ -17,15 +17,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/admin"
-	"skerry/internal/disk"
-	"skerry/internal/disk/faultfs"
+	"skerry/internal/api/admin"
 	"skerry/internal/extent"
-	"skerry/internal/heal"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
-	"skerry/internal/virtualtime"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/record"
+	"skerry/internal/kv/record"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
+	"skerry/internal/testutil/testnode"
 )
 
 func TestFullDisksRecoverAndCatchUp(t *testing.T) {

@@ -16,13 +16,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/disk/harddisk"
-	"skerry/internal/heal"
+	"skerry/internal/base/clock"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
-	"skerry/internal/pace"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/harddisk"
+	"skerry/internal/testutil/testnode"
 )
 
 var hardDiskDuration = flag.Duration("hard-disk-duration", 0,
@@ -169,7 +170,7 @@ func (l *pipelineLoad) measureP99(wait func()) time.Duration {
 	var mutex sync.Mutex
 	var latencies []time.Duration
 	clients.Go(func() {
-		for pace.Sleep(ctx, setRequestInterval) {
+		for clock.Sleep(ctx, setRequestInterval) {
 			node, startTime := l.cluster.Nodes[l.random.IntN(len(l.cluster.Nodes))], time.Now()
 			request, writeSize := l.drawRequest()
 			clients.Go(func() {

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/admin"
-	"skerry/internal/disk/loopfs"
-	"skerry/internal/sigv4"
+	"skerry/internal/api/admin"
+	"skerry/internal/api/sigv4"
+	"skerry/internal/testutil/loopfs"
 	"skerry/test/cluster"
 )
 

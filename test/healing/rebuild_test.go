@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/disk/hookfs"
-	"skerry/internal/heal"
-	"skerry/internal/record"
-	"skerry/internal/testnode"
+	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testnode"
 )
 
 // slowDownDisk makes a rebuild last long enough to be observed and interrupted.

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
 	"skerry/internal/extent"
-	"skerry/internal/heal"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testnode"
 )
 
 // garbageScanTimeout covers the interval of the slow scan and one collection.

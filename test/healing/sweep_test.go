@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk"
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/heal"
-	"skerry/internal/testnode"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testnode"
 )
 
 func listDamages() map[string]func(*fixture, int, []storedFile) {

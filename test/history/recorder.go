@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/pace"
-	"skerry/internal/sigv4"
+	"skerry/internal/api/sigv4"
+	"skerry/internal/base/clock"
 )
 
 const (
@@ -160,7 +160,7 @@ func (r *Recorder) retryOnServers(ctx context.Context, firstServer int, attempt 
 		if err == nil {
 			return nil
 		}
-		if !pace.Sleep(ctx, retryDelay) {
+		if !clock.Sleep(ctx, retryDelay) {
 			return errors.Join(err, ctx.Err())
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"skerry/internal/sigv4"
+	"skerry/internal/api/sigv4"
 )
 
 var errTruncatedUpload = errors.New("the client disconnected during the upload")

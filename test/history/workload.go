@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/pace"
+	"skerry/internal/base/clock"
 )
 
 const (
@@ -73,7 +73,7 @@ func (c *client) sendRequests(ctx context.Context, meanInterval float64) {
 		if err != nil {
 			delay = max(delay, retryDelay)
 		}
-		if !pace.Sleep(ctx, delay) {
+		if !clock.Sleep(ctx, delay) {
 			return
 		}
 	}

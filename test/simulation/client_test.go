@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/extent"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
-	"skerry/internal/pace"
-	"skerry/internal/record"
 )
 
 const (
@@ -105,7 +105,7 @@ func (w *workload) startBurst(key objectKey, delay time.Duration, hasWrites bool
 			requests = []func(objectKey){c.statObject, c.putObject, c.putObject}
 		}
 		w.clients.Go(func() {
-			pace.Sleep(w.lifetime, delay)
+			clock.Sleep(w.lifetime, delay)
 			defer w.activeBurstClients.Add(-1)
 			if w.activeBurstClients.Add(1) > maxBurstClientCount {
 				return
@@ -140,7 +140,7 @@ func (c *client) sendRequests() {
 	kinds, keys := listRequestKinds(), c.listKeys(0)
 	popularity := rand.NewZipf(c.random.Rand, 1.3, 1, uint64(len(keys)-1))
 	key := keys[0]
-	for pace.Sleep(c.lifetime, c.random.drawDuration(time.Millisecond, c.plan.maxThinkTime)) {
+	for clock.Sleep(c.lifetime, c.random.drawDuration(time.Millisecond, c.plan.maxThinkTime)) {
 		if c.random.drawBool(0.6) {
 			key = keys[popularity.Uint64()]
 		}

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/config"
-	"skerry/internal/disk"
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/disk/hookfs"
-	"skerry/internal/memnet"
 	"skerry/internal/server"
-	"skerry/internal/testnode"
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
 )
 
 // cluster is a set of hosts. Unlike in testnode.Cluster, a crash takes no virtual

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/disk/faultfs"
-	"skerry/internal/disk/hookfs"
-	"skerry/internal/memnet"
-	"skerry/internal/testnode"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
 )
 
 type faultKind struct {

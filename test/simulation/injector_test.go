@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/heal"
+	"skerry/internal/maintenance/heal"
 )
 
 const supervisionInterval = 5 * time.Millisecond

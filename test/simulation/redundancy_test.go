@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/admin"
-	"skerry/internal/disk"
-	"skerry/internal/heal"
+	"skerry/internal/api/admin"
+	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
-	"skerry/internal/record"
+	"skerry/internal/storage/disk"
 )
 
 const (

@@ -3,9 +3,9 @@ package simulation
 import (
 	"time"
 
-	"skerry/internal/heal"
-	"skerry/internal/memnet"
-	"skerry/internal/topology"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/testutil/memnet"
 )
 
 // scenario holds the parameters that a seed selects. Each seed disables or emphasizes

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/virtualtime"
+	"skerry/internal/testutil/virtualtime"
 )
 
 var (

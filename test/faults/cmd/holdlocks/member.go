@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
-	"skerry/internal/pace"
 	"skerry/internal/server"
-	"skerry/internal/transport"
 )
 
 // These methods are above the range that the server uses.
@@ -111,7 +111,7 @@ func (m *member) exchangeMeasurements(ctx context.Context, step string, own meas
 
 func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	for {
-		if err := attempt(); err == nil || !pace.Sleep(ctx, pollInterval) {
+		if err := attempt(); err == nil || !clock.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

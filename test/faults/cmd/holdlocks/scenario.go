@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/admin"
+	"skerry/internal/api/admin"
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
 	"skerry/internal/object"
-	"skerry/internal/pace"
-	"skerry/internal/topology"
-	"skerry/internal/transport"
 )
 
 const (
@@ -83,21 +83,21 @@ func (s *scenario) countSentBytes() (total [transport.ClassCount]uint64) {
 
 func (s *scenario) createBucket(ctx context.Context) error {
 	for s.Admin.GetStatus(ctx).State != admin.Healthy {
-		if !pace.Sleep(ctx, settleTime) {
+		if !clock.Sleep(ctx, settleTime) {
 			return fmt.Errorf("cluster is not healthy: %w", ctx.Err())
 		}
 	}
-	defer pace.Sleep(ctx, settleTime)
+	defer clock.Sleep(ctx, settleTime)
 	return retryUntilSuccess(ctx, func() error { return s.Objects.CreateBucket(ctx, bucket) })
 }
 
 func (s *scenario) stayIdle(ctx context.Context) error {
-	pace.Sleep(ctx, s.IdleDuration)
+	clock.Sleep(ctx, s.IdleDuration)
 	return ctx.Err()
 }
 
 func (s *scenario) acquireLocks(ctx context.Context) error {
-	defer pace.Sleep(ctx, settleTime)
+	defer clock.Sleep(ctx, settleTime)
 	return s.accessKeys(ctx)
 }
 

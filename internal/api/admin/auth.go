@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/object/access"
+)
+
+// maxBodyBytes bounds the body of an admin request.
+const maxBodyBytes = 64 << 10
+
+// ErrBadCredentials does not reveal whether the access key exists.
+var ErrBadCredentials = errors.New("the access key or secret key is wrong")
+
+// CheckSecret returns the access key id if secret is its secret key.
+func (s *Service) CheckSecret(ctx context.Context, id, secret string) (*access.Key, error) {
+	key, err := s.lookUpKey(ctx, id)
+	if err == nil && subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
+		return nil, ErrBadCredentials
+	}
+	return key, err
+}
+
+func (s *Service) lookUpKey(ctx context.Context, id string) (*access.Key, error) {
+	key, err := s.options.Keys.LookupKey(ctx, id)
+	if errors.Is(err, access.ErrUnknownKey) {
+		return nil, ErrBadCredentials
+	}
+	return key, err
+}
+
+// RequireAdmin admits only requests that carry an admin key, as a SigV4
+// signature or as HTTP Basic credentials.
+func (s *Service) RequireAdmin(next http.Handler) http.Handler {
+	var verifier sigv4.Verifier
+	// Browsers resend Basic credentials on requests that other sites trigger.
+	next = http.NewCrossOriginProtection().Handler(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		key, err := s.authenticateRequest(&verifier, r)
+		switch {
+		case errors.Is(err, access.ErrUnavailable):
+			writeError(w, http.StatusServiceUnavailable, fmt.Errorf("%w; the root key works without quorum", err))
+		case err != nil:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Skerry"`)
+			writeError(w, http.StatusUnauthorized, fmt.Errorf("authentication failed: %w", err))
+		case key.Role != access.Admin:
+			writeError(w, http.StatusForbidden, fmt.Errorf("the access key has role %v, expected %v", key.Role, access.Admin))
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// authenticateRequest replaces a signed request's body by its verified content.
+func (s *Service) authenticateRequest(verifier *sigv4.Verifier, r *http.Request) (*access.Key, error) {
+	if id, secret, isBasic := r.BasicAuth(); isBasic {
+		return s.CheckSecret(r.Context(), id, secret)
+	}
+	var key *access.Key
+	authorization, err := verifier.Verify(r, "", func(id string) (secret string, err error) {
+		if key, err = s.lookUpKey(r.Context(), id); err != nil {
+			return "", err
+		}
+		return string(key.Secret), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	payload, err := authorization.OpenPayload(r.Body, nil)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(payload)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return key, err
+}

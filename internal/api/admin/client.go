@@ -1,0 +1,167 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/config"
+	"skerry/internal/maintenance/pace"
+)
+
+// Client calls the admin API of whichever server answers first.
+type Client struct {
+	cluster *config.Config
+	signer  *sigv4.Signer
+	http    *http.Client
+}
+
+// NewClient returns a Client that signs with the root key. It trusts the system's
+// certificate authorities and the configured certificate, if this machine has it.
+func NewClient(cluster *config.Config) (*Client, error) {
+	transport := &http.Transport{}
+	if cluster.S3.TLSCertificate != "" {
+		roots, err := x509.SystemCertPool()
+		if err != nil {
+			return nil, err
+		}
+		certificate, err := os.ReadFile(cluster.S3.TLSCertificate)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		roots.AppendCertsFromPEM(certificate)
+		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	}
+	return &Client{
+		cluster: cluster,
+		signer:  sigv4.NewSigner(cluster.AccessKey, cluster.SecretKey, cluster.S3.Region),
+		http:    &http.Client{Transport: transport},
+	}, nil
+}
+
+// Close closes the Client's connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// GetStatus calls Service.GetStatus. If no server answers, the state is Unavailable.
+func (c *Client) GetStatus(ctx context.Context) (*ClusterStatus, error) {
+	const attemptCount = 3
+	for attempt := 1; ; attempt++ {
+		// The selected server can stop or pause after it has answered the probe.
+		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout+2*queryTimeout)
+		status, err := sendQuery[*ClusterStatus](attemptContext, c, "status", nil)
+		cancel()
+		if unreachable, ok := errors.AsType[*NoServerError](err); ok {
+			return ReportNoServer(c.cluster, unreachable.Causes), nil
+		}
+		if _, isNetworkError := errors.AsType[*url.Error](err); !isNetworkError || attempt == attemptCount {
+			return status, err
+		}
+	}
+}
+
+// ListPeers calls Service.ListPeers.
+func (c *Client) ListPeers(ctx context.Context) (PeerReport, error) {
+	return sendQuery[PeerReport](ctx, c, "peers", nil)
+}
+
+// ListLocks calls Service.ListLocks.
+func (c *Client) ListLocks(ctx context.Context, request LockRequest) (LockReport, error) {
+	return sendQuery[LockReport](ctx, c, "locks",
+		url.Values{"limit": {strconv.Itoa(request.Limit)}, "contended": {strconv.FormatBool(request.Contended)}})
+}
+
+// LocateObject calls Service.LocateObject.
+func (c *Client) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
+	return sendQuery[ObjectLocation](ctx, c, "locate",
+		url.Values{"bucket": {request.Bucket}, "key": {request.Key}, "verify": {strconv.FormatBool(request.Verify)}})
+}
+
+// MeasureUploads calls Service.MeasureUploads.
+func (c *Client) MeasureUploads(ctx context.Context) (UploadReport, error) {
+	return sendQuery[UploadReport](ctx, c, "uploads", nil)
+}
+
+// ListKeys calls Service.ListKeys.
+func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
+	return sendQuery[[]Key](ctx, c, "keys", nil)
+}
+
+// CreateKey calls Service.CreateKey.
+func (c *Client) CreateKey(ctx context.Context, request KeyRequest) (Key, error) {
+	return sendCommand[Key](ctx, c, "keys/create", request)
+}
+
+// RevokeKey calls Service.RevokeKey.
+func (c *Client) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
+	return sendCommand[KeyID](ctx, c, "keys/revoke", id)
+}
+
+// ReplaceDisk calls Service.ReplaceDisk.
+func (c *Client) ReplaceDisk(ctx context.Context, request DiskRequest) (DiskStatus, error) {
+	return sendCommand[DiskStatus](ctx, c, "disk/replace", request)
+}
+
+// DeclareLost calls Service.DeclareLost.
+func (c *Client) DeclareLost(ctx context.Context, request DiskRequest) (LostDiskReport, error) {
+	return sendCommand[LostDiskReport](ctx, c, "disk/declare-lost", request)
+}
+
+// SetThrottle calls Service.SetThrottle.
+func (c *Client) SetThrottle(ctx context.Context, limits pace.Limits) (ThrottleReport, error) {
+	return sendCommand[ThrottleReport](ctx, c, "heal/throttle", limits)
+}
+
+// StartSweep calls Service.StartSweep.
+func (c *Client) StartSweep(ctx context.Context, request SweepRequest) (SweepReport, error) {
+	return sendCommand[SweepReport](ctx, c, "heal/sweep", request)
+}
+
+func sendQuery[Reply any](ctx context.Context, c *Client, name string, query url.Values) (Reply, error) {
+	target := url.URL{Path: name, RawQuery: query.Encode()}
+	return sendRequest[Reply](ctx, c, http.MethodGet, target.String(), nil)
+}
+
+func sendCommand[Reply, Request any](ctx context.Context, c *Client, name string, request Request) (reply Reply, err error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	return sendRequest[Reply](ctx, c, http.MethodPost, name, body)
+}
+
+func sendRequest[Reply any](ctx context.Context, c *Client, method, target string, body []byte) (reply Reply, err error) {
+	server, err := c.selectServer(ctx)
+	if err != nil {
+		return reply, err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, server.S3URL+APIPrefix+target, bytes.NewReader(body))
+	if err != nil {
+		return reply, err
+	}
+	c.signer.Sign(request, sigv4.HashPayload(body))
+	response, err := c.http.Do(request)
+	if err != nil {
+		return reply, err
+	}
+	defer response.Body.Close()
+	decoder := json.NewDecoder(response.Body)
+	if response.StatusCode != http.StatusOK {
+		var failure errorResponse
+		if err := decoder.Decode(&failure); err != nil {
+			return reply, fmt.Errorf("%s answered %s", server.Name, response.Status)
+		}
+		return reply, errors.New(failure.Message)
+	}
+	err = decoder.Decode(&reply)
+	return reply, err
+}

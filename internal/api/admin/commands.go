@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/pace"
+)
+
+const (
+	// replaceTimeout covers closing the previous store and formatting the new one.
+	replaceTimeout = 45 * time.Second
+	// connectTimeout is how long a replacement waits for a server that is starting.
+	connectTimeout       = 5 * time.Second
+	connectRetryInterval = 100 * time.Millisecond
+)
+
+// DiskRequest names a disk by its server and its configured path.
+type DiskRequest struct {
+	Server string `json:"server"`
+	Path   string `json:"path"`
+}
+
+func (s *Service) findServer(name string) (int, error) {
+	index, err := s.options.Config.FindServer(name)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return index, nil
+}
+
+// ReplaceDisk adopts an empty disk and starts its rebuild.
+func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (DiskStatus, error) {
+	server, err := s.findServer(request.Server)
+	if err != nil {
+		return DiskStatus{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout+replaceTimeout+queryTimeout)
+	defer cancel()
+	var status DiskStatus
+	for start := time.Now(); ; {
+		status, err = callServer[DiskStatus](ctx, s, server, methodReplaceDisk, request.Path)
+		if !errors.Is(err, transport.ErrNotSent) || time.Since(start) >= connectTimeout || !clock.Sleep(ctx, connectRetryInterval) {
+			break
+		}
+	}
+	if refusal, ok := errors.AsType[*transport.RemoteError](err); ok {
+		return status, fmt.Errorf("%w: %s", ErrInvalidRequest, refusal.Message)
+	} else if err != nil {
+		return status, fmt.Errorf("%s must be running to adopt a disk: %w", request.Server, err)
+	}
+	return status, nil
+}
+
+func (s *Service) replaceLocalDisk(ctx context.Context, path string) (DiskStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
+	defer cancel()
+	local, err := s.options.Disks.Replace(ctx, path)
+	if err != nil {
+		return DiskStatus{}, err
+	}
+	return s.describeDisk(local), nil
+}
+
+// LostDiskReport is the result of DeclareLost.
+type LostDiskReport struct {
+	Set      int `json:"set"`
+	Position int `json:"position"`
+	// RecordedCount is the number of the set's disks that stored the declaration.
+	RecordedCount int             `json:"recorded_count"`
+	Failures      []ServerFailure `json:"failures"`
+}
+
+type diskPosition struct{ Set, Position int }
+
+// DeclareLost tells a set to stop waiting for a disk that is out of service.
+func (s *Service) DeclareLost(ctx context.Context, request DiskRequest) (LostDiskReport, error) {
+	server, err := s.findServer(request.Server)
+	if err != nil {
+		return LostDiskReport{}, err
+	}
+	disks := s.GetStatus(ctx).Servers[server].Disks
+	index := slices.IndexFunc(disks, func(d DiskStatus) bool { return d.Path == request.Path })
+	if index < 0 {
+		return LostDiskReport{}, fmt.Errorf("%w: %s has no disk %s", ErrInvalidRequest, request.Server, request.Path)
+	}
+	lost := disks[index]
+	if lost.State.IsInService() {
+		return LostDiskReport{}, fmt.Errorf("%w: %s on %s is in service", ErrInvalidRequest, lost.Path, lost.Server)
+	}
+	replies, failures := callAllServers[bool](ctx, s, methodDeclareLost, diskPosition{lost.Set, lost.Position})
+	report := LostDiskReport{Set: lost.Set, Position: lost.Position, Failures: s.listFailures(failures)}
+	for _, isRecorded := range replies {
+		if isRecorded {
+			report.RecordedCount++
+		}
+	}
+	if report.RecordedCount == 0 {
+		return report, fmt.Errorf("no disk of set %d is in service to record the declaration", lost.Set)
+	}
+	return report, nil
+}
+
+func (s *Service) recordLostDisk(ctx context.Context, lost diskPosition) (isRecorded bool, err error) {
+	layout := s.options.Config.Topology
+	if uint(lost.Set) >= uint(len(layout.Sets)) || uint(lost.Position) >= uint(layout.Geometry.DiskCount) {
+		return false, fmt.Errorf("set=%d, position=%d is not in the topology", lost.Set, lost.Position)
+	}
+	if s.options.Replicas.Store(lost.Set) == nil {
+		return false, nil
+	}
+	s.options.Logger.Warn("operator declared a disk lost", "set", lost.Set, "position", lost.Position)
+	return true, s.options.Replicas.DeclareLost(ctx, lost.Set, lost.Position)
+}
+
+// ThrottleReport is the result of SetThrottle.
+type ThrottleReport struct {
+	pace.Limits
+	Failures []ServerFailure `json:"failures"`
+}
+
+// SetThrottle changes the healing limits of every reachable server until it restarts.
+func (s *Service) SetThrottle(ctx context.Context, limits pace.Limits) (ThrottleReport, error) {
+	if err := limits.Validate(); err != nil {
+		return ThrottleReport{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	_, failures := callAllServers[noArguments](ctx, s, methodSetThrottle, limits)
+	return ThrottleReport{Limits: limits, Failures: s.listFailures(failures)}, nil
+}
+
+func (s *Service) setLocalThrottle(_ context.Context, limits pace.Limits) (noArguments, error) {
+	s.options.Logger.Info("operator set the healing throttle", "min", limits.MinDutyCycle, "max", limits.MaxDutyCycle)
+	return noArguments{}, s.options.Pacer.SetLimits(limits)
+}
+
+// SweepRequest selects what to verify. The zero value selects everything.
+type SweepRequest struct {
+	Sets   []int  `json:"sets,omitempty"`
+	Bucket string `json:"bucket,omitempty"`
+	Prefix string `json:"prefix,omitempty"`
+}
+
+// SweepReport is the result of StartSweep.
+type SweepReport struct {
+	DiskCount int             `json:"disk_count"`
+	Failures  []ServerFailure `json:"failures"`
+}
+
+// StartSweep queues the verification and repair of every selected shard.
+func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepReport, error) {
+	for _, set := range request.Sets {
+		if setCount := len(s.options.Config.Topology.Sets); set < 0 || set >= setCount {
+			return SweepReport{}, fmt.Errorf("%w: set %d is outside 0 to %d", ErrInvalidRequest, set, setCount-1)
+		}
+	}
+	if request.Bucket != "" || request.Prefix != "" {
+		if _, err := s.options.Objects.GetBucket(ctx, request.Bucket); err != nil {
+			return SweepReport{}, err
+		}
+	}
+	counts, failures := callAllServers[int](ctx, s, methodStartSweep, request)
+	report := SweepReport{Failures: s.listFailures(failures)}
+	for _, count := range counts {
+		report.DiskCount += count
+	}
+	return report, nil
+}
+
+func (s *Service) startLocalSweep(_ context.Context, request SweepRequest) (diskCount int, err error) {
+	return s.options.Healer.StartSweep(heal.SweepRequest{Sets: request.Sets, Bucket: request.Bucket, Key: request.Prefix})
+}

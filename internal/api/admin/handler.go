@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strconv"
+
+	"skerry/internal/object"
+	"skerry/internal/object/access"
+)
+
+// Paths on the S3 port.
+const (
+	LivePath  = "/-/health/live"
+	ReadyPath = "/-/health/ready"
+	APIPrefix = "/-/admin/"
+)
+
+// errorResponse is the body of a failed admin request.
+type errorResponse struct {
+	Message string `json:"error"`
+}
+
+// RegisterRoutes adds the health checks and the admin API to routes. Every
+// other path under /-/ without a route of its own also requires an admin key.
+func (s *Service) RegisterRoutes(routes *http.ServeMux) {
+	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") })
+	routes.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
+		if err := s.CheckReadiness(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+
+	api := http.NewServeMux()
+	handleQuery(api, "status", func(ctx context.Context, _ url.Values) (*ClusterStatus, error) { return s.GetStatus(ctx), nil })
+	handleQuery(api, "peers", func(ctx context.Context, _ url.Values) (PeerReport, error) { return s.ListPeers(ctx), nil })
+	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
+	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
+	handleQuery(api, "locks", func(ctx context.Context, query url.Values) (LockReport, error) {
+		limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), "100"))
+		if err != nil {
+			return LockReport{}, fmt.Errorf("%w: limit %q is not an integer", ErrInvalidRequest, query.Get("limit"))
+		}
+		return s.ListLocks(ctx, LockRequest{Limit: limit, Contended: query.Get("contended") == "true"})
+	})
+	handleQuery(api, "locate", func(ctx context.Context, query url.Values) (ObjectLocation, error) {
+		return s.LocateObject(ctx,
+			LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: query.Get("verify") == "true"})
+	})
+	handleCommand(api, "disk/replace", s.ReplaceDisk)
+	handleCommand(api, "disk/declare-lost", s.DeclareLost)
+	handleCommand(api, "heal/throttle", s.SetThrottle)
+	handleCommand(api, "heal/sweep", s.StartSweep)
+	handleCommand(api, "keys/create", s.CreateKey)
+	handleCommand(api, "keys/revoke", s.RevokeKey)
+	api.HandleFunc("GET "+APIPrefix+"pprof/profile", pprof.Profile)
+	api.HandleFunc("GET "+APIPrefix+"pprof/trace", pprof.Trace)
+	api.HandleFunc("GET "+APIPrefix+"pprof/{name}", func(w http.ResponseWriter, r *http.Request) {
+		pprof.Handler(r.PathValue("name")).ServeHTTP(w, r)
+	})
+	routes.Handle("/-/", s.RequireAdmin(api))
+}
+
+func handleQuery[Reply any](api *http.ServeMux, name string, execute func(context.Context, url.Values) (Reply, error)) {
+	api.HandleFunc("GET "+APIPrefix+name, func(w http.ResponseWriter, r *http.Request) {
+		reply, err := execute(r.Context(), r.URL.Query())
+		WriteResult(w, reply, err)
+	})
+}
+
+func handleCommand[Request, Reply any](api *http.ServeMux, name string, execute func(context.Context, Request) (Reply, error)) {
+	api.HandleFunc("POST "+APIPrefix+name, func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		decoder := json.NewDecoder(r.Body)
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil && !errors.Is(err, io.EOF) {
+			writeError(w, http.StatusBadRequest, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
+			return
+		}
+		reply, err := execute(r.Context(), request)
+		WriteResult(w, reply, err)
+	})
+}
+
+// WriteResult responds with reply as JSON, or with err and its HTTP status.
+func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
+	switch {
+	case err == nil:
+		writeJSON(w, http.StatusOK, reply)
+	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey):
+		writeError(w, http.StatusBadRequest, err)
+	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, object.ErrNoSuchBucket):
+		writeError(w, http.StatusNotFound, err)
+	default:
+		writeError(w, http.StatusServiceUnavailable, err)
+	}
+}
+
+func writeError(w http.ResponseWriter, status int, err error) {
+	writeJSON(w, status, errorResponse{Message: err.Error()})
+}
+
+func writeJSON[Body any](w http.ResponseWriter, status int, body Body) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // Fails only if the client has disconnected.
+}

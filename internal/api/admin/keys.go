@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"skerry/internal/object/access"
+)
+
+// KeyRequest describes a new access key.
+type KeyRequest struct {
+	Role string `json:"role"`
+	// Buckets is empty for a key that may use all buckets.
+	Buckets     []string `json:"buckets,omitempty"`
+	Description string   `json:"description,omitempty"`
+}
+
+// KeyID names an access key.
+type KeyID struct {
+	AccessKey string `json:"access_key"`
+}
+
+// Key describes an access key. Only CreateKey sets SecretKey.
+type Key struct {
+	KeyID
+	SecretKey string `json:"secret_key,omitempty"`
+	KeyRequest
+	Created time.Time `json:"created,omitzero"`
+	Root    bool      `json:"root"`
+}
+
+func describeKey(key *access.Key) Key {
+	return Key{
+		KeyID:      KeyID{AccessKey: key.ID},
+		KeyRequest: KeyRequest{Role: key.Role.String(), Buckets: key.Buckets, Description: key.Description},
+		Created:    key.Created, Root: key.IsRoot,
+	}
+}
+
+// CreateKey generates and stores an access key.
+func (s *Service) CreateKey(ctx context.Context, request KeyRequest) (Key, error) {
+	role, err := access.ParseRole(request.Role)
+	if err != nil {
+		return Key{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	created, err := s.options.Keys.CreateKey(ctx,
+		access.CreateRequest{Role: role, Buckets: request.Buckets, Description: request.Description})
+	if err != nil {
+		return Key{}, err
+	}
+	key := describeKey(created)
+	key.SecretKey = string(created.Secret)
+	return key, nil
+}
+
+// ListKeys returns all access keys, without their secrets.
+func (s *Service) ListKeys(ctx context.Context) ([]Key, error) {
+	stored, err := s.options.Keys.ListKeys(ctx)
+	keys := make([]Key, len(stored))
+	for index, key := range stored {
+		keys[index] = describeKey(key)
+	}
+	return keys, err
+}
+
+// RevokeKey deletes an access key.
+func (s *Service) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
+	return id, s.options.Keys.RevokeKey(ctx, id.AccessKey)
+}

@@ -1,0 +1,194 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/extent"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+	"skerry/internal/object"
+	"skerry/internal/storage/disk"
+)
+
+// inspectConcurrency bounds the extents of one object that are inspected at a time.
+const inspectConcurrency = 4
+
+// ShardState is the state of one disk's shard.
+type ShardState string
+
+// The states of a shard.
+const (
+	ShardIntact  ShardState = "ok"
+	ShardMissing ShardState = "missing"
+	// ShardStale means that the disk holds only an older version.
+	ShardStale   ShardState = "stale"
+	ShardCorrupt ShardState = "corrupt"
+	// ShardUnknown means that the disk did not answer.
+	ShardUnknown ShardState = "unknown"
+)
+
+// LocateRequest names an object.
+type LocateRequest struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	// Verify reads every extent shard and checks its checksums. Inline shards are always checked.
+	Verify bool `json:"verify"`
+}
+
+// ObjectLocation describes the newest version of an object that any reachable disk holds.
+type ObjectLocation struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	Set    int    `json:"set"`
+	// Holder is the server to which requests for the key are routed.
+	Holder    string    `json:"holder"`
+	Found     bool      `json:"found"`
+	Deleted   bool      `json:"deleted"`
+	Committed bool      `json:"committed"`
+	Version   string    `json:"version,omitempty"`
+	ETag      string    `json:"etag,omitempty"`
+	Modified  time.Time `json:"modified,omitzero"`
+	// InlineBytes and InlineDataShards describe the data stored with the record.
+	InlineBytes      int              `json:"inline_bytes"`
+	InlineDataShards int              `json:"inline_data_shards"`
+	Disks            []RecordCopy     `json:"disks"`
+	Extents          []ExtentLocation `json:"extents,omitempty"`
+	// ExtentsError states why the extents could not be listed.
+	ExtentsError string `json:"extents_error,omitempty"`
+}
+
+// RecordCopy is one disk's copy of the record and its inline shard.
+type RecordCopy struct {
+	Position  int        `json:"position"`
+	Server    string     `json:"server"`
+	Path      string     `json:"path"`
+	DiskState DiskState  `json:"disk_state"`
+	State     ShardState `json:"state"`
+}
+
+// ExtentLocation has the state of an extent's shards, by position.
+type ExtentLocation struct {
+	ID         string       `json:"id"`
+	Size       int64        `json:"size"`
+	DataShards int          `json:"data_shards"`
+	Shards     []ShardState `json:"shards"`
+}
+
+// LocateObject reports where an object's shards are. It takes no lock and needs no quorum.
+func (s *Service) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
+	if object.ValidateBucketName(request.Bucket) != nil || request.Key == "" || len(request.Key) > object.MaxKeyBytes {
+		return ObjectLocation{}, fmt.Errorf("%w: expected a bucket name and a key of 1 to %d bytes",
+			ErrInvalidRequest, object.MaxKeyBytes)
+	}
+	key := s.options.Objects.LocateObject(request.Bucket, request.Key)
+	location := ObjectLocation{
+		Bucket: request.Bucket, Key: request.Key, Set: key.Set,
+		Holder: s.getServerName(s.options.Records.FindHolder(key)),
+		Disks:  make([]RecordCopy, s.options.Config.Topology.Geometry.DiskCount),
+	}
+	for member := range s.GetStatus(ctx).AllDisks() {
+		if member.Set == key.Set {
+			location.Disks[member.Position] = RecordCopy{
+				Position: member.Position, Server: member.Server, Path: member.Path, DiskState: member.State,
+			}
+		}
+	}
+	inspectContext, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	copies := s.options.Replicas.Inspect(inspectContext, key.Set, key.Name)
+	newest := findNewestRecord(copies)
+	for _, diskCopy := range copies {
+		location.Disks[diskCopy.Position].State = classifyCopy(diskCopy, newest.Version)
+	}
+	if location.Found = !newest.Version.IsZero(); !location.Found {
+		return location, nil
+	}
+	location.Version = fmt.Sprintf("%d.%d", newest.Version.Token, newest.Version.Sequence)
+	location.Committed = newest.Flags&disk.Marked != 0
+	if location.Deleted = newest.Flags&disk.Tombstone != 0; location.Deleted {
+		return location, nil
+	}
+	value, err := record.ParseValue(newest)
+	if err != nil {
+		return location, err
+	}
+	location.ETag, location.Modified = value.ETag, value.ModTime
+	location.InlineBytes, location.InlineDataShards = value.DataSize, int(newest.DataShards)
+	if object.NeedsData(value) {
+		value, err = s.options.Records.ReadVersion(ctx, key, newest)
+	}
+	if err == nil {
+		location.Extents, err = s.inspectExtents(ctx, key, value, request.Verify)
+	}
+	if err != nil {
+		location.ExtentsError = err.Error()
+	}
+	return location, nil
+}
+
+func findNewestRecord(copies []replica.Copy) (newest disk.Record) {
+	for _, diskCopy := range copies {
+		for _, candidate := range diskCopy.Records {
+			if order := candidate.Version.Compare(newest.Version); order > 0 || order == 0 && candidate.Flags&disk.Marked != 0 {
+				newest = candidate
+			}
+		}
+	}
+	return newest
+}
+
+func classifyCopy(diskCopy replica.Copy, version disk.Version) ShardState {
+	index := slices.IndexFunc(diskCopy.Records, func(r disk.Record) bool { return r.Version == version })
+	switch {
+	case diskCopy.Err != nil:
+		return ShardUnknown
+	case len(diskCopy.Records) == 0:
+		return ShardMissing
+	case index < 0:
+		return ShardStale
+	case diskCopy.ShardValid[index]:
+		return ShardIntact
+	default:
+		return ShardCorrupt
+	}
+}
+
+func (s *Service) inspectExtents(ctx context.Context, key record.Key, value record.Value, verify bool) ([]ExtentLocation, error) {
+	extents, err := object.ListExtents(key.Name, value)
+	if err != nil {
+		return nil, err
+	}
+	locations := make([]ExtentLocation, len(extents))
+	var inspections errgroup.Group
+	inspections.SetLimit(inspectConcurrency)
+	for index, e := range extents {
+		inspections.Go(func() error {
+			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards}
+			for _, shard := range s.options.Extents.Inspect(ctx, key.Set, e, verify) {
+				location.Shards = append(location.Shards, classifyExtentShard(shard))
+			}
+			locations[index] = location
+			return ctx.Err()
+		})
+	}
+	return locations, inspections.Wait()
+}
+
+func classifyExtentShard(shard extent.ShardState) ShardState {
+	switch {
+	case shard.Err == nil:
+		return ShardIntact
+	case errors.Is(shard.Err, disk.ErrNotFound):
+		return ShardMissing
+	case errors.Is(shard.Err, disk.ErrCorrupt):
+		return ShardCorrupt
+	default:
+		return ShardUnknown
+	}
+}

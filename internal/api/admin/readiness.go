@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/storage/localdisk"
+)
+
+const (
+	// startupGrace is how long a starting server withholds readiness for a
+	// set without quorum or a local disk that is catching up.
+	startupGrace = 10 * time.Second
+	// startupQuorumTimeout is below probeTimeout, so that admin commands reach a server that starts alone.
+	startupQuorumTimeout      = 2 * time.Second
+	startupQuorumPollInterval = 20 * time.Millisecond
+	// readinessMaxAge bounds the peer traffic that unauthenticated probes can cause.
+	readinessMaxAge = 100 * time.Millisecond
+)
+
+type readiness struct {
+	err     error
+	checked time.Time
+}
+
+// StartDraining makes the server report that it is not ready.
+func (s *Service) StartDraining() { s.isDraining.Store(true) }
+
+// CheckReadiness returns nil if this server can serve requests, or else the
+// reason. After startup one set with quorum suffices, because a load balancer
+// would otherwise remove every server when a single set fails.
+func (s *Service) CheckReadiness() error {
+	if s.isDraining.Load() {
+		return errors.New("the server is draining")
+	}
+	_, err, _ := s.readinessChecks.Do("", func() (any, error) {
+		if time.Since(s.readiness.checked) >= readinessMaxAge {
+			s.readiness = readiness{err: s.evaluateReadiness(), checked: time.Now()}
+			s.hasBeenReady = s.hasBeenReady || s.readiness.err == nil
+		}
+		return nil, s.readiness.err
+	})
+	return err
+}
+
+// WaitForQuorum returns once this server reaches the write quorum of every set,
+// or after startupQuorumTimeout.
+func (s *Service) WaitForQuorum(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startupQuorumTimeout)
+	defer cancel()
+	for s.countAvailableSets(ctx) < len(s.options.Config.Topology.Sets) {
+		if !clock.Sleep(ctx, startupQuorumPollInterval) {
+			return
+		}
+	}
+}
+
+func (s *Service) countAvailableSets(ctx context.Context) int {
+	layout := s.options.Config.Topology
+	replies, _ := callAllServers[[]int](ctx, s, methodListVotingSets, noArguments{})
+	votingCounts, availableCount := map[int]int{}, 0
+	for _, sets := range replies {
+		for _, set := range sets {
+			if votingCounts[set]++; votingCounts[set] == layout.Geometry.WriteQuorum() {
+				availableCount++
+			}
+		}
+	}
+	return availableCount
+}
+
+func (s *Service) evaluateReadiness() error {
+	availableCount, setCount := s.countAvailableSets(s.ctx), len(s.options.Config.Topology.Sets)
+	isStarting := !s.hasBeenReady && time.Since(s.started) < startupGrace
+	if availableCount == 0 || isStarting && availableCount < setCount {
+		return fmt.Errorf("%d of %d sets have write quorum", availableCount, setCount)
+	}
+	if isStarting && s.hasJoiningDisk() {
+		return errors.New("local disks are catching up")
+	}
+	return nil
+}
+
+func (s *Service) hasJoiningDisk() bool {
+	for _, local := range s.options.Disks.ListDisks() {
+		if local.State == localdisk.Opening || local.State == localdisk.Open && !s.options.Replicas.Status(local.Set).Voting {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) listVotingSets(context.Context, noArguments) ([]int, error) {
+	var sets []int
+	for _, local := range s.options.Disks.ListDisks() {
+		if s.options.Replicas.Status(local.Set).Voting {
+			sets = append(sets, local.Set)
+		}
+	}
+	return sets, nil
+}

@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/transport"
+)
+
+// The payloads of these methods are JSON, so fields can be added between releases.
+const (
+	methodDescribeServer transport.Method = iota + 100
+	methodListVotingSets
+	methodListPeers
+	methodListLocks
+	methodReplaceDisk
+	methodDeclareLost
+	methodSetThrottle
+	methodStartSweep
+	methodListTraffic
+)
+
+const (
+	// queryTimeout bounds the wait for a server that appears responsive, and
+	// unresponsiveTimeout the wait for one that does not.
+	queryTimeout        = 2 * time.Second
+	unresponsiveTimeout = 300 * time.Millisecond
+	// maxActiveCalls bounds the admin calls that one server executes at a time.
+	maxActiveCalls = 256
+)
+
+// noArguments is the request or reply of a call that has none.
+type noArguments struct{}
+
+// handleMethod executes calls of method off the transport's read loop.
+func handleMethod[Request, Reply any](s *Service, method transport.Method, execute func(context.Context, Request) (Reply, error)) {
+	s.options.Transport.Handle(method, func(call *transport.Request) {
+		var request Request
+		if err := json.Unmarshal(call.Payload.Bytes, &request); err != nil {
+			call.Fail(err)
+			return
+		}
+		isStarted := s.startCall(func() {
+			ctx, cancel := context.WithCancel(call.Context())
+			defer cancel()
+			defer context.AfterFunc(s.ctx, cancel)()
+			reply, err := execute(ctx, request)
+			var encoded []byte
+			if err == nil {
+				encoded, err = json.Marshal(reply)
+			}
+			if err != nil {
+				call.Fail(err)
+				return
+			}
+			call.Reply(encoded)
+		})
+		if !isStarted {
+			call.Fail(errors.New("the server is stopping or has too many active admin calls"))
+		}
+	})
+}
+
+func callServer[Reply, Request any](ctx context.Context, s *Service, server int, method transport.Method, request Request) (Reply, error) {
+	var reply Reply
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	if encoded, err = s.options.Transport.Call(ctx, server, transport.Small, method, encoded); err != nil {
+		return reply, err
+	}
+	err = json.Unmarshal(encoded, &reply)
+	return reply, err
+}
+
+// callAllServers returns each server's reply and error, by server index.
+func callAllServers[Reply, Request any](ctx context.Context, s *Service, method transport.Method, request Request) ([]Reply, []error) {
+	serverCount := len(s.options.Config.Servers)
+	replies, failures := make([]Reply, serverCount), make([]error, serverCount)
+	var calls sync.WaitGroup
+	for server := range serverCount {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		calls.Go(func() {
+			defer cancel()
+			s.waitUntilUnresponsive(ctx, server)
+		})
+		calls.Go(func() {
+			defer cancel()
+			replies[server], failures[server] = callServer[Reply](ctx, s, server, method, request)
+			if failures[server] != nil && ctx.Err() != nil {
+				failures[server] = errors.New("connected, but not responding")
+			}
+		})
+	}
+	calls.Wait()
+	return replies, failures
+}
+
+func (s *Service) waitUntilUnresponsive(ctx context.Context, server int) {
+	for clock.Sleep(ctx, unresponsiveTimeout+2*s.options.Transport.RoundTrip(server)) {
+		if !s.options.Transport.IsResponsive(server) {
+			return
+		}
+	}
+}
+
+// ServerFailure names a server that did not execute its part of a request.
+type ServerFailure struct {
+	Server string `json:"server"`
+	Cause  string `json:"cause"`
+}
+
+func (s *Service) listFailures(failures []error) []ServerFailure {
+	list := []ServerFailure{}
+	for server, err := range failures {
+		if err != nil {
+			list = append(list, ServerFailure{Server: s.getServerName(server), Cause: err.Error()})
+		}
+	}
+	return list
+}

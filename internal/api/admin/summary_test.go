@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/config"
+	"skerry/internal/maintenance/heal"
+)
+
+// summarizeChanged summarizes 8 healthy servers x 2 disks after change has edited the disks of set 1.
+func summarizeChanged(t *testing.T, change func(disks []*DiskStatus)) *ClusterStatus {
+	file := config.File{Servers: config.ListLocalGroups(8, 2, config.DefaultS3Port)}
+	cluster, err := file.Generate("/")
+	require.NoError(t, err)
+	var servers []ServerStatus
+	var disks []*DiskStatus
+	for index := range cluster.Servers {
+		server := describeUnreachableServer(cluster, index, errors.ErrUnsupported)
+		server.State = ServerOnline
+		for diskIndex := range server.Disks {
+			server.Disks[diskIndex].State, server.Disks[diskIndex].Voting = DiskOnline, true
+		}
+		servers, disks = append(servers, server), append(disks, &server.Disks[1])
+	}
+	change(disks)
+	return summarizeCluster(cluster, servers)
+}
+
+func failDisks(disks []*DiskStatus) {
+	for _, disk := range disks {
+		disk.State, disk.Voting = "failed", false
+	}
+}
+
+func TestStateAndFailureTolerance(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func([]*DiskStatus)
+		state     State
+		tolerance int
+	}{
+		"no fault":          {func([]*DiskStatus) {}, Healthy, 2},
+		"extent backlog":    {func(d []*DiskStatus) { d[0].State = DiskHealing }, Healing, 1},
+		"failed disk":       {func(d []*DiskStatus) { failDisks(d[:1]) }, Degraded, 1},
+		"no write quorum":   {func(d []*DiskStatus) { failDisks(d[:3]) }, Unavailable, 0},
+		"disk just started": {func(d []*DiskStatus) { d[0].Heal.LaggingPositions = 0xfe }, Healing, 2},
+		"two disks missed a write": {func(d []*DiskStatus) {
+			for _, holder := range d[2:] {
+				holder.Heal.LaggingPositions = 0b11
+			}
+		}, Healing, 0},
+	} {
+		status := summarizeChanged(t, test.change)
+		assert.Equal(t, test.state, status.State, name)
+		assert.Equal(t, test.tolerance, status.Sets[1].FailureTolerance, name)
+		assert.Equal(t, Healthy, status.Sets[0].State, name)
+	}
+}
+
+func TestCheckStopNamesBlockingSets(t *testing.T) {
+	status := summarizeChanged(t, func(disks []*DiskStatus) {
+		failDisks(disks[:1])
+		disks[1].State = DiskHealing
+	})
+	assert.True(t, status.CheckStop([]string{"server0", "server1"}).Safe)
+	verdict := status.CheckStop([]string{"server2"})
+	assert.False(t, verdict.Safe)
+	require.Len(t, verdict.BlockingSets, 1)
+	assert.Equal(t, 1, verdict.BlockingSets[0].Index)
+	assert.Len(t, verdict.BlockingSets[0].ImpairedDisks, 2)
+
+	status.Servers[5].State = ServerDraining
+	assert.False(t, status.CheckStop([]string{"server0"}).Safe)
+}
+
+func TestSlowDisksAreRelativeToTheirSet(t *testing.T) {
+	status := summarizeChanged(t, func(disks []*DiskStatus) {
+		for _, disk := range disks {
+			disk.FsyncLatency, disk.ReadLatency = 30*time.Millisecond, time.Microsecond
+		}
+		disks[3].FsyncLatency = 200 * time.Millisecond
+		disks[4].ReadLatency = time.Millisecond
+	})
+	for disk := range status.AllDisks() {
+		assert.Equal(t, disk.Set == 1 && disk.Position == 3, disk.Slow, "set=%d, position=%d", disk.Set, disk.Position)
+	}
+}
+
+func TestSharedFilesystemCountsOnce(t *testing.T) {
+	status := summarizeChanged(t, func(disks []*DiskStatus) {
+		for index, filesystem := range []string{"host:1", "host:1", "host:2"} {
+			disks[index].Filesystem, disks[index].Capacity = filesystem, Capacity{CapacityBytes: 100, UsedBytes: 10, FreeBytes: 70}
+		}
+	})
+	assert.Equal(t, Capacity{CapacityBytes: 200, UsedBytes: 30, FreeBytes: 140}, status.Capacity)
+}
+
+func TestProgressFollowsTheSlowerOfObjectsAndBytes(t *testing.T) {
+	disk := DiskStatus{Heal: heal.Status{RepairedObjects: 90, RemainingObjects: 10, RepairedBytes: 100, RemainingBytes: 300}}
+	assert.InDelta(t, 0.25, disk.ComputeProgress(), 1e-9)
+	assert.Zero(t, disk.EstimateRemainingTime())
+	disk.Heal.ObjectsPerSecond, disk.Heal.BytesPerSecond = 10, 10
+	assert.Equal(t, 30*time.Second, disk.EstimateRemainingTime())
+}

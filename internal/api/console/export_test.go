@@ -1,0 +1,8 @@
+package console
+
+import "skerry/internal/object/access"
+
+// EncodeSession returns the value of a session cookie that expires at the Unix time expiresAt.
+func EncodeSession(clusterSecret []byte, key *access.Key, expiresAt int64) string {
+	return newSessionManager(Options{ClusterSecret: clusterSecret}).encodeSession(key, expiresAt)
+}

@@ -1,0 +1,75 @@
+package metrics
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/api/s3api"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/record"
+)
+
+// Path is the metrics endpoint on the S3 port.
+const Path = "/-/metrics"
+
+// maxActiveScrapes bounds the peer traffic that scrapes cause.
+const maxActiveScrapes = 8
+
+// Sources holds the services of one server.
+type Sources struct {
+	Recorder  *Recorder
+	Admin     *admin.Service
+	S3        *s3api.Handler
+	Transport *transport.Transport
+	Locks     *lock.Service
+	Records   *record.Service
+	Extents   *extent.Service
+}
+
+// NewHandler returns the handler for Path. It does not authenticate requests.
+func NewHandler(sources Sources, logger *slog.Logger) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(&collector{Sources: sources},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(prometheus.Gatherers{registry, sources.Recorder.registry}, promhttp.HandlerOpts{
+		MaxRequestsInFlight: maxActiveScrapes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	})
+}
+
+// collector reads the Sources during a scrape.
+type collector struct {
+	Sources
+	uploads uploadCache
+}
+
+// Describe sends nothing, because the series depend on the state of the cluster.
+func (*collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c *collector) Collect(output chan<- prometheus.Metric) {
+	e := emitter{output: output}
+	status := c.Admin.GetStatus(context.Background())
+	self := c.Transport.Self()
+	collectCluster(e, status)
+	collectServer(e, &status.Servers[self])
+	collectAdmission(e, c.S3.Stats())
+	collectRecords(e, c.Records.Stats())
+	collectLeases(e, c.Locks.Stats())
+	collectExtents(e, c.Extents.Stats())
+	for _, peer := range c.Transport.PeerStats() {
+		if peer.Peer != self {
+			collectPeer(e.withLabel("peer", status.Servers[peer.Peer].Name), peer)
+		}
+	}
+	if isFirstOnlineServer(status, self) {
+		c.uploads.collectUploads(e, c.Admin)
+	}
+}

@@ -1,0 +1,54 @@
+package metrics
+
+import (
+	"skerry/internal/api/s3api"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/record"
+)
+
+func collectAdmission(e emitter, stats s3api.Stats) {
+	e.emitGauge("skerry_s3_active_requests", float64(stats.ActiveRequests), "Small requests that are executing.")
+	e.emitGauge("skerry_s3_queued_requests", float64(stats.QueuedRequests), "Requests that wait for admission.")
+	e.emitGauge("skerry_s3_buffered_bytes", float64(stats.BufferedBytes), "Memory reserved by bulk transfers.")
+}
+
+func collectRecords(e emitter, stats record.Stats) {
+	e.emitGauge("skerry_lock_held", float64(stats.HeldLockCount), "Key locks that this server holds, idle ones included.")
+	e.emitSummary("skerry_lock_wait_seconds", stats.AcquisitionCount, stats.LockWaitTime, "Time to acquire a key lock from a quorum.")
+	e.emitCounter("skerry_lock_revocations_total", stats.RevocationCount, "Locks released for another server.")
+	e.emitCounter("skerry_record_commits_total", stats.CommitCount, "Quorum commits.")
+	e.emitCounter("skerry_record_writes_total", stats.CommittedWriteCount, "Committed writes; concurrent writes of a key share a commit.")
+	e.emitCounter("skerry_record_recoveries_total", stats.RecoveryCount, "Lock acquisitions that found an unfinished write.")
+	e.emitCounter("skerry_record_failovers_total", stats.FailoverCount, "Requests sent again after a lock holder failed.")
+}
+
+func collectLeases(e emitter, stats lock.Stats) {
+	e.emitCounter("skerry_lock_lease_expiries_total", stats.ExpiryCount, "Leases that this server expired because their holder did not refresh them.")
+	e.emitCounter("skerry_lock_lease_losses_total", stats.LossCount, "Leases that this server lost through expiry or a peer's restart.")
+}
+
+func collectExtents(e emitter, stats extent.Stats) {
+	e.emitCounter("skerry_extent_written_bytes_total", stats.WrittenBytes, "Bytes of large objects stored through this server, without parity.")
+	e.emitCounter("skerry_extent_read_bytes_total", stats.ReadBytes, "Bytes of large objects read through this server.")
+	e.emitCounter("skerry_extent_reencodings_total", stats.ReencodedCount, "Extents encoded again because a disk failed during the upload.")
+	e.emitCounter("skerry_extent_repaired_shards_total", stats.RepairedShardCount, "Shards of large objects rebuilt on local disks.")
+	e.emitCounter("skerry_extent_repaired_bytes_total", stats.RepairedBytes, "Size of the rebuilt shards of large objects.")
+	e.emitGauge("skerry_extent_open_writers", float64(stats.OpenWriterCount), "Uncommitted shards on local disks.")
+	e.emitCounter("skerry_extent_hedged_reads_total", stats.HedgedReadCount, "Shard reads that were late enough to ask other disks.")
+	e.emitCounter("skerry_extent_degraded_reads_total", stats.DegradedReadCount, "Shard ranges decoded from parity.")
+	e.emitCounter("skerry_extent_damaged_shards_total", stats.DamagedShardCount, "Reads that found a local shard of a large object missing or corrupt.")
+}
+
+func collectPeer(e emitter, stats transport.PeerStats) {
+	e.emitBoolean("skerry_peer_responsive", stats.Responsive, "1 if the peer is connected and answers in time.")
+	e.emitGauge("skerry_peer_round_trip_seconds", stats.RoundTrip.Seconds(), "Moving average of the round trip of a ping.")
+	e.emitCounter("skerry_peer_connections_total", stats.ConnectCount, "Connections established.")
+	for class := range transport.Class(transport.ClassCount) {
+		e := e.withLabel("class", class.String())
+		e.emitGauge("skerry_peer_queue_delay_seconds", stats.QueueDelay[class].Seconds(), "Moving average of a message's time in the send queue.")
+		e.emitGauge("skerry_peer_queued_bytes", float64(stats.QueuedBytes[class]), "Bytes in the send queue.")
+		e.emitCounter("skerry_peer_sent_bytes_total", stats.SentBytes[class], "Bytes sent.")
+	}
+}

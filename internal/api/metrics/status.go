@@ -1,0 +1,77 @@
+package metrics
+
+import (
+	"strconv"
+
+	"skerry/internal/api/admin"
+)
+
+func collectCluster(e emitter, status *admin.ClusterStatus) {
+	for _, state := range []admin.State{admin.Healthy, admin.Healing, admin.Degraded, admin.Unavailable} {
+		e.withLabel("state", string(state)).emitBoolean("skerry_cluster_state", status.State == state, "1 for the state of the worst set.")
+	}
+	serverCounts := map[admin.ServerState]int{admin.ServerOnline: 0, admin.ServerDraining: 0, admin.ServerUnreachable: 0}
+	for _, server := range status.Servers {
+		serverCounts[server.State]++
+	}
+	for state, count := range serverCounts {
+		e.withLabel("state", string(state)).emitGauge("skerry_cluster_servers", float64(count), "Servers that are online, draining or unreachable.")
+	}
+	for _, set := range status.Sets {
+		e := e.withLabel("set", strconv.Itoa(set.Index))
+		e.emitBoolean("skerry_set_has_quorum", set.State != admin.Unavailable, "1 if a write quorum of the set's disks votes.")
+		e.emitGauge("skerry_set_voting_disks", float64(set.VotingCount), "Disks that count toward quorums.")
+		e.emitGauge("skerry_set_failure_tolerance", float64(set.FailureTolerance), "Further disks that can fail without a request failing.")
+	}
+}
+
+func collectServer(e emitter, server *admin.ServerStatus) {
+	e.withLabel("server", server.Name).withLabel("version", server.Version).emitGauge("skerry_server_info", 1, "Always 1.")
+	e.emitGauge("skerry_heal_duty_cycle", server.Throttle.DutyCycle, "Share of time that the throttle grants to background work.")
+	for index := range server.Disks {
+		disk := &server.Disks[index]
+		e := e.withLabel("disk", disk.Path).withLabel("set", strconv.Itoa(disk.Set))
+		e.emitBoolean("skerry_disk_in_service", disk.State.IsInService(), "1 if the disk is open.")
+		e.emitCounter("skerry_disk_errors_total", disk.FailureCount, "Errors that took the disk out of service.")
+		if disk.State.IsInService() {
+			collectDisk(e, disk)
+			collectHealing(e, disk)
+		}
+	}
+}
+
+func collectDisk(e emitter, disk *admin.DiskStatus) {
+	e.emitBoolean("skerry_disk_healing", disk.State == admin.DiskHealing, "1 if the disk lacks records or shards.")
+	e.emitBoolean("skerry_disk_slow", disk.Slow, "1 if the disk is much slower than the others in its set.")
+	e.emitGauge("skerry_disk_capacity_bytes", float64(disk.CapacityBytes), "Size of the filesystem.")
+	e.emitGauge("skerry_disk_free_bytes", float64(disk.FreeBytes), "Space available for new data.")
+	e.emitGauge("skerry_disk_used_bytes", float64(disk.UsedBytes), "Space used by the log, index and extents.")
+	e.emitGauge("skerry_disk_records", float64(disk.RecordCount), "Estimated number of records.")
+	e.emitCounter("skerry_disk_reads_total", disk.Reads, "Read operations.")
+	e.emitCounter("skerry_disk_read_bytes_total", disk.ReadBytes, "Bytes read.")
+	e.emitCounter("skerry_disk_writes_total", disk.Writes, "Write operations.")
+	e.emitCounter("skerry_disk_written_bytes_total", disk.WrittenBytes, "Bytes written.")
+	e.emitCounter("skerry_disk_fsyncs_total", disk.Fsyncs, "Calls of fsync.")
+	e.emitGauge("skerry_disk_read_latency_seconds", disk.ReadLatency.Seconds(), "Moving average of the duration of a read.")
+	e.emitGauge("skerry_disk_fsync_latency_seconds", disk.FsyncLatency.Seconds(), "Moving average of the duration of an fsync.")
+	e.emitCounter("skerry_disk_corrupt_shards_total", disk.CorruptCount, "Shard reads that failed or had a wrong checksum.")
+}
+
+func collectHealing(e emitter, disk *admin.DiskStatus) {
+	healing := &disk.Heal
+	e.emitGauge("skerry_heal_backlog_objects", float64(healing.RemainingObjects), "Estimated objects left to repair.")
+	e.emitGauge("skerry_heal_backlog_bytes", float64(healing.RemainingBytes), "Estimated bytes left to repair.")
+	e.emitGauge("skerry_heal_eta_seconds", disk.EstimateRemainingTime().Seconds(), "Estimated time left; 0 if idle or unknown.")
+	e.emitCounter("skerry_heal_repaired_objects_total", healing.RepairedObjects, "Objects repaired.")
+	e.emitCounter("skerry_heal_repaired_bytes_total", healing.RepairedBytes, "Bytes repaired.")
+	e.emitGauge("skerry_heal_unrepairable_objects", float64(healing.UnrepairableCount), "Objects whose last repair failed.")
+
+	e.emitGauge("skerry_sweep_progress_ratio", healing.Sweep.Progress, "Completed fraction of the current checksum sweep.")
+	e.emitCounter("skerry_sweep_verified_bytes_total", healing.Sweep.VerifiedBytes, "Bytes verified.")
+	e.emitCounter("skerry_sweep_damaged_shards_total", healing.Sweep.DamagedShards, "Missing or corrupt shards that the sweep found.")
+
+	e.emitGauge("skerry_gc_pending_extents", float64(healing.Space.PendingExtents), "Extents that await a reference check or the end of their grace period.")
+	e.emitCounter("skerry_gc_removed_extents_total", healing.Space.RemovedExtents, "Unreferenced extents removed.")
+	e.emitCounter("skerry_gc_expired_uploads_total", healing.Space.ExpiredUploads, "Idle multipart uploads aborted.")
+	e.emitCounter("skerry_gc_purged_tombstones_total", healing.Space.PurgedTombstones, "Tombstones purged.")
+}

@@ -1,0 +1,49 @@
+package metrics
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/api/admin"
+)
+
+const (
+	uploadRefreshInterval = 5 * time.Minute
+	// uploadTimeout keeps a scrape within the default timeout of Prometheus, 10 s.
+	uploadTimeout = 5 * time.Second
+)
+
+// uploadCache limits how often scrapes list every open multipart upload.
+type uploadCache struct {
+	// refreshAt is in Unix seconds.
+	refreshAt atomic.Int64
+	// report is nil if the last measurement failed.
+	report atomic.Pointer[admin.UploadReport]
+}
+
+func isFirstOnlineServer(status *admin.ClusterStatus, index int) bool {
+	return index == slices.IndexFunc(status.Servers, func(server admin.ServerStatus) bool { return server.State == admin.ServerOnline })
+}
+
+func (c *uploadCache) collectUploads(e emitter, service *admin.Service) {
+	now, refreshAt := time.Now(), c.refreshAt.Load()
+	if now.Unix() >= refreshAt && c.refreshAt.CompareAndSwap(refreshAt, now.Add(uploadRefreshInterval).Unix()) {
+		c.report.Store(measureUploads(service))
+	}
+	if report := c.report.Load(); report != nil {
+		e.emitGauge("skerry_multipart_open_uploads", float64(report.UploadCount), "Open multipart uploads in the cluster.")
+		e.emitGauge("skerry_multipart_held_bytes", float64(report.Bytes), "Size of the parts of open uploads, without parity.")
+	}
+}
+
+func measureUploads(service *admin.Service) *admin.UploadReport {
+	ctx, cancel := context.WithTimeout(context.Background(), uploadTimeout)
+	defer cancel()
+	report, err := service.MeasureUploads(ctx)
+	if err != nil {
+		return nil
+	}
+	return &report
+}

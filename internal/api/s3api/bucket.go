@@ -1,0 +1,134 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/object"
+	"skerry/internal/object/access"
+)
+
+const maxBucketsPerPage = 10000
+
+type bucketEntry struct {
+	Name, CreationDate, BucketRegion string
+}
+
+type listBucketsResult struct {
+	Owner             *owner
+	Buckets           struct{ Bucket []bucketEntry }
+	ContinuationToken string `xml:",omitempty"`
+	Prefix            string `xml:",omitempty"`
+}
+
+type createBucketDocument struct {
+	XMLName            xml.Name      `xml:"CreateBucketConfiguration"`
+	LocationConstraint string        // every region names this cluster
+	Unsupported        []textElement `xml:",any"`
+}
+
+func (r *request) listBuckets() error {
+	limit, limitErr := parseCount("max-buckets", r.query.Get("max-buckets"), maxBucketsPerPage)
+	after, tokenErr := decodeContinuationToken(r.query.Get("continuation-token"))
+	if err := cmp.Or(limitErr, tokenErr); err != nil {
+		return err
+	}
+	if limit < 1 || limit > maxBucketsPerPage {
+		return fmt.Errorf("%w: max-buckets=%d, expected 1 to %d", object.ErrInvalidArgument, limit, maxBucketsPerPage)
+	}
+	result := listBucketsResult{Owner: newOwner(), Prefix: r.query.Get("prefix")}
+	if cmp.Or(r.query.Get("bucket-region"), r.options.Region) == r.options.Region {
+		entries, err := r.listReadableBuckets(result.Prefix, after, limit+1)
+		if err != nil {
+			return err
+		}
+		if len(entries) > limit {
+			entries = entries[:limit]
+			result.ContinuationToken = encodeContinuationToken(entries[limit-1].Name)
+		}
+		result.Buckets.Bucket = entries
+	}
+	return writeXML(r, "ListAllMyBucketsResult", result)
+}
+
+// listReadableBuckets returns fewer than minCount buckets only at the end of the listing.
+func (r *request) listReadableBuckets(prefix, after string, minCount int) (entries []bucketEntry, err error) {
+	for truncated := true; truncated && len(entries) < minCount; {
+		var buckets []object.Bucket
+		if buckets, truncated, err = r.objects.ListBuckets(r.ctx, prefix, after, object.MaxPageEntries); err != nil {
+			return nil, err
+		}
+		for _, bucket := range buckets {
+			after = bucket.Name
+			if r.accessKey.Allows(access.ReadOnly, bucket.Name) {
+				entries = append(entries, bucketEntry{bucket.Name, formatXMLTime(bucket.Created), r.options.Region})
+			}
+		}
+	}
+	return entries, nil
+}
+
+func (r *request) createBucket() error {
+	body, err := r.openBody()
+	if err != nil {
+		return err
+	}
+	var document createBucketDocument
+	if body.Size != 0 {
+		if err := readXMLFrom(r, body, &document); err != nil {
+			return err
+		}
+	}
+	if len(document.Unsupported) > 0 {
+		return newUnsupportedError("the bucket configuration element %s", document.Unsupported[0].XMLName.Local)
+	}
+	r.setHeader("Location", "/"+r.bucket)
+	return r.writeEmpty(http.StatusOK, r.objects.CreateBucket(r.ctx, r.bucket))
+}
+
+func (r *request) headBucket() error {
+	r.setHeader("X-Amz-Bucket-Region", r.options.Region)
+	return r.writeEmpty(http.StatusOK, r.checkResourceExists())
+}
+
+func (r *request) deleteBucket() error {
+	return r.writeEmpty(http.StatusNoContent, r.objects.DeleteBucket(r.ctx, r.bucket))
+}
+
+func (r *request) getBucketLocation() error {
+	location := r.options.Region
+	if location == sigv4.DefaultRegion {
+		location = ""
+	}
+	return writeFixedXML(r, "LocationConstraint", location)
+}
+
+func (r *request) getBucketVersioning() error {
+	return writeFixedXML(r, "VersioningConfiguration", "")
+}
+
+func (r *request) getObjectLockConfiguration() error {
+	return cmp.Or(r.checkResourceExists(),
+		newError(http.StatusNotFound, "ObjectLockConfigurationNotFoundError", "the bucket has no object lock configuration"))
+}
+
+// writeFixedXML answers with a document that is the same for every existing resource.
+func writeFixedXML[Document any](r *request, rootName string, document Document) error {
+	if err := r.checkResourceExists(); err != nil {
+		return err
+	}
+	return writeXML(r, rootName, document)
+}
+
+// checkResourceExists looks up the object or bucket that the request names.
+func (r *request) checkResourceExists() (err error) {
+	if r.key != "" {
+		_, err = r.objects.StatObject(r.ctx, r.bucket, r.key)
+	} else {
+		_, err = r.objects.GetBucket(r.ctx, r.bucket)
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package s3api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
+)
+
+func TestUploadMustSustainMinimumRate(t *testing.T) {
+	for bytesPerSecond, expectTimeout := range map[int]bool{1000: true, 1200: false} {
+		virtualtime.Test(t, func(t *testing.T) {
+			client, server := net.Pipe()
+			go func() {
+				defer client.Close()
+				for range 300 {
+					time.Sleep(time.Second)
+					_, _ = client.Write(make([]byte, bytesPerSecond))
+				}
+			}()
+			_, err := io.Copy(io.Discard, &bodyReader{source: server, connection: &connection{Conn: server}})
+			if expectTimeout {
+				assert.Equal(t, "RequestTimeout", classifyError(err).code)
+			} else {
+				assert.NoError(t, err)
+			}
+			server.Close()
+			time.Sleep(time.Hour)
+		})
+	}
+}
+
+func TestStalledDownloadTimesOut(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		_, server := net.Pipe()
+		started := time.Now()
+		_, err := (&connection{Conn: server}).Write([]byte("unread"))
+		assert.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		assert.Equal(t, downloadStallTimeout, time.Since(started))
+	})
+}
+
+func TestDisconnectIsDetectedBehindUnreadData(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := newLimitedListener(listener, 1).Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	parent := attachConnection(t.Context(), accepted)
+	ctx := &disconnectContext{parent, findConnection(parent)}
+
+	_, err = io.WriteString(client, "unread request")
+	require.NoError(t, err)
+	require.NoError(t, ctx.Err())
+	require.NoError(t, client.Close())
+	require.Eventually(t, func() bool { return ctx.Err() != nil }, 10*time.Second, time.Millisecond)
+	assert.ErrorIs(t, parent.Err(), context.Canceled)
+}
+
+type countingConn struct {
+	net.Conn
+	writeCount *atomic.Int64
+}
+
+func (c countingConn) Write(p []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.Conn.Write(p)
+}
+
+func startBodyServer(t testing.TB, body []byte, useTLS bool, attach func(context.Context, net.Conn) context.Context) *httptest.Server {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		assert.NoError(t, newRequest(nil, w, r).writeEncodedXML(http.StatusOK, body))
+	}))
+	server.Listener = newLimitedListener(server.Listener, 2)
+	server.Config.ConnContext = attach
+	if useTLS {
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
+	t.Cleanup(server.Close)
+	return server
+}
+
+func downloadBody(t testing.TB, server *httptest.Server, output io.Writer) {
+	response, err := server.Client().Get(server.URL)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.Copy(output, response.Body)
+	require.NoError(t, err)
+}
+
+func TestTLSResponseIsOneSocketWrite(t *testing.T) {
+	var writeCount atomic.Int64
+	body := strings.Repeat("0123456789", 6500)
+	server := startBodyServer(t, []byte(body), true, func(ctx context.Context, conn net.Conn) context.Context {
+		ctx = attachConnection(ctx, conn)
+		findConnection(ctx).Conn = countingConn{findConnection(ctx).Conn, &writeCount}
+		return ctx
+	})
+	downloadBody(t, server, io.Discard)
+	writeCount.Store(0) // excludes the handshake
+	var received strings.Builder
+	downloadBody(t, server, &received)
+	assert.Equal(t, body, received.String())
+	assert.EqualValues(t, 1, writeCount.Load())
+}
+
+// BenchmarkResponse measures one round trip, client included, with and without write batching.
+func BenchmarkResponse(b *testing.B) {
+	for _, useTLS := range []bool{false, true} {
+		for _, size := range []int{1 << 10, 16 << 10, 64 << 10, 1 << 20} {
+			for _, batched := range []bool{false, true} {
+				b.Run(fmt.Sprintf("tls=%t/size=%d/batched=%t", useTLS, size, batched), func(b *testing.B) {
+					server := startBodyServer(b, make([]byte, size), useTLS, func(ctx context.Context, conn net.Conn) context.Context {
+						if batched {
+							return attachConnection(ctx, conn)
+						}
+						return ctx
+					})
+					for b.Loop() {
+						downloadBody(b, server, io.Discard)
+					}
+				})
+			}
+		}
+	}
+}

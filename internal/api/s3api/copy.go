@@ -1,0 +1,95 @@
+package s3api
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"skerry/internal/object"
+	"skerry/internal/object/access"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+type copyResult struct {
+	LastModified string
+	ETag         xmlETag
+	Checksum     *textElement
+	ChecksumType object.ChecksumType `xml:",omitempty"`
+}
+
+func (r *request) copyObject() error {
+	metadata, condition, destinationErr := r.parseDestination()
+	replaceMetadata, metadataErr := r.parseDirective("X-Amz-Metadata-Directive")
+	replaceTags, tagsErr := r.parseDirective("X-Amz-Tagging-Directive")
+	algorithm, algorithmErr := parseAlgorithm(r.header.Get(checksumAlgorithmHeader))
+	if err := cmp.Or(destinationErr, metadataErr, tagsErr, algorithmErr); err != nil {
+		return err
+	}
+	source, err := r.admitCopy()
+	if err != nil {
+		return err
+	}
+	info, err := r.objects.CopyObject(r.ctx, object.CopyRequest{
+		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm,
+		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags,
+	})
+	if err != nil {
+		return err
+	}
+	return writeXML(r, "CopyObjectResult", copyResult{formatXMLTime(info.ModTime), newXMLETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type()})
+}
+
+func (r *request) copyPart() error {
+	partNumber, err := r.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	rangeText := r.header.Get(copySourceHeader + "-Range")
+	sourceRange := parseRange(rangeText)
+	if rangeText != "" && (sourceRange == nil || sourceRange.First < 0 || sourceRange.Last < 0) {
+		return fmt.Errorf("%w: x-amz-copy-source-range %q is not bytes=FIRST-LAST", object.ErrInvalidArgument, rangeText)
+	}
+	source, err := r.admitCopy()
+	if err != nil {
+		return err
+	}
+	part, err := r.objects.CopyPart(r.ctx, r.getUploadRef(), partNumber, source, sourceRange)
+	if err != nil {
+		return err
+	}
+	return writeXML(r, "CopyPartResult", copyResult{formatXMLTime(part.ModTime), newXMLETag(part.ETag), newChecksumElement(part.Checksum), ""})
+}
+
+// admitCopy parses and authorizes the source, and moves the request to the upload gate.
+func (r *request) admitCopy() (object.CopySource, error) {
+	source, err := parseCopySource(r.header.Get(copySourceHeader))
+	if err != nil {
+		return source, err
+	}
+	source.Condition = parseReadCondition(r.header, copySourceHeader+"-")
+	if err := r.authorize(access.ReadOnly, source.Bucket); err != nil {
+		return source, err
+	}
+	return source, r.enterGate(r.uploads, transferReservationBytes)
+}
+
+// parseCopySource decodes "+" as a space, as S3 does and s5cmd requires.
+func parseCopySource(text string) (source object.CopySource, err error) {
+	escapedPath, versionID, _ := strings.Cut(text, "?versionId=")
+	path, err := url.QueryUnescape(escapedPath)
+	source.Bucket, source.Key = splitPath(path, "")
+	if err != nil || source.Bucket == "" || source.Key == "" {
+		return source, fmt.Errorf("%w: x-amz-copy-source %q is not a URL-encoded BUCKET/KEY", object.ErrInvalidArgument, text)
+	}
+	return source, checkVersionID(versionID)
+}
+
+func (r *request) parseDirective(name string) (replace bool, err error) {
+	value := r.header.Get(name)
+	if value != "" && value != "COPY" && value != "REPLACE" {
+		return false, fmt.Errorf("%w: %s %q is neither COPY nor REPLACE", object.ErrInvalidArgument, name, value)
+	}
+	return value == "REPLACE", nil
+}

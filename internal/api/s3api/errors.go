@@ -1,0 +1,182 @@
+package s3api
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/extent"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+	"skerry/internal/object/access"
+	"skerry/internal/storage/disk"
+)
+
+// statusClientClosed is the conventional status for a request that its client abandoned.
+const statusClientClosed = 499
+
+// preconditionMessage is Amazon S3's text, by which s3fs recognizes that an open file was overwritten.
+const preconditionMessage = "At least one of the pre-conditions you specified did not hold"
+
+// apiError is an S3 error response.
+type apiError struct {
+	status        int
+	code, message string
+}
+
+func (e *apiError) Error() string { return e.message }
+
+func newError(status int, code, format string, arguments ...any) error {
+	return &apiError{status, code, fmt.Sprintf(format, arguments...)}
+}
+
+// newUnsupportedError takes the description of a feature.
+func newUnsupportedError(format string, arguments ...any) error {
+	return &apiError{http.StatusNotImplemented, "NotImplemented", fmt.Sprintf(format, arguments...) + " is not supported"}
+}
+
+// errorCodes is searched in order and never modified.
+var errorCodes = [...]struct {
+	cause  error
+	status int
+	code   string
+}{
+	{errSlowDown, http.StatusServiceUnavailable, "SlowDown"},
+	{object.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
+	{object.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
+	{object.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
+	{object.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{object.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
+	{object.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
+	{object.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{object.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
+	{object.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
+	{object.ErrEntityTooSmall, http.StatusBadRequest, "EntityTooSmall"},
+	{object.ErrIncompleteBody, http.StatusBadRequest, "IncompleteBody"},
+	{object.ErrInvalidArgument, http.StatusBadRequest, "InvalidArgument"},
+	{object.ErrInvalidBucketName, http.StatusBadRequest, "InvalidBucketName"},
+	{object.ErrInvalidPart, http.StatusBadRequest, "InvalidPart"},
+	{object.ErrInvalidPartOrder, http.StatusBadRequest, "InvalidPartOrder"},
+	{object.ErrInvalidRequest, http.StatusBadRequest, "InvalidRequest"},
+	{object.ErrInvalidTag, http.StatusBadRequest, "InvalidTag"},
+	{object.ErrKeyTooLong, http.StatusBadRequest, "KeyTooLongError"},
+	{object.ErrMetadataTooLarge, http.StatusBadRequest, "MetadataTooLarge"},
+	{object.ErrNoParts, http.StatusBadRequest, "MalformedXML"},
+	{errMalformedXML, http.StatusBadRequest, "MalformedXML"},
+
+	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
+	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},
+	{sigv4.ErrMissingDate, http.StatusForbidden, "AccessDenied"},
+	{sigv4.ErrExpired, http.StatusForbidden, "AccessDenied"},
+	{sigv4.ErrUnsignedHeader, http.StatusForbidden, "AccessDenied"},
+	{sigv4.ErrClockSkew, http.StatusForbidden, "RequestTimeTooSkewed"},
+	{sigv4.ErrSignatureMismatch, http.StatusForbidden, "SignatureDoesNotMatch"},
+	{sigv4.ErrUnsupportedScheme, http.StatusBadRequest, "InvalidRequest"},
+	{sigv4.ErrMalformedHeader, http.StatusBadRequest, "AuthorizationHeaderMalformed"},
+	{sigv4.ErrMalformedQuery, http.StatusBadRequest, "AuthorizationQueryParametersError"},
+	{sigv4.ErrInvalidHash, http.StatusBadRequest, "InvalidArgument"},
+	{sigv4.ErrHashMismatch, http.StatusBadRequest, "XAmzContentSHA256Mismatch"},
+	{sigv4.ErrMalformedChunk, http.StatusBadRequest, "IncompleteBody"},
+
+	{record.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
+	{disk.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
+	{object.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
+	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
+	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{extent.ErrNotDurable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{extent.ErrFenced, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{access.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{context.DeadlineExceeded, http.StatusServiceUnavailable, "ServiceUnavailable"},
+}
+
+// classifyError keeps the details of server errors, which name peers and disks, from the client.
+func classifyError(err error) apiError {
+	if known, found := errors.AsType[*apiError](err); found {
+		return *known
+	}
+	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
+		return apiError{http.StatusBadRequest, "MaxMessageLengthExceeded", fmt.Sprintf("the body exceeds %d bytes", tooLarge.Limit)}
+	}
+	for _, entry := range &errorCodes {
+		if !errors.Is(err, entry.cause) {
+			continue
+		}
+		if entry.status == http.StatusPreconditionFailed {
+			return apiError{entry.status, entry.code, preconditionMessage}
+		}
+		if entry.status >= http.StatusInternalServerError {
+			err = entry.cause
+		}
+		return apiError{entry.status, entry.code, err.Error()}
+	}
+	return apiError{http.StatusInternalServerError, "InternalError", "internal error; see the server log"}
+}
+
+// reportError classifies err, and logs at most one server error per second.
+func (r *request) reportError(err error) apiError {
+	failure := classifyError(err)
+	if failure.status < http.StatusInternalServerError || failure.status == http.StatusNotImplemented {
+		return failure
+	}
+	if r.http.Context().Err() != nil || errors.Is(err, errClientDisconnected) {
+		return apiError{statusClientClosed, "ClientDisconnected", "the client closed the connection"}
+	}
+	if second := time.Now().Unix(); r.lastErrorLogSecond.Swap(second) != second {
+		r.options.Logger.Warn("S3 request failed", "request_id", r.id, "operation", r.observation.Operation,
+			"bucket", r.bucket, "key", r.key, "status", failure.status, "error", err)
+	}
+	return failure
+}
+
+// findFailedCondition returns the header that caused a 412, or "" if the request has several conditions.
+func (r *request) findFailedCondition(status int) (condition string) {
+	if status != http.StatusPreconditionFailed {
+		return ""
+	}
+	for name := range r.http.Header {
+		if strings.HasPrefix(name, "If-") || strings.HasPrefix(name, "X-Amz-Copy-Source-If-") {
+			if condition != "" {
+				return ""
+			}
+			condition = name
+		}
+	}
+	return condition
+}
+
+// writeError avoids xml.Encoder, because refusing a request must stay cheap under overload.
+func (r *request) writeError(err error) {
+	failure := r.reportError(err)
+	if r.observation.Status != 0 {
+		// The body is shorter than Content-Length, so net/http closes the
+		// connection. A download that its client abandons is not a failure.
+		if failure.status != statusClientClosed {
+			r.observation.Status = failure.status
+		}
+		return
+	}
+	if failure.status != http.StatusRequestedRangeNotSatisfiable {
+		clear(r.writer.Header())
+	}
+	encoded := bytes.NewBuffer(make([]byte, 0, 384))
+	encoded.WriteString(xml.Header + "<Error>")
+	for _, field := range [...]struct{ name, text string }{
+		{"Code", failure.code}, {"Message", failure.message}, {"Condition", r.findFailedCondition(failure.status)},
+		{"BucketName", r.bucket}, {"Key", r.key}, {"RequestId", r.id},
+	} {
+		if field.text != "" {
+			encoded.WriteString("<" + field.name + ">")
+			xml.Escape(encoded, []byte(field.text))
+			encoded.WriteString("</" + field.name + ">")
+		}
+	}
+	encoded.WriteString("</Error>")
+	_ = r.writeEncodedXML(failure.status, encoded.Bytes()) // fails only if the client has disconnected
+}

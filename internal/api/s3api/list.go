@@ -1,0 +1,189 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"strings"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/object"
+)
+
+// continuationTokenVersion is the first character of a continuation token.
+const continuationTokenVersion = "1"
+
+type commonPrefix struct{ Prefix string }
+
+// listPage has the elements that all listings of a bucket share.
+type listPage struct {
+	Prefix         string
+	Delimiter      string `xml:",omitempty"`
+	EncodingType   string `xml:",omitempty"`
+	IsTruncated    bool
+	CommonPrefixes []commonPrefix
+}
+
+type objectPage struct {
+	Name    string
+	MaxKeys int
+	listPage
+}
+
+type objectEntry struct {
+	Key               string
+	VersionID         string `xml:"VersionId,omitempty"`
+	IsLatest          bool   `xml:",omitempty"`
+	LastModified      string
+	ETag              xmlETag
+	ChecksumAlgorithm string              `xml:",omitempty"`
+	ChecksumType      object.ChecksumType `xml:",omitempty"`
+	Size              int64
+	Owner             *owner
+	StorageClass      string
+}
+
+type listV1Result struct {
+	objectPage
+	Marker     string
+	NextMarker string `xml:",omitempty"`
+	Contents   []objectEntry
+}
+
+type listV2Result struct {
+	objectPage
+	KeyCount              int
+	StartAfter            string `xml:",omitempty"`
+	ContinuationToken     *string
+	NextContinuationToken string `xml:",omitempty"`
+	Contents              []objectEntry
+}
+
+type listVersionsResult struct {
+	objectPage
+	KeyMarker           string
+	VersionIDMarker     string        `xml:"VersionIdMarker"`
+	NextKeyMarker       string        `xml:",omitempty"`
+	NextVersionIDMarker string        `xml:"NextVersionIdMarker,omitempty"`
+	Versions            []objectEntry `xml:"Version"`
+}
+
+func (r *request) listObjectsV1() error {
+	marker := r.query.Get("marker")
+	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner()})
+	if err != nil {
+		return err
+	}
+	return writeXML(r, "ListBucketResult", listV1Result{page, page.encodeKey(marker), page.encodeKey(nextMarker), entries})
+}
+
+func (r *request) listObjectsV2() error {
+	if listType := r.query.Get("list-type"); listType != "2" {
+		return fmt.Errorf("%w: list-type=%q, expected 2", object.ErrInvalidArgument, listType)
+	}
+	token, startAfter := r.query.Get("continuation-token"), r.query.Get("start-after")
+	marker, err := decodeContinuationToken(token)
+	if err != nil {
+		return err
+	}
+	var template objectEntry
+	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
+		template.Owner = newOwner()
+	}
+	page, entries, nextMarker, err := r.readObjectPage(cmp.Or(marker, startAfter), template)
+	if err != nil {
+		return err
+	}
+	result := listV2Result{
+		objectPage:            page,
+		KeyCount:              len(entries) + len(page.CommonPrefixes),
+		StartAfter:            page.encodeKey(startAfter),
+		NextContinuationToken: encodeContinuationToken(nextMarker),
+		Contents:              entries,
+	}
+	if r.query.Has("continuation-token") {
+		result.ContinuationToken = &token
+	}
+	return writeXML(r, "ListBucketResult", result)
+}
+
+func (r *request) listObjectVersions() error {
+	marker, versionMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
+	if err := checkVersionID(versionMarker); err != nil {
+		return err
+	}
+	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner(), VersionID: nullVersionID, IsLatest: true})
+	if err != nil {
+		return err
+	}
+	result := listVersionsResult{objectPage: page, KeyMarker: page.encodeKey(marker), VersionIDMarker: versionMarker, Versions: entries}
+	if page.IsTruncated {
+		result.NextKeyMarker, result.NextVersionIDMarker = page.encodeKey(nextMarker), nullVersionID
+	}
+	return writeXML(r, "ListVersionsResult", result)
+}
+
+// readObjectPage lists the objects after marker. Each entry starts as a copy of template.
+func (r *request) readObjectPage(marker string, template objectEntry) (page objectPage, entries []objectEntry, nextMarker string, err error) {
+	page.Name = r.bucket
+	if page.listPage, page.MaxKeys, err = r.parseListArguments("max-keys"); err != nil {
+		return page, nil, "", err
+	}
+	listing, err := r.objects.ListObjects(r.ctx, object.ListRequest{
+		Bucket: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), After: marker, Limit: page.MaxKeys,
+	})
+	if err != nil {
+		return page, nil, "", err
+	}
+	page.setResult(listing.Prefixes, listing.Truncated)
+	entries = make([]objectEntry, len(listing.Objects))
+	for i, summary := range listing.Objects {
+		entry := template
+		entry.Key, entry.Size, entry.StorageClass = page.encodeKey(summary.Key), summary.Size, standardStorageClass
+		entry.LastModified, entry.ETag = formatXMLTime(summary.ModTime), newXMLETag(summary.ETag)
+		entry.ChecksumAlgorithm, entry.ChecksumType = summary.Checksum.Algorithm.String(), summary.Checksum.Type()
+		entries[i] = entry
+	}
+	return page, entries, listing.NextMarker, nil
+}
+
+func (r *request) parseListArguments(limitName string) (page listPage, limit int, err error) {
+	page.EncodingType = r.query.Get("encoding-type")
+	if page.EncodingType != "" && page.EncodingType != "url" {
+		return page, 0, fmt.Errorf("%w: encoding-type=%q, expected url", object.ErrInvalidArgument, page.EncodingType)
+	}
+	page.Prefix, page.Delimiter = page.encodeKey(r.query.Get("prefix")), page.encodeKey(r.query.Get("delimiter"))
+	limit, err = parsePageSize(limitName, r.query.Get(limitName))
+	return page, limit, err
+}
+
+func (p *listPage) setResult(prefixes []string, truncated bool) {
+	p.IsTruncated = truncated
+	for _, prefix := range prefixes {
+		p.CommonPrefixes = append(p.CommonPrefixes, commonPrefix{p.encodeKey(prefix)})
+	}
+}
+
+// encodeKey applies the requested encoding-type.
+func (p *listPage) encodeKey(key string) string {
+	if p.EncodingType == "" {
+		return key
+	}
+	return string(sigv4.AppendEscaped(make([]byte, 0, 256), key, true))
+}
+
+func encodeContinuationToken(marker string) string {
+	if marker == "" {
+		return ""
+	}
+	return continuationTokenVersion + base64.RawURLEncoding.EncodeToString([]byte(marker))
+}
+
+func decodeContinuationToken(token string) (marker string, err error) {
+	encoded, hasVersion := strings.CutPrefix(token, continuationTokenVersion)
+	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
+	if token != "" && (!hasVersion || err != nil) {
+		return "", fmt.Errorf("%w: continuation-token %q is not from a previous listing", object.ErrInvalidArgument, token)
+	}
+	return string(decoded), nil
+}

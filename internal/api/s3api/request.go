@@ -1,0 +1,148 @@
+package s3api
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/object"
+	"skerry/internal/object/access"
+)
+
+// request is the state of one S3 request and its response.
+type request struct {
+	*Handler
+	ctx         context.Context
+	http        *http.Request
+	header      http.Header
+	query       url.Values
+	bucket, key string
+	id          string
+	started     time.Time
+
+	authorization sigv4.Authorization
+	accessKey     *access.Key
+	permit        permit
+	body          bodyReader
+
+	writer       http.ResponseWriter
+	connection   *connection // nil unless a Server accepted the request
+	headerValues []string    // backs the response header's value slices
+	bodyStatus   int         // sent with the first body bytes
+	observation  Observation // Status is 0 until the response header is sent
+}
+
+func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *request {
+	// net/http omits 100 Continue for an empty body. botocore then misparses the
+	// next response on the connection.
+	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
+		w.WriteHeader(http.StatusContinue)
+	}
+	conn := findConnection(httpRequest.Context())
+	return &request{
+		Handler:      h,
+		ctx:          httpRequest.Context(),
+		http:         httpRequest,
+		header:       httpRequest.Header,
+		id:           strconv.FormatUint(rand.Uint64()|1<<63, 16),
+		started:      time.Now(),
+		body:         bodyReader{source: httpRequest.Body, connection: conn},
+		writer:       w,
+		connection:   conn,
+		headerValues: make([]string, 0, 8),
+		observation:  Observation{Operation: "Unknown"},
+	}
+}
+
+func (r *request) serve(hostBucket string) error {
+	if r.http.Method == http.MethodOptions {
+		return newError(http.StatusBadRequest, "BadRequest", "CORS is not supported")
+	}
+	r.bucket, r.key = splitPath(r.http.URL.Path, hostBucket)
+	if r.http.URL.RawQuery != "" {
+		r.query = r.http.URL.Query() // authenticate rejects a malformed query
+	}
+	// The operation is found first so that refused requests are counted under its name.
+	op, routeErr := r.findOperation()
+	if routeErr == nil {
+		r.observation.Operation = op.name
+	}
+	if err := r.authenticate(hostBucket); err != nil {
+		return err
+	}
+	if routeErr != nil {
+		return routeErr
+	}
+	if r.bucket != "" {
+		if err := r.authorize(op.role, r.bucket); err != nil {
+			return err
+		}
+	}
+	if err := checkHeaders(r.header); err != nil {
+		return err
+	}
+	if op.role != access.ReadOnly && r.connection != nil {
+		r.ctx = &disconnectContext{r.ctx, r.connection}
+	}
+	if err := r.admit(); err != nil {
+		return err
+	}
+	return op.serve(r)
+}
+
+func (r *request) authenticate(hostBucket string) (err error) {
+	r.authorization, err = r.verifier.Verify(r.http, hostBucket, func(id string) (string, error) {
+		key, err := r.options.Keys.LookupKey(r.ctx, id)
+		if err != nil {
+			return "", err
+		}
+		r.accessKey = key
+		return string(key.Secret), nil
+	})
+	return err
+}
+
+func (r *request) authorize(role access.Role, bucket string) error {
+	if r.accessKey.Allows(role, bucket) {
+		return nil
+	}
+	return newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s access to bucket %q", r.accessKey.ID, role, bucket)
+}
+
+func (r *request) releaseResources() {
+	r.permit.release()
+	r.body.releaseBuffer()
+}
+
+// parseCount parses the non-negative integer parameter name. Empty text gives defaultValue.
+func parseCount(name, text string, defaultValue int) (int, error) {
+	if text == "" {
+		return defaultValue, nil
+	}
+	count, err := strconv.ParseUint(text, 10, strconv.IntSize-1)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %s=%q is not a non-negative integer", object.ErrInvalidArgument, name, text)
+	}
+	return int(count), nil
+}
+
+// parsePageSize parses the parameter name and limits it to one page.
+func parsePageSize(name, text string) (int, error) {
+	count, err := parseCount(name, text, object.MaxPageEntries)
+	return min(count, object.MaxPageEntries), err
+}
+
+func (r *request) parsePartNumber() (int, error) {
+	text := r.query.Get("partNumber")
+	number, err := strconv.Atoi(text)
+	if err != nil || number < 1 || number > object.MaxPartCount {
+		return 0, fmt.Errorf("%w: partNumber=%q is not an integer from 1 to %d", object.ErrInvalidArgument, text, object.MaxPartCount)
+	}
+	return number, nil
+}

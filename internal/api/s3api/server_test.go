@@ -1,0 +1,125 @@
+package s3api_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/api/s3api"
+	"skerry/test/cluster"
+)
+
+const (
+	waitTimeout  = 20 * time.Second
+	pollInterval = 10 * time.Millisecond
+)
+
+func TestCertificateReload(t *testing.T) {
+	t.Parallel()
+	options := s3api.ServerOptions{
+		Handler:         http.NotFoundHandler(),
+		CertificateFile: filepath.Join(t.TempDir(), "certificate.pem"),
+		KeyFile:         filepath.Join(t.TempDir(), "key.pem"),
+	}
+	_, err := s3api.NewServer(options)
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	first := cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
+	address := startServer(t, options)
+	isTrustedBy := func(roots *x509.CertPool) bool {
+		conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots})
+		return err == nil && conn.Close() == nil
+	}
+	require.NoError(t, os.WriteFile(options.KeyFile, []byte("incomplete"), 0o600))
+	time.Sleep(1100 * time.Millisecond)
+	assert.True(t, isTrustedBy(first), "an invalid key file replaced the certificate")
+
+	second := cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
+	assert.Eventually(t, func() bool { return isTrustedBy(second) }, waitTimeout, pollInterval)
+}
+
+func TestConnectionAndHeaderLimits(t *testing.T) {
+	address := startServer(t, s3api.ServerOptions{Handler: http.NotFoundHandler(), MaxConnections: 1})
+	first, second := dialServer(t, address), dialServer(t, address)
+	_, err := io.WriteString(second, "GET / HTTP/1.1\r\nHost: "+strings.Repeat("a", 40<<10)+"\r\n\r\n")
+	require.NoError(t, err)
+	require.NoError(t, second.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	_, err = second.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, first.Close())
+	require.NoError(t, second.SetReadDeadline(time.Now().Add(waitTimeout)))
+	statusLine, err := bufio.NewReader(second).ReadString('\n')
+	require.NoError(t, err)
+	assert.Contains(t, statusLine, " 431 ")
+}
+
+func TestStalledClientsDoNotBlockSmallRequests(t *testing.T) {
+	f := newFixture(t, s3api.Options{MaxRequests: 1})
+	large := generateData(32 << 20)
+	f.putObject("large", large)
+	stalled := []net.Conn{
+		f.sendPartially(f.buildRequest("GET /bucket/large", ""), 0),
+		f.sendPartially(f.buildRequest("GET /bucket/large", "", "Range: bytes=1-"), 0),
+		f.sendPartially(f.buildRequest("PUT /bucket/incomplete", large[:1000]), 1),
+		f.sendPartially(f.buildRequest("PUT /bucket/incomplete", large[:1<<20]), 1),
+	}
+	waitForStats := func(expected s3api.Stats) {
+		require.Eventually(t, func() bool { return f.handler.Stats() == expected }, waitTimeout, pollInterval)
+	}
+	waitForStats(s3api.Stats{BufferedBytes: 3 << 20})
+
+	f.putObject("large", "overwritten")
+	f.sendRequest("GET /bucket/large", "").expectBody("overwritten")
+	f.readResponse(http.ReadResponse(bufio.NewReader(stalled[0]), nil)).expectBody(large)
+
+	for _, conn := range stalled {
+		require.NoError(t, conn.Close())
+	}
+	waitForStats(s3api.Stats{})
+	f.sendRequest("HEAD /bucket/incomplete", "").expectStatus("404")
+}
+
+func TestObservations(t *testing.T) {
+	observations := make(chan s3api.Observation, 8)
+	f := newFixture(t, s3api.Options{Observe: func(o s3api.Observation) { observations <- o }})
+	expectObservation := func(expected s3api.Observation) {
+		actual := <-observations
+		assert.LessOrEqual(t, actual.FirstByte, actual.Duration)
+		actual.FirstByte, actual.Duration = 0, 0
+		assert.Equal(t, expected, actual)
+	}
+	expectObservation(s3api.Observation{Operation: "CreateBucket", Status: 200})
+	f.putObject("key", generateData(1<<20))
+	expectObservation(s3api.Observation{Operation: "PutObject", Status: 200, Bulk: true, BytesReceived: 1 << 20})
+	f.sendRequest("GET /bucket/key", "", "Range: bytes=0-9")
+	expectObservation(s3api.Observation{Operation: "GetObject", Status: 206, BytesSent: 10})
+}
+
+func TestAbandonedRangeStopsReading(t *testing.T) {
+	finished := make(chan s3api.Observation, 1)
+	f := newFixture(t, s3api.Options{Observe: func(o s3api.Observation) {
+		if o.Operation == "GetObject" {
+			finished <- o
+		}
+	}})
+	const size = 48 << 20
+	f.putObject("large", generateData(size))
+	conn := f.sendPartially(f.buildRequest("GET /bucket/large", "", "Range: bytes=1-"), 0)
+	_, err := io.ReadFull(conn, make([]byte, 1000))
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	assert.Equal(t, http.StatusPartialContent, (<-finished).Status)
+	assert.Less(t, int(f.cluster.Nodes[0].Extents.Stats().ReadBytes), size/2)
+}

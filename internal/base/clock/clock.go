@@ -1,0 +1,18 @@
+// Package clock provides cancelable waits.
+package clock
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"skerry/internal/base/clock"
+)
+
+const (
+	// An endpoint that sent no response for probeInterval is probed, so a
+	// paused server is ejected within 2*probeInterval + probeTimeout, and a busy
+	// one gets no probes.
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = 250 * time.Millisecond
+	// Other S3 servers answer probePath with a 4xx status, which passes too.
+	probePath = "/-/health/ready"
+)
+
+// balancer spreads requests over the endpoints that pass their health check.
+type balancer struct {
+	endpoints []*endpoint
+	cancel    context.CancelFunc
+	monitors  sync.WaitGroup
+}
+
+func newBalancer(options *Options) (*balancer, error) {
+	b := &balancer{}
+	maxIdleCount := max(1, options.MaxInFlight/len(options.Endpoints))
+	for _, rawURL := range options.Endpoints {
+		e, err := newEndpoint(rawURL, options.TLS, maxIdleCount)
+		if err != nil {
+			return nil, err
+		}
+		b.endpoints = append(b.endpoints, e)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	b.cancel = cancel
+	if len(b.endpoints) > 1 {
+		for _, e := range b.endpoints {
+			b.monitors.Go(func() { monitorEndpoint(ctx, e) })
+		}
+	}
+	return b, nil
+}
+
+func (b *balancer) close() {
+	b.cancel()
+	b.monitors.Wait()
+	for _, e := range b.endpoints {
+		e.closeIdleConnections()
+	}
+}
+
+// selectEndpoint returns a random endpoint. It is neither ejected nor previous
+// unless there is no such endpoint.
+func (b *balancer) selectEndpoint(random *rand.Rand, previous *endpoint) *endpoint {
+	selected := b.endpoints[random.IntN(len(b.endpoints))]
+	if selected != previous && !selected.isEjected() {
+		return selected
+	}
+	candidateCount := 0
+	for _, e := range b.endpoints { // reservoir sampling
+		if e != previous && !e.isEjected() {
+			if candidateCount++; random.IntN(candidateCount) == 0 {
+				selected = e
+			}
+		}
+	}
+	return selected
+}
+
+// isMostlyAvailable distinguishes the failure of some servers from an outage or
+// overload of the whole cluster.
+func (b *balancer) isMostlyAvailable() bool {
+	ejectedCount := 0
+	for _, e := range b.endpoints {
+		if e.isEjected() {
+			ejectedCount++
+		}
+	}
+	return 2*ejectedCount <= len(b.endpoints)
+}
+
+func monitorEndpoint(ctx context.Context, e *endpoint) {
+	transport := &http.Transport{TLSClientConfig: e.tls, MaxConnsPerHost: 1, TLSHandshakeTimeout: probeTimeout}
+	defer transport.CloseIdleConnections()
+	for {
+		responseCount := e.responseCount.Load()
+		if !clock.Sleep(ctx, probeInterval) {
+			return
+		}
+		if e.responseCount.Load() != responseCount && !e.isEjected() {
+			continue
+		}
+		if probeEndpoint(ctx, transport, e) {
+			e.ejectionTime.Store(nil)
+		} else if e.responseCount.Load() == responseCount && !e.isEjected() {
+			e.ejectionTime.Store(new(time.Now()))
+		}
+	}
+}
+
+func probeEndpoint(ctx context.Context, transport *http.Transport, e *endpoint) (isReady bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, e.url+probePath, nil)
+	if err != nil {
+		return false
+	}
+	response, err := transport.RoundTrip(probe)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return drainBody(response) && response.StatusCode < http.StatusInternalServerError
+}

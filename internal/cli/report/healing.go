@@ -1,0 +1,116 @@
+package report
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/heal"
+)
+
+const progressBarWidth = 20
+
+func describeHealing(status *admin.ClusterStatus) string {
+	healing := status.Healing
+	if healing.DiskCount == 0 && status.State == admin.Healing {
+		return "confirming that no disk lacks a write"
+	} else if healing.DiskCount == 0 {
+		return "idle"
+	}
+	text := fmt.Sprintf("%s, %s and %s left, ETA %s", formatQuantity(healing.DiskCount, "disk"),
+		formatQuantity(healing.RemainingObjects, "object"), formatBytes(healing.RemainingBytes), formatSeconds(healing.ETA))
+	if healing.UnrepairableCount > 0 {
+		text += fmt.Sprintf(", %s unrepairable", formatCount(healing.UnrepairableCount))
+	}
+	return text
+}
+
+func describePhase(disk *admin.DiskStatus) string {
+	if disk.Heal.Phase == heal.PhaseIdle {
+		return "behind its peers"
+	}
+	return string(disk.Heal.Phase)
+}
+
+// formatProgressBar stays below 100%, because it shows only unfinished work.
+func formatProgressBar(fraction float64) string {
+	fraction = min(fraction, 0.99)
+	filled := int(fraction * progressBarWidth)
+	return "[" + strings.Repeat("#", filled) + strings.Repeat(".", progressBarWidth-filled) + "] " + formatPercent(fraction)
+}
+
+// FormatHealing shows each healing disk, the sweep and the unrepairable objects.
+func FormatHealing(status *admin.ClusterStatus) string {
+	var d document
+	d.addSummary(status)
+	if status.ReportedBy != "" {
+		d.addThrottle(status)
+		d.addSweep(status)
+	}
+	if status.Healing.DiskCount > 0 {
+		d.addHealingDisks(status)
+	}
+	if status.Healing.UnrepairableCount > 0 {
+		d.startSection("UNREPAIRABLE (RETRIED)", "SERVER", "DISK", "REASON")
+		for disk := range status.AllDisks() {
+			for _, object := range disk.Heal.Unrepairable {
+				d.addRow(object.Bucket+"/"+object.Key, disk.Server, disk.Path, object.Reason)
+			}
+		}
+	}
+	return d.String()
+}
+
+func (d *document) addHealingDisks(status *admin.ClusterStatus) {
+	d.startSection("SERVER", "DISK", "SET", "PHASE", "PROGRESS", "OBJECTS LEFT", "RATE", "ETA")
+	for disk := range status.AllDisks() {
+		if disk.State == admin.DiskHealing && disk.Heal.Phase == heal.PhaseIdle {
+			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk), "-", "-", "-", "-")
+		} else if disk.State == admin.DiskHealing {
+			rate := fmt.Sprintf("%s/s, %s/s", formatCount(disk.Heal.ObjectsPerSecond), formatBytes(disk.Heal.BytesPerSecond))
+			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk),
+				formatProgressBar(disk.ComputeProgress()), formatCount(disk.Heal.RemainingObjects), rate,
+				formatSeconds(disk.EstimateRemainingTime()))
+		}
+	}
+}
+
+// addThrottle shows the server that is throttled most.
+func (d *document) addThrottle(status *admin.ClusterStatus) {
+	var slowest admin.ServerStatus
+	for _, server := range status.Servers {
+		if server.State != admin.ServerUnreachable && (slowest.Name == "" || server.Throttle.DutyCycle < slowest.Throttle.DutyCycle) {
+			slowest = server
+		}
+	}
+	d.addRow("Throttle:", fmt.Sprintf("may work %s of the time (limits %s to %s)", formatPercent(slowest.Throttle.DutyCycle),
+		formatPercent(slowest.Throttle.MinDutyCycle), formatPercent(slowest.Throttle.MaxDutyCycle)))
+}
+
+func (d *document) addSweep(status *admin.ClusterStatus) {
+	var total heal.SweepStatus
+	for disk := range status.AllDisks() {
+		total.VerifiedBytes += disk.Heal.Sweep.VerifiedBytes
+		total.DamagedShards += disk.Heal.Sweep.DamagedShards
+	}
+	d.addRow("Sweep:", fmt.Sprintf("%s verified, %s found, %s pending", formatBytes(total.VerifiedBytes),
+		formatQuantity(total.DamagedShards, "damaged shard"), formatQuantity(status.Healing.PendingSweeps, "request")))
+}
+
+// FormatThrottle confirms new healing limits.
+func FormatThrottle(throttle admin.ThrottleReport) string {
+	var d document
+	d.addLine("Healing may now work %s to %s of the time. A server that restarts returns to its configured limits.",
+		formatPercent(throttle.MinDutyCycle), formatPercent(throttle.MaxDutyCycle))
+	d.addFailures(throttle.Failures)
+	return d.String()
+}
+
+// FormatSweep confirms the start of a sweep.
+func FormatSweep(sweep admin.SweepReport) string {
+	var d document
+	d.addLine("Started a sweep on %s. Watch it with `skerry heal --watch`.", formatQuantity(sweep.DiskCount, "disk"))
+	d.addFailures(sweep.Failures)
+	return d.String()
+}

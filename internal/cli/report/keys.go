@@ -1,0 +1,41 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/object/access"
+)
+
+func describeBuckets(key admin.Key) string { return cmp.Or(strings.Join(key.Buckets, ","), "*") }
+
+// FormatCreatedKey shows a new key with its secret.
+func FormatCreatedKey(key admin.Key) string {
+	var d document
+	d.addRow("Access key:", key.AccessKey)
+	d.addRow("Secret key:", key.SecretKey)
+	d.addRow("Role:", key.Role)
+	d.addRow("Buckets:", describeBuckets(key))
+	d.startSection("Store the secret key now; it cannot be shown again.")
+	return d.String()
+}
+
+// FormatKeys shows one row per access key.
+func FormatKeys(keys []admin.Key) string {
+	var d document
+	d.addRow("ACCESS KEY", "ROLE", "BUCKETS", "CREATED", "DESCRIPTION")
+	for _, key := range keys {
+		if key.Root {
+			key.Description = "root key, from the configuration"
+		}
+		d.addRow(key.AccessKey, key.Role, describeBuckets(key), formatTime(key.Created), cmp.Or(key.Description, "-"))
+	}
+	return d.String()
+}
+
+// FormatRevokedKey confirms a revocation.
+func FormatRevokedKey(id admin.KeyID) string {
+	return fmt.Sprintf("Revoked %s. All servers reject it within %v.\n", id.AccessKey, access.MaxRevocationDelay)
+}

@@ -1,0 +1,199 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/localdisk"
+)
+
+// DescribeTopology summarizes a cluster's size and redundancy in one clause.
+func DescribeTopology(layout *topology.Topology) string {
+	return fmt.Sprintf("%d servers x %s, %s of %d disks with parity %d", layout.ServerCount,
+		formatQuantity(layout.DisksPerServer, "disk"), formatQuantity(len(layout.Sets), "set"),
+		layout.Geometry.DiskCount, layout.Geometry.ParityCount)
+}
+
+// FormatStatus shows the summary, the sets, the servers and the disks that need attention.
+func FormatStatus(status *admin.ClusterStatus) string {
+	var d document
+	d.addSummary(status)
+	d.addSets(status)
+	d.addServers(status)
+	d.addImpairedDisks(status)
+	return d.String()
+}
+
+func (d *document) addSummary(status *admin.ClusterStatus) {
+	if status.ReportedBy == "" {
+		d.addRow("State:", fmt.Sprintf("%s (no server answered)", status.State))
+		return
+	}
+	d.addRow("State:", string(status.State))
+	d.addRow("Redundancy:", fmt.Sprintf("%s (parity %d of %d)", describeRedundancy(status), status.ParityCount, status.SetSize))
+	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s",
+		formatBytes(status.UsedBytes), formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes)))
+	d.addRow("Healing:", describeHealing(status))
+}
+
+func describeRedundancy(status *admin.ClusterStatus) string {
+	tolerance, unavailableCount := status.ParityCount, 0
+	for _, set := range status.Sets {
+		tolerance = min(tolerance, set.FailureTolerance)
+		if set.State == admin.Unavailable {
+			unavailableCount++
+		}
+	}
+	if unavailableCount > 0 {
+		return fmt.Sprintf("%s below the write quorum of %d disks", formatQuantity(unavailableCount, "set"), status.WriteQuorum)
+	}
+	return "the weakest set can take " + formatQuantity(tolerance, "more failure")
+}
+
+// addSets merges sets in the same condition into one row.
+func (d *document) addSets(status *admin.ClusterStatus) {
+	var conditions []admin.SetStatus
+	indexes := map[admin.SetStatus][]int{}
+	for _, set := range status.Sets {
+		condition := set
+		condition.Index = 0
+		if indexes[condition] == nil {
+			conditions = append(conditions, condition)
+		}
+		indexes[condition] = append(indexes[condition], set.Index)
+	}
+	d.startSection("SETS", "STATE", "VOTING", "COMPLETE", "CAN LOSE")
+	for _, set := range conditions {
+		d.addRow(formatIndexes(indexes[set]), string(set.State), formatRatio(set.VotingCount, status.SetSize),
+			formatRatio(set.CompleteCount, status.SetSize), strconv.Itoa(set.FailureTolerance))
+	}
+}
+
+func formatRatio(count, total int) string { return fmt.Sprintf("%d/%d", count, total) }
+
+func (d *document) addServers(status *admin.ClusterStatus) {
+	d.startSection("SERVER", "PEER ADDRESS", "STATE", "DISKS IN SERVICE", "USED", "UPTIME", "VERSION OR CAUSE")
+	for _, server := range status.Servers {
+		inServiceCount, healingCount, usedBytes := 0, 0, uint64(0)
+		for _, disk := range server.Disks {
+			usedBytes += disk.UsedBytes
+			if disk.State.IsInService() {
+				inServiceCount++
+			}
+			if disk.State == admin.DiskHealing {
+				healingCount++
+			}
+		}
+		disks := formatRatio(inServiceCount, len(server.Disks))
+		if healingCount > 0 {
+			disks += fmt.Sprintf(", %d healing", healingCount)
+		}
+		used, uptime := "-", "-"
+		if server.State != admin.ServerUnreachable {
+			used, uptime = formatBytes(usedBytes), formatSeconds(status.Time.Sub(server.Started))
+		}
+		d.addRow(server.Name, server.Address, string(server.State), disks, used, uptime, cmp.Or(server.Cause, server.Version))
+	}
+}
+
+func (d *document) addImpairedDisks(status *admin.ClusterStatus) {
+	hasHeader := false
+	for disk := range status.AllDisks() {
+		problem := describeProblem(disk)
+		if problem == "" {
+			continue
+		}
+		if !hasHeader {
+			d.startSection("SERVER", "DISK", "SET", "STATE", "DETAIL")
+			hasHeader = true
+		}
+		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), string(disk.State), problem)
+	}
+}
+
+// describeProblem returns "" for a disk that needs no row of its own.
+func describeProblem(disk *admin.DiskStatus) string {
+	switch {
+	case disk.State == admin.DiskUnreachable:
+		return ""
+	case disk.State == admin.DiskState(localdisk.Unformatted):
+		return "no identity file: mount the disk, or adopt an empty one with `skerry disk replace`"
+	case !disk.State.IsInService():
+		return cmp.Or(disk.Cause, "reading the log and index")
+	case disk.CapacityBytes > 0 && disk.FreeBytes == 0:
+		return "full: only deletions are accepted"
+	case disk.State == admin.DiskHealing:
+		return describePhase(disk)
+	case disk.Slow:
+		return fmt.Sprintf("slow: read %s, fsync %s", formatDuration(disk.ReadLatency), formatDuration(disk.FsyncLatency))
+	case disk.FailureCount > 0 || disk.CorruptCount > 0:
+		return fmt.Sprintf("has had %s and %s",
+			formatQuantity(disk.FailureCount, "failure"), formatQuantity(disk.CorruptCount, "checksum error"))
+	default:
+		return ""
+	}
+}
+
+// FormatDisks shows the summary and every disk's counters.
+func FormatDisks(status *admin.ClusterStatus) string {
+	var d document
+	d.addSummary(status)
+	d.startSection("SERVER", "DISK", "SET", "STATE", "USED", "FREE", "RECORDS",
+		"READS", "WRITES", "FSYNCS", "READ TIME", "FSYNC TIME", "CORRUPT")
+	for disk := range status.AllDisks() {
+		state := string(disk.State)
+		if disk.Slow {
+			state += ", slow"
+		}
+		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), state, formatBytes(disk.UsedBytes),
+			formatBytes(disk.FreeBytes), formatCount(disk.RecordCount), formatCount(disk.Reads), formatCount(disk.Writes),
+			formatCount(disk.Fsyncs), formatDuration(disk.ReadLatency), formatDuration(disk.FsyncLatency),
+			formatCount(disk.CorruptCount))
+	}
+	return d.String()
+}
+
+// FormatStopVerdict names the sets that forbid a stop.
+func FormatStopVerdict(verdict admin.StopVerdict) string {
+	var d document
+	servers := strings.Join(verdict.Servers, ", ")
+	if verdict.Safe {
+		d.addLine("It is safe to stop %s. The affected sets could then take %s.",
+			servers, formatQuantity(verdict.FailureTolerance, "more failure"))
+		return d.String()
+	}
+	d.addLine("Do not stop %s: %s would have fewer than %d complete disks.",
+		servers, formatQuantity(len(verdict.BlockingSets), "set"), verdict.WriteQuorum)
+	d.startSection("SET", "DISKS LEFT", "ALREADY IMPAIRED")
+	for _, set := range verdict.BlockingSets {
+		var impaired []string
+		for _, disk := range set.ImpairedDisks {
+			state := string(disk.State)
+			if disk.State == admin.DiskOnline {
+				state = string(admin.ServerDraining)
+			}
+			impaired = append(impaired, fmt.Sprintf("%s (%s)", disk.Server, state))
+		}
+		d.addRow(strconv.Itoa(set.Index), strconv.Itoa(set.RemainingCount), cmp.Or(strings.Join(impaired, ", "), "-"))
+	}
+	return d.String()
+}
+
+// FormatReplacement confirms the adoption of a disk.
+func FormatReplacement(disk admin.DiskStatus) string {
+	return fmt.Sprintf("%s adopted %s into set %d and is rebuilding it.\nWatch the progress with `skerry heal --watch`.\n",
+		disk.Server, disk.Path, disk.Set)
+}
+
+// FormatLostDisk confirms that a disk was declared lost.
+func FormatLostDisk(lost admin.LostDiskReport) string {
+	var d document
+	d.addLine("%s of set %d recorded that position %d is lost. Replace it to restore redundancy.",
+		formatQuantity(lost.RecordedCount, "disk"), lost.Set, lost.Position)
+	d.addFailures(lost.Failures)
+	return d.String()
+}

@@ -1,0 +1,180 @@
+package quorum
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+)
+
+// Set is one server's connection to the disks of an erasure set.
+type Set struct {
+	topology.Geometry
+	Index     int
+	Servers   []int // by position
+	Position  int   // of this server's disk, or -1
+	View      *View
+	Transport *transport.Transport
+
+	// preference lists the positions in the order in which they are asked: this
+	// server, then its successors. The order is the same for all sets on the same
+	// servers, so that requests share system calls, and differs between servers,
+	// so that disks share the load.
+	preference []int
+
+	fastPositions  atomic.Uint32 // a Mask
+	selectionCount atomic.Uint32
+}
+
+// NewSets returns a Set for every erasure set of layout.
+func NewSets(t *transport.Transport, layout *topology.Topology) []*Set {
+	sets := make([]*Set, len(layout.Sets))
+	for index := range layout.Sets {
+		s := &Set{Geometry: layout.Geometry, Index: index, View: NewView(), Transport: t}
+		var order []int
+		for position, ref := range layout.Sets[index].Disks {
+			s.Servers, order = append(s.Servers, ref.Server), append(order, position)
+		}
+		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(s.Servers[a], s.Servers[b]) })
+		s.Position = slices.Index(s.Servers, t.Self())
+		first := t.Self() % len(order)
+		if s.Position >= 0 {
+			first = slices.Index(order, s.Position)
+		}
+		s.preference = slices.Concat(order[first:], order[:first])
+		sets[index] = s
+	}
+	return sets
+}
+
+// AllPositions returns the mask of every disk.
+func (s *Set) AllPositions() Mask { return Mask(1<<len(s.Servers) - 1) }
+
+// FindPositions returns the disk of server, or an empty mask.
+func (s *Set) FindPositions(server int) Mask {
+	if position := slices.Index(s.Servers, server); position >= 0 {
+		return MaskOf(position)
+	}
+	return 0
+}
+
+// ResponsivePositions returns the disks whose servers answer promptly.
+func (s *Set) ResponsivePositions() (responsive Mask) {
+	for position, server := range s.Servers {
+		if position == s.Position || s.Transport.IsResponsive(server) {
+			responsive |= MaskOf(position)
+		}
+	}
+	return responsive
+}
+
+// findFastPositions returns the disks whose round trip is not clearly above the
+// median. Ranking them exactly would spread validations to disks without the key in memory.
+func (s *Set) findFastPositions() (fast Mask) {
+	const selectionsPerUpdate, margin = 16, 2 * time.Millisecond
+	if s.selectionCount.Add(1)%selectionsPerUpdate != 1 {
+		return Mask(s.fastPositions.Load())
+	}
+	var roundTrips [MaxDiskCount]time.Duration
+	for position, server := range s.Servers {
+		roundTrips[position] = s.Transport.RoundTrip(server)
+	}
+	sorted := roundTrips
+	slices.Sort(sorted[:len(s.Servers)])
+	for position := range s.Servers {
+		if roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
+			fast |= MaskOf(position)
+		}
+	}
+	s.fastPositions.Store(uint32(fast))
+	return fast
+}
+
+// selectPositions returns up to count preferred positions outside excluded: fast ones, then responsive ones, then any.
+func (s *Set) selectPositions(count int, excluded Mask) (selected Mask) {
+	if count == 0 {
+		return 0
+	}
+	if count >= len(s.Servers) {
+		return s.AllPositions() &^ excluded
+	}
+	responsive := s.ResponsivePositions()
+	for _, tier := range [...]Mask{responsive & s.findFastPositions(), responsive, s.AllPositions()} {
+		for _, position := range s.preference {
+			if selected |= tier &^ excluded & MaskOf(position); selected.Count() == count {
+				return selected
+			}
+		}
+	}
+	return selected
+}
+
+// AppendPrefix starts a request to a disk of the set.
+func (s *Set) AppendPrefix(b []byte) []byte {
+	return wire.AppendUint64(wire.AppendInt(b, s.Index), s.View.knowledge.Load().digest)
+}
+
+// ReadPrefix decodes what AppendPrefix wrote.
+func ReadPrefix(d *wire.Decoder, sets []*Set) (set *Set, requesterDigest uint64) {
+	return sets[d.Int(len(sets)-1)], d.Uint64()
+}
+
+// AppendReplyPrefix starts a disk's reply; refusal is 0 for an accepted request.
+// The disk takes stamp before it executes the request and calls this afterwards,
+// so that the reply shows every incarnation and purge that preceded the execution.
+func (s *Set) AppendReplyPrefix(b []byte, requesterDigest uint64, stamp Stamp, refusal Refusal) []byte {
+	return s.View.appendStamp(append(b, byte(refusal)), requesterDigest, stamp)
+}
+
+// Notify sends a one-way message that starts with AppendPrefix to each of targets.
+// Unless it is urgent, it leaves with the next other message.
+func (s *Set) Notify(targets Mask, method transport.Method, message []byte, isUrgent bool) {
+	for position := range targets.Positions() {
+		if isUrgent {
+			s.Transport.Notify(s.Servers[position], transport.Control, method, message)
+		} else {
+			s.Transport.NotifyLazy(s.Servers[position], transport.Control, method, message)
+		}
+	}
+}
+
+// Tally records which disks accepted a request, and their stamps.
+type Tally struct {
+	Accepted Mask
+	Stamps   [MaxDiskCount]Stamp
+}
+
+// readReplyPrefix records the stamp of a reply and returns its refusal, if any.
+func (t *Tally) readReplyPrefix(view *View, position int, d *wire.Decoder) error {
+	refusal := Refusal(d.Byte())
+	t.Stamps[position] = view.ReadStamp(d)
+	if refusal != 0 {
+		return refusal
+	}
+	return d.Err()
+}
+
+// DropSuperseded removes from Accepted, and returns, the replies that view no longer counts.
+func (t *Tally) DropSuperseded(view *View) (dropped Mask) {
+	for position := range t.Accepted.Positions() {
+		if !view.IsCurrent(position, t.Stamps[position]) {
+			dropped |= MaskOf(position)
+		}
+	}
+	t.Accepted &^= dropped
+	return dropped
+}
+
+// LowestPurgeEpoch returns the epoch of a lock or heal batch that rests on the accepted replies.
+func (t *Tally) LowestPurgeEpoch() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for position := range t.Accepted.Positions() {
+		lowest = min(lowest, t.Stamps[position].PurgeEpoch)
+	}
+	return lowest
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/clock"
+)
+
+const (
+	dialTimeout = time.Second
+	// redialInterval is constant because a refused connection costs little and a
+	// restarted server is unusable until its peers have dialed it.
+	redialInterval = 50 * time.Millisecond
+	// maxHandshakeBackoff limits the interval after repeated handshake failures.
+	maxHandshakeBackoff = time.Second
+	// maxHandshakeCount bounds the memory held by unauthenticated connections.
+	maxHandshakeCount = 1024
+	// rejectionLogInterval rate-limits the log of failed incoming handshakes.
+	rejectionLogInterval = time.Minute
+)
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// maintainConnection dials peer whenever it is disconnected, until Close.
+func (t *Transport) maintainConnection(peer *peerState) {
+	backoff := redialInterval
+	for delay := time.Duration(0); clock.Sleep(t.ctx, delay); {
+		delay = redialInterval
+		ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+		conn, err := t.options.Dial(ctx, t.options.Addresses[peer.index])
+		cancel()
+		if err != nil {
+			peer.recordError(err)
+			continue
+		}
+		secured, err := t.performHandshake(conn, peer.index)
+		if err != nil {
+			peer.recordError(err)
+			if backoff == redialInterval && t.ctx.Err() == nil {
+				t.options.Logger.Warn("peer handshake failed", "peer", peer.index, "error", err)
+			}
+			// A timeout has already waited, and the peer may resume at any moment.
+			if !errors.Is(err, context.DeadlineExceeded) {
+				delay = backoff
+			}
+			backoff = min(2*backoff, maxHandshakeBackoff)
+			continue
+		}
+		backoff = redialInterval
+		t.serveConnection(secured)
+	}
+}
+
+func (t *Transport) acceptConnections() {
+	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	var nextLogTime atomic.Int64
+	logFailure := func(address net.Addr, err error) {
+		now, next := t.clock.now(), nextLogTime.Load()
+		if t.ctx.Err() == nil && int64(now) >= next && nextLogTime.CompareAndSwap(next, int64(now+rejectionLogInterval)) {
+			t.options.Logger.Warn("incoming peer connection failed", "address", address.String(), "error", err)
+		}
+	}
+	for {
+		conn, err := t.options.Listener.Accept()
+		if err != nil {
+			logFailure(t.options.Listener.Addr(), err)
+			if errors.Is(err, net.ErrClosed) || !clock.Sleep(t.ctx, redialInterval) {
+				return
+			}
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		t.goroutines.Go(func() {
+			secured, err := t.performHandshake(conn, unknownPeer)
+			<-handshakeSlots
+			if err != nil {
+				logFailure(conn.RemoteAddr(), err)
+				return
+			}
+			t.serveConnection(secured)
+		})
+	}
+}
+
+// serveConnection runs a session over conn and returns when it has ended.
+func (t *Transport) serveConnection(conn *securedConn) {
+	peer := t.peers[conn.peer]
+	s := newSession(t, peer)
+	s.sender = newSender(s, conn.tls, conn.socket)
+	conn.socket.startBuffering(s.sender)
+	t.goroutines.Go(s.sender.runWriter)
+	t.goroutines.Go(func() {
+		<-s.ctx.Done()
+		_ = conn.socket.Close() // interrupts the read loop and the writer goroutine
+	})
+
+	peer.attachSession(s)
+	if peer.connectCount.Load() > 1 {
+		t.options.Logger.Info("peer reconnected", "peer", peer.index)
+	}
+	s.close(s.readMessages(newFrameDecoder(conn.tls, &peer.receivedBytes)))
+	peer.recordError(context.Cause(s.ctx))
+	peer.detachSession()
+	s.calls.close()
+	if t.ctx.Err() == nil {
+		t.options.Logger.Warn("peer disconnected", "peer", peer.index, "error", context.Cause(s.ctx))
+	}
+}

@@ -1,0 +1,208 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"skerry/internal/base/buffer"
+)
+
+const (
+	socketReadSize = 128 << 10
+	// maxUnsentBytes is TCP_NOTSENT_LOWAT: frames keep their priority only while
+	// they are outside the kernel.
+	maxUnsentBytes = 64 << 10
+)
+
+// socket buffers ciphertext beneath crypto/tls, which would otherwise make one
+// system call per record. It passes I/O through until startBuffering.
+type socket struct {
+	net.Conn
+	// reader and writer are nil unless Conn is a TCP connection.
+	reader, writer *rawOperation
+	// received is set by every read and cleared by the health monitor.
+	received atomic.Bool
+
+	// These belong to the read loop.
+	sender      *sender
+	inputBuffer []byte
+	input       []byte // unread part of inputBuffer
+
+	// outputMutex guards output, because crypto/tls writes alerts from the read loop.
+	outputMutex sync.Mutex
+	output      []byte
+
+	// These belong to the goroutine with the write role.
+	flushing     []byte
+	flushedCount int
+}
+
+func newSocket(conn net.Conn) (*socket, error) {
+	s := &socket{Conn: conn}
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return s, nil
+	}
+	raw, err := tcpConn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var optionErr error
+	err = raw.Control(func(fd uintptr) {
+		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+	if err := errors.Join(err, optionErr); err != nil {
+		return nil, fmt.Errorf("set TCP_NOTSENT_LOWAT=%d: %w", maxUnsentBytes, err)
+	}
+	s.reader = newRawOperation(unix.SYS_READ, raw.Read)
+	s.writer = newRawOperation(unix.SYS_WRITE, raw.Write)
+	return s, nil
+}
+
+// startBuffering enables buffering. From then on, sender is corked except while
+// the read loop reads from the connection.
+func (s *socket) startBuffering(sender *sender) {
+	s.sender = sender
+	s.inputBuffer = make([]byte, socketReadSize)
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.sender == nil {
+		return s.Conn.Read(b)
+	}
+	if len(s.input) == 0 {
+		s.sender.uncork()
+		size, err := s.readConnection()
+		if size == 0 {
+			return 0, err
+		}
+		s.sender.cork()
+		s.received.Store(true)
+		s.input = s.inputBuffer[:size]
+	}
+	size := copy(b, s.input)
+	s.input = s.input[size:]
+	return size, nil
+}
+
+func (s *socket) readConnection() (int, error) {
+	if s.reader == nil {
+		return s.Conn.Read(s.inputBuffer)
+	}
+	size, err := s.reader.transfer(s.inputBuffer)
+	if size == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	if s.sender == nil {
+		return s.Conn.Write(b)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if size := len(s.output) + len(b); size > cap(s.output) {
+		// Two capacities serve nearly all batches and keep the pool's hit rate high.
+		capacity := chunkSize
+		if size > capacity {
+			capacity = max(size, maxBatchSize+2*maxFramePayload)
+		}
+		grown := append(buffer.Get(capacity)[:0], s.output...)
+		buffer.Put(s.output)
+		s.output = grown
+	}
+	s.output = append(s.output, b...)
+	return len(b), nil
+}
+
+// hasUnsent reports whether tryFlush left bytes for flush to write.
+func (s *socket) hasUnsent() bool { return s.flushing != nil }
+
+func (s *socket) takeUnsent() []byte {
+	if !s.hasUnsent() {
+		s.outputMutex.Lock()
+		s.flushing, s.output = s.output, nil
+		s.outputMutex.Unlock()
+	}
+	return s.flushing[s.flushedCount:]
+}
+
+func (s *socket) markSent(size int) {
+	if s.flushedCount += size; s.flushedCount == len(s.flushing) {
+		buffer.Put(s.flushing)
+		s.flushing, s.flushedCount = nil, 0
+	}
+}
+
+// tryFlush writes buffered output without blocking and reports whether it wrote
+// all of it. Otherwise flush must follow, which also reports any error.
+func (s *socket) tryFlush() bool {
+	unsent := s.takeUnsent()
+	if s.writer != nil {
+		size, _ := s.writer.transfer(unsent)
+		s.markSent(size)
+	}
+	return !s.hasUnsent()
+}
+
+// flush writes buffered output, waiting for the connection if necessary.
+func (s *socket) flush() error {
+	unsent := s.takeUnsent()
+	if len(unsent) == 0 {
+		return nil
+	}
+	size, err := s.Conn.Write(unsent)
+	s.markSent(size)
+	return err
+}
+
+// rawOperation is read(2) or write(2) on a non-blocking descriptor. A read waits
+// in the network poller; a write returns EAGAIN. Neither can block in the kernel,
+// so they bypass the scheduler's system call hooks, which would wake other threads.
+type rawOperation struct {
+	trap     uintptr
+	poll     func(func(fd uintptr) bool) error
+	callback func(fd uintptr) bool // attempt, bound once to avoid an allocation per call
+
+	data  []byte
+	size  uintptr
+	errno syscall.Errno
+}
+
+func newRawOperation(trap uintptr, poll func(func(fd uintptr) bool) error) *rawOperation {
+	o := &rawOperation{trap: trap, poll: poll}
+	o.callback = o.attempt
+	return o
+}
+
+func (o *rawOperation) attempt(fd uintptr) (done bool) {
+	for {
+		o.size, _, o.errno = syscall.RawSyscall(o.trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(o.data))), uintptr(len(o.data)))
+		if o.errno != unix.EINTR {
+			return o.errno != unix.EAGAIN || o.trap == unix.SYS_WRITE
+		}
+	}
+}
+
+func (o *rawOperation) transfer(data []byte) (int, error) {
+	o.data = data
+	err := o.poll(o.callback)
+	o.data = nil
+	if err != nil {
+		return 0, err
+	}
+	if o.errno != 0 {
+		return 0, os.NewSyscallError("socket I/O", o.errno)
+	}
+	return int(o.size), nil
+}

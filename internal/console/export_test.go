@@ -1,8 +1,0 @@
-package console
-
-import "skerry/internal/access"
-
-// EncodeSession returns the value of a session cookie that expires at the Unix time expiresAt.
-func EncodeSession(clusterSecret []byte, key *access.Key, expiresAt int64) string {
-	return newSessionManager(Options{ClusterSecret: clusterSecret}).encodeSession(key, expiresAt)
-}

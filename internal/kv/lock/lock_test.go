@@ -1,0 +1,82 @@
+package lock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func requestLock(table *lock.Table, position int, startTime, token uint64) chan error {
+	results := make(chan error, 1)
+	table.Acquire("key", lock.Request{Priority: lock.Priority{StartTime: startTime, Position: position}, Token: token}, func(err error) { results <- err })
+	return results
+}
+
+func runTable(t *testing.T, test func(t *testing.T, table *lock.Table, revocations chan quorum.Mask)) {
+	t.Helper()
+	virtualtime.Test(t, func(t *testing.T) {
+		node, revocations := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0], make(chan quorum.Mask, 100)
+		table := node.Locks.NewTable(node.Replicas.Sets()[0], 10, func(holders quorum.Mask, _ string, _ lock.Priority) { revocations <- holders })
+		defer table.Close()
+		test(t, table, revocations)
+	})
+}
+
+func TestTokenFencesWritesEvenAfterRelease(t *testing.T) {
+	runTable(t, func(t *testing.T, table *lock.Table, _ chan quorum.Mask) {
+		acceptWrite := func(token uint64) error {
+			return table.AcceptWrite("key", 1, disk.Version{Token: token}, func() error { return nil })
+		}
+		require.ErrorIs(t, <-requestLock(table, 1, 0, 10), quorum.ErrFenced)
+		require.NoError(t, <-requestLock(table, 1, 0, 20))
+		require.ErrorIs(t, acceptWrite(18), quorum.ErrFenced)
+		require.NoError(t, acceptWrite(20))
+		table.Release("key", 1)
+		require.ErrorIs(t, acceptWrite(18), quorum.ErrFenced)
+		require.ErrorIs(t, <-requestLock(table, 2, 0, 20), quorum.ErrFenced)
+	})
+}
+
+func TestOldestWaiterWinsAndRevocationTimesOut(t *testing.T) {
+	runTable(t, func(t *testing.T, table *lock.Table, revocations chan quorum.Mask) {
+		require.NoError(t, <-requestLock(table, 0, 1, 0))
+		require.NoError(t, <-requestLock(table, 1, 1, 0))
+		younger, older := requestLock(table, 2, 9, 40), requestLock(table, 3, 5, 30)
+		require.Equal(t, quorum.MaskOf(0)|quorum.MaskOf(1), <-revocations)
+		table.Release("key", 0)
+		require.Empty(t, older)
+		table.Release("key", 1)
+		require.NoError(t, <-older)
+		require.Empty(t, younger)
+		require.NoError(t, <-younger)
+	})
+}
+
+func TestPinLastsAsLongAsItsLease(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		_, err := c.Nodes[0].Locks.Pin(t.Context(), 0, "data", lock.Read)
+		require.NoError(t, err)
+		for server := 1; server < 4; server++ {
+			c.Restart(server)
+			time.Sleep(2 * time.Second)
+		}
+		c.Network.Pause(c.Address(0))
+		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
+		require.ErrorIs(t, err, lock.ErrConflict, "restarted lock servers must have the pin again")
+
+		time.Sleep(1500 * time.Millisecond)
+		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
+		require.NoError(t, err)
+		c.Network.Resume(c.Address(0))
+		time.Sleep(time.Second)
+		require.Greater(t, c.Nodes[0].Locks.Stats().LossCount, uint64(3))
+	})
+}

@@ -1,0 +1,172 @@
+package lock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+)
+
+// ErrConflict reports that another pin on the name excludes the requested one.
+var ErrConflict = errors.New("lock is held in a conflicting mode")
+
+const pinTimeout = 5 * time.Second
+
+type pinGrant struct {
+	id     uint64
+	server int
+	mode   Mode
+}
+
+type heldPin struct {
+	set     *topology.Set
+	message []byte
+}
+
+type pinState struct {
+	mutex   sync.Mutex
+	granted map[string][]pinGrant // by this lock server
+	held    map[uint64]heldPin    // by this holder
+}
+
+// removeGrants requires the mutex.
+func (p *pinState) removeGrants(name string, matches func(pinGrant) bool) {
+	if remaining := slices.DeleteFunc(p.granted[name], matches); len(remaining) > 0 {
+		p.granted[name] = remaining
+	} else {
+		delete(p.granted, name)
+	}
+}
+
+func encodePin(name string, pin pinGrant) []byte {
+	return wire.AppendString(append(wire.AppendUint64(nil, pin.id), byte(pin.mode)), name)
+}
+
+func decodePin(request *transport.Request) (name string, pin pinGrant) {
+	d := wire.NewDecoder(request.Payload.Bytes)
+	pin = pinGrant{id: d.Uint64(), server: request.From, mode: Mode(d.Int(int(Write)))}
+	return d.Text(), pin
+}
+
+// Pin wins a lock on name from a majority of the servers of a set. Unlike a key
+// lock, a pin is not revoked while its holder's lease lives, and a conflicting
+// request fails with ErrConflict instead of waiting.
+func (s *Service) Pin(ctx context.Context, setIndex int, name string, mode Mode) (release func(), err error) {
+	id, set := rand.Uint64(), &s.topology.Sets[setIndex]
+	message := encodePin(name, pinGrant{id: id, mode: mode})
+	s.pins.mutex.Lock()
+	s.pins.held[id] = heldPin{set, message}
+	s.pins.mutex.Unlock()
+	release = sync.OnceFunc(func() {
+		s.pins.mutex.Lock()
+		delete(s.pins.held, id)
+		s.pins.mutex.Unlock()
+		for _, ref := range set.Disks {
+			s.transport.NotifyLazy(ref.Server, transport.Control, methodUnpin, message)
+		}
+	})
+	if err := s.requestPin(ctx, set, message); err != nil {
+		release()
+		return nil, fmt.Errorf("pin name=%q mode=%v in set=%d: %w", name, mode, setIndex, err)
+	}
+	return release, nil
+}
+
+func (s *Service) requestPin(ctx context.Context, set *topology.Set, message []byte) error {
+	results := make(chan error, len(set.Disks))
+	for _, ref := range set.Disks {
+		s.transport.Go(ref.Server, transport.Control, methodPin, pinTimeout, func(payload transport.Payload, err error) {
+			if err == nil && !wire.NewDecoder(payload.Bytes).Bool() {
+				err = ErrConflict
+			}
+			results <- err
+		}, message)
+	}
+	majority := s.topology.Geometry.LockQuorum()
+	for grantCount, failureCount := 0, 0; grantCount < majority; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-results:
+			if err == nil {
+				grantCount++
+			} else if errors.Is(err, ErrConflict) {
+				return err
+			} else if failureCount++; failureCount > len(set.Disks)-majority {
+				return fmt.Errorf("failureCount=%d: %w: %w", failureCount, quorum.ErrNoQuorum, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Service) handlePin(request *transport.Request) {
+	name, pin := decodePin(request)
+	var conflicts []pinGrant
+	s.pins.mutex.Lock()
+	grants := s.pins.granted[name]
+	for _, other := range grants {
+		if other != pin && (other.mode == Write || pin.mode == Write) {
+			conflicts = append(conflicts, other)
+		}
+	}
+	if len(conflicts) == 0 && !slices.Contains(grants, pin) {
+		s.pins.granted[name] = append(grants, pin)
+	}
+	s.pins.mutex.Unlock()
+	request.Reply(wire.AppendBool(nil, len(conflicts) == 0))
+	for _, other := range conflicts {
+		s.transport.Notify(other.server, transport.Control, methodCheckPin, encodePin(name, other))
+	}
+}
+
+func (s *Service) handleUnpin(request *transport.Request) {
+	name, pin := decodePin(request)
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	s.pins.removeGrants(name, func(other pinGrant) bool { return other == pin })
+}
+
+// handleCheckPin repeats a release that the lock server has not received.
+func (s *Service) handleCheckPin(request *transport.Request) {
+	_, pin := decodePin(request)
+	s.pins.mutex.Lock()
+	_, isHeld := s.pins.held[pin.id]
+	s.pins.mutex.Unlock()
+	if !isHeld {
+		s.transport.Notify(request.From, transport.Control, methodUnpin, request.Payload.Bytes)
+	}
+}
+
+// dropPins removes the pins of a holder whose lease expired.
+func (s *Service) dropPins(server int) {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	for name := range s.pins.granted {
+		s.pins.removeGrants(name, func(pin pinGrant) bool { return pin.server == server })
+	}
+}
+
+// restorePins asks a lock server that dropped this holder's pins to grant them
+// again, so that a long transfer keeps its majority through a rolling restart.
+func (s *Service) restorePins(server int) {
+	var messages [][]byte
+	s.pins.mutex.Lock()
+	for _, pin := range s.pins.held {
+		if _, isMember := pin.set.FindPosition(server); isMember {
+			messages = append(messages, pin.message)
+		}
+	}
+	s.pins.mutex.Unlock()
+	for _, message := range messages {
+		s.transport.Go(server, transport.Small, methodPin, pinTimeout, func(transport.Payload, error) {}, message)
+	}
+}

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/disk"
+)
+
+// Every request starts with quorum.Set.AppendPrefix, and every reply with AppendReplyPrefix.
+const (
+	// MethodGrant takes a GrantRequest and returns versions, unless DetailNone was requested.
+	MethodGrant transport.Method = iota + 10
+	// MethodRelease is one-way and takes a key.
+	MethodRelease
+	// MethodRevoke is one-way, from a disk to a holder, and takes a Revocation.
+	MethodRevoke
+	// MethodWrite takes a WriteRequest followed by the shard.
+	MethodWrite
+	// MethodMark is one-way and takes a MarkRequest.
+	MethodMark
+	// MethodValidate takes a ValidateRequest.
+	MethodValidate
+	// MethodRead takes a ReadRequest and returns a source state byte and each key's versions.
+	MethodRead
+	// MethodScan takes a ScanRequest and returns what ScanMerger.Add reads.
+	MethodScan
+	// MethodRepair is one-way and takes a key that the disk should repair.
+	MethodRepair
+	methodPoll
+	methodScanLog
+	methodPreparePurge
+	methodCompletePurge
+)
+
+// Detail selects how much of a key's state a reply carries.
+type Detail uint8
+
+// Each Detail includes the one before it.
+const (
+	DetailNone Detail = iota
+	DetailVersions
+	DetailShards
+)
+
+// GrantRequest asks for a key lock.
+type GrantRequest struct {
+	Key       string
+	Token     uint64 // 0 requests a read lock
+	StartTime uint64 // see lock.Priority
+	Detail    Detail
+}
+
+// Append appends the encoding of r to b.
+func (r GrantRequest) Append(b []byte) []byte {
+	b = wire.AppendUvarint(wire.AppendString(b, r.Key), r.Token)
+	return append(wire.AppendUint64(b, r.StartTime), byte(r.Detail))
+}
+
+func readGrantRequest(d *wire.Decoder) GrantRequest {
+	return GrantRequest{d.Text(), d.Uvarint(), d.Uint64(), Detail(d.Byte())}
+}
+
+// Revocation asks a holder to release a key for Requester.
+type Revocation struct {
+	Key       string
+	Requester lock.Priority
+}
+
+func (r Revocation) append(b []byte) []byte {
+	b = wire.AppendUint64(wire.AppendString(b, r.Key), r.Requester.StartTime)
+	return wire.AppendInt(b, r.Requester.Position)
+}
+
+// ReadRevocation decodes the body of a MethodRevoke message.
+func ReadRevocation(d *wire.Decoder) Revocation {
+	return Revocation{d.Text(), lock.Priority{StartTime: d.Uint64(), Position: d.Int(quorum.MaxDiskCount - 1)}}
+}
+
+// WriteRequest stores a new version under the token of its write lock.
+type WriteRequest struct {
+	Key        string
+	PurgeEpoch uint64 // of the lock
+	Record     disk.Record
+}
+
+// Append appends the encoding of r to b.
+func (r *WriteRequest) Append(b []byte) []byte {
+	return appendRecord(wire.AppendUvarint(wire.AppendString(b, r.Key), r.PurgeEpoch), &r.Record)
+}
+
+func readWriteRequest(d *wire.Decoder) WriteRequest {
+	return WriteRequest{d.Text(), d.Uvarint(), readRecord(d)}
+}
+
+// MarkRequest announces that a version is committed.
+type MarkRequest struct {
+	Key          string
+	Version      disk.Version
+	Acknowledged quorum.Mask // disks known to hold the version durably
+}
+
+// Append appends the encoding of r to b.
+func (r MarkRequest) Append(b []byte) []byte {
+	return r.Acknowledged.Append(AppendVersion(wire.AppendString(b, r.Key), r.Version))
+}
+
+func readMarkRequest(d *wire.Decoder) MarkRequest {
+	return MarkRequest{d.Text(), ReadVersion(d), quorum.ReadMask(d)}
+}
+
+// ValidateRequest asks whether a holder's cached version is still the newest.
+type ValidateRequest struct {
+	Key        string
+	Version    disk.Version
+	Token      uint64 // of the lock; the holder's own later writes do not count
+	PurgeEpoch uint64 // of the lock
+}
+
+// Append appends the encoding of r to b.
+func (r *ValidateRequest) Append(b []byte) []byte {
+	b = AppendVersion(wire.AppendString(b, r.Key), r.Version)
+	return wire.AppendUvarint(wire.AppendUvarint(b, r.Token), r.PurgeEpoch)
+}
+
+func readValidateRequest(d *wire.Decoder) ValidateRequest {
+	return ValidateRequest{d.Text(), ReadVersion(d), d.Uvarint(), d.Uvarint()}
+}
+
+// ReadRequest asks for the stored versions of keys, without a lock. Non-voting disks answer it too.
+type ReadRequest struct {
+	Keys   []string
+	Detail Detail
+}
+
+// Append appends the encoding of r to b.
+func (r ReadRequest) Append(b []byte) []byte { return append(appendKeys(b, r.Keys), byte(r.Detail)) }
+
+func readReadRequest(d *wire.Decoder) ReadRequest { return ReadRequest{readKeys(d), Detail(d.Byte())} }
+
+func appendKeys(b []byte, keys []string) []byte {
+	b = wire.AppendInt(b, len(keys))
+	for _, key := range keys {
+		b = wire.AppendString(b, key)
+	}
+	return b
+}
+
+func readKeys(d *wire.Decoder) []string {
+	keys := make([]string, d.Count())
+	for index := range keys {
+		keys[index] = d.Text()
+	}
+	return keys
+}
+
+// AppendVersion appends the encoding of v to b.
+func AppendVersion(b []byte, v disk.Version) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(b, v.Token), v.Sequence)
+}
+
+// ReadVersion decodes a value written by AppendVersion.
+func ReadVersion(d *wire.Decoder) disk.Version {
+	return disk.Version{Token: d.Uvarint(), Sequence: d.Uvarint()}
+}
+
+// maxShardSize bounds an inline shard on the wire.
+const maxShardSize = 4 << 20
+
+func appendRecord(b []byte, r *disk.Record) []byte {
+	b = append(AppendVersion(b, r.Version), byte(r.Flags), r.DataShards)
+	return wire.AppendBytes(wire.AppendInt(b, int(r.ShardSize)), r.Header)
+}
+
+func readRecord(d *wire.Decoder) disk.Record {
+	return disk.Record{
+		Version: ReadVersion(d), Flags: disk.Flags(d.Byte()), DataShards: d.Byte(),
+		ShardSize: uint32(d.Int(maxShardSize)), Header: d.Bytes(),
+	}
+}
+
+func appendChanges(b []byte, changes []disk.Change) []byte {
+	b = wire.AppendInt(b, len(changes))
+	for _, change := range changes {
+		b = append(AppendVersion(wire.AppendString(b, change.Key), change.Version), byte(change.Flags))
+	}
+	return b
+}
+
+func readChanges(d *wire.Decoder) (changes []disk.Change) {
+	for count := d.Count(); count > 0 && d.Err() == nil; count-- {
+		changes = append(changes, disk.Change{Key: d.Text(), Version: ReadVersion(d), Flags: disk.Flags(d.Byte())})
+	}
+	return changes
+}
+
+func appendCursor(b []byte, c disk.Cursor) []byte {
+	return wire.AppendUvarint(wire.AppendUint64(b, c.Run), c.Position)
+}
+
+func readCursor(d *wire.Decoder) disk.Cursor {
+	return disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}
+}

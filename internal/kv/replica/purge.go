@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// purgeLockKey has no record. The token of its write lock numbers a purge.
+	purgeLockKey = "!purge"
+	// maxPurgeBytes bounds the keys of one purge, which travel in one message.
+	maxPurgeBytes = 8 << 20
+)
+
+// Purge removes committed tombstones that isOld accepts from every disk of set.
+//
+// All disks first confirm that they durably hold the tombstones and raise their
+// purge epoch; only then does any disk remove them. Locks, writes and heal batches
+// from an earlier epoch are refused from then on, so nothing older can reappear.
+func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bool) (purgedCount int, err error) {
+	r, err := s.findVotingReplica(set)
+	if err != nil {
+		return 0, err
+	}
+	tombstones, err := r.findTombstones(isOld)
+	if err != nil || len(tombstones) == 0 {
+		return 0, err
+	}
+	all, epoch := r.set.AllPositions(), r.set.View.AllocateToken(r.set.Transport.Self())
+	askAll := func(method transport.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
+		return r.set.Gather(ctx, quorum.GatherPlan{
+			Class: class, Method: method, Targets: all, BuildRequest: func(int) []byte { return request },
+			IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == all },
+		})
+	}
+	defer r.set.Notify(all, MethodRelease, wire.AppendString(r.set.AppendPrefix(nil), purgeLockKey), false)
+	grant := GrantRequest{Key: purgeLockKey, Token: epoch, StartTime: uint64(time.Now().UnixNano())}
+	if _, err := askAll(MethodGrant, transport.Control, grant.Append(nil)); err != nil {
+		return 0, fmt.Errorf("take the purge lock: %w", err)
+	}
+	prepared, err := askAll(methodPreparePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), tombstones))
+	if err != nil {
+		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
+	}
+	var confirmed []disk.Change
+	for index, tombstone := range tombstones {
+		isEverywhere := true
+		for _, isHeld := range prepared.Bodies[:r.set.DiskCount] {
+			isEverywhere = isEverywhere && index < len(isHeld) && isHeld[index] == 1
+		}
+		if isEverywhere {
+			confirmed = append(confirmed, tombstone)
+		}
+	}
+	if len(confirmed) == 0 {
+		return 0, nil
+	}
+	if _, err := askAll(methodCompletePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
+		return 0, fmt.Errorf("complete purge epoch=%d: %w", epoch, err)
+	}
+	return len(confirmed), nil
+}
+
+func (r *replica) findTombstones(isOld func(disk.Record) bool) (tombstones []disk.Change, err error) {
+	const committedTombstone = disk.Tombstone | disk.Marked
+	size := 0
+	err = r.store.Scan("", "", func(key string, records []disk.Record) (string, bool) {
+		if len(records) == 1 && records[0].Flags&committedTombstone == committedTombstone && isOld(records[0]) {
+			r.set.View.ObserveToken(records[0].Version.Token)
+			tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
+			size += len(key) + recordOverheadBytes
+		}
+		return "", size < maxPurgeBytes
+	})
+	return tombstones, err
+}
+
+// handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
+func (r *replica) handlePreparePurge(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	epoch, tombstones := d.Uvarint(), readChanges(d)
+	table, err := r.getTable(c, d, true)
+	if err != nil {
+		return err
+	}
+	r.serve(c, func() (isHeld []byte, err error) {
+		for _, tombstone := range tombstones {
+			// The sender's mark proves the commit, and this disk's own mark may have been lost.
+			markErr := r.store.Mark(tombstone.Key, tombstone.Version)
+			records, err := r.store.Get(tombstone.Key)
+			if err = errors.Join(err, markErr); err != nil {
+				return nil, err
+			}
+			holdsTombstone := len(records) > 0 && records[0].Version == tombstone.Version && records[0].Flags&disk.Marked != 0
+			if isHeld = wire.AppendBool(isHeld, holdsTombstone); !holdsTombstone {
+				r.scheduleRepair(tombstone.Key)
+			}
+		}
+		err = table.AcceptWrite(purgeLockKey, c.sender, disk.Version{Token: epoch}, func() error {
+			return r.updateMembership(func() error {
+				if r.checkCurrent() != nil || epoch <= r.purgeEpoch.Load() {
+					return quorum.ErrFenced
+				}
+				r.purgeEpoch.Store(epoch)
+				return nil
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		return isHeld, r.store.Sync(context.Background())
+	})
+	return nil
+}
+
+func (r *replica) handleCompletePurge(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	epoch, tombstones := d.Uvarint(), readChanges(d)
+	table, err := r.getTable(c, d, false)
+	if err != nil {
+		return err
+	}
+	r.set.View.Merge(quorum.Knowledge{PurgeFloor: epoch})
+	r.serve(c, func() ([]byte, error) {
+		if err := r.updateMembership(r.checkCurrent); err != nil {
+			return nil, err
+		}
+		for _, tombstone := range tombstones {
+			err := r.changeCopy(context.Background(), table, tombstone.Key, tombstone.Version, func() error {
+				return r.store.Remove(tombstone.Key, tombstone.Version)
+			})
+			if err != nil {
+				return nil, err
+			}
+			table.Unload(tombstone.Key, tombstone.Version)
+		}
+		return nil, r.store.Sync(context.Background())
+	})
+	return nil
+}

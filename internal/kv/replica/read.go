@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
+)
+
+// recordOverheadBytes bounds the encoding of a record apart from its header and shard.
+const recordOverheadBytes = 40
+
+func (r *replica) handleRead(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request := readReadRequest(d)
+	if d.Err() != nil {
+		return d.Err()
+	}
+	priority := disk.Client
+	if c.request.Class == transport.Heal {
+		priority = disk.Heal
+	}
+	r.serve(c, func() (reply []byte, err error) {
+		state := r.appendSourceState(nil)
+		records := make([][]disk.Record, len(request.Keys))
+		for index, key := range request.Keys {
+			if records[index], err = r.store.Get(key); err != nil {
+				return nil, err
+			}
+		}
+		return r.encodeVersions(state, request.Keys, records, request.Detail, priority), nil
+	})
+	return nil
+}
+
+// encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
+func (r *replica) encodeVersions(prefix []byte, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority) []byte {
+	var shards [][]byte
+	if detail == DetailShards {
+		shards = r.readShards(keys, records, priority, r.scheduleRepair)
+	}
+	size := len(prefix) + len(keys)
+	for _, versions := range records {
+		for index := range versions {
+			size += recordOverheadBytes + len(versions[index].Header)
+		}
+	}
+	for _, shard := range shards {
+		size += len(shard)
+	}
+	reply, remaining := append(buffer.Get(size)[:0], prefix...), shards
+	for _, versions := range records {
+		if reply = appendVersions(reply, versions, remaining); remaining != nil {
+			remaining = remaining[len(versions):]
+		}
+	}
+	for _, shard := range shards {
+		buffer.Put(shard)
+	}
+	return reply
+}
+
+// readShards returns the shard of every record of every key, in order. An unreadable shard is nil.
+func (r *replica) readShards(keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+	var refs []disk.ShardRef
+	var resultIndexes []int
+	recordCount := 0
+	for keyIndex, versions := range records {
+		for _, record := range versions {
+			if record.ShardSize > 0 && record.Flags&disk.NoShard == 0 {
+				refs = append(refs, disk.ShardRef{Key: keys[keyIndex], Record: record})
+				resultIndexes = append(resultIndexes, recordCount)
+			}
+			recordCount++
+		}
+	}
+	shards := make([][]byte, recordCount)
+	r.store.ReadShards(refs, priority, func(index int, shard []byte, err error) {
+		if err == nil {
+			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
+		} else if errors.Is(err, disk.ErrCorrupt) {
+			onCorrupt(refs[index].Key)
+		}
+	})
+	return shards
+}
+
+// Copy is one disk's state of a key.
+type Copy struct {
+	Position   int
+	Voting     bool
+	Records    []disk.Record // oldest first
+	ShardValid []bool        // parallel to Records
+	Err        error
+}
+
+// Inspect reads and verifies every disk's copy of key, without a lock.
+func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy {
+	set, request := s.sets[setIndex], ReadRequest{[]string{key}, DetailShards}.Append(nil)
+	purgeFloor := set.View.Knowledge().PurgeFloor
+	replies, err := set.Gather(ctx, quorum.GatherPlan{
+		Class: transport.Small, Method: MethodRead, Targets: set.AllPositions(),
+		BuildRequest: func(int) []byte { return request },
+		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == set.AllPositions() },
+	})
+	if err != nil && ctx.Err() == nil && set.View.Knowledge().PurgeFloor > purgeFloor {
+		return s.Inspect(ctx, setIndex, key) // A purge has invalidated the replies that preceded it.
+	}
+	copies := make([]Copy, set.DiskCount)
+	for position := range copies {
+		result := &copies[position]
+		if result.Position = position; !replies.Accepted.Has(position) {
+			result.Err = quorum.FindCause(err, position)
+			continue
+		}
+		var candidates Candidates
+		d := wire.NewDecoder(replies.Bodies[position])
+		result.Voting = readSourceState(d)&sourceVoting != 0
+		candidates.Read(position, d)
+		for index := len(candidates) - 1; index >= 0; index-- {
+			result.Records = append(result.Records, candidates[index].Record)
+			result.ShardValid = append(result.ShardValid, candidates[index].ShardHolders != 0)
+		}
+		result.Err = d.Err()
+	}
+	return copies
+}

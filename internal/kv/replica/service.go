@@ -1,0 +1,224 @@
+// Package replica makes a disk a member of its erasure set. A replica grants
+// locks, accepts fenced writes and validates reads. After every start it catches
+// up with its peers before it votes, and it keeps copying the writes it misses.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/clock"
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/disk"
+)
+
+// Pacer limits the rate of catch-up and rebuilds.
+type Pacer interface {
+	// Throttle pauses in proportion to the duration of the preceding work.
+	Throttle(ctx context.Context, worked time.Duration)
+	// AdmitRecords waits until a batch may be copied, and returns its size, at most maxCount.
+	AdmitRecords(ctx context.Context, maxCount int) int
+	// DutyCycle returns the share of the time that background work may use.
+	DutyCycle() float64
+}
+
+// Options configures a Service.
+type Options struct {
+	Transport *transport.Transport
+	Topology  *topology.Topology
+	Locks     *lock.Service
+	Pacer     Pacer
+	Logger    *slog.Logger
+}
+
+// attachment is an open disk. It runs one replica after another, one per incarnation.
+type attachment struct {
+	store   *disk.Store
+	replica atomic.Pointer[replica] // nil while none runs
+	cancel  context.CancelFunc
+	stopped chan struct{}
+}
+
+// Service runs the replicas of one server's disks.
+type Service struct {
+	options     Options
+	sets        []*quorum.Set
+	attachments []atomic.Pointer[attachment] // by set
+	codec       *erasure.Codec
+	workers     worker.Pool
+
+	// Recover rewrites a key under a new token. Package record sets it before any disk is attached.
+	Recover func(ctx context.Context, set int, key string)
+}
+
+// NewService registers the replica methods on the transport.
+func NewService(options Options) *Service {
+	s := &Service{
+		options: options, sets: quorum.NewSets(options.Transport, options.Topology),
+		attachments: make([]atomic.Pointer[attachment], len(options.Topology.Sets)),
+		codec:       erasure.NewCodec(options.Topology.Geometry.DiskCount),
+	}
+	s.handle(MethodGrant, (*replica).handleGrant)
+	s.handle(MethodRelease, (*replica).handleRelease)
+	s.handle(MethodWrite, (*replica).handleWrite)
+	s.handle(MethodMark, (*replica).handleMark)
+	s.handle(MethodValidate, (*replica).handleValidate)
+	s.handle(MethodRead, (*replica).handleRead)
+	s.handle(MethodScan, (*replica).handleScan)
+	s.handle(MethodRepair, (*replica).handleRepair)
+	s.handle(methodPoll, (*replica).handlePoll)
+	s.handle(methodScanLog, (*replica).handleScanLog)
+	s.handle(methodPreparePurge, (*replica).handlePreparePurge)
+	s.handle(methodCompletePurge, (*replica).handleCompletePurge)
+	return s
+}
+
+// call is a request that has been routed to a replica.
+type call struct {
+	request *transport.Request
+	set     *quorum.Set
+	digest  uint64
+	stamp   quorum.Stamp // taken before the request is executed
+	sender  int          // position of the sender's disk, or -1
+}
+
+// reply sends body, or the refusal that corresponds to err. For a one-way message it does nothing.
+func (c call) reply(body []byte, err error) {
+	const prefixCapacity = 256
+	prefix := c.set.AppendReplyPrefix(buffer.Get(prefixCapacity)[:0], c.digest, c.stamp, toRefusal(err))
+	c.request.Reply(prefix, body)
+	buffer.Put(prefix)
+}
+
+func toRefusal(err error) quorum.Refusal {
+	if err == nil {
+		return 0
+	}
+	refusal, isRefusal := errors.AsType[quorum.Refusal](err)
+	switch {
+	case isRefusal:
+		return refusal
+	case errors.Is(err, disk.ErrFull):
+		return quorum.ErrDiskFull
+	case errors.Is(err, disk.ErrBusy):
+		return quorum.ErrDiskBusy
+	case errors.Is(err, wire.ErrMalformed):
+		return quorum.ErrBadRequest
+	}
+	return quorum.ErrDiskFailed
+}
+
+// handle registers a handler, which either returns an error or is responsible for the reply.
+func (s *Service) handle(method transport.Method, handler func(r *replica, c call, body []byte) error) {
+	s.options.Transport.Handle(method, func(request *transport.Request) {
+		d := wire.NewDecoder(request.Payload.Bytes)
+		c := call{request: request}
+		c.set, c.digest = quorum.ReadPrefix(d, s.sets)
+		err := error(quorum.ErrNotVoting)
+		if r := s.findReplica(c.set.Index); r != nil {
+			c.stamp, c.sender = r.getStamp(), slices.Index(c.set.Servers, request.From)
+			err = handler(r, c, d.Rest())
+		}
+		if err != nil {
+			c.reply(nil, err)
+		}
+	})
+}
+
+func (s *Service) findReplica(set int) *replica {
+	if a := s.attachments[set].Load(); a != nil {
+		return a.replica.Load()
+	}
+	return nil
+}
+
+func (s *Service) findVotingReplica(set int) (*replica, error) {
+	if r := s.findReplica(set); r != nil && r.isVoting.Load() {
+		return r, nil
+	}
+	return nil, fmt.Errorf("local disk of set=%d: %w", set, quorum.ErrNotVoting)
+}
+
+// Attach makes store join its set, catch up and vote.
+func (s *Service) Attach(store *disk.Store) {
+	set := s.sets[store.Identity().Set]
+	ctx, cancel := context.WithCancel(context.Background())
+	a := &attachment{store: store, cancel: cancel, stopped: make(chan struct{})}
+	s.attachments[set.Index].Store(a)
+	go func() {
+		defer close(a.stopped)
+		for ctx.Err() == nil && store.Err() == nil {
+			if err := s.runIncarnation(ctx, set, a); ctx.Err() == nil {
+				s.options.Logger.Warn("disk stopped voting", "set", set.Index, "cause", err)
+				clock.Sleep(ctx, retryInterval)
+			}
+		}
+	}()
+}
+
+func (s *Service) runIncarnation(ctx context.Context, set *quorum.Set, a *attachment) error {
+	r, err := openReplica(s, set, a.store)
+	if err != nil {
+		return err
+	}
+	a.replica.Store(r)
+	defer a.replica.Store(nil)
+	defer r.close()
+	return r.run(ctx)
+}
+
+// Detach stops the replica of set, if any.
+func (s *Service) Detach(set int) {
+	if a := s.attachments[set].Swap(nil); a != nil {
+		a.cancel()
+		<-a.stopped
+	}
+}
+
+// Close detaches every disk.
+func (s *Service) Close() {
+	for set := range s.attachments {
+		s.Detach(set)
+	}
+	s.workers.Close()
+}
+
+// Store returns this server's disk of set, or nil if it is offline.
+func (s *Service) Store(set int) *disk.Store {
+	if a := s.attachments[set].Load(); a != nil {
+		return a.store
+	}
+	return nil
+}
+
+// Sets returns this server's connection to every set, by index.
+func (s *Service) Sets() []*quorum.Set { return s.sets }
+
+// View returns this server's knowledge of set.
+func (s *Service) View(set int) *quorum.View { return s.sets[set].View }
+
+// DeclareLost records the operator's statement that a disk will not return with
+// its data, so that its peers stop waiting for it. A disk that does return starts
+// a new incarnation, which ends the declaration.
+func (s *Service) DeclareLost(ctx context.Context, set, position int) error {
+	view := s.View(set)
+	if known := view.Knowledge().Incarnations[position]; !known.IsLost() {
+		view.RaiseIncarnation(position, known.NextLost())
+	}
+	if r := s.findReplica(set); r != nil {
+		return r.syncMembership(ctx)
+	}
+	return nil
+}

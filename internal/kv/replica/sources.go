@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"context"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+)
+
+// sourceState is the first byte of every reply that healing reads.
+type sourceState uint8
+
+const (
+	sourceVoting sourceState = 1 << iota
+	sourceBlank
+	sourceHasRecords
+)
+
+func (r *replica) getSourceState() (state sourceState) {
+	if r.isVoting.Load() {
+		state |= sourceVoting
+	}
+	if r.isBlank.Load() {
+		state |= sourceBlank
+	}
+	if r.hasRecords.Load() {
+		state |= sourceHasRecords
+	}
+	return state
+}
+
+func (r *replica) appendSourceState(b []byte) []byte { return append(b, byte(r.getSourceState())) }
+
+func readSourceState(d *wire.Decoder) sourceState { return sourceState(d.Byte()) }
+
+// sources are the disks, this one included, whose replies a round of healing counts.
+type sources struct {
+	set                          *quorum.Set
+	present, voting, blank, lost quorum.Mask
+	hasRecords                   bool
+	purgeEpoch                   uint64 // lowest among present
+}
+
+func (s *sources) add(position int, state sourceState) {
+	s.present |= quorum.MaskOf(position)
+	if state&sourceVoting != 0 {
+		s.voting |= quorum.MaskOf(position)
+	}
+	if state&sourceBlank != 0 {
+		s.blank |= quorum.MaskOf(position)
+	}
+	s.hasRecords = s.hasRecords || state&sourceHasRecords != 0
+}
+
+// countPossibleAcks bounds how many disks can have acknowledged an update that the
+// sources in lacking do not have: all other disks, and those of lacking that may
+// have lost state. At most ParityCount disks lose state at a time, unless more are
+// visibly blank in a set that has data.
+func (s *sources) countPossibleAcks(lacking quorum.Mask) int {
+	lacking &= s.present
+	lost := s.lost &^ s.present
+	amnesicCount := min((lacking&^s.voting | lost).Count(), s.set.ParityCount)
+	if s.hasRecords {
+		amnesicCount = max(amnesicCount, (lacking & s.blank).Count())
+	}
+	return s.set.DiskCount - (lacking | lost).Count() + amnesicCount
+}
+
+// isSufficient reports whether the sources in subset, with this disk, meet every
+// past majority in a disk that has kept its state.
+func (s *sources) isSufficient(subset quorum.Mask) bool {
+	return s.countPossibleAcks(subset|quorum.MaskOf(s.set.Position)) < s.set.LockQuorum()
+}
+
+func (r *replica) getPeers() quorum.Mask {
+	return r.set.AllPositions() &^ quorum.MaskOf(r.set.Position)
+}
+
+// gatherSources asks every peer and fails unless the replies are sufficient. A reply
+// counts only if the same incarnation of the peer had recorded this disk's
+// incarnation before the round began, so that all sources were running at one instant.
+func (r *replica) gatherSources(ctx context.Context, method transport.Method, buildRequest func(position int) []byte) (*quorum.Replies, sources, error) {
+	r.mutex.Lock()
+	recordedBy := r.recordedBy
+	r.mutex.Unlock()
+	findSources := func(replies *quorum.Replies) sources {
+		found := sources{set: r.set, purgeEpoch: replies.LowestPurgeEpoch()}
+		found.add(r.set.Position, r.getSourceState())
+		for position := range replies.Accepted.Positions() {
+			if replies.Stamps[position].Incarnation == recordedBy[position] {
+				found.add(position, readSourceState(wire.NewDecoder(replies.Bodies[position])))
+			}
+		}
+		for position, incarnation := range r.set.View.Knowledge().Incarnations {
+			if incarnation.IsLost() {
+				found.lost |= quorum.MaskOf(position)
+			}
+		}
+		return found
+	}
+	replies, err := r.set.Gather(ctx, quorum.GatherPlan{
+		Class: transport.Heal, Method: method, Targets: r.getPeers(), BuildRequest: buildRequest,
+		IsSufficient: func(replies *quorum.Replies) bool {
+			found := findSources(replies)
+			return found.isSufficient(found.present)
+		},
+	})
+	return replies, findSources(replies), err
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"context"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/disk"
+)
+
+// getTable returns the lock table for a well-formed request from a member of the set.
+func (r *replica) getTable(c call, d *wire.Decoder, mustVote bool) (*lock.Table, error) {
+	table := r.table.Load()
+	switch {
+	case d.Err() != nil || c.sender < 0:
+		return nil, quorum.ErrBadRequest
+	case table == nil || mustVote && !r.isVoting.Load():
+		return nil, quorum.ErrNotVoting
+	}
+	return table, nil
+}
+
+// serve runs a handler that may block, and replies with its result, which it recycles.
+func (r *replica) serve(c call, handler func() ([]byte, error)) {
+	r.service.workers.Go(func() {
+		body, err := handler()
+		c.reply(body, err)
+		buffer.Put(body)
+	})
+}
+
+func (r *replica) handleGrant(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request := readGrantRequest(d)
+	table, err := r.getTable(c, d, true)
+	if err != nil {
+		return err
+	}
+	if err := r.raiseTokenCeiling(request.Token); err != nil {
+		return err
+	}
+	priority := lock.Priority{StartTime: request.StartTime, Position: c.sender}
+	table.Acquire(request.Key, lock.Request{Priority: priority, Token: request.Token}, func(err error) {
+		if err != nil || request.Detail == DetailNone && request.Token <= r.durableCeiling.Load() {
+			c.reply(nil, err)
+			return
+		}
+		r.serve(c, func() ([]byte, error) { return r.completeGrant(table, request) })
+	})
+	return nil
+}
+
+// completeGrant reads the key after its token is in the table, so the reply holds
+// every write that passed the fence, synced or not.
+func (r *replica) completeGrant(table *lock.Table, request GrantRequest) ([]byte, error) {
+	if request.Token > r.durableCeiling.Load() {
+		if err := r.syncMembership(context.Background()); err != nil {
+			return nil, err
+		}
+	}
+	if request.Detail == DetailNone {
+		return nil, nil
+	}
+	records, _, err := r.loadKey(table, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	return r.encodeVersions(nil, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
+}
+
+func (r *replica) loadKey(table *lock.Table, key string) (records []disk.Record, newest disk.Version, err error) {
+	newest, err = table.LoadNewest(key, func() (newest disk.Version, err error) {
+		if records, err = r.store.Get(key); len(records) > 0 {
+			newest = records[len(records)-1].Version
+		}
+		return newest, err
+	})
+	return records, newest, err
+}
+
+func (r *replica) handleRelease(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	key := d.Text()
+	table, err := r.getTable(c, d, false)
+	if err == nil {
+		table.Release(key, c.sender)
+	}
+	return err
+}
+
+func (r *replica) handleWrite(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request, shard := readWriteRequest(d), d.Rest()
+	table, err := r.getTable(c, d, false)
+	if err != nil {
+		return err
+	}
+	if err := r.raiseTokenCeiling(request.Record.Version.Token); err != nil {
+		return err
+	}
+	isLive := request.Record.Flags&disk.Tombstone == 0
+	if err := r.checkScope(request.Key); isLive && err != nil {
+		return err
+	}
+	key := request.Key
+	return table.AcceptWrite(key, c.sender, request.Record.Version, func() error {
+		return r.storeRecord(&request, shard, 0, func(err error) {
+			// A scope that is open after the write was stored is closed only later,
+			// so a scan that follows the closing finds every acknowledged write.
+			if err == nil && isLive {
+				err = r.checkScope(key)
+			}
+			c.reply(nil, err)
+		})
+	})
+}
+
+func (r *replica) handleMark(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request := readMarkRequest(d)
+	if _, err := r.getTable(c, d, false); err != nil {
+		return err
+	}
+	r.missed.recordMark(request)
+	return r.store.Mark(request.Key, request.Version)
+}
+
+func (r *replica) handleValidate(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request := readValidateRequest(d)
+	table, err := r.getTable(c, d, true)
+	if err != nil {
+		return err
+	}
+	if fence := table.GetFence(request.Key); fence.IsLoaded {
+		c.reply(nil, r.checkNewest(request, fence.Newest))
+		return nil
+	}
+	r.serve(c, func() ([]byte, error) {
+		_, newest, err := r.loadKey(table, request.Key)
+		if err != nil {
+			return nil, err
+		}
+		return nil, r.checkNewest(request, newest)
+	})
+	return nil
+}
+
+// checkNewest reads the purge floor after newest was read, because a purge raises
+// the floor before it removes a tombstone.
+func (r *replica) checkNewest(request ValidateRequest, newest disk.Version) error {
+	if request.PurgeEpoch < r.set.View.Knowledge().PurgeFloor ||
+		newest.Compare(request.Version) > 0 && newest.Token != request.Token {
+		return quorum.ErrNewerVersion
+	}
+	return nil
+}

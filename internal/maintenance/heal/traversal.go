@@ -1,0 +1,79 @@
+package heal
+
+import (
+	"errors"
+	"strings"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/storage/disk"
+)
+
+// traversalPageSize is the number of changes or index keys in one page.
+const traversalPageSize = 2048
+
+// traversal is a position in the sequence of a disk's records that have extents:
+// an optional scan of the whole index, followed by the change log from the
+// position at which that scan began. The zero value starts a scan.
+type traversal struct {
+	cursor     disk.Cursor
+	isScanning bool
+	nextName   string
+}
+
+func (t traversal) encode() []byte {
+	b := wire.AppendUvarint(wire.AppendUint64(nil, t.cursor.Run), t.cursor.Position)
+	return wire.AppendString(wire.AppendBool(b, t.isScanning), t.nextName)
+}
+
+func decodeTraversal(d *wire.Decoder) traversal {
+	return traversal{disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}, d.Bool(), d.Text()}
+}
+
+// traversalPage is the result of one step of a traversal.
+type traversalPage struct {
+	names   []string      // of records with extents
+	changes []disk.Change // of all records; empty during a scan
+	next    traversal
+	isLast  bool
+}
+
+func (t traversal) readPage(store *disk.Store) (traversalPage, error) {
+	if t.isScanning {
+		return t.scanIndex(store)
+	}
+	head := store.Head()
+	restart := traversalPage{next: traversal{cursor: head, isScanning: true}}
+	position, isResolved := store.Resolve(t.cursor)
+	if !isResolved {
+		return restart, nil
+	}
+	changes, position, err := store.ReadChanges(position, traversalPageSize)
+	if errors.Is(err, disk.ErrTrimmed) {
+		return restart, nil
+	}
+	page := traversalPage{
+		changes: changes,
+		next:    traversal{cursor: disk.Cursor{Run: head.Run, Position: position}},
+		isLast:  position >= head.Position,
+	}
+	for _, change := range changes {
+		if change.Flags&disk.HasExtents != 0 {
+			page.names = append(page.names, change.Key)
+		}
+	}
+	page.names = removeDuplicates(page.names)
+	return page, err
+}
+
+func (t traversal) scanIndex(store *disk.Store) (traversalPage, error) {
+	page, visitedCount := traversalPage{next: traversal{cursor: t.cursor}}, 0
+	err := store.Scan(t.nextName, "", func(name string, versions []disk.Record) (string, bool) {
+		if visitedCount++; visitedCount > traversalPageSize {
+			page.next.isScanning, page.next.nextName = true, strings.Clone(name)
+		} else if hasExtents(versions) {
+			page.names = append(page.names, strings.Clone(name))
+		}
+		return "", !page.next.isScanning
+	})
+	return page, err
+}

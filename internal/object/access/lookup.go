@@ -1,0 +1,115 @@
+package access
+
+import (
+	"context"
+	"time"
+
+	"skerry/internal/base/clock"
+)
+
+// MaxRevocationDelay is the longest time that a server accepts a key after its
+// revocation: no lookup uses a table whose read started longer ago.
+const MaxRevocationDelay = 3 * time.Second
+
+const (
+	// refreshAge leaves two seconds for a background refresh before lookups must wait.
+	refreshAge = time.Second
+	// minRefreshInterval bounds the reads that any number of lookups can cause.
+	minRefreshInterval = 100 * time.Millisecond
+)
+
+// snapshot is the immutable state of the cache after one refresh attempt.
+type snapshot struct {
+	keys       table
+	readAt     time.Time     // start of the last successful attempt
+	attempt    uint64        // sequence number of the last attempt
+	err        error         // of the last attempt
+	superseded chan struct{} // closed when the next snapshot is published
+}
+
+// getAge also consults the wall clock, because the monotonic clock stops while a machine is suspended.
+func (s *snapshot) getAge(now time.Time) time.Duration {
+	return max(now.Sub(s.readAt), now.Round(0).Sub(s.readAt))
+}
+
+// LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
+// It takes no lock and performs no I/O while the cached table is fresh.
+func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
+	if id == s.root.ID {
+		return s.root, nil
+	}
+	arrival, lastEarlierAttempt := time.Now(), s.attemptCount.Load()
+	for {
+		current := s.snapshot.Load()
+		key, found := current.keys[id]
+		age, isAfterArrival := current.getAge(arrival), current.attempt > lastEarlierAttempt
+		switch {
+		case key != nil && age < MaxRevocationDelay:
+			if age >= refreshAge {
+				s.requestRefresh()
+			}
+			return key, nil
+		case found && key == nil, !found && !s.store.keyring.verifyID(id):
+			return nil, ErrUnknownKey
+		case isAfterArrival && current.err != nil:
+			return nil, current.err
+		case isAfterArrival && !found:
+			return nil, ErrUnknownKey
+		case isAfterArrival:
+			return key, nil // age is wrong, because the wall clock was set back.
+		}
+		s.requestRefresh()
+		select {
+		case <-current.superseded:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-s.store.lifetime.Done():
+			return nil, ErrUnavailable
+		}
+	}
+}
+
+func (s *Service) requestRefresh() {
+	select {
+	case s.refreshRequests <- struct{}{}:
+	default:
+	}
+}
+
+// serveRefreshRequests is the only writer of s.snapshot.
+func (s *Service) serveRefreshRequests(ctx context.Context) {
+	for {
+		select {
+		case <-s.refreshRequests:
+		case <-ctx.Done():
+			return
+		}
+		previous := s.snapshot.Load()
+		next := s.readSnapshot(ctx, previous)
+		// Requests made so far are redundant: a waiting lookup repeats its request if next does not answer it.
+		select {
+		case <-s.refreshRequests:
+		default:
+		}
+		s.snapshot.Store(next)
+		close(previous.superseded)
+		clock.Sleep(ctx, minRefreshInterval)
+	}
+}
+
+func (s *Service) readSnapshot(ctx context.Context, previous *snapshot) *snapshot {
+	next := &snapshot{readAt: time.Now(), attempt: s.attemptCount.Add(1), superseded: make(chan struct{})}
+	if next.keys, next.err = s.store.readTable(ctx); next.err != nil {
+		next.keys, next.readAt = previous.keys, previous.readAt
+		if previous.err == nil && ctx.Err() == nil {
+			s.logger.Warn("stored access keys are unreadable", "error", next.err)
+		}
+		return next
+	}
+	// A revocation that has reached only a minority of the copies must not be forgotten.
+	next.keys.merge(previous.keys)
+	if previous.err != nil {
+		s.logger.Info("stored access keys are readable again")
+	}
+	return next
+}

@@ -1,0 +1,162 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+)
+
+const (
+	maxBucketsPerKey    = 100
+	maxDescriptionBytes = 256
+	// maxTableBytes leaves room in the record for keys that are created concurrently.
+	maxTableBytes = record.MaxDataSize / 2
+)
+
+// Options are the dependencies and configuration of a Service.
+type Options struct {
+	Topology           *topology.Topology
+	Records            *record.Service
+	RootID, RootSecret string
+	ClusterSecret      []byte
+	Logger             *slog.Logger
+}
+
+// Service manages the root key of the configuration and the keys stored in the cluster.
+type Service struct {
+	root   *Key
+	store  *store
+	logger *slog.Logger
+	cancel context.CancelFunc
+
+	snapshot        atomic.Pointer[snapshot]
+	attemptCount    atomic.Uint64 // refresh attempts started
+	refreshRequests chan struct{}
+}
+
+// NewService returns a running Service. It performs no I/O until a stored key is used.
+func NewService(options Options) (*Service, error) {
+	if options.RootID == "" || options.RootSecret == "" {
+		return nil, fmt.Errorf("%w: the root key's ID or secret is empty", ErrInvalidKey)
+	}
+	derivedKeys, err := newKeyring(options.ClusterSecret)
+	if err != nil {
+		return nil, fmt.Errorf("derive the key table's encryption key: %w", err)
+	}
+	lifetime, cancel := context.WithCancel(context.Background())
+	s := &Service{
+		root: &Key{ID: options.RootID, Secret: Secret(options.RootSecret), Role: Admin, IsRoot: true},
+		store: &store{
+			records: options.Records, keyring: derivedKeys, lifetime: lifetime,
+			decoded: make([]atomic.Pointer[tableCopy], min(maxCopyCount, len(options.Topology.Sets))),
+		},
+		logger:          options.Logger,
+		cancel:          cancel,
+		refreshRequests: make(chan struct{}, 1),
+	}
+	s.snapshot.Store(&snapshot{superseded: make(chan struct{})})
+	s.store.tasks.Go(func() { s.serveRefreshRequests(lifetime) })
+	return s, nil
+}
+
+// Close stops all goroutines of the Service.
+func (s *Service) Close() {
+	s.cancel()
+	s.store.tasks.Wait()
+}
+
+// CreateKey generates and stores a key. Every server accepts it as soon as CreateKey returns.
+func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, error) {
+	if err := request.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
+	}
+	keys, err := s.store.readTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	key := &Key{
+		Secret: generateSecret(), Role: request.Role, Buckets: slices.Compact(slices.Sorted(slices.Values(request.Buckets))),
+		Description: request.Description, Created: time.Now().Truncate(time.Second),
+	}
+	for isUsed := true; isUsed; {
+		key.ID = s.store.keyring.generateID()
+		_, isUsed = keys[key.ID]
+	}
+	keys[key.ID] = key
+	if len(keys.encode()) > maxTableBytes {
+		return nil, fmt.Errorf("%w: the key table would exceed %d bytes; revoke unused keys", ErrInvalidKey, maxTableBytes)
+	}
+	if err := s.store.writeTable(ctx, keys); err != nil {
+		return nil, err
+	}
+	s.logger.Info("access key created", "id", key.ID, "role", key.Role.String(), "buckets", key.Buckets)
+	return key, nil
+}
+
+// RevokeKey permanently revokes a stored key, within MaxRevocationDelay on every
+// server. It is idempotent, and must be repeated after an error.
+func (s *Service) RevokeKey(ctx context.Context, id string) error {
+	if id == s.root.ID {
+		return fmt.Errorf("%w: the root key can be changed only in the configuration", ErrInvalidKey)
+	}
+	keys, err := s.store.readTable(ctx)
+	if err != nil {
+		return err
+	}
+	if _, found := keys[id]; !found {
+		return ErrUnknownKey
+	}
+	keys[id] = nil
+	if err := s.store.writeTable(ctx, keys); err != nil {
+		return err
+	}
+	s.logger.Info("access key revoked", "id", id)
+	s.requestRefresh()
+	return nil
+}
+
+// ListKeys returns the root key and the valid stored keys, oldest first, without their secrets.
+func (s *Service) ListKeys(ctx context.Context) ([]*Key, error) {
+	keys, err := s.store.readTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys[s.root.ID] = s.root
+	var listed []*Key
+	for _, key := range keys {
+		if key != nil {
+			redacted := *key
+			redacted.Secret = ""
+			listed = append(listed, &redacted)
+		}
+	}
+	slices.SortFunc(listed, func(a, b *Key) int { return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID)) })
+	return listed, nil
+}
+
+func (r *CreateRequest) validate() error {
+	switch {
+	case r.Role < ReadOnly || r.Role > Admin:
+		return fmt.Errorf("unknown role %v", r.Role)
+	case r.Role == Admin && len(r.Buckets) > 0:
+		return fmt.Errorf("role %v can create other keys, so it cannot be limited to buckets", r.Role)
+	case len(r.Buckets) > maxBucketsPerKey:
+		return fmt.Errorf("%d buckets, maximum %d", len(r.Buckets), maxBucketsPerKey)
+	case len(r.Description) > maxDescriptionBytes:
+		return fmt.Errorf("description has %d bytes, maximum %d", len(r.Description), maxDescriptionBytes)
+	}
+	for _, bucket := range r.Buckets {
+		if err := object.ValidateBucketName(bucket); err != nil {
+			return fmt.Errorf("bucket %q: %w", bucket, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package access
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"skerry/internal/base/wire"
+)
+
+// table maps the ID of each stored key to the key, or to nil once it is revoked.
+// Keys are immutable and IDs are never reused, so copies merge in any order.
+type table map[string]*Key
+
+// merge adds the entries of other to t and reports whether t changed.
+func (t table) merge(other table) (hasChanged bool) {
+	for id, key := range other {
+		if current, found := t[id]; !found || current != nil && key == nil {
+			t[id], hasChanged = key, true
+		}
+	}
+	return hasChanged
+}
+
+func (t table) encode() []byte {
+	b := wire.AppendInt(nil, len(t))
+	for _, id := range slices.Sorted(maps.Keys(t)) {
+		key := t[id]
+		b = wire.AppendBool(wire.AppendString(b, id), key != nil)
+		if key == nil {
+			continue
+		}
+		b = wire.AppendString(append(b, byte(key.Role)), string(key.Secret))
+		b = wire.AppendUvarint(wire.AppendString(b, key.Description), uint64(key.Created.Unix()))
+		b = wire.AppendInt(b, len(key.Buckets))
+		for _, bucket := range key.Buckets {
+			b = wire.AppendString(b, bucket)
+		}
+	}
+	return b
+}
+
+func decodeTable(encoded []byte) (table, error) {
+	d := wire.NewDecoder(encoded)
+	t := table{}
+	for range d.Count() {
+		id := d.Text()
+		if !d.Bool() {
+			t[id] = nil
+			continue
+		}
+		key := &Key{ID: id, Role: Role(d.Int(int(Admin))), Secret: Secret(d.Text()), Description: d.Text(), Created: time.Unix(int64(d.Uvarint()), 0)}
+		for range d.Count() {
+			key.Buckets = append(key.Buckets, d.Text())
+		}
+		t[id] = key
+	}
+	return t, d.Err()
+}

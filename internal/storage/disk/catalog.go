@@ -1,0 +1,96 @@
+package disk
+
+import (
+	"fmt"
+
+	"skerry/internal/base/wire"
+)
+
+// span is the range [start, end) of log positions. A position is a byte offset in the
+// concatenation of all segments ever written.
+type span struct{ start, end uint64 }
+
+func (s span) size() int64 { return int64(s.end - s.start) }
+
+func (s span) contains(position uint64) bool { return s.start <= position && position < s.end }
+
+func appendSpan(b []byte, s span) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(b, s.start), s.end-s.start)
+}
+
+func decodeSpan(decoder *wire.Decoder) span {
+	start := decoder.Uvarint()
+	return span{start, start + decoder.Uvarint()}
+}
+
+// run is one Open of the Store. It ends where the next run starts.
+type run struct{ id, start uint64 }
+
+// history is the metadata that neither the log nor the index can reconstruct.
+type history struct {
+	runs []run
+	// recordFloor and stateFloor invalidate the records and state values written below them.
+	recordFloor, stateFloor uint64
+	// changeFloor is the lowest position that ReadChanges accepts.
+	changeFloor uint64
+	// logIncomplete is set when replaying the whole log might not reproduce the index.
+	logIncomplete bool
+}
+
+// catalog states what the disk held at the last checkpoint. Open detects missing segments and a
+// rolled-back index by comparing them with it.
+type catalog struct {
+	history
+	// spans lists the segments. It is never empty, and the last one ends at the checkpoint.
+	spans []span
+	// lossDetected and rebuildingIndex carry decisions across a crash during Open.
+	lossDetected, rebuildingIndex bool
+}
+
+func (c *catalog) getEnd() uint64 { return c.spans[len(c.spans)-1].end }
+
+func (c *catalog) encode() []byte {
+	b := wire.AppendInt(nil, len(c.runs))
+	for _, r := range c.runs {
+		b = wire.AppendUvarint(wire.AppendUint64(b, r.id), r.start)
+	}
+	for _, floor := range []uint64{c.recordFloor, c.stateFloor, c.changeFloor} {
+		b = wire.AppendUvarint(b, floor)
+	}
+	for _, flag := range []bool{c.logIncomplete, c.lossDetected, c.rebuildingIndex} {
+		b = wire.AppendBool(b, flag)
+	}
+	b = wire.AppendInt(b, len(c.spans))
+	for _, s := range c.spans {
+		b = appendSpan(b, s)
+	}
+	return b
+}
+
+func decodeCatalog(body []byte) (catalog, error) {
+	var c catalog
+	decoder := wire.NewDecoder(body)
+	for range decoder.Count() {
+		c.runs = append(c.runs, run{id: decoder.Uint64(), start: decoder.Uvarint()})
+	}
+	c.recordFloor, c.stateFloor, c.changeFloor = decoder.Uvarint(), decoder.Uvarint(), decoder.Uvarint()
+	c.logIncomplete, c.lossDetected, c.rebuildingIndex = decoder.Bool(), decoder.Bool(), decoder.Bool()
+	for range decoder.Count() {
+		c.spans = append(c.spans, decodeSpan(decoder))
+	}
+	if decoder.Err() != nil || len(c.spans) == 0 {
+		return catalog{}, fmt.Errorf("decode catalog: %w", ErrDamaged)
+	}
+	return c, nil
+}
+
+func (s *Store) writeCatalog(c *catalog) error {
+	return s.device.runCritical("write catalog", func() error {
+		return writeMetafile(s.device.fs, s.resolvePath(catalogFile), c.encode())
+	})
+}
+
+// isDiscarded reports whether DiscardRecords has invalidated e.
+func (h *history) isDiscarded(e *entry) bool {
+	return e.table == recordTable && e.location.position < h.recordFloor
+}

@@ -1,0 +1,179 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/hookfs"
+)
+
+const (
+	// maxQueuedCalls bounds the calls of one Priority that wait for a slot.
+	maxQueuedCalls = 4096
+	// maxConsecutiveReadErrors distinguishes a failed device from a bad sector, which costs only
+	// the shards in it.
+	maxConsecutiveReadErrors = 8
+	// watchdogTickCount is the number of watchdog ticks in Options.IOTimeout. The watchdog counts
+	// ticks, not elapsed time, so a pause of the process is not attributed to the disk.
+	watchdogTickCount = 10
+)
+
+var errClosed = errors.New("store is closed")
+
+// share bounds the concurrent calls of one Priority. A saturated device serves the priorities in
+// proportion to their slot counts.
+type share struct {
+	slots       chan struct{}
+	queuedCount atomic.Int32
+}
+
+// device counts and times the I/O of one disk, and contains its failure.
+type device struct {
+	// fs is the instrumented filesystem.
+	fs     vfs.FS
+	shares [priorityCount]share
+
+	stopOnce sync.Once
+	err      atomic.Pointer[error]
+	// stopped is closed by a failure or by Close, failed by a failure only, hung by the watchdog.
+	stopped, failed, hung chan struct{}
+
+	// activeCalls counts running calls by the parity of the epoch in which they started.
+	epoch                 atomic.Uint32
+	activeCalls           [2]atomic.Int32
+	consecutiveReadErrors atomic.Int32
+	counters
+}
+
+func newDevice(fs vfs.FS) *device {
+	d := &device{stopped: make(chan struct{}), failed: make(chan struct{}), hung: make(chan struct{})}
+	d.fs = hookfs.Wrap(fs, d.observeCall)
+	// With one slot for healing, a client waits for at most one of its large reads.
+	for priority, slotCount := range [priorityCount]int{Client: 16, Heal: 1, Scrub: 1} {
+		d.shares[priority].slots = make(chan struct{}, slotCount)
+	}
+	return d
+}
+
+func (d *device) observeCall(call hookfs.Call) (int, error) {
+	active := &d.activeCalls[d.epoch.Load()%2]
+	active.Add(1)
+	defer active.Add(-1)
+	if call.Operation == hookfs.Write {
+		d.writes.Add(1)
+		d.writtenBytes.Add(uint64(len(call.Data)))
+	}
+	if call.Operation == hookfs.Sync {
+		d.fsyncs.Add(1)
+		defer d.fsyncLatency.observeSince(time.Now())
+	}
+	return call.Run()
+}
+
+// getError returns nil while the device is online.
+func (d *device) getError() error {
+	if err := d.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// stop takes the device offline and returns the error for its first cause.
+func (d *device) stop(cause error) error {
+	d.stopOnce.Do(func() {
+		d.err.Store(new(fmt.Errorf("%w: %w", ErrOffline, cause)))
+		if !errors.Is(cause, errClosed) {
+			close(d.failed)
+		}
+		close(d.stopped)
+	})
+	return d.getError()
+}
+
+// runCritical runs call if the device is online, and takes it offline if call fails.
+func (d *device) runCritical(description string, call func() error) error {
+	if err := d.getError(); err != nil {
+		return err
+	}
+	if err := call(); err != nil {
+		return d.stop(fmt.Errorf("%s: %w", description, err))
+	}
+	return d.getError()
+}
+
+// runQueued runs call in a slot of priority.
+func (d *device) runQueued(priority Priority, call func() error) error {
+	if err := d.getError(); err != nil {
+		return err
+	}
+	queue := &d.shares[priority]
+	select {
+	case queue.slots <- struct{}{}:
+	default:
+		if err := d.waitForSlot(queue); err != nil {
+			return err
+		}
+	}
+	defer func() { <-queue.slots }()
+	return call()
+}
+
+func (d *device) waitForSlot(queue *share) error {
+	defer queue.queuedCount.Add(-1)
+	if queue.queuedCount.Add(1) > maxQueuedCalls {
+		return ErrBusy
+	}
+	select {
+	case queue.slots <- struct{}{}:
+		return nil
+	case <-d.stopped:
+		return d.getError()
+	}
+}
+
+// classifyReadError maps the result of reading a segment or extent file to a Store error.
+func (d *device) classifyReadError(path string, err error) error {
+	switch {
+	case err == nil:
+		d.consecutiveReadErrors.Store(0)
+		return nil
+	case errors.Is(err, os.ErrNotExist):
+		return ErrNotFound
+	case !errors.Is(err, io.EOF) && d.consecutiveReadErrors.Add(1) >= maxConsecutiveReadErrors:
+		return d.stop(fmt.Errorf("read path=%q: %w", path, err))
+	default:
+		return d.reportCorruption(fmt.Errorf("read path=%q: %w", path, err))
+	}
+}
+
+func (d *device) reportCorruption(cause error) error {
+	d.corruptCount.Add(1)
+	return fmt.Errorf("%w: %w", ErrCorrupt, cause)
+}
+
+// runWatchdog takes the device offline if a call lasts longer than timeout.
+func (d *device) runWatchdog(timeout time.Duration, done <-chan struct{}) {
+	ticker := time.NewTicker(timeout / watchdogTickCount)
+	defer ticker.Stop()
+	for stalledTicks := 0; stalledTicks < watchdogTickCount; {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+		stalledTicks++
+		if previous := (d.epoch.Load() + 1) % 2; d.activeCalls[previous].Load() == 0 {
+			d.epoch.Add(1)
+			stalledTicks = 0
+		}
+	}
+	_ = d.stop(fmt.Errorf("a system call exceeded IOTimeout=%v: %w", timeout, os.ErrDeadlineExceeded))
+	close(d.hung)
+}

@@ -1,0 +1,150 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"skerry/internal/base/buffer"
+)
+
+const (
+	segmentNameFormat = "%016x.log"
+	// A segment holds 1/targetSegmentCount of the log, within the bounds of Options.SegmentSize.
+	targetSegmentCount = 64
+	maxSegmentGrowth   = 32
+	minGroupCapacity   = 32 << 10
+)
+
+// segment is one log file. Its span includes the entries that wait for fsync.
+type segment struct {
+	span
+	path string
+}
+
+// group is a sequence of entries that is committed with one write and one fdatasync.
+type group struct {
+	segment segment
+	start   uint64
+	data    []byte
+	// isSealed is set when the commit goroutine starts to write data.
+	isSealed bool
+}
+
+// logState is the in-memory description of the log. Store.mutex protects it.
+type logState struct {
+	// segments is sorted. The last one receives appends, and has no file while it is empty.
+	segments []segment
+	size     int64
+	// groups holds the bytes from durableEnd on.
+	groups     []group
+	durableEnd uint64
+}
+
+func (l *logState) getActiveSegment() *segment { return &l.segments[len(l.segments)-1] }
+
+func (l *logState) getEnd() uint64 { return l.getActiveSegment().end }
+
+func (l *logState) getPendingSize() int64 {
+	if len(l.groups) == 0 {
+		return 0
+	}
+	return int64(l.getEnd() - l.durableEnd)
+}
+
+// findSegment returns the first segment that ends after position, or else the active segment.
+func (l *logState) findSegment(position uint64) segment {
+	return l.segments[sort.Search(len(l.segments)-1, func(index int) bool { return l.segments[index].end > position })]
+}
+
+// listSpans returns the segments as they were when the log ended at end.
+func (l *logState) listSpans(end uint64) []span {
+	spans := make([]span, 0, len(l.segments))
+	for _, listed := range l.segments {
+		if listed.start <= end {
+			spans = append(spans, span{listed.start, min(listed.end, end)})
+		}
+	}
+	return spans
+}
+
+// prepareGroup returns the open group of the active segment, with capacity for size more bytes.
+func (l *logState) prepareGroup(size int) *group {
+	active, last := l.getActiveSegment(), len(l.groups)-1
+	if last < 0 || l.groups[last].isSealed || l.groups[last].segment.start != active.start {
+		l.groups = append(l.groups, group{segment: *active, start: active.end})
+		last++
+	}
+	open := &l.groups[last]
+	if required := len(open.data) + size; required > cap(open.data) {
+		grown := append(buffer.Get(max(required, 4*len(open.data), minGroupCapacity))[:0], open.data...)
+		buffer.Put(open.data)
+		open.data = grown
+	}
+	return open
+}
+
+func (s *Store) newSegment(bounds span) segment {
+	return segment{span: bounds, path: s.resolvePath(logDirectory + "/" + fmt.Sprintf(segmentNameFormat, bounds.start))}
+}
+
+// sealSegmentLocked starts a new active segment, unless the current one is empty.
+func (s *Store) sealSegmentLocked() {
+	if active := s.log.getActiveSegment(); active.size() > 0 {
+		s.log.segments = append(s.log.segments, s.newSegment(span{active.end, active.end}))
+	}
+}
+
+// bufferEntryLocked adds e to the open group and sets e.location.
+func (s *Store) bufferEntryLocked(e *entry) {
+	open, active := s.log.prepareGroup(e.getMaxSize()), s.log.getActiveSegment()
+	e.startsGroup = len(open.data) == 0
+	open.data = appendEntry(open.data, e, active.end, s.label.salt)
+	active.end = e.location.getEnd()
+	s.log.size += int64(e.location.size)
+
+	// The reserve must hold a copy of any segment, so that a full disk can compact it.
+	minSize := s.options.SegmentSize
+	if active.size() >= min(max(s.log.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize, s.space.reserve.Load()/8) {
+		s.sealSegmentLocked()
+	}
+}
+
+// readLog fills b from one segment. It returns ErrNotFound if compaction has deleted it.
+func (s *Store) readLog(b []byte, position uint64, priority Priority) error {
+	end := position + uint64(len(b))
+	s.mutex.Lock()
+	source := s.log.findSegment(position)
+	durableEnd := min(end, s.log.durableEnd)
+	for index := range s.log.groups {
+		pending := &s.log.groups[index]
+		if start := max(position, pending.start); start < min(end, pending.start+uint64(len(pending.data))) {
+			copy(b[start-position:], pending.data[start-pending.start:])
+		}
+	}
+	s.mutex.Unlock()
+	if position < source.start || end > source.end {
+		return ErrNotFound
+	}
+	if durableEnd <= position {
+		return s.Err()
+	}
+	err := s.readFileAt(source.path, b[:durableEnd-position], int64(position-source.start), priority)
+	if errors.Is(err, ErrNotFound) && s.findSegment(position).contains(position) {
+		return s.device.stop(fmt.Errorf("segment path=%q is missing: %w", source.path, ErrDamaged))
+	}
+	return err
+}
+
+func (s *Store) findSegment(position uint64) segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log.findSegment(position)
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,92 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"skerry/internal/base/wire"
+)
+
+// A metafile is a small file that is replaced atomically. It holds two identical copies of
+// (checksum, magic, format version, body), so that one damaged byte loses nothing.
+const (
+	metafileMagic   = "skerry"
+	formatVersion   = 1
+	temporarySuffix = ".tmp"
+)
+
+func encodeMetafile(body []byte) []byte {
+	content := append(wire.AppendInt([]byte(metafileMagic), formatVersion), body...)
+	return bytes.Repeat(append(wire.AppendUint64(nil, xxh3.Hash(content)), content...), 2)
+}
+
+func decodeMetafile(data []byte) ([]byte, error) {
+	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
+		decoder := wire.NewDecoder(half)
+		checksum := decoder.Uint64()
+		if string(decoder.Fixed(len(metafileMagic))) != metafileMagic || checksum != xxh3.Hash(half[8:]) {
+			continue
+		}
+		if version := decoder.Uvarint(); version != formatVersion {
+			return nil, fmt.Errorf("unsupported disk format version=%d, expected %d", version, formatVersion)
+		}
+		return decoder.Rest(), nil
+	}
+	return nil, fmt.Errorf("checksum mismatch in both copies: %w", ErrDamaged)
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
+func readMetafile(fs vfs.FS, path string) ([]byte, error) {
+	data, err := readFile(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	return decodeMetafile(data)
+}
+
+func writeMetafile(fs vfs.FS, path string, body []byte) error {
+	temporaryPath := path + temporarySuffix
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(encodeMetafile(body)); err == nil {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(fs, fs.PathDir(path))
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,147 @@
+package disk
+
+import (
+	"encoding/binary"
+	"math"
+	"sort"
+
+	"skerry/internal/base/wire"
+)
+
+// The first byte of an index key. Table t uses firstTablePrefix + t.
+const (
+	changePrefix byte = iota + 1
+	summaryPrefix
+	firstTablePrefix
+)
+
+func appendIndexKey(b []byte, t table, key string) []byte {
+	return append(append(b, firstTablePrefix+byte(t)), key...)
+}
+
+func appendIndexValue(b []byte, records []Record) []byte {
+	for index := range records {
+		record := &records[index]
+		b = wire.AppendUvarint(appendRecord(b, record), record.location.position)
+		b = wire.AppendBool(wire.AppendInt(b, int(record.location.size)), record.location.hasMark)
+	}
+	return b
+}
+
+// decodeIndexValue appends to records. Their headers alias value.
+func decodeIndexValue(records []Record, value []byte) ([]Record, error) {
+	decoder := wire.NewDecoder(value)
+	for decoder.Len() > 0 {
+		record := decodeRecord(decoder)
+		record.location = location{position: decoder.Uvarint(), size: uint32(decoder.Int(math.MaxUint32)), hasMark: decoder.Bool()}
+		records = append(records, record)
+	}
+	return records, decoder.Err()
+}
+
+func encodeChangeKey(end uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{changePrefix}, end)
+}
+
+func appendChange(b []byte, change loggedChange) []byte {
+	b = wire.AppendString(wire.AppendUvarint(b, change.end), change.Key)
+	return append(appendVersion(b, change.Version), byte(change.Flags))
+}
+
+func decodeChange(value []byte) (loggedChange, error) {
+	decoder := wire.NewDecoder(value)
+	change := loggedChange{end: decoder.Uvarint()}
+	change.Change = Change{Key: decoder.Text(), Version: decodeVersion(decoder), Flags: Flags(decoder.Byte())}
+	return change, decoder.Err()
+}
+
+// segmentUsage counts the bytes of a segment that compaction would have to copy.
+type segmentUsage struct {
+	span
+	liveBytes    [tableCount]int64
+	removalBytes int64
+}
+
+func (u *segmentUsage) getRetainedBytes() int64 {
+	return u.liveBytes[stateTable] + u.liveBytes[extentTable] + u.liveBytes[recordTable] + u.removalBytes
+}
+
+func (u *segmentUsage) getGarbageBytes() int64 { return u.size() - u.getRetainedBytes() }
+
+// summary is the index's description of itself, written atomically with each checkpoint.
+type summary struct {
+	// position is the end of the log entries that the index reflects.
+	position uint64
+	// recordFloor and changeFloor are the values of history that the index reflects.
+	recordFloor, changeFloor                          uint64
+	recordCount, archivedChangeCount, extentFileBytes int64
+	// usage is sorted, and immutable once the summary is published.
+	usage []segmentUsage
+}
+
+// findUsage returns the usage of the segment that contains position, or nil.
+func (m *summary) findUsage(position uint64) *segmentUsage {
+	index := sort.Search(len(m.usage), func(index int) bool { return m.usage[index].end > position })
+	if index == len(m.usage) || !m.usage[index].contains(position) {
+		return nil
+	}
+	return &m.usage[index]
+}
+
+// accountRecords adds (sign = 1) or subtracts (sign = -1) the records of one key.
+func (m *summary) accountRecords(t table, records []Record, sign int64) {
+	if t == recordTable && len(records) > 0 {
+		m.recordCount += sign
+	}
+	if t == extentTable {
+		if stored, err := decodeExtent(records); err == nil && stored.hasFile() {
+			m.extentFileBytes += sign * stored.Size
+		}
+	}
+	for index := range records {
+		if usage := m.findUsage(records[index].location.position); usage != nil {
+			usage.liveBytes[t] += sign * int64(records[index].location.size)
+		}
+	}
+}
+
+func appendCounts(b []byte, counts ...int64) []byte {
+	for _, count := range counts {
+		b = wire.AppendUvarint(b, uint64(count))
+	}
+	return b
+}
+
+func decodeCounts(decoder *wire.Decoder, counts ...*int64) {
+	for _, count := range counts {
+		*count = int64(decoder.Int(math.MaxInt))
+	}
+}
+
+func (m *summary) encode() []byte {
+	b := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(nil, m.position), m.recordFloor), m.changeFloor)
+	b = wire.AppendInt(appendCounts(b, m.recordCount, m.archivedChangeCount, m.extentFileBytes), len(m.usage))
+	for _, usage := range m.usage {
+		b = appendCounts(appendCounts(appendSpan(b, usage.span), usage.liveBytes[:]...), usage.removalBytes)
+	}
+	return b
+}
+
+// decodeSummary maps an absent value to the summary of an empty index.
+func decodeSummary(value []byte) (summary, error) {
+	if value == nil {
+		return summary{}, nil
+	}
+	decoder := wire.NewDecoder(value)
+	m := summary{position: decoder.Uvarint(), recordFloor: decoder.Uvarint(), changeFloor: decoder.Uvarint()}
+	decodeCounts(decoder, &m.recordCount, &m.archivedChangeCount, &m.extentFileBytes)
+	for range decoder.Count() {
+		usage := segmentUsage{span: decodeSpan(decoder)}
+		for t := range usage.liveBytes {
+			decodeCounts(decoder, &usage.liveBytes[t])
+		}
+		decodeCounts(decoder, &usage.removalBytes)
+		m.usage = append(m.usage, usage)
+	}
+	return m, decoder.Err()
+}

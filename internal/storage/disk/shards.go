@@ -1,0 +1,154 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"skerry/internal/base/buffer"
+)
+
+const (
+	// ReadShards reads across gaps of up to maxCoalescedGap bytes. A hard disk transfers them in
+	// a sixth of a seek, and a cached read wastes a bounded copy.
+	maxCoalescedGap  = 256 << 10
+	maxCoalescedSize = 8 << 20
+	// maxLogScanSize bounds the bytes that one ScanLog call reads.
+	maxLogScanSize = 64 << 20
+)
+
+// ReadShard returns the verified shard of a record from Get or Scan. It returns ErrNotFound for
+// a NoShard record, and for a superseded record whose space was reclaimed.
+func (s *Store) ReadShard(key string, record Record, priority Priority) ([]byte, error) {
+	return s.readShard(recordTable, key, record, priority)
+}
+
+func (s *Store) readShard(t table, key string, record Record, priority Priority) (shard []byte, err error) {
+	if record.Flags&NoShard != 0 {
+		return nil, ErrNotFound
+	}
+	if record.ShardSize == 0 {
+		return nil, s.Err()
+	}
+	err = s.followRelocation(t, key, record, func(current location) error {
+		data := make([]byte, current.size)
+		if err := s.readLog(data, current.position, priority); err != nil {
+			return err
+		}
+		shard, err = s.verifyShard(data, current.position, key, record.Version)
+		return err
+	})
+	return shard, err
+}
+
+// followRelocation calls read with the location of record, and again with its new location while
+// read returns ErrNotFound.
+func (s *Store) followRelocation(t table, key string, record Record, read func(location) error) error {
+	for current := record.location; ; {
+		if err := read(current); !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		records, err := s.getRecords(t, key)
+		if err != nil {
+			return err
+		}
+		index, found := findVersion(records, record.Version)
+		if !found || records[index].Flags&NoShard != 0 {
+			return ErrNotFound
+		}
+		if records[index].location == current {
+			return s.device.reportCorruption(fmt.Errorf("entry of key=%q was unreadable during compaction", key))
+		}
+		current = records[index].location
+	}
+}
+
+func (s *Store) verifyShard(data []byte, position uint64, key string, version Version) ([]byte, error) {
+	decoded, valid := decodeEntry(data, position, s.label.salt)
+	if !valid || decoded.key != key || decoded.Version != version || !decoded.isShardValid() {
+		return nil, s.device.reportCorruption(fmt.Errorf("checksum mismatch for key=%q at position=%d", key, position))
+	}
+	return decoded.shard, nil
+}
+
+// ReadShards is ReadShard for many records, in log order, with one read for neighbouring shards.
+// It calls visit once for each index of refs. shard is valid only during visit.
+func (s *Store) ReadShards(refs []ShardRef, priority Priority, visit func(index int, shard []byte, err error)) {
+	readSingle := func(index int) {
+		shard, err := s.ReadShard(refs[index].Key, refs[index].Record, priority)
+		visit(index, shard, err)
+	}
+	reads := make([]shardRead, 0, len(refs))
+	for index := range refs {
+		if record := &refs[index].Record; record.Flags&NoShard != 0 || record.ShardSize == 0 {
+			readSingle(index)
+		} else {
+			reads = append(reads, shardRead{record.location, index})
+		}
+	}
+	slices.SortFunc(reads, func(a, b shardRead) int { return cmp.Compare(a.position, b.position) })
+	for len(reads) > 0 {
+		bounds, count := coalesceReads(reads, s.findSegment(reads[0].position).end)
+		data := buffer.Get(int(bounds.size()))
+		readErr := s.readLog(data, bounds.start, priority)
+		for _, read := range reads[:count] {
+			if readErr != nil {
+				readSingle(read.index)
+				continue
+			}
+			ref := &refs[read.index]
+			shard, err := s.verifyShard(data[read.position-bounds.start:], read.position, ref.Key, ref.Record.Version)
+			visit(read.index, shard, err)
+		}
+		buffer.Put(data)
+		reads = reads[count:]
+	}
+}
+
+type shardRead struct {
+	location
+	index int
+}
+
+// coalesceReads returns the range that covers the first count of the sorted reads.
+func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds span, count int) {
+	bounds = span{reads[0].position, reads[0].getEnd()}
+	for count = 1; count < len(reads); count++ {
+		next := reads[count]
+		if next.position > bounds.end+maxCoalescedGap || next.getEnd() > min(segmentEnd, bounds.start+maxCoalescedSize) {
+			break
+		}
+		bounds.end = next.getEnd()
+	}
+	return bounds, count
+}
+
+// ScanLog returns up to limit keys that have shards, in log order from a position (0, or next of
+// an earlier call). Keys may repeat or be obsolete, and a page may be empty before done.
+func (s *Store) ScanLog(from uint64, limit int) (keys []string, next uint64, done bool, err error) {
+	logEnd := s.findSegment(math.MaxUint64).end
+	scannedSize, hasCapacity := 0, limit > 0
+	for next = from; next < logEnd && hasCapacity; {
+		source := s.findSegment(next)
+		next = max(next, source.start)
+		err = s.scanEntries(span{next, source.end}, func(e *entry) bool {
+			if !e.kind.isValid() {
+				s.mutex.Lock()
+				s.history.logIncomplete = true
+				s.mutex.Unlock()
+			} else if e.table == recordTable && len(e.shard) > 0 {
+				keys = append(keys, e.key)
+			}
+			next = e.location.getEnd()
+			scannedSize += int(e.location.size)
+			hasCapacity = len(keys) < limit && scannedSize < maxLogScanSize
+			return hasCapacity
+		})
+		if ignoreNotFound(err) != nil {
+			return nil, from, false, err
+		}
+	}
+	return keys, next, next >= logEnd, s.Err()
+}

@@ -1,0 +1,143 @@
+package localdisk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/disk"
+)
+
+const unknownSet = -1
+
+var (
+	errForeign         = errors.New("disk does not belong here")
+	errCorruptIdentity = errors.New("its identity file is corrupt; swap or empty the disk, then run `skerry disk replace`")
+)
+
+func (s Server) makeIdentity(set int) disk.Identity {
+	position, _ := s.Topology.Sets[set].FindPosition(s.Index)
+	return disk.Identity{ClusterID: s.ClusterID, Set: set, Position: position}
+}
+
+func (s Server) checkIdentity(identity disk.Identity) error {
+	if identity.ClusterID != s.ClusterID {
+		return fmt.Errorf("%w: its cluster_id is %s, expected %s", errForeign, identity.ClusterID, s.ClusterID)
+	}
+	if uint(identity.Set) >= uint(len(s.Topology.Sets)) || uint(identity.Position) >= uint(s.Topology.Geometry.DiskCount) {
+		return fmt.Errorf("%w: set %d, position %d is not in the topology", errForeign, identity.Set, identity.Position)
+	}
+	if owner := s.Topology.Sets[identity.Set].Disks[identity.Position].Server; owner != s.Index {
+		return fmt.Errorf("%w: it is a disk of server%d", errForeign, owner)
+	}
+	return nil
+}
+
+// completeSets replaces each unknownSet in sets, which is indexed like Paths,
+// by a set that no other path has. A path gets its default set if that is free.
+func (s Server) completeSets(sets []int) []int {
+	defaults := s.Topology.ListServerSets(s.Index)
+	for index, set := range defaults {
+		if sets[index] == unknownSet && !slices.Contains(sets, set) {
+			sets[index] = set
+		}
+	}
+	for _, set := range defaults {
+		if !slices.Contains(sets, set) {
+			sets[slices.Index(sets, unknownSet)] = set
+		}
+	}
+	return sets
+}
+
+// FormatDisks formats those paths of a stopped server that have no identity,
+// and returns them. It formats nothing if a path holds a foreign disk.
+func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
+	sets := slices.Repeat([]int{unknownSet}, len(s.Paths))
+	for index, path := range s.Paths {
+		identity, err := disk.ReadIdentity(fs, path)
+		if errors.Is(err, disk.ErrUnformatted) {
+			continue
+		}
+		if err == nil {
+			err = s.checkIdentity(identity)
+		}
+		if other := slices.Index(sets, identity.Set); err == nil && other >= 0 {
+			err = newDuplicateError(s.Paths[other])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		sets[index] = identity.Set
+	}
+	for index, set := range s.completeSets(slices.Clone(sets)) {
+		if sets[index] == unknownSet {
+			if err := disk.Format(fs, s.Paths[index], s.makeIdentity(set)); err != nil {
+				return formatted, err
+			}
+			formatted = append(formatted, s.Paths[index])
+		}
+	}
+	return formatted, nil
+}
+
+func newDuplicateError(otherPath string) error {
+	return fmt.Errorf("%w: it has the same identity as %s", errForeign, otherPath)
+}
+
+// assignSets returns the set of each path. The caller holds m.mutex.
+func (m *Manager) assignSets() []int {
+	sets := make([]int, len(m.supervisors))
+	for index, s := range m.supervisors {
+		sets[index] = s.lastSet
+	}
+	return m.options.completeSets(sets)
+}
+
+// claimSet reserves set for claimant until releaseSet, so that no two paths
+// act as the same disk. For unknownSet it selects a set that has no disk.
+func (m *Manager) claimSet(claimant *supervisor, set int) (int, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if set == unknownSet {
+		set = m.assignSets()[slices.Index(m.supervisors, claimant)]
+	}
+	for _, other := range m.supervisors {
+		if other != claimant && other.lastSet == set {
+			if other.hasClaim {
+				return unknownSet, newDuplicateError(other.path)
+			}
+			other.lastSet = unknownSet
+		}
+	}
+	claimant.lastSet, claimant.hasClaim = set, true
+	return set, nil
+}
+
+func (m *Manager) releaseSet(s *supervisor) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s.hasClaim = false
+}
+
+// IsMountRoot reports whether path is on another filesystem than its parent.
+// A bind mount within one filesystem, which a service sandbox creates over an
+// unmounted mount point, does not qualify.
+func IsMountRoot(path string) bool {
+	// The kernel resolves ".." after symbolic links, unlike filepath.Dir.
+	device, parentDevice := findDevice(vfs.Default, path), findDevice(vfs.Default, path+"/..")
+	return device != 0 && parentDevice != 0 && device != parentDevice
+}
+
+// findDevice returns the device number of the filesystem at path, or 0 if it is unknown.
+func findDevice(fs vfs.FS, path string) uint64 {
+	if info, err := fs.Stat(path); err == nil {
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			return uint64(stat.Dev) //nolint:unconvert // The type of Dev depends on the platform.
+		}
+	}
+	return 0
+}

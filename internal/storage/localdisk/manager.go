@@ -1,0 +1,166 @@
+// Package localdisk supervises the disks of one server: it identifies, opens,
+// reopens and replaces each of them independently of the others.
+package localdisk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/disk"
+)
+
+// closeTimeout bounds how long a hung disk can delay the server's exit.
+const closeTimeout = 20 * time.Second
+
+// State is the lifecycle state of a configured disk path.
+type State string
+
+// The states of a disk path.
+const (
+	Opening     State = "opening"
+	Open        State = "open"
+	Unformatted State = "unformatted"
+	// Foreign is a disk of another cluster or server, or a copy of an open disk.
+	Foreign State = "foreign"
+	Failed  State = "failed"
+)
+
+// Status describes one configured path.
+type Status struct {
+	Path string
+	// Set is the set of the disk at Path, or the one that a new disk there would join.
+	Set   int
+	State State
+	Cause error
+	Since time.Time
+	// FailureCount counts how often an open store at Path has failed.
+	FailureCount uint64
+	// Device is the device number of an open disk's filesystem, or 0 if it is unknown.
+	Device uint64
+	// Store is nil unless State is Open.
+	Store *disk.Store
+}
+
+// Server identifies the server whose disks are formatted or supervised.
+type Server struct {
+	ClusterID string
+	Topology  *topology.Topology
+	Index     int
+	Paths     []string
+}
+
+// Options configures a Manager.
+type Options struct {
+	Server
+	// Store is the template for each disk; Directory is overwritten.
+	Store disk.Options
+	// WrapFS, if set, gives each opened store its own wrapper of Store.FS.
+	WrapFS func(vfs.FS) vfs.FS
+	// IsMountRoot selects the empty directories that are formatted automatically. It may be nil.
+	IsMountRoot func(path string) bool
+	// Attach follows each successful open, and Detach precedes each close.
+	Attach func(*disk.Store)
+	Detach func(set int)
+	Logger *slog.Logger
+}
+
+// Manager runs one supervisor per configured path.
+type Manager struct {
+	options     Options
+	supervisors []*supervisor
+	cancel      context.CancelFunc
+
+	// mutex guards the status and claim of every supervisor.
+	mutex sync.Mutex
+}
+
+// NewManager returns a Manager that opens its disks once Start is called.
+func NewManager(options Options) *Manager {
+	m := &Manager{options: options}
+	for _, path := range options.Paths {
+		m.supervisors = append(m.supervisors, &supervisor{
+			manager: m, path: path, logger: options.Logger.With("disk", path),
+			replacements: make(chan chan error), probed: make(chan struct{}), stopped: make(chan struct{}),
+			status: Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
+		})
+	}
+	return m
+}
+
+// Start opens all disks in parallel and returns without waiting for them.
+func (m *Manager) Start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	m.cancel = cancel
+	for _, s := range m.supervisors {
+		go s.run(ctx)
+	}
+}
+
+// Close detaches and closes all disks. It must follow Start.
+func (m *Manager) Close() {
+	m.cancel()
+	if !m.waitForAll(context.Background(), closeTimeout, func(s *supervisor) <-chan struct{} { return s.stopped }) {
+		m.options.Logger.Error("a disk did not close in time", "timeout", closeTimeout)
+	}
+}
+
+// waitForAll reports whether the selected channel of every supervisor closed within timeout.
+func (m *Manager) waitForAll(ctx context.Context, timeout time.Duration, selectChannel func(*supervisor) <-chan struct{}) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, s := range m.supervisors {
+		select {
+		case <-selectChannel(s):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// ListDisks returns the status of each path, in configuration order.
+func (m *Manager) ListDisks() []Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	statuses := make([]Status, len(m.supervisors))
+	for index, set := range m.assignSets() {
+		statuses[index] = m.supervisors[index].status
+		statuses[index].Set = set
+	}
+	return statuses
+}
+
+// Replace formats the emptied or new disk at path as one of the server's
+// missing disks, and returns once it is attached. It never erases a disk that
+// has an identity.
+func (m *Manager) Replace(ctx context.Context, path string) (Status, error) {
+	index := slices.Index(m.options.Paths, path)
+	if index < 0 {
+		return Status{}, fmt.Errorf("%s is not a disk of this server; expected one of %s",
+			path, strings.Join(m.options.Paths, ", "))
+	}
+	s, result := m.supervisors[index], make(chan error, 1)
+	select {
+	case s.replacements <- result:
+	case <-s.stopped:
+		return Status{}, errors.New("the server is stopping")
+	case <-ctx.Done():
+		return Status{}, fmt.Errorf("I/O to the previous disk at %s has not returned; retry, or restart the server: %w",
+			path, ctx.Err())
+	}
+	select {
+	case err := <-result:
+		return m.ListDisks()[index], err
+	case <-ctx.Done():
+		return Status{}, fmt.Errorf("the replacement of %s is still in progress: %w", path, ctx.Err())
+	}
+}

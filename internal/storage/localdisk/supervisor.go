@@ -1,0 +1,243 @@
+package localdisk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// The delay before reopening doubles with each failure, so that a failing
+	// disk rarely rejoins its set, and resets after stableDuration in service.
+	minReopenDelay = 250 * time.Millisecond
+	maxReopenDelay = 30 * time.Second
+	stableDuration = time.Minute
+	// probeInterval is the period at which a path without a usable disk is checked.
+	probeInterval = time.Second
+	// firstProbeTimeout bounds how long formatting waits to learn the identities at the other paths.
+	firstProbeTimeout = 10 * time.Second
+)
+
+// supervisor performs all lifecycle I/O of one path on one goroutine, so a
+// store is always closed before its directory is opened or formatted again.
+type supervisor struct {
+	manager      *Manager
+	path         string
+	logger       *slog.Logger
+	replacements chan chan error
+	probed       chan struct{} // closed once the path's identity has been read
+	probedOnce   sync.Once
+	stopped      chan struct{}
+
+	// Written only by run, under manager.mutex.
+	status Status
+	// Guarded by manager.mutex.
+	lastSet  int
+	hasClaim bool
+
+	// Owned by run.
+	reopenDelay      time.Duration
+	failureCount     uint64
+	storeFailure     error // why the last open store was closed
+	wasAutoFormatted bool
+}
+
+func (s *supervisor) run(ctx context.Context) {
+	defer close(s.stopped)
+	s.probeDisk(ctx)
+	for {
+		var failed <-chan struct{}
+		var retry <-chan time.Time
+		switch s.status.State {
+		case Open:
+			failed = s.status.Store.Failed()
+		case Failed:
+			s.reopenDelay = min(max(2*s.reopenDelay, minReopenDelay), maxReopenDelay)
+			retry = time.After(s.reopenDelay)
+		default:
+			retry = time.After(probeInterval)
+		}
+		select {
+		case <-ctx.Done():
+			s.closeStore(nil)
+			return
+		case <-failed:
+			s.closeStore(s.status.Store.Err())
+		case <-retry:
+			s.probeDisk(ctx)
+		case result := <-s.replacements:
+			result <- s.replaceDisk(ctx)
+		}
+	}
+}
+
+// probeDisk opens the disk at the path, after formatting it if it is a new filesystem.
+func (s *supervisor) probeDisk(ctx context.Context) {
+	err := s.claimStoredIdentity()
+	s.probedOnce.Do(func() { close(s.probed) })
+	if errors.Is(err, disk.ErrUnformatted) && s.isEmptyMountRoot() {
+		err = s.formatDisk(ctx)
+		s.wasAutoFormatted = err == nil
+	}
+	if err == nil {
+		err = s.openStore()
+	}
+	if err != nil {
+		s.recordOpenFailure(err)
+	}
+}
+
+func (s *supervisor) replaceDisk(ctx context.Context) error {
+	_, err := s.readIdentity()
+	switch {
+	case err == nil && s.wasAutoFormatted && s.status.State == Open:
+		s.wasAutoFormatted = false
+		return nil
+	case err == nil:
+		return fmt.Errorf("%s holds a formatted disk; mount a new disk there or empty the directory first", s.path)
+	case !errors.Is(err, disk.ErrUnformatted):
+		return fmt.Errorf("%s is not an empty disk: %w", s.path, err)
+	}
+	s.closeStore(nil)
+	s.wasAutoFormatted = false
+	if err = s.formatDisk(ctx); err == nil {
+		err = s.openStore()
+	}
+	if err != nil {
+		s.recordOpenFailure(err)
+	}
+	return err
+}
+
+func (s *supervisor) readIdentity() (disk.Identity, error) {
+	identity, err := disk.ReadIdentity(s.manager.options.Store.FS, s.path)
+	if errors.Is(err, disk.ErrDamaged) {
+		err = errCorruptIdentity
+	}
+	return identity, err
+}
+
+func (s *supervisor) claimStoredIdentity() error {
+	options := &s.manager.options
+	identity, err := s.readIdentity()
+	if err != nil {
+		return err
+	}
+	if err := options.checkIdentity(identity); err != nil {
+		return err
+	}
+	_, err = s.manager.claimSet(s, identity.Set)
+	return err
+}
+
+func (s *supervisor) isEmptyMountRoot() bool {
+	options := &s.manager.options
+	if options.IsMountRoot == nil || !options.IsMountRoot(s.path) {
+		return false
+	}
+	names, err := options.Store.FS.List(s.path)
+	return err == nil && (len(names) == 0 || slices.Equal(names, []string{"lost+found"}))
+}
+
+func (s *supervisor) formatDisk(ctx context.Context) error {
+	m := s.manager
+	m.waitForAll(ctx, firstProbeTimeout, func(other *supervisor) <-chan struct{} { return other.probed })
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	set, err := m.claimSet(s, unknownSet)
+	if err != nil {
+		return err
+	}
+	if err := disk.Format(m.options.Store.FS, s.path, m.options.makeIdentity(set)); err != nil {
+		return err
+	}
+	s.reopenDelay, s.failureCount = 0, 0
+	s.logger.Info("disk formatted", "set", set)
+	return nil
+}
+
+func (s *supervisor) openStore() error {
+	options := s.manager.options.Store
+	options.Directory = s.path
+	if wrap := s.manager.options.WrapFS; wrap != nil {
+		options.FS = wrap(options.FS)
+	}
+	store, err := disk.Open(options)
+	if err != nil {
+		return err
+	}
+	s.manager.options.Attach(store)
+	s.publishStatus(Open, store, nil)
+	s.logger.Info("disk opened", "set", store.Identity().Set)
+	return nil
+}
+
+// closeStore takes an open store out of service, because of cause unless that is nil.
+func (s *supervisor) closeStore(cause error) {
+	store := s.status.Store
+	if store == nil {
+		return
+	}
+	if time.Since(s.status.Since) >= stableDuration {
+		s.reopenDelay = 0
+	}
+	s.storeFailure = cause
+	s.publishStatus(classifyCause(cause), nil, cause)
+	s.manager.options.Detach(store.Identity().Set)
+	// Releasing first lets another path take over the set if Close hangs.
+	s.manager.releaseSet(s)
+	if err := store.Close(); err != nil && cause == nil {
+		s.logger.Warn("disk did not close cleanly", "cause", err)
+	}
+}
+
+func (s *supervisor) recordOpenFailure(cause error) {
+	s.manager.releaseSet(s)
+	state := classifyCause(cause)
+	if state == Failed && s.storeFailure != nil && !errors.Is(cause, errCorruptIdentity) {
+		cause = fmt.Errorf("%w; reopening failed: %w", s.storeFailure, cause)
+	}
+	s.publishStatus(state, nil, cause)
+}
+
+func classifyCause(cause error) State {
+	switch {
+	case cause == nil:
+		return Opening
+	case errors.Is(cause, disk.ErrUnformatted):
+		return Unformatted
+	case errors.Is(cause, errForeign):
+		return Foreign
+	default:
+		return Failed
+	}
+}
+
+func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) {
+	status := s.status
+	staysUnformatted := state == Unformatted && status.State == Unformatted
+	if cause != nil && !staysUnformatted && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
+		s.logger.Error("disk is out of service", "state", state, "cause", cause)
+	}
+	if status.State == Open && cause != nil {
+		s.failureCount++
+	}
+	status.FailureCount = s.failureCount
+	if status.State != state {
+		status.Since = time.Now()
+	}
+	if state == Open {
+		status.Device = findDevice(s.manager.options.Store.FS, s.path)
+	}
+	status.State, status.Store, status.Cause = state, store, cause
+	s.manager.mutex.Lock()
+	defer s.manager.mutex.Unlock()
+	s.status = status
+}

@@ -1,0 +1,204 @@
+// Package testnode runs a cluster of server.Node values in one test process,
+// over an in-memory network and in-memory disks. It works inside and outside a
+// testing/synctest bubble.
+package testnode
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/config"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/server"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/memnet"
+)
+
+// The root access key of every Cluster.
+const (
+	AccessKey = "TESTNODEROOT"
+	SecretKey = "testnode-root-secret"
+)
+
+const (
+	// SegmentSize is small because each fsync of a crashable MemFS copies the whole file.
+	SegmentSize  = 64 << 10
+	stateTimeout = 2 * time.Minute
+	pollInterval = 20 * time.Millisecond
+)
+
+// Options configures a Cluster. The zero value is 8 servers with 1 disk each.
+type Options struct {
+	ServerCount, DisksPerServer, ParityCount int
+	Heal                                     heal.Settings
+	// Seed determines the network's jitter.
+	Seed   uint64
+	Logger *slog.Logger
+	// Configure, if set, may change a node's options before each of its starts.
+	Configure func(*server.NodeOptions)
+}
+
+// Cluster is a set of nodes that are closed when the test ends. Its methods
+// must not be called concurrently.
+type Cluster struct {
+	Config   *config.Config
+	Topology *topology.Topology
+	Network  *memnet.Network
+	// Nodes has nil for each stopped server.
+	Nodes []*server.Node
+
+	t           testing.TB
+	options     Options
+	filesystems []*vfs.MemFS
+}
+
+// DiskPath returns the directory of a disk in its server's filesystem.
+func DiskPath(diskIndex int) string { return fmt.Sprintf("/disk%d", diskIndex) }
+
+// NewConfig returns the configuration of a cluster with the geometry and heal settings of options.
+func NewConfig(t testing.TB, options Options) *config.Config {
+	t.Helper()
+	serverCount, diskCount := cmp.Or(options.ServerCount, 8), cmp.Or(options.DisksPerServer, 1)
+	file := config.File{
+		Servers: []config.ServerGroup{{
+			Hosts: config.Patterns{fmt.Sprintf("server{0...%d}.invalid", serverCount-1)},
+			Disks: config.Patterns{fmt.Sprintf("/disk{0...%d}", diskCount-1)},
+		}},
+		S3: config.S3{AllowHTTP: true},
+		Heal: config.Heal{
+			SweepCycle: options.Heal.SweepCycle, GarbageGrace: options.Heal.GarbageGrace,
+			UploadExpiry: options.Heal.UploadExpiry, TombstoneAge: options.Heal.TombstoneAge,
+		},
+		Secrets: config.Secrets{AccessKey: AccessKey, SecretKey: SecretKey},
+	}
+	cluster, err := file.Generate("/")
+	require.NoError(t, err)
+	// A fixed placement key puts each key in the same set in every run.
+	cluster.Topology, err = topology.New(serverCount, diskCount, options.ParityCount, [16]byte{})
+	require.NoError(t, err)
+	return cluster
+}
+
+// Start formats and starts a cluster, and returns once it is healthy.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	cluster := NewConfig(t, options)
+	serverCount := len(cluster.Servers)
+	c := &Cluster{
+		Config: cluster, Topology: cluster.Topology, Network: memnet.New(options.Seed),
+		Nodes: make([]*server.Node, serverCount), t: t, options: options,
+	}
+	t.Cleanup(c.Close)
+	for index := range serverCount {
+		c.filesystems = append(c.filesystems, vfs.NewCrashableMem())
+		_, err := server.DescribeDisks(cluster, index).FormatDisks(c.FS(index))
+		require.NoError(t, err)
+		c.Restart(index)
+	}
+	c.WaitUntilHealthy()
+	return c
+}
+
+// Close stops all nodes.
+func (c *Cluster) Close() {
+	for index := range c.Nodes {
+		c.Stop(index)
+	}
+}
+
+// Address returns a server's address in Network.
+func (c *Cluster) Address(index int) string { return c.Config.Servers[index].PeerAddress }
+
+// FS returns a server's filesystem. Crash replaces it.
+func (c *Cluster) FS(index int) *vfs.MemFS { return c.filesystems[index] }
+
+// SetFS replaces the filesystem of a stopped server, for example by an older clone.
+func (c *Cluster) SetFS(index int, fs *vfs.MemFS) { c.filesystems[index] = fs }
+
+// Restart stops a server if it is running, and starts it without waiting for its disks.
+func (c *Cluster) Restart(index int) {
+	c.t.Helper()
+	c.Stop(index)
+	listener, err := c.Network.Listen(c.Address(index))
+	require.NoError(c.t, err)
+	options := server.NodeOptions{
+		Config: c.Config, Self: index, Logger: c.options.Logger.With("server", index),
+		Listener: listener, Dial: c.Network.Dialer(c.Address(index)),
+		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize},
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(&options)
+	}
+	c.Nodes[index], err = server.NewNode(options)
+	require.NoError(c.t, err)
+}
+
+// Stop closes a server, if it is running.
+func (c *Cluster) Stop(index int) {
+	if node := c.Nodes[index]; node != nil {
+		c.Nodes[index] = nil
+		node.Close()
+	}
+}
+
+// Crash stops a running server and discards its unsynced writes.
+func (c *Cluster) Crash(index int) {
+	// Disconnecting first ensures that nothing synced after the clone is acknowledged.
+	c.Nodes[index].Transport.Close()
+	c.SetFS(index, c.FS(index).CrashClone(vfs.CrashCloneCfg{}))
+	c.Stop(index)
+}
+
+// ReplaceDisk empties a disk of a running server and adopts it as a new one.
+func (c *Cluster) ReplaceDisk(index, diskIndex int) {
+	c.t.Helper()
+	// Formatting removes the remaining files, after the store has closed them.
+	require.NoError(c.t, c.FS(index).RemoveAll(DiskPath(diskIndex)+"/identity"))
+	_, err := c.Nodes[index].Disks.Replace(context.Background(), DiskPath(diskIndex))
+	require.NoError(c.t, err)
+}
+
+// GetStatus returns the status according to the first running server.
+func (c *Cluster) GetStatus() *admin.ClusterStatus {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		if node != nil {
+			return node.Admin.GetStatus(context.Background())
+		}
+	}
+	c.t.Fatal("no server is running")
+	return nil
+}
+
+// WaitUntilHealthy waits for full redundancy.
+func (c *Cluster) WaitUntilHealthy() {
+	c.t.Helper()
+	c.WaitForStatus(func(status *admin.ClusterStatus) bool { return status.State == admin.Healthy })
+}
+
+// WaitForStatus returns the first status that isExpected accepts, or fails the test.
+func (c *Cluster) WaitForStatus(isExpected func(*admin.ClusterStatus) bool) *admin.ClusterStatus {
+	c.t.Helper()
+	for deadline := time.Now().Add(stateTimeout); ; time.Sleep(pollInterval) {
+		status := c.GetStatus()
+		if isExpected(status) {
+			return status
+		}
+		if time.Now().After(deadline) {
+			for member := range status.AllDisks() {
+				c.t.Logf("%s %s: state=%s cause=%q heal=%+v", member.Server, member.Path, member.State, member.Cause, member.Heal)
+			}
+			c.t.Fatalf("cluster has state=%s after timeout=%v", status.State, stateTimeout)
+		}
+	}
+}
