@@ -36,6 +36,12 @@ type Call struct {
 	// Data and Offset are set for Read and Write.
 	Data   []byte
 	Offset int64
+	// SourcePath is the file that the call renames to Path.
+	SourcePath string
+	// ReplacesFile is set if the call discards a file that exists at Path.
+	ReplacesFile bool
+	// OpensDescriptor is set if the call needs a new file descriptor.
+	OpensDescriptor bool
 
 	// A Call without a function is a ReadAt or WriteAt on file, which saves an allocation.
 	file     vfs.File
@@ -61,14 +67,16 @@ type Hook func(call Call) (int, error)
 // Wrap returns a filesystem that passes every call of inner, except Close, to hook.
 func Wrap(inner vfs.FS, hook Hook) vfs.FS { return &hookedFS{FS: inner, hook: hook} }
 
-func (h Hook) intercept(operation Operation, path string, function func() error) error {
-	_, err := h(Call{Operation: operation, Path: path, function: func() (int, error) { return 0, function() }})
+func (h Hook) intercept(call Call, function func() error) error {
+	call.function = func() (int, error) { return 0, function() }
+	_, err := h(call)
 	return err
 }
 
-func interceptResult[T any](h Hook, operation Operation, path string, function func(string) (T, error)) (T, error) {
+func interceptResult[T any](h Hook, call Call, function func(path string) (T, error)) (T, error) {
 	var result T
-	err := h.intercept(operation, path, func() (err error) {
+	path := call.Path
+	err := h.intercept(call, func() (err error) {
 		result, err = function(path)
 		return err
 	})
@@ -80,68 +88,74 @@ type hookedFS struct {
 	hook Hook
 }
 
-func (fs *hookedFS) openFile(operation Operation, path string, open func(string) (vfs.File, error)) (vfs.File, error) {
-	file, err := interceptResult(fs.hook, operation, path, open)
+func (fs *hookedFS) openFile(call Call, open func(path string) (vfs.File, error)) (vfs.File, error) {
+	call.OpensDescriptor = true
+	file, err := interceptResult(fs.hook, call, open)
 	if err != nil {
 		return nil, err
 	}
-	return &hookedFile{File: file, hook: fs.hook, path: path}, nil
+	return &hookedFile{File: file, hook: fs.hook, path: call.Path}, nil
 }
 
 func (fs *hookedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openFile(Create, path, func(string) (vfs.File, error) { return fs.FS.Create(path, category) })
+	call := Call{Operation: Create, Path: path, ReplacesFile: true}
+	return fs.openFile(call, func(string) (vfs.File, error) { return fs.FS.Create(path, category) })
 }
 
 func (fs *hookedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.openFile(Lookup, path, func(string) (vfs.File, error) { return fs.FS.Open(path, options...) })
+	call := Call{Operation: Lookup, Path: path}
+	return fs.openFile(call, func(string) (vfs.File, error) { return fs.FS.Open(path, options...) })
 }
 
 func (fs *hookedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.openFile(Create, path, func(string) (vfs.File, error) { return fs.FS.OpenReadWrite(path, category, options...) })
+	call := Call{Operation: Create, Path: path}
+	return fs.openFile(call, func(string) (vfs.File, error) { return fs.FS.OpenReadWrite(path, category, options...) })
 }
 
 func (fs *hookedFS) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openFile(Create, path, func(string) (vfs.File, error) { return fs.FS.ReuseForWrite(oldPath, path, category) })
+	call := Call{Operation: Create, Path: path, SourcePath: oldPath, ReplacesFile: true}
+	return fs.openFile(call, func(string) (vfs.File, error) { return fs.FS.ReuseForWrite(oldPath, path, category) })
 }
 
 func (fs *hookedFS) OpenDir(path string) (vfs.File, error) {
-	return fs.openFile(Lookup, path, fs.FS.OpenDir)
+	return fs.openFile(Call{Operation: Lookup, Path: path}, fs.FS.OpenDir)
 }
 
 func (fs *hookedFS) Link(oldPath, path string) error {
-	return fs.hook.intercept(Modify, path, func() error { return fs.FS.Link(oldPath, path) })
+	return fs.hook.intercept(Call{Operation: Modify, Path: path}, func() error { return fs.FS.Link(oldPath, path) })
 }
 
 func (fs *hookedFS) Rename(oldPath, path string) error {
-	return fs.hook.intercept(Modify, path, func() error { return fs.FS.Rename(oldPath, path) })
+	call := Call{Operation: Modify, Path: path, SourcePath: oldPath, ReplacesFile: true}
+	return fs.hook.intercept(call, func() error { return fs.FS.Rename(oldPath, path) })
 }
 
 func (fs *hookedFS) MkdirAll(path string, mode os.FileMode) error {
-	return fs.hook.intercept(Modify, path, func() error { return fs.FS.MkdirAll(path, mode) })
+	return fs.hook.intercept(Call{Operation: Modify, Path: path}, func() error { return fs.FS.MkdirAll(path, mode) })
 }
 
 func (fs *hookedFS) Remove(path string) error {
-	return fs.hook.intercept(Remove, path, func() error { return fs.FS.Remove(path) })
+	return fs.hook.intercept(Call{Operation: Remove, Path: path}, func() error { return fs.FS.Remove(path) })
 }
 
 func (fs *hookedFS) RemoveAll(path string) error {
-	return fs.hook.intercept(Remove, path, func() error { return fs.FS.RemoveAll(path) })
+	return fs.hook.intercept(Call{Operation: Remove, Path: path}, func() error { return fs.FS.RemoveAll(path) })
 }
 
 func (fs *hookedFS) Lock(path string) (io.Closer, error) {
-	return interceptResult(fs.hook, Create, path, fs.FS.Lock)
+	return interceptResult(fs.hook, Call{Operation: Create, Path: path, OpensDescriptor: true}, fs.FS.Lock)
 }
 
 func (fs *hookedFS) List(path string) ([]string, error) {
-	return interceptResult(fs.hook, Lookup, path, fs.FS.List)
+	return interceptResult(fs.hook, Call{Operation: Lookup, Path: path, OpensDescriptor: true}, fs.FS.List)
 }
 
 func (fs *hookedFS) Stat(path string) (vfs.FileInfo, error) {
-	return interceptResult(fs.hook, Lookup, path, fs.FS.Stat)
+	return interceptResult(fs.hook, Call{Operation: Lookup, Path: path}, fs.FS.Stat)
 }
 
 func (fs *hookedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	return interceptResult(fs.hook, Lookup, path, fs.FS.GetDiskUsage)
+	return interceptResult(fs.hook, Call{Operation: Lookup, Path: path}, fs.FS.GetDiskUsage)
 }
 
 func (fs *hookedFS) Unwrap() vfs.FS { return fs.FS }
@@ -177,12 +191,16 @@ func (f *hookedFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *hookedFile) Preallocate(offset, size int64) error {
-	return f.hook.intercept(Modify, f.path, func() error { return f.File.Preallocate(offset, size) })
+	return f.hook.intercept(Call{Operation: Modify, Path: f.path}, func() error { return f.File.Preallocate(offset, size) })
 }
 
-func (f *hookedFile) Sync() error { return f.hook.intercept(Sync, f.path, f.File.Sync) }
+func (f *hookedFile) Sync() error {
+	return f.hook.intercept(Call{Operation: Sync, Path: f.path}, f.File.Sync)
+}
 
-func (f *hookedFile) SyncData() error { return f.hook.intercept(Sync, f.path, f.File.SyncData) }
+func (f *hookedFile) SyncData() error {
+	return f.hook.intercept(Call{Operation: Sync, Path: f.path}, f.File.SyncData)
+}
 
 // SyncTo is only a writeback hint. Ignoring it ensures that writeback errors reach the hook.
 func (f *hookedFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }

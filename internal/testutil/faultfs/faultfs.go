@@ -22,6 +22,8 @@ type Fault struct {
 	Operations hookfs.Operation
 	// PathContains selects the paths that contain it.
 	PathContains string
+	// OpensDescriptor selects only the calls that need a new file descriptor.
+	OpensDescriptor bool
 	// SkipCount is the number of selected calls that succeed before the fault starts.
 	SkipCount int64
 
@@ -49,6 +51,18 @@ func NewReadOnly() Fault {
 	return Fault{Operations: hookfs.Write | hookfs.Create | hookfs.Modify | hookfs.Remove, Err: syscall.EROFS}
 }
 
+// NewResourceExhaustion returns a Fault that fails every open, create and list with errno, such as
+// EMFILE, ENFILE or ENOMEM. Files that are already open keep working.
+func NewResourceExhaustion(errno syscall.Errno) Fault {
+	return Fault{OpensDescriptor: true, Err: errno}
+}
+
+func (f *Fault) selectsCall(call hookfs.Call) bool {
+	selectsOperation := f.Operations == 0 || f.Operations&call.Operation != 0
+	selectsDescriptorUse := !f.OpensDescriptor || call.OpensDescriptor
+	return selectsOperation && selectsDescriptorUse && strings.Contains(call.Path, f.PathContains)
+}
+
 type activeFault struct {
 	Fault
 	callCount atomic.Int64
@@ -58,13 +72,19 @@ type activeFault struct {
 // FS is a filesystem with injectable faults. It is safe for concurrent use.
 type FS struct {
 	vfs.FS
+	// BadSectors holds the unreadable sectors.
+	BadSectors *BadSectors
+
 	mutex  sync.Mutex
 	faults []*activeFault // copied on write
 }
 
 // New returns a filesystem that behaves like inner until Inject is called.
-func New(inner vfs.FS) *FS {
-	fs := &FS{}
+func New(inner vfs.FS) *FS { return NewWithBadSectors(inner, &BadSectors{}) }
+
+// NewWithBadSectors is New with sectors that the caller keeps across restarts and crash images.
+func NewWithBadSectors(inner vfs.FS, sectors *BadSectors) *FS {
+	fs := &FS{BadSectors: sectors}
 	fs.FS = hookfs.Wrap(inner, fs.applyFaults)
 	return fs
 }
@@ -89,8 +109,7 @@ func (fs *FS) applyFaults(call hookfs.Call) (int, error) {
 	fs.mutex.Unlock()
 	flipsBit := false
 	for _, fault := range faults {
-		if fault.Operations != 0 && fault.Operations&call.Operation == 0 ||
-			!strings.Contains(call.Path, fault.PathContains) || fault.callCount.Add(1) <= fault.SkipCount {
+		if !fault.selectsCall(call) || fault.callCount.Add(1) <= fault.SkipCount {
 			continue
 		}
 		time.Sleep(fault.Delay)
@@ -102,7 +121,7 @@ func (fs *FS) applyFaults(call hookfs.Call) (int, error) {
 		}
 		flipsBit = flipsBit || fault.FlipsBit
 	}
-	size, err := call.Run()
+	size, err := fs.BadSectors.runCall(call)
 	if flipsBit && call.Operation == hookfs.Read && size > 0 {
 		call.Data[size/2] ^= 1
 	}
