@@ -10,6 +10,7 @@ import (
 	"regexp"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
 )
 
@@ -34,6 +35,9 @@ type Config struct {
 	S3        S3
 	Memory    Memory
 	Heal      Heal
+
+	// InitialFormatVersion is a lower bound of the cluster's active format version.
+	InitialFormatVersion format.Version
 
 	ClusterSecret        []byte
 	AccessKey, SecretKey string
@@ -78,6 +82,9 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 		return nil, rejectField("cluster_id", "expected %s, found %q", identifierRule, f.ClusterID)
 	}
 	c := &Config{ClusterID: f.ClusterID, Memory: f.Memory, AccessKey: f.Secrets.AccessKey, SecretKey: f.Secrets.SecretKey}
+	if c.InitialFormatVersion, err = f.resolveFormatVersion(); err != nil {
+		return nil, err
+	}
 	if c.S3, err = f.S3.resolve(baseDirectory); err != nil {
 		return nil, err
 	}
@@ -100,6 +107,16 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+func (f *File) resolveFormatVersion() (format.Version, error) {
+	version := cmp.Or(f.InitialFormatVersion, int(format.Version1))
+	if version > int(format.Newest) {
+		return 0, rejectField("initial_format_version",
+			"a newer release created this cluster at format version %d; this release supports %d to %d",
+			version, format.Oldest, format.Newest)
+	}
+	return format.Version(version), nil
 }
 
 func (s S3) resolve(baseDirectory string) (S3, error) {

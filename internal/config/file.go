@@ -24,9 +24,12 @@ const (
 
 // File is the content of cluster.yaml. A zero value selects the default.
 type File struct {
-	Version   int           `yaml:"version"`
-	ClusterID string        `yaml:"cluster_id"`
-	Servers   []ServerGroup `yaml:"servers"`
+	Version   int    `yaml:"version"`
+	ClusterID string `yaml:"cluster_id"`
+	// InitialFormatVersion is the cluster format version at creation; the default is 1. It lets
+	// `skerry disk format` work before any server runs. The disks record later upgrades.
+	InitialFormatVersion int           `yaml:"initial_format_version,omitempty"`
+	Servers              []ServerGroup `yaml:"servers"`
 	// BindAddress overrides the IP address on which both ports listen.
 	BindAddress string  `yaml:"bind_address,omitempty"`
 	S3          S3      `yaml:"s3,omitempty"`

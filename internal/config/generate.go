@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 )
 
 // FileName is the name under which `skerry init` writes the configuration.
@@ -39,6 +40,7 @@ func ListLocalGroups(serverCount, disksPerServer, basePort int) []ServerGroup {
 func (f *File) Generate(baseDirectory string) (*Config, error) {
 	f.Version = FormatVersion
 	f.ClusterID = generateHex(16)
+	f.InitialFormatVersion = cmp.Or(f.InitialFormatVersion, int(format.Newest))
 	f.Layout.Version = topology.SlotTableVersion
 	f.Layout.PlacementKey = generateHex(placementKeyBytes)
 	f.Secrets = Secrets{
@@ -67,9 +69,10 @@ func (f *File) Encode() ([]byte, error) {
 		return nil, err
 	}
 	comments := map[string]string{
-		"version": "Skerry cluster configuration. Every server needs the same copy, with mode 0600.",
-		"servers": "Servers are named server0, server1, ... in this order. Keep the order and the counts.",
-		"layout":  "Determines where objects are stored. Do not edit.",
+		"version":                "Skerry cluster configuration. Every server needs the same copy, with mode 0600.",
+		"initial_format_version": "Do not edit. `skerry upgrade finalize` records later versions on the disks.",
+		"servers":                "Servers are named server0, server1, ... in this order. Keep the order and the counts.",
+		"layout":                 "Determines where objects are stored. Do not edit.",
 	}
 	for pair := range slices.Chunk(root.Content, 2) {
 		key, value := pair[0], pair[1]

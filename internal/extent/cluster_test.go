@@ -15,6 +15,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/pace"
@@ -80,7 +81,7 @@ func (c *testCluster) startServer(layout *topology.Topology, position int, memor
 	})
 	require.NoError(c, err)
 	require.NoError(c, server.fs.MkdirAll("disk", 0o755))
-	require.NoError(c, disk.Format(server.fs, "disk", disk.Identity{ClusterID: "test", Position: position}))
+	require.NoError(c, disk.Format(server.fs, "disk", disk.Identity{ClusterID: "test", Position: position}, format.Newest))
 	server.store, err = disk.Open(disk.Options{FS: server.fs, Directory: "disk", Logger: logger})
 	require.NoError(c, err)
 	locks := lock.NewService(peers, layout, logger)

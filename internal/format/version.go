@@ -1,6 +1,11 @@
 // Package format defines the versions of what Skerry stores and sends.
 package format
 
+import (
+	"errors"
+	"fmt"
+)
+
 // Version is a cluster format version. It gates every stored encoding: a server reads
 // all versions up to Newest, and writes only the encodings of its cluster's version.
 type Version uint32
@@ -16,3 +21,40 @@ const (
 	// Newest is the version of a new cluster, and the result of finalizing an upgrade.
 	Newest = Version2
 )
+
+// ErrUnsupported means that a format version is outside the range from Oldest to Newest.
+var ErrUnsupported = errors.New("unsupported format version")
+
+// CheckSupported returns ErrUnsupported unless this binary reads and writes v.
+func (v Version) CheckSupported() error {
+	if v < Oldest || v > Newest {
+		return fmt.Errorf("%w %d: this release supports %d to %d", ErrUnsupported, v, Oldest, Newest)
+	}
+	return nil
+}
+
+// Versions is how far a disk or server is in an upgrade. Neither field ever decreases.
+type Versions struct {
+	// Disk selects the encodings that are private to a disk. A release whose Newest is lower
+	// refuses to open the disk. Finalizing an upgrade first raises it on every server.
+	Disk Version
+	// Cluster is the version that every server is known to have reached as its Disk version.
+	// It selects the encodings that one server writes for others.
+	Cluster Version
+}
+
+// Merge returns the higher of each field.
+func (v Versions) Merge(other Versions) Versions {
+	return Versions{Disk: max(v.Disk, other.Disk), Cluster: max(v.Cluster, other.Cluster)}
+}
+
+// Validate returns an error unless this binary can operate at v.
+func (v Versions) Validate() error {
+	if v.Cluster > v.Disk {
+		return fmt.Errorf("cluster format version=%d exceeds disk format version=%d", v.Cluster, v.Disk)
+	}
+	if err := v.Disk.CheckSupported(); err != nil {
+		return err
+	}
+	return v.Cluster.CheckSupported()
+}

@@ -16,11 +16,13 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	"skerry/internal/extent"
+	"skerry/internal/format"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/storage/disk"
@@ -67,6 +69,10 @@ type Node struct {
 	Metrics   *metrics.Recorder
 	Traffic   *traffic.History
 
+	// Gate holds the cluster's active format version, which Upgrade raises.
+	Gate    *format.Gate
+	Upgrade *upgrade.Service
+
 	indexCache *pebble.Cache
 }
 
@@ -77,6 +83,8 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if err := n.Pacer.SetLimits(cluster.Heal.Limits()); err != nil {
 		return nil, err
 	}
+	n.Gate = format.NewGate(cluster.InitialFormatVersion)
+	n.Upgrade = upgrade.NewService(n.Gate, options.Logger)
 	addresses := make([]string, len(cluster.Servers))
 	for index, server := range cluster.Servers {
 		addresses[index] = server.PeerAddress
@@ -145,6 +153,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 
 func (n *Node) createDiskManager(options NodeOptions) {
 	owner := DescribeDisks(options.Config, options.Self)
+	owner.Gate = n.Gate
 	n.indexCache = pebble.NewCache(
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
@@ -153,12 +162,14 @@ func (n *Node) createDiskManager(options NodeOptions) {
 		Server: owner, Store: options.Store, WrapFS: options.WrapFS, IsMountRoot: options.IsMountRoot,
 		Logger: options.Logger,
 		Attach: func(store *disk.Store) {
+			n.Upgrade.Attach(store)
 			n.Replicas.Attach(store)
 			n.Healer.Attach(store)
 		},
 		Detach: func(set int) {
 			n.Healer.Detach(set)
 			n.Replicas.Detach(set)
+			n.Upgrade.Detach(set)
 		},
 	})
 }
@@ -167,6 +178,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 	return localdisk.Server{
 		ClusterID: cluster.ClusterID, Topology: cluster.Topology, Index: index, Paths: cluster.Servers[index].Disks,
+		Gate: format.NewGate(cluster.InitialFormatVersion),
 	}
 }
 

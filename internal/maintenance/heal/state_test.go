@@ -13,13 +13,14 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
 func openLocalDisk(t *testing.T) *localDisk {
 	fs := vfs.NewMem()
-	require.NoError(t, disk.Format(fs, "/disk", disk.Identity{ClusterID: "test"}))
+	require.NoError(t, disk.Format(fs, "/disk", disk.Identity{ClusterID: "test"}, format.Newest))
 	store, err := disk.Open(disk.Options{FS: fs, Directory: "/disk"})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, store.Close()) })

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/virtualtime"
@@ -32,7 +33,7 @@ func newFixture(t testing.TB, configure ...func(*Options)) *fixture {
 	for _, apply := range configure {
 		apply(&f.options)
 	}
-	require.NoError(t, Format(f.options.FS, f.options.Directory, Identity{ClusterID: "test", Set: 2, Position: 3}))
+	require.NoError(t, Format(f.options.FS, f.options.Directory, Identity{ClusterID: "test", Set: 2, Position: 3}, format.Newest))
 	f.open()
 	t.Cleanup(func() { _ = f.Close() })
 	return f

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format"
 )
 
 // requireRoundTrip checks that a value that decode accepts survives encoding.
@@ -17,7 +19,7 @@ func requireRoundTrip[T any](t *testing.T, data []byte, decode func([]byte) (T, 
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(encodeMetafile([]byte("body")))
-	f.Add(label{Identity: Identity{ClusterID: "test"}}.encode())
+	f.Add(identityContent{versions: format.Versions{Disk: format.Newest, Cluster: format.Oldest}}.encode())
 	f.Add((&catalog{spans: []span{{1, 2}}, history: history{runs: []run{{3, 4}}}}).encode())
 	f.Add((&summary{usage: []segmentUsage{{span: span{1, 2}}}}).encode())
 	f.Add(appendIndexValue(nil, []Record{{Header: []byte("header")}}))
@@ -25,7 +27,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&storedExtent{}).encodeHeader())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireRoundTrip(t, data, decodeMetafile, encodeMetafile)
-		requireRoundTrip(t, data, decodeLabel, label.encode)
+		requireRoundTrip(t, data, decodeIdentityContent, identityContent.encode)
 		requireRoundTrip(t, data, decodeCatalog, func(c catalog) []byte { return c.encode() })
 		requireRoundTrip(t, data, decodeSummary, func(m summary) []byte { return m.encode() })
 		requireRoundTrip(t, data, decodeChange, func(c loggedChange) []byte { return appendChange(nil, c) })

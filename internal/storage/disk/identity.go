@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format"
 )
 
 // Paths relative to a disk's directory. An open Store creates files only in subdirectories and
@@ -18,6 +19,7 @@ const (
 	identityFile         = "identity"
 	logDirectory         = "log"
 	catalogFile          = "log/catalog"
+	nextIdentityFile     = "log/identity" + temporarySuffix
 	lockFile             = "log/lock"
 	ballastFile          = "log/ballast"
 	indexDirectory       = "index"
@@ -28,7 +30,7 @@ const (
 
 func formatExtentDirectory(index int) string { return fmt.Sprintf("%s/%x", extentDirectory, index) }
 
-// label is the content of the identity file.
+// label is the part of the identity file that never changes.
 type label struct {
 	Identity
 	// salt seeds the log's checksums, so that neither another disk's segments nor log entries
@@ -36,44 +38,77 @@ type label struct {
 	salt uint64
 }
 
-func (l label) encode() []byte {
-	b := wire.AppendString(nil, l.ClusterID)
-	return wire.AppendUint64(wire.AppendInt(wire.AppendInt(b, l.Set), l.Position), l.salt)
+// identityContent is the content of the identity file.
+type identityContent struct {
+	label
+	versions format.Versions
 }
 
-func decodeLabel(body []byte) (label, error) {
+func (c identityContent) encode() []byte {
+	body := wire.AppendString(nil, c.ClusterID)
+	body = wire.AppendInt(body, c.Set)
+	body = wire.AppendInt(body, c.Position)
+	body = wire.AppendUint64(body, c.salt)
+	if c.versions.Disk >= format.Version2 {
+		body = wire.AppendInt(body, int(c.versions.Cluster))
+	}
+	return encodeVersionedMetafile(c.versions.Disk, body)
+}
+
+func decodeIdentityContent(data []byte) (identityContent, error) {
+	version, body, err := decodeVersionedMetafile(data)
+	if err != nil {
+		return identityContent{}, err
+	}
+	content := identityContent{versions: format.Versions{Disk: version, Cluster: format.Version1}}
 	decoder := wire.NewDecoder(body)
-	identity := Identity{ClusterID: decoder.Text(), Set: decoder.Int(math.MaxInt), Position: decoder.Int(math.MaxInt)}
-	return label{Identity: identity, salt: decoder.Uint64()}, decoder.Err()
+	content.ClusterID = decoder.Text()
+	content.Set = decoder.Int(math.MaxInt)
+	content.Position = decoder.Int(math.MaxInt)
+	content.salt = decoder.Uint64()
+	if version >= format.Version2 {
+		content.versions.Cluster = format.Version(decoder.Int(int(version)))
+	}
+	if err := decoder.Err(); err != nil {
+		return identityContent{}, err
+	}
+	return content, content.versions.Validate()
 }
 
-func readLabel(fs vfs.FS, directory string) (label, error) {
-	body, err := readMetafile(fs, fs.PathJoin(directory, identityFile))
-	if errors.Is(err, os.ErrNotExist) {
+func readIdentityContent(fs vfs.FS, directory string) (identityContent, error) {
+	var content identityContent
+	data, err := readFile(fs, fs.PathJoin(directory, identityFile))
+	if err == nil {
+		content, err = decodeIdentityContent(data)
+	} else if errors.Is(err, os.ErrNotExist) {
 		err = ErrUnformatted
 	}
 	if err != nil {
-		return label{}, fmt.Errorf("read identity in directory=%q: %w", directory, err)
+		return identityContent{}, fmt.Errorf("read identity in directory=%q: %w", directory, err)
 	}
-	return decodeLabel(body)
+	return content, nil
 }
 
 // ReadIdentity returns the identity that Format stored in directory, or ErrUnformatted.
 func ReadIdentity(fs vfs.FS, directory string) (Identity, error) {
-	stored, err := readLabel(fs, directory)
+	stored, err := readIdentityContent(fs, directory)
 	return stored.Identity, err
 }
 
-// Format creates an empty store in directory, which must hold neither an identity nor foreign
-// files. It deletes the log, index and extents of a previous store.
-func Format(fs vfs.FS, directory string, identity Identity) error {
-	if err := formatDirectory(fs, directory, identity); err != nil {
+// Format creates an empty store in directory, for a cluster whose active format is version. The
+// directory must hold neither an identity nor foreign files. Format deletes the log, index and
+// extents of a previous store.
+func Format(fs vfs.FS, directory string, identity Identity, version format.Version) error {
+	if err := formatDirectory(fs, directory, identity, version); err != nil {
 		return fmt.Errorf("format directory=%q: %w", directory, err)
 	}
 	return nil
 }
 
-func formatDirectory(fs vfs.FS, directory string, identity Identity) error {
+func formatDirectory(fs vfs.FS, directory string, identity Identity, version format.Version) error {
+	if err := version.CheckSupported(); err != nil {
+		return err
+	}
 	names, err := fs.List(directory)
 	if ignoreNotExist(err) != nil {
 		return err
@@ -98,7 +133,12 @@ func formatDirectory(fs vfs.FS, directory string, identity Identity) error {
 	if err := writeMetafile(fs, fs.PathJoin(directory, catalogFile), empty.encode()); err != nil {
 		return err
 	}
-	return writeMetafile(fs, fs.PathJoin(directory, identityFile), label{Identity: identity, salt: rand.Uint64()}.encode())
+	content := identityContent{
+		label:    label{Identity: identity, salt: rand.Uint64()},
+		versions: format.Versions{Disk: version, Cluster: version},
+	}
+	path := fs.PathJoin(directory, identityFile)
+	return replaceFile(fs, path, path+temporarySuffix, content.encode())
 }
 
 func listSubdirectories(fs vfs.FS, directory string) []string {

@@ -49,15 +49,6 @@ func (r *recovery) reportMissingLog(cause error) error {
 	return r.reportLoss(cause)
 }
 
-func (r *recovery) repairIdentity() error {
-	path, body := r.resolvePath(identityFile), r.label.encode()
-	data, err := readFile(r.device.fs, path)
-	if err != nil || bytes.Equal(data, encodeMetafile(body)) {
-		return err
-	}
-	return writeMetafile(r.device.fs, path, body)
-}
-
 func (r *recovery) loadCatalog() error {
 	body, err := readMetafile(r.device.fs, r.resolvePath(catalogFile))
 	if err == nil {

@@ -14,13 +14,14 @@ const healthCheckInterval = time.Second
 
 // Store is the storage engine of one disk. It is safe for concurrent use.
 type Store struct {
-	options Options
-	label   label
-	runID   uint64
-	device  *device
-	index   *index
-	handles handleCache
-	space   space
+	options  Options
+	label    label
+	versions storedVersions
+	runID    uint64
+	device   *device
+	index    *index
+	handles  handleCache
+	space    space
 	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
 
@@ -82,8 +83,7 @@ func Open(options Options) (*Store, error) {
 // nor Close waits for a hung system call.
 func (s *Store) run(ready chan<- struct{}) error {
 	fs := s.device.fs
-	var err error
-	if s.label, err = readLabel(fs, s.options.Directory); err != nil {
+	if err := s.loadIdentity(); err != nil {
 		return err
 	}
 	if err := createDirectories(fs, listSubdirectories(fs, s.options.Directory)...); err != nil {
@@ -182,15 +182,8 @@ func (s *Store) runHealthChecks() {
 }
 
 func (s *Store) checkHealth() error {
-	current, err := readLabel(s.device.fs, s.options.Directory)
-	if errors.Is(err, ErrUnformatted) {
-		return fmt.Errorf("directory was emptied or unmounted: %w", err)
-	}
-	if err != nil {
+	if err := s.verifyIdentity(); err != nil {
 		return err
-	}
-	if current != s.label {
-		return fmt.Errorf("directory=%q now holds another disk, identity=%+v", s.options.Directory, current.Identity)
 	}
 	for _, relativePath := range []string{lockFile, indexDirectory} {
 		if _, err := s.device.fs.Stat(s.resolvePath(relativePath)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 )
@@ -21,7 +22,7 @@ func TestFormatAndIdentity(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, Identity{ClusterID: "test", Set: 2, Position: 3}, identity)
 		require.Equal(t, identity, f.Identity())
-		require.ErrorIs(t, Format(f.memory, f.options.Directory, Identity{}), os.ErrExist)
+		require.ErrorIs(t, Format(f.memory, f.options.Directory, Identity{}, format.Newest), os.ErrExist)
 		_, err = Open(f.options)
 		require.ErrorContains(t, err, "lock directory")
 
@@ -33,9 +34,9 @@ func TestFormatAndIdentity(t *testing.T) {
 		require.Empty(t, names)
 
 		writeTestFile(t, empty, "/notes.txt", nil)
-		require.ErrorContains(t, Format(empty, "/", identity), "notes.txt")
+		require.ErrorContains(t, Format(empty, "/", identity, format.Newest), "notes.txt")
 		require.NoError(t, empty.Rename("/notes.txt", "/lost+found"))
-		require.NoError(t, Format(empty, "/", identity))
+		require.NoError(t, Format(empty, "/", identity, format.Newest))
 	})
 }
 

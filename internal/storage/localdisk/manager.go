@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 )
 
@@ -56,6 +57,8 @@ type Server struct {
 	Topology  *topology.Topology
 	Index     int
 	Paths     []string
+	// Gate selects the format version of a new disk.
+	Gate *format.Gate
 }
 
 // Options configures a Manager.

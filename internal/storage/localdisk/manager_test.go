@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -35,7 +36,7 @@ func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
 		require.NoError(t, err)
 		f := &fixture{
 			t: t, fs: faultfs.New(vfs.NewMem()),
-			server: Server{ClusterID: "cluster", Topology: layout, Index: 1, Paths: []string{"/a0", "/b0", "/c0"}},
+			server: Server{Gate: format.NewGate(format.Newest), ClusterID: "cluster", Topology: layout, Index: 1, Paths: []string{"/a0", "/b0", "/c0"}},
 		}
 		formatted, err := f.server.FormatDisks(f.fs)
 		require.NoError(t, err)
@@ -173,7 +174,7 @@ func TestForeignDisksStayClosed(t *testing.T) {
 		runWithDisks(t, func(t *testing.T, f *fixture) {
 			f.emptyDirectory("/b0")
 			f.startManager(false)
-			require.NoError(t, disk.Format(f.fs, "/b0", identity))
+			require.NoError(t, disk.Format(f.fs, "/b0", identity, format.Newest))
 			time.Sleep(2 * probeInterval)
 			f.requireStates(Open, Foreign, Open)
 			assert.ErrorContains(t, f.ListDisks()[1].Cause, expected)

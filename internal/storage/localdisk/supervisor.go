@@ -155,7 +155,7 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.Format(m.options.Store.FS, s.path, m.options.makeIdentity(set)); err != nil {
+	if err := disk.Format(m.options.Store.FS, s.path, m.options.makeIdentity(set), m.options.Gate.Version()); err != nil {
 		return err
 	}
 	s.reopenDelay, s.failureCount = 0, 0

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
+	"skerry/internal/format"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
@@ -40,6 +41,8 @@ const (
 type Options struct {
 	ServerCount, DisksPerServer, ParityCount int
 	Heal                                     heal.Settings
+	// FormatVersion is the cluster's initial format version. The default is format.Newest.
+	FormatVersion format.Version
 	// Seed determines the network's jitter.
 	Seed   uint64
 	Logger *slog.Logger
@@ -69,6 +72,7 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 	t.Helper()
 	serverCount, diskCount := cmp.Or(options.ServerCount, 8), cmp.Or(options.DisksPerServer, 1)
 	file := config.File{
+		InitialFormatVersion: int(options.FormatVersion),
 		Servers: []config.ServerGroup{{
 			Hosts: config.Patterns{fmt.Sprintf("server{0...%d}.invalid", serverCount-1)},
 			Disks: config.Patterns{fmt.Sprintf("/disk{0...%d}", diskCount-1)},

@@ -1,0 +1,74 @@
+// Package upgrade keeps the format versions of a server's disks and of its format.Gate in step
+// with the cluster. docs/upgrading.md describes the procedure.
+package upgrade
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"skerry/internal/format"
+	"skerry/internal/storage/disk"
+)
+
+// Service tracks the format versions of one server. It is safe for concurrent use.
+type Service struct {
+	gate   *format.Gate
+	logger *slog.Logger
+
+	// mutex guards the following fields. It is never held during I/O.
+	mutex sync.Mutex
+	// target is the highest that this server has seen. Every disk in stores is raised to it.
+	target format.Versions
+	stores map[int]*disk.Store // by set
+}
+
+// NewService returns a Service that raises gate.
+func NewService(gate *format.Gate, logger *slog.Logger) *Service {
+	return &Service{
+		gate:   gate,
+		logger: logger,
+		target: format.Versions{Disk: gate.Version(), Cluster: gate.Version()},
+		stores: map[int]*disk.Store{},
+	}
+}
+
+// Attach must precede any other use of a newly opened store. It raises a disk that missed an
+// upgrade, and raises the server if the disk records a later version.
+func (s *Service) Attach(store *disk.Store) {
+	s.mutex.Lock()
+	s.stores[store.Identity().Set] = store
+	s.mutex.Unlock()
+	s.raiseVersions(store.Versions())
+}
+
+// Detach forgets the store of set.
+func (s *Service) Detach(set int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.stores, set)
+}
+
+// raiseVersions returns once every attached disk has durably reached minimum or is offline.
+func (s *Service) raiseVersions(minimum format.Versions) {
+	s.mutex.Lock()
+	s.target = s.target.Merge(minimum)
+	target := s.target
+	stores := slices.Collect(maps.Values(s.stores))
+	s.mutex.Unlock()
+
+	var writes sync.WaitGroup
+	for _, store := range stores {
+		if current := store.Versions(); current.Merge(target) == current {
+			continue
+		}
+		writes.Go(func() {
+			if err := store.RaiseVersions(target); err != nil {
+				s.logger.Warn("disk did not record the format version", "set", store.Identity().Set, "cause", err)
+			}
+		})
+	}
+	writes.Wait()
+	s.gate.Raise(target.Cluster)
+}
