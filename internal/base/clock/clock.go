@@ -1,4 +1,4 @@
-// Package clock provides cancelable waits.
+// Package clock provides cancelable waits and the backoff of retry loops.
 package clock
 
 import (

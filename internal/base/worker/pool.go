@@ -1,4 +1,4 @@
-// Package worker runs blocking tasks off the transport's read loops.
+// Package worker runs work on other goroutines: blocking calls, bounded fan-outs and background loops.
 package worker
 
 import (
