@@ -1,0 +1,105 @@
+// Package errcode is the one encoding of errors in peer replies.
+//
+// A Code is an error, so a package declares a sentinel as a Code, wraps it freely, and tests for
+// it with errors.Is on either side of a connection.
+package errcode
+
+import (
+	"errors"
+	"fmt"
+
+	"skerry/internal/base/wire"
+)
+
+// Code is one byte on the wire. A receiver treats a Code that it does not know as a failure
+// whose effect is unknown, so a new Code needs no new protocol version.
+type Code uint8
+
+// The values are part of the wire format and are never reused.
+const (
+	// OK is the absence of an error. Code.Err maps it to nil.
+	OK        Code = 0
+	Malformed Code = 1
+
+	// Results of a disk operation.
+	DiskFailed    Code = 10
+	DiskOffline   Code = 11
+	DiskFull      Code = 12
+	DiskBusy      Code = 13
+	ShardNotFound Code = 14
+	ShardCorrupt  Code = 15
+
+	// Refusals by a disk as a member of its set.
+	NotVoting    Code = 40
+	Fenced       Code = 41
+	Purged       Code = 42
+	NewerVersion Code = 43
+	ScopeClosed  Code = 44
+	LockCanceled Code = 45
+
+	// Answers of a key's lock holder.
+	RecordNotFound     Code = 70
+	PreconditionFailed Code = 71
+	Overloaded         Code = 72
+	SetFull            Code = 73
+	SetUnavailable     Code = 74
+	HolderDeclined     Code = 75
+	TicketExpired      Code = 76
+	NotApplied         Code = 77
+	UnknownOutcome     Code = 78
+)
+
+var descriptions = map[Code]string{
+	OK:                 "no error",
+	Malformed:          "request is malformed",
+	DiskFailed:         "disk operation failed",
+	DiskOffline:        "disk is offline",
+	DiskFull:           "disk is full",
+	DiskBusy:           "disk queue is full",
+	ShardNotFound:      "shard not found",
+	ShardCorrupt:       "shard is corrupt",
+	NotVoting:          "disk is offline or catching up",
+	Fenced:             "token is fenced",
+	Purged:             "request precedes a completed purge",
+	NewerVersion:       "disk holds a newer version",
+	ScopeClosed:        "scope is closed",
+	LockCanceled:       "lock request was canceled",
+	RecordNotFound:     "record not found",
+	PreconditionFailed: "precondition failed",
+	Overloaded:         "too many requests are queued",
+	SetFull:            "too many disks of the set are full",
+	SetUnavailable:     "set is unavailable",
+	HolderDeclined:     "holder is draining or reaches too few disks",
+	TicketExpired:      "write was not applied because its ticket is no longer valid",
+	NotApplied:         "write was not applied",
+	UnknownOutcome:     "record no longer lists the requests of the write's token",
+}
+
+func (c Code) Error() string {
+	if description, isKnown := descriptions[c]; isKnown {
+		return description
+	}
+	return fmt.Sprintf("unknown error code=%d", uint8(c))
+}
+
+// Err returns nil for OK, and otherwise c.
+func (c Code) Err() error {
+	if c == OK {
+		return nil
+	}
+	return c
+}
+
+// Classify returns the outermost Code that err wraps, OK for nil, or else fallback.
+func Classify(err error, fallback Code) Code {
+	if err == nil {
+		return OK
+	}
+	if code, found := errors.AsType[Code](err); found {
+		return code
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		return Malformed
+	}
+	return fallback
+}
