@@ -167,7 +167,7 @@ func (c *testCluster) findHolder(e Extent, shardIndex int) *testServer {
 
 func (c *testCluster) loadShard(server *testServer, e Extent) []byte {
 	stored := make([]byte, e.storedShardSize())
-	_, err := server.store.ReadExtent(e.ID, stored, 0, disk.Client)
+	_, err := server.store.ReadExtent(c.Context(), e.ID, stored, 0, disk.Client)
 	require.NoError(c, err)
 	return stored
 }

@@ -124,6 +124,7 @@ func (s *Service) serveRead(request diskRequest) ([]byte, error) {
 	case transport.Heal:
 		priority = disk.Heal
 	case transport.Bulk:
+		priority = disk.Bulk
 		bulkReads := s.disks[request.set.Index].bulkReads
 		if !bulkReads.TryAcquire(1) { // Avoids building a context in the common case.
 			if err := bulkReads.Acquire(request.Context(), 1); err != nil {
@@ -132,7 +133,7 @@ func (s *Service) serveRead(request diskRequest) ([]byte, error) {
 		}
 		defer bulkReads.Release(1)
 	}
-	data, err := readLocalRange(request.store, e, r, priority)
+	data, err := readLocalRange(request.Context(), request.store, e, r, priority)
 	if IsDamage(err) {
 		s.reportDamage(request.set.Index, e)
 	}

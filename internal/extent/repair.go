@@ -51,10 +51,10 @@ func (s *Service) findLocalShardIndex(set int, e Extent) int {
 
 // readLocalRange returns the verified bytes of r in a buffer from buffer.Get,
 // which has spare capacity for a status.
-func readLocalRange(store *disk.Store, e Extent, r shardRange, priority disk.Priority) (data []byte, err error) {
+func readLocalRange(ctx context.Context, store *disk.Store, e Extent, r shardRange, priority disk.Priority) (data []byte, err error) {
 	storedOffset, storedSize := e.locateStoredBlocks(r)
 	stored := buffer.Get(storedSize)
-	readSize, err := store.ReadExtent(e.ID, stored, int64(storedOffset), priority)
+	readSize, err := store.ReadExtent(ctx, e.ID, stored, int64(storedOffset), priority)
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 	case readSize < storedSize:
@@ -106,7 +106,7 @@ func (s *Service) VerifyShard(ctx context.Context, set int, e Extent, throttle T
 	}
 	return s.walkLocalShard(ctx, set, e, nil, func(r shardRange) error {
 		startedAt := time.Now()
-		data, err := readLocalRange(store, e, r, disk.Scrub)
+		data, err := readLocalRange(ctx, store, e, r, disk.Scrub)
 		buffer.Put(data)
 		if err == nil && throttle != nil {
 			throttle(ctx, time.Since(startedAt))

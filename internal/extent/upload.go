@@ -34,7 +34,7 @@ func (s *Service) serveWrite(request diskRequest) ([]byte, error) {
 	if request.body.Err() != nil {
 		return nil, request.body.Err()
 	}
-	file := &shardFile{store: request.store, priority: disk.Client}
+	file := &shardFile{store: request.store, priority: disk.Bulk}
 	if write.isWholeShard() {
 		return nil, file.applyWrite(write.writeHeader, write.data)
 	}

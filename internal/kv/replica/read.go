@@ -32,16 +32,16 @@ func (r *replica) handleRead(c call, body []byte) error {
 				return nil, err
 			}
 		}
-		return r.encodeVersions(state, request.Keys, records, request.Detail, priority), nil
+		return r.encodeVersions(c.request.Context(), state, request.Keys, records, request.Detail, priority), nil
 	})
 	return nil
 }
 
 // encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
-func (r *replica) encodeVersions(prefix []byte, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority) []byte {
+func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority) []byte {
 	var shards [][]byte
 	if detail == DetailShards {
-		shards = r.readShards(keys, records, priority, r.scheduleRepair)
+		shards = r.readShards(ctx, keys, records, priority, r.scheduleRepair)
 	}
 	size := len(prefix) + len(keys)
 	for _, versions := range records {
@@ -65,7 +65,7 @@ func (r *replica) encodeVersions(prefix []byte, keys []string, records [][]disk.
 }
 
 // readShards returns the shard of every record of every key, in order. An unreadable shard is nil.
-func (r *replica) readShards(keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+func (r *replica) readShards(ctx context.Context, keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
 	var refs []disk.ShardRef
 	var resultIndexes []int
 	recordCount := 0
@@ -79,7 +79,7 @@ func (r *replica) readShards(keys []string, records [][]disk.Record, priority di
 		}
 	}
 	shards := make([][]byte, recordCount)
-	r.store.ReadShards(refs, priority, func(index int, shard []byte, err error) {
+	r.store.ReadShards(ctx, refs, priority, func(index int, shard []byte, err error) {
 		if err == nil {
 			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
 		} else if errors.Is(err, disk.ErrCorrupt) {

@@ -158,7 +158,7 @@ func (r *replica) readLocalRecords(keys []*ScannedKey, verifyShards bool) (recor
 	if !verifyShards {
 		return records, nil
 	}
-	shards := r.readShards(names, records, disk.Heal, func(string) {})
+	shards := r.readShards(context.Background(), names, records, disk.Heal, func(string) {})
 	for keyIndex := range records {
 		records[keyIndex] = slices.Clone(records[keyIndex])
 		for index, record := range records[keyIndex] {

@@ -67,7 +67,7 @@ func (r *replica) completeGrant(table *lock.Table, request GrantRequest) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	return r.encodeVersions(nil, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
+	return r.encodeVersions(context.Background(), nil, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
 }
 
 func (r *replica) loadKey(table *lock.Table, key string) (records []disk.Record, newest disk.Version, err error) {

@@ -119,7 +119,7 @@ func (v *verifier) verifyInlineShards(ctx context.Context, pass *sweepPass, name
 		}
 	}
 	var unreadable []string
-	v.store.ReadShards(refs, disk.Scrub, func(index int, shard []byte, err error) {
+	v.store.ReadShards(ctx, refs, disk.Scrub, func(index int, shard []byte, err error) {
 		v.countVerified(pass, int64(len(shard)))
 		if err != nil {
 			unreadable = append(unreadable, refs[index].Key)

@@ -86,7 +86,7 @@ func decodeCatalog(body []byte) (catalog, error) {
 
 func (s *Store) writeCatalog(c *catalog) error {
 	return s.device.runCritical("write catalog", func() error {
-		return writeMetafile(s.device.fs, s.resolvePath(catalogFile), c.encode())
+		return writeMetafile(s.device.maintenanceFS, s.resolvePath(catalogFile), c.encode())
 	})
 }
 

@@ -131,7 +131,7 @@ func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
 // scanSegmentChanges returns ErrTrimmed at damaged bytes, which may have held a change.
 func (s *Store) scanSegmentChanges(bounds span, visit func(loggedChange) bool) error {
 	isDamaged := false
-	err := s.scanEntries(bounds, func(e *entry) bool {
+	err := s.scanEntries(bounds, Heal, func(e *entry) bool {
 		isDamaged = !e.kind.isValid()
 		return !isDamaged && (!e.isChange() || visit(newLoggedChange(e)))
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/scheduler"
 )
 
 const (
@@ -99,12 +100,15 @@ func (s *Store) scheduleLazyCommitLocked() {
 // commitGroup makes the oldest group durable and then runs its callbacks.
 func (c *committer) commitGroup() error {
 	s := c.store
-	s.mutex.Lock()
-	s.log.groups[0].isSealed = true
-	oldest := s.log.groups[0]
-	s.mutex.Unlock()
-
-	if err := s.device.runCritical("commit log", func() error { return c.writeGroup(&oldest) }); err != nil {
+	var oldest group
+	err := s.device.runCritical("commit log", func() error {
+		return s.device.runQueued(context.Background(), scheduler.Commit, func() error {
+			// Sealing only now includes the entries that arrived while the commit was queued.
+			oldest = s.sealOldestGroup()
+			return c.writeGroup(&oldest)
+		})
+	})
+	if err != nil {
 		return err
 	}
 
@@ -126,6 +130,13 @@ func (c *committer) commitGroup() error {
 	}
 	c.completed = slices.Delete(c.completed, 0, len(c.completed))
 	return nil
+}
+
+func (s *Store) sealOldestGroup() group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.log.groups[0].isSealed = true
+	return s.log.groups[0]
 }
 
 func (c *committer) writeGroup(g *group) error {

@@ -31,7 +31,7 @@ func TestCompactionReclaimsSpace(t *testing.T) {
 		require.EqualValues(t, keyCount, f.Stats().RecordCount)
 
 		require.NotEqual(t, stale.location, f.getRecord(0).location)
-		shard, err := f.ReadShard(formatKey(0), stale, Client)
+		shard, err := f.ReadShard(f.t.Context(), formatKey(0), stale, Client)
 		require.NoError(t, err)
 		require.Equal(t, generateShard(0, 1), shard)
 
@@ -52,7 +52,7 @@ func TestCompactionKeepsCorruptionVisible(t *testing.T) {
 				f.putKeys(40, 2)
 				waitForMaintenance()
 				require.NotContains(t, f.listPaths(logDirectory), path)
-				_, err := f.ReadShard(formatKey(99), f.getRecord(99), Client)
+				_, err := f.ReadShard(f.t.Context(), formatKey(99), f.getRecord(99), Client)
 				require.ErrorIs(t, err, ErrCorrupt)
 
 				f.openImageWithout(f.resolvePath(indexDirectory))

@@ -34,7 +34,7 @@ func (f *fixture) countDamagedKeys() (absentCount, corruptCount int, err error) 
 		}
 		if len(records) == 0 {
 			absentCount++
-		} else if shard, err := f.ReadShard(formatKey(index), records[0], Client); err != nil {
+		} else if shard, err := f.ReadShard(f.t.Context(), formatKey(index), records[0], Client); err != nil {
 			corruptCount++
 		} else {
 			require.Equal(f.t, generateShard(index, 1), shard)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/scheduler"
 )
 
 const (
-	// maxQueuedCalls bounds the calls of one Priority that wait for a slot.
-	maxQueuedCalls = 4096
+	// maintenanceWriteSize bounds the bytes of one sync that no request waits for.
+	maintenanceWriteSize = 1 << 20
 	// maxConsecutiveReadErrors distinguishes a failed device from a bad sector, which costs only
 	// the shards in it.
 	maxConsecutiveReadErrors = 8
@@ -27,18 +29,13 @@ const (
 
 var errClosed = errors.New("store is closed")
 
-// share bounds the concurrent calls of one Priority. A saturated device serves the priorities in
-// proportion to their slot counts.
-type share struct {
-	slots       chan struct{}
-	queuedCount atomic.Int32
-}
-
-// device counts and times the I/O of one disk, and contains its failure.
+// device schedules, counts and times the I/O of one disk, and contains its failure.
 type device struct {
 	// fs is the instrumented filesystem.
-	fs     vfs.FS
-	shares [priorityCount]share
+	fs vfs.FS
+	// maintenanceFS is fs for checkpoints and other work that no request waits for.
+	maintenanceFS vfs.FS
+	scheduler     scheduler.Scheduler
 
 	stopOnce sync.Once
 	err      atomic.Pointer[error]
@@ -55,10 +52,7 @@ type device struct {
 func newDevice(fs vfs.FS) *device {
 	d := &device{stopped: make(chan struct{}), failed: make(chan struct{}), hung: make(chan struct{})}
 	d.fs = hookfs.Wrap(fs, d.observeCall)
-	// With one slot for healing, a client waits for at most one of its large reads.
-	for priority, slotCount := range [priorityCount]int{Client: 16, Heal: 1, Scrub: 1} {
-		d.shares[priority].slots = make(chan struct{}, slotCount)
-	}
+	d.maintenanceFS = hookfs.Wrap(d.fs, d.scheduleMaintenanceCall)
 	return d
 }
 
@@ -92,6 +86,7 @@ func (d *device) stop(cause error) error {
 		if !errors.Is(cause, errClosed) {
 			close(d.failed)
 		}
+		d.scheduler.Stop(d.getError())
 		close(d.stopped)
 	})
 	return d.getError()
@@ -108,34 +103,21 @@ func (d *device) runCritical(description string, call func() error) error {
 	return d.getError()
 }
 
-// runQueued runs call in a slot of priority.
-func (d *device) runQueued(priority Priority, call func() error) error {
-	if err := d.getError(); err != nil {
-		return err
-	}
-	queue := &d.shares[priority]
-	select {
-	case queue.slots <- struct{}{}:
-	default:
-		if err := d.waitForSlot(queue); err != nil {
-			return err
-		}
-	}
-	defer func() { <-queue.slots }()
-	return call()
+// runQueued runs call when the scheduler admits it. call must not queue further I/O, which excludes
+// index lookups and Store.Sync.
+func (d *device) runQueued(ctx context.Context, priority Priority, call func() error) error {
+	return convertSchedulerError(d.scheduler.Run(ctx, priority, call))
 }
 
-func (d *device) waitForSlot(queue *share) error {
-	defer queue.queuedCount.Add(-1)
-	if queue.queuedCount.Add(1) > maxQueuedCalls {
-		return ErrBusy
+// scheduleMaintenanceCall queues a sync. The calls before it only modify the kernel's caches.
+func (d *device) scheduleMaintenanceCall(call hookfs.Call) (int, error) {
+	if call.Operation != hookfs.Sync {
+		return call.Run()
 	}
-	select {
-	case queue.slots <- struct{}{}:
-		return nil
-	case <-d.stopped:
-		return d.getError()
-	}
+	return 0, d.runQueued(context.Background(), Maintenance, func() error {
+		_, err := call.Run()
+		return err
+	})
 }
 
 // classifyReadError maps the result of reading a segment or extent file to a Store error.

@@ -136,7 +136,7 @@ func (s *Store) RemoveExtent(id ExtentID) error {
 }
 
 // ReadExtent reads from the shard of id like io.ReaderAt. It verifies no checksum.
-func (s *Store) ReadExtent(id ExtentID, b []byte, offset int64, priority Priority) (int, error) {
+func (s *Store) ReadExtent(ctx context.Context, id ExtentID, b []byte, offset int64, priority Priority) (int, error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("offset=%d is negative", offset)
 	}
@@ -146,10 +146,10 @@ func (s *Store) ReadExtent(id ExtentID, b []byte, offset int64, priority Priorit
 			return nil
 		}
 		if stored.hasFile() {
-			return s.readFileAt(s.resolveExtentPath(id, stored.file), b[:size], offset, priority)
+			return s.readFileAt(ctx, s.resolveExtentPath(id, stored.file), b[:size], offset, priority)
 		}
 		return s.followRelocation(extentTable, string(id[:]), stored.record, func(current location) error {
-			return s.readLog(b[:size], current.getEnd()-uint64(stored.Size-offset), priority)
+			return s.readLog(ctx, b[:size], current.getEnd()-uint64(stored.Size-offset), priority)
 		})
 	})
 	switch {

@@ -17,7 +17,7 @@ import (
 func (f *fixture) requireExtent(id ExtentID, expected []byte) {
 	const offset = 2
 	actual := make([]byte, len(expected))
-	size, err := f.ReadExtent(id, actual, offset, Client)
+	size, err := f.ReadExtent(f.t.Context(), id, actual, offset, Client)
 	require.ErrorIs(f.t, err, io.EOF)
 	require.Equal(f.t, expected[offset:], actual[:size])
 }

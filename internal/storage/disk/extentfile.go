@@ -55,7 +55,7 @@ func (s *Store) CreateExtent(id ExtentID, owner []byte, priority Priority) (*Ext
 // runWrite runs a call that consumes size bytes. Any error but a lack of space is a disk failure.
 func (w *ExtentWriter) runWrite(size int, call func() error) error {
 	s := w.store
-	return s.device.runQueued(w.priority, func() error {
+	return s.device.runQueued(context.Background(), w.priority, func() error {
 		if err := s.space.allocate(size, false); err != nil {
 			return err
 		}
@@ -116,7 +116,9 @@ func (w *ExtentWriter) Commit() error {
 	s, err := w.store, w.writeErr
 	if err == nil {
 		err = s.device.runCritical("sync extent", func() error {
-			return errors.Join(w.file.SyncData(), syncDirectory(s.device.fs, s.device.fs.PathDir(w.path)))
+			return s.device.runQueued(context.Background(), w.priority, func() error {
+				return errors.Join(w.file.SyncData(), syncDirectory(s.device.fs, s.device.fs.PathDir(w.path)))
+			})
 		})
 	}
 	if err == nil {

@@ -88,7 +88,7 @@ func TestReadErrors(t *testing.T) {
 		record := f.getRecord(0)
 		for _, fault := range []faultfs.Fault{faultfs.NewIOError(hookfs.Read), {FlipsBit: true}} {
 			clearFault := f.faults.Inject(fault)
-			_, err := f.ReadShard(formatKey(0), record, Client)
+			_, err := f.ReadShard(f.t.Context(), formatKey(0), record, Client)
 			require.ErrorIs(t, err, ErrCorrupt)
 			clearFault()
 			f.requireKeys(1, 1)
@@ -98,7 +98,7 @@ func TestReadErrors(t *testing.T) {
 		f.faults.Inject(faultfs.NewIOError(hookfs.Read))
 		for range maxConsecutiveReadErrors {
 			require.NoError(t, f.Err())
-			_, err := f.ReadShard(formatKey(0), record, Client)
+			_, err := f.ReadShard(f.t.Context(), formatKey(0), record, Client)
 			require.Error(t, err)
 		}
 		require.ErrorIs(t, f.Err(), ErrOffline)
@@ -131,7 +131,7 @@ func TestScrubBacklogDoesNotBlockClients(t *testing.T) {
 		waitForMaintenance()
 		record, completions := f.getRecord(0), make(chan Priority, 101)
 		readShard := func(priority Priority) {
-			_, err := f.ReadShard(formatKey(0), record, priority)
+			_, err := f.ReadShard(f.t.Context(), formatKey(0), record, priority)
 			assert.NoError(t, err)
 			completions <- priority
 		}

@@ -97,7 +97,7 @@ func (f *fixture) getRecord(index int) Record {
 
 func (f *fixture) requireKeys(keyCount, token int) {
 	for index := range keyCount {
-		shard, err := f.ReadShard(formatKey(index), f.getRecord(index), Client)
+		shard, err := f.ReadShard(f.t.Context(), formatKey(index), f.getRecord(index), Client)
 		require.NoError(f.t, err)
 		require.Equal(f.t, generateShard(index, token), shard)
 	}

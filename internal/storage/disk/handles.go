@@ -3,12 +3,26 @@ package disk
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/pagecache"
 )
 
 const maxCachedHandles = 256
+
+// handleKey names a file and the mode in which it is open.
+type handleKey struct {
+	path     string
+	isDirect bool
+}
+
+func (k handleKey) getOpenOption() vfs.OpenOption {
+	if k.isDirect {
+		return pagecache.Direct
+	}
+	return vfs.RandomReadsOption // the kernel's readahead would bypass the scheduler
+}
 
 // handle is a reference-counted read-only file.
 type handle struct {
@@ -26,15 +40,16 @@ func (h *handle) release() {
 type handleCache struct {
 	fs      vfs.FS
 	mutex   sync.Mutex
-	handles map[string]*handle
+	handles map[handleKey]*handle
 	closed  bool
 	// evictionCount detects the removal of a file during a concurrent open.
 	evictionCount uint64
 }
 
-func (c *handleCache) acquire(path string) (*handle, error) {
+func (c *handleCache) acquire(key handleKey) (*handle, error) {
 	c.mutex.Lock()
-	acquired, evictionCount := c.handles[path], c.evictionCount
+	acquired := c.handles[key]
+	evictionCount := c.evictionCount
 	if acquired != nil {
 		acquired.referenceCount.Add(1)
 	}
@@ -42,27 +57,30 @@ func (c *handleCache) acquire(path string) (*handle, error) {
 	if acquired != nil {
 		return acquired, nil
 	}
-	file, err := c.fs.Open(path)
+	file, err := c.fs.Open(key.path, key.getOpenOption())
 	if err != nil {
 		return nil, err
 	}
 	acquired = &handle{file: file}
 	acquired.referenceCount.Store(2)
-	c.insert(path, acquired, evictionCount).release()
+	c.insert(key, acquired, evictionCount).release()
 	return acquired, nil
 }
 
 // insert returns the handle, if any, whose reference the cache gives up.
-func (c *handleCache) insert(path string, opened *handle, evictionCount uint64) *handle {
+func (c *handleCache) insert(key handleKey, opened *handle, evictionCount uint64) *handle {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed || c.handles[path] != nil || c.evictionCount != evictionCount {
+	if c.closed || c.handles[key] != nil || c.evictionCount != evictionCount {
 		return opened
 	}
-	c.handles[path] = opened
+	if c.handles == nil {
+		c.handles = map[handleKey]*handle{}
+	}
+	c.handles[key] = opened
 	if len(c.handles) > maxCachedHandles {
-		for evictedPath, evicted := range c.handles {
-			delete(c.handles, evictedPath)
+		for evictedKey, evicted := range c.handles {
+			delete(c.handles, evictedKey)
 			return evicted
 		}
 	}
@@ -70,39 +88,29 @@ func (c *handleCache) insert(path string, opened *handle, evictionCount uint64) 
 }
 
 func (c *handleCache) evict(path string) {
+	c.remove(handleKey{path: path}).release()
+	c.remove(handleKey{path: path, isDirect: true}).release()
+}
+
+func (c *handleCache) remove(key handleKey) *handle {
 	c.mutex.Lock()
-	evicted := c.handles[path]
-	delete(c.handles, path)
+	defer c.mutex.Unlock()
+	removed := c.handles[key]
+	delete(c.handles, key)
 	c.evictionCount++
-	c.mutex.Unlock()
-	evicted.release()
+	return removed
 }
 
 // evictAll empties the cache, permanently if isClosing is set.
 func (c *handleCache) evictAll(isClosing bool) {
 	c.mutex.Lock()
 	evicted := c.handles
-	c.handles, c.closed = map[string]*handle{}, isClosing
+	c.handles = nil
+	c.closed = isClosing
 	c.mutex.Unlock()
 	for _, cached := range evicted {
 		cached.release()
 	}
-}
-
-// readFileAt fills b from a segment or extent file. It returns ErrNotFound if the file is absent.
-func (s *Store) readFileAt(path string, b []byte, offset int64, priority Priority) error {
-	d := s.device
-	return d.runQueued(priority, func() error {
-		defer d.readLatency.observeSince(time.Now())
-		d.reads.Add(1)
-		d.readBytes.Add(uint64(len(b)))
-		opened, err := s.handles.acquire(path)
-		if err == nil {
-			_, err = opened.file.ReadAt(b, offset)
-			opened.release()
-		}
-		return d.classifyReadError(path, err)
-	})
 }
 
 func (s *Store) removeFile(path string) error {

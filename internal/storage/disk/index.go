@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -17,6 +19,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/pagecache"
 )
 
 // index is a Pebble instance whose faults take only its own device offline.
@@ -38,7 +41,7 @@ func (s *Store) openIndex() (*index, error) {
 		minArchivedChanges: s.options.MinArchivedChanges,
 	}
 	options := &pebble.Options{
-		FS:                 &indexFS{FS: hookfs.Wrap(s.device.fs, x.containCall), memory: vfs.NewMem()},
+		FS:                 &indexFS{FS: hookfs.Wrap(s.device.maintenanceFS, x.containCall), device: s.device, memory: vfs.NewMem()},
 		Cache:              s.options.Cache,
 		Logger:             x,
 		DisableWAL:         true,
@@ -48,6 +51,7 @@ func (s *Store) openIndex() (*index, error) {
 		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 32,
 		MaxManifestFileSize:   4 << 20,
+		BytesPerSync:          maintenanceWriteSize,
 		MaxOpenFiles:          2048,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.reportDamage(info.Details) },
@@ -140,7 +144,7 @@ func (x *index) containCall(call hookfs.Call) (int, error) {
 	switch call.Operation {
 	case hookfs.Read:
 		x.device.indexReads.Add(1)
-		size, err := call.Run()
+		size, err := x.scheduleRead(call)
 		if err != nil && !errors.Is(err, io.EOF) {
 			x.reportDamage(err)
 		}
@@ -166,9 +170,44 @@ func (x *index) containCall(call hookfs.Call) (int, error) {
 	}
 }
 
+// scheduleRead queues a read that needs a seek. Most index reads are served by the page cache.
+func (x *index) scheduleRead(call hookfs.Call) (size int, err error) {
+	needsSeek := x.device.scheduler.IsRotating() && call.File.Fd() != vfs.InvalidFd &&
+		!pagecache.Contains(call.File, call.Offset, len(call.Data))
+	if !needsSeek {
+		return call.Run()
+	}
+	for {
+		err = x.device.runQueued(context.Background(), Client, func() (err error) {
+			size, err = call.Run()
+			return err
+		})
+		if !errors.Is(err, ErrBusy) {
+			return size, err
+		}
+		time.Sleep(busyRetryDelay)
+	}
+}
+
+// indexFile is a file that Pebble writes.
+type indexFile struct {
+	vfs.File
+	device *device
+}
+
+// SyncTo is called after every maintenanceWriteSize bytes. On a rotating disk it syncs them,
+// because commits would otherwise wait for the transfer of a whole table.
+func (f indexFile) SyncTo(int64) (fullSync bool, err error) {
+	if !f.device.scheduler.IsRotating() {
+		return false, nil
+	}
+	return true, f.SyncData()
+}
+
 // indexFS creates Pebble's files in memory once the device is offline.
 type indexFS struct {
 	vfs.FS
+	device *device
 	memory *vfs.MemFS
 }
 
@@ -182,7 +221,7 @@ func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if strings.HasPrefix(fs.PathBase(path), "MANIFEST") {
 		_ = syncDirectory(fs.FS, fs.PathDir(path)) // containCall handles an error
 	}
-	return file, nil
+	return indexFile{File: file, device: fs.device}, nil
 }
 
 func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,7 +23,7 @@ func (s *Store) ListIndexTables() (paths []string, err error) {
 	return paths, v.index.checkError(err)
 }
 
-// VerifyIndexTable reads every block of a table, bypassing the block cache. Damage takes the
+// VerifyIndexTable reads every block of a table, bypassing all caches. Damage takes the
 // disk offline until Open has rebuilt the index. A table that has been compacted is skipped.
 func (s *Store) VerifyIndexTable(path string) error {
 	v, err := s.acquireView()
@@ -30,18 +31,30 @@ func (s *Store) VerifyIndexTable(path string) error {
 		return err
 	}
 	defer v.release()
-	return s.device.runQueued(Scrub, func() error {
-		data, err := readFile(v.index.options.FS, path)
-		if err != nil {
-			return v.index.checkError(ignoreNotExist(err))
-		}
-		reader, err := sstable.NewMemReader(data, v.index.options.MakeReaderOptions())
-		if err == nil {
-			err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
-		}
-		if err != nil && s.Err() == nil {
-			v.index.reportDamage(fmt.Errorf("verify path=%q: %w", path, err))
-		}
+	err = s.verifyTableChecksums(path, v.index.options.MakeReaderOptions())
+	if errors.Is(err, ErrCorrupt) {
+		v.index.reportDamage(fmt.Errorf("verify path=%q: %w", path, err))
 		return s.Err()
-	})
+	}
+	return ignoreNotFound(err)
+}
+
+func (s *Store) verifyTableChecksums(path string, options sstable.ReaderOptions) error {
+	info, err := s.device.fs.Stat(path)
+	if err != nil {
+		return s.device.classifyReadError(path, err)
+	}
+	defer s.handles.evict(path) // Pebble deletes its tables without the handle cache
+	data := make([]byte, info.Size())
+	if err := s.readFileAt(context.Background(), path, data, 0, Scrub); err != nil {
+		return err
+	}
+	reader, err := sstable.NewMemReader(data, options)
+	if err == nil {
+		err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sort"
@@ -111,7 +112,7 @@ func (s *Store) bufferEntryLocked(e *entry) {
 }
 
 // readLog fills b from one segment. It returns ErrNotFound if compaction has deleted it.
-func (s *Store) readLog(b []byte, position uint64, priority Priority) error {
+func (s *Store) readLog(ctx context.Context, b []byte, position uint64, priority Priority) error {
 	end := position + uint64(len(b))
 	s.mutex.Lock()
 	source := s.log.findSegment(position)
@@ -129,7 +130,7 @@ func (s *Store) readLog(b []byte, position uint64, priority Priority) error {
 	if durableEnd <= position {
 		return s.Err()
 	}
-	err := s.readFileAt(source.path, b[:durableEnd-position], int64(position-source.start), priority)
+	err := s.readFileAt(ctx, source.path, b[:durableEnd-position], int64(position-source.start), priority)
 	if errors.Is(err, ErrNotFound) && s.findSegment(position).contains(position) {
 		return s.device.stop(fmt.Errorf("segment path=%q is missing: %w", source.path, ErrDamaged))
 	}

@@ -1,13 +1,15 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+
+	"skerry/internal/storage/pagecache"
 )
 
 // sectorSize is the smallest unit that a power loss leaves unwritten.
@@ -113,8 +115,8 @@ func syncAndEvictFile(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	if err = file.SyncData(); err == nil && file.Fd() != vfs.InvalidFd {
-		err = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	if err = file.SyncData(); err == nil {
+		err = pagecache.Evict(file, 0, 0)
 	}
 	return errors.Join(err, file.Close())
 }
@@ -123,7 +125,7 @@ func syncAndEvictFile(fs vfs.FS, path string) error {
 // Any other invalid entry is damage, which the replay reports.
 func (r *recovery) findValidEnd(last segment, start uint64) (uint64, error) {
 	var suspects []entry
-	err := r.scanEntries(span{start, last.end}, func(e *entry) bool {
+	err := r.scanEntries(span{start, last.end}, Maintenance, func(e *entry) bool {
 		if e.startsGroup {
 			suspects = suspects[:0]
 		}
@@ -137,7 +139,7 @@ func (r *recovery) findValidEnd(last segment, start uint64) (uint64, error) {
 	}
 	for _, suspect := range suspects {
 		data, position := make([]byte, suspect.location.size), suspect.location.position
-		if err := r.readLog(data, position, Client); err != nil {
+		if err := r.readLog(context.Background(), data, position, Client); err != nil {
 			return 0, err
 		}
 		if suspect.kind == kindTruncated || hasUnwrittenSector(data, position-last.start) {

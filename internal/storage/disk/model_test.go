@@ -155,7 +155,7 @@ func (m *modelRun) readActualState() (modelState, error) {
 		}
 		return "", true
 	})
-	m.ReadShards(refs, Heal, func(index int, shard []byte, readErr error) {
+	m.ReadShards(m.t.Context(), refs, Heal, func(index int, shard []byte, readErr error) {
 		if refs[index].Record.Flags&NoShard != 0 {
 			require.ErrorIs(m.t, readErr, ErrNotFound)
 			readErr = nil

@@ -126,7 +126,7 @@ func (r *recovery) replayLog() error {
 	start := r.summary.position
 	for _, source := range r.log.segments {
 		var replayErr error
-		scanErr := r.scanEntries(span{max(start, source.start), source.end}, func(e *entry) bool {
+		scanErr := r.scanEntries(span{max(start, source.start), source.end}, Maintenance, func(e *entry) bool {
 			replayErr = r.replayEntry(e)
 			return replayErr == nil
 		})

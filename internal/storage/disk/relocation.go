@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 )
 
@@ -17,7 +18,7 @@ type segmentCompaction struct {
 
 func (c *segmentCompaction) copyEntries() error {
 	var copyErr error
-	scanErr := c.store.scanEntries(c.source, func(e *entry) bool {
+	scanErr := c.store.scanEntries(c.source, Maintenance, func(e *entry) bool {
 		switch e.kind {
 		case kindDamaged, kindTruncated:
 			c.reportDamage(e.location)
@@ -110,7 +111,7 @@ func (c *segmentCompaction) relocateRecord(e *entry, held *Record) error {
 	*held = Record{}
 	if expected != e.location {
 		data := make([]byte, expected.size)
-		err := s.readLog(data, expected.position, Heal)
+		err := s.readLog(context.Background(), data, expected.position, Maintenance)
 		if ignoreNotFound(err) != nil {
 			return err
 		}

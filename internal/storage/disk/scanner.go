@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"context"
+
 	"skerry/internal/base/buffer"
 )
 
@@ -10,6 +12,7 @@ const scanWindowSize = 2 << 20
 // logScanner decodes consecutive entries of one segment.
 type logScanner struct {
 	store       *Store
+	priority    Priority
 	end         uint64
 	window      []byte
 	windowStart uint64
@@ -18,8 +21,8 @@ type logScanner struct {
 // scanEntries calls visit for each entry in bounds, which lie in one segment, until visit returns
 // false. It reports each range of invalid bytes as one entry of kindDamaged or kindTruncated.
 // The entry is valid only during visit.
-func (s *Store) scanEntries(bounds span, visit func(*entry) bool) error {
-	scanner := logScanner{store: s, end: bounds.end}
+func (s *Store) scanEntries(bounds span, priority Priority, visit func(*entry) bool) error {
+	scanner := logScanner{store: s, priority: priority, end: bounds.end}
 	defer func() { buffer.Put(scanner.window) }()
 	var current entry
 	for position := bounds.start; position < bounds.end; position = current.location.getEnd() {
@@ -40,7 +43,7 @@ func (c *logScanner) peek(position uint64, size int) ([]byte, error) {
 		copiedSize := copy(window, c.window[min(position-c.windowStart, uint64(len(c.window))):])
 		buffer.Put(c.window)
 		c.window, c.windowStart = window, position
-		if err := c.store.readLog(window[copiedSize:], position+uint64(copiedSize), Heal); err != nil {
+		if err := c.store.readLog(context.Background(), window[copiedSize:], position+uint64(copiedSize), c.priority); err != nil {
 			return nil, err
 		}
 	}

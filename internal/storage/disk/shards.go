@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -21,11 +22,11 @@ const (
 
 // ReadShard returns the verified shard of a record from Get or Scan. It returns ErrNotFound for
 // a NoShard record, and for a superseded record whose space was reclaimed.
-func (s *Store) ReadShard(key string, record Record, priority Priority) ([]byte, error) {
-	return s.readShard(recordTable, key, record, priority)
+func (s *Store) ReadShard(ctx context.Context, key string, record Record, priority Priority) ([]byte, error) {
+	return s.readShard(ctx, recordTable, key, record, priority)
 }
 
-func (s *Store) readShard(t table, key string, record Record, priority Priority) (shard []byte, err error) {
+func (s *Store) readShard(ctx context.Context, t table, key string, record Record, priority Priority) (shard []byte, err error) {
 	if record.Flags&NoShard != 0 {
 		return nil, ErrNotFound
 	}
@@ -34,7 +35,7 @@ func (s *Store) readShard(t table, key string, record Record, priority Priority)
 	}
 	err = s.followRelocation(t, key, record, func(current location) error {
 		data := make([]byte, current.size)
-		if err := s.readLog(data, current.position, priority); err != nil {
+		if err := s.readLog(ctx, data, current.position, priority); err != nil {
 			return err
 		}
 		shard, err = s.verifyShard(data, current.position, key, record.Version)
@@ -75,9 +76,9 @@ func (s *Store) verifyShard(data []byte, position uint64, key string, version Ve
 
 // ReadShards is ReadShard for many records, in log order, with one read for neighbouring shards.
 // It calls visit once for each index of refs. shard is valid only during visit.
-func (s *Store) ReadShards(refs []ShardRef, priority Priority, visit func(index int, shard []byte, err error)) {
+func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority Priority, visit func(index int, shard []byte, err error)) {
 	readSingle := func(index int) {
-		shard, err := s.ReadShard(refs[index].Key, refs[index].Record, priority)
+		shard, err := s.ReadShard(ctx, refs[index].Key, refs[index].Record, priority)
 		visit(index, shard, err)
 	}
 	reads := make([]shardRead, 0, len(refs))
@@ -92,7 +93,7 @@ func (s *Store) ReadShards(refs []ShardRef, priority Priority, visit func(index 
 	for len(reads) > 0 {
 		bounds, count := coalesceReads(reads, s.findSegment(reads[0].position).end)
 		data := buffer.Get(int(bounds.size()))
-		readErr := s.readLog(data, bounds.start, priority)
+		readErr := s.readLog(ctx, data, bounds.start, priority)
 		for _, read := range reads[:count] {
 			if readErr != nil {
 				readSingle(read.index)
@@ -133,7 +134,7 @@ func (s *Store) ScanLog(from uint64, limit int) (keys []string, next uint64, don
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.findSegment(next)
 		next = max(next, source.start)
-		err = s.scanEntries(span{next, source.end}, func(e *entry) bool {
+		err = s.scanEntries(span{next, source.end}, Heal, func(e *entry) bool {
 			if !e.kind.isValid() {
 				s.mutex.Lock()
 				s.history.logIncomplete = true

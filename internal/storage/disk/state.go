@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 )
 
@@ -35,7 +36,7 @@ func (s *Store) loadState(floor uint64) error {
 	var readErr error
 	err := s.scanTable(stateTable, "", "", func(name string, records []Record) (string, bool) {
 		if records[0].Version.Token >= floor {
-			s.state[name], readErr = s.readShard(stateTable, name, records[0], Client)
+			s.state[name], readErr = s.readShard(context.Background(), stateTable, name, records[0], Client)
 		}
 		return "", readErr == nil
 	})

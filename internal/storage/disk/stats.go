@@ -3,6 +3,8 @@ package disk
 import (
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/storage/scheduler"
 )
 
 // movingAverage smooths durations. Concurrent observations may overwrite each other.
@@ -45,6 +47,12 @@ func (s *Store) Stats() Stats {
 	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
 	return stats
 }
+
+// GetLoad returns the recent latency and utilization of the disk.
+func (s *Store) GetLoad() scheduler.Load { return s.device.scheduler.GetLoad() }
+
+// IsRotating reports whether the disk's recent reads took as long as seeks.
+func (s *Store) IsRotating() bool { return s.device.scheduler.IsRotating() }
 
 // CountCorruption adds a corrupt extent shard, whose checksums the caller verifies, to Stats.CorruptCount.
 func (s *Store) CountCorruption() { s.device.corruptCount.Add(1) }

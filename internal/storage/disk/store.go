@@ -56,7 +56,7 @@ func Open(options Options) (*Store, error) {
 		options:            options,
 		runID:              rand.Uint64() | 1,
 		device:             d,
-		handles:            handleCache{fs: d.fs, handles: map[string]*handle{}},
+		handles:            handleCache{fs: d.fs},
 		commitSignal:       make(chan struct{}, 1),
 		checkpointSignal:   make(chan struct{}, 1),
 		compactionSignal:   make(chan struct{}, 1),

@@ -134,7 +134,7 @@ func TestSequentialReads(t *testing.T) {
 			}
 		}
 		readCount, visitedCount := f.Stats().Reads, 0
-		f.ReadShards(refs, Heal, func(index int, shard []byte, err error) {
+		f.ReadShards(f.t.Context(), refs, Heal, func(index int, shard []byte, err error) {
 			require.NoError(t, err)
 			require.Equal(t, generateShard(index, 1), shard)
 			visitedCount++

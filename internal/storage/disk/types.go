@@ -9,6 +9,8 @@ import (
 	"cmp"
 	"errors"
 	"time"
+
+	"skerry/internal/storage/scheduler"
 )
 
 // Size limits of the Store's arguments, in bytes.
@@ -95,15 +97,16 @@ type ShardRef struct {
 	Record Record
 }
 
-// Priority selects a share of the disk's I/O queue.
-type Priority uint8
+// Priority is the scheduling class of a call.
+type Priority = scheduler.Class
 
-// Priorities in descending order of weight.
+// The priorities are described in package scheduler.
 const (
-	Client Priority = iota
-	Heal
-	Scrub
-	priorityCount
+	Client      = scheduler.Client
+	Bulk        = scheduler.Bulk
+	Heal        = scheduler.Heal
+	Maintenance = scheduler.Maintenance
+	Scrub       = scheduler.Scrub
 )
 
 // Cursor is a change log position within the run (one Open of the Store) that reported it.

@@ -33,7 +33,8 @@ const (
 type Call struct {
 	Operation Operation
 	Path      string
-	// Data and Offset are set for Read and Write.
+	// File, Data and Offset are set for Read and Write.
+	File   vfs.File
 	Data   []byte
 	Offset int64
 	// SourcePath is the file that the call renames to Path.
@@ -43,8 +44,7 @@ type Call struct {
 	// OpensDescriptor is set if the call needs a new file descriptor.
 	OpensDescriptor bool
 
-	// A Call without a function is a ReadAt or WriteAt on file, which saves an allocation.
-	file     vfs.File
+	// A Call without a function is a ReadAt or WriteAt on File, which saves an allocation.
 	function func() (int, error)
 }
 
@@ -54,9 +54,9 @@ func (c Call) Run() (int, error) {
 	case c.function != nil:
 		return c.function()
 	case c.Operation == Read:
-		return c.file.ReadAt(c.Data, c.Offset)
+		return c.File.ReadAt(c.Data, c.Offset)
 	default:
-		return c.file.WriteAt(c.Data, c.Offset)
+		return c.File.WriteAt(c.Data, c.Offset)
 	}
 }
 
@@ -169,7 +169,7 @@ type hookedFile struct {
 
 func (f *hookedFile) transferNext(operation Operation, data []byte, transfer func([]byte) (int, error)) (int, error) {
 	size, err := f.hook(Call{
-		Operation: operation, Path: f.path, Data: data, Offset: f.offset,
+		Operation: operation, Path: f.path, Data: data, Offset: f.offset, File: f.File,
 		function: func() (int, error) { return transfer(data) },
 	})
 	f.offset += int64(size)
@@ -183,11 +183,11 @@ func (f *hookedFile) Write(data []byte) (int, error) {
 }
 
 func (f *hookedFile) ReadAt(data []byte, offset int64) (int, error) {
-	return f.hook(Call{Operation: Read, Path: f.path, Data: data, Offset: offset, file: f.File})
+	return f.hook(Call{Operation: Read, Path: f.path, Data: data, Offset: offset, File: f.File})
 }
 
 func (f *hookedFile) WriteAt(data []byte, offset int64) (int, error) {
-	return f.hook(Call{Operation: Write, Path: f.path, Data: data, Offset: offset, file: f.File})
+	return f.hook(Call{Operation: Write, Path: f.path, Data: data, Offset: offset, File: f.File})
 }
 
 func (f *hookedFile) Preallocate(offset, size int64) error {

@@ -1,0 +1,78 @@
+// Package pagecache inspects and bypasses the kernel's page cache. A file without a descriptor,
+// such as one of vfs.MemFS, has no cached pages.
+package pagecache
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"skerry/internal/base/buffer"
+)
+
+// BlockSize is the alignment of direct I/O in bytes: the physical sector size of current disks.
+const BlockSize = 4096
+
+// Contains reports whether size bytes at offset can be read without I/O. It starts none, unlike a
+// read with RWF_NOWAIT.
+func Contains(file vfs.File, offset int64, size int) bool {
+	pageSize := os.Getpagesize()
+	skippedSize := int(offset % int64(pageSize))
+	length := skippedSize + size
+	address, err := unix.MmapPtr(int(file.Fd()), offset-int64(skippedSize), nil, uintptr(length), unix.PROT_NONE, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.MunmapPtr(address, uintptr(length)) }() // fails only for an invalid range
+	residency := make([]byte, (length+pageSize-1)/pageSize)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(address), uintptr(length), uintptr(unsafe.Pointer(&residency[0])))
+	return errno == 0 && !slices.ContainsFunc(residency, func(page byte) bool { return page&1 == 0 })
+}
+
+// Evict drops the clean pages of size bytes at offset. A size of 0 extends to the end of the file.
+func Evict(file vfs.File, offset, size int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return unix.Fadvise(int(file.Fd()), offset, size, unix.FADV_DONTNEED)
+}
+
+// Direct is the option to open a file whose I/O bypasses the page cache. Read it with ReadDirect.
+var Direct vfs.OpenOption = directOption{}
+
+type directOption struct{}
+
+func (directOption) Apply(file vfs.File) {
+	// The filesystems that refuse the flag, such as tmpfs, have no device behind their cache.
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+}
+
+// ReadDirect fills b from a file that was opened with Direct. Neither b nor offset needs alignment.
+func ReadDirect(file vfs.File, b []byte, offset int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		_, err := file.ReadAt(b, offset)
+		return err
+	}
+	skippedSize := int(offset % BlockSize)
+	requiredSize := skippedSize + len(b)
+	alignedSize := (requiredSize + BlockSize - 1) / BlockSize * BlockSize
+	pooled := buffer.Get(alignedSize + BlockSize)
+	defer buffer.Put(pooled)
+	misalignment := int(uintptr(unsafe.Pointer(&pooled[0])) % BlockSize)
+	aligned := pooled[BlockSize-misalignment:][:alignedSize]
+
+	readSize, err := file.ReadAt(aligned, offset-int64(skippedSize))
+	if readSize >= requiredSize {
+		copy(b, aligned[skippedSize:])
+		return nil
+	}
+	if readSize%BlockSize != 0 && errors.Is(err, unix.EINVAL) {
+		return io.EOF // ReadAt continued at the unaligned end of the file
+	}
+	return err
+}

@@ -1,0 +1,137 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// policy holds the parameters of one Class. journal/disk-scheduler.md has their measurements.
+type policy struct {
+	// flashConcurrency bounds the running calls on a device without seeks.
+	flashConcurrency int
+	// delay is the time from the arrival of a call to its deadline. A rotating disk runs the call
+	// with the earliest deadline, so a call is overtaken for a bounded time and no class starves.
+	delay time.Duration
+}
+
+var policies = [ClassCount]policy{
+	// One commit serves many clients, and an update of a contended key waits for two.
+	Commit: {flashConcurrency: 16, delay: 0},
+	Client: {flashConcurrency: 32, delay: 10 * time.Millisecond},
+	Bulk:   {flashConcurrency: 16, delay: 20 * time.Millisecond},
+	// The healer paces itself by Load, and needs about half of a busy disk for its target rate.
+	Heal:        {flashConcurrency: 2, delay: 10 * time.Millisecond},
+	Maintenance: {flashConcurrency: 4, delay: 60 * time.Millisecond},
+	Scrub:       {flashConcurrency: 1, delay: 200 * time.Millisecond},
+}
+
+const (
+	// maxClientLead bounds how far in the past the deadline of a Client call lies. Without it,
+	// every call of another class would wait for the whole backlog of an overloaded disk.
+	maxClientLead = 40 * time.Millisecond
+	// anticipationTime is how long the disk stays idle after a foreground call, unless a background
+	// call is due. The next commit usually arrives within it.
+	anticipationTime = 2 * time.Millisecond
+)
+
+// candidate is the first waiting call of a class. The zero value denotes none.
+type candidate struct {
+	class    Class
+	deadline time.Time
+}
+
+func (c candidate) exists() bool { return !c.deadline.IsZero() }
+
+func (c candidate) precedes(other candidate) bool {
+	return c.exists() && (!other.exists() || !c.deadline.After(other.deadline))
+}
+
+// dispatchLocked starts the waiting calls that may run at now.
+func (s *Scheduler) dispatchLocked(now time.Time) {
+	if s.IsRotating() {
+		s.dispatchRotatingLocked(now)
+		return
+	}
+	for class := range ClassCount {
+		for len(s.queues[class]) > 0 && s.runningCounts[class] < policies[class].flashConcurrency {
+			s.startFirstLocked(class)
+		}
+	}
+}
+
+func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
+	if isIdle := s.runningCounts == [ClassCount]int{}; !isIdle {
+		return
+	}
+	foreground, foregroundEnd := s.findCandidateLocked(true, now)
+	background, backgroundEnd := s.findCandidateLocked(false, now)
+	if background.exists() {
+		// Foreground calls that arrived during one background call precede the next, of any class.
+		background.deadline = getLater(background.deadline, backgroundEnd.Add(policies[Client].delay))
+	}
+	anticipationEnd := foregroundEnd.Add(anticipationTime)
+	switch {
+	case foreground.precedes(background):
+		s.startFirstLocked(foreground.class)
+	case !background.exists():
+	case now.Before(anticipationEnd) && anticipationEnd.Before(background.deadline):
+		s.dispatchLaterLocked(anticipationEnd.Sub(now))
+	default:
+		s.startFirstLocked(background.class)
+	}
+}
+
+// findCandidateLocked returns the call with the earliest deadline among the foreground or the
+// background classes, and the time at which their latest call returned.
+func (s *Scheduler) findCandidateLocked(isForeground bool, now time.Time) (earliest candidate, endTime time.Time) {
+	for class := range ClassCount {
+		if class.isForeground() != isForeground {
+			continue
+		}
+		endTime = getLater(endTime, s.endTimes[class])
+		if len(s.queues[class]) == 0 {
+			continue
+		}
+		first := candidate{class: class, deadline: s.computeDeadlineLocked(class, now)}
+		if first.precedes(earliest) {
+			earliest = first
+		}
+	}
+	return earliest, endTime
+}
+
+func (s *Scheduler) computeDeadlineLocked(class Class, now time.Time) time.Time {
+	arrivalTime := s.queues[class][0].arrivalTime
+	delay := policies[class].delay
+	if class == Client {
+		return getLater(arrivalTime.Add(delay), now.Add(-maxClientLead))
+	}
+	// The delay restarts after each call, so a class gains no precedence from a long queue.
+	return getLater(arrivalTime, s.endTimes[class]).Add(delay)
+}
+
+func (s *Scheduler) startFirstLocked(class Class) {
+	first := s.queues[class][0]
+	s.queues[class] = slices.Delete(s.queues[class], 0, 1)
+	s.runningCounts[class]++
+	first.result <- nil
+}
+
+func (s *Scheduler) dispatchLaterLocked(delay time.Duration) {
+	if s.anticipationTimer != nil {
+		s.anticipationTimer.Reset(delay)
+		return
+	}
+	s.anticipationTimer = time.AfterFunc(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.dispatchLocked(time.Now())
+	})
+}
+
+func getLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,171 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
+)
+
+const seekTime = 8 * time.Millisecond
+
+type fixture struct {
+	Scheduler
+	t       *testing.T
+	callers sync.WaitGroup
+}
+
+func runOnRotatingDisk(t *testing.T, test func(*testing.T, *fixture)) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := &fixture{t: t}
+		f.readRepeatedly(12, 4096, seekTime)
+		require.True(t, f.IsRotating())
+		time.Sleep(time.Minute)
+		test(t, f)
+		f.callers.Wait()
+	})
+}
+
+func (f *fixture) readRepeatedly(count, size int, serviceTime time.Duration) {
+	for range count {
+		require.NoError(f.t, f.Read(f.t.Context(), Client, size, func(int, int) error {
+			time.Sleep(serviceTime)
+			return nil
+		}))
+	}
+}
+
+func (f *fixture) occupyDisk(ctx context.Context, class Class, serviceTime time.Duration) error {
+	return f.Run(ctx, class, func() error {
+		time.Sleep(serviceTime)
+		return nil
+	})
+}
+
+func (f *fixture) startCall(class Class, serviceTime time.Duration, completions chan<- Class) {
+	f.callers.Go(func() {
+		assert.NoError(f.t, f.occupyDisk(f.t.Context(), class, serviceTime))
+		completions <- class
+	})
+	synctest.Wait()
+}
+
+func TestDetectorFollowsServiceTimes(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := &fixture{t: t}
+		for range 100 {
+			f.readRepeatedly(1, 4096, 50*time.Millisecond)
+			f.readRepeatedly(19, 4096, 500*time.Microsecond)
+			require.False(t, f.IsRotating(), "flash with 5% slow reads")
+		}
+		for range 100 {
+			f.readRepeatedly(3, 4096, time.Microsecond)
+			f.readRepeatedly(1, 4096, seekTime)
+			if f.IsRotating() {
+				break
+			}
+		}
+		require.True(t, f.IsRotating(), "hard disk with 75% cached reads")
+		f.readRepeatedly(100, 1<<20, 5*time.Millisecond)
+		require.True(t, f.IsRotating(), "sequential reads at 200 MB/s")
+		f.readRepeatedly(12, 4096, 100*time.Microsecond)
+		require.False(t, f.IsRotating(), "flash")
+	})
+}
+
+func TestFlashRunsCallsConcurrently(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := &fixture{t: t}
+		startTime := time.Now()
+		completions := make(chan Class, 2*ClassCount)
+		for class := range ClassCount {
+			f.startCall(class, time.Second, completions)
+			f.startCall(Client, time.Second, completions)
+		}
+		f.callers.Wait()
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}
+
+func TestRotatingDiskRunsOneCallAtATimeInClassOrder(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		startTime := time.Now()
+		completions := make(chan Class, ClassCount)
+		for _, class := range []Class{Heal, Scrub, Maintenance, Bulk, Client, Commit} {
+			f.startCall(class, seekTime, completions)
+		}
+		for _, expected := range []Class{Heal, Commit, Client, Bulk, Maintenance, Scrub} {
+			require.Equal(t, expected, <-completions)
+		}
+		require.Equal(t, 6*seekTime, time.Since(startTime))
+	})
+}
+
+func TestQueuedCallEndsWithItsContextOrTheScheduler(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		f.startCall(Commit, time.Hour, make(chan Class, 1))
+		failIfRun := func() error { return errors.New("the call ran") }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, f.Run(ctx, Client, failIfRun), context.DeadlineExceeded)
+
+		cause := errors.New("stopped")
+		time.AfterFunc(time.Second, func() { f.Stop(cause) })
+		require.ErrorIs(t, f.Run(t.Context(), Client, failIfRun), cause)
+	})
+}
+
+func TestNoClassStarvesUnderOverload(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		const seconds = 20
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var callCounts [ClassCount]atomic.Int64
+		for class, callerCount := range map[Class]int{Client: 1000, Commit: 1, Bulk: 100, Heal: 1, Maintenance: 1, Scrub: 1} {
+			for range callerCount {
+				f.callers.Go(func() {
+					for f.occupyDisk(ctx, class, seekTime) == nil {
+						callCounts[class].Add(1)
+					}
+				})
+			}
+		}
+		f.callers.Wait()
+		for class, minRate := range map[Class]int64{Client: 50, Commit: 10, Bulk: 4, Heal: 4, Maintenance: 3, Scrub: 2} {
+			require.GreaterOrEqual(t, callCounts[class].Load()/seconds, minRate, "class=%d", class)
+		}
+	})
+}
+
+func TestLargeReadYieldsToACommit(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		const size = 10*MaxTransferSize + 1
+		readSize := 0
+		f.callers.Go(func() {
+			assert.NoError(t, f.Read(t.Context(), Heal, size, func(start, end int) error {
+				assert.Equal(t, readSize, start)
+				readSize = end
+				time.Sleep(2 * seekTime)
+				return nil
+			}))
+		})
+		synctest.Wait()
+		require.NoError(t, f.occupyDisk(t.Context(), Commit, seekTime))
+		f.callers.Wait()
+		require.Equal(t, size, readSize)
+
+		load := f.GetLoad()
+		require.Equal(t, 3*seekTime, load.ForegroundP99)
+		require.InEpsilon(t, 22*load.Utilization[Commit], load.Utilization[Heal], 0.01)
+		time.Sleep(3 * loadWindowDuration)
+		require.Equal(t, Load{IsRotating: true}, f.GetLoad())
+	})
+}
