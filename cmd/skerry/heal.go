@@ -62,6 +62,9 @@ type healSweepCommand struct {
 
 func (c *healSweepCommand) Run(ctx context.Context) error {
 	bucket, prefix := splitObjectPath(c.Target)
+	if bucket == "" && c.Target != "" {
+		return fmt.Errorf("%q names no bucket; omit the argument to sweep everything", c.Target)
+	}
 	return runRequest(ctx, c.adminFlags, report.FormatSweep, func(ctx context.Context, s *session) (admin.SweepReport, error) {
 		return s.StartSweep(ctx, admin.SweepRequest{Sets: c.Set, Bucket: bucket, Prefix: prefix})
 	})

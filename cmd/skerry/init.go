@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"skerry/internal/cli/launch"
@@ -41,9 +40,12 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 		return nil, fmt.Errorf("--parity %d is invalid: the nearest valid parity is 1", *f.Parity)
 	}
 	file.Layout.Parity = getOrDefault(f.Parity, 0)
-	file.Secrets = config.Secrets{AccessKey: os.Getenv("SKERRY_ACCESS_KEY"), SecretKey: os.Getenv("SKERRY_SECRET_KEY")}
-	if (file.Secrets.AccessKey == "") != (file.Secrets.SecretKey == "") {
-		return nil, errors.New("set both SKERRY_ACCESS_KEY and SKERRY_SECRET_KEY, or neither to generate a key")
+	if getOrDefault(f.BasePort, config.DefaultS3Port) == 0 {
+		return nil, errors.New("--base-port 0 is invalid: every server needs a fixed port")
+	}
+	var err error
+	if file.Secrets.AccessKey, file.Secrets.SecretKey, err = readEnvironmentKey(); err != nil {
+		return nil, err
 	}
 	if file.Servers == nil {
 		options.FormatDisks = true

@@ -43,6 +43,7 @@ func main() {
 		kong.Vars{"version": getVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindFor(ctx),
+		kong.PostBuild(refuseAmbiguousInput),
 	)
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"skerry/internal/base/parse"
 )
 
 // fieldError attributes a cause to a field path such as "servers[0].disks".
@@ -87,10 +89,15 @@ func (lines lineIndex) checkNode(node *yaml.Node, target reflect.Type, path stri
 		}
 		return nil
 	}
+	if node.Kind == yaml.ScalarNode {
+		if err := checkSpelling(node, target); err != nil {
+			return rejectField(path, "%w", err)
+		}
+	}
 	value := reflect.New(target).Elem()
-	// The library would truncate a fraction.
-	isFraction := target.Kind() == reflect.Int && node.ShortTag() == "!!float"
-	if err := node.Decode(value.Addr().Interface()); err == nil && !isFraction && (!value.CanInt() || value.Int() >= 0) {
+	err := node.Decode(value.Addr().Interface())
+	isNegative := value.CanInt() && value.Int() < 0
+	if err == nil && !isNegative {
 		return nil
 	}
 	switch {
@@ -101,6 +108,27 @@ func (lines lineIndex) checkNode(node *yaml.Node, target reflect.Type, path stri
 	default:
 		return rejectField(path, "expected %s, found %q", describeType(target), node.Value)
 	}
+}
+
+// checkSpelling refuses the scalars for which the YAML library would guess a value: it reads
+// 02000 as octal, truncates a fraction, and takes an empty value for the default.
+func checkSpelling(node *yaml.Node, target reflect.Type) error {
+	isEmpty := node.ShortTag() == "!!null" || strings.TrimSpace(node.Value) == ""
+	isNumber := node.ShortTag() == "!!int" || node.ShortTag() == "!!float"
+	var err error
+	switch {
+	case target.Kind() == reflect.Struct:
+		// A section may be empty, for example when its fields are commented out.
+	case isEmpty:
+		err = fmt.Errorf("the value is empty; expected %s, or omit an optional field", describeType(target))
+	case target == reflect.TypeFor[ByteSize]():
+		_, err = parse.Size(node.Value)
+	case isNumber && target.Kind() == reflect.Int:
+		_, err = parse.Integer(node.Value)
+	case isNumber && target.Kind() == reflect.Float64:
+		_, err = parse.Number(node.Value)
+	}
+	return err
 }
 
 func (lines lineIndex) checkMapping(node *yaml.Node, target reflect.Type, path string) error {

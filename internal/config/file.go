@@ -3,12 +3,9 @@
 package config
 
 import (
-	"fmt"
-	"math"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
+	"skerry/internal/base/parse"
 	"skerry/internal/cluster/topology"
 )
 
@@ -101,13 +98,7 @@ type ByteSize int64
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error {
-	size, err := humanize.ParseBytes(string(text))
-	if err != nil {
-		return err
-	}
-	if size > math.MaxInt64 {
-		return fmt.Errorf("size %q is too large", text)
-	}
+	size, err := parse.Size(string(text))
 	*s = ByteSize(size)
-	return nil
+	return err
 }

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	"skerry/internal/base/parse"
 )
 
 // Phase selects whether Run writes the data set, runs the workload, or both.
@@ -110,8 +110,11 @@ type Size int64
 
 // UnmarshalText parses a size such as 512, 4KiB or 1GB.
 func (s *Size) UnmarshalText(text []byte) error {
-	size, err := humanize.ParseBytes(string(text))
-	if err != nil || size > maxObjectSize {
+	size, err := parse.Size(string(text))
+	if err != nil {
+		return err
+	}
+	if size > maxObjectSize {
 		return fmt.Errorf("size %q: expected a byte count up to 1TiB, such as 4KiB", text)
 	}
 	*s = Size(size)

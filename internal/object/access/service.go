@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -146,6 +147,8 @@ func (r *CreateRequest) validate() error {
 	switch {
 	case r.Role < ReadOnly || r.Role > Admin:
 		return fmt.Errorf("unknown role %v", r.Role)
+	case r.Buckets != nil && len(r.Buckets) == 0:
+		return errors.New("the list of buckets is empty; omit it to allow all buckets")
 	case r.Role == Admin && len(r.Buckets) > 0:
 		return fmt.Errorf("role %v can create other keys, so it cannot be limited to buckets", r.Role)
 	case len(r.Buckets) > maxBucketsPerKey:
