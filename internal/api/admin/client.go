@@ -57,7 +57,7 @@ func (c *Client) GetStatus(ctx context.Context) (*ClusterStatus, error) {
 	const attemptCount = 3
 	for attempt := 1; ; attempt++ {
 		// The selected server can stop or pause after it has answered the probe.
-		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout+2*queryTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout+3*queryTimeout)
 		status, err := sendQuery[*ClusterStatus](attemptContext, c, "status", nil)
 		cancel()
 		if unreachable, ok := errors.AsType[*NoServerError](err); ok {

@@ -22,6 +22,7 @@ const (
 	methodSetThrottle
 	methodStartSweep
 	methodListTraffic
+	methodFindLaggingPeers
 )
 
 const (
@@ -80,6 +81,13 @@ func callServer[Reply, Request any](ctx context.Context, s *Service, server int,
 
 // callAllServers returns each server's reply and error, by server index.
 func callAllServers[Reply, Request any](ctx context.Context, s *Service, method transport.Method, request Request) ([]Reply, []error) {
+	return runOnAllServers(ctx, s, func(ctx context.Context, server int) (Reply, error) {
+		return callServer[Reply](ctx, s, server, method, request)
+	})
+}
+
+// runOnAllServers runs call concurrently for every server, and cancels it for one that is unresponsive.
+func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(context.Context, int) (Reply, error)) ([]Reply, []error) {
 	serverCount := len(s.options.Config.Servers)
 	replies, failures := make([]Reply, serverCount), make([]error, serverCount)
 	var calls sync.WaitGroup
@@ -91,7 +99,7 @@ func callAllServers[Reply, Request any](ctx context.Context, s *Service, method 
 		})
 		calls.Go(func() {
 			defer cancel()
-			replies[server], failures[server] = callServer[Reply](ctx, s, server, method, request)
+			replies[server], failures[server] = call(ctx, server)
 			if failures[server] != nil && ctx.Err() != nil {
 				failures[server] = errors.New("connected, but not responding")
 			}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	"skerry/internal/extent"
@@ -79,6 +80,7 @@ func NewService(options Options) *Service {
 	handleMethod(s, methodSetThrottle, s.setLocalThrottle)
 	handleMethod(s, methodStartSweep, s.startLocalSweep)
 	handleMethod(s, methodListTraffic, s.listLocalTraffic)
+	handleMethod(s, methodFindLaggingPeers, s.findLaggingPeers)
 	return s
 }
 
@@ -103,9 +105,22 @@ func (s *Service) getServerName(index int) string { return s.options.Config.Serv
 
 func (s *Service) getLocalName() string { return s.getServerName(s.options.Transport.Self()) }
 
-// GetStatus gathers the state of every server. It waits at most queryTimeout.
+// GetStatus gathers the state of every server. It waits at most twice queryTimeout.
+//
+// The disks describe themselves only after all have confirmed their peers' writes. A disk
+// that copies a record during the first step thus reports the extent shards that it still lacks.
 func (s *Service) GetStatus(ctx context.Context) *ClusterStatus {
-	servers, failures := callAllServers[ServerStatus](ctx, s, methodDescribeServer, noArguments{})
+	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, methodFindLaggingPeers, noArguments{})
+	servers, failures := runOnAllServers(ctx, s, func(ctx context.Context, server int) (ServerStatus, error) {
+		if lagFailures[server] != nil {
+			return ServerStatus{}, lagFailures[server]
+		}
+		status, err := callServer[ServerStatus](ctx, s, server, methodDescribeServer, noArguments{})
+		for index, disk := range status.Disks {
+			status.Disks[index].LaggingPositions = lagging[server][disk.Set]
+		}
+		return status, err
+	})
 	peers := s.options.Transport.PeerStats()
 	for index, err := range failures {
 		if err == nil {
@@ -137,9 +152,12 @@ func (s *Service) GetLocalStatus() ServerStatus {
 	return status
 }
 
-func (s *Service) describeServer(ctx context.Context, _ noArguments) (ServerStatus, error) {
-	s.options.Replicas.AwaitMarks(ctx)
+func (s *Service) describeServer(context.Context, noArguments) (ServerStatus, error) {
 	return s.GetLocalStatus(), nil
+}
+
+func (s *Service) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum.Mask, error) {
+	return s.options.Replicas.FindLaggingPeers(ctx), nil
 }
 
 func (s *Service) describeDisk(local localdisk.Status) DiskStatus {

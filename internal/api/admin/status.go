@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
 )
@@ -119,6 +120,8 @@ type DiskStatus struct {
 	Voting       bool      `json:"voting"`
 	Slow         bool      `json:"slow"`
 	FailureCount uint64    `json:"failure_count"`
+	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.
+	LaggingPositions quorum.Mask `json:"lagging_positions"`
 	// Filesystem is equal for disks that share their capacity.
 	Filesystem string `json:"filesystem,omitempty"`
 	Capacity

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 )
@@ -108,7 +107,7 @@ func markLaggingDisks(disks []*DiskStatus, parityCount int) {
 		if disk.Voting {
 			votingCount++
 		}
-		for position := range quorum.Mask(disk.Heal.LaggingPositions).Positions() {
+		for position := range disk.LaggingPositions.Positions() {
 			reportCounts[position]++
 		}
 	}
@@ -140,7 +139,7 @@ func summarizeSet(index int, disks []*DiskStatus, geometry topology.Geometry) Se
 	set := SetStatus{Index: index, State: Healthy}
 	inServiceCount, hasLagReport := 0, false
 	for _, disk := range disks {
-		hasLagReport = hasLagReport || disk.Heal.LaggingPositions != 0
+		hasLagReport = hasLagReport || disk.LaggingPositions != 0
 		if disk.Voting {
 			set.VotingCount++
 		}

@@ -47,10 +47,10 @@ func TestStateAndFailureTolerance(t *testing.T) {
 		"extent backlog":    {func(d []*DiskStatus) { d[0].State = DiskHealing }, Healing, 1},
 		"failed disk":       {func(d []*DiskStatus) { failDisks(d[:1]) }, Degraded, 1},
 		"no write quorum":   {func(d []*DiskStatus) { failDisks(d[:3]) }, Unavailable, 0},
-		"disk just started": {func(d []*DiskStatus) { d[0].Heal.LaggingPositions = 0xfe }, Healing, 2},
+		"disk just started": {func(d []*DiskStatus) { d[0].LaggingPositions = 0xfe }, Healing, 2},
 		"two disks missed a write": {func(d []*DiskStatus) {
 			for _, holder := range d[2:] {
-				holder.Heal.LaggingPositions = 0b11
+				holder.LaggingPositions = 0b11
 			}
 		}, Healing, 0},
 	} {

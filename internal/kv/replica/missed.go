@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -21,8 +21,10 @@ type trackedWrite struct {
 	disk.Change
 	position  uint64
 	deadline  time.Time
-	lacking   quorum.Mask
 	isSettled bool
+	lacking   quorum.Mask // valid once the write is settled
+	// isSuperseded means that a newer version settled the write, so no mark says who holds it.
+	isSuperseded bool
 }
 
 // missedWrites filters the disk's change log down to what each peer may lack. A
@@ -41,20 +43,18 @@ type missedWrites struct {
 	missed  []*trackedWrite          // settled and lacked by some peer, in log order
 	// missed is complete for the positions above startPosition, up to settledPosition.
 	startPosition, settledPosition uint64
-	// overduePosition ends the writes whose marks AwaitMarks stopped waiting for.
-	overduePosition uint64
-	// lastMissed is the position of the latest write that each peer may lack.
-	lastMissed [quorum.MaxDiskCount]uint64
-	confirmed  [quorum.MaxDiskCount]uint64 // each peer's latest cursor
-	hasPolled  quorum.Mask
+	// lastUntracked is the position of the latest write before missed that each peer may lack.
+	lastUntracked [quorum.MaxDiskCount]uint64
+	confirmed     [quorum.MaxDiskCount]uint64 // each peer's latest cursor
+	hasPolled     quorum.Mask
 }
 
 func (m *missedWrites) start(store *disk.Store, peers quorum.Mask) {
 	m.store, m.peers, m.latest = store, peers, map[string]*trackedWrite{}
 	m.startPosition = store.Head().Position
 	m.settledPosition = m.startPosition
-	for position := range m.lastMissed {
-		m.lastMissed[position] = m.startPosition
+	for position := range m.lastUntracked {
+		m.lastUntracked[position] = m.startPosition
 	}
 }
 
@@ -75,6 +75,7 @@ func (m *missedWrites) putRecord(key string, record disk.Record, shard []byte, h
 		// A peer that gets the newer version does not need the older one.
 		if older := m.latest[key]; older != nil && older.Version.Compare(write.Version) <= 0 {
 			older.isSettled = true
+			older.isSuperseded = true
 		}
 		m.latest[key] = write
 	}
@@ -96,9 +97,6 @@ func (m *missedWrites) settleWrite(write *trackedWrite, lacking quorum.Mask) {
 	if m.latest[write.Key] == write {
 		delete(m.latest, write.Key)
 	}
-	for position := range lacking.Positions() {
-		m.lastMissed[position] = max(m.lastMissed[position], write.position)
-	}
 }
 
 // advance moves settledPosition over the writes that are settled or have timed out.
@@ -116,9 +114,24 @@ func (m *missedWrites) advance(now time.Time) {
 			m.missed = append(m.missed, write)
 		}
 		if len(m.missed) > maxMissedWriteCount {
-			m.startPosition, m.missed = m.missed[0].position, m.missed[1:]
+			m.dropOldestMissed()
 		}
 	}
+}
+
+func (m *missedWrites) dropOldestMissed() {
+	oldest := m.missed[0]
+	m.missed = m.missed[1:]
+	m.startPosition = oldest.position
+	for peer := range oldest.lacking.Positions() {
+		m.lastUntracked[peer] = oldest.position
+	}
+}
+
+// findMissedAfter returns the part of missed above position.
+func (m *missedWrites) findMissedAfter(position uint64) []*trackedWrite {
+	first := sort.Search(len(m.missed), func(index int) bool { return m.missed[index].position > position })
+	return m.missed[first:]
 }
 
 // readMissed returns the writes after a peer's cursor that it may lack, and records
@@ -131,8 +144,7 @@ func (m *missedWrites) readMissed(peer int, after uint64, limit int) (changes []
 	if after < m.startPosition {
 		return nil, 0, false
 	}
-	first, _ := slices.BinarySearchFunc(m.missed, after+1, func(w *trackedWrite, position uint64) int { return cmp.Compare(w.position, position) })
-	for _, write := range m.missed[first:] {
+	for _, write := range m.findMissedAfter(after) {
 		if !write.lacking.Has(peer) {
 			continue
 		}
@@ -149,40 +161,37 @@ func (m *missedWrites) getStartPosition() uint64 {
 	return m.startPosition
 }
 
-// getPendingEnd returns the position of the latest write that is not yet settled, or 0.
-func (m *missedWrites) getPendingEnd() uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if len(m.pending) == 0 {
-		return 0
-	}
-	return m.pending[len(m.pending)-1].position
-}
-
-// isAwaited reports whether a write up to position is unsettled and deadline has not passed.
-func (m *missedWrites) isAwaited(position uint64, deadline time.Time) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now := time.Now()
-	if m.advance(now); now.After(deadline) {
-		m.overduePosition = max(m.overduePosition, position)
-	}
-	return position > max(m.settledPosition, m.overduePosition)
-}
-
-// findLaggingPeers returns the peers that have not confirmed every write they may lack.
-func (m *missedWrites) findLaggingPeers() quorum.Mask {
+// listRecentWrites returns the peers that may lack untracked writes, and every
+// write that one of the other peers may lack. A newer version stands for those it superseded.
+func (m *missedWrites) listRecentWrites() (writes []*trackedWrite, lagging quorum.Mask) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advance(time.Now())
-	if m.settledPosition < m.overduePosition {
-		return m.peers
-	}
-	lagging := m.peers &^ m.hasPolled
-	for position := range m.peers.Positions() {
-		if m.confirmed[position] < m.lastMissed[position] {
-			lagging |= quorum.MaskOf(position)
+	oldestCursor := m.settledPosition
+	for peer := range m.peers.Positions() {
+		if m.hasPolled.Has(peer) && m.confirmed[peer] >= m.lastUntracked[peer] {
+			oldestCursor = min(oldestCursor, m.confirmed[peer])
+		} else {
+			lagging |= quorum.MaskOf(peer)
 		}
 	}
-	return lagging
+	writes = slices.Concat(m.findMissedAfter(oldestCursor), m.pending)
+	return slices.DeleteFunc(writes, func(write *trackedWrite) bool { return write.isSettled && write.lacking == 0 }), lagging
+}
+
+// filterUnconfirmed returns up to limit of writes that neither a mark nor the cursor of peer has confirmed.
+func (m *missedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []disk.Change) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, write := range writes {
+		isAcknowledged := write.isSettled && !write.isSuperseded && !write.lacking.Has(peer)
+		if isAcknowledged || write.position <= m.confirmed[peer] {
+			continue
+		}
+		changes = append(changes, write.Change)
+		if len(changes) == limit {
+			break
+		}
+	}
+	return changes
 }

@@ -32,6 +32,7 @@ const (
 	methodScanLog
 	methodPreparePurge
 	methodCompletePurge
+	methodConfirmWrites
 )
 
 // Detail selects how much of a key's state a reply carries.

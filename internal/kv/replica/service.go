@@ -82,6 +82,7 @@ func NewService(options Options) *Service {
 	s.handle(methodScanLog, (*replica).handleScanLog)
 	s.handle(methodPreparePurge, (*replica).handlePreparePurge)
 	s.handle(methodCompletePurge, (*replica).handleCompletePurge)
+	s.handle(methodConfirmWrites, (*replica).handleConfirmWrites)
 	return s
 }
 

@@ -72,12 +72,11 @@ func (h *healer) getStatus() Status {
 
 	totals := h.sumRepairs(records)
 	status := Status{
-		Set:              h.set,
-		Phase:            selectPhase(records, extents, queuedCount),
-		LaggingPositions: records.LaggingPositions,
-		RepairedObjects:  totals.objectCount,
-		RepairedBytes:    totals.byteCount,
-		Sweep:            h.sweeper.getStatus(),
+		Set:             h.set,
+		Phase:           selectPhase(records, extents, queuedCount),
+		RepairedObjects: totals.objectCount,
+		RepairedBytes:   totals.byteCount,
+		Sweep:           h.sweeper.getStatus(),
 		Space: SpaceStatus{
 			PendingExtents:   h.collector.countPending(),
 			RemovedExtents:   h.collector.removedCount.Load(),

@@ -19,8 +19,6 @@ const (
 type Status struct {
 	Set   int   `json:"set"`
 	Phase Phase `json:"phase"`
-	// LaggingPositions has a bit for each peer known to lack writes that this disk holds.
-	LaggingPositions uint16 `json:"lagging_positions"`
 	// RemainingObjects and RemainingBytes estimate the backlog.
 	// RemainingObjects is at least 1 unless Phase is PhaseIdle.
 	RemainingObjects uint64 `json:"remaining_objects"`
