@@ -39,6 +39,9 @@ type GatherPlan struct {
 	BuildRequest func(position int) []byte
 	// IsSufficient reports whether Gather may stop waiting for slow disks.
 	IsSufficient func(*Replies) bool
+	// AcceptsMissedPurge keeps the replies of disks that precede a completed purge. The
+	// caller must not use their records.
+	AcceptsMissedPurge bool
 }
 
 // Gather asks every target, for background work that benefits from each reply.
@@ -59,7 +62,7 @@ func (s *Set) Gather(ctx context.Context, plan GatherPlan) (*Replies, error) {
 	}
 	ticker := time.NewTicker(gatherCheckInterval)
 	defer ticker.Stop()
-	replies, maxDuration := &Replies{}, gatherTimeout
+	replies, maxDuration := &Replies{Tally: Tally{acceptsMissedPurge: plan.AcceptsMissedPurge}}, gatherTimeout
 	var causes []error
 	for outstanding := plan.Targets; outstanding != 0; {
 		select {

@@ -147,6 +147,8 @@ func (s *Set) Notify(targets Mask, method transport.Method, message []byte, isUr
 type Tally struct {
 	Accepted Mask
 	Stamps   [MaxDiskCount]Stamp
+
+	acceptsMissedPurge bool
 }
 
 // readReplyPrefix records the stamp of a reply and returns its refusal, if any.
@@ -162,7 +164,11 @@ func (t *Tally) readReplyPrefix(view *View, position int, d *wire.Decoder) error
 // DropSuperseded removes from Accepted, and returns, the replies that view no longer counts.
 func (t *Tally) DropSuperseded(view *View) (dropped Mask) {
 	for position := range t.Accepted.Positions() {
-		if !view.IsCurrent(position, t.Stamps[position]) {
+		stamp := t.Stamps[position]
+		if t.acceptsMissedPurge {
+			stamp.PurgeEpoch = math.MaxUint64
+		}
+		if !view.IsCurrent(position, stamp) {
 			dropped |= MaskOf(position)
 		}
 	}

@@ -30,6 +30,14 @@ func (r *replica) getSourceState() (state sourceState) {
 	return state
 }
 
+// afterPurge counts a disk that precedes a completed purge as blank, which it is about to become.
+func (state sourceState) afterPurge(stamp quorum.Stamp, purgeFloor uint64) sourceState {
+	if stamp.PurgeEpoch < purgeFloor {
+		return sourceBlank | state&sourceHasRecords
+	}
+	return state
+}
+
 func (r *replica) appendSourceState(b []byte) []byte { return append(b, byte(r.getSourceState())) }
 
 func readSourceState(d *wire.Decoder) sourceState { return sourceState(d.Byte()) }
@@ -86,10 +94,12 @@ func (r *replica) gatherSources(ctx context.Context, method transport.Method, bu
 	r.mutex.Unlock()
 	findSources := func(replies *quorum.Replies) sources {
 		found := sources{set: r.set, purgeEpoch: replies.LowestPurgeEpoch()}
-		found.add(r.set.Position, r.getSourceState())
+		purgeFloor := r.set.View.Knowledge().PurgeFloor
+		found.add(r.set.Position, r.getSourceState().afterPurge(r.getStamp(), purgeFloor))
 		for position := range replies.Accepted.Positions() {
 			if replies.Stamps[position].Incarnation == recordedBy[position] {
-				found.add(position, readSourceState(wire.NewDecoder(replies.Bodies[position])))
+				state := readSourceState(wire.NewDecoder(replies.Bodies[position]))
+				found.add(position, state.afterPurge(replies.Stamps[position], purgeFloor))
 			}
 		}
 		for position, incarnation := range r.set.View.Knowledge().Incarnations {
@@ -101,6 +111,9 @@ func (r *replica) gatherSources(ctx context.Context, method transport.Method, bu
 	}
 	replies, err := r.set.Gather(ctx, quorum.GatherPlan{
 		Class: transport.Heal, Method: method, Targets: r.getPeers(), BuildRequest: buildRequest,
+		// Joining reads no records. Disks that missed a purge discard theirs only after
+		// a sufficient round, so they would wait for each other if they were not counted.
+		AcceptsMissedPurge: r.table.Load() == nil,
 		IsSufficient: func(replies *quorum.Replies) bool {
 			found := findSources(replies)
 			return found.isSufficient(found.present)
