@@ -19,6 +19,8 @@ const maxReencodeConcurrency = 4
 // It succeeds only after the upload's record says so; repeating it then returns
 // the same result and writes nothing.
 func (s *Service) CompleteUpload(ctx context.Context, request CompleteRequest) (info Info, err error) {
+	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(request.Bucket, request.Key))
+	defer endWrite()
 	etag, requestErr := request.computeETag()
 	err = retryOnConflict(ctx, func() error {
 		upload, err := s.getSettledUpload(ctx, request.UploadRef)

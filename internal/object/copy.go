@@ -16,6 +16,8 @@ var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 // CopyObject copies one version of the source. A copy onto the source replaces
 // only its metadata, moves no data and keeps the ETag.
 func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (Info, error) {
+	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(request.Bucket, request.Key))
+	defer endWrite()
 	if request.Bucket == request.Source.Bucket && request.Key == request.Source.Key {
 		info, err := s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
 		if !errors.Is(err, errChecksumChanges) {

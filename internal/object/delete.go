@@ -9,6 +9,8 @@ import (
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
 func (s *Service) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
+	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(bucket, key))
+	defer endWrite()
 	// A closed scope does not refuse deletes, so the bucket needs its own check.
 	if _, err := s.findBucket(ctx, bucket, s.topology.LocateSet(bucket, key)); err != nil {
 		return err
@@ -21,10 +23,19 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, entries []De
 	if len(entries) > MaxPageEntries {
 		return nil, fmt.Errorf("%w: %d keys, maximum %d", ErrInvalidRequest, len(entries), MaxPageEntries)
 	}
+	// The entries that wait for their turn are as old as the request.
+	contexts, endWrites := make([]context.Context, len(entries)), make([]func(), len(entries))
+	for index, entry := range entries {
+		contexts[index], endWrites[index] = s.records.BeginClientWrite(ctx, s.LocateObject(bucket, entry.Key))
+		defer endWrites[index]()
+	}
 	if _, err := s.GetBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
-	return runConcurrently(len(entries), func(index int) error { return s.deleteEntry(ctx, bucket, entries[index]) }), nil
+	return runConcurrently(len(entries), func(index int) error {
+		defer endWrites[index]()
+		return s.deleteEntry(contexts[index], bucket, entries[index])
+	}), nil
 }
 
 func (s *Service) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {

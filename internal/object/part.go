@@ -44,6 +44,8 @@ func (s *Service) PutPart(ctx context.Context, ref UploadRef, partNumber int, bo
 		return Part{}, fmt.Errorf("%w: checksum algorithm %v, expected the upload's %v", ErrInvalidRequest, body.Algorithm, upload.Algorithm)
 	}
 	key := record.Key{Set: upload.key.Set, Name: ref.formatPartName(partNumber)}
+	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
+	defer endWrite()
 	info, err := s.storeBody(ctx, destination{bucket: ref.Bucket, key: key, dataID: upload.dataID}, body, Metadata{})
 	if err != nil {
 		return Part{}, err

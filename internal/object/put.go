@@ -25,6 +25,8 @@ func (s *Service) PutObject(ctx context.Context, request PutRequest) (Info, erro
 		key:       s.LocateObject(request.Bucket, request.Key),
 		condition: request.Condition.convert(),
 	}
+	ctx, endWrite := s.records.BeginClientWrite(ctx, target.key)
+	defer endWrite()
 	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
 		// Do not receive gigabytes for a bucket that does not exist.
 		if _, err := s.findBucket(ctx, request.Bucket, target.key.Set); err != nil {
@@ -160,6 +162,8 @@ func (s *Service) writeObject(ctx context.Context, target destination, stored *s
 // updateObject applies modify to an object's record by compare-and-swap. The
 // record references its extents without interruption, so they need no confirmation.
 func (s *Service) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*Info) error) (info Info, err error) {
+	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(bucket, key))
+	defer endWrite()
 	err = retryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {

@@ -70,6 +70,8 @@ func Run(ctx context.Context, options Options) error {
 	select {
 	case err := <-served:
 		return errors.Join(err, httpServer.Close())
+	case <-node.Transport.Done():
+		return errors.Join(node.Transport.Err(), httpServer.Close())
 	case <-ctx.Done():
 		drainServer(node, httpServer, options)
 		return <-served
@@ -81,7 +83,7 @@ func newHTTPServer(node *Node, options Options) (*s3api.Server, error) {
 	return s3api.NewServer(s3api.ServerOptions{
 		Handler:         node.NewHTTPHandler(options.Config, options.Logger),
 		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
-		MaxConnections: settings.MaxConnections, Logger: options.Logger,
+		MaxConnections: settings.MaxConnections, Stalls: node.Transport.Stalls(), Logger: options.Logger,
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/stall"
 	"skerry/internal/object"
 )
 
@@ -24,6 +25,9 @@ type bodyReader struct {
 	receivedBytes int64
 	waited        time.Duration // since receivedBytes last passed a multiple of uploadProgressBytes
 	err           error
+
+	arrival       *stall.Arrival // of a mutating request, until the body has been read
+	expectedBytes int64
 }
 
 func (b *bodyReader) Read(p []byte) (int, error) {
@@ -41,6 +45,9 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 		b.waited = 0
 	}
 	b.receivedBytes += int64(n)
+	if b.receivedBytes == b.expectedBytes || errors.Is(err, io.EOF) {
+		b.completeArrival()
+	}
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
 		b.err = err

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/stall"
 )
 
 const (
@@ -62,16 +63,20 @@ type connection struct {
 	// hasExplicitDeadline is true while a caller's write deadline overrides downloadStallTimeout.
 	hasExplicitDeadline atomic.Bool
 
+	stalls           *stall.Monitor
+	nextRequestAfter time.Duration // by stalls; the next request is sent after this time
+
 	writeMutex sync.Mutex // protects batch; TLS can write alerts from the reading goroutine
 	batch      []byte     // nil outside a batch
 }
 
 type connectionKey struct{}
 
-func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+func attachConnection(ctx context.Context, conn net.Conn, stalls *stall.Monitor) context.Context {
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		conn = tlsConn.NetConn()
 	}
+	conn.(*connection).recordEstablishment(stalls)
 	ctx, conn.(*connection).cancelContext = context.WithCancel(ctx)
 	return context.WithValue(ctx, connectionKey{}, conn)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/stall"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -61,7 +62,7 @@ func TestDisconnectIsDetectedBehindUnreadData(t *testing.T) {
 	accepted, err := newLimitedListener(listener, 1).Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
-	parent := attachConnection(t.Context(), accepted)
+	parent := attachConnection(t.Context(), accepted, stall.NewMonitor())
 	ctx := &disconnectContext{parent, findConnection(parent)}
 
 	_, err = io.WriteString(client, "unread request")
@@ -109,7 +110,7 @@ func TestTLSResponseIsOneSocketWrite(t *testing.T) {
 	var writeCount atomic.Int64
 	body := strings.Repeat("0123456789", 6500)
 	server := startBodyServer(t, []byte(body), true, func(ctx context.Context, conn net.Conn) context.Context {
-		ctx = attachConnection(ctx, conn)
+		ctx = attachConnection(ctx, conn, stall.NewMonitor())
 		findConnection(ctx).Conn = countingConn{findConnection(ctx).Conn, &writeCount}
 		return ctx
 	})
@@ -129,7 +130,7 @@ func BenchmarkResponse(b *testing.B) {
 				b.Run(fmt.Sprintf("tls=%t/size=%d/batched=%t", useTLS, size, batched), func(b *testing.B) {
 					server := startBodyServer(b, make([]byte, size), useTLS, func(ctx context.Context, conn net.Conn) context.Context {
 						if batched {
-							return attachConnection(ctx, conn)
+							return attachConnection(ctx, conn, stall.NewMonitor())
 						}
 						return ctx
 					})

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"context"
-	"net"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,17 +23,9 @@ func (c *disconnectContext) Err() error {
 }
 
 func (c *connection) hasPeerClosed() bool {
-	socket, isTCP := c.Conn.(*net.TCPConn)
-	if !isTCP {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return true
-	}
 	// An interrupted poll has found no event: the kernel reports events before signals.
 	descriptors := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	err = raw.Control(func(descriptor uintptr) {
+	err := c.controlSocket(func(descriptor uintptr) {
 		descriptors[0].Fd = int32(descriptor)
 		_, _ = unix.Poll(descriptors, 0)
 	})

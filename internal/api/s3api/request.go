@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"skerry/internal/api/sigv4"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 )
@@ -25,6 +26,7 @@ type request struct {
 	bucket, key string
 	id          string
 	started     time.Time
+	sentAfter   time.Duration // see connection.startRequest
 
 	authorization sigv4.Authorization
 	accessKey     *access.Key
@@ -45,6 +47,10 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 		w.WriteHeader(http.StatusContinue)
 	}
 	conn := findConnection(httpRequest.Context())
+	var sentAfter time.Duration
+	if conn != nil {
+		sentAfter = conn.startRequest()
+	}
 	return &request{
 		Handler:      h,
 		ctx:          httpRequest.Context(),
@@ -52,6 +58,7 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 		header:       httpRequest.Header,
 		id:           strconv.FormatUint(rand.Uint64()|1<<63, 16),
 		started:      time.Now(),
+		sentAfter:    sentAfter,
 		body:         bodyReader{source: httpRequest.Body, connection: conn},
 		writer:       w,
 		connection:   conn,
@@ -89,8 +96,12 @@ func (r *request) serve(hostBucket string) error {
 	}
 	if op.role != access.ReadOnly && r.connection != nil {
 		r.ctx = &disconnectContext{r.ctx, r.connection}
+		r.trackArrival()
 	}
 	if err := r.admit(); err != nil {
+		return err
+	}
+	if err := record.CheckRequestAge(r.ctx); err != nil {
 		return err
 	}
 	return op.serve(r)

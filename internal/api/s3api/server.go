@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"time"
 
+	"skerry/internal/base/stall"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -39,7 +41,9 @@ type ServerOptions struct {
 	// MaxConnections bounds open connections; further ones wait in the listen backlog.
 	// 0 means 16,384, or three quarters of the process's descriptor limit if that is lower.
 	MaxConnections int
-	Logger         *slog.Logger
+	// Stalls dates the requests. It is required.
+	Stalls *stall.Monitor
+	Logger *slog.Logger
 }
 
 // Server is an HTTP/1.1 server with limits on headers, connections, idle time and slow clients.
@@ -65,8 +69,10 @@ func NewServer(options ServerOptions) (*Server, error) {
 			ReadHeaderTimeout: headerTimeout,
 			ReadTimeout:       uploadStallTimeout, // extended while an S3 upload progresses
 			IdleTimeout:       idleTimeout,
-			ConnContext:       attachConnection,
-			ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+				return attachConnection(ctx, conn, options.Stalls)
+			},
+			ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		},
 	}
 	if options.CertificateFile != "" || options.KeyFile != "" {

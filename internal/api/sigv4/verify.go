@@ -39,6 +39,9 @@ type Verifier struct{ keys keyCache }
 // Authorization is the result of verifying a request's headers or URL. The
 // body is authenticated only when it is read through OpenPayload.
 type Authorization struct {
+	// SignedAt is the time of a signature in the header. It is zero for a presigned URL.
+	SignedAt time.Time
+
 	payloadHash string
 	timestamp   string
 	key         *signingKey
@@ -48,6 +51,7 @@ type Authorization struct {
 // claim holds the unverified authentication fields of a request.
 type claim struct {
 	accessKey, scope, signedHeaders, signature, timestamp, payloadHash string
+	signedAt                                                           time.Time
 }
 
 // Verify checks the signature of r, made for any region. hostBucket is the
@@ -97,7 +101,9 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 				copyParametersToHeader(query, r.Header)
 				claimed.payloadHash = cmp.Or(r.Header.Get(payloadHashHeader), UnsignedPayload)
 			}
-			return Authorization{claimed.payloadHash, claimed.timestamp, key, expected}, nil
+			return Authorization{
+				SignedAt: claimed.signedAt, payloadHash: claimed.payloadHash, timestamp: claimed.timestamp, key: key, seed: expected,
+			}, nil
 		}
 	}
 	return Authorization{}, ErrSignatureMismatch
@@ -130,6 +136,7 @@ func (c *claim) parseHeader(authorization string, header http.Header) error {
 	if time.Since(signedAt).Abs() > maxClockSkew {
 		return ErrClockSkew
 	}
+	c.signedAt = signedAt
 	c.payloadHash = cmp.Or(header.Get(payloadHashHeader), EmptyPayloadHash)
 	return c.parseCredential(credential, ErrMalformedHeader)
 }

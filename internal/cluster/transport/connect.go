@@ -101,6 +101,7 @@ func (t *Transport) serveConnection(conn *securedConn) {
 	})
 
 	peer.attachSession(s)
+	peer.clock.setProcess(conn.processID)
 	if peer.connectCount.Load() > 1 {
 		t.options.Logger.Info("peer reconnected", "peer", peer.index)
 	}

@@ -31,6 +31,7 @@ const (
 	kindPong
 	kindCreditRequest
 	kindCredit
+	kindClock
 )
 
 // header precedes every frame.
@@ -68,8 +69,9 @@ func parseHeader(b []byte) (header, error) {
 		argument: binary.LittleEndian.Uint32(b[12:]),
 		id:       binary.LittleEndian.Uint64(b[16:]),
 	}
-	validType := h.kind >= kindRequest && h.kind <= kindCredit && h.class < ClassCount && b[3] == 0
-	validSize := length <= min(size, maxFramePayload) && size <= MaxMessageSize && (h.kind <= kindContinuation || size == 0)
+	validType := h.kind >= kindRequest && h.kind <= kindClock && h.class < ClassCount && b[3] == 0
+	mayHavePayload := h.kind <= kindContinuation || h.kind == kindClock && length == size
+	validSize := length <= min(size, maxFramePayload) && size <= MaxMessageSize && (mayHavePayload || size == 0)
 	if !validType || !validSize {
 		return header{}, fmt.Errorf("%w: invalid frame header %x", errProtocol, b[:headerSize])
 	}

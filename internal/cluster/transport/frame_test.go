@@ -35,7 +35,7 @@ func decodeMessages(source io.Reader) (messages []inboundMessage, err error) {
 func TestDecoderRejectsInvalidFrames(t *testing.T) {
 	first := encodeFrame(header{kind: kindRequest, size: 3, id: 1}, "ab")
 	for name, stream := range map[string][]byte{
-		"unknown kind":          encodeFrame(header{kind: kindCredit + 1}, ""),
+		"unknown kind":          encodeFrame(header{kind: kindClock + 1}, ""),
 		"unknown class":         encodeFrame(header{kind: kindPing, class: ClassCount}, ""),
 		"ping with payload":     encodeFrame(header{kind: kindPing, size: 1}, "a"),
 		"length above size":     encodeFrame(header{kind: kindReply, size: 1}, "ab"),

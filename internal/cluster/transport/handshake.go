@@ -75,9 +75,10 @@ func newTLSConfig(secret []byte) (*tls.Config, error) {
 
 // securedConn is a connection whose peer is authenticated and compatible.
 type securedConn struct {
-	peer   int
-	socket *socket
-	tls    *tls.Conn
+	peer      int
+	processID uint64
+	socket    *socket
+	tls       *tls.Conn
 }
 
 // performHandshake secures conn, or closes it. dialedPeer is unknownPeer for an
@@ -123,7 +124,11 @@ func (t *Transport) exchangeHellos(conn net.Conn, dialedPeer int) (*securedConn,
 	case dialedPeer != unknownPeer && peer != dialedPeer:
 		return nil, fmt.Errorf("peer has server index=%d, expected %d", peer, dialedPeer)
 	}
-	return &securedConn{peer: peer, socket: socket, tls: tlsConn}, nil
+	processID, err := t.checkContinuity(tlsConn, t.peers[peer])
+	if err != nil {
+		return nil, err
+	}
+	return &securedConn{peer: peer, processID: processID, socket: socket, tls: tlsConn}, nil
 }
 
 // encodeHello includes the index of the accepting server, so that a connection

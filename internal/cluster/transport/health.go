@@ -162,6 +162,7 @@ func (t *Transport) monitorPeers() {
 			return
 		case <-ticker.C:
 		}
+		t.stalls.Now() // The absence of these readings is a stall.
 		median := t.computeMedianRoundTrip(roundTrips)
 		for _, peer := range t.peers {
 			t.updateHealth(peer, median)

@@ -12,6 +12,7 @@ var errReplaced = errors.New("replaced by a new connection")
 // peerState is what a Transport knows about one server, across connections.
 type peerState struct {
 	index int
+	clock peerClock
 
 	// mutex guards lastError and serializes changes of session and responsive.
 	mutex      sync.Mutex

@@ -48,6 +48,10 @@ type sender struct {
 	corked      bool           // the read loop is dispatching and will call uncork
 	scheduled   [flushNow]bool // the flusher has this sender in its list of that urgency
 
+	nextClockSampleAt time.Duration
+	clockArgument     uint32        // of the next clock frame
+	peerTimestamp     time.Duration // from the peer's latest clock sample
+
 	// encryptMutex is held while a batch references queued messages. It is
 	// acquired before mutex.
 	encryptMutex sync.Mutex
@@ -253,10 +257,14 @@ func (s *sender) encryptBatch() bool {
 }
 
 func (s *sender) collectBatch() (sizes [ClassCount]int) {
-	now := s.clock.now()
 	hasCalls := s.session.calls.countCalls() > 0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// Under the mutex, the clock is read after every frame of the batch was queued.
+	now := s.clock.now()
+	if now >= s.nextClockSampleAt {
+		s.batch.addSegment(s.encodeClockFrameLocked(now))
+	}
 	if s.probe.takePing(now, hasCalls) {
 		s.queues[Control].pushFrame(header{kind: kindPing, id: uint64(now)}, nil)
 	}

@@ -113,6 +113,8 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 		s.sender.enqueueFrame(header{kind: kindCredit, argument: h.argument, id: h.id}, flushNow, nil)
 	case kindCredit:
 		s.sender.handleCredit(int(h.argument), time.Duration(h.id))
+	case kindClock:
+		s.handleClockFrame(h, payload.Bytes)
 	default:
 		panic(fmt.Sprintf("transport: decoder returned a message of kind=%d", h.kind))
 	}

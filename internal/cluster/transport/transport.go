@@ -12,9 +12,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"skerry/internal/base/stall"
 )
 
 // Class is a message's scheduling class. A reply travels in the class of its
@@ -92,6 +96,11 @@ type Transport struct {
 	clock     monotonicClock
 	waiters   sync.Pool // of *callWaiter
 
+	stalls    *stall.Monitor
+	processID uint64 // random, and never 0
+	// continuityCount rises whenever a peer shows that this process was not restored from a snapshot.
+	continuityCount atomic.Uint64
+
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
@@ -126,6 +135,8 @@ func New(options Options) (*Transport, error) {
 
 	t := &Transport{options: options, tlsConfig: tlsConfig, clock: monotonicClock{time.Now()}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.stalls = stall.NewMonitor()
+	t.processID = rand.Uint64() | 1
 	t.flusher = newFlusher(t.clock)
 	t.waiters.New = func() any { return newCallWaiter() }
 	for index := range options.Addresses {
@@ -165,6 +176,12 @@ func (t *Transport) Close() {
 	t.peers[t.options.Self].session.Load().calls.close()
 	t.goroutines.Wait()
 }
+
+// Done is closed when the Transport has stopped, by Close or with ErrRestored.
+func (t *Transport) Done() <-chan struct{} { return t.ctx.Done() }
+
+// Err returns the reason for which the Transport has stopped, or nil.
+func (t *Transport) Err() error { return context.Cause(t.ctx) }
 
 // Self returns this server's index.
 func (t *Transport) Self() int { return t.options.Self }

@@ -118,7 +118,7 @@ func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
 		return true
 	case op.kind != writeOperation:
 		return false
-	case !k.isAuthorized(held, op.ticket):
+	case !k.isAuthorized(held, op.ticket, op.ticketLifetime):
 		err = errNotAuthorized
 	case !op.write.Delete && k.service.replicas.IsScopeClosed(k.key.Set, k.key.Name):
 		err = ErrScopeClosed
@@ -133,21 +133,21 @@ func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
 	return true
 }
 
-func (k *keyState) isAuthorized(held *heldLock, t ticket) bool {
+func (k *keyState) isAuthorized(held *heldLock, t ticket, lifetime time.Duration) bool {
 	if held == nil || held.token == 0 {
 		return false
 	}
 	if t.token == 0 {
 		return held.current != nil && held.current.Version.IsZero() && held.purgeEpoch <= t.purgeEpoch && t.purgeEpoch <= held.token
 	}
-	return t.token == held.token && time.Since(k.service.startTime)-t.issuedAt <= ticketLifetime
+	return t.token == held.token && k.service.clock.Now()-t.issuedAt <= lifetime
 }
 
 func (k *keyState) issueTicket(held *heldLock) ticket {
 	if held == nil {
 		return ticket{}
 	}
-	return ticket{held.token, time.Since(k.service.startTime), held.purgeEpoch}
+	return ticket{held.token, k.service.clock.Now(), held.purgeEpoch}
 }
 
 // applyWrites evaluates the writes of batch in order. It returns base if none applies.
@@ -160,6 +160,9 @@ func (k *keyState) applyWrites(held *heldLock, base *snapshot, batch []*operatio
 		write := op.write
 		if op.result = write.Condition.check(next); op.result == nil && op.ticket.token == 0 && next != base {
 			op.result = errNotAuthorized // an earlier write of the batch has created the key
+		}
+		if op.result == nil && op.predecessor != nil && (next != base || !base.Version.IsZero() && base.Version != *op.predecessor || held.isUndecided()) {
+			op.result = errReplaced
 		}
 		if op.result != nil {
 			continue
@@ -225,10 +228,12 @@ func (k *keyState) answerOperations(held *heldLock, value *snapshot, batch []*op
 		default:
 			err = errUnknownOutcome
 		}
-		if err != nil {
+		if err != nil && op.kind != readOperation {
+			op.answer(reply{err: err, ticket: issued}, nil)
+		} else if value.Version.IsZero() {
 			op.answer(reply{err: err, ticket: issued}, nil)
 		} else {
-			op.answer(reply{ticket: issued}, value)
+			op.answer(reply{err: err, ticket: issued}, value)
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 type heldTicket struct {
 	ticket
 	holder     int
-	receivedAt time.Time
+	receivedAt time.Duration // by Service.clock
 }
 
 // Get returns the newest version of key. It fails with ErrNotFound only if a quorum confirms the absence.
@@ -31,6 +31,9 @@ func (s *Service) Get(ctx context.Context, key Key, withData bool) (Value, error
 	}
 	route := s.newRoute(key)
 	answer, _ := route.call(ctx, &request{kind: readOperation, key: key, withData: withData, cachedVersion: cached.Version})
+	if answer.err != nil {
+		return Value{}, answer.err
+	}
 	if len(answer.value.Data) > 0 {
 		s.values.Set(key, answer.value, int64(len(answer.value.Data)+len(answer.value.Meta))+keyOverheadBytes/4)
 	} else if answer.value.Version == cached.Version {
@@ -60,7 +63,7 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 	var confirmedToken uint64
 	for attempt := 1; attempt <= maxAuthorizationCount; attempt++ {
 		switch holder := route.selectHolder(); {
-		case held.token != 0 && held.holder == holder && time.Since(held.receivedAt) <= ticketReuseTime:
+		case held.token != 0 && held.holder == holder && s.clock.Now()-held.receivedAt <= ticketReuseTime:
 		case attempt == 1 && !isKnownKey && write.mayCreate():
 			held = heldTicket{ticket: ticket{purgeEpoch: s.purgeEpochs[key.Set].Load()}, holder: holder}
 		default:
@@ -68,7 +71,7 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 			if answer.err != nil {
 				return modTime, answer.err
 			}
-			held = heldTicket{answer.ticket, holder, time.Now()}
+			held = heldTicket{answer.ticket, holder, s.clock.Now()}
 		}
 		if write.Confirm != nil && confirmedToken != held.token {
 			if err := write.Confirm(ctx); err != nil {
@@ -80,14 +83,20 @@ func (s *Service) Write(ctx context.Context, key Key, write Write) (modTime time
 			return modTime, err
 		}
 		authorized := request{kind: writeOperation, key: key, identity: identity, ticket: held.ticket, write: &write}
+		if err := findWriteWindow(ctx, key).restrict(&authorized, s.clock.Now()-held.receivedAt); err != nil {
+			return modTime, err
+		}
 		answer := route.send(ctx, held.holder, &authorized)
+		if errors.Is(answer.err, errReplaced) {
+			return modTime, ErrTooLate
+		}
 		if answer.mayBeApplied {
 			answer, held.holder = route.settleWrite(ctx, authorized, answer.err)
 		}
 		if answer.mayBeApplied || !isRetryable(answer.err) && !errors.Is(answer.err, errNotAuthorized) {
 			return answer.value.ModTime, answer.err
 		}
-		if held.ticket, held.receivedAt = answer.ticket, time.Now(); !isRetryable(answer.err) {
+		if held.ticket, held.receivedAt = answer.ticket, s.clock.Now(); !isRetryable(answer.err) {
 			continue // a new ticket needs no delay, which would let it expire in turn
 		}
 		if err := route.prepareRetry(ctx, held.holder, answer.err); err != nil {

@@ -53,11 +53,13 @@ type request struct {
 	// relayTargets are the holders that the gateway would prefer if they responded to it.
 	relayTargets quorum.Mask
 
-	withData      bool         // read, rewrite
-	cachedVersion disk.Version // read: the gateway has this version's Data
-	identity      writeIdentity
-	ticket        ticket // write, settle
-	write         *Write
+	withData       bool         // read, rewrite
+	cachedVersion  disk.Version // read: the gateway has this version's Data
+	identity       writeIdentity
+	ticket         ticket // write, settle
+	write          *Write
+	ticketLifetime time.Duration // write
+	predecessor    *disk.Version // write: if set, the only version that it may replace
 }
 
 // encode appends the request to b, except for the Data of a write, which follows it.
@@ -71,6 +73,11 @@ func (r *request) encode(b []byte) (head, data []byte) {
 	}
 	if r.kind != writeOperation {
 		return b, nil
+	}
+	b = wire.AppendUvarint(b, uint64(r.ticketLifetime))
+	b = wire.AppendBool(b, r.predecessor != nil)
+	if r.predecessor != nil {
+		b = replica.AppendVersion(b, *r.predecessor)
 	}
 	w := r.write
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, w.Delete), w.HasExtents), w.KeepModTime)
@@ -89,6 +96,10 @@ func decodeRequest(payload []byte, setCount int) (request, error) {
 		r.ticket, r.identity = readTicket(d), writeIdentity{readRequestID(d), d.Uvarint(), d.Uvarint()}
 	}
 	if r.kind == writeOperation {
+		r.ticketLifetime = time.Duration(d.Uvarint())
+		if d.Bool() {
+			r.predecessor = new(replica.ReadVersion(d))
+		}
 		r.write = &Write{
 			Delete: d.Bool(), HasExtents: d.Bool(), KeepModTime: d.Bool(),
 			Condition: Condition{d.Text(), d.Text(), replica.ReadVersion(d)},
@@ -101,6 +112,7 @@ func decodeRequest(payload []byte, setCount int) (request, error) {
 var (
 	errDeclined       = errors.New("holder is draining or reaches too few disks")
 	errNotAuthorized  = errors.New("write was not applied because its ticket is no longer valid")
+	errReplaced       = errors.New("write was not applied because its predecessor was replaced")
 	errNotApplied     = errors.New("write was not applied")
 	errUnknownOutcome = errors.New("record no longer lists the requests of the write's token")
 )
@@ -108,7 +120,7 @@ var (
 // replyErrors maps the first byte of a reply to its error. The order is part of the wire format.
 var replyErrors = [...]error{
 	nil, ErrNotFound, ErrPreconditionFailed, ErrScopeClosed, ErrOverloaded, ErrFull,
-	errDeclined, errNotAuthorized, errNotApplied, errUnknownOutcome, ErrUnavailable,
+	errDeclined, errNotAuthorized, errNotApplied, errUnknownOutcome, errReplaced, ErrUnavailable,
 }
 
 type reply struct {
@@ -118,6 +130,9 @@ type reply struct {
 	value        Value  // only ModTime for a write
 	encoded      []byte // set instead of the other fields for a relay
 }
+
+// isVersionKnown reports whether the reply to a read has the key's version, which may be a tombstone or zero.
+func (r *reply) isVersionKnown() bool { return r.err == nil || errors.Is(r.err, ErrNotFound) }
 
 // appendReplyHead encodes a reply up to its value. An error outside replyErrors becomes ErrUnavailable.
 func appendReplyHead(b []byte, r reply) []byte {

@@ -138,7 +138,7 @@ func (r *route) send(ctx context.Context, holder int, request *request) reply {
 				epoch.Store(answer.ticket.purgeEpoch)
 			}
 			if answer.ticket.token != 0 {
-				r.service.tickets.Set(request.key, heldTicket{answer.ticket, holder, time.Now()}, 1)
+				r.service.tickets.Set(request.key, heldTicket{answer.ticket, holder, r.service.clock.Now()}, 1)
 			}
 			return *answer
 		case <-ctx.Done():

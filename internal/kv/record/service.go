@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/base/erasure"
 	"skerry/internal/base/lru"
+	"skerry/internal/base/stall"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
@@ -47,7 +48,7 @@ type Service struct {
 	replicas  *replica.Service
 	sets      []*quorum.Set
 	codec     *erasure.Codec
-	startTime time.Time
+	clock     *stall.Monitor
 	counters  counters
 
 	// Gateway state.
@@ -70,7 +71,7 @@ func NewService(options Options) *Service {
 	gatewayBytes := cacheBytes / 8
 	s := &Service{
 		transport: options.Transport, locks: options.Locks, replicas: options.Replicas, sets: options.Replicas.Sets(),
-		codec: erasure.NewCodec(options.Topology.Geometry.DiskCount), startTime: time.Now(),
+		codec: erasure.NewCodec(options.Topology.Geometry.DiskCount), clock: options.Transport.Stalls(),
 		pending: pendingWrites{origin: rand.Uint64()}, purgeEpochs: make([]atomic.Uint64, len(options.Topology.Sets)),
 		tickets: lru.New[Key, heldTicket](cachedTicketCount, nil),
 		values:  lru.New[Key, Value](gatewayBytes, nil),

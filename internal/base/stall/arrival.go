@@ -1,0 +1,71 @@
+package stall
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const notReceived = math.MinInt64
+
+// Arrival tracks when a request reached this server. A client starts its timeout once it
+// has sent the last byte, so the time since then says whether it may have given up. An open
+// connection does not: a proxy keeps its own open after the client has left.
+type Arrival struct {
+	monitor *Monitor
+	// The request was sent after sentAfter, and its first bytes were read at startedAt.
+	sentAfter, startedAt time.Duration
+	// completedAt is the earliest time at which the last byte may have been sent, or notReceived.
+	completedAt atomic.Int64
+}
+
+// BeginArrival starts to track a request whose header has just been read, and which is
+// known to have been sent after sentAfter, a value of Now.
+func (m *Monitor) BeginArrival(sentAfter time.Duration) *Arrival {
+	a := &Arrival{monitor: m, sentAfter: sentAfter, startedAt: m.Now()}
+	a.completedAt.Store(notReceived)
+	return a
+}
+
+// Complete records that the last byte has been read, after it waited for bufferedTime in the kernel.
+func (a *Arrival) Complete(bufferedTime time.Duration) {
+	now := a.monitor.Now()
+	delay := max(bufferedTime, a.computeStallDelay(now))
+	a.completedAt.CompareAndSwap(notReceived, int64(now-delay))
+}
+
+// Age returns an upper bound of the time since the client sent the last byte. While
+// the body is incomplete, that is the delay that stalls have caused: the rest of it may
+// be in the buffers of the network or of a proxy.
+func (a *Arrival) Age() time.Duration {
+	now := a.monitor.Now()
+	if completedAt := a.completedAt.Load(); completedAt != notReceived {
+		return now - time.Duration(completedAt)
+	}
+	return a.computeStallDelay(now)
+}
+
+// computeStallDelay bounds how much earlier the bytes read until now would have been read without stalls.
+func (a *Arrival) computeStallDelay(now time.Duration) (delay time.Duration) {
+	for _, stall := range *a.monitor.stalls.Load() {
+		wasSentLater := stall.end < a.sentAfter || stall.end+stall.getRetransmissionDelay() < a.startedAt
+		if !wasSentLater {
+			delay += min(now, stall.end+stall.getRetransmissionDelay()) - stall.start
+		}
+	}
+	return delay
+}
+
+type arrivalKey struct{}
+
+// WithArrival returns a context for the request that arrival describes.
+func WithArrival(ctx context.Context, arrival *Arrival) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, arrival)
+}
+
+// FindArrival returns the value of WithArrival, or nil.
+func FindArrival(ctx context.Context) *Arrival {
+	arrival, _ := ctx.Value(arrivalKey{}).(*Arrival)
+	return arrival
+}

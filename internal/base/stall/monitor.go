@@ -1,0 +1,109 @@
+// Package stall detects the periods in which this process did not run, and computes how
+// long a request may have waited because of them.
+package stall
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MinDuration is the shortest gap between two readings of the clock that counts as a stall.
+	MinDuration = 500 * time.Millisecond
+	// maxRecordedStalls bounds memory. Beyond it, the two oldest stalls are merged,
+	// which can only overstate the age of a request.
+	maxRecordedStalls = 64
+	// maxRetransmissionDelay is TCP's largest retransmission timeout.
+	maxRetransmissionDelay = 2 * time.Minute
+)
+
+// Monitor is a monotonic clock that records stalls. Unlike the system's clock, it
+// also counts the time for which its machine was frozen, once AdvanceTo reports it.
+//
+// Its owner must call Now much more often than once per MinDuration.
+type Monitor struct {
+	origin      time.Time
+	frozenTotal atomic.Int64 // nanoseconds that the system's clock did not count
+	lastReading atomic.Int64
+
+	mutex  sync.Mutex // serializes the changes of frozenTotal and stalls
+	stalls atomic.Pointer[[]interval]
+}
+
+// interval is one stall, in the time of Monitor.Now.
+type interval struct{ start, end time.Duration }
+
+// getRetransmissionDelay bounds how long after the stall data can arrive that was sent
+// during it. A frozen machine drops packets, and their sender doubles its timeout each time.
+func (i interval) getRetransmissionDelay() time.Duration {
+	return min(i.end-i.start, maxRetransmissionDelay)
+}
+
+// NewMonitor returns a Monitor whose clock starts at 0.
+func NewMonitor() *Monitor {
+	m := &Monitor{origin: time.Now()}
+	m.stalls.Store(&[]interval{})
+	return m
+}
+
+// Now returns the time since NewMonitor. A stall that has just ended is recorded
+// before it returns, so callers do not depend on which goroutine resumes first.
+func (m *Monitor) Now() time.Duration {
+	previous := time.Duration(m.lastReading.Load())
+	now := m.readClock()
+	if now-previous < MinDuration/16 {
+		return now // Most calls write no shared memory.
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordReading(now)
+	return now
+}
+
+// AdvanceTo reports that the true time is at least earliest. If Now is lower, the
+// machine was frozen together with its clock, and the difference is a stall.
+func (m *Monitor) AdvanceTo(earliest time.Duration) {
+	if earliest <= m.Now() {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.readClock()
+	if earliest <= now {
+		return
+	}
+	m.recordStall(interval{start: now, end: earliest})
+	m.frozenTotal.Add(int64(earliest - now))
+	m.lastReading.Store(int64(earliest))
+}
+
+func (m *Monitor) readClock() time.Duration {
+	return time.Since(m.origin) + time.Duration(m.frozenTotal.Load())
+}
+
+// recordReading requires the mutex.
+func (m *Monitor) recordReading(now time.Duration) {
+	previous := time.Duration(m.lastReading.Load())
+	if now-previous >= MinDuration {
+		m.recordStall(interval{start: previous, end: now})
+	}
+	m.lastReading.Store(int64(max(now, previous)))
+}
+
+// recordStall requires the mutex.
+func (m *Monitor) recordStall(latest interval) {
+	stalls := append([]interval(nil), *m.stalls.Load()...)
+	// Buffered messages from peers reveal one freeze in several steps.
+	continuesPrevious := len(stalls) > 0 && latest.start-stalls[len(stalls)-1].end < MinDuration/16
+	if continuesPrevious {
+		stalls[len(stalls)-1].end = latest.end
+	} else {
+		stalls = append(stalls, latest)
+	}
+	if len(stalls) > maxRecordedStalls {
+		stalls[1].start -= stalls[0].end - stalls[0].start
+		stalls = stalls[1:]
+	}
+	m.stalls.Store(&stalls)
+}

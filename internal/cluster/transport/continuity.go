@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"time"
+
+	"skerry/internal/base/clock"
+)
+
+// ErrRestored reports that this process has forgotten what it told a peer. Its disks must not
+// vote, and it would reuse version numbers and request IDs, so only a new process can continue.
+var ErrRestored = errors.New("this process was restored from a memory snapshot, and must be restarted")
+
+const (
+	// continuityTimeout leaves every reachable peer the time to reconnect.
+	continuityTimeout      = time.Second
+	continuityPollInterval = 2 * time.Millisecond
+)
+
+// continuityClaim tells a peer what its process is known to have done.
+type continuityClaim struct {
+	SenderProcessID   uint64
+	ReceiverProcessID uint64
+	// ReceivedCount is the latest clockSample.receivedCount from ReceiverProcessID.
+	ReceivedCount uint64
+}
+
+// checkContinuity ends a handshake, and returns the ID of the peer's process.
+//
+// A machine that is restored with its memory loses its connections, because their TCP and TLS
+// state has moved on. It has to pass this check before it can send or answer anything.
+func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) (peerProcessID uint64, err error) {
+	knownProcessID, latest := peer.clock.getLatest()
+	sent := continuityClaim{SenderProcessID: t.processID, ReceiverProcessID: knownProcessID, ReceivedCount: latest.receivedCount}
+	if err := binary.Write(conn, binary.LittleEndian, sent); err != nil {
+		return 0, err
+	}
+	var received continuityClaim
+	if err := binary.Read(conn, binary.LittleEndian, &received); err != nil {
+		return 0, err
+	}
+	switch {
+	case received.ReceiverProcessID != t.processID:
+		t.awaitContinuity(peer)
+	case received.ReceivedCount > peer.clock.getReceivedCount():
+		t.cancel(ErrRestored)
+	default:
+		t.continuityCount.Add(1)
+	}
+	if err := t.Err(); err != nil {
+		return 0, err
+	}
+	// Neither side uses the connection before the other has passed its check.
+	passed := []byte{1}
+	if _, err := conn.Write(passed); err != nil {
+		return 0, err
+	}
+	_, err = io.ReadFull(conn, passed)
+	return received.SenderProcessID, err
+}
+
+// awaitContinuity waits for another peer's evidence, because restarted has a new process and
+// remembers nothing. After the timeout, no reachable server remembers this process either.
+func (t *Transport) awaitContinuity(restarted *peerState) {
+	initialCount := t.continuityCount.Load()
+	hasOtherWitness := false
+	for _, peer := range t.peers {
+		if peer == restarted || peer.clock.getReceivedCount() == 0 {
+			continue
+		}
+		hasOtherWitness = true
+		if s := peer.session.Load(); s != nil {
+			s.sender.sendClockSample(requestsClockSample)
+		}
+	}
+	deadline := time.Now().Add(continuityTimeout)
+	for hasOtherWitness && t.continuityCount.Load() == initialCount && time.Now().Before(deadline) {
+		if !clock.Sleep(t.ctx, continuityPollInterval) {
+			return
+		}
+	}
+}

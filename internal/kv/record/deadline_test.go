@@ -1,0 +1,75 @@
+package record_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/kv/record"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
+)
+
+func TestSlowWriteReplacesOnlyItsPredecessor(t *testing.T) {
+	late := record.Write{ETag: "late", Data: []byte("late")}
+	initialWrites := map[string][]record.Write{"absent": nil, "present": {{}}, "deleted": {{}, {Delete: true}}}
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		records := c.Nodes[0].Records
+		for name, writes := range initialWrites {
+			unchanged, overwritten := record.Key{Name: "Unchanged " + name}, record.Key{Name: "Overwritten " + name}
+			contexts := map[record.Key]context.Context{}
+			for _, key := range []record.Key{unchanged, overwritten} {
+				for _, write := range writes {
+					_, err := records.Write(t.Context(), key, write)
+					require.NoError(t, err)
+				}
+				ctx, end := records.BeginClientWrite(t.Context(), key)
+				defer end()
+				contexts[key] = ctx
+			}
+			time.Sleep(record.ReorderingLimit)
+			writeText(t, c.Nodes[1].Records, overwritten, "newer")
+
+			_, err := records.Write(contexts[unchanged], unchanged, late)
+			require.NoError(t, err)
+			requireText(t, c, unchanged, "late")
+			_, err = records.Write(contexts[overwritten], overwritten, late)
+			require.ErrorIs(t, err, record.ErrTooLate)
+			requireText(t, c, overwritten, "newer")
+		}
+	})
+}
+
+func TestWriteFromBeforeAFreezeIsRefused(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
+		ctx, end := gateway.Records.BeginClientWrite(t.Context(), key)
+		defer end()
+		writeText(t, c.Nodes[1].Records, key, "newer")
+		stalls := gateway.Transport.Stalls()
+		stalls.AdvanceTo(stalls.Now() + 30*time.Second)
+		time.Sleep(3 * time.Second) // A version that is read now is no predecessor.
+		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "newer")
+	})
+}
+
+// The write leaves its gateway in time and under a new ticket, and is delayed on its way to the holder.
+func TestHolderEnforcesTheAgeOfARequest(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		gateway := (holder + 1) % 4
+		ctx, end := c.Nodes[gateway].Records.BeginClientWrite(t.Context(), key)
+		defer end()
+		time.Sleep(4400 * time.Millisecond)
+		writeText(t, c.Nodes[gateway].Records, key, "newer")
+		c.Network.SetLink(c.Address(gateway), c.Address(holder), memnet.Link{Delay: 150 * time.Millisecond})
+		_, err := c.Nodes[gateway].Records.Write(ctx, key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "newer")
+	})
+}
