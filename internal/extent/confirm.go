@@ -156,7 +156,7 @@ func (s *Service) repairDeficits(ctx context.Context, set int, deficits []defici
 				defer cancel()
 				_, err := s.callDisk(ctx, set, position, transport.Small, methodRepair, s.newExtentRequest(set, d.extent))
 				if err != nil {
-					s.health[set][position].recordFailure()
+					s.sets[set].Health[position].RecordFailure()
 					return describeDiskError(position, err)
 				}
 				return nil

@@ -2,13 +2,11 @@ package extent
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/cluster/transport"
 	"skerry/internal/storage/disk"
 )
 
@@ -55,16 +53,4 @@ func TestDataShardCountGrowsWithSize(t *testing.T) {
 	for size, expected := range map[int]int{1: 4, 512 << 10: 4, 513 << 10: 5, 1 << 20: 8, 1536 << 10: 12, 3 << 20: 12} {
 		require.Equal(t, expected, chooseDataShards(geometry, size, 12), "size=%d", size)
 	}
-}
-
-func TestHedgeBudgetFollowsReadCount(t *testing.T) {
-	policy := newReadPolicy(transport.Small)
-	require.True(t, policy.spendHedgeTokens(maxHedgeTokens))
-	require.False(t, policy.spendHedgeTokens(1))
-	for range 250 {
-		policy.observeLatency(40 * time.Millisecond)
-	}
-	require.True(t, policy.spendHedgeTokens(12))
-	require.False(t, policy.spendHedgeTokens(1))
-	require.InDelta(t, 80*time.Millisecond, policy.computeHedgeDelay(), float64(time.Millisecond))
 }

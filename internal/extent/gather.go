@@ -50,7 +50,7 @@ func (s *Service) gatherRanges(ctx context.Context, set int, e Extent, policy *r
 	for _, r := range ranges {
 		if !g.isHealing() && s.isReadable(set, g.findPosition(r)) {
 			g.startRead(readContext, r)
-		} else if !g.isHealing() && s.health[set][g.findPosition(r)].isSlow() && s.isResponsive(set, g.findPosition(r)) {
+		} else if !g.isHealing() && s.sets[set].Health[g.findPosition(r)].IsSlow() && s.isResponsive(set, g.findPosition(r)) {
 			g.startRead(readContext, r) // races with the decoding, to detect the disk's recovery
 			g.reads[len(g.reads)-1].late = true
 		}
@@ -95,10 +95,11 @@ func (g *gatherer) findPosition(r shardRange) int {
 
 func (g *gatherer) recordRaces() {
 	for _, read := range g.reads {
-		if count := &g.service.health[g.set][g.findPosition(read.shardRange)].lostRaceCount; read.finished {
-			count.Store(0)
+		health := &g.service.sets[g.set].Health[g.findPosition(read.shardRange)]
+		if read.finished {
+			health.RecordTimelyRead()
 		} else if read.late {
-			count.Add(1)
+			health.RecordLostRace()
 		}
 	}
 }
@@ -121,7 +122,8 @@ func (g *gatherer) startRead(ctx context.Context, r shardRange) {
 			data, err = nil, fmt.Errorf("reply has size=%d, expected %d: %w", len(data), r.length, wire.ErrMalformed)
 		}
 		if err == nil {
-			g.policy.observeLatency(time.Since(read.startedAt))
+			g.policy.latency.AddSample(time.Since(read.startedAt))
+			g.service.sets[g.set].Hedges.CreditRequests(1)
 		}
 		select {
 		case g.results <- readResult{read: read, data: data, err: err}:
@@ -141,10 +143,10 @@ func (g *gatherer) markLateReads(hedgeDelay time.Duration) {
 		age, position := time.Since(read.startedAt), g.findPosition(read.shardRange)
 		stalled := age >= stallTimeout+2*hedgeDelay
 		if stalled && !g.isHealing() {
-			s.health[g.set][position].recordStall()
+			s.sets[g.set].Health[position].RecordStall()
 		}
 		read.late = stalled || !s.isReadable(g.set, position) ||
-			age >= hedgeDelay && g.policy.spendHedgeTokens(g.extent.DataShards)
+			age >= hedgeDelay && s.sets[g.set].Hedges.TrySpend(g.extent.DataShards)
 		if read.late {
 			s.counters.hedgedReads.Add(1)
 		}

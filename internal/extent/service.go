@@ -62,7 +62,6 @@ type Service struct {
 	writeMemory, readMemory *semaphore.Weighted
 	repairMemory            *semaphore.Weighted
 
-	health                [][erasure.MaxShards]diskHealth // by set and position
 	smallReads, bulkReads *readPolicy
 	healReads             *readPolicy
 	disks                 []*localDisk // by set; nil where this server has no disk
@@ -90,10 +89,9 @@ func NewService(options Options) *Service {
 		writeMemory:  semaphore.NewWeighted(memoryBytes / 2),
 		readMemory:   semaphore.NewWeighted(memoryBytes / 2),
 		repairMemory: semaphore.NewWeighted(maxRepairBytes),
-		health:       make([][erasure.MaxShards]diskHealth, len(options.Topology.Sets)),
-		smallReads:   newReadPolicy(transport.Small),
-		bulkReads:    newReadPolicy(transport.Bulk),
-		healReads:    newReadPolicy(transport.Heal),
+		smallReads:   &readPolicy{class: transport.Small, minHedgeDelay: 10 * time.Millisecond},
+		bulkReads:    &readPolicy{class: transport.Bulk, minHedgeDelay: 100 * time.Millisecond},
+		healReads:    &readPolicy{class: transport.Heal, minHedgeDelay: 2 * time.Second},
 		disks:        make([]*localDisk, len(options.Topology.Sets)),
 
 		uploadIdleTimeout: defaultUploadIdleTimeout,

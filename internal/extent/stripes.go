@@ -215,11 +215,11 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	ctx, cancel := context.WithTimeout(stream.ctx, quorumTimeout)
 	defer cancel()
 	_, err := s.callDisk(ctx, w.set, position, class, methodWrite, parts...)
-	switch health := &s.health[w.set][position]; {
+	switch health := &s.sets[w.set].Health[position]; {
 	case err == nil && stripe.commit:
-		health.recordSuccess()
+		health.RecordDurableWrite()
 	case err != nil && stream.ctx.Err() == nil:
-		health.recordFailure()
+		health.RecordFailure()
 	}
 	return err
 }
@@ -274,7 +274,7 @@ func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged qu
 	for position := range (w.active &^ acknowledged).Positions() {
 		switch {
 		case w.service.isStalled(w.set, position, stripe.round):
-			w.service.health[w.set][position].recordStall()
+			w.service.sets[w.set].Health[position].RecordStall()
 			w.deactivate(position, errStalled)
 		case w.isDurable(acknowledged) && stripe.hasLagged(stragglerTimeout):
 			w.deactivate(position, errStalled)

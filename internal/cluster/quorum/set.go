@@ -21,6 +21,10 @@ type Set struct {
 	View      *View
 	Transport *transport.Transport
 
+	// Record rounds and extent reads share Health, which is indexed by position, and Hedges.
+	Health [MaxDiskCount]DiskHealth
+	Hedges HedgeBudget
+
 	// preference lists the positions in the order in which they are asked: this
 	// server, then its successors. The order is the same for all sets on the same
 	// servers, so that requests share system calls, and differs between servers,
