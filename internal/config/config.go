@@ -14,15 +14,9 @@ import (
 	"skerry/internal/maintenance/pace"
 )
 
-const (
-	clusterSecretBytes = 32
-	minMemoryLimit     = 8 << 20
-)
+const minMemoryLimit = 8 << 20
 
-var (
-	identifierPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{2,127}$`)
-	secretKeyPattern  = regexp.MustCompile(`^[ -~]{8,128}$`)
-)
+var identifierPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{2,127}$`)
 
 const identifierRule = "3 to 128 letters, digits, dots, hyphens or underscores"
 
@@ -41,6 +35,11 @@ type Config struct {
 
 	ClusterSecret        []byte
 	AccessKey, SecretKey string
+	// PreviousClusterSecret and PreviousRootKey are nil except during their rotation.
+	PreviousClusterSecret []byte
+	PreviousRootKey       *Credentials
+
+	placementKey string
 }
 
 // Load reads and validates the file at path.
@@ -81,7 +80,7 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 	if !identifierPattern.MatchString(f.ClusterID) {
 		return nil, rejectField("cluster_id", "expected %s, found %q", identifierRule, f.ClusterID)
 	}
-	c := &Config{ClusterID: f.ClusterID, Memory: f.Memory, AccessKey: f.Secrets.AccessKey, SecretKey: f.Secrets.SecretKey}
+	c := &Config{ClusterID: f.ClusterID, Memory: f.Memory}
 	if c.InitialFormatVersion, err = f.resolveFormatVersion(); err != nil {
 		return nil, err
 	}
@@ -100,7 +99,7 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 	if c.Heal, err = f.Heal.resolve(); err != nil {
 		return nil, err
 	}
-	if c.ClusterSecret, err = f.Secrets.resolve(); err != nil {
+	if err := f.resolveSecrets(c); err != nil {
 		return nil, err
 	}
 	if err := f.Memory.validate(); err != nil {
@@ -168,17 +167,6 @@ func (m Memory) validate() error {
 		}
 	}
 	return nil
-}
-
-// resolve returns the cluster secret. Its errors never contain a secret.
-func (s Secrets) resolve() ([]byte, error) {
-	if !identifierPattern.MatchString(s.AccessKey) {
-		return nil, rejectField("secrets.access_key", "expected %s", identifierRule)
-	}
-	if !secretKeyPattern.MatchString(s.SecretKey) {
-		return nil, rejectField("secrets.secret_key", "expected 8 to 128 printable ASCII characters")
-	}
-	return decodeHex("secrets.cluster_secret", s.ClusterSecret, clusterSecretBytes)
 }
 
 func decodeHex(path, text string, byteCount int) ([]byte, error) {

@@ -86,13 +86,6 @@ type Layout struct {
 	Checksum string `yaml:"checksum"`
 }
 
-// Secrets holds the peer secret and the root access key.
-type Secrets struct {
-	ClusterSecret string `yaml:"cluster_secret"`
-	AccessKey     string `yaml:"access_key"`
-	SecretKey     string `yaml:"secret_key"`
-}
-
 // ByteSize is a number of bytes, written as in "512MiB".
 type ByteSize int64
 

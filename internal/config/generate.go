@@ -43,10 +43,11 @@ func (f *File) Generate(baseDirectory string) (*Config, error) {
 	f.InitialFormatVersion = cmp.Or(f.InitialFormatVersion, int(format.Newest))
 	f.Layout.Version = topology.SlotTableVersion
 	f.Layout.PlacementKey = generateHex(placementKeyBytes)
+	generated := generateCredentials()
 	f.Secrets = Secrets{
 		ClusterSecret: generateHex(clusterSecretBytes),
-		AccessKey:     cmp.Or(f.Secrets.AccessKey, "SK"+rand.Text()[:18]),
-		SecretKey:     cmp.Or(f.Secrets.SecretKey, generateHex(20)),
+		AccessKey:     cmp.Or(f.Secrets.AccessKey, generated.AccessKey),
+		SecretKey:     cmp.Or(f.Secrets.SecretKey, generated.SecretKey),
 	}
 	servers, err := f.resolveServers(baseDirectory)
 	if err != nil {
@@ -83,10 +84,14 @@ func (f *File) Encode() ([]byte, error) {
 			}
 		}
 	}
+	return encodeNode(&root)
+}
+
+func encodeNode(root *yaml.Node) ([]byte, error) {
 	var output bytes.Buffer
 	encoder := yaml.NewEncoder(&output)
 	encoder.SetIndent(2)
-	err := errors.Join(encoder.Encode(&root), encoder.Close())
+	err := errors.Join(encoder.Encode(root), encoder.Close())
 	return output.Bytes(), err
 }
 
@@ -97,20 +102,27 @@ func (f *File) Create(path string) error {
 	if err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
+	return createFile(path, content)
+}
+
+func createFile(path string, content []byte) error {
 	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = output.Write(content)
-	if err := errors.Join(err, output.Sync(), output.Close(), directory.Sync()); err != nil {
+	if err := errors.Join(err, output.Sync(), output.Close(), syncDirectory(filepath.Dir(path))); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func generateHex(byteCount int) string {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 )
@@ -36,4 +37,15 @@ func (g *Gate) Raise(version Version) {
 			return
 		}
 	}
+}
+
+// ErrNotFinalized means that a feature needs a later format version than the cluster's.
+var ErrNotFinalized = errors.New("run `skerry upgrade finalize` first")
+
+// Require returns ErrNotFinalized unless version, which feature needs, is active.
+func (g *Gate) Require(version Version, feature string) error {
+	if active := g.Version(); active < version {
+		return fmt.Errorf("%s needs format version %d, and the cluster has %d: %w", feature, version, active, ErrNotFinalized)
+	}
+	return nil
 }

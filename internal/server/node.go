@@ -128,9 +128,13 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
 		CacheBytes: int64(cluster.Memory.ObjectCache), Logger: logger,
 	})
+	rootKeys := map[string]access.Secret{}
+	for _, key := range cluster.ListRootKeys() {
+		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
+	}
 	n.Keys, err = access.NewService(access.Options{
-		Topology: layout, Records: n.Records, RootID: cluster.AccessKey, RootSecret: cluster.SecretKey,
-		ClusterSecret: cluster.ClusterSecret, Logger: logger,
+		Topology: layout, Records: n.Records, Gate: n.Gate, RootKeys: rootKeys,
+		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})
 	if err != nil {
 		return err

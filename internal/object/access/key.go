@@ -14,29 +14,33 @@ var (
 	ErrUnknownKey  = errors.New("access key does not exist")
 	ErrInvalidKey  = errors.New("invalid access key parameters")
 	ErrUnavailable = errors.New("access keys are unavailable")
+	ErrWrongSecret = errors.New("the stored access keys are encrypted under another cluster secret: " +
+		"restore it as secrets.previous.cluster_secret, or discard the keys with `skerry key reset`")
 )
 
-// Role is a key's level of access. Each role includes the lower ones. The values are part of the stored format.
+// Role is a key's level of access. The values are part of the stored format.
 type Role uint8
 
-// The roles.
+// The roles. Admin includes all others, and ReadWrite includes ReadOnly.
 const (
 	ReadOnly Role = iota + 1
 	ReadWrite
 	Admin
+	// Monitor may see the state of the cluster, and has no access to S3.
+	Monitor
 )
 
 // ParseRole parses the output of Role.String.
 func ParseRole(name string) (Role, error) {
-	for role := ReadOnly; role <= Admin; role++ {
+	for role := ReadOnly; role <= Monitor; role++ {
 		if name == role.String() {
 			return role, nil
 		}
 	}
-	return 0, fmt.Errorf("%w: role=%q, expected read-only, read-write or admin", ErrInvalidKey, name)
+	return 0, fmt.Errorf("%w: role=%q, expected read-only, read-write, monitor or admin", ErrInvalidKey, name)
 }
 
-// String returns "read-only", "read-write" or "admin".
+// String returns "read-only", "read-write", "admin" or "monitor".
 func (r Role) String() string {
 	switch r {
 	case ReadOnly:
@@ -45,9 +49,16 @@ func (r Role) String() string {
 		return "read-write"
 	case Admin:
 		return "admin"
+	case Monitor:
+		return "monitor"
 	default:
 		return fmt.Sprintf("Role(%d)", uint8(r))
 	}
+}
+
+// Includes reports whether r permits everything that other does.
+func (r Role) Includes(other Role) bool {
+	return r == other || r == Admin || r == ReadWrite && other == ReadOnly
 }
 
 // Secret is a secret access key. Formatting, logging and marshalling redact it;
@@ -73,15 +84,18 @@ type Key struct {
 	ID          string
 	Secret      Secret
 	Role        Role
-	Buckets     []string // empty for all buckets; always empty for Admin
+	Buckets     []string // empty for all buckets; always empty for Admin and Monitor
 	Description string
 	Created     time.Time // zero for the root key
 	IsRoot      bool      // defined in the configuration; cannot be revoked
+
+	// unknownFields are the optional fields of a newer release, which a rewrite preserves.
+	unknownFields []byte
 }
 
 // Allows reports whether k has at least the required role on bucket.
 func (k *Key) Allows(required Role, bucket string) bool {
-	return k.Role >= required && (len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket))
+	return k.Role.Includes(required) && (len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket))
 }
 
 // CreateRequest is the input of Service.CreateKey.

@@ -4,74 +4,137 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/base32"
 	"errors"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"skerry/internal/format"
+	"skerry/internal/object/access/accesspb"
 )
 
-const formatVersion = 1
+const keyBytes = 32
 
-// A key ID is a prefix, random base32 characters and a truncated MAC of both. The
-// MAC lets a server reject an ID that it never issued without any I/O.
-const (
-	idPrefix     = "SK"
-	idBodyLength = 13
-	idLength     = 20
-	secretLength = 40
-)
-
-// keyring holds the cryptographic keys derived from the cluster secret.
+// keyring holds the cryptographic keys of the key table and of key IDs.
 type keyring struct {
-	tableCipher cipher.AEAD
-	idKey       []byte
+	gate *format.Gate
+	// secrets has the keys of the current cluster secret, then those of the previous one.
+	secrets []secretKeys
+	// idSigner signs IDs from format version 2. It does not change with the cluster secret.
+	idSigner idSigner
 }
 
-func newKeyring(clusterSecret []byte) (keyring, error) {
-	const keyBytes = 32
-	if len(clusterSecret) == 0 {
-		return keyring{}, errors.New("cluster secret is empty")
-	}
-	derived, err := hkdf.Key(sha256.New, clusterSecret, nil, "skerry access keys", 2*keyBytes)
-	if err != nil {
-		return keyring{}, err
-	}
-	block, err := aes.NewCipher(derived[:keyBytes])
-	if err != nil {
-		return keyring{}, err
-	}
-	tableCipher, err := cipher.NewGCMWithRandomNonce(block)
-	return keyring{tableCipher, derived[keyBytes:]}, err
+// secretKeys are derived from one cluster secret.
+type secretKeys struct {
+	cipher cipher.AEAD
+	// idSigner signs IDs at format version 1.
+	idSigner idSigner
 }
 
-func (k keyring) encryptTable(t table) []byte {
-	return k.tableCipher.Seal([]byte{formatVersion}, nil, t.encode(), []byte{formatVersion})
+func newKeyring(gate *format.Gate, clusterSecrets [][]byte, idKey []byte) (keyring, error) {
+	if len(clusterSecrets) == 0 || len(idKey) == 0 {
+		return keyring{}, errors.New("cluster secret or ID key is missing")
+	}
+	k := keyring{gate: gate, idSigner: idKey}
+	for _, secret := range clusterSecrets {
+		derived, err := hkdf.Key(sha256.New, secret, nil, "skerry access keys", 2*keyBytes)
+		if err != nil {
+			return keyring{}, err
+		}
+		secretCipher, err := newCipher(derived[:keyBytes])
+		if err != nil {
+			return keyring{}, err
+		}
+		k.secrets = append(k.secrets, secretKeys{cipher: secretCipher, idSigner: derived[keyBytes:]})
+	}
+	return k, nil
+}
+
+func newCipher(key []byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// getOldestSecret returns the secret that servers have even if they have not begun a rotation.
+func (k keyring) getOldestSecret() secretKeys { return k.secrets[len(k.secrets)-1] }
+
+// encryptTable returns a record's data. Its first byte is the format version of the encoding.
+func (k keyring) encryptTable(t table) ([]byte, error) {
+	if k.gate.Version() < format.Version2 {
+		header := []byte{byte(format.Version1)}
+		return append(header, k.getOldestSecret().cipher.Seal(nil, nil, t.encodeVersion1(), header)...), nil
+	}
+	header := []byte{byte(format.Version2)}
+	plaintext, err := t.encode()
+	if err != nil {
+		return nil, err
+	}
+	dataKey := make([]byte, keyBytes)
+	rand.Read(dataKey)
+	dataCipher, err := newCipher(dataKey)
+	if err != nil {
+		return nil, err
+	}
+	// During a rotation, a server that has only one of the two secrets can read the table.
+	envelope := &accesspb.EncryptedTable{Ciphertext: dataCipher.Seal(nil, nil, plaintext, header)}
+	for _, secret := range k.secrets {
+		envelope.WrappedDataKeys = append(envelope.WrappedDataKeys, secret.cipher.Seal(nil, nil, dataKey, header))
+	}
+	return proto.MarshalOptions{}.MarshalAppend(header, envelope)
 }
 
 func (k keyring) decryptTable(encrypted []byte) (table, error) {
-	if len(encrypted) == 0 || encrypted[0] != formatVersion {
-		return nil, fmt.Errorf("key table does not have format version %d", formatVersion)
+	if len(encrypted) == 0 {
+		return nil, errors.New("key table record is empty")
 	}
-	encoded, err := k.tableCipher.Open(nil, nil, encrypted[1:], encrypted[:1])
+	header, body := encrypted[:1], encrypted[1:]
+	switch version := format.Version(header[0]); version {
+	case format.Version1:
+		plaintext, err := k.openAny([][]byte{body}, header)
+		if err != nil {
+			return nil, err
+		}
+		return decodeVersion1Table(plaintext)
+	case format.Version2:
+		plaintext, err := k.openEnvelope(body, header)
+		if err != nil {
+			return nil, err
+		}
+		return decodeTable(plaintext)
+	default:
+		return nil, fmt.Errorf("key table has %w %d", format.ErrUnsupported, version)
+	}
+}
+
+func (k keyring) openEnvelope(encoded, header []byte) ([]byte, error) {
+	var envelope accesspb.EncryptedTable
+	if err := proto.Unmarshal(encoded, &envelope); err != nil {
+		return nil, err
+	}
+	dataKey, err := k.openAny(envelope.WrappedDataKeys, header)
 	if err != nil {
-		return nil, fmt.Errorf("decrypt key table with the cluster secret: %w", err)
+		return nil, err
 	}
-	return decodeTable(encoded)
+	dataCipher, err := newCipher(dataKey)
+	if err != nil {
+		return nil, err
+	}
+	return dataCipher.Open(nil, nil, envelope.Ciphertext, header)
 }
 
-func (k keyring) signID(body string) string {
-	mac := hmac.New(sha256.New, k.idKey)
-	mac.Write([]byte(body))
-	return (body + base32.StdEncoding.EncodeToString(mac.Sum(nil)))[:idLength]
+// openAny decrypts the first of ciphertexts that is encrypted under one of the cluster secrets.
+func (k keyring) openAny(ciphertexts [][]byte, header []byte) ([]byte, error) {
+	for _, ciphertext := range ciphertexts {
+		for _, secret := range k.secrets {
+			if plaintext, err := secret.cipher.Open(nil, nil, ciphertext, header); err == nil {
+				return plaintext, nil
+			}
+		}
+	}
+	return nil, ErrWrongSecret
 }
-
-func (k keyring) generateID() string { return k.signID((idPrefix + rand.Text())[:idBodyLength]) }
-
-func (k keyring) verifyID(id string) bool {
-	return len(id) == idLength && hmac.Equal([]byte(id), []byte(k.signID(id[:idBodyLength])))
-}
-
-// generateSecret returns 200 random bits in characters that need no escaping in a URL.
-func generateSecret() Secret { return Secret((rand.Text() + rand.Text())[:secretLength]) }

@@ -35,8 +35,8 @@ func (s *snapshot) getAge(now time.Time) time.Duration {
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
 // It takes no lock and performs no I/O while the cached table is fresh.
 func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
-	if id == s.root.ID {
-		return s.root, nil
+	if root, isRoot := s.roots[id]; isRoot {
+		return root, nil
 	}
 	arrival, lastEarlierAttempt := time.Now(), s.attemptCount.Load()
 	for {
@@ -49,7 +49,7 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 				s.requestRefresh()
 			}
 			return key, nil
-		case found && key == nil, !found && !s.store.keyring.verifyID(id):
+		case found && key == nil, !found && !s.mayBeStored(id, current):
 			return nil, ErrUnknownKey
 		case isAfterArrival && current.err != nil:
 			return nil, current.err
@@ -67,6 +67,16 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 			return nil, ErrUnavailable
 		}
 	}
+}
+
+// mayBeStored reports whether a newer table than current could hold id, which current lacks.
+func (s *Service) mayBeStored(id string, current *snapshot) bool {
+	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
+	// started without that secret, so its first successful read returns all of them.
+	if current.readAt.IsZero() {
+		return hasIDSyntax(id)
+	}
+	return s.store.keyring.verifyID(id)
 }
 
 func (s *Service) requestRefresh() {

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 )
@@ -24,16 +26,21 @@ const (
 
 // Options are the dependencies and configuration of a Service.
 type Options struct {
-	Topology           *topology.Topology
-	Records            *record.Service
-	RootID, RootSecret string
-	ClusterSecret      []byte
-	Logger             *slog.Logger
+	Topology *topology.Topology
+	Records  *record.Service
+	Gate     *format.Gate
+	// RootKeys maps the ID of each root key to its secret. A rotation has two.
+	RootKeys map[string]Secret
+	// ClusterSecrets has the cluster secret, followed during a rotation by the previous one.
+	ClusterSecrets [][]byte
+	// IDKey signs key IDs. It never changes.
+	IDKey  []byte
+	Logger *slog.Logger
 }
 
 // Service manages the root key of the configuration and the keys stored in the cluster.
 type Service struct {
-	root   *Key
+	roots  table
 	store  *store
 	logger *slog.Logger
 	cancel context.CancelFunc
@@ -45,16 +52,20 @@ type Service struct {
 
 // NewService returns a running Service. It performs no I/O until a stored key is used.
 func NewService(options Options) (*Service, error) {
-	if options.RootID == "" || options.RootSecret == "" {
-		return nil, fmt.Errorf("%w: the root key's ID or secret is empty", ErrInvalidKey)
+	roots := table{}
+	for id, secret := range options.RootKeys {
+		if id == "" || secret == "" {
+			return nil, fmt.Errorf("%w: the root key's ID or secret is empty", ErrInvalidKey)
+		}
+		roots[id] = &Key{ID: id, Secret: secret, Role: Admin, IsRoot: true}
 	}
-	derivedKeys, err := newKeyring(options.ClusterSecret)
+	derivedKeys, err := newKeyring(options.Gate, options.ClusterSecrets, options.IDKey)
 	if err != nil {
 		return nil, fmt.Errorf("derive the key table's encryption key: %w", err)
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
 	s := &Service{
-		root: &Key{ID: options.RootID, Secret: Secret(options.RootSecret), Role: Admin, IsRoot: true},
+		roots: roots,
 		store: &store{
 			records: options.Records, keyring: derivedKeys, lifetime: lifetime,
 			decoded: make([]atomic.Pointer[tableCopy], min(maxCopyCount, len(options.Topology.Sets))),
@@ -79,6 +90,11 @@ func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, e
 	if err := request.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
 	}
+	if request.Role == Monitor {
+		if err := s.store.keyring.gate.Require(format.Version2, "role monitor"); err != nil {
+			return nil, err
+		}
+	}
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
 		return nil, err
@@ -92,7 +108,11 @@ func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, e
 		_, isUsed = keys[key.ID]
 	}
 	keys[key.ID] = key
-	if len(keys.encode()) > maxTableBytes {
+	encoded, err := keys.encode()
+	if err != nil {
+		return nil, err
+	}
+	if len(encoded) > maxTableBytes {
 		return nil, fmt.Errorf("%w: the key table would exceed %d bytes; revoke unused keys", ErrInvalidKey, maxTableBytes)
 	}
 	if err := s.store.writeTable(ctx, keys); err != nil {
@@ -105,8 +125,8 @@ func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, e
 // RevokeKey permanently revokes a stored key, within MaxRevocationDelay on every
 // server. It is idempotent, and must be repeated after an error.
 func (s *Service) RevokeKey(ctx context.Context, id string) error {
-	if id == s.root.ID {
-		return fmt.Errorf("%w: the root key can be changed only in the configuration", ErrInvalidKey)
+	if s.roots[id] != nil {
+		return fmt.Errorf("%w: the root key is replaced with `skerry secret rotate root-key`", ErrInvalidKey)
 	}
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
@@ -130,7 +150,7 @@ func (s *Service) ListKeys(ctx context.Context) ([]*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys[s.root.ID] = s.root
+	maps.Copy(keys, s.roots)
 	var listed []*Key
 	for _, key := range keys {
 		if key != nil {
@@ -145,12 +165,14 @@ func (s *Service) ListKeys(ctx context.Context) ([]*Key, error) {
 
 func (r *CreateRequest) validate() error {
 	switch {
-	case r.Role < ReadOnly || r.Role > Admin:
+	case r.Role < ReadOnly || r.Role > Monitor:
 		return fmt.Errorf("unknown role %v", r.Role)
 	case r.Buckets != nil && len(r.Buckets) == 0:
 		return errors.New("the list of buckets is empty; omit it to allow all buckets")
 	case r.Role == Admin && len(r.Buckets) > 0:
 		return fmt.Errorf("role %v can create other keys, so it cannot be limited to buckets", r.Role)
+	case r.Role == Monitor && len(r.Buckets) > 0:
+		return fmt.Errorf("role %v has no access to buckets", r.Role)
 	case len(r.Buckets) > maxBucketsPerKey:
 		return fmt.Errorf("%d buckets, maximum %d", len(r.Buckets), maxBucketsPerKey)
 	case len(r.Description) > maxDescriptionBytes:

@@ -38,6 +38,12 @@ type tableCopy struct {
 	revision string
 }
 
+func (c tableCopy) cloneKeys() table {
+	clone := table{}
+	clone.merge(c.keys)
+	return clone
+}
+
 func (s *store) getWriteQuorum() int { return len(s.decoded)/2 + 1 }
 
 // readTable returns a new table that includes every acknowledged update.
@@ -70,7 +76,7 @@ func (s *store) gatherCopies(ctx, operationContext context.Context, quorum int, 
 			ctx, cancel := context.WithTimeout(operationContext, copyTimeout)
 			defer cancel()
 			keys, err := operation(ctx, set)
-			results <- result{keys, err}
+			results <- result{keys: keys, err: err}
 		})
 	}
 	merged := table{}
@@ -83,7 +89,10 @@ func (s *store) gatherCopies(ctx, operationContext context.Context, quorum int, 
 			if next.err == nil {
 				merged.merge(next.keys)
 				successCount++
-			} else if failures = append(failures, next.err); len(failures) > len(s.decoded)-quorum {
+				continue
+			}
+			failures = append(failures, next.err)
+			if len(failures) > len(s.decoded)-quorum {
 				return nil, fmt.Errorf("%w: %d of %d copies failed: %w", ErrUnavailable, len(failures), len(s.decoded), errors.Join(failures...))
 			}
 		}
@@ -104,26 +113,39 @@ func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
 	}
 	keys, err := s.keyring.decryptTable(value.Data)
 	if err != nil {
-		return tableCopy{}, err
+		return tableCopy{revision: value.ETag}, err
 	}
-	current := tableCopy{keys, value.ETag}
+	current := tableCopy{keys: keys, revision: value.ETag}
 	s.decoded[set].Store(&current)
 	return current, nil
 }
 
-// mergeIntoCopy repeats its compare-and-swap only after another writer's has succeeded.
 func (s *store) mergeIntoCopy(ctx context.Context, set int, update table) error {
+	return s.updateCopy(ctx, set, func(current tableCopy, err error) (table, error) {
+		merged := current.cloneKeys()
+		if err != nil || !merged.merge(update) {
+			return nil, err
+		}
+		return merged, nil
+	})
+}
+
+// copyUpdate maps the result of readCopy to the copy's new content, or to nil to leave it unchanged.
+type copyUpdate func(current tableCopy, err error) (table, error)
+
+// updateCopy repeats its compare-and-swap only after another writer's has succeeded.
+func (s *store) updateCopy(ctx context.Context, set int, update copyUpdate) error {
 	for {
 		current, err := s.readCopy(ctx, set)
+		updated, err := update(current, err)
+		if err != nil || updated == nil {
+			return err
+		}
+		encrypted, err := s.keyring.encryptTable(updated)
 		if err != nil {
 			return err
 		}
-		merged := table{}
-		merged.merge(current.keys)
-		if !merged.merge(update) {
-			return nil
-		}
-		write := record.Write{ETag: rand.Text(), Data: s.keyring.encryptTable(merged), Condition: record.Condition{IfMatch: current.revision}}
+		write := record.Write{ETag: rand.Text(), Data: encrypted, Condition: record.Condition{IfMatch: current.revision}}
 		if current.revision == "" {
 			write.Condition.IfNoneMatch = "*"
 		}

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"skerry/internal/base/wire"
+	"skerry/internal/object/access/accesspb"
 )
 
 // table maps the ID of each stored key to the key, or to nil once it is revoked.
@@ -16,13 +19,59 @@ type table map[string]*Key
 func (t table) merge(other table) (hasChanged bool) {
 	for id, key := range other {
 		if current, found := t[id]; !found || current != nil && key == nil {
-			t[id], hasChanged = key, true
+			t[id] = key
+			hasChanged = true
 		}
 	}
 	return hasChanged
 }
 
-func (t table) encode() []byte {
+func (t table) encode() ([]byte, error) {
+	message := &accesspb.Table{}
+	for _, id := range slices.Sorted(maps.Keys(t)) {
+		key := t[id]
+		if key == nil {
+			message.RevokedIds = append(message.RevokedIds, id)
+			continue
+		}
+		stored := &accesspb.Key{
+			Id:                 id,
+			Secret:             string(key.Secret),
+			Role:               uint32(key.Role),
+			Buckets:            key.Buckets,
+			Description:        []byte(key.Description),
+			CreatedUnixSeconds: key.Created.Unix(),
+		}
+		stored.ProtoReflect().SetUnknown(key.unknownFields)
+		message.Keys = append(message.Keys, stored)
+	}
+	return proto.Marshal(message)
+}
+
+func decodeTable(encoded []byte) (table, error) {
+	var message accesspb.Table
+	if err := proto.Unmarshal(encoded, &message); err != nil {
+		return nil, err
+	}
+	t := table{}
+	for _, stored := range message.Keys {
+		t[stored.Id] = &Key{
+			ID:            stored.Id,
+			Secret:        Secret(stored.Secret),
+			Role:          Role(stored.Role),
+			Buckets:       stored.Buckets,
+			Description:   string(stored.Description),
+			Created:       time.Unix(stored.CreatedUnixSeconds, 0),
+			unknownFields: stored.ProtoReflect().GetUnknown(),
+		}
+	}
+	for _, id := range message.RevokedIds {
+		t[id] = nil
+	}
+	return t, nil
+}
+
+func (t table) encodeVersion1() []byte {
 	b := wire.AppendInt(nil, len(t))
 	for _, id := range slices.Sorted(maps.Keys(t)) {
 		key := t[id]
@@ -40,7 +89,7 @@ func (t table) encode() []byte {
 	return b
 }
 
-func decodeTable(encoded []byte) (table, error) {
+func decodeVersion1Table(encoded []byte) (table, error) {
 	d := wire.NewDecoder(encoded)
 	t := table{}
 	for range d.Count() {

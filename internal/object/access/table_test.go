@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"skerry/internal/format"
 )
 
 const testSecret = "CONFIDENTIAL"
@@ -45,30 +48,54 @@ func TestRevocationWinsInEitherMergeOrder(t *testing.T) {
 	assert.Equal(t, revoked, valid)
 }
 
-func TestKeyringDependsOnTheClusterSecret(t *testing.T) {
-	own, err := newKeyring([]byte("own"))
+func newTestKeyring(t *testing.T, version format.Version, idKey string, secrets ...string) keyring {
+	var clusterSecrets [][]byte
+	for _, secret := range secrets {
+		clusterSecrets = append(clusterSecrets, []byte(secret))
+	}
+	k, err := newKeyring(format.NewGate(version), clusterSecrets, []byte(idKey))
 	require.NoError(t, err)
-	foreign, err := newKeyring([]byte("foreign"))
-	require.NoError(t, err)
-
-	encrypted := own.encryptTable(newTestTable())
-	assert.NotContains(t, string(encrypted), testSecret)
-	decrypted, err := own.decryptTable(encrypted)
-	require.NoError(t, err)
-	assert.Equal(t, newTestTable(), decrypted)
-	_, err = foreign.decryptTable(encrypted)
-	assert.Error(t, err)
-
-	assert.True(t, own.verifyID(own.generateID()))
-	assert.False(t, own.verifyID(foreign.generateID()))
-	assert.False(t, own.verifyID(""))
+	return k
 }
 
-func FuzzDecodeTable(f *testing.F) {
-	f.Add(newTestTable().encode())
+func TestKeyringDependsOnTheClusterSecret(t *testing.T) {
+	for version := format.Oldest; version <= format.Newest; version++ {
+		own := newTestKeyring(t, version, "own", "old")
+		rotating := newTestKeyring(t, version, "own", "new", "old")
+		foreign := newTestKeyring(t, version, "foreign", "foreign")
+		for _, writer := range []keyring{own, rotating} {
+			encrypted, err := writer.encryptTable(newTestTable())
+			require.NoError(t, err)
+			assert.NotContains(t, string(encrypted), testSecret)
+			for _, reader := range []keyring{own, rotating} {
+				decrypted, err := reader.decryptTable(encrypted)
+				require.NoError(t, err)
+				assert.Equal(t, newTestTable(), decrypted)
+				assert.True(t, reader.verifyID(writer.generateID()))
+			}
+			_, err = foreign.decryptTable(encrypted)
+			assert.ErrorIs(t, err, ErrWrongSecret)
+		}
+		assert.False(t, own.verifyID(foreign.generateID()))
+		assert.False(t, own.verifyID(""))
+	}
+}
+
+func TestUnknownFieldSurvivesARewrite(t *testing.T) {
+	newer := newTestTable()
+	newer["valid"].unknownFields = protowire.AppendVarint(protowire.AppendTag(nil, 1000, protowire.VarintType), 7)
+	encoded, err := newer.encode()
+	require.NoError(t, err)
+	decoded, err := decodeTable(encoded)
+	require.NoError(t, err)
+	assert.Equal(t, newer, decoded)
+}
+
+func FuzzDecodeVersion1Table(f *testing.F) {
+	f.Add(newTestTable().encodeVersion1())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if keys, err := decodeTable(encoded); err == nil {
-			decoded, err := decodeTable(keys.encode())
+		if keys, err := decodeVersion1Table(encoded); err == nil {
+			decoded, err := decodeVersion1Table(keys.encodeVersion1())
 			require.NoError(t, err)
 			require.Equal(t, keys, decoded)
 		}

@@ -77,11 +77,9 @@ func (x *EncryptedTable) GetCiphertext() []byte {
 }
 
 type Table struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Keys       []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	RevokedIds []string               `protobuf:"bytes,2,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
-	// Every MAC key that may have signed a key ID, including those of retired cluster secrets.
-	IdMacKeys     [][]byte `protobuf:"bytes,3,rep,name=id_mac_keys,json=idMacKeys,proto3" json:"id_mac_keys,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	RevokedIds    []string               `protobuf:"bytes,2,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,13 +124,6 @@ func (x *Table) GetKeys() []*Key {
 func (x *Table) GetRevokedIds() []string {
 	if x != nil {
 		return x.RevokedIds
-	}
-	return nil
-}
-
-func (x *Table) GetIdMacKeys() [][]byte {
-	if x != nil {
-		return x.IdMacKeys
 	}
 	return nil
 }
@@ -232,12 +223,11 @@ const file_object_access_accesspb_table_proto_rawDesc = "" +
 	"\x11wrapped_data_keys\x18\x01 \x03(\fR\x0fwrappedDataKeys\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x02 \x01(\fR\n" +
-	"ciphertext\"p\n" +
+	"ciphertext\"P\n" +
 	"\x05Table\x12&\n" +
 	"\x04keys\x18\x01 \x03(\v2\x12.skerry.access.KeyR\x04keys\x12\x1f\n" +
 	"\vrevoked_ids\x18\x02 \x03(\tR\n" +
-	"revokedIds\x12\x1e\n" +
-	"\vid_mac_keys\x18\x03 \x03(\fR\tidMacKeys\"\xaf\x01\n" +
+	"revokedIds\"\xaf\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +

@@ -1,0 +1,112 @@
+package config
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"regexp"
+	"strings"
+)
+
+const clusterSecretBytes = 32
+
+var secretKeyPattern = regexp.MustCompile(`^[ -~]{8,128}$`)
+
+// Secrets holds the peer secret and the root access key.
+type Secrets struct {
+	ClusterSecret string          `yaml:"cluster_secret"`
+	AccessKey     string          `yaml:"access_key"`
+	SecretKey     string          `yaml:"secret_key"`
+	Previous      PreviousSecrets `yaml:"previous,omitempty"`
+}
+
+// PreviousSecrets are the values that a rotation is replacing. Servers still accept them.
+type PreviousSecrets struct {
+	ClusterSecret string `yaml:"cluster_secret,omitempty"`
+	AccessKey     string `yaml:"access_key,omitempty"`
+	SecretKey     string `yaml:"secret_key,omitempty"`
+}
+
+// Credentials are an access key and its secret key.
+type Credentials struct {
+	AccessKey, SecretKey string
+}
+
+func generateCredentials() Credentials {
+	return Credentials{AccessKey: "SK" + rand.Text()[:18], SecretKey: generateHex(20)}
+}
+
+// ListRootKeys returns the root key, followed during a rotation by the previous one.
+func (c *Config) ListRootKeys() []Credentials {
+	keys := []Credentials{{AccessKey: c.AccessKey, SecretKey: c.SecretKey}}
+	if c.PreviousRootKey != nil {
+		keys = append(keys, *c.PreviousRootKey)
+	}
+	return keys
+}
+
+// GetSigningKey returns the root key that every server accepts. During a rotation that is the
+// previous one, because a server learns the new one only when it restarts.
+func (c *Config) GetSigningKey() Credentials {
+	keys := c.ListRootKeys()
+	return keys[len(keys)-1]
+}
+
+// ListClusterSecrets returns the cluster secret, followed during a rotation by the previous one.
+func (c *Config) ListClusterSecrets() [][]byte {
+	if c.PreviousClusterSecret == nil {
+		return [][]byte{c.ClusterSecret}
+	}
+	return [][]byte{c.ClusterSecret, c.PreviousClusterSecret}
+}
+
+// DeriveStableKey returns a key for purpose that is equal on all servers and is never rotated.
+// Knowing it must therefore grant no access by itself.
+func (c *Config) DeriveStableKey(purpose string) []byte {
+	mac := hmac.New(sha256.New, []byte(c.placementKey))
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// resolveSecrets sets the secrets of c. Its errors never contain a secret.
+func (f *File) resolveSecrets(c *Config) error {
+	c.placementKey = strings.ToLower(f.Layout.PlacementKey)
+	root := Credentials{AccessKey: f.Secrets.AccessKey, SecretKey: f.Secrets.SecretKey}
+	if err := root.validate("secrets"); err != nil {
+		return err
+	}
+	c.AccessKey = root.AccessKey
+	c.SecretKey = root.SecretKey
+	var err error
+	if c.ClusterSecret, err = decodeHex("secrets.cluster_secret", f.Secrets.ClusterSecret, clusterSecretBytes); err != nil {
+		return err
+	}
+	return f.Secrets.Previous.resolve(c)
+}
+
+func (p PreviousSecrets) resolve(c *Config) (err error) {
+	if p.ClusterSecret != "" {
+		c.PreviousClusterSecret, err = decodeHex("secrets.previous.cluster_secret", p.ClusterSecret, clusterSecretBytes)
+		if err != nil {
+			return err
+		}
+	}
+	if p.AccessKey == "" && p.SecretKey == "" {
+		return nil
+	}
+	if p.AccessKey == c.AccessKey {
+		return rejectField("secrets.previous.access_key", "must differ from secrets.access_key, which selects the secret key")
+	}
+	c.PreviousRootKey = &Credentials{AccessKey: p.AccessKey, SecretKey: p.SecretKey}
+	return c.PreviousRootKey.validate("secrets.previous")
+}
+
+func (c Credentials) validate(section string) error {
+	if !identifierPattern.MatchString(c.AccessKey) {
+		return rejectField(section+".access_key", "expected %s", identifierRule)
+	}
+	if !secretKeyPattern.MatchString(c.SecretKey) {
+		return rejectField(section+".secret_key", "expected 8 to 128 printable ASCII characters")
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"skerry/internal/format"
+)
+
+// ReencryptTable rewrites every copy of the key table, so that each of this server's cluster
+// secrets suffices to read it. The previous secret may be removed once all servers have the current
+// one and this call has then succeeded.
+func (s *Service) ReencryptTable(ctx context.Context) error {
+	if err := s.store.keyring.gate.Require(format.Version2, "rotating the cluster secret"); err != nil {
+		return err
+	}
+	// A majority is not enough: the remaining copy would become unreadable for good.
+	return s.store.updateAllCopies(ctx, func(current tableCopy, err error) (table, error) {
+		return current.cloneKeys(), err
+	})
+}
+
+// DiscardUnreadableTable deletes all stored keys, if they are encrypted under a cluster secret that
+// this server lacks. It must be repeated after an error.
+func (s *Service) DiscardUnreadableTable(ctx context.Context) error {
+	var unreadableCount atomic.Int32
+	err := s.store.updateAllCopies(ctx, func(_ tableCopy, err error) (table, error) {
+		if !errors.Is(err, ErrWrongSecret) {
+			return nil, err
+		}
+		unreadableCount.Add(1)
+		return table{}, nil
+	})
+	if err != nil {
+		return err
+	}
+	if unreadableCount.Load() == 0 {
+		return fmt.Errorf("%w: the stored access keys are readable, so none was discarded", ErrInvalidKey)
+	}
+	s.logger.Warn("unreadable access keys discarded")
+	return nil
+}
+
+func (s *store) updateAllCopies(ctx context.Context, update copyUpdate) error {
+	_, err := s.gatherCopies(ctx, ctx, len(s.decoded), func(ctx context.Context, set int) (table, error) {
+		return nil, s.updateCopy(ctx, set, update)
+	})
+	return err
+}
