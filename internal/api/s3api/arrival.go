@@ -27,11 +27,11 @@ func (r *request) trackArrival() {
 		sentAfter = min(sentAfter, stalls.Now()-time.Since(signedAt)+signatureTimeResolution)
 	}
 	r.body.arrival = stalls.BeginArrival(sentAfter)
+	r.ctx = stall.WithArrival(r.ctx, r.body.arrival)
 	r.body.expectedBytes = r.http.ContentLength
 	if r.http.ContentLength == 0 {
 		r.body.completeArrival()
 	}
-	r.ctx = stall.WithArrival(r.ctx, r.body.arrival)
 }
 
 // completeArrival runs when the last byte of the body has been read.
