@@ -13,6 +13,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/cli/report"
 	"skerry/internal/config"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
 )
 
@@ -54,7 +55,7 @@ type diskReplaceCommand struct {
 }
 
 func (c *diskReplaceCommand) Run(ctx context.Context) error {
-	return runRequest(ctx, c.adminFlags, report.FormatReplacement, func(ctx context.Context, s *session) (admin.DiskStatus, error) {
+	return runRequest(ctx, c.adminFlags, report.FormatReplacement, func(ctx context.Context, s *session) (health.DiskStatus, error) {
 		return s.ReplaceDisk(ctx, c.makeRequest(s.cluster))
 	})
 }

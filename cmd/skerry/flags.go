@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"skerry/internal/api/admin"
+	"skerry/internal/api/adminclient"
 	"skerry/internal/config"
 )
 
@@ -55,7 +55,7 @@ type adminFlags struct {
 
 // session is the connection of one admin command.
 type session struct {
-	*admin.Client
+	*adminclient.Client
 	cluster *config.Config
 }
 
@@ -64,7 +64,7 @@ func (f adminFlags) openSession() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := admin.NewClient(cluster)
+	client, err := adminclient.NewClient(cluster)
 	return &session{Client: client, cluster: cluster}, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/cli/report"
+	"skerry/internal/maintenance/health"
 )
 
 // clearScreen moves the cursor to the top left corner and erases the terminal.
@@ -26,11 +27,11 @@ type healStatusCommand struct {
 }
 
 func (c *healStatusCommand) Run(ctx context.Context) error {
-	err := c.pollStatus(ctx, func(status *admin.ClusterStatus) (bool, error) {
+	err := c.pollStatus(ctx, func(status *health.ClusterStatus) (bool, error) {
 		if c.Watch && !c.JSON && term.IsTerminal(int(os.Stdout.Fd())) {
 			fmt.Print(clearScreen)
 		}
-		isIdle := status.State == admin.Healthy && status.Healing.PendingSweeps == 0
+		isIdle := status.State == health.Healthy && status.Healing.PendingSweeps == 0
 		return !c.Watch || isIdle, printResult(c.adminFlags, status, report.FormatHealing)
 	})
 	if c.Watch && ctx.Err() != nil {

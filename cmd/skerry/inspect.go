@@ -10,12 +10,13 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
 	"skerry/internal/cli/report"
+	"skerry/internal/maintenance/health"
 )
 
 const statusPollInterval = 500 * time.Millisecond
 
 // pollStatus passes each status to visit until visit reports that it is done.
-func (f adminFlags) pollStatus(ctx context.Context, visit func(*admin.ClusterStatus) (isDone bool, err error)) error {
+func (f adminFlags) pollStatus(ctx context.Context, visit func(*health.ClusterStatus) (isDone bool, err error)) error {
 	s, err := f.openSession()
 	if err != nil {
 		return err
@@ -49,9 +50,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		format = report.FormatDisks
 	}
 	deadline := time.Now().Add(c.WaitHealthy)
-	return c.pollStatus(ctx, func(status *admin.ClusterStatus) (bool, error) {
+	return c.pollStatus(ctx, func(status *health.ClusterStatus) (bool, error) {
 		var waitErr error
-		if c.WaitHealthy > 0 && status.State != admin.Healthy {
+		if c.WaitHealthy > 0 && status.State != health.Healthy {
 			if time.Now().Before(deadline) {
 				return false, nil
 			}
@@ -81,7 +82,7 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 		names[position] = cluster.Servers[index].Name
 	}
 	deadline := time.Now().Add(c.Wait)
-	return c.pollStatus(ctx, func(status *admin.ClusterStatus) (bool, error) {
+	return c.pollStatus(ctx, func(status *health.ClusterStatus) (bool, error) {
 		var refusal error
 		verdict := status.CheckStop(names)
 		if !verdict.Safe {

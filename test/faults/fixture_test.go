@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/adminclient"
 	"skerry/internal/config"
+	"skerry/internal/maintenance/health"
 	"skerry/test/cluster"
 	"skerry/test/history"
 )
@@ -35,7 +37,7 @@ type fixture struct {
 	*testing.T
 	*cluster.Cluster
 	config   *config.Config
-	admin    *admin.Client
+	admin    *adminclient.Client
 	recorder *history.Recorder
 }
 
@@ -53,7 +55,7 @@ func startSerialFixture(t *testing.T, options cluster.Options, requestTimeout ti
 	var err error
 	f.config, err = config.Load(f.ConfigFile)
 	require.NoError(t, err)
-	f.admin, err = admin.NewClient(f.config)
+	f.admin, err = adminclient.NewClient(f.config)
 	require.NoError(t, err)
 	f.recorder = history.NewRecorder(history.Options{
 		Endpoints: f.Endpoints, AccessKey: f.AccessKey, SecretKey: f.SecretKey, Bucket: bucket, Timeout: requestTimeout,
@@ -166,7 +168,7 @@ func (f *fixture) waitUntilHealthy() {
 	f.Helper()
 	f.WaitUntil(recoveryTimeout, func() error {
 		status, err := f.admin.GetStatus(f.Context())
-		if err == nil && (status.State != admin.Healthy || status.Healing.PendingSweeps > 0) {
+		if err == nil && (status.State != health.Healthy || status.Healing.PendingSweeps > 0) {
 			return fmt.Errorf("state=%s healing=%+v", status.State, status.Healing)
 		}
 		return err

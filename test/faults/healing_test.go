@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/virtualtime"
@@ -30,7 +31,7 @@ func TestRebuildWithReadErrorsEndsOnlyAtFullRedundancy(t *testing.T) {
 		f.ReplaceDisk(laggingServer, 0)
 		for range 20 {
 			time.Sleep(100 * time.Millisecond)
-			require.NotEqual(t, admin.Healthy, f.GetStatus().State)
+			require.NotEqual(t, health.Healthy, f.GetStatus().State)
 		}
 		for _, clearFault := range clearFunctions {
 			clearFault()

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
@@ -71,10 +71,10 @@ func TestServerSurvivesDiskFault(t *testing.T) {
 
 				status := f.cluster.GetStatus()
 				disks := status.Servers[damagedServer].Disks
-				assert.Equal(f, admin.Degraded, status.State)
+				assert.Equal(f, health.Degraded, status.State)
 				assert.False(f, disks[0].State.IsInService())
 				assert.Regexp(f, test.expectedCause, disks[0].Cause)
-				assert.Equal(f, admin.DiskOnline, disks[1].State)
+				assert.Equal(f, health.DiskOnline, disks[1].State)
 				f.putAllSizes("before")
 
 				clearFault()
@@ -188,7 +188,7 @@ func TestUnrepairableObjectIsListedAndRetried(t *testing.T) {
 		require.Error(f, err)
 		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
 		assert.True(f, bytes.HasPrefix(f.expected["large"], body))
-		assert.NotEqual(f, admin.Healthy, f.cluster.GetStatus().State)
+		assert.NotEqual(f, health.Healthy, f.cluster.GetStatus().State)
 		listed := f.getHealStatus(damagedServer).Unrepairable
 		require.Len(f, listed, 1)
 		assert.Equal(f, []string{bucket, "large"}, []string{listed[0].Bucket, listed[0].Key})
@@ -208,7 +208,7 @@ func TestNothingIsDeletedWhileTooManyDisksAreMissing(t *testing.T) {
 			mounts = append(mounts, f.unmountDisk(index))
 		}
 		time.Sleep(4 * time.Minute)
-		assert.Equal(f, admin.Unavailable, f.cluster.GetStatus().State)
+		assert.Equal(f, health.Unavailable, f.cluster.GetStatus().State)
 		_, err := f.readObject("a/multipart")
 		require.Error(f, err)
 		assert.NotErrorIs(f, err, object.ErrNoSuchKey)

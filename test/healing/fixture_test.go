@@ -20,6 +20,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/extent"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
@@ -219,7 +220,7 @@ func (f *fixture) destroyLastServers() {
 }
 
 func (f *fixture) waitForVotingDisks(expectedCount int) {
-	f.cluster.WaitForStatus(func(status *admin.ClusterStatus) bool {
+	f.cluster.WaitForStatus(func(status *health.ClusterStatus) bool {
 		votingCount := 0
 		for member := range status.AllDisks() {
 			if member.Voting {

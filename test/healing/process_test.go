@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/loopfs"
 	"skerry/test/cluster"
 )
@@ -99,7 +99,7 @@ func (f *processFixture) requireFullRedundancy() {
 	f.requireExpectedObjects()
 }
 
-func (f *processFixture) readStatus() (status admin.ClusterStatus) {
+func (f *processFixture) readStatus() (status health.ClusterStatus) {
 	output, err := f.RunCommand("status", "--config", f.ConfigFile, "--json")
 	require.NoError(f, err)
 	require.NoError(f, json.Unmarshal(output, &status))
@@ -131,16 +131,16 @@ func TestProcessesSurviveFilesystemFault(t *testing.T) {
 			fault.start(filesystems[0])
 			f.putObjects("during", 16)
 			// A server that answers late also makes the state degraded.
-			var status admin.ClusterStatus
+			var status health.ClusterStatus
 			f.WaitUntil(stateTimeout, func() error {
 				status = f.readStatus()
-				if state := status.Servers[0].Disks[0].State; state.IsInService() || state == admin.DiskUnreachable {
+				if state := status.Servers[0].Disks[0].State; state.IsInService() || state == health.DiskUnreachable {
 					return fmt.Errorf("disk has state=%s", state)
 				}
 				return nil
 			})
 			disks := status.Servers[0].Disks
-			assert.Equal(t, admin.Degraded, status.State)
+			assert.Equal(t, health.Degraded, status.State)
 			assert.NotEmpty(t, disks[0].Cause, "disk=%+v", disks[0])
 			assert.True(t, disks[1].State.IsInService())
 			f.requireExpectedObjects()

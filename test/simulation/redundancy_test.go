@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 	"skerry/internal/storage/disk"
 )
@@ -20,8 +20,8 @@ const (
 )
 
 // waitForStatus polls the status of a cluster without active faults, and reports whether isExpected accepted it in time.
-func (c *cluster) waitForStatus(isExpected func(*admin.ClusterStatus) bool) bool {
-	var status *admin.ClusterStatus
+func (c *cluster) waitForStatus(isExpected func(*health.ClusterStatus) bool) bool {
+	var status *health.ClusterStatus
 	for startTime := time.Now(); time.Since(startTime) < recoveryTimeout; time.Sleep(statusInterval + time.Since(startTime)/8) {
 		p := drawElement(c.random, c.listProcesses()...)
 		p.runInProcess(func() { status = p.Admin.GetStatus(context.Background()) })
@@ -37,7 +37,7 @@ func (c *cluster) waitForStatus(isExpected func(*admin.ClusterStatus) bool) bool
 	return false
 }
 
-func isHealthy(status *admin.ClusterStatus) bool { return status.State == admin.Healthy }
+func isHealthy(status *health.ClusterStatus) bool { return status.State == health.Healthy }
 
 // checkHealthy waits for the state healthy, and then checks that the versions
 // committed before the wait would survive the loss of any ParityCount disks.
@@ -64,7 +64,7 @@ func (c *cluster) checkFullRedundancy() {
 			}
 		})
 	}
-	if c.waitForStatus(func(status *admin.ClusterStatus) bool { return isHealthy(status) && status.Healing.PendingSweeps == 0 }) {
+	if c.waitForStatus(func(status *health.ClusterStatus) bool { return isHealthy(status) && status.Healing.PendingSweeps == 0 }) {
 		c.checkShards(versions, func(_ int, lacking []int) bool { return len(lacking) == 0 })
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 )
 
@@ -36,16 +37,16 @@ func (s *Service) findServer(name string) (int, error) {
 }
 
 // ReplaceDisk adopts an empty disk and starts its rebuild.
-func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (DiskStatus, error) {
+func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (health.DiskStatus, error) {
 	server, err := s.findServer(request.Server)
 	if err != nil {
-		return DiskStatus{}, err
+		return health.DiskStatus{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout+replaceTimeout+queryTimeout)
 	defer cancel()
-	var status DiskStatus
+	var status health.DiskStatus
 	for start := time.Now(); ; {
-		status, err = callServer[DiskStatus](ctx, s, server, methodReplaceDisk, request.Path)
+		status, err = callServer[health.DiskStatus](ctx, s, server, methodReplaceDisk, request.Path)
 		if !errors.Is(err, transport.ErrNotSent) || time.Since(start) >= connectTimeout || !clock.Sleep(ctx, connectRetryInterval) {
 			break
 		}
@@ -58,12 +59,12 @@ func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (DiskSta
 	return status, nil
 }
 
-func (s *Service) replaceLocalDisk(ctx context.Context, path string) (DiskStatus, error) {
+func (s *Service) replaceLocalDisk(ctx context.Context, path string) (health.DiskStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
 	defer cancel()
 	local, err := s.options.Disks.Replace(ctx, path)
 	if err != nil {
-		return DiskStatus{}, err
+		return health.DiskStatus{}, err
 	}
 	return s.describeDisk(local), nil
 }
@@ -86,7 +87,7 @@ func (s *Service) DeclareLost(ctx context.Context, request DiskRequest) (LostDis
 		return LostDiskReport{}, err
 	}
 	disks := s.GetStatus(ctx).Servers[server].Disks
-	index := slices.IndexFunc(disks, func(d DiskStatus) bool { return d.Path == request.Path })
+	index := slices.IndexFunc(disks, func(d health.DiskStatus) bool { return d.Path == request.Path })
 	if index < 0 {
 		return LostDiskReport{}, fmt.Errorf("%w: %s has no disk %s", ErrInvalidRequest, request.Server, request.Path)
 	}

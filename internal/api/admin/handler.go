@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 )
@@ -23,8 +24,8 @@ const (
 	APIPrefix = "/-/admin/"
 )
 
-// errorResponse is the body of a failed admin request.
-type errorResponse struct {
+// ErrorResponse is the body of a failed admin request.
+type ErrorResponse struct {
 	Message string `json:"error"`
 }
 
@@ -41,7 +42,7 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	})
 
 	api := http.NewServeMux()
-	handleQuery(api, "status", func(ctx context.Context, _ url.Values) (*ClusterStatus, error) { return s.GetStatus(ctx), nil })
+	handleQuery(api, "status", func(ctx context.Context, _ url.Values) (*health.ClusterStatus, error) { return s.GetStatus(ctx), nil })
 	handleQuery(api, "peers", func(ctx context.Context, _ url.Values) (PeerReport, error) { return s.ListPeers(ctx), nil })
 	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
 	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
@@ -106,7 +107,7 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 }
 
 func writeError(w http.ResponseWriter, status int, err error) {
-	writeJSON(w, status, errorResponse{Message: err.Error()})
+	writeJSON(w, status, ErrorResponse{Message: err.Error()})
 }
 
 func writeJSON[Body any](w http.ResponseWriter, status int, body Body) {

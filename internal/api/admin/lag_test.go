@@ -13,6 +13,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
 	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -50,7 +51,7 @@ func TestHealthyCoversMissedWriteOfKeyThatIsBeingOverwritten(t *testing.T) {
 		status := reporter.GetStatus(t.Context())
 		records, err := c.Nodes[lagging].Replicas.Store(0).Get(key.Name)
 		require.NoError(t, err)
-		assert.True(t, status.State != admin.Healthy || len(records) > 0, "state=%s, record count=%d", status.State, len(records))
+		assert.True(t, status.State != health.Healthy || len(records) > 0, "state=%s, record count=%d", status.State, len(records))
 	})
 }
 
@@ -69,9 +70,9 @@ func TestClusterWithoutFaultsStaysHealthyUnderOverwrites(t *testing.T) {
 		for start := time.Now(); time.Since(start) < 8*time.Second; time.Sleep(10 * time.Millisecond) {
 			status := service.GetStatus(t.Context())
 			for disk := range status.AllDisks() {
-				require.Equal(t, admin.DiskOnline, disk.State, "elapsed=%v, disk=%+v", time.Since(start), disk)
+				require.Equal(t, health.DiskOnline, disk.State, "elapsed=%v, disk=%+v", time.Since(start), disk)
 			}
-			require.Equal(t, admin.Healthy, status.State, "elapsed=%v", time.Since(start))
+			require.Equal(t, health.Healthy, status.State, "elapsed=%v", time.Since(start))
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 	"skerry/internal/storage/disk"
 )
@@ -65,11 +66,11 @@ type ObjectLocation struct {
 
 // RecordCopy is one disk's copy of the record and its inline shard.
 type RecordCopy struct {
-	Position  int        `json:"position"`
-	Server    string     `json:"server"`
-	Path      string     `json:"path"`
-	DiskState DiskState  `json:"disk_state"`
-	State     ShardState `json:"state"`
+	Position  int              `json:"position"`
+	Server    string           `json:"server"`
+	Path      string           `json:"path"`
+	DiskState health.DiskState `json:"disk_state"`
+	State     ShardState       `json:"state"`
 }
 
 // ExtentLocation has the state of an extent's shards, by position.

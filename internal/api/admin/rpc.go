@@ -34,6 +34,9 @@ const (
 	maxActiveCalls = 256
 )
 
+// StatusTimeout exceeds the longest duration of GetStatus.
+const StatusTimeout = 3 * queryTimeout
+
 // noArguments is the request or reply of a call that has none.
 type noArguments struct{}
 

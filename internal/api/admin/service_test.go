@@ -17,6 +17,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
 	"skerry/internal/testutil/testnode"
@@ -116,8 +117,8 @@ func TestStatusDoesNotWaitForAPausedServer(t *testing.T) {
 		start := time.Now()
 		status := service.GetStatus(t.Context())
 		assert.Less(t, time.Since(start), time.Second, "virtual time")
-		assert.Equal(t, admin.Degraded, status.State)
-		assert.Equal(t, admin.ServerUnreachable, status.Servers[5].State)
+		assert.Equal(t, health.Degraded, status.State)
+		assert.Equal(t, health.ServerUnreachable, status.Servers[5].State)
 		for _, link := range service.ListPeers(t.Context()).Links {
 			assert.Equal(t, link.Peer != "server5", link.Responsive, "%s to %s", link.Server, link.Peer)
 		}
@@ -132,7 +133,7 @@ func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
 		c.Stop(5)
 		time.Sleep(time.Second)
 		require.ErrorContains(t, service.CheckReadiness(), "0 of 1 sets")
-		assert.Equal(t, admin.Unavailable, c.GetStatus().State)
+		assert.Equal(t, health.Unavailable, c.GetStatus().State)
 		c.Restart(5)
 		time.Sleep(10 * time.Second)
 		require.NoError(t, service.CheckReadiness())

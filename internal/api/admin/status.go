@@ -1,166 +1,132 @@
 package admin
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/config"
 	"skerry/internal/maintenance/heal"
-	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/health"
+	"skerry/internal/storage/localdisk"
 )
 
-// State summarizes the redundancy of a set, or of the cluster's worst set.
-type State string
-
-// The states, from best to worst.
-const (
-	// Healthy means that every disk votes and no repair is outstanding.
-	Healthy State = "healthy"
-	// Healing means that every disk is in service and repairs are outstanding.
-	Healing State = "healing"
-	// Degraded means that a disk or server is out of service, but requests succeed.
-	Degraded State = "degraded"
-	// Unavailable means that fewer disks than the write quorum vote.
-	Unavailable State = "unavailable"
-)
-
-// DiskState is the state of one disk. Besides the values below, it can be any
-// localdisk.State except localdisk.Open.
-type DiskState string
-
-// The states that only the cluster view distinguishes.
-const (
-	DiskOnline      DiskState = "online"
-	DiskHealing     DiskState = "healing"
-	DiskUnreachable DiskState = "unreachable"
-)
-
-// IsInService reports whether the disk is open on a reachable server.
-func (s DiskState) IsInService() bool { return s == DiskOnline || s == DiskHealing }
-
-// ServerState is the state of one server.
-type ServerState string
-
-// The states of a server.
-const (
-	ServerOnline      ServerState = "online"
-	ServerDraining    ServerState = "draining"
-	ServerUnreachable ServerState = "unreachable"
-)
-
-// ClusterStatus is the cluster as seen from one server.
-type ClusterStatus struct {
-	State     State     `json:"state"`
-	ClusterID string    `json:"cluster_id"`
-	Time      time.Time `json:"time"`
-	// ReportedBy is empty if no server answered.
-	ReportedBy  string `json:"reported_by"`
-	SetSize     int    `json:"set_size"`
-	ParityCount int    `json:"parity"`
-	WriteQuorum int    `json:"write_quorum"`
-	Capacity
-	Healing HealSummary    `json:"healing"`
-	Sets    []SetStatus    `json:"sets"`
-	Servers []ServerStatus `json:"servers"`
-}
-
-// Capacity is raw space, parity included.
-type Capacity struct {
-	CapacityBytes uint64 `json:"capacity_bytes"`
-	UsedBytes     uint64 `json:"used_bytes"`
-	FreeBytes     uint64 `json:"free_bytes"`
-}
-
-// HealSummary adds up the healing of all disks.
-type HealSummary struct {
-	DiskCount         int     `json:"disk_count"`
-	RemainingObjects  uint64  `json:"remaining_objects"`
-	RemainingBytes    uint64  `json:"remaining_bytes"`
-	ObjectsPerSecond  float64 `json:"objects_per_second"`
-	BytesPerSecond    float64 `json:"bytes_per_second"`
-	UnrepairableCount int     `json:"unrepairable_count"`
-	// PendingSweeps counts the requested sweeps that disks have not finished.
-	PendingSweeps int `json:"pending_sweeps"`
-	// ETA is that of the slowest disk, or 0 if it is unknown.
-	ETA time.Duration `json:"eta_ns"`
-}
-
-// SetStatus describes one erasure set.
-type SetStatus struct {
-	Index       int   `json:"index"`
-	State       State `json:"state"`
-	VotingCount int   `json:"voting_count"`
-	// CompleteCount counts the voting disks that lack no shard.
-	CompleteCount int `json:"complete_count"`
-	// FailureTolerance is how many more disks can fail without any request failing.
-	FailureTolerance int `json:"failure_tolerance"`
-}
-
-// ServerStatus describes one server and its disks.
-type ServerStatus struct {
-	Name     string       `json:"name"`
-	Address  string       `json:"peer_address"`
-	State    ServerState  `json:"state"`
-	Cause    string       `json:"cause,omitempty"`
-	Version  string       `json:"version,omitempty"`
-	Started  time.Time    `json:"started,omitzero"`
-	Throttle pace.Status  `json:"throttle,omitzero"`
-	Disks    []DiskStatus `json:"disks"`
-}
-
-// DiskStatus describes one disk. Its counters restart when the disk is reopened.
-type DiskStatus struct {
-	Server   string    `json:"server"`
-	Path     string    `json:"path"`
-	Set      int       `json:"set"`
-	Position int       `json:"position"`
-	State    DiskState `json:"state"`
-	Cause    string    `json:"cause,omitempty"`
-	// Since is when the disk last entered or left service.
-	Since        time.Time `json:"since,omitzero"`
-	Voting       bool      `json:"voting"`
-	Slow         bool      `json:"slow"`
-	FailureCount uint64    `json:"failure_count"`
-	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.
-	LaggingPositions quorum.Mask `json:"lagging_positions"`
-	// Filesystem is equal for disks that share their capacity.
-	Filesystem string `json:"filesystem,omitempty"`
-	Capacity
-	RecordCount  uint64        `json:"record_count"`
-	Reads        uint64        `json:"reads"`
-	IndexReads   uint64        `json:"index_reads"`
-	ReadBytes    uint64        `json:"read_bytes"`
-	Writes       uint64        `json:"writes"`
-	WrittenBytes uint64        `json:"written_bytes"`
-	Fsyncs       uint64        `json:"fsyncs"`
-	ReadLatency  time.Duration `json:"read_latency_ns"`
-	FsyncLatency time.Duration `json:"fsync_latency_ns"`
-	CorruptCount uint64        `json:"corrupt_count"`
-	Heal         heal.Status   `json:"heal,omitzero"`
-}
-
-// ComputeProgress returns the completed fraction of the disk's healing.
-func (d *DiskStatus) ComputeProgress() float64 {
-	progress := computeFraction(d.Heal.RepairedObjects, d.Heal.RemainingObjects)
-	return min(progress, computeFraction(d.Heal.RepairedBytes, d.Heal.RemainingBytes))
-}
-
-func computeFraction(completed, remaining uint64) float64 {
-	if remaining == 0 {
-		return 1
+// GetStatus gathers the state of every server. It waits at most twice queryTimeout.
+//
+// The disks describe themselves only after all have confirmed their peers' writes. A disk
+// that copies a record during the first step thus reports the extent shards that it still lacks.
+func (s *Service) GetStatus(ctx context.Context) *health.ClusterStatus {
+	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, methodFindLaggingPeers, noArguments{})
+	servers, failures := runOnAllServers(ctx, s, func(ctx context.Context, server int) (health.ServerStatus, error) {
+		if lagFailures[server] != nil {
+			return health.ServerStatus{}, lagFailures[server]
+		}
+		status, err := callServer[health.ServerStatus](ctx, s, server, methodDescribeServer, noArguments{})
+		for index, disk := range status.Disks {
+			status.Disks[index].LaggingPositions = lagging[server][disk.Set]
+		}
+		return status, err
+	})
+	peers := s.options.Transport.PeerStats()
+	for index, err := range failures {
+		if err == nil {
+			continue
+		}
+		if peer := peers[index]; !peer.Connected && peer.LastError != "" {
+			err = errors.New(peer.LastError)
+		}
+		servers[index] = describeUnreachableServer(s.options.Config, index, err)
 	}
-	return float64(completed) / float64(completed+remaining)
+	status := summarizeCluster(s.options.Config, servers)
+	status.ReportedBy = s.getLocalName()
+	return status
 }
 
-// EstimateRemainingTime returns the ETA of the disk's healing, or 0 if it is unknown.
-func (d *DiskStatus) EstimateRemainingTime() time.Duration {
-	return max(estimateDuration(d.Heal.RemainingObjects, d.Heal.ObjectsPerSecond),
-		estimateDuration(d.Heal.RemainingBytes, d.Heal.BytesPerSecond))
-}
-
-func estimateDuration(remaining uint64, perSecond float64) time.Duration {
-	const maxEstimate = 365 * 24 * time.Hour
-	if float64(remaining) >= perSecond*maxEstimate.Seconds() {
-		return 0
+// GetLocalStatus describes this server without contacting its peers.
+func (s *Service) GetLocalStatus() health.ServerStatus {
+	server := s.options.Config.Servers[s.options.Transport.Self()]
+	status := health.ServerStatus{
+		Name: server.Name, Address: server.PeerAddress, State: health.ServerOnline,
+		Version: s.options.Version, Started: s.started, Throttle: s.options.Pacer.Status(),
 	}
-	return time.Duration(float64(remaining) / perSecond * float64(time.Second))
+	if s.isDraining.Load() {
+		status.State = health.ServerDraining
+	}
+	for _, local := range s.options.Disks.ListDisks() {
+		status.Disks = append(status.Disks, s.describeDisk(local))
+	}
+	return status
+}
+
+func (s *Service) describeServer(context.Context, noArguments) (health.ServerStatus, error) {
+	return s.GetLocalStatus(), nil
+}
+
+func (s *Service) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum.Mask, error) {
+	return s.options.Replicas.FindLaggingPeers(ctx), nil
+}
+
+func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
+	self := s.options.Transport.Self()
+	position, _ := s.options.Config.Topology.Sets[local.Set].FindPosition(self)
+	status := health.DiskStatus{
+		Server: s.getLocalName(), Path: local.Path, Set: local.Set, Position: position,
+		State: health.DiskState(local.State), Since: local.Since, FailureCount: local.FailureCount,
+	}
+	if local.Cause != nil {
+		status.Cause = local.Cause.Error()
+	}
+	if local.Store == nil {
+		return status
+	}
+	if err := local.Store.Err(); err != nil {
+		status.State, status.Cause = health.DiskState(localdisk.Failed), err.Error()
+		return status
+	}
+	status.Voting = s.options.Replicas.Status(local.Set).Voting
+	status.Heal = s.options.Healer.Status(local.Set)
+	status.State = health.DiskHealing
+	if status.Voting && status.Heal.Phase == heal.PhaseIdle && status.Heal.UnrepairableCount == 0 {
+		status.State = health.DiskOnline
+	}
+	if local.Device != 0 {
+		status.Filesystem = fmt.Sprintf("%s:%d", s.options.Config.Servers[self].Host, local.Device)
+	}
+	stats := local.Store.Stats()
+	status.Capacity = health.Capacity{CapacityBytes: stats.CapacityBytes, UsedBytes: stats.UsedBytes, FreeBytes: stats.FreeBytes}
+	status.RecordCount, status.CorruptCount = stats.RecordCount, stats.CorruptCount
+	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes
+	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs
+	status.ReadLatency, status.FsyncLatency = stats.ReadLatency, stats.FsyncLatency
+	return status
+}
+
+// ReportNoServer returns the status of a cluster in which no server answers.
+// causes has each server's error.
+func ReportNoServer(cluster *config.Config, causes []error) *health.ClusterStatus {
+	servers := make([]health.ServerStatus, len(cluster.Servers))
+	for index := range servers {
+		servers[index] = describeUnreachableServer(cluster, index, causes[index])
+	}
+	return summarizeCluster(cluster, servers)
+}
+
+func describeUnreachableServer(cluster *config.Config, index int, cause error) health.ServerStatus {
+	server := cluster.Servers[index]
+	status := health.ServerStatus{Name: server.Name, Address: server.PeerAddress, State: health.ServerUnreachable, Cause: cause.Error()}
+	for diskIndex, path := range server.Disks {
+		set, position := cluster.Topology.LocateDisk(topology.DiskRef{Server: index, Disk: diskIndex})
+		status.Disks = append(status.Disks,
+			health.DiskStatus{Server: server.Name, Path: path, Set: set, Position: position, State: health.DiskUnreachable})
+	}
+	return status
+}
+
+func summarizeCluster(cluster *config.Config, servers []health.ServerStatus) *health.ClusterStatus {
+	status := health.Summarize(cluster.Topology, servers, time.Now())
+	status.ClusterID = cluster.ClusterID
+	return status
 }

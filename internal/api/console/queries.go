@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/health"
 )
 
 const contendedKeyCount = 8
@@ -16,12 +17,12 @@ const contendedKeyCount = 8
 type queryHandler struct{ admin *admin.Service }
 
 type statusReply struct {
-	*admin.ClusterStatus
+	*health.ClusterStatus
 	HealingDisks []healingDisk `json:"healing_disks"`
 }
 
 type healingDisk struct {
-	*admin.DiskStatus
+	*health.DiskStatus
 	Progress float64       `json:"progress"`
 	ETA      time.Duration `json:"eta_ns"`
 }
@@ -29,7 +30,7 @@ type healingDisk struct {
 func (q queryHandler) serveStatus(w http.ResponseWriter, r *http.Request) {
 	reply := statusReply{ClusterStatus: q.admin.GetStatus(r.Context()), HealingDisks: []healingDisk{}}
 	for disk := range reply.AllDisks() {
-		if disk.State == admin.DiskHealing {
+		if disk.State == health.DiskHealing {
 			reply.HealingDisks = append(reply.HealingDisks, healingDisk{disk, disk.ComputeProgress(), disk.EstimateRemainingTime()})
 		}
 	}

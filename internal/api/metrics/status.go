@@ -3,14 +3,14 @@ package metrics
 import (
 	"strconv"
 
-	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/health"
 )
 
-func collectCluster(e emitter, status *admin.ClusterStatus) {
-	for _, state := range []admin.State{admin.Healthy, admin.Healing, admin.Degraded, admin.Unavailable} {
+func collectCluster(e emitter, status *health.ClusterStatus) {
+	for _, state := range []health.State{health.Healthy, health.Healing, health.Degraded, health.Unavailable} {
 		e.withLabel("state", string(state)).emitBoolean("skerry_cluster_state", status.State == state, "1 for the state of the worst set.")
 	}
-	serverCounts := map[admin.ServerState]int{admin.ServerOnline: 0, admin.ServerDraining: 0, admin.ServerUnreachable: 0}
+	serverCounts := map[health.ServerState]int{health.ServerOnline: 0, health.ServerDraining: 0, health.ServerUnreachable: 0}
 	for _, server := range status.Servers {
 		serverCounts[server.State]++
 	}
@@ -19,13 +19,13 @@ func collectCluster(e emitter, status *admin.ClusterStatus) {
 	}
 	for _, set := range status.Sets {
 		e := e.withLabel("set", strconv.Itoa(set.Index))
-		e.emitBoolean("skerry_set_has_quorum", set.State != admin.Unavailable, "1 if a write quorum of the set's disks votes.")
+		e.emitBoolean("skerry_set_has_quorum", set.State != health.Unavailable, "1 if a write quorum of the set's disks votes.")
 		e.emitGauge("skerry_set_voting_disks", float64(set.VotingCount), "Disks that count toward quorums.")
 		e.emitGauge("skerry_set_failure_tolerance", float64(set.FailureTolerance), "Further disks that can fail without a request failing.")
 	}
 }
 
-func collectServer(e emitter, server *admin.ServerStatus) {
+func collectServer(e emitter, server *health.ServerStatus) {
 	e.withLabel("server", server.Name).withLabel("version", server.Version).emitGauge("skerry_server_info", 1, "Always 1.")
 	e.emitGauge("skerry_heal_duty_cycle", server.Throttle.DutyCycle, "Share of time that the throttle grants to background work.")
 	for index := range server.Disks {
@@ -40,8 +40,8 @@ func collectServer(e emitter, server *admin.ServerStatus) {
 	}
 }
 
-func collectDisk(e emitter, disk *admin.DiskStatus) {
-	e.emitBoolean("skerry_disk_healing", disk.State == admin.DiskHealing, "1 if the disk lacks records or shards.")
+func collectDisk(e emitter, disk *health.DiskStatus) {
+	e.emitBoolean("skerry_disk_healing", disk.State == health.DiskHealing, "1 if the disk lacks records or shards.")
 	e.emitBoolean("skerry_disk_slow", disk.Slow, "1 if the disk is much slower than the others in its set.")
 	e.emitGauge("skerry_disk_capacity_bytes", float64(disk.CapacityBytes), "Size of the filesystem.")
 	e.emitGauge("skerry_disk_free_bytes", float64(disk.FreeBytes), "Space available for new data.")
@@ -57,7 +57,7 @@ func collectDisk(e emitter, disk *admin.DiskStatus) {
 	e.emitCounter("skerry_disk_corrupt_shards_total", disk.CorruptCount, "Shard reads that failed or had a wrong checksum.")
 }
 
-func collectHealing(e emitter, disk *admin.DiskStatus) {
+func collectHealing(e emitter, disk *health.DiskStatus) {
 	healing := &disk.Heal
 	e.emitGauge("skerry_heal_backlog_objects", float64(healing.RemainingObjects), "Estimated objects left to repair.")
 	e.emitGauge("skerry_heal_backlog_bytes", float64(healing.RemainingBytes), "Estimated bytes left to repair.")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/health"
 )
 
 const (
@@ -23,8 +24,8 @@ type uploadCache struct {
 	report atomic.Pointer[admin.UploadReport]
 }
 
-func isFirstOnlineServer(status *admin.ClusterStatus, index int) bool {
-	return index == slices.IndexFunc(status.Servers, func(server admin.ServerStatus) bool { return server.State == admin.ServerOnline })
+func isFirstOnlineServer(status *health.ClusterStatus, index int) bool {
+	return index == slices.IndexFunc(status.Servers, func(server health.ServerStatus) bool { return server.State == health.ServerOnline })
 }
 
 func (c *uploadCache) collectUploads(e emitter, service *admin.Service) {

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"skerry/internal/api/admin"
+	"skerry/internal/api/adminclient"
 	"skerry/internal/config"
 )
 
@@ -121,7 +121,7 @@ func readLastLine(path string) string {
 
 // WaitUntilReady returns nil once all servers are ready, or an error if one of them or ctx ends.
 func (p *Processes) WaitUntilReady(ctx context.Context) error {
-	client, err := admin.NewClient(p.cluster)
+	client, err := adminclient.NewClient(p.cluster)
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,14 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 )
 
 const progressBarWidth = 20
 
-func describeHealing(status *admin.ClusterStatus) string {
+func describeHealing(status *health.ClusterStatus) string {
 	healing := status.Healing
-	if healing.DiskCount == 0 && status.State == admin.Healing {
+	if healing.DiskCount == 0 && status.State == health.Healing {
 		return "confirming that no disk lacks a write"
 	} else if healing.DiskCount == 0 {
 		return "idle"
@@ -26,7 +27,7 @@ func describeHealing(status *admin.ClusterStatus) string {
 	return text
 }
 
-func describePhase(disk *admin.DiskStatus) string {
+func describePhase(disk *health.DiskStatus) string {
 	if disk.Heal.Phase == heal.PhaseIdle {
 		return "behind its peers"
 	}
@@ -41,7 +42,7 @@ func formatProgressBar(fraction float64) string {
 }
 
 // FormatHealing shows each healing disk, the sweep and the unrepairable objects.
-func FormatHealing(status *admin.ClusterStatus) string {
+func FormatHealing(status *health.ClusterStatus) string {
 	var d document
 	d.addSummary(status)
 	if status.ReportedBy != "" {
@@ -62,12 +63,12 @@ func FormatHealing(status *admin.ClusterStatus) string {
 	return d.String()
 }
 
-func (d *document) addHealingDisks(status *admin.ClusterStatus) {
+func (d *document) addHealingDisks(status *health.ClusterStatus) {
 	d.startSection("SERVER", "DISK", "SET", "PHASE", "PROGRESS", "OBJECTS LEFT", "RATE", "ETA")
 	for disk := range status.AllDisks() {
-		if disk.State == admin.DiskHealing && disk.Heal.Phase == heal.PhaseIdle {
+		if disk.State == health.DiskHealing && disk.Heal.Phase == heal.PhaseIdle {
 			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk), "-", "-", "-", "-")
-		} else if disk.State == admin.DiskHealing {
+		} else if disk.State == health.DiskHealing {
 			rate := fmt.Sprintf("%s/s, %s/s", formatCount(disk.Heal.ObjectsPerSecond), formatBytes(disk.Heal.BytesPerSecond))
 			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk),
 				formatProgressBar(disk.ComputeProgress()), formatCount(disk.Heal.RemainingObjects), rate,
@@ -77,10 +78,10 @@ func (d *document) addHealingDisks(status *admin.ClusterStatus) {
 }
 
 // addThrottle shows the server that is throttled most.
-func (d *document) addThrottle(status *admin.ClusterStatus) {
-	var slowest admin.ServerStatus
+func (d *document) addThrottle(status *health.ClusterStatus) {
+	var slowest health.ServerStatus
 	for _, server := range status.Servers {
-		if server.State != admin.ServerUnreachable && (slowest.Name == "" || server.Throttle.DutyCycle < slowest.Throttle.DutyCycle) {
+		if server.State != health.ServerUnreachable && (slowest.Name == "" || server.Throttle.DutyCycle < slowest.Throttle.DutyCycle) {
 			slowest = server
 		}
 	}
@@ -88,7 +89,7 @@ func (d *document) addThrottle(status *admin.ClusterStatus) {
 		formatPercent(slowest.Throttle.MinDutyCycle), formatPercent(slowest.Throttle.MaxDutyCycle)))
 }
 
-func (d *document) addSweep(status *admin.ClusterStatus) {
+func (d *document) addSweep(status *health.ClusterStatus) {
 	var total heal.SweepStatus
 	for disk := range status.AllDisks() {
 		total.VerifiedBytes += disk.Heal.Sweep.VerifiedBytes

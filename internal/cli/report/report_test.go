@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 )
 
 func TestKeyNamesCannotControlTheTerminal(t *testing.T) {
@@ -18,22 +19,22 @@ func TestKeyNamesCannotControlTheTerminal(t *testing.T) {
 }
 
 func TestHealingShowsProgressRateAndFailures(t *testing.T) {
-	disk := admin.DiskStatus{Server: "server3", Path: "/mnt/disk7", State: admin.DiskHealing, Heal: heal.Status{
+	disk := health.DiskStatus{Server: "server3", Path: "/mnt/disk7", State: health.DiskHealing, Heal: heal.Status{
 		Phase: heal.PhaseRebuilding, RepairedObjects: 30000, RemainingObjects: 90000, ObjectsPerSecond: 1000,
 		Unrepairable: []heal.UnrepairableObject{{Bucket: "bucket", Key: "key", Reason: "too few shards"}},
 	}}
-	output := FormatHealing(&admin.ClusterStatus{
-		State: admin.Healing, ReportedBy: "server0", Healing: admin.HealSummary{DiskCount: 1, UnrepairableCount: 1},
-		Servers: []admin.ServerStatus{{Name: "server3", Disks: []admin.DiskStatus{disk}}},
+	output := FormatHealing(&health.ClusterStatus{
+		State: health.Healing, ReportedBy: "server0", Healing: health.HealSummary{DiskCount: 1, UnrepairableCount: 1},
+		Servers: []health.ServerStatus{{Name: "server3", Disks: []health.DiskStatus{disk}}},
 	})
 	assert.Regexp(t, `server3 +/mnt/disk7 .*\[#{5}\.{15}\] 25% +90,000 +1,000/s.* 1m30s`, output)
 	assert.Regexp(t, `bucket/key .*too few shards`, output)
 }
 
 func TestStatusListsOnlyImpairedDisks(t *testing.T) {
-	output := FormatStatus(&admin.ClusterStatus{ReportedBy: "server0", Servers: []admin.ServerStatus{{Disks: []admin.DiskStatus{
-		{Path: "/mnt/disk1", State: admin.DiskOnline},
-		{Path: "/mnt/disk2", State: admin.DiskOnline, Slow: true, FsyncLatency: 250 * time.Millisecond},
+	output := FormatStatus(&health.ClusterStatus{ReportedBy: "server0", Servers: []health.ServerStatus{{Disks: []health.DiskStatus{
+		{Path: "/mnt/disk1", State: health.DiskOnline},
+		{Path: "/mnt/disk2", State: health.DiskOnline, Slow: true, FsyncLatency: 250 * time.Millisecond},
 		{Path: "/mnt/disk3", State: "failed", Cause: "input/output error"},
 	}}}})
 	assert.NotContains(t, output, "/mnt/disk1")
@@ -42,15 +43,15 @@ func TestStatusListsOnlyImpairedDisks(t *testing.T) {
 }
 
 func TestStatusCountsHealingDisksAsInService(t *testing.T) {
-	output := FormatStatus(&admin.ClusterStatus{ReportedBy: "server0", Servers: []admin.ServerStatus{{
-		Name: "server0", Disks: []admin.DiskStatus{{State: admin.DiskOnline}, {State: admin.DiskHealing}, {State: "failed"}},
+	output := FormatStatus(&health.ClusterStatus{ReportedBy: "server0", Servers: []health.ServerStatus{{
+		Name: "server0", Disks: []health.DiskStatus{{State: health.DiskOnline}, {State: health.DiskHealing}, {State: "failed"}},
 	}}})
 	assert.Regexp(t, `server0 .*2/3, 1 healing`, output)
 }
 
 func TestStatusCountsSetsWithoutQuorum(t *testing.T) {
-	output := FormatStatus(&admin.ClusterStatus{
-		ReportedBy: "server0", WriteQuorum: 6, Sets: []admin.SetStatus{{State: admin.Unavailable}, {State: admin.Degraded}},
+	output := FormatStatus(&health.ClusterStatus{
+		ReportedBy: "server0", WriteQuorum: 6, Sets: []health.SetStatus{{State: health.Unavailable}, {State: health.Degraded}},
 	})
 	assert.Regexp(t, `Redundancy: +1 set below the write quorum of 6 disks`, output)
 }

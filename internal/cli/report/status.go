@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
 )
 
@@ -19,7 +20,7 @@ func DescribeTopology(layout *topology.Topology) string {
 }
 
 // FormatStatus shows the summary, the sets, the servers and the disks that need attention.
-func FormatStatus(status *admin.ClusterStatus) string {
+func FormatStatus(status *health.ClusterStatus) string {
 	var d document
 	d.addSummary(status)
 	d.addSets(status)
@@ -28,7 +29,7 @@ func FormatStatus(status *admin.ClusterStatus) string {
 	return d.String()
 }
 
-func (d *document) addSummary(status *admin.ClusterStatus) {
+func (d *document) addSummary(status *health.ClusterStatus) {
 	if status.ReportedBy == "" {
 		d.addRow("State:", fmt.Sprintf("%s (no server answered)", status.State))
 		return
@@ -40,11 +41,11 @@ func (d *document) addSummary(status *admin.ClusterStatus) {
 	d.addRow("Healing:", describeHealing(status))
 }
 
-func describeRedundancy(status *admin.ClusterStatus) string {
+func describeRedundancy(status *health.ClusterStatus) string {
 	tolerance, unavailableCount := status.ParityCount, 0
 	for _, set := range status.Sets {
 		tolerance = min(tolerance, set.FailureTolerance)
-		if set.State == admin.Unavailable {
+		if set.State == health.Unavailable {
 			unavailableCount++
 		}
 	}
@@ -55,9 +56,9 @@ func describeRedundancy(status *admin.ClusterStatus) string {
 }
 
 // addSets merges sets in the same condition into one row.
-func (d *document) addSets(status *admin.ClusterStatus) {
-	var conditions []admin.SetStatus
-	indexes := map[admin.SetStatus][]int{}
+func (d *document) addSets(status *health.ClusterStatus) {
+	var conditions []health.SetStatus
+	indexes := map[health.SetStatus][]int{}
 	for _, set := range status.Sets {
 		condition := set
 		condition.Index = 0
@@ -75,7 +76,7 @@ func (d *document) addSets(status *admin.ClusterStatus) {
 
 func formatRatio(count, total int) string { return fmt.Sprintf("%d/%d", count, total) }
 
-func (d *document) addServers(status *admin.ClusterStatus) {
+func (d *document) addServers(status *health.ClusterStatus) {
 	d.startSection("SERVER", "PEER ADDRESS", "STATE", "DISKS IN SERVICE", "USED", "UPTIME", "VERSION OR CAUSE")
 	for _, server := range status.Servers {
 		inServiceCount, healingCount, usedBytes := 0, 0, uint64(0)
@@ -84,7 +85,7 @@ func (d *document) addServers(status *admin.ClusterStatus) {
 			if disk.State.IsInService() {
 				inServiceCount++
 			}
-			if disk.State == admin.DiskHealing {
+			if disk.State == health.DiskHealing {
 				healingCount++
 			}
 		}
@@ -93,14 +94,14 @@ func (d *document) addServers(status *admin.ClusterStatus) {
 			disks += fmt.Sprintf(", %d healing", healingCount)
 		}
 		used, uptime := "-", "-"
-		if server.State != admin.ServerUnreachable {
+		if server.State != health.ServerUnreachable {
 			used, uptime = formatBytes(usedBytes), formatSeconds(status.Time.Sub(server.Started))
 		}
 		d.addRow(server.Name, server.Address, string(server.State), disks, used, uptime, cmp.Or(server.Cause, server.Version))
 	}
 }
 
-func (d *document) addImpairedDisks(status *admin.ClusterStatus) {
+func (d *document) addImpairedDisks(status *health.ClusterStatus) {
 	hasHeader := false
 	for disk := range status.AllDisks() {
 		problem := describeProblem(disk)
@@ -116,17 +117,17 @@ func (d *document) addImpairedDisks(status *admin.ClusterStatus) {
 }
 
 // describeProblem returns "" for a disk that needs no row of its own.
-func describeProblem(disk *admin.DiskStatus) string {
+func describeProblem(disk *health.DiskStatus) string {
 	switch {
-	case disk.State == admin.DiskUnreachable:
+	case disk.State == health.DiskUnreachable:
 		return ""
-	case disk.State == admin.DiskState(localdisk.Unformatted):
+	case disk.State == health.DiskState(localdisk.Unformatted):
 		return "no identity file: mount the disk, or adopt an empty one with `skerry disk replace`"
 	case !disk.State.IsInService():
 		return cmp.Or(disk.Cause, "reading the log and index")
 	case disk.CapacityBytes > 0 && disk.FreeBytes == 0:
 		return "full: only deletions are accepted"
-	case disk.State == admin.DiskHealing:
+	case disk.State == health.DiskHealing:
 		return describePhase(disk)
 	case disk.Slow:
 		return fmt.Sprintf("slow: read %s, fsync %s", formatDuration(disk.ReadLatency), formatDuration(disk.FsyncLatency))
@@ -139,7 +140,7 @@ func describeProblem(disk *admin.DiskStatus) string {
 }
 
 // FormatDisks shows the summary and every disk's counters.
-func FormatDisks(status *admin.ClusterStatus) string {
+func FormatDisks(status *health.ClusterStatus) string {
 	var d document
 	d.addSummary(status)
 	d.startSection("SERVER", "DISK", "SET", "STATE", "USED", "FREE", "RECORDS",
@@ -158,7 +159,7 @@ func FormatDisks(status *admin.ClusterStatus) string {
 }
 
 // FormatStopVerdict names the sets that forbid a stop.
-func FormatStopVerdict(verdict admin.StopVerdict) string {
+func FormatStopVerdict(verdict health.StopVerdict) string {
 	var d document
 	servers := strings.Join(verdict.Servers, ", ")
 	if verdict.Safe {
@@ -173,8 +174,8 @@ func FormatStopVerdict(verdict admin.StopVerdict) string {
 		var impaired []string
 		for _, disk := range set.ImpairedDisks {
 			state := string(disk.State)
-			if disk.State == admin.DiskOnline {
-				state = string(admin.ServerDraining)
+			if disk.State == health.DiskOnline {
+				state = string(health.ServerDraining)
 			}
 			impaired = append(impaired, fmt.Sprintf("%s (%s)", disk.Server, state))
 		}
@@ -184,7 +185,7 @@ func FormatStopVerdict(verdict admin.StopVerdict) string {
 }
 
 // FormatReplacement confirms the adoption of a disk.
-func FormatReplacement(disk admin.DiskStatus) string {
+func FormatReplacement(disk health.DiskStatus) string {
 	return fmt.Sprintf("%s adopted %s into set %d and is rebuilding it.\nWatch the progress with `skerry heal --watch`.\n",
 		disk.Server, disk.Path, disk.Set)
 }

@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
@@ -173,7 +173,7 @@ func (c *Cluster) ReplaceDisk(index, diskIndex int) {
 }
 
 // GetStatus returns the status according to the first running server.
-func (c *Cluster) GetStatus() *admin.ClusterStatus {
+func (c *Cluster) GetStatus() *health.ClusterStatus {
 	c.t.Helper()
 	for _, node := range c.Nodes {
 		if node != nil {
@@ -187,11 +187,11 @@ func (c *Cluster) GetStatus() *admin.ClusterStatus {
 // WaitUntilHealthy waits for full redundancy.
 func (c *Cluster) WaitUntilHealthy() {
 	c.t.Helper()
-	c.WaitForStatus(func(status *admin.ClusterStatus) bool { return status.State == admin.Healthy })
+	c.WaitForStatus(func(status *health.ClusterStatus) bool { return status.State == health.Healthy })
 }
 
 // WaitForStatus returns the first status that isExpected accepts, or fails the test.
-func (c *Cluster) WaitForStatus(isExpected func(*admin.ClusterStatus) bool) *admin.ClusterStatus {
+func (c *Cluster) WaitForStatus(isExpected func(*health.ClusterStatus) bool) *health.ClusterStatus {
 	c.t.Helper()
 	for deadline := time.Now().Add(stateTimeout); ; time.Sleep(pollInterval) {
 		status := c.GetStatus()

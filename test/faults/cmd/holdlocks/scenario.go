@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 )
 
@@ -82,7 +82,7 @@ func (s *scenario) countSentBytes() (total [transport.ClassCount]uint64) {
 }
 
 func (s *scenario) createBucket(ctx context.Context) error {
-	for s.Admin.GetStatus(ctx).State != admin.Healthy {
+	for s.Admin.GetStatus(ctx).State != health.Healthy {
 		if !clock.Sleep(ctx, settleTime) {
 			return fmt.Errorf("cluster is not healthy: %w", ctx.Err())
 		}

@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/config"
 )
 
@@ -37,7 +38,7 @@ func (e *NoServerError) Error() string {
 func (c *Client) CheckReadiness(ctx context.Context, server int) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("no answer within %v", probeTimeout))
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.cluster.Servers[server].S3URL+ReadyPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.cluster.Servers[server].S3URL+admin.ReadyPath, nil)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package admin
+package health
 
 import (
 	"iter"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/config"
 )
 
 // A disk is slow if a latency exceeds both slowLatencyFloor and slowLatencyRatio
@@ -15,27 +14,6 @@ const (
 	slowLatencyRatio = 4
 	slowLatencyFloor = 20 * time.Millisecond
 )
-
-// ReportNoServer returns the status of a cluster in which no server answers.
-// causes has each server's error.
-func ReportNoServer(cluster *config.Config, causes []error) *ClusterStatus {
-	servers := make([]ServerStatus, len(cluster.Servers))
-	for index := range servers {
-		servers[index] = describeUnreachableServer(cluster, index, causes[index])
-	}
-	return summarizeCluster(cluster, servers)
-}
-
-func describeUnreachableServer(cluster *config.Config, index int, cause error) ServerStatus {
-	server := cluster.Servers[index]
-	status := ServerStatus{Name: server.Name, Address: server.PeerAddress, State: ServerUnreachable, Cause: cause.Error()}
-	for diskIndex, path := range server.Disks {
-		set, position := cluster.Topology.LocateDisk(topology.DiskRef{Server: index, Disk: diskIndex})
-		status.Disks = append(status.Disks,
-			DiskStatus{Server: server.Name, Path: path, Set: set, Position: position, State: DiskUnreachable})
-	}
-	return status
-}
 
 // AllDisks iterates over the disks of all servers.
 func (c *ClusterStatus) AllDisks() iter.Seq[*DiskStatus] {
@@ -50,13 +28,14 @@ func (c *ClusterStatus) AllDisks() iter.Seq[*DiskStatus] {
 	}
 }
 
-func summarizeCluster(cluster *config.Config, servers []ServerStatus) *ClusterStatus {
-	geometry := cluster.Topology.Geometry
+// Summarize derives the state of every set from what the servers report about themselves.
+func Summarize(layout *topology.Topology, servers []ServerStatus, now time.Time) *ClusterStatus {
+	geometry := layout.Geometry
 	c := &ClusterStatus{
-		State: Healthy, ClusterID: cluster.ClusterID, Time: time.Now(), Servers: servers,
+		State: Healthy, Time: now, Servers: servers,
 		SetSize: geometry.DiskCount, ParityCount: geometry.ParityCount, WriteQuorum: geometry.WriteQuorum(),
 	}
-	members := make([][]*DiskStatus, len(cluster.Topology.Sets))
+	members := make([][]*DiskStatus, len(layout.Sets))
 	countedFilesystems := map[string]bool{}
 	for disk := range c.AllDisks() {
 		members[disk.Set] = append(members[disk.Set], disk)

@@ -1,4 +1,5 @@
-package admin
+// Package adminclient calls the admin API of a cluster over HTTP.
+package adminclient
 
 import (
 	"bytes"
@@ -14,8 +15,10 @@ import (
 	"os"
 	"strconv"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/config"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 )
 
@@ -52,16 +55,16 @@ func NewClient(cluster *config.Config) (*Client, error) {
 // Close closes the Client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// GetStatus calls Service.GetStatus. If no server answers, the state is Unavailable.
-func (c *Client) GetStatus(ctx context.Context) (*ClusterStatus, error) {
+// GetStatus calls admin.Service.GetStatus. If no server answers, the state is Unavailable.
+func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 	const attemptCount = 3
 	for attempt := 1; ; attempt++ {
 		// The selected server can stop or pause after it has answered the probe.
-		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout+3*queryTimeout)
-		status, err := sendQuery[*ClusterStatus](attemptContext, c, "status", nil)
+		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout+admin.StatusTimeout)
+		status, err := sendQuery[*health.ClusterStatus](attemptContext, c, "status", nil)
 		cancel()
 		if unreachable, ok := errors.AsType[*NoServerError](err); ok {
-			return ReportNoServer(c.cluster, unreachable.Causes), nil
+			return admin.ReportNoServer(c.cluster, unreachable.Causes), nil
 		}
 		if _, isNetworkError := errors.AsType[*url.Error](err); !isNetworkError || attempt == attemptCount {
 			return status, err
@@ -69,61 +72,61 @@ func (c *Client) GetStatus(ctx context.Context) (*ClusterStatus, error) {
 	}
 }
 
-// ListPeers calls Service.ListPeers.
-func (c *Client) ListPeers(ctx context.Context) (PeerReport, error) {
-	return sendQuery[PeerReport](ctx, c, "peers", nil)
+// ListPeers calls admin.Service.ListPeers.
+func (c *Client) ListPeers(ctx context.Context) (admin.PeerReport, error) {
+	return sendQuery[admin.PeerReport](ctx, c, "peers", nil)
 }
 
-// ListLocks calls Service.ListLocks.
-func (c *Client) ListLocks(ctx context.Context, request LockRequest) (LockReport, error) {
-	return sendQuery[LockReport](ctx, c, "locks",
+// ListLocks calls admin.Service.ListLocks.
+func (c *Client) ListLocks(ctx context.Context, request admin.LockRequest) (admin.LockReport, error) {
+	return sendQuery[admin.LockReport](ctx, c, "locks",
 		url.Values{"limit": {strconv.Itoa(request.Limit)}, "contended": {strconv.FormatBool(request.Contended)}})
 }
 
-// LocateObject calls Service.LocateObject.
-func (c *Client) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
-	return sendQuery[ObjectLocation](ctx, c, "locate",
+// LocateObject calls admin.Service.LocateObject.
+func (c *Client) LocateObject(ctx context.Context, request admin.LocateRequest) (admin.ObjectLocation, error) {
+	return sendQuery[admin.ObjectLocation](ctx, c, "locate",
 		url.Values{"bucket": {request.Bucket}, "key": {request.Key}, "verify": {strconv.FormatBool(request.Verify)}})
 }
 
-// MeasureUploads calls Service.MeasureUploads.
-func (c *Client) MeasureUploads(ctx context.Context) (UploadReport, error) {
-	return sendQuery[UploadReport](ctx, c, "uploads", nil)
+// MeasureUploads calls admin.Service.MeasureUploads.
+func (c *Client) MeasureUploads(ctx context.Context) (admin.UploadReport, error) {
+	return sendQuery[admin.UploadReport](ctx, c, "uploads", nil)
 }
 
-// ListKeys calls Service.ListKeys.
-func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
-	return sendQuery[[]Key](ctx, c, "keys", nil)
+// ListKeys calls admin.Service.ListKeys.
+func (c *Client) ListKeys(ctx context.Context) ([]admin.Key, error) {
+	return sendQuery[[]admin.Key](ctx, c, "keys", nil)
 }
 
-// CreateKey calls Service.CreateKey.
-func (c *Client) CreateKey(ctx context.Context, request KeyRequest) (Key, error) {
-	return sendCommand[Key](ctx, c, "keys/create", request)
+// CreateKey calls admin.Service.CreateKey.
+func (c *Client) CreateKey(ctx context.Context, request admin.KeyRequest) (admin.Key, error) {
+	return sendCommand[admin.Key](ctx, c, "keys/create", request)
 }
 
-// RevokeKey calls Service.RevokeKey.
-func (c *Client) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
-	return sendCommand[KeyID](ctx, c, "keys/revoke", id)
+// RevokeKey calls admin.Service.RevokeKey.
+func (c *Client) RevokeKey(ctx context.Context, id admin.KeyID) (admin.KeyID, error) {
+	return sendCommand[admin.KeyID](ctx, c, "keys/revoke", id)
 }
 
-// ReplaceDisk calls Service.ReplaceDisk.
-func (c *Client) ReplaceDisk(ctx context.Context, request DiskRequest) (DiskStatus, error) {
-	return sendCommand[DiskStatus](ctx, c, "disk/replace", request)
+// ReplaceDisk calls admin.Service.ReplaceDisk.
+func (c *Client) ReplaceDisk(ctx context.Context, request admin.DiskRequest) (health.DiskStatus, error) {
+	return sendCommand[health.DiskStatus](ctx, c, "disk/replace", request)
 }
 
-// DeclareLost calls Service.DeclareLost.
-func (c *Client) DeclareLost(ctx context.Context, request DiskRequest) (LostDiskReport, error) {
-	return sendCommand[LostDiskReport](ctx, c, "disk/declare-lost", request)
+// DeclareLost calls admin.Service.DeclareLost.
+func (c *Client) DeclareLost(ctx context.Context, request admin.DiskRequest) (admin.LostDiskReport, error) {
+	return sendCommand[admin.LostDiskReport](ctx, c, "disk/declare-lost", request)
 }
 
-// SetThrottle calls Service.SetThrottle.
-func (c *Client) SetThrottle(ctx context.Context, limits pace.Limits) (ThrottleReport, error) {
-	return sendCommand[ThrottleReport](ctx, c, "heal/throttle", limits)
+// SetThrottle calls admin.Service.SetThrottle.
+func (c *Client) SetThrottle(ctx context.Context, limits pace.Limits) (admin.ThrottleReport, error) {
+	return sendCommand[admin.ThrottleReport](ctx, c, "heal/throttle", limits)
 }
 
-// StartSweep calls Service.StartSweep.
-func (c *Client) StartSweep(ctx context.Context, request SweepRequest) (SweepReport, error) {
-	return sendCommand[SweepReport](ctx, c, "heal/sweep", request)
+// StartSweep calls admin.Service.StartSweep.
+func (c *Client) StartSweep(ctx context.Context, request admin.SweepRequest) (admin.SweepReport, error) {
+	return sendCommand[admin.SweepReport](ctx, c, "heal/sweep", request)
 }
 
 func sendQuery[Reply any](ctx context.Context, c *Client, name string, query url.Values) (Reply, error) {
@@ -144,7 +147,7 @@ func sendRequest[Reply any](ctx context.Context, c *Client, method, target strin
 	if err != nil {
 		return reply, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, server.S3URL+APIPrefix+target, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, server.S3URL+admin.APIPrefix+target, bytes.NewReader(body))
 	if err != nil {
 		return reply, err
 	}
@@ -156,7 +159,7 @@ func sendRequest[Reply any](ctx context.Context, c *Client, method, target strin
 	defer response.Body.Close()
 	decoder := json.NewDecoder(response.Body)
 	if response.StatusCode != http.StatusOK {
-		var failure errorResponse
+		var failure admin.ErrorResponse
 		if err := decoder.Decode(&failure); err != nil {
 			return reply, fmt.Errorf("%s answered %s", server.Name, response.Status)
 		}

@@ -1,34 +1,35 @@
-package admin
+package health
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/config"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/heal"
 )
 
 // summarizeChanged summarizes 8 healthy servers x 2 disks after change has edited the disks of set 1.
 func summarizeChanged(t *testing.T, change func(disks []*DiskStatus)) *ClusterStatus {
-	file := config.File{Servers: config.ListLocalGroups(8, 2, config.DefaultS3Port)}
-	cluster, err := file.Generate("/")
+	layout, err := topology.New(8, 2, 0, [16]byte{})
 	require.NoError(t, err)
-	var servers []ServerStatus
+	servers := make([]ServerStatus, layout.ServerCount)
 	var disks []*DiskStatus
-	for index := range cluster.Servers {
-		server := describeUnreachableServer(cluster, index, errors.ErrUnsupported)
-		server.State = ServerOnline
-		for diskIndex := range server.Disks {
-			server.Disks[diskIndex].State, server.Disks[diskIndex].Voting = DiskOnline, true
+	for index := range servers {
+		server := &servers[index]
+		*server = ServerStatus{Name: fmt.Sprint("server", index), State: ServerOnline}
+		for set := range layout.Sets {
+			server.Disks = append(server.Disks, DiskStatus{
+				Server: server.Name, Path: fmt.Sprint("/mnt/disk", set), Set: set, Position: index, State: DiskOnline, Voting: true,
+			})
 		}
-		servers, disks = append(servers, server), append(disks, &server.Disks[1])
+		disks = append(disks, &server.Disks[1])
 	}
 	change(disks)
-	return summarizeCluster(cluster, servers)
+	return Summarize(layout, servers, time.Now())
 }
 
 func failDisks(disks []*DiskStatus) {
