@@ -52,7 +52,7 @@ func TestConfirmRepairsMissingShards(t *testing.T) {
 func TestConfirmDoesNotCountSupersededIncarnation(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		extents, view := c.writeData(testbytes.Generate(0, testStripeSize)), c.gateway.replicas.View(0)
-		view.RaiseIncarnation(5, view.Knowledge().Incarnations[5].Next())
+		view.RaiseIncarnation(5, view.State().Incarnations[5].Next())
 		require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), ErrNotDurable)
 	})
 }

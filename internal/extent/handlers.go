@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -92,9 +93,9 @@ func (s *Service) findStore(set int) (*disk.Store, error) {
 func (s *Service) dispatchRequest(request *transport.Request, handler diskHandler) error {
 	payload := request.Payload.Keep()
 	body := wire.NewDecoder(payload)
-	set, viewDigest := quorum.ReadPrefix(body, s.sets)
-	if body.Err() != nil {
-		return body.Err()
+	set, viewDigest, err := quorum.ReadPrefix(body, s.sets)
+	if err != nil {
+		return err
 	}
 	store, err := s.findStore(set.Index)
 	if err != nil {
@@ -179,17 +180,17 @@ func serveGetOwner(request diskRequest) ([]byte, error) {
 }
 
 func (s *Service) serveBatch(request diskRequest) []byte {
-	stamp := request.set.View.LocalStamp()
+	epochs := request.set.View.LocalEpochs()
 	a, ids := readBatch(request.body)
 	if request.body.Err() != nil {
-		return request.set.AppendReplyPrefix(nil, request.viewDigest, stamp, quorum.ErrBadRequest)
+		return request.set.AppendReplyPrefix(nil, request.viewDigest, epochs, errcode.Malformed)
 	}
 	var reports []byte
 	for _, id := range ids {
 		info, err := s.applyAction(request, a, id)
 		reports = shardReport{status: classifyError(err), fenced: info.Fenced, storedSize: info.Size}.appendTo(reports)
 	}
-	return append(request.set.AppendReplyPrefix(nil, request.viewDigest, stamp, 0), reports...)
+	return append(request.set.AppendReplyPrefix(nil, request.viewDigest, epochs, 0), reports...)
 }
 
 // applyAction returns the state of the shard after a.

@@ -9,11 +9,12 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
 // Every request starts with the set's prefix. A reply to methodBatch starts with
-// the disk's stamp. The other replies end with a status, so that the data before
+// the disk's epochs. The other replies end with a status, so that the data before
 // it starts at the beginning of a pooled buffer.
 const (
 	methodWrite transport.Method = 60 + iota
@@ -48,7 +49,7 @@ func (s status) toError() error {
 		statusBusy:      disk.ErrBusy,
 		statusOffline:   disk.ErrOffline,
 		statusMalformed: wire.ErrMalformed,
-		statusFailed:    quorum.ErrDiskFailed,
+		statusFailed:    errcode.DiskFailed,
 	}
 	return errorsByStatus[min(s, statusFailed)]
 }

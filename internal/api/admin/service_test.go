@@ -173,7 +173,7 @@ func TestDeclareLostNeedsADiskOutOfService(t *testing.T) {
 		report, err := service.DeclareLost(t.Context(), request)
 		require.NoError(t, err)
 		assert.Equal(t, 7, report.RecordedCount)
-		assert.True(t, c.Nodes[1].Replicas.View(0).Knowledge().Incarnations[4].IsLost())
+		assert.True(t, c.Nodes[1].Replicas.View(0).State().Incarnations[4].IsLost())
 	})
 }
 

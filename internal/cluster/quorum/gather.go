@@ -39,62 +39,75 @@ type GatherPlan struct {
 	BuildRequest func(position int) []byte
 	// IsSufficient reports whether Gather may stop waiting for slow disks.
 	IsSufficient func(*Replies) bool
-	// AcceptsMissedPurge keeps the replies of disks that precede a completed purge. The
-	// caller must not use their records.
+	// AcceptsMissedPurge is as in Plan.
 	AcceptsMissedPurge bool
 }
 
-// Gather asks every target, for background work that benefits from each reply.
-// Once the replies are sufficient, it waits for slow disks only as long again.
+// gathering is a Round that only collects replies. Its caller decides when it ends.
+type gathering struct {
+	round        Round
+	buildRequest func(position int) []byte
+	bodies       [MaxDiskCount][]byte // guarded by the mutex of round
+	arrivals     chan struct{}
+}
+
+func (g *gathering) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
+	return b, g.buildRequest(position)
+}
+
+func (g *gathering) ReadReply(position int, d *wire.Decoder) { g.bodies[position] = d.Rest() }
+func (g *gathering) IsComplete(Mask) bool                    { return false }
+
+// getReplies returns the replies so far, and the disks that have not replied.
+func (g *gathering) getReplies() (replies *Replies, outstanding Mask) {
+	r := &g.round
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &Replies{Tally: r.tally, Bodies: g.bodies, payloads: r.payloads}, r.asked &^ r.replied
+}
+
+func (g *gathering) newError() error {
+	g.round.mutex.Lock()
+	defer g.round.mutex.Unlock()
+	return g.round.newErrorLocked()
+}
+
+// Gather asks every target, for background work that benefits from each reply. Once the replies
+// are sufficient, it waits for slow disks only as long again, and then cancels their requests.
 // It returns ErrNoQuorum, together with the replies, if they are insufficient.
 func (s *Set) Gather(ctx context.Context, plan GatherPlan) (*Replies, error) {
-	type arrival struct {
-		position int
-		payload  []byte
-		err      error
-	}
-	arrivals := make(chan arrival, MaxDiskCount)
-	prefix, startTime := s.AppendPrefix(nil), time.Now()
-	for position := range plan.Targets.Positions() {
-		s.Transport.Go(s.Servers[position], plan.Class, plan.Method, gatherTimeout, func(payload transport.Payload, err error) {
-			arrivals <- arrival{position, payload.Keep(), err}
-		}, prefix, plan.BuildRequest(position))
-	}
+	startTime := time.Now()
+	g := &gathering{buildRequest: plan.BuildRequest, arrivals: make(chan struct{}, MaxDiskCount)}
+	g.round.Start(s, Plan{
+		Class: plan.Class, Method: plan.Method, Excluded: ^plan.Targets, Initial: s.DiskCount, Timeout: gatherTimeout,
+		AcceptsMissedPurge: plan.AcceptsMissedPurge, keepsPayloads: true,
+		OnReply: func(int, error) { g.arrivals <- struct{}{} },
+	}, g, func(Result) {})
+	defer g.round.cancelOutstanding()
 	ticker := time.NewTicker(gatherCheckInterval)
 	defer ticker.Stop()
-	replies, maxDuration := &Replies{Tally: Tally{acceptsMissedPurge: plan.AcceptsMissedPurge}}, gatherTimeout
-	var causes []error
-	for outstanding := plan.Targets; outstanding != 0; {
-		select {
-		case <-ctx.Done():
-			return replies, ctx.Err()
-		case <-ticker.C:
-		case reply := <-arrivals:
-			outstanding &^= MaskOf(reply.position)
-			d := wire.NewDecoder(reply.payload)
-			if reply.err == nil {
-				reply.err = replies.readReplyPrefix(s.View, reply.position, d)
-			}
-			if reply.err == nil {
-				replies.Accepted |= MaskOf(reply.position)
-				replies.Bodies[reply.position] = d.Rest()
-				replies.payloads = append(replies.payloads, reply.payload)
-			} else {
-				causes = append(causes, diskError{reply.position, reply.err})
-			}
-			replies.DropSuperseded(s.View)
-		}
-		elapsed, isSufficient := time.Since(startTime), plan.IsSufficient(replies)
+	maxDuration := gatherTimeout
+	for {
+		replies, outstanding := g.getReplies()
+		elapsed := time.Since(startTime)
+		isSufficient := plan.IsSufficient(replies)
 		if isSufficient {
 			maxDuration = min(maxDuration, 2*elapsed+gatherCheckInterval)
 		}
 		isStalled := outstanding&s.ResponsivePositions() == 0 && (isSufficient || elapsed > unresponsiveTimeout)
-		if len(arrivals) == 0 && (isStalled || elapsed > maxDuration) {
-			break
+		isOver := outstanding == 0 || isStalled || elapsed > maxDuration
+		switch {
+		case ctx.Err() != nil:
+			return replies, ctx.Err()
+		case isOver && isSufficient:
+			return replies, nil
+		case isOver:
+			return replies, g.newError()
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-g.arrivals:
 		}
 	}
-	if !plan.IsSufficient(replies) {
-		return replies, newQuorumError(s, replies.Accepted, causes)
-	}
-	return replies, nil
 }

@@ -1,24 +1,27 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 )
 
 const (
-	// replyTimeout is far above a loaded hard disk's fsync. Hedging and the
+	// defaultReplyTimeout is far above a loaded hard disk's fsync. Hedging and the
 	// transport's failure detector, not this timeout, hide a stalled server.
-	replyTimeout = 5 * time.Second
+	defaultReplyTimeout = 5 * time.Second
 
 	minHedgeDelay = 10 * time.Millisecond
-	maxHedgeDelay = 500 * time.Millisecond
-	hedgeFanOut   = 2
+	// stallDelay is the age at which a request is replaced regardless of the hedge budget.
+	stallDelay = 750 * time.Millisecond
+	// maxCheckInterval bounds how long a round takes to notice an unresponsive server.
+	maxCheckInterval = 100 * time.Millisecond
 
 	requestBufferSize = 2048
 )
@@ -37,26 +40,29 @@ type Exchange interface {
 
 // Plan describes a Round.
 type Plan struct {
-	Class   transport.Class
-	Method  transport.Method
-	Initial int       // number of disks asked at once; others replace failed and slow ones
-	Minimum int       // the round fails as soon as it cannot get this many replies
-	Fatal   Refusal   // a refusal that fails the round at once; 0 for none
-	Latency *Estimate // sets the hedge delay; nil for no hedging
+	Class    transport.Class
+	Method   transport.Method
+	Excluded Mask          // disks that are never asked
+	Initial  int           // number of disks asked at once; others replace failed and slow ones
+	Minimum  int           // the round fails as soon as it cannot get this many replies
+	Fatal    errcode.Code  // a refusal that fails the round at once; OK for none
+	Timeout  time.Duration // of each request; 0 for the default
+
+	// Latency, if set, makes the round replace stalled disks, and gives the hedge delay.
+	Latency *LatencyEstimator
+	// HedgeCount further disks are asked after each hedge delay, within the set's hedge budget.
+	// Such a round reads the disks: it cancels the reads that it no longer needs, and updates their health.
+	HedgeCount int
+
+	// AcceptsMissedPurge counts the replies of disks that precede a completed purge. The
+	// caller must not use their records.
+	AcceptsMissedPurge bool
 
 	// OnReply, if set, runs after every reply, also after the round has finished.
 	OnReply func(position int, err error)
-}
 
-// Estimate is the smoothed duration of one kind of round.
-type Estimate struct{ nanoseconds atomic.Int64 }
-
-func (e *Estimate) addSample(duration time.Duration) {
-	e.nanoseconds.Add((int64(min(duration, maxHedgeDelay)) - e.nanoseconds.Load()) / 16)
-}
-
-func (e *Estimate) computeHedgeDelay() time.Duration {
-	return min(minHedgeDelay+3*time.Duration(e.nanoseconds.Load()), maxHedgeDelay)
+	// keepsPayloads lets ReadReply keep the bytes of its reply.
+	keepsPayloads bool
 }
 
 // Result is the outcome of a Round.
@@ -64,25 +70,45 @@ type Result struct {
 	Accepted   Mask
 	Asked      Mask
 	PurgeEpoch uint64 // lowest among Accepted
-	Err        error
+	// Err is nil, Plan.Fatal, the argument of Abort, or an *Error.
+	Err error
 }
 
-// Round sends one request to as few disks as possible, and never waits for a
-// straggler. It uses no goroutine. The zero value is ready for one use.
+// Round is the one fan-out to the disks of a set. It sends a request to as few disks as possible,
+// and never waits for a straggler. It uses no goroutine. The zero value is ready for one use.
+//
+// Each event computes a step under the mutex, and performs it afterwards, because the
+// local disk replies synchronously and the finish callback may start another round.
 type Round struct {
-	mutex     sync.Mutex
+	// These fields are constant after Start.
 	set       *Set
 	plan      Plan
 	exchange  Exchange
-	finish    func(Result) // nil before the start and after the end
+	finish    func(Result)
 	startTime time.Time
-	timer     *time.Timer
-	decoder   wire.Decoder
-	tally     Tally
-	asked     Mask
-	replied   Mask
-	isFenced  bool
-	causes    []error
+
+	mutex      sync.Mutex
+	isRunning  bool
+	abortErr   error
+	timer      *time.Timer
+	hedgeDelay time.Duration // age of the round at its next hedge
+	decoder    wire.Decoder
+	tally      Tally
+	initial    Mask // disks that Start asked
+	asked      Mask
+	replied    Mask
+	calls      [MaxDiskCount]transport.CallHandle
+	failure    *Error // nil until a disk fails
+	payloads   [][]byte
+}
+
+// step is what a Round does after an event.
+type step struct {
+	targets   Mask // disks to ask
+	firstRank int
+
+	isFinal bool
+	result  Result
 }
 
 // Run is Start for a caller that waits for the result.
@@ -92,26 +118,47 @@ func (r *Round) Run(set *Set, plan Plan, exchange Exchange) Result {
 	return <-results
 }
 
-// Start begins the round. It calls finish once, possibly before it returns or on
-// a transport read loop.
+// Start begins the round, and has sent the initial requests when it returns. It calls
+// finish once, possibly before it returns or on a transport read loop.
 func (r *Round) Start(set *Set, plan Plan, exchange Exchange, finish func(Result)) {
-	r.mutex.Lock()
-	r.set, r.plan, r.exchange, r.finish = set, plan, exchange, finish
-	if plan.Latency != nil {
-		r.startTime = time.Now()
-		r.timer = time.AfterFunc(plan.Latency.computeHedgeDelay(), r.sendHedge)
+	r.set = set
+	r.plan = plan
+	r.exchange = exchange
+	r.finish = finish
+	if plan.HedgeCount > 0 {
+		set.Hedges.CreditRequests(plan.Initial)
 	}
-	r.unlockAndAsk(plan.Initial)
+	r.performStep(r.begin())
 }
 
-// Abort fails a running round with ErrCanceled.
-func (r *Round) Abort() {
+func (r *Round) begin() step {
 	r.mutex.Lock()
-	if r.finish == nil {
-		r.mutex.Unlock()
-		return
+	defer r.mutex.Unlock()
+	r.isRunning = true
+	if r.abortErr != nil {
+		return r.finishLocked(r.abortErr)
 	}
-	r.unlockAndFinish(ErrCanceled)
+	if r.plan.Latency != nil {
+		r.startTime = time.Now()
+		r.hedgeDelay = min(r.plan.Latency.ComputeHedgeDelay(minHedgeDelay), stallDelay)
+		r.timer = time.AfterFunc(min(r.hedgeDelay, maxCheckInterval), func() { r.performStep(r.checkDelay()) })
+	}
+	next := r.selectTargetsLocked(r.plan.Initial)
+	r.initial = next.targets
+	return next
+}
+
+// Abort fails the round with err, unless it has finished. It may precede Start.
+func (r *Round) Abort(err error) { r.performStep(r.abort(err)) }
+
+func (r *Round) abort(err error) step {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.abortErr = err
+	if !r.isRunning {
+		return step{}
+	}
+	return r.finishLocked(err)
 }
 
 // GetProgress returns the disks that have accepted the request and those that
@@ -122,92 +169,201 @@ func (r *Round) GetProgress() (accepted, outstanding Mask) {
 	return r.tally.Accepted, r.asked &^ r.replied
 }
 
-func (r *Round) sendHedge() {
+// checkDelay replaces the disks that are unresponsive or stalled, and hedges those that are only late.
+func (r *Round) checkDelay() step {
 	r.mutex.Lock()
-	if r.finish != nil {
-		r.timer.Reset(min(time.Since(r.startTime), maxHedgeDelay))
+	defer r.mutex.Unlock()
+	if !r.isRunning {
+		return step{}
 	}
-	r.unlockAndAdvance(hedgeFanOut, nil)
+	expected := r.tally.Accepted | r.asked&^r.replied&r.set.ResponsivePositions()
+	askCount := max(r.plan.Initial-expected.Count(), 0)
+	age := time.Since(r.startTime)
+	if age >= r.hedgeDelay {
+		r.hedgeDelay = age + min(age, stallDelay/3)
+		if age >= stallDelay {
+			askCount = max(askCount, r.plan.HedgeCount, 1)
+		} else if askCount == 0 && r.set.Hedges.TrySpend(r.plan.HedgeCount) {
+			askCount = r.plan.HedgeCount
+		}
+	}
+	r.timer.Reset(min(r.hedgeDelay-age, maxCheckInterval))
+	return r.advanceLocked(askCount)
 }
 
-// unlockAndAsk sends without the mutex, because the local disk replies synchronously.
-func (r *Round) unlockAndAsk(count int) {
-	rank := r.asked.Count()
-	targets := r.set.selectPositions(count, r.asked)
-	r.asked |= targets
-	r.mutex.Unlock()
-	if targets == 0 {
+func (r *Round) handleReply(position int, payload transport.Payload, err error) {
+	next, err := r.recordReply(position, payload, err)
+	r.performStep(next)
+	if r.plan.OnReply != nil {
+		r.plan.OnReply(position, err)
+	}
+}
+
+// recordReply also returns the reason for which the disk did not accept the request.
+func (r *Round) recordReply(position int, payload transport.Payload, err error) (step, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replied |= MaskOf(position)
+	if err == nil {
+		err = r.decodeReplyLocked(position, payload)
+	}
+	var failed Mask
+	if err == nil {
+		r.tally.Accepted |= MaskOf(position)
+	} else {
+		failed = MaskOf(position)
+		r.recordCauseLocked(failed, err)
+	}
+	// Any reply may show that an earlier one came from a disk that has since lost its state.
+	superseded := r.tally.dropSuperseded(r.set.View.State(), r.plan.AcceptsMissedPurge)
+	r.recordCauseLocked(superseded, errSuperseded)
+	switch {
+	case !r.isRunning:
+		return step{}, err
+	case err != nil && errors.Is(err, r.plan.Fatal):
+		return r.finishLocked(err), err
+	}
+	return r.advanceLocked((failed | superseded).Count()), err
+}
+
+func (r *Round) decodeReplyLocked(position int, payload transport.Payload) (err error) {
+	body := payload.Bytes
+	if r.plan.keepsPayloads && r.isRunning {
+		body = payload.Keep()
+		r.payloads = append(r.payloads, body)
+	}
+	r.decoder = *wire.NewDecoder(body)
+	r.tally.Epochs[position], err = r.set.readReplyPrefix(&r.decoder)
+	if err != nil || !r.isRunning {
+		return err
+	}
+	r.exchange.ReadReply(position, &r.decoder)
+	return r.decoder.Err()
+}
+
+func (r *Round) recordCauseLocked(disks Mask, cause error) {
+	if disks == 0 || !r.isRunning {
 		return
 	}
+	if r.failure == nil {
+		r.failure = &Error{}
+	}
+	for position := range disks.Positions() {
+		r.failure.Causes[position] = cause
+	}
+}
+
+// advanceLocked finishes the round if its outcome is known, and otherwise asks askCount more disks.
+func (r *Round) advanceLocked(askCount int) step {
+	accepted := r.tally.Accepted
+	hasOutstanding := r.asked != r.replied
+	switch {
+	case accepted.Count() >= r.plan.Minimum && r.exchange.IsComplete(accepted):
+		return r.finishLocked(nil)
+	case r.hasFailedLocked():
+		return r.finishLocked(r.newErrorLocked())
+	case hasOutstanding:
+		return r.selectTargetsLocked(askCount)
+	}
+	return r.selectTargetsLocked(max(askCount, 1))
+}
+
+func (r *Round) hasFailedLocked() bool {
+	accepted := r.tally.Accepted
+	undecided := r.set.AllPositions() &^ r.plan.Excluded &^ r.replied
+	if undecided == 0 || r.failure == nil {
+		return undecided == 0
+	}
+	responsive := undecided & r.set.ResponsivePositions()
+	if r.failure.countCauses(errcode.Fenced) > 0 {
+		// A retry with a new token is faster than the reply of a stalled server.
+		return (accepted | responsive).Count() < r.plan.Minimum
+	}
+	// A full set is reported differently from an outage, so wait until the count of full disks is conclusive.
+	fullCount := r.failure.countCauses(errcode.DiskFull)
+	mayBeFull := fullCount > 0 && fullCount <= r.set.ParityCount && fullCount+responsive.Count() > r.set.ParityCount
+	return (accepted|undecided).Count() < r.plan.Minimum && !mayBeFull
+}
+
+func (r *Round) newErrorLocked() *Error {
+	err := &Error{SetIndex: r.set.Index, Accepted: r.tally.Accepted}
+	if r.failure != nil {
+		err.Causes = r.failure.Causes
+	}
+	return err
+}
+
+func (r *Round) selectTargetsLocked(count int) step {
+	next := step{targets: r.set.selectPositions(count, r.asked|r.plan.Excluded), firstRank: r.asked.Count()}
+	r.asked |= next.targets
+	return next
+}
+
+func (r *Round) finishLocked(err error) step {
+	r.isRunning = false
+	if r.timer != nil {
+		r.timer.Stop()
+		r.plan.Latency.AddSample(min(time.Since(r.startTime), stallDelay))
+	}
+	if r.plan.HedgeCount > 0 && err == nil {
+		r.updateHealthLocked()
+	}
+	return step{isFinal: true, result: Result{
+		Accepted: r.tally.Accepted, Asked: r.asked, PurgeEpoch: r.tally.LowestPurgeEpoch(), Err: err,
+	}}
+}
+
+func (r *Round) updateHealthLocked() {
+	for position := range r.initial.Positions() {
+		if r.replied.Has(position) {
+			r.set.Health[position].RecordTimelyRead()
+		} else {
+			r.set.Health[position].RecordLostRace()
+		}
+	}
+}
+
+func (r *Round) performStep(next step) {
+	if next.targets != 0 {
+		r.sendRequests(next.targets, next.firstRank)
+	}
+	if !next.isFinal {
+		return
+	}
+	if r.plan.HedgeCount > 0 {
+		r.cancelOutstanding()
+	}
+	r.finish(next.result)
+}
+
+func (r *Round) sendRequests(targets Mask, rank int) {
 	scratch := buffer.Get(requestBufferSize)
+	defer buffer.Put(scratch)
 	prefix := r.set.AppendPrefix(scratch[:0])
+	timeout := cmp.Or(r.plan.Timeout, defaultReplyTimeout)
+	var calls [MaxDiskCount]transport.CallHandle
 	for _, position := range r.set.preference {
 		if !targets.Has(position) {
 			continue
 		}
 		head, tail := r.exchange.AppendRequest(prefix, position, rank)
 		rank++
-		r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, replyTimeout,
-			func(payload transport.Payload, err error) { r.handleReply(position, payload.Bytes, err) }, head, tail)
+		calls[position] = r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout,
+			func(payload transport.Payload, err error) { r.handleReply(position, payload, err) }, head, tail)
 	}
-	buffer.Put(scratch)
-}
-
-func (r *Round) handleReply(position int, payload []byte, err error) {
 	r.mutex.Lock()
-	r.replied |= MaskOf(position)
-	if err == nil {
-		r.decoder = *wire.NewDecoder(payload)
-		err = r.tally.readReplyPrefix(r.set.View, position, &r.decoder)
-		r.isFenced = r.isFenced || errors.Is(err, ErrFenced)
-		if err == nil && r.finish != nil {
-			r.exchange.ReadReply(position, &r.decoder)
-			err = r.decoder.Err()
-		}
-	}
-	failureCount := 0
-	if err == nil {
-		r.tally.Accepted |= MaskOf(position)
-	} else if failureCount++; r.finish != nil {
-		r.causes = append(r.causes, diskError{position, err})
-	}
-	failureCount += r.tally.DropSuperseded(r.set.View).Count()
-	r.unlockAndAdvance(failureCount, err)
-	if r.plan.OnReply != nil {
-		r.plan.OnReply(position, err)
+	defer r.mutex.Unlock()
+	for position := range targets.Positions() {
+		r.calls[position] = calls[position]
 	}
 }
 
-// unlockAndAdvance finishes the round if its outcome is known, and otherwise asks askCount more disks.
-func (r *Round) unlockAndAdvance(askCount int, latestErr error) {
-	accepted, outstanding := r.tally.Accepted, r.asked&^r.replied
-	undecided := r.set.AllPositions() &^ r.replied
-	switch {
-	case r.finish == nil:
-		r.mutex.Unlock()
-	case accepted.Count() >= r.plan.Minimum && r.exchange.IsComplete(accepted):
-		r.unlockAndFinish(nil)
-	case latestErr != nil && errors.Is(latestErr, r.plan.Fatal):
-		r.unlockAndFinish(latestErr)
-	case undecided == 0, (accepted | undecided).Count() < r.plan.Minimum,
-		// A retry with a new token is faster than the reply of a stalled server.
-		r.isFenced && (accepted|undecided&r.set.ResponsivePositions()).Count() < r.plan.Minimum:
-		r.unlockAndFinish(newQuorumError(r.set, accepted, r.causes))
-	case outstanding == 0:
-		r.unlockAndAsk(max(askCount, 1))
-	default:
-		r.unlockAndAsk(askCount)
-	}
-}
-
-func (r *Round) unlockAndFinish(err error) {
-	finish := r.finish
-	r.finish = nil
-	if r.timer != nil {
-		r.timer.Stop()
-		r.plan.Latency.addSample(time.Since(r.startTime))
-	}
-	result := Result{r.tally.Accepted, r.asked, r.tally.LowestPurgeEpoch(), err}
+func (r *Round) cancelOutstanding() {
+	r.mutex.Lock()
+	outstanding := r.asked &^ r.replied
+	calls := r.calls
 	r.mutex.Unlock()
-	finish(result)
+	for position := range outstanding.Positions() {
+		calls[position].Cancel()
+	}
 }

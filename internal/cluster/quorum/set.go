@@ -2,12 +2,10 @@ package quorum
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 )
@@ -99,7 +97,8 @@ func (s *Set) findFastPositions() (fast Mask) {
 	return fast
 }
 
-// selectPositions returns up to count preferred positions outside excluded: fast ones, then responsive ones, then any.
+// selectPositions returns up to count preferred positions outside excluded:
+// fast ones, then healthy ones, then responsive ones, then any.
 func (s *Set) selectPositions(count int, excluded Mask) (selected Mask) {
 	if count == 0 {
 		return 0
@@ -108,31 +107,16 @@ func (s *Set) selectPositions(count int, excluded Mask) (selected Mask) {
 		return s.AllPositions() &^ excluded
 	}
 	responsive := s.ResponsivePositions()
-	for _, tier := range [...]Mask{responsive & s.findFastPositions(), responsive, s.AllPositions()} {
+	readable := responsive & s.ReadablePositions()
+	for _, tier := range [...]Mask{readable & s.findFastPositions(), readable, responsive, s.AllPositions()} {
 		for _, position := range s.preference {
-			if selected |= tier &^ excluded & MaskOf(position); selected.Count() == count {
+			selected |= tier &^ excluded & MaskOf(position)
+			if selected.Count() == count {
 				return selected
 			}
 		}
 	}
 	return selected
-}
-
-// AppendPrefix starts a request to a disk of the set.
-func (s *Set) AppendPrefix(b []byte) []byte {
-	return wire.AppendUint64(wire.AppendInt(b, s.Index), s.View.knowledge.Load().digest)
-}
-
-// ReadPrefix decodes what AppendPrefix wrote.
-func ReadPrefix(d *wire.Decoder, sets []*Set) (set *Set, requesterDigest uint64) {
-	return sets[d.Int(len(sets)-1)], d.Uint64()
-}
-
-// AppendReplyPrefix starts a disk's reply; refusal is 0 for an accepted request.
-// The disk takes stamp before it executes the request and calls this afterwards,
-// so that the reply shows every incarnation and purge that preceded the execution.
-func (s *Set) AppendReplyPrefix(b []byte, requesterDigest uint64, stamp Stamp, refusal Refusal) []byte {
-	return s.View.appendStamp(append(b, byte(refusal)), requesterDigest, stamp)
 }
 
 // Notify sends a one-way message that starts with AppendPrefix to each of targets.
@@ -145,46 +129,4 @@ func (s *Set) Notify(targets Mask, method transport.Method, message []byte, isUr
 			s.Transport.NotifyLazy(s.Servers[position], transport.Control, method, message)
 		}
 	}
-}
-
-// Tally records which disks accepted a request, and their stamps.
-type Tally struct {
-	Accepted Mask
-	Stamps   [MaxDiskCount]Stamp
-
-	acceptsMissedPurge bool
-}
-
-// readReplyPrefix records the stamp of a reply and returns its refusal, if any.
-func (t *Tally) readReplyPrefix(view *View, position int, d *wire.Decoder) error {
-	refusal := Refusal(d.Byte())
-	t.Stamps[position] = view.ReadStamp(d)
-	if refusal != 0 {
-		return refusal
-	}
-	return d.Err()
-}
-
-// DropSuperseded removes from Accepted, and returns, the replies that view no longer counts.
-func (t *Tally) DropSuperseded(view *View) (dropped Mask) {
-	for position := range t.Accepted.Positions() {
-		stamp := t.Stamps[position]
-		if t.acceptsMissedPurge {
-			stamp.PurgeEpoch = math.MaxUint64
-		}
-		if !view.IsCurrent(position, stamp) {
-			dropped |= MaskOf(position)
-		}
-	}
-	t.Accepted &^= dropped
-	return dropped
-}
-
-// LowestPurgeEpoch returns the epoch of a lock or heal batch that rests on the accepted replies.
-func (t *Tally) LowestPurgeEpoch() uint64 {
-	lowest := uint64(math.MaxUint64)
-	for position := range t.Accepted.Positions() {
-		lowest = min(lowest, t.Stamps[position].PurgeEpoch)
-	}
-	return lowest
 }

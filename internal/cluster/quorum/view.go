@@ -28,67 +28,80 @@ func (i Incarnation) NextLost() Incarnation { return (i | nonceMask) + 1 }
 // IsLost reports whether i declares its disk lost.
 func (i Incarnation) IsLost() bool { return i != 0 && i&nonceMask == 0 }
 
-// Stamp describes the disk that produced a reply.
-type Stamp struct {
+// DiskEpochs describes the disk that produced a reply.
+type DiskEpochs struct {
 	Incarnation Incarnation
 	PurgeEpoch  uint64 // highest purge that the disk has prepared
 }
 
-// Knowledge is what a server has learned about a set. Every field only rises.
-type Knowledge struct {
+// SetState is what a server has learned about a set. Every field only rises.
+type SetState struct {
 	Incarnations [MaxDiskCount]Incarnation
 	PurgeFloor   uint64 // highest completed purge
 	TokenFloor   uint64 // some disk has restarted and refuses tokens up to this one
 }
 
-// Append appends the encoding of k to b.
-func (k *Knowledge) Append(b []byte) []byte {
-	for _, incarnation := range k.Incarnations {
+// IsSuperseded reports whether the disk at position has started again since it replied with epochs.
+//
+// A disk may lose its state at any start. Before it votes again, it has a majority record its new
+// incarnation and then copies from them. A quorum that contains one of those peers either precedes that copy,
+// which therefore includes its write, or learns the new incarnation here and does not count the lost reply.
+func (s *SetState) IsSuperseded(position int, epochs DiskEpochs) bool {
+	return epochs.Incarnation < s.Incarnations[position]
+}
+
+// HasMissedPurge reports whether a disk that replied with epochs may hold versions whose tombstones are purged.
+func (s *SetState) HasMissedPurge(epochs DiskEpochs) bool { return epochs.PurgeEpoch < s.PurgeFloor }
+
+// Append appends the encoding of s to b.
+func (s *SetState) Append(b []byte) []byte {
+	for _, incarnation := range s.Incarnations {
 		b = wire.AppendUvarint(b, uint64(incarnation))
 	}
-	return wire.AppendUvarint(wire.AppendUvarint(b, k.PurgeFloor), k.TokenFloor)
+	return wire.AppendUvarint(wire.AppendUvarint(b, s.PurgeFloor), s.TokenFloor)
 }
 
-// ReadKnowledge decodes a value written by Knowledge.Append.
-func ReadKnowledge(d *wire.Decoder) (k Knowledge) {
-	for position := range k.Incarnations {
-		k.Incarnations[position] = Incarnation(d.Uvarint())
+// ReadSetState decodes a value written by SetState.Append.
+func ReadSetState(d *wire.Decoder) (s SetState) {
+	for position := range s.Incarnations {
+		s.Incarnations[position] = Incarnation(d.Uvarint())
 	}
-	k.PurgeFloor, k.TokenFloor = d.Uvarint(), d.Uvarint()
-	return k
+	s.PurgeFloor, s.TokenFloor = d.Uvarint(), d.Uvarint()
+	return s
 }
 
-type digestedKnowledge struct {
-	Knowledge
+type digestedSetState struct {
+	SetState
 	digest uint64 // never 0
 }
 
-// View is a server's Knowledge of one set, and its clock for fencing tokens.
+// View is a server's SetState of one set, and its clock for fencing tokens.
 // Requests carry a digest of the view; a reply includes the responder's whole
-// Knowledge only if the digests differ.
+// SetState only if the digests differ.
 type View struct {
 	mergeMutex   sync.Mutex
-	knowledge    atomic.Pointer[digestedKnowledge]
-	localStamp   atomic.Pointer[Stamp]
+	state        atomic.Pointer[digestedSetState]
+	localEpochs  atomic.Pointer[DiskEpochs]
 	highestToken atomic.Uint64
 }
 
-// NewView returns a view that knows nothing.
+// NewView returns an empty view. That is safe: each reply carries its sender's view, so
+// a quorum supplies every incarnation and purge by which its replies must be judged.
 func NewView() *View {
 	v := &View{}
-	v.knowledge.Store(&digestedKnowledge{digest: 1})
-	v.localStamp.Store(&Stamp{})
+	v.state.Store(&digestedSetState{digest: 1})
+	v.localEpochs.Store(&DiskEpochs{})
 	return v
 }
 
-// Knowledge returns an immutable snapshot.
-func (v *View) Knowledge() *Knowledge { return &v.knowledge.Load().Knowledge }
+// State returns an immutable snapshot.
+func (v *View) State() *SetState { return &v.state.Load().SetState }
 
 // Merge raises the view to other.
-func (v *View) Merge(other Knowledge) {
+func (v *View) Merge(other SetState) {
 	v.mergeMutex.Lock()
 	defer v.mergeMutex.Unlock()
-	current := v.Knowledge()
+	current := v.State()
 	other.PurgeFloor = max(other.PurgeFloor, current.PurgeFloor)
 	other.TokenFloor = max(other.TokenFloor, current.TokenFloor)
 	v.ObserveToken(other.TokenFloor)
@@ -98,50 +111,43 @@ func (v *View) Merge(other Knowledge) {
 	if other == *current {
 		return
 	}
-	v.knowledge.Store(&digestedKnowledge{other, xxh3.Hash(other.Append(nil)) | 1})
+	v.state.Store(&digestedSetState{SetState: other, digest: xxh3.Hash(other.Append(nil)) | 1})
 }
 
 // RaiseIncarnation merges one disk's incarnation.
 func (v *View) RaiseIncarnation(position int, incarnation Incarnation) {
-	var update Knowledge
+	var update SetState
 	update.Incarnations[position] = incarnation
 	v.Merge(update)
 }
 
-// SetLocalStamp sets the stamp of this server's disk.
-func (v *View) SetLocalStamp(stamp Stamp) { v.localStamp.Store(&stamp) }
+// SetLocalEpochs sets the epochs of this server's disk.
+func (v *View) SetLocalEpochs(epochs DiskEpochs) { v.localEpochs.Store(&epochs) }
 
-// LocalStamp returns the stamp of this server's disk, or the zero Stamp if it is offline.
-func (v *View) LocalStamp() Stamp { return *v.localStamp.Load() }
+// LocalEpochs returns the epochs of this server's disk, or the zero DiskEpochs if it is offline.
+func (v *View) LocalEpochs() DiskEpochs { return *v.localEpochs.Load() }
 
-// appendStamp appends stamp, and the view's Knowledge unless
+// appendEpochs appends epochs, and the view's SetState unless
 // requesterDigest shows that the requester has it. Digest 0 matches no view.
-func (v *View) appendStamp(b []byte, requesterDigest uint64, stamp Stamp) []byte {
-	b = wire.AppendUint64(b, uint64(stamp.Incarnation))
-	b = wire.AppendUvarint(b, stamp.PurgeEpoch)
+func (v *View) appendEpochs(b []byte, requesterDigest uint64, epochs DiskEpochs) []byte {
+	b = wire.AppendUint64(b, uint64(epochs.Incarnation))
+	b = wire.AppendUvarint(b, epochs.PurgeEpoch)
 	b = wire.AppendUint64(b, v.highestToken.Load())
-	knowledge := v.knowledge.Load()
-	if knowledge.digest == requesterDigest {
+	state := v.state.Load()
+	if state.digest == requesterDigest {
 		return wire.AppendBool(b, false)
 	}
-	return knowledge.Append(wire.AppendBool(b, true))
+	return state.Append(wire.AppendBool(b, true))
 }
 
-// ReadStamp decodes a stamp and merges what its sender knows.
-func (v *View) ReadStamp(d *wire.Decoder) Stamp {
-	stamp := Stamp{Incarnation(d.Uint64()), d.Uvarint()}
+// readEpochs decodes a epochs and merges what its sender knows.
+func (v *View) readEpochs(d *wire.Decoder) DiskEpochs {
+	epochs := DiskEpochs{Incarnation: Incarnation(d.Uint64()), PurgeEpoch: d.Uvarint()}
 	v.ObserveToken(d.Uint64())
 	if d.Bool() {
-		v.Merge(ReadKnowledge(d))
+		v.Merge(ReadSetState(d))
 	}
-	return stamp
-}
-
-// IsCurrent reports whether a quorum may count a reply with stamp. Call it after
-// reading the stamps of all replies in that quorum.
-func (v *View) IsCurrent(position int, stamp Stamp) bool {
-	knowledge := v.Knowledge()
-	return stamp.Incarnation >= knowledge.Incarnations[position] && stamp.PurgeEpoch >= knowledge.PurgeFloor
+	return epochs
 }
 
 // ObserveToken makes later tokens exceed token.

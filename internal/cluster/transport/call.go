@@ -11,7 +11,7 @@ import (
 // Go sends a request and calls done exactly once with the reply or an error,
 // possibly before it returns. It copies parts and never blocks: without a
 // connection or credit, the error is ErrNotSent. A timeout of 0 means none.
-func (t *Transport) Go(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) {
+func (t *Transport) Go(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
 	h := header{kind: kindRequest, class: class, method: method, size: sumLengths(parts)}
 	call := pendingCall{done: done, class: class, size: h.size, deadline: noDeadline}
 	if timeout != 0 {
@@ -24,9 +24,27 @@ func (t *Transport) Go(peer int, class Class, method Method, timeout time.Durati
 	}
 	if err != nil {
 		done(Payload{}, err)
-		return
+		return CallHandle{}
 	}
 	s.sendCopy(h, flushSoon, parts)
+	return CallHandle{session: s, id: h.id}
+}
+
+// CallHandle identifies a call of Go. The zero value is a call that has ended.
+type CallHandle struct {
+	session *session
+	id      uint64
+}
+
+// Cancel ends the call with context.Canceled and cancels its Request.Context, unless it has ended.
+func (c CallHandle) Cancel() {
+	if c.session == nil {
+		return
+	}
+	if call, found := c.session.calls.remove(c.id); found {
+		c.session.sendCancel(c.id, call.class)
+		call.done(Payload{}, context.Canceled)
+	}
 }
 
 // Call sends a request, waiting for credit if necessary, and returns the reply,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 )
 
 const (
@@ -69,7 +70,7 @@ func (e *entry) isFenced(request Request) bool {
 // grantLock requires that request has no conflicts.
 func (e *entry) grantLock(request Request, clock uint32) error {
 	if e.isFenced(request) {
-		return quorum.ErrFenced
+		return errcode.Fenced
 	}
 	e.holders |= quorum.MaskOf(request.Position)
 	e.mode, e.Token, e.grantTime = request.Mode(), max(e.Token, request.Token), clock
@@ -82,7 +83,7 @@ func (t *Table) Acquire(key string, request Request, done func(error)) {
 	shard, hash := t.lockShard(key)
 	if shard.entries == nil {
 		shard.mutex.Unlock()
-		done(quorum.ErrNotVoting)
+		done(errcode.NotVoting)
 		return
 	}
 	e, queue := shard.getEntry(hash), shard.queues[hash]
@@ -126,7 +127,7 @@ func (shard *tableShard) cancelWaiters(hash keyHash, holders quorum.Mask, pendin
 	if queue := shard.queues[hash]; queue != nil {
 		queue.waiters = slices.DeleteFunc(queue.waiters, func(w waiter) bool {
 			if holders.Has(w.Position) {
-				*pending = append(*pending, func() { w.done(quorum.ErrCanceled) })
+				*pending = append(*pending, func() { w.done(errcode.LockCanceled) })
 			}
 			return holders.Has(w.Position)
 		})

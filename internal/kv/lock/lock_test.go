@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testnode"
@@ -34,13 +35,13 @@ func TestTokenFencesWritesEvenAfterRelease(t *testing.T) {
 		acceptWrite := func(token uint64) error {
 			return table.AcceptWrite("key", 1, disk.Version{Token: token}, func() error { return nil })
 		}
-		require.ErrorIs(t, <-requestLock(table, 1, 0, 10), quorum.ErrFenced)
+		require.ErrorIs(t, <-requestLock(table, 1, 0, 10), errcode.Fenced)
 		require.NoError(t, <-requestLock(table, 1, 0, 20))
-		require.ErrorIs(t, acceptWrite(18), quorum.ErrFenced)
+		require.ErrorIs(t, acceptWrite(18), errcode.Fenced)
 		require.NoError(t, acceptWrite(20))
 		table.Release("key", 1)
-		require.ErrorIs(t, acceptWrite(18), quorum.ErrFenced)
-		require.ErrorIs(t, <-requestLock(table, 2, 0, 20), quorum.ErrFenced)
+		require.ErrorIs(t, acceptWrite(18), errcode.Fenced)
+		require.ErrorIs(t, <-requestLock(table, 2, 0, 20), errcode.Fenced)
 	})
 }
 

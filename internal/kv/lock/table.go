@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -71,7 +72,7 @@ func (s *Service) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holder
 			shard.floors[index] = floor | 1
 		}
 	})
-	set.View.Merge(quorum.Knowledge{TokenFloor: floor | 1})
+	set.View.Merge(quorum.SetState{TokenFloor: floor | 1})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tables = append(slices.Clone(s.tables), t)
@@ -142,11 +143,11 @@ func (t *Table) AcceptWrite(key string, holder int, version disk.Version, write 
 	shard, hash := t.lockShard(key)
 	defer shard.mutex.Unlock()
 	if shard.entries == nil {
-		return quorum.ErrNotVoting
+		return errcode.NotVoting
 	}
 	e := shard.getEntry(hash)
 	if version.Token < e.Token {
-		return quorum.ErrFenced
+		return errcode.Fenced
 	}
 	if err := write(); err != nil {
 		return err
@@ -170,7 +171,7 @@ func (t *Table) AcceptCopy(key string, version disk.Version, write func() error)
 	shard, hash := t.lockShard(key)
 	defer shard.mutex.Unlock()
 	if shard.entries == nil {
-		return quorum.ErrNotVoting
+		return errcode.NotVoting
 	}
 	if err := write(); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 )
@@ -86,7 +87,7 @@ func (k *keyState) acquireLock(mode lock.Mode, withData bool) (held *heldLock, e
 		if errors.Is(err, errNeedsRecovery) {
 			isRecovery = true
 			k.service.counters.recoveries.Add(1)
-		} else if attempt >= maxLockAttempts || !errors.Is(err, quorum.ErrFenced) && !errors.Is(err, quorum.ErrCanceled) {
+		} else if attempt >= maxLockAttempts || !isConflict(err) {
 			break
 		}
 	}
@@ -110,9 +111,9 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	k.acquisition = a
 	k.mutex.Unlock()
 	majority := k.set.LockQuorum()
-	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: majority, Minimum: majority, Latency: &k.service.latency.grant}
+	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: majority, Minimum: majority, Latency: &k.service.latency.grant, HedgeCount: 2}
 	if a.isRecovery {
-		plan.Initial, plan.Latency = k.set.DiskCount, nil
+		plan.Initial, plan.Latency, plan.HedgeCount = k.set.DiskCount, nil, 0
 	}
 	held := &heldLock{token: a.token, lossCount: k.service.locks.LossCount(), acquiredAt: time.Now()}
 	result := a.round.Run(k.set, plan, a)
@@ -120,7 +121,7 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	held.purgeEpoch, held.grantors, held.contacted = result.PurgeEpoch, result.Accepted, result.Asked
 	// A recovery that cannot decide still has the lock, which serves unconditional writes.
 	err := result.Err
-	if err == nil || a.isRecovery && result.Accepted.Count() >= majority && !errors.Is(err, quorum.ErrCanceled) && !errors.Is(err, quorum.ErrFenced) {
+	if err == nil || a.isRecovery && result.Accepted.Count() >= majority && !isConflict(err) {
 		err = a.adoptVersion(held)
 	}
 	if err != nil {
@@ -160,4 +161,10 @@ func (a *acquisition) adoptVersion(held *heldLock) error {
 		k.setCurrent(held, value)
 	}
 	return nil
+}
+
+// isConflict reports whether a lock request lost against a higher token or an older request.
+func isConflict(err error) bool {
+	conflictCount := quorum.CountCauses(err, errcode.Fenced) + quorum.CountCauses(err, errcode.LockCanceled)
+	return conflictCount > 0 || errors.Is(err, errcode.LockCanceled)
 }

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
@@ -63,9 +64,9 @@ func (k *keyState) commitVersion(held *heldLock, next *snapshot, isRewrite bool)
 	buffer.Put(c.request)
 	c.request, c.shards = nil, nil
 	switch {
-	case errors.Is(err, quorum.ErrScopeClosed):
+	case quorum.CountCauses(err, errcode.ScopeClosed) > 0:
 		return ErrScopeClosed
-	case errors.Is(err, quorum.ErrDiskFull):
+	case quorum.CountCauses(err, errcode.DiskFull) > k.set.ParityCount:
 		return ErrFull
 	case err != nil:
 		return fmt.Errorf("write key=%q: %w", k.key.Name, err)
@@ -85,7 +86,7 @@ func (k *keyState) commitVersion(held *heldLock, next *snapshot, isRewrite bool)
 }
 
 func (c *commit) handleReply(position int, err error) {
-	if errors.Is(err, quorum.ErrFenced) {
+	if errors.Is(err, errcode.Fenced) {
 		c.lock.isBroken.Store(true)
 	}
 	if err == nil && c.isMarked.Load() {

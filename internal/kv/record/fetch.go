@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
@@ -52,18 +53,18 @@ func (s *Service) fetchData(ctx context.Context, key Key, value *snapshot, class
 		return value, nil
 	}
 	set, f := s.sets[key.Set], &shardFetch{name: key.Name, version: value.Version}
-	plan := quorum.Plan{Class: class, Method: replica.MethodRead, Initial: set.InlineDataShards(), Minimum: 1, Latency: &s.latency.fetch}
+	plan := quorum.Plan{Class: class, Method: replica.MethodRead, Initial: set.InlineDataShards(), Minimum: 1, Latency: &s.latency.fetch, HedgeCount: 2}
 	if class == transport.Heal {
 		plan.Latency = &s.latency.healFetch
 	}
-	defer context.AfterFunc(ctx, f.round.Abort)()
+	defer context.AfterFunc(ctx, func() { f.round.Abort(ctx.Err()) })()
 	err := f.round.Run(set, plan, f).Err
 	defer f.candidates.ReleaseShards()
 	complete := *value
 	if fetched := f.candidates.Find(value.Version); fetched != nil && fetched.HasData() {
 		complete.Data, err = s.decodeData(set, fetched, value.DataSize)
 	} else if err == nil {
-		err = quorum.ErrNewerVersion
+		err = errcode.NewerVersion
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read shards of key=%q version=%v: %w", key.Name, value.Version, err)

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 )
@@ -151,7 +152,7 @@ func (k *keyState) isUsable(held *heldLock) bool {
 	if held == nil || held.isBroken.Load() || time.Since(held.acquiredAt) > lock.MaxHoldTime {
 		return false
 	}
-	if known := k.set.View.Knowledge(); held.purgeEpoch < known.PurgeFloor || held.token != 0 && held.token < known.TokenFloor {
+	if known := k.set.View.State(); held.purgeEpoch < known.PurgeFloor || held.token != 0 && held.token < known.TokenFloor {
 		return false
 	}
 	grantCount := held.grantors.Count()
@@ -260,9 +261,9 @@ func (k *keyState) evict() {
 // handleRevoke needs no timer for a reservation, because disks repeat a revocation.
 func (s *Service) handleRevoke(caller *transport.Request) {
 	d := wire.NewDecoder(caller.Payload.Bytes)
-	set, _ := quorum.ReadPrefix(d, s.sets)
+	set, _, err := quorum.ReadPrefix(d, s.sets)
 	revocation := replica.ReadRevocation(d)
-	if d.Err() != nil {
+	if err != nil || d.Err() != nil {
 		return
 	}
 	k, found := s.keys.Get(Key{set.Index, revocation.Key})
@@ -276,7 +277,7 @@ func (k *keyState) revoke(requester lock.Priority) bool {
 	k.mutex.Lock()
 	if running := k.acquisition; running != nil && requester.Compare(running.priority) < 0 {
 		k.mutex.Unlock()
-		running.round.Abort()
+		running.round.Abort(errcode.LockCanceled)
 		return true
 	}
 	isInUse := k.lock != nil || k.acquisition != nil

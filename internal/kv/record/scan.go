@@ -96,7 +96,7 @@ func (s *Service) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (
 	if isStrict {
 		diskCount = max(scan.set.WriteQuorum(), 2*scan.set.ParityCount+1)
 	}
-	plan := quorum.Plan{Class: transport.Small, Method: replica.MethodScan, Initial: diskCount, Minimum: diskCount, Latency: &s.latency.scan}
+	plan := quorum.Plan{Class: transport.Small, Method: replica.MethodScan, Initial: diskCount, Minimum: diskCount, Latency: &s.latency.scan, HedgeCount: 2}
 	for retries := (route{service: s, set: scan.set}); ; {
 		r := &scanRound{request: scan.request.Append(nil)}
 		if isStrict && retries.failureCount == 0 {

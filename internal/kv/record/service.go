@@ -62,7 +62,7 @@ type Service struct {
 	ended      endedWrites
 	workers    worker.Pool
 	isDraining atomic.Bool
-	latency    struct{ grant, validate, fetch, healFetch, scan quorum.Estimate }
+	latency    struct{ grant, validate, fetch, healFetch, scan quorum.LatencyEstimator }
 }
 
 // NewService registers the record methods on the transport.

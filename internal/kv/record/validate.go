@@ -4,6 +4,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/replica"
 )
 
@@ -26,7 +27,7 @@ func (k *keyState) validate(held *heldLock, value *snapshot, batch ...*operation
 	v, diskCount := &validation{state: k, lock: held, value: value, batch: batch}, k.set.ValidationQuorum()
 	v.round.Start(k.set, quorum.Plan{
 		Class: transport.Control, Method: replica.MethodValidate, Initial: diskCount + spareValidatorCount, Minimum: diskCount,
-		Fatal: quorum.ErrNewerVersion, Latency: &k.service.latency.validate,
+		Fatal: errcode.NewerVersion, Latency: &k.service.latency.validate,
 	}, v, v.finish)
 }
 

@@ -48,7 +48,7 @@ func (p *progress) decode(d *wire.Decoder) {
 // has copied what enough of those sources had then.
 type catchUpTarget struct {
 	sources
-	stamps    [quorum.MaxDiskCount]quorum.Stamp
+	epochs    [quorum.MaxDiskCount]quorum.DiskEpochs
 	positions [quorum.MaxDiskCount]uint64
 	reached   quorum.Mask
 }
@@ -148,7 +148,7 @@ func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	})
 	f.mutex.Lock()
 	for position := range replies.Accepted.Positions() {
-		f.recordedBy[position] = replies.Stamps[position].Incarnation
+		f.recordedBy[position] = replies.Epochs[position].Incarnation
 	}
 	f.mutex.Unlock()
 	if staleErr := f.checkCurrent(); errors.Is(staleErr, errMissedPurge) && mode == pollNoChanges && err == nil {
@@ -175,7 +175,7 @@ func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	if mode == pollAllChanges {
-		err = f.advanceCatchUp(ctx, found, &replies.Stamps, polled)
+		err = f.advanceCatchUp(ctx, found, &replies.Epochs, polled)
 		return hasMore || f.isVoting.Load(), err
 	}
 	if found.isSufficient(found.present&^f.gaps) && !f.retries.takeOverflow() {
@@ -226,15 +226,15 @@ func (f *follower) applyChanges(ctx context.Context, polled map[int]pollReply) e
 
 // advanceCatchUp starts voting once a target is reached, and chooses a new target
 // if too many sources of the current one have left.
-func (f *follower) advanceCatchUp(ctx context.Context, found sources, stamps *[quorum.MaxDiskCount]quorum.Stamp, polled map[int]pollReply) error {
+func (f *follower) advanceCatchUp(ctx context.Context, found sources, epochs *[quorum.MaxDiskCount]quorum.DiskEpochs, polled map[int]pollReply) error {
 	var running quorum.Mask
 	for position := range polled {
-		if f.target != nil && stamps[position].Incarnation == f.target.stamps[position].Incarnation {
+		if f.target != nil && epochs[position].Incarnation == f.target.epochs[position].Incarnation {
 			running |= quorum.MaskOf(position)
 		}
 	}
 	if f.target == nil || !f.target.isSufficient(f.target.reached|running) {
-		f.target, running = &catchUpTarget{sources: found, stamps: *stamps}, found.present
+		f.target, running = &catchUpTarget{sources: found, epochs: *epochs}, found.present
 		for position, reply := range polled {
 			f.target.positions[position] = reply.headPosition
 		}
@@ -264,7 +264,7 @@ func (f *follower) startVoting(ctx context.Context) error {
 			return err
 		}
 		for position := range f.target.reached.Positions() {
-			f.purgeEpoch.Store(max(f.purgeEpoch.Load(), f.target.stamps[position].PurgeEpoch))
+			f.purgeEpoch.Store(max(f.purgeEpoch.Load(), f.target.epochs[position].PurgeEpoch))
 		}
 		return nil
 	})
@@ -294,7 +294,7 @@ func (f *follower) discardRecords(ctx context.Context) error {
 		return err
 	}
 	return f.updateMembership(func() error {
-		f.purgeEpoch.Store(f.set.View.Knowledge().PurgeFloor)
+		f.purgeEpoch.Store(f.set.View.State().PurgeFloor)
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -56,7 +57,7 @@ func (r *replica) handlePoll(c call, body []byte) error {
 	d := wire.NewDecoder(body)
 	request := pollRequest{quorum.Incarnation(d.Uint64()), pollMode(d.Byte()), readCursor(d)}
 	if d.Err() != nil || c.sender < 0 {
-		return quorum.ErrBadRequest
+		return errcode.Malformed
 	}
 	r.serve(c, func() ([]byte, error) {
 		if err := r.recordPeerIncarnation(context.Background(), c.sender, request.incarnation); err != nil {

@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -107,7 +108,7 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 		err = table.AcceptWrite(purgeLockKey, c.sender, disk.Version{Token: epoch}, func() error {
 			return r.updateMembership(func() error {
 				if r.checkCurrent() != nil || epoch <= r.purgeEpoch.Load() {
-					return quorum.ErrFenced
+					return errcode.Fenced
 				}
 				r.purgeEpoch.Store(epoch)
 				return nil
@@ -128,7 +129,7 @@ func (r *replica) handleCompletePurge(c call, body []byte) error {
 	if err != nil {
 		return err
 	}
-	r.set.View.Merge(quorum.Knowledge{PurgeFloor: epoch})
+	r.set.View.Merge(quorum.SetState{PurgeFloor: epoch})
 	r.serve(c, func() ([]byte, error) {
 		if err := r.updateMembership(r.checkCurrent); err != nil {
 			return nil, err

@@ -101,13 +101,13 @@ type Copy struct {
 // Inspect reads and verifies every disk's copy of key, without a lock.
 func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy {
 	set, request := s.sets[setIndex], ReadRequest{[]string{key}, DetailShards}.Append(nil)
-	purgeFloor := set.View.Knowledge().PurgeFloor
+	purgeFloor := set.View.State().PurgeFloor
 	replies, err := set.Gather(ctx, quorum.GatherPlan{
 		Class: transport.Small, Method: MethodRead, Targets: set.AllPositions(),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == set.AllPositions() },
 	})
-	if err != nil && ctx.Err() == nil && set.View.Knowledge().PurgeFloor > purgeFloor {
+	if err != nil && ctx.Err() == nil && set.View.State().PurgeFloor > purgeFloor {
 		return s.Inspect(ctx, setIndex, key) // A purge has invalidated the replies that preceded it.
 	}
 	copies := make([]Copy, set.DiskCount)

@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -63,12 +64,12 @@ func openReplica(service *Service, set *quorum.Set, store *disk.Store) (*replica
 	_, err := r.loadState(membershipStateName, func(d *wire.Decoder) {
 		r.tokenCeiling.Store(d.Uvarint())
 		r.purgeEpoch.Store(d.Uvarint())
-		set.View.Merge(quorum.ReadKnowledge(d))
+		set.View.Merge(quorum.ReadSetState(d))
 	})
 	if err = errors.Join(err, r.loadScopes(), r.loadRetries(), r.detectRecords()); err != nil {
 		return nil, err
 	}
-	r.incarnation = set.View.Knowledge().Incarnations[set.Position].Next()
+	r.incarnation = set.View.State().Incarnations[set.Position].Next()
 	set.View.RaiseIncarnation(set.Position, r.incarnation)
 	return r, r.updateMembership(func() error { return nil })
 }
@@ -90,20 +91,20 @@ func (r *replica) close() {
 	defer r.mutex.Unlock()
 	r.isClosed = true
 	r.isVoting.Store(false)
-	r.set.View.SetLocalStamp(quorum.Stamp{})
+	r.set.View.SetLocalEpochs(quorum.DiskEpochs{})
 }
 
-func (r *replica) getStamp() quorum.Stamp {
-	return quorum.Stamp{Incarnation: r.incarnation, PurgeEpoch: r.purgeEpoch.Load()}
+func (r *replica) getEpochs() quorum.DiskEpochs {
+	return quorum.DiskEpochs{Incarnation: r.incarnation, PurgeEpoch: r.purgeEpoch.Load()}
 }
 
 // checkCurrent returns an error if no quorum counts this incarnation's replies.
 func (r *replica) checkCurrent() error {
-	knowledge := r.set.View.Knowledge()
-	if knowledge.Incarnations[r.set.Position] > r.incarnation {
+	state := r.set.View.State()
+	if state.Incarnations[r.set.Position] > r.incarnation {
 		return errSuperseded
 	}
-	if knowledge.PurgeFloor > r.purgeEpoch.Load() {
+	if state.PurgeFloor > r.purgeEpoch.Load() {
 		return errMissedPurge
 	}
 	return nil
@@ -143,14 +144,14 @@ func (r *replica) updateMembership(change func() error) error {
 // the log, so that it becomes durable before any write that relies on it.
 func (r *replica) saveMembership(tokenCeiling uint64) error {
 	if r.isClosed {
-		return quorum.ErrNotVoting
+		return errcode.NotVoting
 	}
 	value := wire.AppendUvarint(wire.AppendUvarint(nil, tokenCeiling), r.purgeEpoch.Load())
-	if err := r.saveState(membershipStateName, r.set.View.Knowledge().Append(value)); err != nil {
+	if err := r.saveState(membershipStateName, r.set.View.State().Append(value)); err != nil {
 		return err
 	}
 	r.tokenCeiling.Store(tokenCeiling)
-	r.set.View.SetLocalStamp(r.getStamp())
+	r.set.View.SetLocalEpochs(r.getEpochs())
 	return nil
 }
 
@@ -167,7 +168,7 @@ func (r *replica) raiseTokenCeiling(token uint64) error {
 
 // syncMembership makes the token ceiling, the purge epoch and the view durable.
 func (r *replica) syncMembership(ctx context.Context) error {
-	ceiling, knowledge := r.tokenCeiling.Load(), r.set.View.Knowledge()
+	ceiling, state := r.tokenCeiling.Load(), r.set.View.State()
 	if err := r.updateMembership(func() error { return nil }); err != nil {
 		return err
 	}
@@ -177,7 +178,7 @@ func (r *replica) syncMembership(ctx context.Context) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.durableCeiling.Store(max(ceiling, r.durableCeiling.Load()))
-	for position, incarnation := range knowledge.Incarnations {
+	for position, incarnation := range state.Incarnations {
 		r.durableIncarnations[position] = max(r.durableIncarnations[position], incarnation)
 	}
 	return nil
@@ -213,8 +214,8 @@ func (r *replica) joinSet(ctx context.Context, peerCeiling uint64) error {
 // storeRecord is the only path by which a version reaches the disk. The caller
 // holds the key's shard of the lock table. holders are the peers known to have the version.
 func (r *replica) storeRecord(write *WriteRequest, shard []byte, holders quorum.Mask, done func(error)) error {
-	if write.PurgeEpoch < r.set.View.Knowledge().PurgeFloor {
-		return quorum.ErrPurged
+	if write.PurgeEpoch < r.set.View.State().PurgeFloor {
+		return errcode.Purged
 	}
 	if err := r.missed.putRecord(write.Key, write.Record, shard, holders, done); err != nil {
 		return err

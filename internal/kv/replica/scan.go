@@ -7,7 +7,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -66,7 +66,7 @@ func (r *replica) handleScan(c call, body []byte) error {
 		return d.Err()
 	}
 	if request.MustVote && !r.isVoting.Load() {
-		return quorum.ErrNotVoting
+		return errcode.NotVoting
 	}
 	r.serve(c, func() ([]byte, error) { return r.scanKeys(&request) })
 	return nil

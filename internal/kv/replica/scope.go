@@ -4,7 +4,7 @@ import (
 	"strings"
 	"sync"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -58,7 +58,7 @@ func (r *replica) checkScope(key string) error {
 		return nil
 	}
 	if 2*r.set.ParityCount >= r.set.WriteQuorum() && !r.isVoting.Load() {
-		return quorum.ErrNotVoting
+		return errcode.NotVoting
 	}
 	name, _, _ := strings.Cut(key[1:], "\x00")
 	r.scopes.mutex.RLock()
@@ -67,7 +67,7 @@ func (r *replica) checkScope(key string) error {
 	if scope.isOpen || !found && !r.isVoting.Load() {
 		return nil
 	}
-	return quorum.ErrScopeClosed
+	return errcode.ScopeClosed
 }
 
 // IsScopeClosed reports whether this server's disk of set would refuse a live version of key.

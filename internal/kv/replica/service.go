@@ -20,6 +20,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -91,45 +92,41 @@ type call struct {
 	request *transport.Request
 	set     *quorum.Set
 	digest  uint64
-	stamp   quorum.Stamp // taken before the request is executed
-	sender  int          // position of the sender's disk, or -1
+	epochs  quorum.DiskEpochs // taken before the request is executed
+	sender  int               // position of the sender's disk, or -1
 }
 
 // reply sends body, or the refusal that corresponds to err. For a one-way message it does nothing.
 func (c call) reply(body []byte, err error) {
 	const prefixCapacity = 256
-	prefix := c.set.AppendReplyPrefix(buffer.Get(prefixCapacity)[:0], c.digest, c.stamp, toRefusal(err))
+	prefix := c.set.AppendReplyPrefix(buffer.Get(prefixCapacity)[:0], c.digest, c.epochs, toRefusal(err))
 	c.request.Reply(prefix, body)
 	buffer.Put(prefix)
 }
 
-func toRefusal(err error) quorum.Refusal {
-	if err == nil {
-		return 0
-	}
-	refusal, isRefusal := errors.AsType[quorum.Refusal](err)
+func toRefusal(err error) errcode.Code {
 	switch {
-	case isRefusal:
-		return refusal
 	case errors.Is(err, disk.ErrFull):
-		return quorum.ErrDiskFull
+		return errcode.DiskFull
 	case errors.Is(err, disk.ErrBusy):
-		return quorum.ErrDiskBusy
-	case errors.Is(err, wire.ErrMalformed):
-		return quorum.ErrBadRequest
+		return errcode.DiskBusy
 	}
-	return quorum.ErrDiskFailed
+	return errcode.Classify(err, errcode.DiskFailed)
 }
 
 // handle registers a handler, which either returns an error or is responsible for the reply.
 func (s *Service) handle(method transport.Method, handler func(r *replica, c call, body []byte) error) {
 	s.options.Transport.Handle(method, func(request *transport.Request) {
 		d := wire.NewDecoder(request.Payload.Bytes)
-		c := call{request: request}
-		c.set, c.digest = quorum.ReadPrefix(d, s.sets)
-		err := error(quorum.ErrNotVoting)
+		set, digest, err := quorum.ReadPrefix(d, s.sets)
+		if err != nil {
+			request.Fail(err)
+			return
+		}
+		c := call{request: request, set: set, digest: digest}
+		err = errcode.NotVoting
 		if r := s.findReplica(c.set.Index); r != nil {
-			c.stamp, c.sender = r.getStamp(), slices.Index(c.set.Servers, request.From)
+			c.epochs, c.sender = r.getEpochs(), slices.Index(c.set.Servers, request.From)
 			err = handler(r, c, d.Rest())
 		}
 		if err != nil {
@@ -149,7 +146,7 @@ func (s *Service) findVotingReplica(set int) (*replica, error) {
 	if r := s.findReplica(set); r != nil && r.isVoting.Load() {
 		return r, nil
 	}
-	return nil, fmt.Errorf("local disk of set=%d: %w", set, quorum.ErrNotVoting)
+	return nil, fmt.Errorf("local disk of set=%d: %w", set, errcode.NotVoting)
 }
 
 // Attach makes store join its set, catch up and vote.
@@ -207,7 +204,7 @@ func (s *Service) Store(set int) *disk.Store {
 // Sets returns this server's connection to every set, by index.
 func (s *Service) Sets() []*quorum.Set { return s.sets }
 
-// View returns this server's knowledge of set.
+// View returns this server's state of set.
 func (s *Service) View(set int) *quorum.View { return s.sets[set].View }
 
 // DeclareLost records the operator's statement that a disk will not return with
@@ -215,7 +212,7 @@ func (s *Service) View(set int) *quorum.View { return s.sets[set].View }
 // a new incarnation, which ends the declaration.
 func (s *Service) DeclareLost(ctx context.Context, set, position int) error {
 	view := s.View(set)
-	if known := view.Knowledge().Incarnations[position]; !known.IsLost() {
+	if known := view.State().Incarnations[position]; !known.IsLost() {
 		view.RaiseIncarnation(position, known.NextLost())
 	}
 	if r := s.findReplica(set); r != nil {

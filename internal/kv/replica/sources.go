@@ -31,8 +31,8 @@ func (r *replica) getSourceState() (state sourceState) {
 }
 
 // afterPurge counts a disk that precedes a completed purge as blank, which it is about to become.
-func (state sourceState) afterPurge(stamp quorum.Stamp, purgeFloor uint64) sourceState {
-	if stamp.PurgeEpoch < purgeFloor {
+func (state sourceState) afterPurge(epochs quorum.DiskEpochs, purgeFloor uint64) sourceState {
+	if epochs.PurgeEpoch < purgeFloor {
 		return sourceBlank | state&sourceHasRecords
 	}
 	return state
@@ -94,15 +94,15 @@ func (r *replica) gatherSources(ctx context.Context, method transport.Method, bu
 	r.mutex.Unlock()
 	findSources := func(replies *quorum.Replies) sources {
 		found := sources{set: r.set, purgeEpoch: replies.LowestPurgeEpoch()}
-		purgeFloor := r.set.View.Knowledge().PurgeFloor
-		found.add(r.set.Position, r.getSourceState().afterPurge(r.getStamp(), purgeFloor))
+		purgeFloor := r.set.View.State().PurgeFloor
+		found.add(r.set.Position, r.getSourceState().afterPurge(r.getEpochs(), purgeFloor))
 		for position := range replies.Accepted.Positions() {
-			if replies.Stamps[position].Incarnation == recordedBy[position] {
+			if replies.Epochs[position].Incarnation == recordedBy[position] {
 				state := readSourceState(wire.NewDecoder(replies.Bodies[position]))
-				found.add(position, state.afterPurge(replies.Stamps[position], purgeFloor))
+				found.add(position, state.afterPurge(replies.Epochs[position], purgeFloor))
 			}
 		}
-		for position, incarnation := range r.set.View.Knowledge().Incarnations {
+		for position, incarnation := range r.set.View.State().Incarnations {
 			if incarnation.IsLost() {
 				found.lost |= quorum.MaskOf(position)
 			}

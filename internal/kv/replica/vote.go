@@ -5,7 +5,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -15,9 +15,9 @@ func (r *replica) getTable(c call, d *wire.Decoder, mustVote bool) (*lock.Table,
 	table := r.table.Load()
 	switch {
 	case d.Err() != nil || c.sender < 0:
-		return nil, quorum.ErrBadRequest
+		return nil, errcode.Malformed
 	case table == nil || mustVote && !r.isVoting.Load():
-		return nil, quorum.ErrNotVoting
+		return nil, errcode.NotVoting
 	}
 	return table, nil
 }
@@ -151,9 +151,9 @@ func (r *replica) handleValidate(c call, body []byte) error {
 // checkNewest reads the purge floor after newest was read, because a purge raises
 // the floor before it removes a tombstone.
 func (r *replica) checkNewest(request ValidateRequest, newest disk.Version) error {
-	if request.PurgeEpoch < r.set.View.Knowledge().PurgeFloor ||
+	if request.PurgeEpoch < r.set.View.State().PurgeFloor ||
 		newest.Compare(request.Version) > 0 && newest.Token != request.Token {
-		return quorum.ErrNewerVersion
+		return errcode.NewerVersion
 	}
 	return nil
 }

@@ -1,0 +1,51 @@
+package quorum
+
+import (
+	"fmt"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/format/errcode"
+)
+
+// layoutEpoch numbers the assignment of disks to sets and of slots to sets. A cluster
+// keeps its first layout, and a disk refuses a request that was routed by any other.
+const layoutEpoch = 1
+
+// AppendPrefix starts a request to a disk of the set.
+func (s *Set) AppendPrefix(b []byte) []byte {
+	b = wire.AppendUvarint(b, layoutEpoch)
+	b = wire.AppendInt(b, s.Index)
+	return wire.AppendUint64(b, s.View.state.Load().digest)
+}
+
+// ReadPrefix decodes what AppendPrefix wrote. After an error no set may answer the request.
+func ReadPrefix(d *wire.Decoder, sets []*Set) (set *Set, requesterDigest uint64, err error) {
+	epoch := d.Uvarint()
+	index := d.Uvarint()
+	requesterDigest = d.Uint64()
+	switch {
+	case d.Err() != nil:
+		return nil, 0, d.Err()
+	case epoch != layoutEpoch:
+		return nil, 0, fmt.Errorf("%w: layout epoch=%d, expected %d", errcode.Malformed, epoch, layoutEpoch)
+	case index >= uint64(len(sets)):
+		return nil, 0, fmt.Errorf("%w: set=%d, expected less than %d", errcode.Malformed, index, len(sets))
+	}
+	return sets[index], requesterDigest, nil
+}
+
+// AppendReplyPrefix starts a disk's reply. The disk takes epochs before it executes the request and
+// calls this afterwards, so that the reply shows every incarnation and purge that preceded the execution.
+func (s *Set) AppendReplyPrefix(b []byte, requesterDigest uint64, epochs DiskEpochs, code errcode.Code) []byte {
+	return s.View.appendEpochs(append(b, byte(code)), requesterDigest, epochs)
+}
+
+// readReplyPrefix returns the epochs of the replying disk, and the error with which it refused the request.
+func (s *Set) readReplyPrefix(d *wire.Decoder) (DiskEpochs, error) {
+	code := errcode.Code(d.Byte())
+	epochs := s.View.readEpochs(d)
+	if d.Err() != nil {
+		return DiskEpochs{}, d.Err()
+	}
+	return epochs, code.Err()
+}
