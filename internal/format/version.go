@@ -48,6 +48,9 @@ func (v Versions) Merge(other Versions) Versions {
 	return Versions{Disk: max(v.Disk, other.Disk), Cluster: max(v.Cluster, other.Cluster)}
 }
 
+// Includes reports whether each field of v is at least that of other.
+func (v Versions) Includes(other Versions) bool { return v.Merge(other) == v }
+
 // Validate returns an error unless this binary can operate at v.
 func (v Versions) Validate() error {
 	if v.Cluster > v.Disk {

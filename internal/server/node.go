@@ -93,7 +93,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Transport, err = transport.New(transport.Options{
 		Self: options.Self, Addresses: addresses, Listener: options.Listener, Dial: options.Dial,
 		ClusterID: cluster.ClusterID, Secret: cluster.ClusterSecret, TopologyDigest: cluster.Topology.Digest(),
-		Logger: options.Logger,
+		PreviousSecret: cluster.PreviousClusterSecret, Formats: n.Upgrade, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/errcode"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
 )
@@ -43,7 +44,7 @@ func TestOnlyFirstAnswerCounts(t *testing.T) {
 		request := <-c.held
 		request.Fail(errors.New("disk offline"))
 		request.Reply([]byte("ignored"))
-		require.Equal(t, &RemoteError{Peer: peer, Message: "disk offline"}, (<-results).err)
+		require.Equal(t, &RemoteError{Peer: peer, Code: errcode.Unclassified, Message: "disk offline"}, (<-results).err)
 		require.ErrorIs(t, request.Context().Err(), context.Canceled)
 		time.Sleep(2 * time.Second)
 		require.Empty(t, results)

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
 	// redialInterval is constant because a refused connection costs little and a
 	// restarted server is unusable until its peers have dialed it.
 	redialInterval = 50 * time.Millisecond
@@ -23,37 +22,39 @@ const (
 	rejectionLogInterval = time.Minute
 )
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
-}
-
 // maintainConnection dials peer whenever it is disconnected, until Close.
 func (t *Transport) maintainConnection(peer *peerState) {
-	backoff := redialInterval
+	backoff := clock.Backoff{Min: redialInterval, Max: maxHandshakeBackoff}
+	hasLoggedFailure := false
 	for delay := time.Duration(0); clock.Sleep(t.ctx, delay); {
 		delay = redialInterval
-		ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
-		conn, err := t.options.Dial(ctx, t.options.Addresses[peer.index])
-		cancel()
+		conn, err := t.dialPeer(peer)
 		if err != nil {
 			peer.recordError(err)
 			continue
 		}
 		secured, err := t.performHandshake(conn, peer.index)
 		if err != nil {
-			peer.recordError(err)
-			if backoff == redialInterval && t.ctx.Err() == nil {
-				t.options.Logger.Warn("peer handshake failed", "peer", peer.index, "error", err)
-			}
+			t.reportHandshakeFailure(peer, err, hasLoggedFailure)
+			hasLoggedFailure = true
 			// A timeout has already waited, and the peer may resume at any moment.
 			if !errors.Is(err, context.DeadlineExceeded) {
-				delay = backoff
+				delay = backoff.NextDelay()
 			}
-			backoff = min(2*backoff, maxHandshakeBackoff)
 			continue
 		}
-		backoff = redialInterval
+		backoff.Reset()
+		hasLoggedFailure = false
 		t.serveConnection(secured)
+	}
+}
+
+func (t *Transport) reportHandshakeFailure(peer *peerState, err error, isRepeated bool) {
+	// Another program may have taken over the announced address. If not, the peer announces it again.
+	peer.announcedAddress.Store(nil)
+	peer.recordError(err)
+	if !isRepeated && t.ctx.Err() == nil {
+		t.options.Logger.Warn("peer handshake failed", "peer", peer.index, "error", err)
 	}
 }
 
@@ -79,11 +80,15 @@ func (t *Transport) acceptConnections() {
 		t.goroutines.Go(func() {
 			secured, err := t.performHandshake(conn, unknownPeer)
 			<-handshakeSlots
-			if err != nil {
+			switch {
+			case errors.Is(err, errNoData):
+			case err != nil:
 				logFailure(conn.RemoteAddr(), err)
-				return
+			case secured.isAnnouncement:
+				_ = conn.Close()
+			default:
+				t.serveConnection(secured)
 			}
-			t.serveConnection(secured)
 		})
 	}
 }
@@ -92,6 +97,8 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveConnection(conn *securedConn) {
 	peer := t.peers[conn.peer]
 	s := newSession(t, peer)
+	s.conn = conn
+	s.protocol = conn.protocol
 	s.sender = newSender(s, conn.tls, conn.socket)
 	conn.socket.startBuffering(s.sender)
 	t.goroutines.Go(s.sender.runWriter)
@@ -106,8 +113,7 @@ func (t *Transport) serveConnection(conn *securedConn) {
 		t.options.Logger.Info("peer reconnected", "peer", peer.index)
 	}
 	s.close(s.readMessages(newFrameDecoder(conn.tls, &peer.receivedBytes)))
-	peer.recordError(context.Cause(s.ctx))
-	peer.detachSession()
+	peer.detachSession(context.Cause(s.ctx))
 	s.calls.close()
 	if t.ctx.Err() == nil {
 		t.options.Logger.Warn("peer disconnected", "peer", peer.index, "error", context.Cause(s.ctx))

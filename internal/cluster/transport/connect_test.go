@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/cluster/transport/transportpb"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
 )
@@ -73,23 +74,16 @@ func TestHandshakeRejectsMismatch(t *testing.T) {
 	}
 }
 
-func TestHandshakeRejectsOtherProtocolVersion(t *testing.T) {
-	hello := encodeHello(&Options{}, 1)
-	hello[2]++
-	_, err := readHello(bytes.NewReader(hello), &Options{}, 1)
-	require.ErrorContains(t, err, "protocol version=3, expected 2")
-}
-
 func TestHandshakeRequiresClusterCertificateFromDialer(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
-		foreign, err := newTLSConfig([]byte("other"))
+		foreign, err := deriveCertificate([]byte("other"))
 		require.NoError(t, err)
-		for _, certificates := range [][]tls.Certificate{nil, foreign.Certificates} {
-			config := c.servers[0].tlsConfig.Clone()
+		for _, certificates := range [][]tls.Certificate{nil, {*foreign}} {
+			config := c.servers[0].authenticator.template.Clone()
 			config.Certificates = certificates
 			conn, err := c.network.Dialer("client")(t.Context(), c.addresses[1])
 			require.NoError(t, err)
-			_, err = readHello(tls.Client(conn, config), &c.servers[0].options, 1)
+			err = readHandshakeMessage(tls.Client(conn, config), &transportpb.Hello{})
 			require.ErrorContains(t, err, "certificate")
 		}
 	})

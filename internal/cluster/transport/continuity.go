@@ -21,25 +21,24 @@ const (
 
 // continuityClaim tells a peer what its process is known to have done.
 type continuityClaim struct {
-	SenderProcessID   uint64
 	ReceiverProcessID uint64
 	// ReceivedCount is the latest clockSample.receivedCount from ReceiverProcessID.
 	ReceivedCount uint64
 }
 
-// checkContinuity ends a handshake, and returns the ID of the peer's process.
+// checkContinuity ends a handshake.
 //
 // A machine that is restored with its memory loses its connections, because their TCP and TLS
 // state has moved on. It has to pass this check before it can send or answer anything.
-func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) (peerProcessID uint64, err error) {
+func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
 	knownProcessID, latest := peer.clock.getLatest()
-	sent := continuityClaim{SenderProcessID: t.processID, ReceiverProcessID: knownProcessID, ReceivedCount: latest.receivedCount}
+	sent := continuityClaim{ReceiverProcessID: knownProcessID, ReceivedCount: latest.receivedCount}
 	if err := binary.Write(conn, binary.LittleEndian, sent); err != nil {
-		return 0, err
+		return err
 	}
 	var received continuityClaim
 	if err := binary.Read(conn, binary.LittleEndian, &received); err != nil {
-		return 0, err
+		return err
 	}
 	switch {
 	case received.ReceiverProcessID != t.processID:
@@ -50,15 +49,15 @@ func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) (peerPr
 		t.continuityCount.Add(1)
 	}
 	if err := t.Err(); err != nil {
-		return 0, err
+		return err
 	}
 	// Neither side uses the connection before the other has passed its check.
 	passed := []byte{1}
 	if _, err := conn.Write(passed); err != nil {
-		return 0, err
+		return err
 	}
-	_, err = io.ReadFull(conn, passed)
-	return received.SenderProcessID, err
+	_, err := io.ReadFull(conn, passed)
+	return err
 }
 
 // awaitContinuity waits for another peer's evidence, because restarted has a new process and

@@ -72,7 +72,9 @@ func parseHeader(b []byte) (header, error) {
 	validType := h.kind >= kindRequest && h.kind <= kindClock && h.class < ClassCount && b[3] == 0
 	mayHavePayload := h.kind <= kindContinuation || h.kind == kindClock && length == size
 	validSize := length <= min(size, maxFramePayload) && size <= MaxMessageSize && (mayHavePayload || size == 0)
-	if !validType || !validSize {
+	// A notification with an ID would be answered as the call that has this ID.
+	invalidID := h.kind == kindNotification && h.id != 0 || h.kind == kindRequest && h.id == 0
+	if !validType || !validSize || invalidID {
 		return header{}, fmt.Errorf("%w: invalid frame header %x", errProtocol, b[:headerSize])
 	}
 	return h, nil

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/format"
 )
 
 var errReplaced = errors.New("replaced by a new connection")
@@ -14,11 +16,16 @@ type peerState struct {
 	index int
 	clock peerClock
 
-	// mutex guards lastError and serializes changes of session and responsive.
+	// mutex guards lastError, duplicate and duplicateTime, and serializes changes of session and responsive.
 	mutex      sync.Mutex
 	session    atomic.Pointer[session] // nil while disconnected
 	responsive atomic.Bool
 	lastError  string
+	// duplicate describes the second process with this name that was refused at duplicateTime.
+	duplicate     string
+	duplicateTime time.Time
+
+	announcedAddress atomic.Pointer[string]
 
 	roundTrip     atomic.Int64
 	connectCount  atomic.Uint64
@@ -44,9 +51,10 @@ func (p *peerState) attachSession(s *session) {
 	p.connectCount.Add(1)
 }
 
-func (p *peerState) detachSession() {
+func (p *peerState) detachSession(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.lastError = cause.Error()
 	p.responsive.Store(false)
 	close(p.session.Swap(nil).detached)
 }
@@ -58,10 +66,13 @@ func (p *peerState) setResponsive(s *session, responsive bool) bool {
 	return p.session.Load() == s && p.responsive.Swap(responsive) != responsive
 }
 
+// recordError notes why an attempt to connect failed, unless another has succeeded meanwhile.
 func (p *peerState) recordError(err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastError = err.Error()
+	if p.session.Load() == nil {
+		p.lastError = err.Error()
+	}
 }
 
 // IsResponsive reports whether peer is connected, answers pings, and is not far
@@ -73,6 +84,16 @@ func (t *Transport) RoundTrip(peer int) time.Duration {
 	return time.Duration(t.peers[peer].roundTrip.Load())
 }
 
+// Protocol returns the version negotiated with peer, or format.OldestProtocol while it is
+// disconnected. The peer can restart with another release before the next request is sent, so a
+// request that older versions would misread needs a new Method, which they refuse.
+func (t *Transport) Protocol(peer int) format.Protocol {
+	if s := t.peers[peer].session.Load(); s != nil {
+		return s.protocol
+	}
+	return format.OldestProtocol
+}
+
 // PeerStats describes the connection to one server. Counters are cumulative over
 // reconnections, and arrays are indexed by Class.
 type PeerStats struct {
@@ -82,6 +103,10 @@ type PeerStats struct {
 	RoundTrip  time.Duration
 	// LastError states why the peer is disconnected, if that is known.
 	LastError string
+	// Protocol is the connection's negotiated version.
+	Protocol format.Protocol
+	// DuplicateProcess is a diagnosis while a second process uses the peer's name.
+	DuplicateProcess string
 
 	ConnectCount  uint64
 	WriteCount    uint64
@@ -118,11 +143,15 @@ func (p *peerState) collectStats() PeerStats {
 		stats.SentBytes[class] = p.sentBytes[class].Load()
 		stats.ReceivedBytes[class] = p.receivedBytes[class].Load()
 	}
+	if time.Since(p.duplicateTime) < duplicateReportDuration {
+		stats.DuplicateProcess = p.duplicate
+	}
 	s := p.session.Load()
 	if s == nil {
 		return stats
 	}
 	stats.Connected = true
+	stats.Protocol = s.protocol
 	stats.PendingCallCount = s.calls.countCalls()
 	if !s.isLocal() {
 		stats.QueueDelay = s.sender.getQueueDelays()

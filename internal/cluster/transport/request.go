@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/format"
 )
 
 const (
@@ -34,6 +35,9 @@ type Request struct {
 	cancel   context.CancelFunc // guarded by requestTable.mutex
 }
 
+// Protocol returns the version of the connection that carries the request and its reply.
+func (r *Request) Protocol() format.Protocol { return r.session.protocol }
+
 // Reply sends a copy of the concatenated parts as the reply.
 func (r *Request) Reply(parts ...[]byte) {
 	if h, ok := r.prepareReply(sumLengths(parts)); ok {
@@ -50,12 +54,11 @@ func (r *Request) ReplyOwned(b []byte) {
 	}
 }
 
-// Fail makes the call fail with a *RemoteError that carries the text of err.
+// Fail makes the call fail with a *RemoteError that carries the code and text of err.
 func (r *Request) Fail(err error) {
 	if r.markAnswered() {
-		text := []byte(err.Error())
-		text = text[:min(len(text), maxErrorSize)]
-		r.session.sendCopy(header{kind: kindError, class: r.Class, size: len(text), id: r.id}, flushSoon, [][]byte{text})
+		payload := r.session.encodeError(err)
+		r.session.sendCopy(header{kind: kindError, class: r.Class, size: len(payload), id: r.id}, flushSoon, [][]byte{payload})
 	}
 }
 

@@ -6,16 +6,20 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/format"
+	"skerry/internal/format/errcode"
 )
 
 // session holds the calls in both directions for the lifetime of one connection.
-// A server's session with itself has no sender and dispatches synchronously.
+// A server's session with itself has no sender or conn, and dispatches synchronously.
 type session struct {
 	transport *Transport
 	peer      *peerState
 	calls     *callTable
 	requests  requestTable
 	sender    *sender
+	conn      *securedConn
+	protocol  format.Protocol
 
 	ctx   context.Context
 	close context.CancelCauseFunc
@@ -24,7 +28,7 @@ type session struct {
 }
 
 func newSession(t *Transport, peer *peerState) *session {
-	s := &session{transport: t, peer: peer, detached: make(chan struct{})}
+	s := &session{transport: t, peer: peer, protocol: format.NewestProtocol, detached: make(chan struct{})}
 	s.requests.requests = map[uint64]*Request{}
 	s.calls = newCallTable(t.clock, s.sendCancel)
 	s.ctx, s.close = context.WithCancelCause(t.ctx)
@@ -101,7 +105,7 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 		}
 	case kindError:
 		if call, found := s.calls.remove(h.id); found {
-			call.done(Payload{}, &RemoteError{Peer: s.peer.index, Message: string(payload.Bytes)})
+			call.done(Payload{}, s.decodeError(payload.Bytes))
 		}
 	case kindCancel:
 		s.requests.cancelByID(h.id)
@@ -127,7 +131,7 @@ func (s *session) handleRequest(h header, payload Payload) {
 	}
 	handler := s.transport.handlers[h.method]
 	if handler == nil {
-		request.Fail(fmt.Errorf("no handler for method=%d", h.method))
+		request.Fail(fmt.Errorf("%w=%d", errcode.UnknownMethod, h.method))
 		return
 	}
 	handler(request)

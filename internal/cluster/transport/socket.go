@@ -77,7 +77,11 @@ func (s *socket) startBuffering(sender *sender) {
 
 func (s *socket) Read(b []byte) (int, error) {
 	if s.sender == nil {
-		return s.Conn.Read(b)
+		size, err := s.Conn.Read(b)
+		if size > 0 {
+			s.received.Store(true)
+		}
+		return size, err
 	}
 	if len(s.input) == 0 {
 		s.sender.uncork()

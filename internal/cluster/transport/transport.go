@@ -7,7 +7,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/resolver"
 	"skerry/internal/base/stall"
 )
 
@@ -61,14 +61,6 @@ var (
 	errClosed       = errors.New("transport closed")
 )
 
-// RemoteError carries the text of the error that a handler passed to Request.Fail.
-type RemoteError struct {
-	Peer    int
-	Message string
-}
-
-func (e *RemoteError) Error() string { return fmt.Sprintf("server %d: %s", e.Peer, e.Message) }
-
 // Options configures a Transport.
 type Options struct {
 	// Self is this server's index in Addresses.
@@ -79,22 +71,28 @@ type Options struct {
 	Listener net.Listener
 	// Dial opens a connection to a peer. The default uses TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// ClusterID, Secret and TopologyDigest must be equal on all servers.
+	// LookupHost, if set, resolves host names for a custom Dial. The default Dial uses DNS.
+	LookupHost resolver.LookupFunc
+	// ClusterID and TopologyDigest must be equal on all servers.
 	ClusterID      string
-	Secret         []byte
 	TopologyDigest [32]byte
-	Logger         *slog.Logger
+	// Two servers connect if they share a secret. PreviousSecret is nil except during a rotation.
+	Secret, PreviousSecret []byte
+	// Formats may be nil in a cluster at format.Newest.
+	Formats FormatTracker
+	Logger  *slog.Logger
 }
 
 // Transport is one server's endpoint. It is safe for concurrent use.
 type Transport struct {
-	options   Options
-	tlsConfig *tls.Config
-	handlers  [math.MaxUint8 + 1]func(*Request)
-	peers     []*peerState
-	flusher   *flusher
-	clock     monotonicClock
-	waiters   sync.Pool // of *callWaiter
+	options       Options
+	authenticator *authenticator
+	dial          resolver.DialFunc
+	handlers      [math.MaxUint8 + 1]func(*Request)
+	peers         []*peerState
+	flusher       *flusher
+	clock         monotonicClock
+	waiters       sync.Pool // of *callWaiter
 
 	stalls    *stall.Monitor
 	processID uint64 // random, and never 0
@@ -116,7 +114,7 @@ func New(options Options) (*Transport, error) {
 	if options.Self < 0 || options.Self >= len(options.Addresses) {
 		return nil, fmt.Errorf("transport: Self=%d is not an index into %d addresses", options.Self, len(options.Addresses))
 	}
-	tlsConfig, err := newTLSConfig(options.Secret)
+	authenticator, err := newAuthenticator(options.Secret, options.PreviousSecret)
 	if err != nil {
 		return nil, fmt.Errorf("transport: derive certificate: %w", err)
 	}
@@ -124,7 +122,11 @@ func New(options Options) (*Transport, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Dial == nil {
-		options.Dial = dialTCP
+		options.Dial = resolver.DialTCP
+		options.LookupHost = net.DefaultResolver.LookupHost
+	}
+	if options.Formats == nil {
+		options.Formats = newestFormat{}
 	}
 	if options.Listener == nil {
 		options.Listener, err = net.Listen("tcp", options.Addresses[options.Self])
@@ -133,8 +135,9 @@ func New(options Options) (*Transport, error) {
 		}
 	}
 
-	t := &Transport{options: options, tlsConfig: tlsConfig, clock: monotonicClock{time.Now()}}
+	t := &Transport{options: options, authenticator: authenticator, clock: monotonicClock{time.Now()}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.dial = newDialFunc(t.ctx, options)
 	t.stalls = stall.NewMonitor()
 	t.processID = rand.Uint64() | 1
 	t.flusher = newFlusher(t.clock)
@@ -161,9 +164,12 @@ func (t *Transport) Start() {
 	t.goroutines.Go(func() { t.flusher.run(t.ctx) })
 	t.goroutines.Go(t.monitorPeers)
 	t.goroutines.Go(t.acceptConnections)
-	// Only the lower index of a pair dials, so a pair never has two connections.
+	// Only the lower index of a pair opens sessions, so a pair never has two.
 	for _, peer := range t.peers[t.options.Self+1:] {
 		t.goroutines.Go(func() { t.maintainConnection(peer) })
+	}
+	for _, peer := range t.peers[:t.options.Self] {
+		t.goroutines.Go(func() { t.announceAddress(peer) })
 	}
 }
 

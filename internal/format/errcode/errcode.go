@@ -18,8 +18,10 @@ type Code uint8
 // The values are part of the wire format and are never reused.
 const (
 	// OK is the absence of an error. Code.Err maps it to nil.
-	OK        Code = 0
-	Malformed Code = 1
+	OK            Code = 0
+	Malformed     Code = 1
+	Unclassified  Code = 2
+	UnknownMethod Code = 3
 
 	// Results of a disk operation.
 	DiskFailed    Code = 10
@@ -52,6 +54,8 @@ const (
 var descriptions = map[Code]string{
 	OK:                 "no error",
 	Malformed:          "request is malformed",
+	Unclassified:       "request failed",
+	UnknownMethod:      "no handler for method",
 	DiskFailed:         "disk operation failed",
 	DiskOffline:        "disk is offline",
 	DiskFull:           "disk is full",

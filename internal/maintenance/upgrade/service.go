@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 )
+
+// ErrNoDisk means that a server cannot record a format version.
+var ErrNoDisk = errors.New("no disk is in service")
 
 // Service tracks the format versions of one server. It is safe for concurrent use.
 type Service struct {
@@ -40,7 +44,7 @@ func (s *Service) Attach(store *disk.Store) {
 	s.mutex.Lock()
 	s.stores[store.Identity().Set] = store
 	s.mutex.Unlock()
-	s.raiseVersions(store.Versions())
+	s.RaiseVersions(store.Versions())
 }
 
 // Detach forgets the store of set.
@@ -50,8 +54,32 @@ func (s *Service) Detach(set int) {
 	delete(s.stores, set)
 }
 
-// raiseVersions returns once every attached disk has durably reached minimum or is offline.
-func (s *Service) raiseVersions(minimum format.Versions) {
+// GetVersions returns the highest versions that this server has seen.
+func (s *Service) GetVersions() format.Versions {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.target
+}
+
+// RecordVersions is RaiseVersions for a step of finalizing. It fails unless a disk has recorded
+// versions, so that the step outlasts this process.
+func (s *Service) RecordVersions(versions format.Versions) error {
+	if err := versions.Validate(); err != nil {
+		return err
+	}
+	s.RaiseVersions(versions)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, store := range s.stores {
+		if store.Versions().Includes(versions) {
+			return nil
+		}
+	}
+	return ErrNoDisk
+}
+
+// RaiseVersions returns once every attached disk has durably reached minimum or is offline.
+func (s *Service) RaiseVersions(minimum format.Versions) {
 	s.mutex.Lock()
 	s.target = s.target.Merge(minimum)
 	target := s.target
@@ -60,7 +88,7 @@ func (s *Service) raiseVersions(minimum format.Versions) {
 
 	var writes sync.WaitGroup
 	for _, store := range stores {
-		if current := store.Versions(); current.Merge(target) == current {
+		if store.Versions().Includes(target) {
 			continue
 		}
 		writes.Go(func() {
@@ -70,5 +98,8 @@ func (s *Service) raiseVersions(minimum format.Versions) {
 		})
 	}
 	writes.Wait()
-	s.gate.Raise(target.Cluster)
+	if target.Cluster > s.gate.Version() {
+		s.gate.Raise(target.Cluster)
+		s.logger.Info("cluster format version is active", "format_version", target.Cluster)
+	}
 }
