@@ -49,8 +49,9 @@ func (f localServerFlags) loadServer() (cluster *config.Config, index int, err e
 // adminFlags are shared by the commands that call the admin API.
 type adminFlags struct {
 	configFlag
-	JSON    bool          `help:"Print JSON."`
-	Timeout time.Duration `default:"1m" help:"Time limit of each request."`
+	Endpoint string        `env:"SKERRY_ENDPOINT" placeholder:"URL" help:"A server or load balancer to use instead of --config, with the key in SKERRY_ACCESS_KEY and SKERRY_SECRET_KEY."`
+	JSON     bool          `help:"Print JSON."`
+	Timeout  time.Duration `default:"1m" help:"Time limit of each request."`
 }
 
 // session is the connection of one admin command.
@@ -59,7 +60,10 @@ type session struct {
 	cluster *config.Config
 }
 
-func (f adminFlags) openSession() (*session, error) {
+func (f adminFlags) openSession(ctx context.Context) (*session, error) {
+	if f.Endpoint != "" {
+		return f.connectToEndpoint(ctx)
+	}
 	cluster, err := f.loadConfig()
 	if err != nil {
 		return nil, err
@@ -68,16 +72,38 @@ func (f adminFlags) openSession() (*session, error) {
 	return &session{Client: client, cluster: cluster}, err
 }
 
-// runRequest prints the result of one admin request.
-func runRequest[Result any](ctx context.Context, flags adminFlags, format func(Result) string, request func(context.Context, *session) (Result, error)) error {
-	s, err := flags.openSession()
+func (f adminFlags) connectToEndpoint(ctx context.Context) (*session, error) {
+	accessKey, secretKey, err := readEnvironmentKey()
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if accessKey == "" {
+		return nil, errors.New("--endpoint needs SKERRY_ACCESS_KEY and SKERRY_SECRET_KEY")
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	client, err := adminclient.Connect(ctx, f.Endpoint, config.Credentials{AccessKey: accessKey, SecretKey: secretKey})
+	if err != nil {
+		return nil, err
+	}
+	return &session{Client: client, cluster: client.Config()}, nil
+}
+
+// sendRequest returns the result of one admin request.
+func sendRequest[Result any](ctx context.Context, flags adminFlags, request func(context.Context, *session) (Result, error)) (result Result, err error) {
+	s, err := flags.openSession(ctx)
+	if err != nil {
+		return result, err
 	}
 	defer s.Close()
 	ctx, cancel := context.WithTimeout(ctx, flags.Timeout)
 	defer cancel()
-	result, err := request(ctx, s)
+	return request(ctx, s)
+}
+
+// runRequest prints the result of one admin request.
+func runRequest[Result any](ctx context.Context, flags adminFlags, format func(Result) string, request func(context.Context, *session) (Result, error)) error {
+	result, err := sendRequest(ctx, flags, request)
 	if err != nil {
 		return err
 	}

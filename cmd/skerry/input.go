@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,14 +35,28 @@ func isEnvironmentString(value *kong.Value) bool {
 	return len(value.Tag.Envs) > 0 && value.Target.Kind() == reflect.String
 }
 
-// Validate refuses an empty environment variable or flag that the selected command would use.
+// Validate refuses the empty or conflicting environment variables that the selected command would use.
 func (*commandLine) Validate(command *kong.Context) error {
 	for _, flag := range command.Flags() {
 		if isEnvironmentString(flag.Value) && flag.Set && isBlank(flag.Target.String()) {
 			return fmt.Errorf("--%s or %s: %w", flag.Name, strings.Join(flag.Envs, " or "), errEmptyValue)
 		}
 	}
+	if isSpecified(command, "SKERRY_CONFIG") && isSpecified(command, "SKERRY_ENDPOINT") {
+		return errors.New("--config (SKERRY_CONFIG) and --endpoint (SKERRY_ENDPOINT) may name different clusters; set only one")
+	}
 	return nil
+}
+
+// isSpecified reports whether command has a flag with the environment variable, and either is given.
+func isSpecified(command *kong.Context, variable string) bool {
+	for _, flag := range command.Flags() {
+		if slices.Contains(flag.Envs, variable) {
+			isPassed := slices.ContainsFunc(command.Path, func(element *kong.Path) bool { return element.Flag == flag })
+			return isPassed || os.Getenv(variable) != ""
+		}
+	}
+	return false
 }
 
 // checkingMapper checks the text of a value before decoder converts it.

@@ -17,7 +17,7 @@ const statusPollInterval = 500 * time.Millisecond
 
 // pollStatus passes each status to visit until visit reports that it is done.
 func (f adminFlags) pollStatus(ctx context.Context, visit func(*health.ClusterStatus) (isDone bool, err error)) error {
-	s, err := f.openSession()
+	s, err := f.openSession(ctx)
 	if err != nil {
 		return err
 	}
@@ -69,10 +69,12 @@ type canStopCommand struct {
 }
 
 func (c *canStopCommand) Run(ctx context.Context) error {
-	cluster, err := c.loadConfig()
+	s, err := c.openSession(ctx)
 	if err != nil {
 		return err
 	}
+	defer s.Close()
+	cluster := s.cluster
 	names := make([]string, len(c.Servers))
 	for position, name := range c.Servers {
 		index, err := cluster.FindServer(name)

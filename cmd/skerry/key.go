@@ -11,11 +11,12 @@ type keyCommand struct {
 	Create keyCreateCommand `cmd:"" help:"Generate an access key and print its secret, once."`
 	List   keyListCommand   `cmd:"" help:"List access keys."`
 	Revoke keyRevokeCommand `cmd:"" help:"Delete an access key."`
+	Reset  keyResetCommand  `cmd:"" help:"Discard all stored keys after their cluster secret was lost."`
 }
 
 type keyCreateCommand struct {
 	adminFlags
-	Role        string   `default:"read-write" enum:"read-only,read-write,admin" help:"One of ${enum}."`
+	Role        string   `default:"read-write" enum:"read-only,read-write,monitor,admin" help:"One of ${enum}."`
 	Bucket      []string `placeholder:"NAME" help:"Restrict the key to these buckets."`
 	Description string   `placeholder:"TEXT" help:"What the key is for."`
 }
@@ -44,5 +45,19 @@ type keyRevokeCommand struct {
 func (c *keyRevokeCommand) Run(ctx context.Context) error {
 	return runRequest(ctx, c.adminFlags, report.FormatRevokedKey, func(ctx context.Context, s *session) (admin.KeyID, error) {
 		return s.RevokeKey(ctx, admin.KeyID{AccessKey: c.AccessKey})
+	})
+}
+
+type keyResetCommand struct {
+	adminFlags
+	confirmationFlag
+}
+
+func (c *keyResetCommand) Run(ctx context.Context) error {
+	if err := c.confirmPlan(ctx, "This deletes every access key that the configured cluster secret cannot decrypt."); err != nil {
+		return err
+	}
+	return runRequest(ctx, c.adminFlags, report.FormatKeys, func(ctx context.Context, s *session) ([]admin.Key, error) {
+		return s.ResetKeys(ctx)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"regexp"
 	"strings"
 )
@@ -66,6 +68,13 @@ func (c *Config) DeriveStableKey(purpose string) []byte {
 	mac := hmac.New(sha256.New, []byte(c.placementKey))
 	mac.Write([]byte(purpose))
 	return mac.Sum(nil)
+}
+
+// FingerprintSecrets identifies the current cluster secret and root key without revealing them.
+func (c *Config) FingerprintSecrets() string {
+	mac := hmac.New(sha256.New, c.ClusterSecret)
+	fmt.Fprintf(mac, "skerry secrets fingerprint %q %q", c.AccessKey, c.SecretKey)
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // resolveSecrets sets the secrets of c. Its errors never contain a secret.

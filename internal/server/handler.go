@@ -8,6 +8,7 @@ import (
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/s3api"
 	"skerry/internal/config"
+	"skerry/internal/object/access"
 )
 
 // NewHTTPHandler returns the handler of the S3 port: S3, health checks, the
@@ -20,12 +21,12 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 		Internal: internalRoutes, Observe: n.observeRequest, Logger: logger,
 	})
 	n.Admin.RegisterRoutes(internalRoutes)
-	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireAdmin(metrics.NewHandler(metrics.Sources{
+	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
 		Recorder: n.Metrics, Admin: n.Admin, S3: handler, Transport: n.Transport,
 		Locks: n.Locks, Records: n.Records, Extents: n.Extents,
 	}, logger)))
 	internalRoutes.Handle(console.Path,
-		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, ClusterSecret: cluster.ClusterSecret}))
+		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, SessionKey: console.DeriveSessionKey(cluster)}))
 	return handler
 }
 

@@ -106,7 +106,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admin = admin.NewService(admin.Options{
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Traffic: n.Traffic, Logger: options.Logger,
+		Traffic: n.Traffic, Upgrade: n.Upgrade, Logger: options.Logger,
 	})
 	if options.BeforeStart != nil {
 		options.BeforeStart(n)

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/api/s3api"
 	"skerry/internal/config"
+	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/storage/harddisk"
 	"skerry/internal/storage/localdisk"
 )
@@ -34,6 +35,9 @@ type Options struct {
 // Run serves until ctx ends, then drains the server and returns nil.
 func Run(ctx context.Context, options Options) error {
 	self := options.Config.Servers[options.Self]
+	if err := upgrade.RefuseDowngrade(vfs.Default, self.Disks); err != nil {
+		return err
+	}
 	// Binding first keeps a second process of the same server away from the disks.
 	s3Listener, err := net.Listen("tcp", self.S3BindAddress)
 	if err != nil {

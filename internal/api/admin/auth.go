@@ -36,9 +36,9 @@ func (s *Service) lookUpKey(ctx context.Context, id string) (*access.Key, error)
 	return key, err
 }
 
-// RequireAdmin admits only requests that carry an admin key, as a SigV4
+// RequireRole admits only requests that carry a key with role, as a SigV4
 // signature or as HTTP Basic credentials.
-func (s *Service) RequireAdmin(next http.Handler) http.Handler {
+func (s *Service) RequireRole(role access.Role, next http.Handler) http.Handler {
 	var verifier sigv4.Verifier
 	// Browsers resend Basic credentials on requests that other sites trigger.
 	next = http.NewCrossOriginProtection().Handler(next)
@@ -51,8 +51,8 @@ func (s *Service) RequireAdmin(next http.Handler) http.Handler {
 		case err != nil:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Skerry"`)
 			writeError(w, http.StatusUnauthorized, fmt.Errorf("authentication failed: %w", err))
-		case key.Role != access.Admin:
-			writeError(w, http.StatusForbidden, fmt.Errorf("the access key has role %v, expected %v", key.Role, access.Admin))
+		case !key.Role.Includes(role):
+			writeError(w, http.StatusForbidden, fmt.Errorf("the access key has role %v, expected %v", key.Role, role))
 		default:
 			next.ServeHTTP(w, r)
 		}

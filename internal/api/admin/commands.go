@@ -155,6 +155,9 @@ type SweepReport struct {
 
 // StartSweep queues the verification and repair of every selected shard.
 func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepReport, error) {
+	if request.Sets != nil && len(request.Sets) == 0 {
+		return SweepReport{}, fmt.Errorf("%w: the list of sets is empty; omit it to sweep all sets", ErrInvalidRequest)
+	}
 	for _, set := range request.Sets {
 		if setCount := len(s.options.Config.Topology.Sets); set < 0 || set >= setCount {
 			return SweepReport{}, fmt.Errorf("%w: set %d is outside 0 to %d", ErrInvalidRequest, set, setCount-1)

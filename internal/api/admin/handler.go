@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
@@ -29,6 +30,9 @@ type ErrorResponse struct {
 	Message string `json:"error"`
 }
 
+// monitorQueries are the routes that a key with role monitor may use.
+var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "upgrade"}
+
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
 func (s *Service) RegisterRoutes(routes *http.ServeMux) {
@@ -44,6 +48,8 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	api := http.NewServeMux()
 	handleQuery(api, "status", func(ctx context.Context, _ url.Values) (*health.ClusterStatus, error) { return s.GetStatus(ctx), nil })
 	handleQuery(api, "peers", func(ctx context.Context, _ url.Values) (PeerReport, error) { return s.ListPeers(ctx), nil })
+	handleQuery(api, "config", func(context.Context, url.Values) (PublicConfig, error) { return s.GetPublicConfig(), nil })
+	handleQuery(api, "upgrade", func(ctx context.Context, _ url.Values) (UpgradeStatus, error) { return s.GetUpgradeStatus(ctx), nil })
 	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
 	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
 	handleQuery(api, "locks", func(ctx context.Context, query url.Values) (LockReport, error) {
@@ -51,11 +57,18 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 		if err != nil {
 			return LockReport{}, fmt.Errorf("%w: limit %q is not an integer", ErrInvalidRequest, query.Get("limit"))
 		}
-		return s.ListLocks(ctx, LockRequest{Limit: limit, Contended: query.Get("contended") == "true"})
+		isContended, err := parseBool(query, "contended")
+		if err != nil {
+			return LockReport{}, err
+		}
+		return s.ListLocks(ctx, LockRequest{Limit: limit, Contended: isContended})
 	})
 	handleQuery(api, "locate", func(ctx context.Context, query url.Values) (ObjectLocation, error) {
-		return s.LocateObject(ctx,
-			LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: query.Get("verify") == "true"})
+		shouldVerify, err := parseBool(query, "verify")
+		if err != nil {
+			return ObjectLocation{}, err
+		}
+		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
 	})
 	handleCommand(api, "disk/replace", s.ReplaceDisk)
 	handleCommand(api, "disk/declare-lost", s.DeclareLost)
@@ -63,12 +76,27 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	handleCommand(api, "heal/sweep", s.StartSweep)
 	handleCommand(api, "keys/create", s.CreateKey)
 	handleCommand(api, "keys/revoke", s.RevokeKey)
+	handleCommand(api, "keys/reset", s.ResetKeys)
+	handleCommand(api, "secrets/prepare-retirement", s.PrepareRetirement)
+	handleCommand(api, "upgrade/finalize", s.FinalizeUpgrade)
 	api.HandleFunc("GET "+APIPrefix+"pprof/profile", pprof.Profile)
 	api.HandleFunc("GET "+APIPrefix+"pprof/trace", pprof.Trace)
 	api.HandleFunc("GET "+APIPrefix+"pprof/{name}", func(w http.ResponseWriter, r *http.Request) {
 		pprof.Handler(r.PathValue("name")).ServeHTTP(w, r)
 	})
-	routes.Handle("/-/", s.RequireAdmin(api))
+	routes.Handle("/-/", s.RequireRole(access.Admin, api))
+	for _, name := range monitorQueries {
+		routes.Handle("GET "+APIPrefix+name, s.RequireRole(access.Monitor, api))
+	}
+}
+
+// parseBool returns false for an absent parameter.
+func parseBool(query url.Values, name string) (bool, error) {
+	value, err := strconv.ParseBool(query.Get(name))
+	if err != nil && query.Has(name) {
+		return false, fmt.Errorf("%w: %s is %q, expected true or false", ErrInvalidRequest, name, query.Get(name))
+	}
+	return value, nil
 }
 
 func handleQuery[Reply any](api *http.ServeMux, name string, execute func(context.Context, url.Values) (Reply, error)) {
@@ -97,7 +125,7 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 	switch {
 	case err == nil:
 		writeJSON(w, http.StatusOK, reply)
-	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey):
+	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, format.ErrNotFinalized):
 		writeError(w, http.StatusBadRequest, err)
 	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, object.ErrNoSuchBucket):
 		writeError(w, http.StatusNotFound, err)

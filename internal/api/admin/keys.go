@@ -68,3 +68,11 @@ func (s *Service) ListKeys(ctx context.Context) ([]Key, error) {
 func (s *Service) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
 	return id, s.options.Keys.RevokeKey(ctx, id.AccessKey)
 }
+
+// ResetKeys discards the stored keys if their cluster secret is lost, and lists those that remain.
+func (s *Service) ResetKeys(ctx context.Context, _ struct{}) ([]Key, error) {
+	if err := s.options.Keys.DiscardUnreadableTable(ctx); err != nil {
+		return nil, err
+	}
+	return s.ListKeys(ctx)
+}

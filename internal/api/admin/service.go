@@ -21,6 +21,7 @@ import (
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/storage/localdisk"
@@ -43,6 +44,7 @@ type Options struct {
 	Healer    *heal.Service
 	Pacer     *pace.Pacer
 	Traffic   *traffic.History
+	Upgrade   *upgrade.Service
 	Logger    *slog.Logger
 }
 
@@ -71,6 +73,9 @@ func NewService(options Options) *Service {
 	s.calls.SetLimit(maxActiveCalls)
 	handleMethod(s, methodDescribeServer, s.describeServer)
 	handleMethod(s, methodListVotingSets, s.listVotingSets)
+	handleMethod(s, methodDescribeFormats, s.describeFormats)
+	handleMethod(s, methodRecordFormats, s.recordFormats)
+	handleMethod(s, methodDescribeSecrets, s.describeSecrets)
 	handleMethod(s, methodListPeers, s.listLocalPeers)
 	handleMethod(s, methodListLocks, s.listLocalLocks)
 	handleMethod(s, methodReplaceDisk, s.replaceLocalDisk)

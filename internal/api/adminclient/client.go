@@ -10,13 +10,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"strconv"
+	"strings"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/base/resolver"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
@@ -25,8 +28,11 @@ import (
 // Client calls the admin API of whichever server answers first.
 type Client struct {
 	cluster *config.Config
-	signer  *sigv4.Signer
-	http    *http.Client
+	// endpoints are the URLs among which each request selects one.
+	endpoints []string
+	resolver  *resolver.Cache
+	signer    *sigv4.Signer
+	http      *http.Client
 }
 
 // NewClient returns a Client that signs with the root key. It trusts the system's
@@ -45,12 +51,47 @@ func NewClient(cluster *config.Config) (*Client, error) {
 		roots.AppendCertsFromPEM(certificate)
 		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 	}
-	return &Client{
-		cluster: cluster,
-		signer:  sigv4.NewSigner(cluster.AccessKey, cluster.SecretKey, cluster.S3.Region),
-		http:    &http.Client{Transport: transport},
-	}, nil
+	c := newClient(transport, cluster.GetSigningKey(), cluster.S3.Region)
+	c.cluster = cluster
+	for _, server := range cluster.Servers {
+		c.endpoints = append(c.endpoints, server.S3URL)
+	}
+	return c, nil
 }
+
+// Connect returns a Client that needs no configuration file. The endpoint is the URL of a server or
+// of a load balancer, and must have a certificate that the system trusts.
+func Connect(ctx context.Context, endpoint string, key config.Credentials) (*Client, error) {
+	endpoint = strings.TrimSuffix(endpoint, "/")
+	parsed, err := url.Parse(endpoint)
+	if err != nil || endpoint != "http://"+parsed.Host && endpoint != "https://"+parsed.Host {
+		return nil, fmt.Errorf("endpoint %q: expected a URL such as https://node01.example.org:9000", endpoint)
+	}
+	c := newClient(&http.Transport{}, key, config.DefaultRegion)
+	c.endpoints = []string{endpoint}
+	public, err := sendQuery[admin.PublicConfig](ctx, c, "config", nil)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.cluster = public.ToConfig()
+	return c, nil
+}
+
+func newClient(transport *http.Transport, key config.Credentials, region string) *Client {
+	addresses := resolver.NewCache(context.Background(), net.DefaultResolver.LookupHost)
+	// A probe has the time to try a second address of the host.
+	dial := addresses.WrapDial(resolver.LimitDial(resolver.DialTCP, probeTimeout/2))
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
+	return &Client{
+		resolver: addresses,
+		signer:   sigv4.NewSigner(key.AccessKey, key.SecretKey, region),
+		http:     &http.Client{Transport: transport},
+	}
+}
+
+// Config returns the cluster's configuration. After Connect, it has only the fields of admin.PublicConfig.
+func (c *Client) Config() *config.Config { return c.cluster }
 
 // Close closes the Client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -63,7 +104,7 @@ func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout+admin.StatusTimeout)
 		status, err := sendQuery[*health.ClusterStatus](attemptContext, c, "status", nil)
 		cancel()
-		if unreachable, ok := errors.AsType[*NoServerError](err); ok {
+		if unreachable, ok := errors.AsType[*NoServerError](err); ok && c.cluster.Topology != nil {
 			return admin.ReportNoServer(c.cluster, unreachable.Causes), nil
 		}
 		if _, isNetworkError := errors.AsType[*url.Error](err); !isNetworkError || attempt == attemptCount {
@@ -143,11 +184,11 @@ func sendCommand[Reply, Request any](ctx context.Context, c *Client, name string
 }
 
 func sendRequest[Reply any](ctx context.Context, c *Client, method, target string, body []byte) (reply Reply, err error) {
-	server, err := c.selectServer(ctx)
+	endpoint, err := c.selectEndpoint(ctx)
 	if err != nil {
 		return reply, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, server.S3URL+admin.APIPrefix+target, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+admin.APIPrefix+target, bytes.NewReader(body))
 	if err != nil {
 		return reply, err
 	}
@@ -161,7 +202,7 @@ func sendRequest[Reply any](ctx context.Context, c *Client, method, target strin
 	if response.StatusCode != http.StatusOK {
 		var failure admin.ErrorResponse
 		if err := decoder.Decode(&failure); err != nil {
-			return reply, fmt.Errorf("%s answered %s", server.Name, response.Status)
+			return reply, fmt.Errorf("%s answered %s", endpoint, response.Status)
 		}
 		return reply, errors.New(failure.Message)
 	}

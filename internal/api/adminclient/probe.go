@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
-	"skerry/internal/config"
 )
 
 const (
@@ -31,18 +30,29 @@ type NoServerError struct {
 }
 
 func (e *NoServerError) Error() string {
+	if len(e.Causes) == 1 {
+		return fmt.Sprintf("the endpoint did not answer: %v", e.Causes[0])
+	}
 	return fmt.Sprintf("none of the %d servers answered; server0: %v", len(e.Causes), e.Causes[0])
 }
 
 // CheckReadiness returns nil if the server with the given index is ready.
 func (c *Client) CheckReadiness(ctx context.Context, server int) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("no answer within %v", probeTimeout))
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.cluster.Servers[server].S3URL+admin.ReadyPath, nil)
+	return c.probeEndpoint(ctx, c.cluster.Servers[server].S3URL)
+}
+
+func (c *Client) probeEndpoint(ctx context.Context, endpoint string) error {
+	request, err := http.NewRequest(http.MethodHead, endpoint+admin.ReadyPath, nil)
 	if err != nil {
 		return err
 	}
-	response, err := c.http.Do(request)
+	// Slow DNS must not count against probeTimeout.
+	if _, err := c.resolver.LookupHost(ctx, request.URL.Hostname()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("no answer within %v", probeTimeout))
+	defer cancel()
+	response, err := c.http.Do(request.WithContext(ctx))
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return failure.Err
 	} else if err != nil {
@@ -55,27 +65,26 @@ func (c *Client) CheckReadiness(ctx context.Context, server int) error {
 	return nil
 }
 
-// selectServer prefers a ready server, which is on the majority side of any partition.
-func (c *Client) selectServer(ctx context.Context) (config.Server, error) {
+// selectEndpoint prefers a ready server, which is on the majority side of any partition.
+func (c *Client) selectEndpoint(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type probeResult struct {
 		server int
 		err    error
 	}
-	servers := c.cluster.Servers
-	results, causes := make(chan probeResult, len(servers)), make([]error, len(servers))
+	results, causes := make(chan probeResult, len(c.endpoints)), make([]error, len(c.endpoints))
 	var readyDeadline <-chan time.Time
 probing:
-	for startedCount, finishedCount := 0, 0; finishedCount < len(servers); {
-		if server := startedCount; server < len(servers) {
+	for startedCount, finishedCount := 0, 0; finishedCount < len(c.endpoints); {
+		if server := startedCount; server < len(c.endpoints) {
 			startedCount++
-			go func() { results <- probeResult{server, c.CheckReadiness(ctx, server)} }()
+			go func() { results <- probeResult{server: server, err: c.probeEndpoint(ctx, c.endpoints[server])} }()
 		}
 		select {
 		case result := <-results:
 			if result.err == nil {
-				return servers[result.server], nil
+				return c.endpoints[result.server], nil
 			}
 			finishedCount++
 			causes[result.server] = result.err
@@ -88,10 +97,10 @@ probing:
 		}
 	}
 	if err := ctx.Err(); err != nil {
-		return config.Server{}, err
+		return "", err
 	}
 	if index := slices.Index(causes, errNotReady); index >= 0 {
-		return servers[index], nil
+		return c.endpoints[index], nil
 	}
-	return config.Server{}, &NoServerError{Causes: causes}
+	return "", &NoServerError{Causes: causes}
 }

@@ -28,8 +28,8 @@ var files embed.FS
 type Options struct {
 	Admin *admin.Service
 	Keys  *access.Service
-	// ClusterSecret signs sessions, so that every server accepts them.
-	ClusterSecret []byte
+	// SessionKey signs sessions, so that every server accepts them.
+	SessionKey []byte
 }
 
 // NewHandler returns the handler for all paths under Path.

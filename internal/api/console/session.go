@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/config"
 	"skerry/internal/object/access"
 )
 
@@ -23,6 +24,12 @@ const (
 )
 
 var errNoSession = errors.New("the request has no valid session")
+
+// DeriveSessionKey returns Options.SessionKey. Sessions outlast a rotation of the cluster secret,
+// which is safe because their signatures also cover the secret key.
+func DeriveSessionKey(cluster *config.Config) []byte {
+	return cluster.DeriveStableKey("console sessions")
+}
 
 // sessionManager issues and verifies signed cookies. It stores no sessions.
 type sessionManager struct {
@@ -37,7 +44,7 @@ func newSessionManager(options Options) *sessionManager {
 // encodeSession returns a cookie value. Its signature covers key.Secret, so
 // rotating the secret ends the session.
 func (m *sessionManager) encodeSession(key *access.Key, expiresAt int64) string {
-	signature := hmac.New(sha256.New, m.ClusterSecret)
+	signature := hmac.New(sha256.New, m.SessionKey)
 	fmt.Fprintf(signature, "skerry console session v1 %q %q %d", key.ID, string(key.Secret), expiresAt)
 	return url.Values{
 		"key": {key.ID}, "expires": {strconv.FormatInt(expiresAt, 10)}, "signature": {hex.EncodeToString(signature.Sum(nil))},
@@ -64,7 +71,7 @@ func (m *sessionManager) verifySession(r *http.Request) error {
 
 // requireSession admits requests with a session, or with the credentials of the admin API.
 func (m *sessionManager) requireSession(next http.HandlerFunc) http.Handler {
-	checkCredentials := m.Admin.RequireAdmin(next)
+	checkCredentials := m.Admin.RequireRole(access.Monitor, next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "" {
 			checkCredentials.ServeHTTP(w, r)
@@ -82,8 +89,8 @@ func (m *sessionManager) logIn(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		m.rejectRequest(w, err)
-	case key.Role != access.Admin:
-		m.serveLoginPage(w, http.StatusForbidden, fmt.Sprintf("This key has role %v. The console requires role %v.", key.Role, access.Admin))
+	case !key.Role.Includes(access.Monitor):
+		m.serveLoginPage(w, http.StatusForbidden, fmt.Sprintf("This key has role %v. The console requires role %v or %v.", key.Role, access.Admin, access.Monitor))
 	default:
 		redirectWithCookie(w, r, m.encodeSession(key, time.Now().Add(sessionLifetime).Unix()), int(sessionLifetime.Seconds()))
 	}

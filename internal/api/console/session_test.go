@@ -117,7 +117,7 @@ func TestModifiedExpiredAndRevokedSessionsAreRejected(t *testing.T) {
 		assert.Equal(t, http.StatusUnauthorized, getStatusCode(strings.Replace(cookie.Value, "expires=", "expires=9", 1)))
 		assert.Equal(t, http.StatusUnauthorized, getStatusCode("%zz"))
 
-		expiring := console.EncodeSession(cluster.Config.ClusterSecret, key, time.Now().Unix()+1)
+		expiring := console.EncodeSession(console.DeriveSessionKey(cluster.Config), key, time.Now().Unix()+1)
 		assert.Equal(t, http.StatusOK, getStatusCode(expiring))
 		time.Sleep(time.Second)
 		assert.Equal(t, http.StatusUnauthorized, getStatusCode(expiring))

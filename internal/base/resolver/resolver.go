@@ -42,13 +42,9 @@ func NewCache(lifetime context.Context, lookup LookupFunc) *Cache {
 	return &Cache{lifetime: lifetime, lookup: lookup, entries: map[string]entry{}}
 }
 
-// Resolve maps "host:port" to its "ip:port" forms. It waits only if the host has never been
-// resolved; otherwise it returns the known addresses and refreshes them in the background.
-func (c *Cache) Resolve(ctx context.Context, address string) ([]string, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
+// LookupHost returns the IP addresses of host. It waits only if the host has never been resolved;
+// otherwise it returns the known addresses and refreshes them in the background.
+func (c *Cache) LookupHost(ctx context.Context, host string) ([]string, error) {
 	known := c.getEntry(host)
 	if time.Since(known.refreshTime) >= refreshInterval {
 		refreshed := c.lookups.DoChan(host, func() (any, error) {
@@ -67,11 +63,7 @@ func (c *Cache) Resolve(ctx context.Context, address string) ([]string, error) {
 	if len(known.addresses) == 0 {
 		return nil, known.err
 	}
-	resolved := make([]string, len(known.addresses))
-	for index, ip := range known.addresses {
-		resolved[index] = net.JoinHostPort(ip, port)
-	}
-	return resolved, nil
+	return known.addresses, nil
 }
 
 // DialFunc opens a TCP connection to "host:port".
@@ -80,13 +72,26 @@ type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
 // WrapDial returns a DialFunc that calls dial for one resolved address after another.
 func (c *Cache) WrapDial(dial DialFunc) DialFunc {
 	return func(ctx context.Context, address string) (conn net.Conn, err error) {
-		candidates, err := c.Resolve(ctx, address)
+		host, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		candidates, err := c.LookupHost(ctx, host)
 		for _, candidate := range candidates {
-			if conn, err = dial(ctx, candidate); err == nil {
+			if conn, err = dial(ctx, net.JoinHostPort(candidate, port)); err == nil {
 				break
 			}
 		}
 		return conn, err
+	}
+}
+
+// LimitDial applies timeout to each call of dial.
+func LimitDial(dial DialFunc, timeout time.Duration) DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return dial(ctx, address)
 	}
 }
 

@@ -9,7 +9,12 @@ import (
 	"skerry/internal/object/access"
 )
 
-func describeBuckets(key admin.Key) string { return cmp.Or(strings.Join(key.Buckets, ","), "*") }
+func describeBuckets(key admin.Key) string {
+	if key.Role == access.Monitor.String() {
+		return "none"
+	}
+	return cmp.Or(strings.Join(key.Buckets, ","), "*")
+}
 
 // FormatCreatedKey shows a new key with its secret.
 func FormatCreatedKey(key admin.Key) string {

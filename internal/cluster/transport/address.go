@@ -19,11 +19,7 @@ const (
 
 // newDialFunc adds name resolution and dialTimeout to options.Dial.
 func newDialFunc(lifetime context.Context, options Options) resolver.DialFunc {
-	dial := func(ctx context.Context, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		return options.Dial(ctx, address)
-	}
+	dial := resolver.LimitDial(options.Dial, dialTimeout)
 	if options.LookupHost == nil {
 		return dial
 	}

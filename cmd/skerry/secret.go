@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/config"
+	"skerry/internal/format"
+)
+
+type secretCommand struct {
+	Rotate secretRotateCommand `cmd:"" help:"Write a new secret to the configuration file, and keep accepting the previous one."`
+	Retire secretRetireCommand `cmd:"" help:"Remove the previous secrets from the file, once nothing in the cluster needs them."`
+}
+
+// secretFlags belong to the commands that edit the configuration file.
+type secretFlags struct {
+	adminFlags
+}
+
+func (f secretFlags) Validate() error {
+	if f.Endpoint != "" {
+		return errors.New("this command edits the configuration file; pass --config instead of --endpoint")
+	}
+	return nil
+}
+
+// secretEdit is the result of a command that has changed the configuration file.
+type secretEdit struct {
+	File     string `json:"file"`
+	NextStep string `json:"next_step"`
+}
+
+func (f secretFlags) printEdit(lastStep string) error {
+	edit := secretEdit{File: f.Config, NextStep: "Copy it to every host, then restart the servers one at a time. " + lastStep}
+	return printResult(f.adminFlags, edit, func(edit secretEdit) string {
+		return fmt.Sprintf("Updated the secrets in %s.\n%s\n", edit.File, edit.NextStep)
+	})
+}
+
+type secretRotateCommand struct {
+	secretFlags
+	Secret string `arg:"" enum:"root-key,cluster-secret" help:"One of ${enum}."`
+}
+
+func (c *secretRotateCommand) Run(ctx context.Context) error {
+	if c.Secret == "root-key" {
+		if err := config.EditSecrets(c.Config, (*config.Secrets).RotateRootKey); err != nil {
+			return err
+		}
+		return c.printEdit("Then give the new root key to its clients, and run `skerry secret retire`.")
+	}
+	status, err := sendRequest(ctx, c.adminFlags, getUpgradeStatus)
+	if err != nil {
+		return err
+	}
+	if status.FormatVersion < format.Version2 {
+		return fmt.Errorf("format version %d cannot rotate the cluster secret: %w", status.FormatVersion, format.ErrNotFinalized)
+	}
+	if err := config.EditSecrets(c.Config, (*config.Secrets).RotateClusterSecret); err != nil {
+		return err
+	}
+	return c.printEdit("Then run `skerry secret retire`.")
+}
+
+type secretRetireCommand struct {
+	secretFlags
+	Stopped []string `placeholder:"SERVER" help:"Servers that are not running, and will get the new file before they start."`
+}
+
+func (c *secretRetireCommand) Run(ctx context.Context) error {
+	err := config.EditSecrets(c.Config, func(secrets *config.Secrets) error {
+		if secrets.Previous == (config.PreviousSecrets{}) {
+			return fmt.Errorf("%s has no previous secret; start with `skerry secret rotate`", c.Config)
+		}
+		secrets.Previous = config.PreviousSecrets{}
+		_, err := sendRequest(ctx, c.adminFlags, c.prepareRetirement)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.printEdit("Each rejects the previous secrets after its restart.")
+}
+
+func (c *secretRetireCommand) prepareRetirement(ctx context.Context, s *session) (admin.RetirementReport, error) {
+	return s.PrepareRetirement(ctx, admin.RetirementRequest{Fingerprint: s.cluster.FingerprintSecrets(), StoppedServers: c.Stopped})
+}

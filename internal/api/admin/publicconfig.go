@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"skerry/internal/config"
+	"skerry/internal/maintenance/pace"
+)
+
+// PublicConfig is the part of the configuration that admin commands need. It holds no secret.
+type PublicConfig struct {
+	Servers []PublicServer `json:"servers"`
+	Heal    pace.Limits    `json:"heal"`
+}
+
+// PublicServer is the part of config.Server that admin commands need.
+type PublicServer struct {
+	Name  string   `json:"name"`
+	Host  string   `json:"host"`
+	S3URL string   `json:"s3_url"`
+	Disks []string `json:"disks"`
+}
+
+// GetPublicConfig serves the commands of operators who have a key but no configuration file.
+func (s *Service) GetPublicConfig() PublicConfig {
+	public := PublicConfig{Heal: s.options.Config.Heal.Limits()}
+	for _, server := range s.options.Config.Servers {
+		public.Servers = append(public.Servers, PublicServer{Name: server.Name, Host: server.Host, S3URL: server.S3URL, Disks: server.Disks})
+	}
+	return public
+}
+
+// ToConfig returns a configuration that has only the public fields.
+func (p PublicConfig) ToConfig() *config.Config {
+	cluster := &config.Config{Heal: config.Heal{MinDutyCycle: p.Heal.MinDutyCycle, MaxDutyCycle: p.Heal.MaxDutyCycle}}
+	for _, server := range p.Servers {
+		cluster.Servers = append(cluster.Servers, config.Server{Name: server.Name, Host: server.Host, S3URL: server.S3URL, Disks: server.Disks})
+	}
+	return cluster
+}

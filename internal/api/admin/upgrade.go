@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
+)
+
+const (
+	methodDescribeFormats transport.Method = iota + 130
+	methodRecordFormats
+	methodDescribeSecrets
+)
+
+// UpgradeStatus describes the format versions of a cluster.
+type UpgradeStatus struct {
+	// FormatVersion is the lowest active version among the servers that answered.
+	FormatVersion format.Version `json:"format_version"`
+	// TargetVersion is the highest version that all of them support.
+	TargetVersion format.Version `json:"target_version"`
+	// IsInterrupted is set if finalizing has reached only some servers or steps.
+	IsInterrupted bool            `json:"interrupted"`
+	Servers       []ServerFormats `json:"servers"`
+	Failures      []ServerFailure `json:"failures"`
+}
+
+// ServerFormats describes the versions of one server.
+type ServerFormats struct {
+	Server  string `json:"server"`
+	Release string `json:"version"`
+	// FormatVersion and DiskFormatVersion are the fields of format.Versions.
+	FormatVersion       format.Version  `json:"format_version"`
+	DiskFormatVersion   format.Version  `json:"disk_format_version"`
+	NewestFormatVersion format.Version  `json:"newest_format_version"`
+	NewestProtocol      format.Protocol `json:"newest_protocol_version"`
+}
+
+// GetUpgradeStatus gathers the versions of every server.
+func (s *Service) GetUpgradeStatus(ctx context.Context) UpgradeStatus {
+	servers, failures := callAllServers[ServerFormats](ctx, s, methodDescribeFormats, noArguments{})
+	status := UpgradeStatus{FormatVersion: format.Newest, TargetVersion: format.Newest, Failures: s.listFailures(failures)}
+	highestDiskVersion := format.Oldest
+	for index, server := range servers {
+		if failures[index] == nil {
+			status.Servers = append(status.Servers, server)
+			status.FormatVersion = min(status.FormatVersion, server.FormatVersion)
+			status.TargetVersion = min(status.TargetVersion, server.NewestFormatVersion)
+			highestDiskVersion = max(highestDiskVersion, server.DiskFormatVersion)
+		}
+	}
+	status.IsInterrupted = highestDiskVersion > status.FormatVersion
+	return status
+}
+
+func (s *Service) describeFormats(context.Context, noArguments) (ServerFormats, error) {
+	versions := s.options.Upgrade.GetVersions()
+	return ServerFormats{
+		Server:              s.getLocalName(),
+		Release:             s.options.Version,
+		FormatVersion:       versions.Cluster,
+		DiskFormatVersion:   versions.Disk,
+		NewestFormatVersion: format.Newest,
+		NewestProtocol:      format.NewestProtocol,
+	}, nil
+}
+
+// CheckFinalizable returns the reason why the upgrade cannot be finalized now, or nil.
+func (u UpgradeStatus) CheckFinalizable() error {
+	if err := joinFailures(u.Failures); err != nil {
+		return fmt.Errorf("finalizing needs all servers: %w", err)
+	}
+	var olderServers []string
+	for _, server := range u.Servers {
+		if server.NewestFormatVersion == u.TargetVersion {
+			olderServers = append(olderServers, server.Server)
+		}
+	}
+	if len(olderServers) < len(u.Servers) {
+		return fmt.Errorf("upgrade these servers first, which support format versions only up to %d: %s",
+			u.TargetVersion, strings.Join(olderServers, ", "))
+	}
+	return nil
+}
+
+// FinalizeRequest names the version that the operator has confirmed.
+type FinalizeRequest struct {
+	FormatVersion format.Version `json:"format_version"`
+}
+
+// FinalizeUpgrade raises the cluster's format version. It keeps no state of its own, and each step
+// only raises numbers, so any server can repeat it after a failure, also concurrently.
+func (s *Service) FinalizeUpgrade(ctx context.Context, request FinalizeRequest) (UpgradeStatus, error) {
+	status := s.GetUpgradeStatus(ctx)
+	if err := status.CheckFinalizable(); err != nil {
+		return status, err
+	}
+	if request.FormatVersion != status.TargetVersion {
+		return status, fmt.Errorf("%w: format_version is %d, expected %d", ErrInvalidRequest, request.FormatVersion, status.TargetVersion)
+	}
+	s.options.Logger.Info("operator is finalizing an upgrade", "from", status.FormatVersion, "to", status.TargetVersion)
+	if err := s.raiseFormatVersion(ctx, status.FormatVersion, status.TargetVersion); err != nil {
+		return status, fmt.Errorf("finalizing was interrupted; run it again, and do not roll back: %w", err)
+	}
+	return s.GetUpgradeStatus(ctx), nil
+}
+
+func (s *Service) raiseFormatVersion(ctx context.Context, current, target format.Version) error {
+	// No server may send a new encoding before every server durably refuses a downgrade.
+	prepared := format.Versions{Disk: target, Cluster: current}
+	active := format.Versions{Disk: target, Cluster: target}
+	// This server goes first. A peer that loses all its disks between the two steps then learns
+	// the first one again from its handshake with this server.
+	if err := s.options.Upgrade.RecordVersions(prepared); err != nil {
+		return fmt.Errorf("%s: %w", s.getLocalName(), err)
+	}
+	for _, step := range []format.Versions{prepared, active} {
+		_, failures := callAllServers[noArguments](ctx, s, methodRecordFormats, step)
+		if err := joinFailures(s.listFailures(failures)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) recordFormats(_ context.Context, versions format.Versions) (noArguments, error) {
+	return noArguments{}, s.options.Upgrade.RecordVersions(versions)
+}
+
+func joinFailures(failures []ServerFailure) error {
+	var causes []error
+	for _, failure := range failures {
+		causes = append(causes, fmt.Errorf("%s: %s", failure.Server, failure.Cause))
+	}
+	return errors.Join(causes...)
+}

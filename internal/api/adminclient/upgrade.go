@@ -1,0 +1,27 @@
+package adminclient
+
+import (
+	"context"
+
+	"skerry/internal/api/admin"
+)
+
+// GetUpgradeStatus calls admin.Service.GetUpgradeStatus.
+func (c *Client) GetUpgradeStatus(ctx context.Context) (admin.UpgradeStatus, error) {
+	return sendQuery[admin.UpgradeStatus](ctx, c, "upgrade", nil)
+}
+
+// FinalizeUpgrade calls admin.Service.FinalizeUpgrade.
+func (c *Client) FinalizeUpgrade(ctx context.Context, request admin.FinalizeRequest) (admin.UpgradeStatus, error) {
+	return sendCommand[admin.UpgradeStatus](ctx, c, "upgrade/finalize", request)
+}
+
+// PrepareRetirement calls admin.Service.PrepareRetirement.
+func (c *Client) PrepareRetirement(ctx context.Context, request admin.RetirementRequest) (admin.RetirementReport, error) {
+	return sendCommand[admin.RetirementReport](ctx, c, "secrets/prepare-retirement", request)
+}
+
+// ResetKeys calls admin.Service.ResetKeys.
+func (c *Client) ResetKeys(ctx context.Context) ([]admin.Key, error) {
+	return sendCommand[[]admin.Key](ctx, c, "keys/reset", struct{}{})
+}
