@@ -32,7 +32,10 @@ func (s *Service) writeScope(ctx context.Context, name string, set int, bucket b
 		if err != nil || scope.epoch > bucket.epoch {
 			return err
 		}
-		_, err = s.swapRecord(ctx, key, scope.revision, bucket.encodeMeta(), nil)
+		// A write that failed in the earlier bucket may be on a few disks, where recovery would find it.
+		followsDeletedBucket := scope.revision != "" && scope.generation != bucket.generation
+		write := record.Write{ETag: newRevision(), Meta: bucket.encodeMeta(), ResetsScope: followsDeletedBucket}
+		err = s.writeIfRevision(ctx, key, scope.revision, write)
 		if errors.Is(err, errConflict) && scope.epoch == bucket.epoch {
 			return nil // Another request has just written this epoch or a higher one.
 		}

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
+	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
 
@@ -43,7 +44,7 @@ var errConflict = errors.New("record changed concurrently")
 // Options are the dependencies of a Service.
 type Options struct {
 	Topology *topology.Topology
-	Records  *record.Service
+	Records  *kv.Service
 	Extents  *extent.Service
 	Logger   *slog.Logger
 }
@@ -51,7 +52,7 @@ type Options struct {
 // Service executes S3 operations. It has no state and no background goroutines.
 type Service struct {
 	topology *topology.Topology
-	records  *record.Service
+	records  *kv.Service
 	extents  *extent.Service
 	logger   *slog.Logger
 }
@@ -107,10 +108,12 @@ func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc
 // swapRecord replaces a bucket, scope or upload record if its revision is
 // unchanged; the empty revision requires absence. A revision is a random ETag,
 // which a recovery or rewrite preserves, unlike the record's version.
-func (s *Service) swapRecord(ctx context.Context, key record.Key, revision string, meta, data []byte) (newRevision string, err error) {
-	write := record.Write{ETag: strconv.FormatUint(rand.Uint64(), 36), Meta: meta, Data: data}
+func (s *Service) swapRecord(ctx context.Context, key record.Key, revision string, meta, data []byte) (nextRevision string, err error) {
+	write := record.Write{ETag: newRevision(), Meta: meta, Data: data}
 	return write.ETag, s.writeIfRevision(ctx, key, revision, write)
 }
+
+func newRevision() string { return strconv.FormatUint(rand.Uint64(), 36) }
 
 func (s *Service) writeIfRevision(ctx context.Context, key record.Key, revision string, write record.Write) error {
 	write.Condition.IfMatch = revision

@@ -17,8 +17,8 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/extent"
 	"skerry/internal/format"
+	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
-	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
@@ -58,7 +58,7 @@ type Node struct {
 	Transport *transport.Transport
 	Locks     *lock.Service
 	Replicas  *replica.Service
-	Records   *record.Service
+	Records   *kv.Service
 	Extents   *extent.Service
 	Objects   *object.Service
 	Keys      *access.Service
@@ -124,9 +124,8 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.Replicas = replica.NewService(replica.Options{
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})
-	n.Records = record.NewService(record.Options{
-		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
-		CacheBytes: int64(cluster.Memory.ObjectCache), Logger: logger,
+	n.Records = kv.NewService(kv.Options{
+		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
 	})
 	rootKeys := map[string]access.Secret{}
 	for _, key := range cluster.ListRootKeys() {

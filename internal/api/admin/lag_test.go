@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
+	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/memnet"
@@ -19,7 +20,7 @@ import (
 )
 
 // startOverwrites overwrites each key once per interval until stop is called.
-func startOverwrites(t *testing.T, records *record.Service, interval time.Duration, keys ...record.Key) (stop func()) {
+func startOverwrites(t *testing.T, records *kv.Service, interval time.Duration, keys ...record.Key) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	for _, key := range keys {

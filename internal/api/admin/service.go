@@ -17,7 +17,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	"skerry/internal/extent"
-	"skerry/internal/kv/record"
+	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
@@ -37,7 +37,7 @@ type Options struct {
 	Transport *transport.Transport
 	Disks     *localdisk.Manager
 	Replicas  *replica.Service
-	Records   *record.Service
+	Records   *kv.Service
 	Extents   *extent.Service
 	Objects   *object.Service
 	Keys      *access.Service

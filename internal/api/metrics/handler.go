@@ -13,8 +13,8 @@ import (
 	"skerry/internal/api/s3api"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
+	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
-	"skerry/internal/kv/record"
 )
 
 // Path is the metrics endpoint on the S3 port.
@@ -30,7 +30,7 @@ type Sources struct {
 	S3        *s3api.Handler
 	Transport *transport.Transport
 	Locks     *lock.Service
-	Records   *record.Service
+	Records   *kv.Service
 	Extents   *extent.Service
 }
 

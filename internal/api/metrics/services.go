@@ -4,8 +4,8 @@ import (
 	"skerry/internal/api/s3api"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
+	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
-	"skerry/internal/kv/record"
 )
 
 func collectAdmission(e emitter, stats s3api.Stats) {
@@ -14,7 +14,7 @@ func collectAdmission(e emitter, stats s3api.Stats) {
 	e.emitGauge("skerry_s3_buffered_bytes", float64(stats.BufferedBytes), "Memory reserved by bulk transfers.")
 }
 
-func collectRecords(e emitter, stats record.Stats) {
+func collectRecords(e emitter, stats kv.Stats) {
 	e.emitGauge("skerry_lock_held", float64(stats.HeldLockCount), "Key locks that this server holds, idle ones included.")
 	e.emitSummary("skerry_lock_wait_seconds", stats.AcquisitionCount, stats.LockWaitTime, "Time to acquire a key lock from a quorum.")
 	e.emitCounter("skerry_lock_revocations_total", stats.RevocationCount, "Locks released for another server.")

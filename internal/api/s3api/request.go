@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"skerry/internal/api/sigv4"
-	"skerry/internal/kv/record"
+	"skerry/internal/kv/client"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 )
@@ -101,7 +101,7 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.admit(); err != nil {
 		return err
 	}
-	if err := record.CheckRequestAge(r.ctx); err != nil {
+	if err := client.CheckRequestAge(r.ctx); err != nil {
 		return err
 	}
 	return op.serve(r)

@@ -150,6 +150,9 @@ func (v *View) readEpochs(d *wire.Decoder) DiskEpochs {
 	return epochs
 }
 
+// HighestToken returns a bound of the tokens that were observed or allocated.
+func (v *View) HighestToken() uint64 { return v.highestToken.Load() }
+
 // ObserveToken makes later tokens exceed token.
 func (v *View) ObserveToken(token uint64) {
 	for highest := v.highestToken.Load(); token > highest; highest = v.highestToken.Load() {
@@ -157,11 +160,11 @@ func (v *View) ObserveToken(token uint64) {
 	}
 }
 
-// tokenStep leaves room below a token's counter for the server index and one zero bit.
-const tokenStep = 1 << 13
+// TokenStep leaves room below a token's counter for the server index and one zero bit.
+const TokenStep = 1 << 13
 
 // AllocateToken returns an even token above every observed one. The server index
 // in its low bits makes it unique. Odd values are left for lock table floors.
 func (v *View) AllocateToken(server int) uint64 {
-	return v.highestToken.Add(tokenStep)&^(tokenStep-1) | uint64(server)<<1
+	return v.highestToken.Add(TokenStep)&^(TokenStep-1) | uint64(server)<<1
 }

@@ -54,8 +54,9 @@ type peerClock struct {
 	mutex         sync.Mutex
 	receivedCount uint64 // from all of the peer's processes
 
-	processID uint64 // the remaining fields describe this process of the peer
-	latest    clockSample
+	processID  uint64 // the remaining fields describe this process of the peer
+	latest     clockSample
+	receivedAt time.Duration // of latest, by the local stall.Monitor
 	// maxOffset bounds the peer's monotonic clock minus the local stall.Monitor, if hasOffset.
 	maxOffset time.Duration
 	hasOffset bool
@@ -72,12 +73,12 @@ func (c *peerClock) setProcess(processID uint64) {
 	}
 }
 
-// recordSample returns a lower bound of the true local time.
+// recordSample returns a lower bound of the true local time. now is the local stall.Monitor.
 //
 // The peer read its clock after the local clock showed sample.echo, which bounds the offset
 // between the two from above. Delays, and pauses or freezes of the peer, only lower the offset.
 // It exceeds the bound only if the local clock has stood still.
-func (c *peerClock) recordSample(sample clockSample) (earliest time.Duration) {
+func (c *peerClock) recordSample(sample clockSample, now time.Duration) (earliest time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasOffset {
@@ -90,6 +91,7 @@ func (c *peerClock) recordSample(sample clockSample) (earliest time.Duration) {
 		c.hasOffset = true
 	}
 	c.latest = sample
+	c.receivedAt = max(now, earliest)
 	c.receivedCount++
 	return earliest
 }
@@ -142,10 +144,12 @@ func (s *session) handleClockFrame(h header, payload []byte) {
 		s.close(fmt.Errorf("%w: clock frame: %w", errProtocol, err))
 		return
 	}
-	s.transport.stalls.AdvanceTo(s.peer.clock.recordSample(sample))
+	stalls := s.transport.stalls
+	stalls.AdvanceTo(s.peer.clock.recordSample(sample, stalls.Now()))
 	s.transport.continuityCount.Add(1)
 	s.sender.setPeerTimestamp(sample.timestamp)
-	if h.argument == requestsClockSample {
+	// The first sample is answered at once, because no freeze can be detected before one has an echo.
+	if h.argument == requestsClockSample || sample.echo == 0 {
 		s.sender.sendClockSample(0)
 	}
 }

@@ -22,16 +22,16 @@ func TestPeerClockRevealsOnlyALocalFreeze(t *testing.T) {
 	}
 	for name, test := range tests {
 		var c peerClock
-		c.recordSample(clockSample{monotonic: peerStart, echo: 10 * time.Second})
-		require.Equal(t, test.isFrozen, c.recordSample(test.sample) > test.localNow, name)
+		c.recordSample(clockSample{monotonic: peerStart, echo: 10 * time.Second}, 10*time.Second)
+		require.Equal(t, test.isFrozen, c.recordSample(test.sample, test.localNow) > test.localNow, name)
 	}
 }
 
 func TestPeerClockRevealsALocalFreezeAfterItsOwn(t *testing.T) {
 	var c peerClock
-	c.recordSample(clockSample{monotonic: 10 * time.Second, echo: 10 * time.Second})
-	c.recordSample(clockSample{monotonic: 11 * time.Second, echo: 100 * time.Second})
-	earliest := c.recordSample(clockSample{monotonic: 41 * time.Second, echo: 100 * time.Second})
+	c.recordSample(clockSample{monotonic: 10 * time.Second, echo: 10 * time.Second}, 10*time.Second)
+	c.recordSample(clockSample{monotonic: 11 * time.Second, echo: 100 * time.Second}, 100*time.Second)
+	earliest := c.recordSample(clockSample{monotonic: 41 * time.Second, echo: 100 * time.Second}, 100*time.Second)
 	require.InDelta(t, 130, earliest.Seconds(), 0.1)
 }
 

@@ -40,43 +40,41 @@ const (
 	LockCanceled Code = 45
 
 	// Answers of a key's lock holder.
-	RecordNotFound     Code = 70
-	PreconditionFailed Code = 71
-	Overloaded         Code = 72
-	SetFull            Code = 73
-	SetUnavailable     Code = 74
-	HolderDeclined     Code = 75
-	TicketExpired      Code = 76
-	NotApplied         Code = 77
-	UnknownOutcome     Code = 78
+	RecordNotFound      Code = 70
+	PreconditionFailed  Code = 71
+	Overloaded          Code = 72
+	SetFull             Code = 73
+	SetUnavailable      Code = 74
+	HolderDeclined      Code = 75
+	TicketExpired       Code = 76
+	PredecessorReplaced Code = 77
 )
 
 var descriptions = map[Code]string{
-	OK:                 "no error",
-	Malformed:          "request is malformed",
-	Unclassified:       "request failed",
-	UnknownMethod:      "no handler for method",
-	DiskFailed:         "disk operation failed",
-	DiskOffline:        "disk is offline",
-	DiskFull:           "disk is full",
-	DiskBusy:           "disk queue is full",
-	ShardNotFound:      "shard not found",
-	ShardCorrupt:       "shard is corrupt",
-	NotVoting:          "disk is offline or catching up",
-	Fenced:             "token is fenced",
-	Purged:             "request precedes a completed purge",
-	NewerVersion:       "disk holds a newer version",
-	ScopeClosed:        "scope is closed",
-	LockCanceled:       "lock request was canceled",
-	RecordNotFound:     "record not found",
-	PreconditionFailed: "precondition failed",
-	Overloaded:         "too many requests are queued",
-	SetFull:            "too many disks of the set are full",
-	SetUnavailable:     "set is unavailable",
-	HolderDeclined:     "holder is draining or reaches too few disks",
-	TicketExpired:      "write was not applied because its ticket is no longer valid",
-	NotApplied:         "write was not applied",
-	UnknownOutcome:     "record no longer lists the requests of the write's token",
+	OK:                  "no error",
+	Malformed:           "request is malformed",
+	Unclassified:        "request failed",
+	UnknownMethod:       "no handler for method",
+	DiskFailed:          "disk operation failed",
+	DiskOffline:         "disk is offline",
+	DiskFull:            "disk is full",
+	DiskBusy:            "disk queue is full",
+	ShardNotFound:       "shard not found",
+	ShardCorrupt:        "shard is corrupt",
+	NotVoting:           "disk is offline or catching up",
+	Fenced:              "token is fenced",
+	Purged:              "request precedes a completed purge",
+	NewerVersion:        "disk holds a newer version",
+	ScopeClosed:         "scope is closed",
+	LockCanceled:        "lock request was canceled",
+	RecordNotFound:      "record not found",
+	PreconditionFailed:  "precondition failed",
+	Overloaded:          "too many requests are queued",
+	SetFull:             "too many disks of the set are full",
+	SetUnavailable:      "set is unavailable",
+	HolderDeclined:      "holder is draining or reaches too few disks",
+	TicketExpired:       "write was not applied because its ticket is no longer valid",
+	PredecessorReplaced: "write was not applied because its key was written since",
 }
 
 func (c Code) Error() string {

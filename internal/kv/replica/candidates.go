@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
@@ -16,6 +17,7 @@ type Candidate struct {
 	disk.Record
 	Holders      quorum.Mask // disks that know the version
 	ShardHolders quorum.Mask // those that also hold a shard, as far as they have checked
+	BodyDisks    quorum.Mask // those that store the whole body
 	Shards       [][]byte    // received shards by position; nil if none
 	ShardCount   int
 }
@@ -25,6 +27,27 @@ func (c *Candidate) IsMarked() bool { return c.Flags&disk.Marked != 0 }
 
 // HasData reports whether the received shards suffice to decode the version.
 func (c *Candidate) HasData() bool { return c.ShardSize == 0 || c.ShardCount >= int(c.DataShards) }
+
+// Report returns what the protocol needs to know about the version.
+func (c *Candidate) Report() protocol.VersionReport {
+	return protocol.VersionReport{
+		Version: c.Version, Disks: c.Holders, IsMarked: c.IsMarked(), IsDecodable: c.HasData(), IsTombstone: c.Flags&disk.Tombstone != 0,
+	}
+}
+
+// addPayload adds the shard or the body that the disk at position has sent, if any.
+func (c *Candidate) addPayload(position int, payload []byte) {
+	shardSize := int(c.ShardSize)
+	switch {
+	case c.HasData():
+	case len(payload) == shardSize:
+		c.addShard(position, payload)
+	case len(payload) == shardSize*int(c.DataShards) && c.DataShards <= quorum.MaxDiskCount:
+		for index := range int(c.DataShards) {
+			c.addShard(index, payload[index*shardSize:][:shardSize])
+		}
+	}
+}
 
 func (c *Candidate) addShard(position int, shard []byte) {
 	if c.Shards == nil {
@@ -68,10 +91,7 @@ func (cs *Candidates) Read(position int, d *wire.Decoder) {
 		if d.Err() != nil {
 			return
 		}
-		c := cs.add(position, record)
-		if len(shard) == int(c.ShardSize) && !c.HasData() {
-			c.addShard(position, shard)
-		}
+		cs.add(position, record).addPayload(position, shard)
 	}
 }
 
@@ -85,7 +105,8 @@ func (cs *Candidates) add(position int, record disk.Record) *Candidate {
 	index, found := cs.search(record.Version)
 	if !found {
 		c := &Candidate{Record: record}
-		c.Header, c.Flags = bytes.Clone(record.Header), record.Flags&^disk.NoShard
+		c.Header = bytes.Clone(record.Header)
+		c.Flags &^= disk.NoShard | disk.HasBody // These describe one disk's copy.
 		*cs = slices.Insert(*cs, index, c)
 	}
 	c := (*cs)[index]
@@ -93,6 +114,9 @@ func (cs *Candidates) add(position int, record disk.Record) *Candidate {
 	c.Holders |= quorum.MaskOf(position)
 	if record.Flags&disk.NoShard == 0 {
 		c.ShardHolders |= quorum.MaskOf(position)
+	}
+	if record.Flags&(disk.NoShard|disk.HasBody) == disk.HasBody {
+		c.BodyDisks |= quorum.MaskOf(position)
 	}
 	return c
 }
@@ -113,7 +137,8 @@ func appendVersions(b []byte, records []disk.Record, shards [][]byte) []byte {
 	for index, record := range records {
 		var shard []byte
 		if shards != nil {
-			if shard = shards[index]; len(shard) != int(record.ShardSize) {
+			shard = shards[index]
+			if len(shard) < int(record.ShardSize) {
 				record.Flags |= disk.NoShard
 			}
 		}

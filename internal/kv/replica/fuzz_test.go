@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
@@ -53,7 +54,7 @@ func FuzzMarkRequest(f *testing.F) {
 }
 
 func FuzzValidateRequest(f *testing.F) {
-	example := ValidateRequest{Key: "key", Version: newExampleRecord().Version, Token: 16, PurgeEpoch: 2}
+	example := ValidateRequest{Key: "key", Cached: protocol.CachedVersion{Version: newExampleRecord().Version, Token: 16, PurgeEpoch: 2}}
 	fuzzRoundTrip(f, example, readValidateRequest, (*ValidateRequest).Append)
 }
 

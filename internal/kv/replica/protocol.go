@@ -5,18 +5,19 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
 // Every request starts with quorum.Set.AppendPrefix, and every reply with AppendReplyPrefix.
 const (
-	// MethodGrant takes a GrantRequest and returns versions, unless DetailNone was requested.
+	// MethodGrant takes a GrantRequest and returns its scope's MinToken and the versions, unless DetailNone was requested.
 	MethodGrant transport.Method = iota + 10
 	// MethodRelease is one-way and takes a key.
 	MethodRelease
 	// MethodRevoke is one-way, from a disk to a holder, and takes a Revocation.
 	MethodRevoke
-	// MethodWrite takes a WriteRequest followed by the shard.
+	// MethodWrite takes a WriteRequest followed by AppendPayloadHead and the payload.
 	MethodWrite
 	// MethodMark is one-way and takes a MarkRequest.
 	MethodMark
@@ -43,6 +44,8 @@ const (
 	DetailNone Detail = iota
 	DetailVersions
 	DetailShards
+	// DetailBodies returns all data shards of a version whose body the disk stores.
+	DetailBodies
 )
 
 // GrantRequest asks for a key lock.
@@ -51,16 +54,18 @@ type GrantRequest struct {
 	Token     uint64 // 0 requests a read lock
 	StartTime uint64 // see lock.Priority
 	Detail    Detail
+	Scope     string // of Key, if the reply needs its MinToken
 }
 
 // Append appends the encoding of r to b.
 func (r GrantRequest) Append(b []byte) []byte {
 	b = wire.AppendUvarint(wire.AppendString(b, r.Key), r.Token)
-	return append(wire.AppendUint64(b, r.StartTime), byte(r.Detail))
+	b = append(wire.AppendUint64(b, r.StartTime), byte(r.Detail))
+	return wire.AppendString(b, r.Scope)
 }
 
 func readGrantRequest(d *wire.Decoder) GrantRequest {
-	return GrantRequest{d.Text(), d.Uvarint(), d.Uint64(), Detail(d.Byte())}
+	return GrantRequest{Key: d.Text(), Token: d.Uvarint(), StartTime: d.Uint64(), Detail: Detail(d.Byte()), Scope: d.Text()}
 }
 
 // Revocation asks a holder to release a key for Requester.
@@ -76,23 +81,32 @@ func (r Revocation) append(b []byte) []byte {
 
 // ReadRevocation decodes the body of a MethodRevoke message.
 func ReadRevocation(d *wire.Decoder) Revocation {
-	return Revocation{d.Text(), lock.Priority{StartTime: d.Uint64(), Position: d.Int(quorum.MaxDiskCount - 1)}}
+	return Revocation{Key: d.Text(), Requester: lock.Priority{StartTime: d.Uint64(), Position: d.Int(quorum.MaxDiskCount - 1)}}
 }
 
 // WriteRequest stores a new version under the token of its write lock.
 type WriteRequest struct {
 	Key        string
+	Scope      string // must be open to accept a live version; "" for none
 	PurgeEpoch uint64 // of the lock
 	Record     disk.Record
 }
 
 // Append appends the encoding of r to b.
 func (r *WriteRequest) Append(b []byte) []byte {
-	return appendRecord(wire.AppendUvarint(wire.AppendString(b, r.Key), r.PurgeEpoch), &r.Record)
+	b = wire.AppendString(b, r.Key)
+	b = wire.AppendString(b, r.Scope)
+	b = wire.AppendUvarint(b, r.PurgeEpoch)
+	return appendRecord(b, &r.Record)
+}
+
+// AppendPayloadHead announces size bytes, which are the disk's shard or, if isBody, all data shards.
+func AppendPayloadHead(b []byte, isBody bool, size int) []byte {
+	return wire.AppendInt(wire.AppendBool(b, isBody), size)
 }
 
 func readWriteRequest(d *wire.Decoder) WriteRequest {
-	return WriteRequest{d.Text(), d.Uvarint(), readRecord(d)}
+	return WriteRequest{Key: d.Text(), Scope: d.Text(), PurgeEpoch: d.Uvarint(), Record: readRecord(d)}
 }
 
 // MarkRequest announces that a version is committed.
@@ -108,25 +122,25 @@ func (r MarkRequest) Append(b []byte) []byte {
 }
 
 func readMarkRequest(d *wire.Decoder) MarkRequest {
-	return MarkRequest{d.Text(), ReadVersion(d), quorum.ReadMask(d)}
+	return MarkRequest{Key: d.Text(), Version: ReadVersion(d), Acknowledged: quorum.ReadMask(d)}
 }
 
 // ValidateRequest asks whether a holder's cached version is still the newest.
 type ValidateRequest struct {
-	Key        string
-	Version    disk.Version
-	Token      uint64 // of the lock; the holder's own later writes do not count
-	PurgeEpoch uint64 // of the lock
+	Key    string
+	Cached protocol.CachedVersion
 }
 
 // Append appends the encoding of r to b.
 func (r *ValidateRequest) Append(b []byte) []byte {
-	b = AppendVersion(wire.AppendString(b, r.Key), r.Version)
-	return wire.AppendUvarint(wire.AppendUvarint(b, r.Token), r.PurgeEpoch)
+	b = wire.AppendString(b, r.Key)
+	b = AppendVersion(b, r.Cached.Version)
+	b = wire.AppendUvarint(b, r.Cached.Token)
+	return wire.AppendUvarint(b, r.Cached.PurgeEpoch)
 }
 
 func readValidateRequest(d *wire.Decoder) ValidateRequest {
-	return ValidateRequest{d.Text(), ReadVersion(d), d.Uvarint(), d.Uvarint()}
+	return ValidateRequest{Key: d.Text(), Cached: protocol.CachedVersion{Version: ReadVersion(d), Token: d.Uvarint(), PurgeEpoch: d.Uvarint()}}
 }
 
 // ReadRequest asks for the stored versions of keys, without a lock. Non-voting disks answer it too.
@@ -138,7 +152,9 @@ type ReadRequest struct {
 // Append appends the encoding of r to b.
 func (r ReadRequest) Append(b []byte) []byte { return append(appendKeys(b, r.Keys), byte(r.Detail)) }
 
-func readReadRequest(d *wire.Decoder) ReadRequest { return ReadRequest{readKeys(d), Detail(d.Byte())} }
+func readReadRequest(d *wire.Decoder) ReadRequest {
+	return ReadRequest{Keys: readKeys(d), Detail: Detail(d.Byte())}
+}
 
 func appendKeys(b []byte, keys []string) []byte {
 	b = wire.AppendInt(b, len(keys))

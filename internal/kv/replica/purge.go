@@ -11,21 +11,19 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
 const (
-	// purgeLockKey has no record. The token of its write lock numbers a purge.
+	// purgeLockKey has no record. Its write lock admits one purge at a time.
 	purgeLockKey = "!purge"
 	// maxPurgeBytes bounds the keys of one purge, which travel in one message.
 	maxPurgeBytes = 8 << 20
 )
 
 // Purge removes committed tombstones that isOld accepts from every disk of set.
-//
-// All disks first confirm that they durably hold the tombstones and raise their
-// purge epoch; only then does any disk remove them. Locks, writes and heal batches
-// from an earlier epoch are refused from then on, so nothing older can reappear.
+// Package protocol describes its two phases.
 func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bool) (purgedCount int, err error) {
 	r, err := s.findVotingReplica(set)
 	if err != nil {
@@ -35,7 +33,8 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 	if err != nil || len(tombstones) == 0 {
 		return 0, err
 	}
-	all, epoch := r.set.AllPositions(), r.set.View.AllocateToken(r.set.Transport.Self())
+	all := r.set.AllPositions()
+	token := r.set.View.AllocateToken(r.set.Transport.Self())
 	askAll := func(method transport.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
 		return r.set.Gather(ctx, quorum.GatherPlan{
 			Class: class, Method: method, Targets: all, BuildRequest: func(int) []byte { return request },
@@ -43,11 +42,14 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 		})
 	}
 	defer r.set.Notify(all, MethodRelease, wire.AppendString(r.set.AppendPrefix(nil), purgeLockKey), false)
-	grant := GrantRequest{Key: purgeLockKey, Token: epoch, StartTime: uint64(time.Now().UnixNano())}
-	if _, err := askAll(MethodGrant, transport.Control, grant.Append(nil)); err != nil {
+	grant := GrantRequest{Key: purgeLockKey, Token: token, StartTime: uint64(time.Now().UnixNano())}
+	granted, err := askAll(MethodGrant, transport.Control, grant.Append(nil))
+	if err != nil {
 		return 0, fmt.Errorf("take the purge lock: %w", err)
 	}
-	prepared, err := askAll(methodPreparePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), tombstones))
+	epoch := protocol.ChoosePurgeEpoch(granted.Epochs[:], tombstones)
+	preparation := wire.AppendUvarint(wire.AppendUvarint(nil, token), epoch)
+	prepared, err := askAll(methodPreparePurge, transport.Heal, appendChanges(preparation, tombstones))
 	if err != nil {
 		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
 	}
@@ -71,10 +73,9 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 }
 
 func (r *replica) findTombstones(isOld func(disk.Record) bool) (tombstones []disk.Change, err error) {
-	const committedTombstone = disk.Tombstone | disk.Marked
 	size := 0
 	err = r.store.Scan("", "", func(key string, records []disk.Record) (string, bool) {
-		if len(records) == 1 && records[0].Flags&committedTombstone == committedTombstone && isOld(records[0]) {
+		if protocol.IsPurgeable(records) && isOld(records[0]) {
 			r.set.View.ObserveToken(records[0].Version.Token)
 			tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
 			size += len(key) + recordOverheadBytes
@@ -87,7 +88,7 @@ func (r *replica) findTombstones(isOld func(disk.Record) bool) (tombstones []dis
 // handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
 func (r *replica) handlePreparePurge(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	epoch, tombstones := d.Uvarint(), readChanges(d)
+	token, epoch, tombstones := d.Uvarint(), d.Uvarint(), readChanges(d)
 	table, err := r.getTable(c, d, true)
 	if err != nil {
 		return err
@@ -100,12 +101,13 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 			if err = errors.Join(err, markErr); err != nil {
 				return nil, err
 			}
-			holdsTombstone := len(records) > 0 && records[0].Version == tombstone.Version && records[0].Flags&disk.Marked != 0
-			if isHeld = wire.AppendBool(isHeld, holdsTombstone); !holdsTombstone {
+			holdsTombstone := protocol.ConfirmsTombstone(records, tombstone.Version)
+			isHeld = wire.AppendBool(isHeld, holdsTombstone)
+			if !holdsTombstone {
 				r.scheduleRepair(tombstone.Key)
 			}
 		}
-		err = table.AcceptWrite(purgeLockKey, c.sender, disk.Version{Token: epoch}, func() error {
+		err = table.AcceptWrite(purgeLockKey, c.sender, disk.Version{Token: token}, func() error {
 			return r.updateMembership(func() error {
 				if r.checkCurrent() != nil || epoch <= r.purgeEpoch.Load() {
 					return errcode.Fenced

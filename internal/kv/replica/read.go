@@ -40,8 +40,8 @@ func (r *replica) handleRead(c call, body []byte) error {
 // encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
 func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority) []byte {
 	var shards [][]byte
-	if detail == DetailShards {
-		shards = r.readShards(ctx, keys, records, priority, r.scheduleRepair)
+	if detail >= DetailShards {
+		shards = r.readPayloads(ctx, keys, records, detail, priority, r.scheduleRepair)
 	}
 	size := len(prefix) + len(keys)
 	for _, versions := range records {
@@ -66,6 +66,11 @@ func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []stri
 
 // readShards returns the shard of every record of every key, in order. An unreadable shard is nil.
 func (r *replica) readShards(ctx context.Context, keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+	return r.readPayloads(ctx, keys, records, DetailShards, priority, onCorrupt)
+}
+
+// readPayloads is readShards, but with DetailBodies it returns the bodies that the disk stores.
+func (r *replica) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority, onCorrupt func(key string)) [][]byte {
 	var refs []disk.ShardRef
 	var resultIndexes []int
 	recordCount := 0
@@ -80,10 +85,16 @@ func (r *replica) readShards(ctx context.Context, keys []string, records [][]dis
 	}
 	shards := make([][]byte, recordCount)
 	r.store.ReadShards(ctx, refs, priority, func(index int, shard []byte, err error) {
-		if err == nil {
-			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
-		} else if errors.Is(err, disk.ErrCorrupt) {
+		stored := refs[index].Record
+		isBody := len(shard) > int(stored.ShardSize)
+		switch {
+		case errors.Is(err, disk.ErrCorrupt):
 			onCorrupt(refs[index].Key)
+		case err != nil:
+		case isBody && detail != DetailBodies:
+			shards[resultIndexes[index]] = r.computeShard(stored, shard)
+		default:
+			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
 		}
 	})
 	return shards

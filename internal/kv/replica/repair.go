@@ -247,7 +247,7 @@ func (job *repairJob) selectSources(usable quorum.Mask, firstPeer int) (selected
 // decoded, a committed one is stored without a shard, so that the disk never
 // reports it absent, and an uncommitted one is left out. Both are retried.
 func (r *replica) installVersion(ctx context.Context, job *repairJob, version *Candidate, found *sources) (err error) {
-	write := WriteRequest{job.Key, found.purgeEpoch, version.Record}
+	write := WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
 	if !r.isVoting.Load() && !r.isBlank.Load() {
 		write.Record.Flags |= disk.Essential // without votes, no DELETE could free space
 	}

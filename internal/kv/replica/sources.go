@@ -6,6 +6,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/protocol"
 )
 
 // sourceState is the first byte of every reply that healing reads.
@@ -61,24 +62,19 @@ func (s *sources) add(position int, state sourceState) {
 	s.hasRecords = s.hasRecords || state&sourceHasRecords != 0
 }
 
-// countPossibleAcks bounds how many disks can have acknowledged an update that the
-// sources in lacking do not have: all other disks, and those of lacking that may
-// have lost state. At most ParityCount disks lose state at a time, unless more are
-// visibly blank in a set that has data.
-func (s *sources) countPossibleAcks(lacking quorum.Mask) int {
-	lacking &= s.present
-	lost := s.lost &^ s.present
-	amnesicCount := min((lacking&^s.voting | lost).Count(), s.set.ParityCount)
-	if s.hasRecords {
-		amnesicCount = max(amnesicCount, (lacking & s.blank).Count())
+func (s *sources) describe() protocol.Sources {
+	return protocol.Sources{
+		Geometry: s.set.Geometry, Present: s.present, Voting: s.voting, Blank: s.blank, Lost: s.lost, HasRecords: s.hasRecords,
 	}
-	return s.set.DiskCount - (lacking | lost).Count() + amnesicCount
 }
 
-// isSufficient reports whether the sources in subset, with this disk, meet every
-// past majority in a disk that has kept its state.
+func (s *sources) countPossibleAcks(lacking quorum.Mask) int {
+	return s.describe().CountPossibleAcks(lacking)
+}
+
+// isSufficient counts this disk together with subset.
 func (s *sources) isSufficient(subset quorum.Mask) bool {
-	return s.countPossibleAcks(subset|quorum.MaskOf(s.set.Position)) < s.set.LockQuorum()
+	return s.describe().IsSufficient(subset | quorum.MaskOf(s.set.Position))
 }
 
 func (r *replica) getPeers() quorum.Mask {

@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
@@ -47,14 +48,14 @@ func (r *replica) handleGrant(c call, body []byte) error {
 			c.reply(nil, err)
 			return
 		}
-		r.serve(c, func() ([]byte, error) { return r.completeGrant(table, request) })
+		r.serve(c, func() ([]byte, error) { return r.completeGrant(c, table, request) })
 	})
 	return nil
 }
 
 // completeGrant reads the key after its token is in the table, so the reply holds
 // every write that passed the fence, synced or not.
-func (r *replica) completeGrant(table *lock.Table, request GrantRequest) ([]byte, error) {
+func (r *replica) completeGrant(c call, table *lock.Table, request GrantRequest) ([]byte, error) {
 	if request.Token > r.durableCeiling.Load() {
 		if err := r.syncMembership(context.Background()); err != nil {
 			return nil, err
@@ -67,7 +68,12 @@ func (r *replica) completeGrant(table *lock.Table, request GrantRequest) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	return r.encodeVersions(context.Background(), nil, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
+	prefix := wire.AppendUvarint(nil, r.scopes.get(request.Scope).MinToken)
+	ctx := context.Background()
+	if request.Detail >= DetailShards {
+		ctx = c.request.Context() // costs a timer, so only a shard read can be canceled
+	}
+	return r.encodeVersions(ctx, prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
 }
 
 func (r *replica) loadKey(table *lock.Table, key string) (records []disk.Record, newest disk.Version, err error) {
@@ -92,7 +98,12 @@ func (r *replica) handleRelease(c call, body []byte) error {
 
 func (r *replica) handleWrite(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request, shard := readWriteRequest(d), d.Rest()
+	request := readWriteRequest(d)
+	request.Record.Flags &^= disk.HasBody
+	if d.Bool() && request.Record.DataShards > 0 {
+		request.Record.Flags |= disk.HasBody
+	}
+	shard := d.Bytes()
 	table, err := r.getTable(c, d, false)
 	if err != nil {
 		return err
@@ -101,16 +112,16 @@ func (r *replica) handleWrite(c call, body []byte) error {
 		return err
 	}
 	isLive := request.Record.Flags&disk.Tombstone == 0
-	if err := r.checkScope(request.Key); isLive && err != nil {
+	scope, token := request.Scope, request.Record.Version.Token
+	if err := r.checkScope(scope, token); isLive && err != nil {
 		return err
 	}
-	key := request.Key
-	return table.AcceptWrite(key, c.sender, request.Record.Version, func() error {
+	return table.AcceptWrite(request.Key, c.sender, request.Record.Version, func() error {
 		return r.storeRecord(&request, shard, 0, func(err error) {
 			// A scope that is open after the write was stored is closed only later,
 			// so a scan that follows the closing finds every acknowledged write.
 			if err == nil && isLive {
-				err = r.checkScope(key)
+				err = r.checkScope(scope, token)
 			}
 			c.reply(nil, err)
 		})
@@ -148,11 +159,8 @@ func (r *replica) handleValidate(c call, body []byte) error {
 	return nil
 }
 
-// checkNewest reads the purge floor after newest was read, because a purge raises
-// the floor before it removes a tombstone.
 func (r *replica) checkNewest(request ValidateRequest, newest disk.Version) error {
-	if request.PurgeEpoch < r.set.View.State().PurgeFloor ||
-		newest.Compare(request.Version) > 0 && newest.Token != request.Token {
+	if !protocol.IsCachedVersionValid(request.Cached, newest, r.set.View.State().PurgeFloor) {
 		return errcode.NewerVersion
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
-	"skerry/internal/kv/record"
+	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
@@ -47,7 +47,7 @@ func (s Settings) applyDefaults() Settings {
 type Options struct {
 	Topology *topology.Topology
 	Replicas *replica.Service
-	Records  *record.Service
+	Records  *kv.Service
 	Extents  *extent.Service
 	Objects  *object.Service
 	Pacer    *pace.Pacer

@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 )
@@ -27,7 +28,7 @@ const (
 // Options are the dependencies and configuration of a Service.
 type Options struct {
 	Topology *topology.Topology
-	Records  *record.Service
+	Records  *kv.Service
 	Gate     *format.Gate
 	// RootKeys maps the ID of each root key to its secret. A rotation has two.
 	RootKeys map[string]Secret

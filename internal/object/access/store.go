@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
 
@@ -23,7 +24,7 @@ const (
 // store keeps the key table in several sets. An update needs a majority of the
 // copies, and a read merges enough copies to intersect every majority.
 type store struct {
-	records *record.Service
+	records *kv.Service
 	keyring keyring
 	// decoded has, for each set, the copy that was read last, to avoid decrypting it again.
 	decoded []atomic.Pointer[tableCopy]

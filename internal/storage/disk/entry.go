@@ -83,6 +83,8 @@ type entry struct {
 func newPutEntry(t table, key string, record Record, shard []byte) entry {
 	if record.Flags&NoShard != 0 {
 		shard = nil
+	} else if record.Flags&HasBody != 0 {
+		record.ShardSize = uint32(len(shard) / int(record.DataShards))
 	} else {
 		record.ShardSize = uint32(len(shard))
 	}

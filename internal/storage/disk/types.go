@@ -76,6 +76,8 @@ const (
 	NoShard
 	// Essential lets a Put use the reserve, for a copy that reads or votes depend on. It is not stored.
 	Essential
+	// HasBody denotes a version whose stored bytes are all its data shards, not one shard. It needs format.Version2.
+	HasBody
 )
 
 // Record is one version of a key.

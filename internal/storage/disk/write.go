@@ -20,6 +20,7 @@ const (
 // Like Mark, Remove and SetState, Put never blocks, copies its arguments and is visible on return.
 // Mutations become durable in call order. Unless Put returns an error, done (optional) runs once
 // on another goroutine, after fsync or after the disk has failed. It must not block.
+// Without done, the entry shares a later fsync.
 func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (position uint64, err error) {
 	if len(shard) > MaxShardSize {
 		return 0, newSizeError("shardSize", len(shard), MaxShardSize)
@@ -39,7 +40,9 @@ func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (
 		}
 	}
 	s.mutex.Unlock()
-	notify(s.commitSignal)
+	if done != nil {
+		notify(s.commitSignal)
+	}
 	return position, err
 }
 

@@ -1,4 +1,4 @@
-package record_test
+package kv_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package record
+package client
 
 import (
 	"context"
@@ -11,43 +11,26 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
 const unmarkedReadConcurrency = 16
 
-// ScanRequest selects live records by name.
-type ScanRequest struct {
-	Sets            []int // nil for all
-	Prefix, StartAt string
-	// Names that contain Delimiter behind Prefix are rolled up into one entry per common prefix.
-	Delimiter string
-	Limit     int
-	// Strict asks enough disks to find every write that a closed scope can still acknowledge.
-	Strict bool
-}
-
-// ScanEntry is a record without its Data, or a common prefix.
-type ScanEntry struct {
-	Key      Key
-	IsPrefix bool
-	Value    Value
-}
-
 // setScan is the progress of a Scan in one set.
 type setScan struct {
 	set     *quorum.Set
 	request replica.ScanRequest // StartAt is the first name not yet covered
 	isDone  bool
-	entries []ScanEntry // of the latest page
+	entries []record.ScanEntry // of the latest page
 }
 
 // Scan returns up to Limit entries in name order, and whether more follow. It
 // reflects every write that was acknowledged before the call.
-func (s *Service) Scan(ctx context.Context, request ScanRequest) (entries []ScanEntry, truncated bool, err error) {
+func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
 	var scans []*setScan
-	for _, set := range s.sets {
+	for _, set := range c.sets {
 		if request.Sets == nil || slices.Contains(request.Sets, set.Index) {
 			scans = append(scans, &setScan{set: set, request: replica.ScanRequest{
 				Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, MustVote: true,
@@ -61,7 +44,7 @@ func (s *Service) Scan(ctx context.Context, request ScanRequest) (entries []Scan
 		var group errgroup.Group
 		for _, scan := range scans {
 			scan.request.LiveKeyLimit = min(pageSize, neededCount)
-			group.Go(func() error { return s.scanPage(ctx, scan, request.Strict) })
+			group.Go(func() error { return c.scanPage(ctx, scan, request.Strict) })
 		}
 		if err := group.Wait(); err != nil {
 			return nil, false, err
@@ -69,8 +52,8 @@ func (s *Service) Scan(ctx context.Context, request ScanRequest) (entries []Scan
 		for _, scan := range scans {
 			entries = append(entries, scan.entries...)
 		}
-		slices.SortFunc(entries, func(a, b ScanEntry) int { return strings.Compare(a.Key.Name, b.Key.Name) })
-		entries = slices.CompactFunc(entries, func(a, b ScanEntry) bool { return a.IsPrefix && a.Key.Name == b.Key.Name })
+		slices.SortFunc(entries, func(a, b record.ScanEntry) int { return strings.Compare(a.Key.Name, b.Key.Name) })
+		entries = slices.CompactFunc(entries, func(a, b record.ScanEntry) bool { return a.IsPrefix && a.Key.Name == b.Key.Name })
 		entries = entries[:min(len(entries), neededCount)]
 		scans = slices.DeleteFunc(scans, func(scan *setScan) bool {
 			return scan.isDone || len(entries) == neededCount && scan.request.StartAt > entries[request.Limit].Key.Name
@@ -91,13 +74,13 @@ func (r *scanRound) ReadReply(position int, d *wire.Decoder)              { r.me
 func (r *scanRound) IsComplete(accepted quorum.Mask) bool                 { return r.awaited&^accepted == 0 }
 
 // scanDisks merges one page from enough voting disks.
-func (s *Service) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (*replica.ScanMerger, quorum.Mask, error) {
+func (c *Client) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (*replica.ScanMerger, quorum.Mask, error) {
 	diskCount := scan.set.ValidationQuorum()
 	if isStrict {
 		diskCount = max(scan.set.WriteQuorum(), 2*scan.set.ParityCount+1)
 	}
-	plan := quorum.Plan{Class: transport.Small, Method: replica.MethodScan, Initial: diskCount, Minimum: diskCount, Latency: &s.latency.scan, HedgeCount: 2}
-	for retries := (route{service: s, set: scan.set}); ; {
+	plan := quorum.Plan{Class: transport.Small, Method: replica.MethodScan, Initial: diskCount, Minimum: diskCount, Latency: &c.scanLatency, HedgeCount: 2}
+	for retries := c.newRoute(record.Key{Set: scan.set.Index}); ; {
 		r := &scanRound{request: scan.request.Append(nil)}
 		if isStrict && retries.failureCount == 0 {
 			// Also find an unacknowledged write on few disks, which cannot be settled once its scope stays closed.
@@ -107,19 +90,19 @@ func (s *Service) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (
 		if result.Err == nil {
 			return &r.merger, result.Accepted, ctx.Err()
 		}
-		if err := retries.prepareRetry(ctx, 0, result.Err); err != nil {
+		if err := retries.prepareRetry(ctx, result.Err); err != nil {
 			return nil, 0, err
 		}
 	}
 }
 
-func (s *Service) scanPage(ctx context.Context, scan *setScan, isStrict bool) error {
-	merger, counted, err := s.scanDisks(ctx, scan, isStrict)
+func (c *Client) scanPage(ctx context.Context, scan *setScan, isStrict bool) error {
+	merger, counted, err := c.scanDisks(ctx, scan, isStrict)
 	if err != nil {
 		return err
 	}
 	keys := merger.SortKeys()
-	values, err := s.resolveKeys(ctx, scan.set.Index, keys, counted, isStrict)
+	values, err := c.resolveKeys(ctx, scan.set.Index, keys, counted, isStrict)
 	if err != nil {
 		return err
 	}
@@ -131,9 +114,9 @@ func (s *Service) scanPage(ctx context.Context, scan *setScan, isStrict bool) er
 		case hasCommonPrefix && commonPrefix == listedPrefix:
 		case isLive && hasCommonPrefix:
 			listedPrefix = commonPrefix
-			scan.entries = append(scan.entries, ScanEntry{Key: Key{scan.set.Index, commonPrefix}, IsPrefix: true})
+			scan.entries = append(scan.entries, record.ScanEntry{Key: record.Key{Set: scan.set.Index, Name: commonPrefix}, IsPrefix: true})
 		case isLive:
-			scan.entries = append(scan.entries, ScanEntry{Key: Key{scan.set.Index, key.Key}, Value: values[index]})
+			scan.entries = append(scan.entries, record.ScanEntry{Key: record.Key{Set: scan.set.Index, Name: key.Key}, Value: values[index]})
 		case key.PrecedesSkip: // a disk with an outdated version skipped keys that matter
 			scan.request.StartAt, scan.isDone = key.Key+"\x00", false
 			return nil
@@ -145,8 +128,8 @@ func (s *Service) scanPage(ctx context.Context, scan *setScan, isStrict bool) er
 
 // resolveKeys returns each key's value, or the zero Value if it is absent.
 // A key whose newest version is unmarked goes through its holder.
-func (s *Service) resolveKeys(ctx context.Context, set int, keys []*replica.ScannedKey, counted quorum.Mask, isStrict bool) ([]Value, error) {
-	values := make([]Value, len(keys))
+func (c *Client) resolveKeys(ctx context.Context, set int, keys []*replica.ScannedKey, counted quorum.Mask, isStrict bool) ([]record.Value, error) {
+	values := make([]record.Value, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(unmarkedReadConcurrency)
 	var parseErr error
@@ -155,24 +138,24 @@ func (s *Service) resolveKeys(ctx context.Context, set int, keys []*replica.Scan
 		case len(versions) == 0:
 		case !versions[0].IsMarked():
 			group.Go(func() (err error) {
-				values[index], err = s.resolveUnmarked(ctx, Key{set, key.Key}, versions[0].Record, isStrict)
+				values[index], err = c.resolveUnmarked(ctx, record.Key{Set: set, Name: key.Key}, versions[0].Record, isStrict)
 				return err
 			})
 		case versions[0].Flags&disk.Tombstone == 0 && parseErr == nil:
-			values[index], parseErr = ParseValue(versions[0].Record)
+			values[index], parseErr = record.ParseValue(versions[0].Record)
 		}
 	}
 	return values, errors.Join(group.Wait(), parseErr)
 }
 
-func (s *Service) resolveUnmarked(ctx context.Context, key Key, newest disk.Record, isStrict bool) (value Value, err error) {
+func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest disk.Record, isStrict bool) (value record.Value, err error) {
 	if !isStrict {
-		value, err = s.Get(ctx, key, false)
-	} else if value, err = s.Rewrite(ctx, key); errors.Is(err, ErrScopeClosed) {
-		return ParseValue(newest) // only the rewrite of a live version is refused
+		value, err = c.Get(ctx, key, false)
+	} else if value, err = c.Rewrite(ctx, key); errors.Is(err, record.ErrScopeClosed) {
+		return record.ParseValue(newest) // only the rewrite of a live version is refused
 	}
-	if errors.Is(err, ErrNotFound) {
-		return Value{}, nil
+	if errors.Is(err, record.ErrNotFound) {
+		return record.Value{}, nil
 	}
 	return value, err
 }

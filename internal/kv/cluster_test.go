@@ -1,4 +1,4 @@
-package record_test
+package kv_test
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
@@ -33,7 +34,7 @@ func runCluster(t *testing.T, serverCount int, test func(*testing.T, *testnode.C
 	})
 }
 
-func writeText(t *testing.T, records *record.Service, key record.Key, text string) {
+func writeText(t *testing.T, records *kv.Service, key record.Key, text string) {
 	t.Helper()
 	_, err := records.Write(t.Context(), key, record.Write{ETag: text, Data: []byte(text)})
 	require.NoError(t, err)

@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"time"
+
+	"skerry/internal/base/wire"
+)
+
+// PeerTime is a time of the stall.Monitor of one process.
+type PeerTime struct {
+	processID uint64
+	time      time.Duration
+}
+
+// Append appends the encoding of p to b.
+func (p PeerTime) Append(b []byte) []byte {
+	b = wire.AppendUint64(b, p.processID)
+	return wire.AppendUint64(b, uint64(p.time))
+}
+
+// ReadPeerTime decodes a value written by PeerTime.Append.
+func ReadPeerTime(d *wire.Decoder) PeerTime {
+	return PeerTime{processID: d.Uint64(), time: time.Duration(d.Uint64())}
+}
+
+// ConvertToPeerTime returns a time that the clock of peer reaches no later than this server's
+// Stalls clock reaches deadline. Unlike a timeout, it includes any delay of the message that carries it.
+func (t *Transport) ConvertToPeerTime(peer int, deadline time.Duration) PeerTime {
+	if peer == t.Self() {
+		return PeerTime{processID: t.processID, time: deadline}
+	}
+	c := &t.peers[peer].clock
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return PeerTime{processID: c.processID, time: c.latest.timestamp + deadline - c.receivedAt}
+}
+
+// ConvertFromPeerTime returns a deadline from a peer by this server's Stalls
+// clock. One that was meant for an earlier process has passed.
+func (t *Transport) ConvertFromPeerTime(deadline PeerTime) time.Duration {
+	if deadline.processID != t.processID {
+		return -1
+	}
+	return deadline.time
+}

@@ -1,0 +1,91 @@
+// Package client is a server's gateway to the records: it forwards each key's
+// requests to a lock holder, fails over between holders, and merges scans.
+package client
+
+import (
+	"context"
+	"sync/atomic"
+
+	"skerry/internal/base/lru"
+	"skerry/internal/base/stall"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/record"
+)
+
+const (
+	// valueOverheadBytes approximates a cached value's memory apart from Meta and Data.
+	valueOverheadBytes = 512
+	// cachedTokenCount exceeds the number of keys that are busy enough to overflow their request lists.
+	cachedTokenCount = 4096
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	sets  []*quorum.Set
+	clock *stall.Monitor
+
+	values  *lru.Cache[record.Key, record.Value]
+	pending *pendingWrites
+	// A ticket starts at the first token that its key's request list is expected to cover: the purge
+	// epoch of the set, or the entry in firstListedTokens. A wrong guess can only leave an outcome unknown.
+	purgeEpochs       []atomic.Uint64
+	firstListedTokens *lru.Cache[record.Key, uint64]
+
+	scanLatency            quorum.LatencyEstimator
+	resolutions, failovers atomic.Uint64
+}
+
+// New returns a Client that caches up to cacheBytes of values.
+func New(sets []*quorum.Set, clock *stall.Monitor, cacheBytes int64) *Client {
+	return &Client{
+		sets:              sets,
+		clock:             clock,
+		values:            lru.New[record.Key, record.Value](cacheBytes, nil),
+		pending:           newPendingWrites(),
+		purgeEpochs:       make([]atomic.Uint64, len(sets)),
+		firstListedTokens: lru.New[record.Key, uint64](cachedTokenCount, nil),
+	}
+}
+
+// Get returns the newest version of key. It fails with record.ErrNotFound only if a quorum confirms the absence.
+func (c *Client) Get(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
+	var cached record.Value
+	if withData {
+		cached, _ = c.values.Get(key)
+	}
+	route := c.newRoute(key)
+	reply := route.call(ctx, &forward.Request{Kind: forward.Read, Key: key, WithData: withData, CachedVersion: cached.Version})
+	if reply.Err != nil {
+		return record.Value{}, reply.Err
+	}
+	value := reply.Value
+	if len(value.Data) > 0 {
+		c.values.Set(key, value, int64(len(value.Data)+len(value.Meta))+valueOverheadBytes)
+	} else if value.Version == cached.Version {
+		value.Data = cached.Data
+	}
+	return value, nil
+}
+
+// Rewrite commits the newest version of key again under a new token, and returns it with
+// its Data. No write whose Confirm step ran before the call can commit afterwards.
+func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, error) {
+	route := c.newRoute(key)
+	reply := route.call(ctx, &forward.Request{Kind: forward.Rewrite, Key: key, WithData: true})
+	if reply.Err != nil {
+		return record.Value{}, reply.Err
+	}
+	return reply.Value, nil
+}
+
+// ForwardStats holds counts since the start of the process.
+type ForwardStats struct {
+	SettlementCount uint64 // unanswered writes that this gateway had to resolve
+	FailoverCount   uint64 // requests that this gateway sent again after a failure
+}
+
+// ForwardStats returns the current counters.
+func (c *Client) ForwardStats() ForwardStats {
+	return ForwardStats{SettlementCount: c.resolutions.Load(), FailoverCount: c.failovers.Load()}
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+)
+
+const (
+	// retryTimeout outlasts a failover and a server restart, because some clients never retry.
+	retryTimeout = 4 * time.Second
+	// The first immediateRetryCount retries have no delay, and their holders may decline.
+	immediateRetryCount = 2
+	minRetryDelay       = 10 * time.Millisecond
+	maxRetryDelay       = 160 * time.Millisecond
+)
+
+// route tracks the attempts of one call.
+type route struct {
+	client  *Client
+	set     *quorum.Set
+	keyHash uint64
+
+	holder       int         // position, from the latest selectHolder
+	responsive   quorum.Mask // at the latest selectHolder
+	excluded     quorum.Mask
+	failureCount int
+	firstFailure time.Time
+	backoff      clock.Backoff
+}
+
+func (c *Client) newRoute(key record.Key) route {
+	return route{
+		client: c, set: c.sets[key.Set], keyHash: protocol.HashKey(key.Set, key.Name),
+		backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+	}
+}
+
+// FindHolder returns the server to which this gateway sends the requests for key now.
+func (c *Client) FindHolder(key record.Key) int {
+	r := c.newRoute(key)
+	r.selectHolder()
+	return r.set.Servers[r.holder]
+}
+
+// selectHolder prefers the servers that respond and have not failed this call.
+func (r *route) selectHolder() {
+	r.responsive = r.set.ResponsivePositions()
+	if r.responsive == 0 {
+		r.responsive = r.set.AllPositions()
+	}
+	if r.responsive&^r.excluded == 0 {
+		r.excluded = 0
+	}
+	r.holder = protocol.SelectHolder(r.keyHash, r.responsive&^r.excluded)
+}
+
+// prepareRetry waits before another attempt, or returns the error that ends the call.
+func (r *route) prepareRetry(ctx context.Context, cause error) error {
+	r.client.failovers.Add(1)
+	r.failureCount++
+	if r.failureCount == 1 {
+		r.firstFailure = time.Now()
+	}
+	isPersistent := r.failureCount > immediateRetryCount
+	// A second holder competes for the lock, so one failure alone does not change the holder.
+	if isPersistent || errors.Is(cause, errcode.HolderDeclined) {
+		r.excluded |= quorum.MaskOf(r.holder)
+	}
+	if !isPersistent {
+		return ctx.Err()
+	}
+	if time.Since(r.firstFailure) > retryTimeout {
+		return fmt.Errorf("%w after attemptCount=%d in set=%d: %v", record.ErrUnavailable, r.failureCount, r.set.Index, cause)
+	}
+	r.backoff.Sleep(ctx)
+	return ctx.Err()
+}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, record.ErrUnavailable) || errors.Is(err, errcode.HolderDeclined)
+}
+
+// call sends a request that is safe to repeat until some holder answers it.
+func (r *route) call(ctx context.Context, request *forward.Request) forward.Reply {
+	for {
+		r.selectHolder()
+		reply := r.send(ctx, request)
+		if !isRetryable(reply.Err) {
+			return reply
+		}
+		if err := r.prepareRetry(ctx, reply.Err); err != nil {
+			return forward.Reply{Err: err}
+		}
+	}
+}
+
+// send forwards request once, to the selected holder.
+func (r *route) send(ctx context.Context, request *forward.Request) forward.Reply {
+	request.IsForced = r.failureCount > immediateRetryCount
+	request.RelayTargets = 0
+	if !request.IsForced {
+		request.RelayTargets = r.set.AllPositions() &^ r.responsive &^ r.excluded
+	}
+	reply := forward.Send(ctx, r.set, r.holder, request)
+	r.set.View.ObserveToken(reply.HighestToken)
+	if epoch := &r.client.purgeEpochs[r.set.Index]; reply.PurgeEpoch > epoch.Load() {
+		epoch.Store(reply.PurgeEpoch)
+	}
+	if reply.FirstListedToken > reply.PurgeEpoch {
+		r.client.firstListedTokens.Set(request.Key, reply.FirstListedToken, 1)
+	}
+	return reply
+}

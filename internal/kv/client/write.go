@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+)
+
+const maxWriteAttempts = 64
+
+var errNotListed = errors.New("the record no longer lists the requests of the write's ticket")
+
+// Write applies write at most once. After record.ErrUnavailable, record.ErrFull or an error
+// of ctx the outcome is unknown; after any other error, and record.ErrTooLate, it was not applied.
+func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
+	if len(write.Meta) > record.MaxMetaSize || len(write.Data) > record.MaxDataSize {
+		return modTime, fmt.Errorf("record has metaSize=%d dataSize=%d, limits are %d and %d",
+			len(write.Meta), len(write.Data), record.MaxMetaSize, record.MaxDataSize)
+	}
+	route := c.newRoute(key)
+	request := forward.Request{Kind: forward.Write, Key: key, Identity: c.pending.begin(route.keyHash), Write: &write}
+	defer c.pending.end(request.Identity.RequestID)
+	for range maxWriteAttempts {
+		if err := route.authorizeWrite(ctx, &request); err != nil {
+			return modTime, err
+		}
+		reply := route.send(ctx, &request)
+		if reply.Outcome == protocol.Unknown {
+			reply = route.resolveWrite(ctx, request, reply)
+		}
+		switch {
+		case reply.Outcome != protocol.NotApplied:
+			return reply.Value.ModTime, reply.Err
+		case errors.Is(reply.Err, errcode.PredecessorReplaced):
+			return modTime, record.ErrTooLate
+		case errors.Is(reply.Err, errcode.TicketExpired):
+			continue // The reply has brought the tokens and the holder's clock up to date.
+		case !isRetryable(reply.Err):
+			return modTime, reply.Err
+		}
+		if err := route.prepareRetry(ctx, reply.Err); err != nil {
+			return modTime, err
+		}
+	}
+	return modTime, fmt.Errorf("%w: key=%q was not written in attemptCount=%d", record.ErrUnavailable, key.Name, maxWriteAttempts)
+}
+
+// authorizeWrite selects a holder, and sets the ticket and the expiry of request.
+func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) error {
+	c := r.client
+	if request.Write.Confirm == nil {
+		r.selectHolder()
+		firstListedToken, _ := c.firstListedTokens.Get(request.Key)
+		minToken := max(firstListedToken, c.purgeEpochs[r.set.Index].Load(), r.set.View.State().PurgeFloor)
+		request.Ticket = protocol.NewOpenTicket(minToken, r.set.View.HighestToken())
+	} else if err := r.confirmWrite(ctx, request); err != nil {
+		return err
+	}
+	if err := c.limitWriteTime(ctx, request); err != nil {
+		return err
+	}
+	// The client is checked after the expiry is set, so that a stall in between cannot extend the expiry.
+	return ctx.Err()
+}
+
+// confirmWrite takes the key's write lock, and runs the write's Confirm step under its token.
+func (r *route) confirmWrite(ctx context.Context, request *forward.Request) error {
+	reply := r.call(ctx, &forward.Request{Kind: forward.Prepare, Key: request.Key})
+	ticket := protocol.NewExactTicket(reply.Token)
+	if reply.Err != nil || ticket == request.Ticket {
+		return reply.Err
+	}
+	request.Ticket = ticket
+	return request.Write.Confirm(ctx)
+}
+
+// resolveWrite finds the outcome of a write that got the reply failure. If the write was
+// not applied and never will be, the result has the error of failure.
+func (r *route) resolveWrite(ctx context.Context, request forward.Request, failure forward.Reply) forward.Reply {
+	if ctx.Err() != nil {
+		return forward.Reply{Err: ctx.Err(), Outcome: protocol.Unknown}
+	}
+	if errors.Is(failure.Err, record.ErrFull) {
+		return failure // A rewrite for each refused write would use up the disks' reserves.
+	}
+	r.client.resolutions.Add(1)
+	request.Kind = forward.Resolve
+	if failure.Token != 0 {
+		// The holder has consumed the request, so it can have applied under this token only.
+		request.Ticket = protocol.NewExactTicket(failure.Token)
+	}
+	reply := r.call(ctx, &request)
+	openScope := request.Write.OpenScope
+	for errors.Is(reply.Err, record.ErrScopeClosed) && openScope != nil && openScope(ctx) == nil {
+		reply = r.call(ctx, &request)
+	}
+	if reply.Err == nil && reply.Outcome == protocol.Unknown {
+		reply.Err = errNotListed
+	}
+	if reply.Err != nil {
+		err := fmt.Errorf("%w: outcome of the write is unknown: %v", record.ErrUnavailable, reply.Err)
+		return forward.Reply{Err: err, Outcome: protocol.Unknown}
+	}
+	if reply.Outcome == protocol.NotApplied {
+		reply.Err = failure.Err
+	}
+	return reply
+}

@@ -1,0 +1,236 @@
+// Package forward carries a key's requests from a gateway to the key's lock holder.
+package forward
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+	"skerry/internal/storage/disk"
+)
+
+// Method takes a Request and returns a Reply.
+const Method transport.Method = 40
+
+// Kind selects the operation of a Request.
+type Kind uint8
+
+const (
+	// Read returns the newest version.
+	Read Kind = iota
+	// Prepare takes the write lock and returns its token.
+	Prepare
+	// Write applies Request.Write.
+	Write
+	// Resolve decides whether an unanswered Write was applied.
+	Resolve
+	// Rewrite commits the newest version again under a new token.
+	Rewrite
+)
+
+// Identity tells a holder which write this is, and which earlier ones of its gateway
+// have ended, so that request lists stay short.
+type Identity struct {
+	protocol.RequestID
+	OldestPending      uint64
+	OldestPendingOfKey uint64
+}
+
+// Request is one operation on a key.
+type Request struct {
+	Kind Kind
+	Key  record.Key
+	// IsForced means that other holders have failed, so this one must not decline.
+	IsForced bool
+	// RelayTargets are the holders that the gateway would prefer if they responded to it.
+	RelayTargets quorum.Mask
+
+	// These fields belong to Read and Rewrite.
+	WithData      bool
+	CachedVersion disk.Version // the gateway has this version's Data
+
+	// These fields belong to Write and Resolve.
+	Identity Identity
+	Ticket   protocol.Ticket
+
+	// These fields belong to Write.
+	Write *record.Write
+	// ExpiresAt is a time of the stall.Monitor of the server that has this value.
+	ExpiresAt time.Duration
+	// Predecessor, if set, is the only version that the write may replace.
+	Predecessor *disk.Version
+}
+
+// encode appends the request to b, except for the Data of a write, which follows it.
+func (r *Request) encode(b []byte, expiry transport.PeerTime) (head, data []byte) {
+	b = append(b, byte(r.Kind))
+	b = wire.AppendString(b, r.Key.Name)
+	b = r.RelayTargets.Append(b)
+	b = wire.AppendBool(b, r.IsForced)
+	b = wire.AppendBool(b, r.WithData)
+	b = replica.AppendVersion(b, r.CachedVersion)
+	if r.Kind == Write || r.Kind == Resolve {
+		b = wire.AppendUvarint(b, r.Ticket.MinToken)
+		b = wire.AppendUvarint(b, r.Ticket.MaxToken)
+		b = record.AppendRequestID(b, r.Identity.RequestID)
+		b = wire.AppendUvarint(b, r.Identity.OldestPending)
+		b = wire.AppendUvarint(b, r.Identity.OldestPendingOfKey)
+	}
+	if r.Kind != Write {
+		return b, nil
+	}
+	b = expiry.Append(b)
+	b = wire.AppendBool(b, r.Predecessor != nil)
+	if r.Predecessor != nil {
+		b = replica.AppendVersion(b, *r.Predecessor)
+	}
+	return appendWriteHead(b, r.Write), r.Write.Data
+}
+
+func appendWriteHead(b []byte, w *record.Write) []byte {
+	b = wire.AppendBool(b, w.Delete)
+	b = wire.AppendBool(b, w.HasExtents)
+	b = wire.AppendBool(b, w.KeepModTime)
+	b = wire.AppendBool(b, w.ResetsScope)
+	b = wire.AppendString(b, w.Condition.IfMatch)
+	b = wire.AppendString(b, w.Condition.IfNoneMatch)
+	b = replica.AppendVersion(b, w.Condition.IfVersion)
+	b = wire.AppendString(b, w.ETag)
+	b = wire.AppendBytes(b, w.Meta)
+	return wire.AppendInt(b, len(w.Data))
+}
+
+func readWrite(d *wire.Decoder) *record.Write {
+	w := &record.Write{}
+	w.Delete = d.Bool()
+	w.HasExtents = d.Bool()
+	w.KeepModTime = d.Bool()
+	w.ResetsScope = d.Bool()
+	w.Condition.IfMatch = d.Text()
+	w.Condition.IfNoneMatch = d.Text()
+	w.Condition.IfVersion = replica.ReadVersion(d)
+	w.ETag = d.Text()
+	w.Meta = bytes.Clone(d.Bytes())
+	w.Data = append([]byte(nil), d.Bytes()...)
+	return w
+}
+
+// DecodeRequest decodes the payload of Method. The result does not alias it.
+func DecodeRequest(payload []byte, sets []*quorum.Set) (Request, error) {
+	d := wire.NewDecoder(payload)
+	set, _, err := quorum.ReadPrefix(d, sets)
+	if err != nil {
+		return Request{}, err
+	}
+	r, expiry := readRequest(d)
+	r.Key.Set = set.Index
+	r.ExpiresAt = set.Transport.ConvertFromPeerTime(expiry)
+	return r, d.Err()
+}
+
+func readRequest(d *wire.Decoder) (r Request, expiry transport.PeerTime) {
+	r.Kind = Kind(d.Int(int(Rewrite)))
+	r.Key.Name = d.Text()
+	r.RelayTargets = quorum.ReadMask(d)
+	r.IsForced = d.Bool()
+	r.WithData = d.Bool()
+	r.CachedVersion = replica.ReadVersion(d)
+	if r.Kind == Write || r.Kind == Resolve {
+		r.Ticket.MinToken = d.Uvarint()
+		r.Ticket.MaxToken = d.Uvarint()
+		r.Identity.RequestID = record.ReadRequestID(d)
+		r.Identity.OldestPending = d.Uvarint()
+		r.Identity.OldestPendingOfKey = d.Uvarint()
+	}
+	if r.Kind != Write {
+		return r, expiry
+	}
+	expiry = transport.ReadPeerTime(d)
+	if d.Bool() {
+		r.Predecessor = new(replica.ReadVersion(d))
+	}
+	r.Write = readWrite(d)
+	return r, expiry
+}
+
+// Reply answers a Request.
+type Reply struct {
+	Err error
+	// Outcome is the effect of a Write, or of the write that a successful Resolve examined.
+	Outcome protocol.Outcome
+
+	// These fields let the gateway choose its next ticket.
+	Token            uint64 // of the holder's write lock, or 0
+	HighestToken     uint64 // in the set
+	PurgeEpoch       uint64
+	FirstListedToken uint64 // of the key's request list
+
+	// Value has no Data unless it was requested. It is a tombstone together with record.ErrNotFound.
+	Value record.Value
+}
+
+// Encode appends the reply to b with state, which may be nil, in place of Value. data follows it.
+func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
+	code := errcode.Classify(r.Err, errcode.SetUnavailable)
+	b = append(b, byte(code), byte(r.Outcome))
+	cause := ""
+	if code == errcode.SetUnavailable {
+		cause = r.Err.Error()
+	}
+	b = wire.AppendString(b, cause)
+	b = wire.AppendUvarint(b, r.Token)
+	b = wire.AppendUvarint(b, r.HighestToken)
+	b = wire.AppendUvarint(b, r.PurgeEpoch)
+	b = wire.AppendUvarint(b, r.FirstListedToken)
+	hasValue := state != nil && !state.Version.IsZero()
+	b = wire.AppendBool(b, hasValue)
+	if !hasValue {
+		return b
+	}
+	b = replica.AppendVersion(b, state.Version)
+	b = append(b, byte(state.Flags()))
+	b = append(b, state.EncodedValue...)
+	return wire.AppendInt(b, len(data))
+}
+
+func decodeReply(payload []byte) Reply {
+	d := wire.NewDecoder(payload)
+	var r Reply
+	r.Err = errcode.Code(d.Byte()).Err()
+	r.Outcome = protocol.Outcome(d.Int(int(protocol.Unknown)))
+	if cause := d.Text(); cause != "" {
+		r.Err = unavailableError(cause)
+	}
+	r.Token = d.Uvarint()
+	r.HighestToken = d.Uvarint()
+	r.PurgeEpoch = d.Uvarint()
+	r.FirstListedToken = d.Uvarint()
+	if d.Bool() {
+		version := replica.ReadVersion(d)
+		r.Value = record.ReadValue(d, version, disk.Flags(d.Byte()))
+		r.Value.Meta = bytes.Clone(r.Value.Meta)
+		r.Value.Data = append([]byte(nil), d.Bytes()...)
+	}
+	if d.Err() != nil {
+		return newLostReply(d.Err())
+	}
+	return r
+}
+
+// unavailableError is a holder's text for record.ErrUnavailable.
+type unavailableError string
+
+func (e unavailableError) Error() string { return string(e) }
+func (e unavailableError) Unwrap() error { return record.ErrUnavailable }
+
+// newLostReply stands for a reply that did not arrive.
+func newLostReply(cause error) Reply {
+	return Reply{Err: fmt.Errorf("%w: %v", record.ErrUnavailable, cause), Outcome: protocol.Unknown}
+}

@@ -1,0 +1,240 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+)
+
+const (
+	// maxLockAttempts bounds the rounds lost to older requests and higher tokens.
+	maxLockAttempts = 16
+	grantHedgeCount = 2
+)
+
+var errNeedsRecovery = errors.New("newest version is unmarked")
+
+// acquisition is one round of lock requests. An ordinary round asks a majority,
+// of which only V disks read the key's versions and at most k its shards. A recovery
+// round asks every disk for everything.
+type acquisition struct {
+	round      quorum.Round
+	key        *keyState
+	priority   lock.Priority
+	token      uint64
+	withShards bool
+	isRecovery bool
+
+	candidates    replica.Candidates
+	reporters     quorum.Mask // disks whose grants carried versions
+	scopeMinToken uint64
+}
+
+func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
+	set := a.key.set
+	request := replica.GrantRequest{Key: a.key.key.Name, Token: a.token, StartTime: a.priority.StartTime}
+	isReplacement := rank >= set.LockQuorum()
+	switch {
+	case a.isRecovery:
+		request.Detail = replica.DetailShards
+		request.Scope = a.key.key.Scope()
+	case a.withShards && (isReplacement || rank < set.InlineDataShards()):
+		request.Detail = replica.DetailShards
+	case isReplacement || rank < set.ValidationQuorum():
+		request.Detail = replica.DetailVersions
+	}
+	return request.Append(b), nil
+}
+
+func (a *acquisition) ReadReply(position int, d *wire.Decoder) {
+	if d.Len() == 0 {
+		return
+	}
+	a.reporters |= quorum.MaskOf(position)
+	a.scopeMinToken = max(a.scopeMinToken, d.Uvarint())
+	a.candidates.Read(position, d)
+}
+
+func (a *acquisition) IsComplete(accepted quorum.Mask) bool {
+	if a.isRecovery {
+		action, _ := a.chooseVersion(accepted)
+		return action != protocol.Undecided
+	}
+	return (accepted & a.reporters).Count() >= a.key.set.ValidationQuorum()
+}
+
+// chooseVersion returns nil for a key without a version.
+func (a *acquisition) chooseVersion(grantors quorum.Mask) (protocol.Action, *replica.Candidate) {
+	const typicalVersionCount = 4
+	candidates := a.candidates.Filter(grantors)
+	reports := make([]protocol.VersionReport, 0, typicalVersionCount)
+	for _, candidate := range candidates {
+		reports = append(reports, candidate.Report())
+	}
+	choice := protocol.ChooseVersion(reports)
+	if a.isRecovery {
+		choice = protocol.RecoverVersion(a.key.set.Geometry, reports, grantors, a.scopeMinToken)
+	}
+	if choice.Action == protocol.Undecided || choice.Index == protocol.NoVersion {
+		return choice.Action, nil
+	}
+	return choice.Action, candidates[choice.Index]
+}
+
+// acquireLockFor replaces the key's lock by one that serves batch.
+func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
+	var minToken uint64
+	var needsData, isForced bool
+	for _, op := range batch {
+		minToken = max(minToken, op.getMinToken())
+		needsData = needsData || op.WithData || op.Kind == forward.Resolve
+		isForced = isForced || op.IsForced
+	}
+	mode, requiredCount := lock.Read, k.set.LockQuorum()
+	if minToken > 0 {
+		mode, requiredCount = lock.Write, k.set.WriteQuorum()
+	}
+	reachesTooFewDisks := k.set.ResponsivePositions().Count() < requiredCount
+	if k.holder.isDraining.Load() || reachesTooFewDisks && !isForced {
+		return nil, errcode.HolderDeclined
+	}
+	k.set.View.ObserveToken(minToken)
+	// Data that is cached under the previous lock is usually still current.
+	previous := k.findCachedData()
+	withShards := needsData && previous == nil && !k.expectsLocalBody()
+	held, err := k.acquireLock(mode, withShards)
+	if err != nil {
+		return nil, wrapUnavailable(fmt.Errorf("lock key=%q: %w", k.key.Name, err))
+	}
+	if previous != nil && !held.isUndecided() && !held.needsRewrite && held.latest.Version == previous.Version {
+		k.setCurrent(held, previous)
+	}
+	return held, nil
+}
+
+func (k *keyState) findCachedData() *record.State {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.lock == nil || k.lock.isBroken.Load() || k.lock.current == nil || len(k.lock.current.Data) == 0 {
+		return nil
+	}
+	return k.lock.current
+}
+
+func (k *keyState) acquireLock(mode lock.Mode, withShards bool) (held *heldLock, err error) {
+	k.releaseLock()
+	startTime := time.Now()
+	priority := lock.Priority{StartTime: uint64(startTime.UnixNano()), Position: k.set.Position}
+	isRecovery := false
+	for attempt := 1; ; attempt++ {
+		a := &acquisition{key: k, priority: priority, withShards: withShards, isRecovery: isRecovery}
+		if mode == lock.Write || isRecovery {
+			a.token = k.set.View.AllocateToken(k.set.Transport.Self())
+		}
+		held, err = a.requestGrants()
+		if errors.Is(err, errNeedsRecovery) {
+			isRecovery = true
+			k.holder.counters.recoveries.Add(1)
+		} else if attempt >= maxLockAttempts || !isConflict(err) {
+			break
+		}
+	}
+	k.mutex.Lock()
+	k.lock = held
+	k.acquisition = nil
+	k.mutex.Unlock()
+	k.holder.counters.acquisitions.Add(1)
+	k.holder.counters.lockWaitNanoseconds.Add(int64(time.Since(startTime)))
+	if err == nil {
+		k.holder.counters.heldLocks.Add(1)
+	}
+	return held, err
+}
+
+// isConflict reports whether a lock request lost against a higher token or an older request.
+func isConflict(err error) bool {
+	conflictCount := quorum.CountCauses(err, errcode.Fenced) + quorum.CountCauses(err, errcode.LockCanceled)
+	return conflictCount > 0 || errors.Is(err, errcode.LockCanceled)
+}
+
+func (a *acquisition) planRound() quorum.Plan {
+	k := a.key
+	majority := k.set.LockQuorum()
+	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: majority, Minimum: majority}
+	if a.isRecovery {
+		plan.Initial = k.set.DiskCount
+		return plan
+	}
+	plan.HedgeCount = grantHedgeCount
+	plan.Latency = &k.holder.latency.grant
+	if a.withShards {
+		plan.Latency = &k.holder.latency.grantWithShards
+	}
+	return plan
+}
+
+func (a *acquisition) requestGrants() (*heldLock, error) {
+	k := a.key
+	k.mutex.Lock()
+	k.acquisition = a
+	k.mutex.Unlock()
+	held := &heldLock{token: a.token, lossCount: k.holder.locks.LossCount(), acquiredAt: time.Now()}
+	result := a.round.Run(k.set, a.planRound(), a)
+	defer a.candidates.ReleaseShards()
+	held.purgeEpoch = result.PurgeEpoch
+	held.grantors = result.Accepted
+	held.contacted = result.Asked
+	err := result.Err
+	// A recovery that cannot decide still has the lock, which serves blind writes.
+	isUndecided := a.isRecovery && result.Accepted.Count() >= k.set.LockQuorum() && !isConflict(err)
+	if err == nil || isUndecided {
+		err = a.adoptVersion(held)
+	}
+	if err != nil {
+		notifyKey(k.set, result.Asked, replica.MethodRelease, k.key.Name, true)
+		return nil, err
+	}
+	return held, nil
+}
+
+// adoptVersion sets the versions of held from the grants.
+func (a *acquisition) adoptVersion(held *heldLock) error {
+	k := a.key
+	action, chosen := a.chooseVersion(held.grantors)
+	if action == protocol.Undecided {
+		if a.isRecovery {
+			return nil
+		}
+		return errNeedsRecovery
+	}
+	// Every purged version has a token below the purge epoch.
+	state := &record.State{Requests: protocol.RequestList{FirstToken: held.purgeEpoch}}
+	if chosen != nil {
+		var err error
+		state, err = k.holder.decodeCandidate(k.set, chosen)
+		if err != nil {
+			return err
+		}
+		held.hasLocalBody = chosen.BodyDisks.Has(k.set.Position)
+		if lacking := a.reporters &^ chosen.Holders; lacking != 0 && !a.isRecovery {
+			notifyKey(k.set, lacking, replica.MethodRepair, k.key.Name, false)
+		}
+	}
+	if action == protocol.Rewrite {
+		held.latest = state
+		held.needsRewrite = true
+	} else {
+		k.setCurrent(held, state)
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package holder
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+)
+
+var errUndecidable = wrapUnavailable(errors.New("a version may be committed, but too few disks have its shards"))
+
+// runBatch has every operation in batch answered, with at most one lock acquisition and one commit.
+func (k *keyState) runBatch(batch []*operation) {
+	batch = k.orderDeletionsFirst(batch)
+	// A holder that resumes from a pause must not take locks away for the writes in its socket buffers.
+	batch = slices.DeleteFunc(batch, k.refuseIfExpired)
+	held, _ := k.getCurrent()
+	isFresh := slices.ContainsFunc(batch, func(op *operation) bool { return op.needsNewLock(held) })
+	if isFresh {
+		var err error
+		held, err = k.acquireLockFor(batch)
+		if err != nil {
+			failOperations(batch, err)
+			return
+		}
+		// The grants may have taken long, or have revealed that this server was frozen.
+		batch = slices.DeleteFunc(batch, k.refuseIfExpired)
+	}
+	batch = slices.DeleteFunc(batch, func(op *operation) bool { return k.answerWithoutVersion(held, op) })
+	if len(batch) == 0 {
+		return
+	}
+	if next, appliedCount := k.applyWrites(held, batch); appliedCount > 0 {
+		k.startCommit(held, next, batch, appliedCount)
+		return
+	}
+	k.answerFromLatest(held, batch, isFresh)
+}
+
+// answerFromLatest serves a batch that changes nothing. isFresh means that it arrived before held was requested.
+func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh bool) {
+	mustRewrite := held.needsRewrite || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsRewrite(held.latest) })
+	needsData := mustRewrite || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsData(held.latest) })
+	if needsData && !held.latest.HasData() {
+		if err := k.loadData(held); err != nil {
+			held.isBroken.Store(true)
+			failOperations(batch, err)
+			return
+		}
+	}
+	switch {
+	case mustRewrite:
+		k.startCommit(held, new(*held.latest), batch, 0)
+	case isFresh:
+		k.answerOperations(held, held.latest, batch)
+	default:
+		k.validateLatest(held, batch)
+	}
+}
+
+func (k *keyState) refuseIfExpired(op *operation) bool {
+	isExpired := op.Kind == forward.Write && protocol.IsTicketExpired(op.ExpiresAt, k.holder.clock.Now())
+	if isExpired {
+		op.fail(errcode.TicketExpired)
+	}
+	return isExpired
+}
+
+// answerWithoutVersion answers op, and reports true, if the key's version does not matter to it.
+func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
+	switch {
+	case op.Kind == forward.Prepare:
+		k.reserveForWrite()
+		op.answer(k.newReply(held, nil), nil)
+	case op.Kind == forward.Write && !op.Ticket.Authorizes(held.token):
+		k.reserveForWrite()
+		op.answer(k.newReply(held, errcode.TicketExpired), nil)
+	case held.isUndecided() && !op.isBlindWrite():
+		held.isBroken.Store(true)
+		op.fail(errUndecidable)
+	case op.Kind == forward.Write && !op.isDeletion() && k.holder.replicas.IsScopeClosed(k.key):
+		op.fail(record.ErrScopeClosed)
+	default:
+		return false
+	}
+	return true
+}
+
+// applyWrites evaluates the writes of batch in order, and returns the result of those whose conditions hold.
+func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record.State, appliedCount int) {
+	base := held.latest
+	if held.isUndecided() {
+		// The requests in the undecodable version are unknown.
+		base = &record.State{Requests: protocol.RequestList{FirstToken: held.token}}
+	}
+	next = base
+	for _, op := range batch {
+		if op.Kind != forward.Write {
+			continue
+		}
+		k.consumeReservation()
+		op.conditionErr = op.Write.Condition.Check(next)
+		isReplaced := op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Version))
+		if op.conditionErr == nil && isReplaced {
+			op.conditionErr = errcode.PredecessorReplaced
+		}
+		if op.conditionErr != nil {
+			continue
+		}
+		if appliedCount == 0 {
+			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken}
+			next.Requests = k.holder.ended.listPending(base, batch, held.token)
+		}
+		k.applyWrite(next, op)
+		appliedCount++
+	}
+	return next, appliedCount
+}
+
+func (k *keyState) applyWrite(state *record.State, op *operation) {
+	write := op.Write
+	modTime := state.ModTime
+	if !write.KeepModTime || !state.Exists {
+		modTime = time.Now()
+	}
+	state.Requests.IDs = append(state.Requests.IDs, op.Identity.RequestID)
+	state.Exists = !write.Delete
+	if write.ResetsScope {
+		state.ScopeMinToken = k.set.View.AllocateToken(k.set.Transport.Self())
+	}
+	if write.Delete {
+		state.Value = record.Value{ModTime: modTime}
+		return
+	}
+	state.Value = record.Value{
+		ModTime: modTime, ETag: write.ETag, Meta: write.Meta, HasExtents: write.HasExtents,
+		Data: write.Data, DataSize: len(write.Data),
+	}
+}

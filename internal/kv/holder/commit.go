@@ -1,0 +1,241 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+	"skerry/internal/storage/disk"
+)
+
+// maxMarkDelay bounds how long a mark waits for the last acknowledgments. A mark
+// that names every disk tells them that no peer needs to copy the write.
+const maxMarkDelay = time.Second
+
+// commit writes one version to all disks, answers its batch, and later marks the version.
+type commit struct {
+	round        quorum.Round
+	key          *keyState
+	lock         *heldLock
+	state        *record.State
+	batch        []*operation
+	appliedCount int
+	// deferred is submitted again when the commit ends. The key's mutex guards it until then.
+	deferred []*operation
+
+	// These fields are valid only while the requests are being sent.
+	request   []byte
+	shards    [][]byte
+	localBody []byte // all data shards, if this server's disk stores them instead of its own
+
+	markTimer atomic.Pointer[time.Timer] // set once the version is current
+	isMarked  atomic.Bool
+}
+
+// startCommit writes next under the lock's token, and does not wait for the disks.
+// Without applied writes it is a rewrite.
+func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*operation, appliedCount int) {
+	if held.token == 0 || !next.HasData() {
+		panic(fmt.Sprintf("commit of key=%q with token=%d hasData=%v", k.key.Name, held.token, next.HasData()))
+	}
+	held.sequence++
+	next.Version = disk.Version{Token: held.token, Sequence: held.sequence}
+	if next.ModTime.IsZero() {
+		next.ModTime = time.Now()
+	}
+	held.latest = next
+	held.needsRewrite = false
+	held.contacted = k.set.AllPositions()
+	if len(next.Requests.IDs) >= maxListedRequests {
+		held.isBroken.Store(true)
+	}
+	c := &commit{key: k, lock: held, state: next, batch: batch, appliedCount: appliedCount}
+	k.mutex.Lock()
+	k.commits = append(k.commits, c)
+	k.mutex.Unlock()
+	c.sendWrites()
+}
+
+func (c *commit) sendWrites() {
+	k := c.key
+	dataShards := k.set.InlineDataShards()
+	request := replica.WriteRequest{
+		Key: k.key.Name, Scope: k.key.Scope(), PurgeEpoch: c.lock.purgeEpoch, Record: c.state.Encode(k.key.Name, dataShards),
+	}
+	if c.appliedCount == 0 {
+		request.Record.Flags |= disk.Essential // Reads depend on a rewrite, also on full disks.
+	}
+	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
+	defer buffer.Put(c.request)
+	if len(c.state.Data) > 0 {
+		var backing []byte
+		c.shards, backing = k.holder.codec.Encode(c.state.Data, dataShards)
+		defer buffer.Put(backing)
+		if k.holder.replicas.KeepsBody(k.key) {
+			c.localBody = backing[:dataShards*len(c.shards[0])]
+		}
+	}
+	c.round.Start(k.set, quorum.Plan{
+		Class: transport.Small, Method: replica.MethodWrite, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
+	}, c, c.finish)
+	c.request, c.shards, c.localBody = nil, nil, nil
+}
+
+func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
+	isBody := c.localBody != nil && position == c.key.set.Position
+	if isBody {
+		tail = c.localBody
+	} else if c.shards != nil {
+		tail = c.shards[position]
+	}
+	return replica.AppendPayloadHead(append(b, c.request...), isBody, len(tail)), tail
+}
+
+func (c *commit) ReadReply(int, *wire.Decoder) {}
+func (c *commit) IsComplete(quorum.Mask) bool  { return true }
+
+func (c *commit) finish(result quorum.Result) {
+	if result.Err == nil {
+		c.succeed()
+	} else if c.removeFailed() {
+		c.fail(result.Err)
+	}
+}
+
+// succeed also completes the earlier commits in flight, whose writes this version contains.
+func (c *commit) succeed() {
+	k := c.key
+	covered, unmarked := c.makeCurrent()
+	if len(covered) == 0 {
+		return
+	}
+	for _, ended := range covered {
+		k.holder.counters.commits.Add(1)
+		k.holder.counters.committedWrites.Add(uint64(ended.appliedCount))
+		k.answerOperations(ended.lock, ended.state, ended.batch)
+		ended.resubmitDeferred()
+	}
+	k.chargeCache(c.state)
+	if unmarked != nil {
+		unmarked.sendMark() // bounds the versions that a disk keeps of a busy key
+	}
+	c.markIfComplete()
+}
+
+// makeCurrent removes and returns the commits up to c, and the previous commit if its mark is due.
+// It returns none if a later version has committed first, so the current version never decreases.
+func (c *commit) makeCurrent() (covered []*commit, unmarked *commit) {
+	k := c.key
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	end := slices.Index(k.commits, c) + 1
+	if end == 0 {
+		return nil, nil
+	}
+	covered = k.commits[:end]
+	k.commits = append([]*commit(nil), k.commits[end:]...)
+	k.commitEnded.Signal()
+	unmarked = c.lock.lastCommit
+	c.lock.lastCommit = c
+	// The version must be current before any mark lets another server read it.
+	c.lock.current = c.state
+	c.markTimer.Store(time.AfterFunc(maxMarkDelay, c.sendMark))
+	return covered, unmarked
+}
+
+// removeFailed reports false if a later version has committed the writes of c.
+func (c *commit) removeFailed() bool {
+	k := c.key
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	index := slices.Index(k.commits, c)
+	if index < 0 {
+		return false
+	}
+	c.lock.isBroken.Store(true)
+	k.commits = slices.Delete(k.commits, index, index+1)
+	k.commitEnded.Signal()
+	return true
+}
+
+// fail leaves the writes to be resolved: some disks may have the version, and a later one contains it.
+func (c *commit) fail(cause error) {
+	k := c.key
+	for _, op := range c.batch {
+		reply := k.newReply(c.lock, wrapUnavailable(fmt.Errorf("write key=%q: %w", k.key.Name, cause)))
+		isApplied := op.Kind == forward.Write && op.conditionErr == nil
+		if isApplied {
+			reply.Outcome = protocol.Unknown
+		}
+		// A full disk or a closed scope may concern only another operation of the batch.
+		isCause := len(c.batch) == 1 || isApplied && !op.isDeletion()
+		switch {
+		case isCause && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
+			reply.Err = record.ErrFull // Fewer full disks leave a quorum once the others return.
+		case isCause && quorum.CountCauses(cause, errcode.ScopeClosed) > 0:
+			reply.Err = record.ErrScopeClosed // The caller reads the bucket, and opens the scope again if it exists.
+		}
+		op.answer(reply, nil)
+	}
+	c.resubmitDeferred()
+}
+
+func (c *commit) resubmitDeferred() {
+	for _, op := range c.deferred {
+		c.key.submit(op)
+	}
+}
+
+func (c *commit) handleReply(position int, err error) {
+	if errors.Is(err, errcode.Fenced) {
+		c.lock.isBroken.Store(true)
+	}
+	if err == nil && c.isMarked.Load() {
+		c.notifyMark(quorum.MaskOf(position)) // the first mark may have overtaken the write
+	} else {
+		c.markIfComplete()
+	}
+}
+
+func (c *commit) markIfComplete() {
+	if c.markTimer.Load() == nil {
+		return
+	}
+	_, outstanding := c.round.GetProgress()
+	if outstanding == 0 || outstanding&c.key.set.ResponsivePositions() == 0 {
+		c.sendMark()
+	}
+}
+
+func (c *commit) sendMark() {
+	if c.isMarked.Swap(true) {
+		return
+	}
+	c.notifyMark(c.key.set.AllPositions())
+	c.key.mutex.Lock()
+	defer c.key.mutex.Unlock()
+	c.markTimer.Load().Stop()
+	if c.lock.lastCommit == c {
+		c.lock.lastCommit = nil
+	}
+}
+
+func (c *commit) notifyMark(targets quorum.Mask) {
+	set := c.key.set
+	mark := replica.MarkRequest{Key: c.key.key.Name, Version: c.state.Version}
+	mark.Acknowledged, _ = c.round.GetProgress()
+	message := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
+	set.Notify(targets, replica.MethodMark, message, false)
+	buffer.Put(message)
+}

@@ -1,0 +1,116 @@
+package holder
+
+import (
+	"context"
+	"fmt"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+	"skerry/internal/storage/disk"
+)
+
+// decodeCandidate returns the state of version, with its Data if enough shards are present.
+func (h *Holder) decodeCandidate(set *quorum.Set, version *replica.Candidate) (*record.State, error) {
+	state, err := record.DecodeState(version.Record)
+	if err != nil || state.DataSize == 0 || !version.HasData() {
+		return state, err
+	}
+	if version.Shards == nil {
+		return nil, fmt.Errorf("version=%v has dataSize=%d but no shards", version.Version, state.DataSize)
+	}
+	state.Data, err = h.codec.Decode(version.Shards[:set.DiskCount], int(version.DataShards), state.DataSize)
+	return state, err
+}
+
+// dataFetch reads the Data of one version. It needs no lock, because versions are immutable.
+type dataFetch struct {
+	round      quorum.Round
+	key        record.Key
+	version    disk.Version
+	candidates replica.Candidates
+}
+
+func (f *dataFetch) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
+	return replica.ReadRequest{Keys: []string{f.key.Name}, Detail: replica.DetailBodies}.Append(b), nil
+}
+
+func (f *dataFetch) ReadReply(position int, d *wire.Decoder) {
+	f.candidates.ReadSingleKeyReply(position, d)
+}
+
+func (f *dataFetch) IsComplete(quorum.Mask) bool {
+	for _, c := range f.candidates {
+		// Disks drop a version once a newer one is marked.
+		isSuperseding := c.Version.Compare(f.version) > 0 && c.IsMarked()
+		if isSuperseding || c.Version == f.version && c.HasData() {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.Version, plan quorum.Plan) (*record.State, error) {
+	set := h.sets[key.Set]
+	f := &dataFetch{key: key, version: version}
+	plan.Method = replica.MethodRead
+	plan.Minimum = 1
+	defer context.AfterFunc(ctx, func() { f.round.Abort(ctx.Err()) })()
+	err := f.round.Run(set, plan, f).Err
+	defer f.candidates.ReleaseShards()
+	var state *record.State
+	if fetched := f.candidates.Find(version); fetched != nil && fetched.HasData() {
+		state, err = h.decodeCandidate(set, fetched)
+	} else if err == nil {
+		err = errcode.NewerVersion
+	}
+	if err != nil {
+		return nil, wrapUnavailable(fmt.Errorf("read shards of key=%q version=%v: %w", key.Name, version, err))
+	}
+	return state, nil
+}
+
+// expectsLocalBody reports whether one read of this server's disk is likely to return the key's Data promptly.
+func (k *keyState) expectsLocalBody() bool {
+	return k.holder.replicas.KeepsBody(k.key) && k.set.ReadablePositions().Has(k.set.Position)
+}
+
+// loadData completes held.latest, which is the version that the lock found.
+func (k *keyState) loadData(held *heldLock) error {
+	h := k.holder
+	dataShards := k.set.InlineDataShards()
+	plan := quorum.Plan{Class: transport.Small, Initial: dataShards, HedgeCount: 1, Latency: &h.latency.shards}
+	if held.hasLocalBody && k.expectsLocalBody() {
+		// A round asks the local disk first.
+		plan = quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
+	}
+	state, err := h.fetchVersion(context.Background(), k.key, held.latest.Version, plan)
+	if err != nil {
+		return err
+	}
+	if held.needsRewrite {
+		held.latest = state
+		return nil
+	}
+	k.setCurrent(held, state)
+	if !held.hasLocalBody {
+		h.replicas.RestoreBody(k.key, state.Value, held.purgeEpoch)
+	}
+	return nil
+}
+
+// ReadVersion returns a stored record with its Data, for healing. It takes no lock.
+func (h *Holder) ReadVersion(ctx context.Context, key record.Key, stored disk.Record) (record.Value, error) {
+	state, err := record.DecodeState(stored)
+	if err == nil && !state.HasData() {
+		plan := quorum.Plan{Class: transport.Heal, Initial: h.sets[key.Set].InlineDataShards(), Latency: &h.latency.healShards}
+		state, err = h.fetchVersion(ctx, key, stored.Version, plan)
+	}
+	if err != nil {
+		return record.Value{}, err
+	}
+	return state.Value, nil
+}

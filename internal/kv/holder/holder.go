@@ -1,0 +1,125 @@
+// Package holder serves the requests that gateways forward. For each key it keeps a
+// queue, a majority lock and the newest version, so that contention becomes batching.
+package holder
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/lru"
+	"skerry/internal/base/stall"
+	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+)
+
+const (
+	// keyOverheadBytes approximates a cached key's memory, with its entries in the lock tables.
+	keyOverheadBytes  = 2 << 10
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// Holder is one server's lock holder.
+type Holder struct {
+	locks    *lock.Service
+	replicas *replica.Service
+	sets     []*quorum.Set
+	codec    *erasure.Codec
+	clock    *stall.Monitor
+
+	keys       *lru.Cache[record.Key, *keyState]
+	ended      endedWrites
+	workers    worker.Pool
+	isDraining atomic.Bool
+	counters   counters
+	latency    struct{ grant, grantWithShards, validate, body, shards, healShards quorum.LatencyEstimator }
+}
+
+// New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
+func New(t *transport.Transport, locks *lock.Service, replicas *replica.Service, cacheBytes int64) *Holder {
+	sets := replicas.Sets()
+	h := &Holder{
+		locks:    locks,
+		replicas: replicas,
+		sets:     sets,
+		codec:    erasure.NewCodec(sets[0].DiskCount),
+		clock:    t.Stalls(),
+		keys:     lru.New[record.Key](cacheBytes, (*keyState).evict),
+		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
+	}
+	t.Handle(forward.Method, h.handleForward)
+	t.Handle(replica.MethodRevoke, h.handleRevoke)
+	return h
+}
+
+func (h *Holder) handleForward(caller *transport.Request) {
+	request, err := forward.DecodeRequest(caller.Payload.Bytes, h.sets)
+	if err != nil {
+		caller.Fail(err)
+		return
+	}
+	op := &operation{Request: request, caller: caller}
+	set := h.sets[op.Key.Set]
+	if h.isDraining.Load() || set.Position < 0 {
+		op.fail(errcode.HolderDeclined)
+		return
+	}
+	if op.RelayTargets != 0 {
+		// The preferred holder may respond to this server although not to the
+		// gateway. Two holders would revoke each other's lock.
+		preferred := protocol.SelectHolder(protocol.HashKey(set.Index, op.Key.Name), set.ResponsivePositions())
+		if preferred != set.Position && op.RelayTargets.Has(preferred) {
+			h.workers.Go(func() { forward.Relay(caller, set, preferred, op.Request) })
+			return
+		}
+	}
+	k, found := h.keys.Get(op.Key)
+	if !found {
+		k = h.keys.GetOrSet(op.Key, newKeyState(h, set, op.Key), keyOverheadBytes)
+	}
+	k.submit(op)
+}
+
+// handleRevoke needs no timer for a reservation, because disks repeat a revocation.
+func (h *Holder) handleRevoke(caller *transport.Request) {
+	d := wire.NewDecoder(caller.Payload.Bytes)
+	set, _, err := quorum.ReadPrefix(d, h.sets)
+	revocation := replica.ReadRevocation(d)
+	if err != nil || d.Err() != nil {
+		return
+	}
+	k, found := h.keys.Get(record.Key{Set: set.Index, Name: revocation.Key})
+	if !found || !k.revoke(revocation.Requester) {
+		notifyKey(set, set.FindPositions(caller.From), replica.MethodRelease, revocation.Key, true)
+	}
+}
+
+// Drain sends further requests to other holders, and returns once this server has
+// released its locks or ctx has ended. The server still works as a gateway.
+func (h *Holder) Drain(ctx context.Context) {
+	h.isDraining.Store(true)
+	for _, k := range h.keys.Values() {
+		k.releaseIfDue()
+	}
+	for h.counters.heldLocks.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(drainPollInterval)
+	}
+}
+
+// Resume ends the effect of Drain.
+func (h *Holder) Resume() { h.isDraining.Store(false) }
+
+// Close waits for the running batches.
+func (h *Holder) Close() {
+	h.isDraining.Store(true)
+	h.workers.Close()
+}

@@ -1,0 +1,114 @@
+package holder
+
+import (
+	"fmt"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+)
+
+// operation is a forwarded request at its holder.
+type operation struct {
+	forward.Request
+	caller       *transport.Request
+	conditionErr error // of a write, from its latest evaluation
+}
+
+// fail refuses an operation that has had no effect.
+func (op *operation) fail(err error) { op.answer(forward.Reply{Err: err}, nil) }
+
+func failOperations(batch []*operation, err error) {
+	for _, op := range batch {
+		op.fail(err)
+	}
+}
+
+// wrapUnavailable makes a gateway retry, whatever error code cause may contain.
+func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", record.ErrUnavailable, cause) }
+
+// answer replies with state, if it is not nil.
+func (op *operation) answer(reply forward.Reply, state *record.State) {
+	var data []byte
+	if state != nil && op.needsData(state) {
+		data = state.Data
+	}
+	head := reply.Encode(buffer.Get(forward.HeadBufferSize)[:0], state, data)
+	op.caller.Reply(head, data)
+	buffer.Put(head)
+}
+
+func (op *operation) needsData(state *record.State) bool {
+	return op.WithData && op.CachedVersion != state.Version
+}
+
+func (op *operation) isDeletion() bool { return op.Kind == forward.Write && op.Write.Delete }
+
+// isBlindWrite reports whether op replaces whatever version its key has.
+func (op *operation) isBlindWrite() bool {
+	return op.Kind == forward.Write && op.Write.Condition == record.Condition{} && op.Predecessor == nil
+}
+
+// evaluateAsRead reports whether current, once validated, answers op.
+func (op *operation) evaluateAsRead(current *record.State) bool {
+	if op.Kind == forward.Write {
+		op.conditionErr = op.Write.Condition.Check(current)
+		return op.conditionErr != nil
+	}
+	return op.Kind == forward.Read && (current.HasData() || !op.needsData(current))
+}
+
+// getMinToken returns the lowest token of a lock that serves op. 0 admits a read lock.
+func (op *operation) getMinToken() uint64 {
+	switch op.Kind {
+	case forward.Read:
+		return 0
+	case forward.Resolve:
+		return op.Ticket.MaxToken + 1
+	default:
+		return max(op.Ticket.MinToken, 1)
+	}
+}
+
+// needsNewLock reports whether op cannot be served under held, which may be nil.
+func (op *operation) needsNewLock(held *heldLock) bool {
+	switch {
+	case held == nil, held.token < op.getMinToken(), op.Kind == forward.Rewrite:
+		return true
+	case op.Kind == forward.Write && op.Write.ResetsScope:
+		// The replies of a majority reveal every token under which the scope's keys were written.
+		return true
+	}
+	// Further disks may have returned since a recovery could not decide.
+	return held.isUndecided() && op.Kind != forward.Prepare && !op.isBlindWrite()
+}
+
+// needsRewrite reports whether op needs a newer version than latest.
+func (op *operation) needsRewrite(latest *record.State) bool {
+	return op.Kind == forward.Rewrite || op.Kind == forward.Resolve && latest.Version.Token <= op.Ticket.MaxToken
+}
+
+func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
+	return forward.Reply{Err: err, Token: held.token, HighestToken: k.set.View.HighestToken(), PurgeEpoch: held.purgeEpoch}
+}
+
+// answerOperations answers batch from a committed version that was the newest at some time after they arrived.
+func (k *keyState) answerOperations(held *heldLock, state *record.State, batch []*operation) {
+	for _, op := range batch {
+		reply := k.newReply(held, nil)
+		reply.FirstListedToken = state.Requests.FirstToken
+		switch {
+		case op.Kind == forward.Resolve:
+			reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Version, state.Requests)
+		case op.Kind == forward.Write && op.conditionErr != nil:
+			reply.Err = op.conditionErr
+		case op.Kind == forward.Write:
+			reply.Outcome = protocol.Applied
+		case !state.Exists:
+			reply.Err = record.ErrNotFound
+		}
+		op.answer(reply, state)
+	}
+}

@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/storage/disk"
+)
+
+// A purge removes tombstones in two phases. In the first, all n disks confirm that they durably
+// hold them as committed, and raise their purge epoch. In the second, the epoch becomes the
+// set's purge floor and the tombstones are removed.
+//
+// After the first phase no disk has an older version of those keys. One can still be in a
+// holder's cache, in a message or on a disk's old image, but each of these carries a lower
+// epoch, and nothing below the floor is accepted.
+
+// IsPurgeable reports whether the records of a key consist of one committed tombstone.
+func IsPurgeable(records []disk.Record) bool {
+	const committedTombstone = disk.Tombstone | disk.Marked
+	return len(records) == 1 && records[0].Flags&committedTombstone == committedTombstone
+}
+
+// ConfirmsTombstone reports whether a disk with the records of a key, oldest first, agrees to
+// purge tombstone. It must be the oldest, or its removal would expose a deleted version.
+func ConfirmsTombstone(records []disk.Record, tombstone disk.Version) bool {
+	return len(records) > 0 && records[0].Version == tombstone && records[0].Flags&disk.Marked != 0
+}
+
+// ChoosePurgeEpoch returns the lowest epoch above those of the disks and the tokens of the tombstones.
+//
+// An absent key's request list starts at the purge epoch, since any earlier write may have been deleted
+// and purged. A lower epoch therefore lets more writes be resolved. With the newest token as
+// the epoch, each purge would leave the outcome of every running write to a new key unknown.
+func ChoosePurgeEpoch(disks []quorum.DiskEpochs, tombstones []disk.Change) uint64 {
+	var highest uint64
+	for _, epochs := range disks {
+		highest = max(highest, epochs.PurgeEpoch)
+	}
+	for _, tombstone := range tombstones {
+		highest = max(highest, tombstone.Version.Token)
+	}
+	return highest + 1
+}

@@ -1,0 +1,116 @@
+package protocol
+
+import (
+	"fmt"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/disk"
+)
+
+// VersionReport is what the grants of one lock say about one version of its key.
+type VersionReport struct {
+	Version     disk.Version
+	Disks       quorum.Mask // those that have the version
+	IsMarked    bool        // some disk knows that it is committed
+	IsDecodable bool        // the grants contain enough shards
+	IsTombstone bool
+}
+
+// Action is what a new lock holder does about the key's versions.
+type Action uint8
+
+const (
+	// Undecided means that the grants do not show which version may be committed.
+	Undecided Action = iota
+	// Use means that the chosen version is committed, and that no newer one was when the lock was requested.
+	Use
+	// Rewrite means that the chosen version must be committed under the new token before it answers anything.
+	Rewrite
+)
+
+// NoVersion is the Choice.Index of a key without a record.
+const NoVersion = -1
+
+// Choice selects one of the reports, or NoVersion.
+type Choice struct {
+	Action Action
+	Index  int
+}
+
+// ChooseVersion decides from the reports of at least V voting disks, newest first.
+//
+// Those disks intersect every write quorum, so the newest committed version is among the
+// reports. If the newest report is marked, it is that version. An unmarked one may or may not
+// be committed: returning it or its predecessor could both contradict another read.
+func ChooseVersion(reports []VersionReport) Choice {
+	assertNewestFirst(reports)
+	switch {
+	case len(reports) == 0:
+		return Choice{Action: Use, Index: NoVersion}
+	case reports[0].IsMarked:
+		return Choice{Action: Use, Index: 0}
+	}
+	return Choice{Action: Undecided}
+}
+
+// RecoverVersion decides from the reports of the voting disks in fenced, a majority that has
+// granted a write lock and so accepts no older version any more. scopeMinToken is the highest
+// Scope.MinToken that they know for the key.
+//
+// An unmarked version may have been acknowledged, so it is chosen whenever it can be decoded.
+// That is also right if it was not: its client has no definite answer. It is skipped only with
+// proof that it was not committed and never will be, which is that more than m fenced disks lack it.
+//
+// Another majority could decide differently. Only the rewrite makes the choice final,
+// because its token is above that of every version that some other disk may still hold.
+func RecoverVersion(geometry topology.Geometry, reports []VersionReport, fenced quorum.Mask, scopeMinToken uint64) Choice {
+	assertNewestFirst(reports)
+	if fenced.Count() < geometry.LockQuorum() {
+		panic(fmt.Sprintf("recovery from fencedCount=%d, expected at least %d", fenced.Count(), geometry.LockQuorum()))
+	}
+	for index, report := range reports {
+		// The deletion of a bucket has proved that none of its objects was committed.
+		isFromDeletedBucket := !report.IsTombstone && report.Version.Token < scopeMinToken
+		canCommit := (fenced &^ report.Disks).Count() <= geometry.ParityCount
+		switch {
+		case report.IsMarked && index == 0:
+			return Choice{Action: Use, Index: index}
+		case report.IsMarked:
+			return Choice{Action: Rewrite, Index: index}
+		case isFromDeletedBucket:
+			continue
+		case report.IsDecodable:
+			return Choice{Action: Rewrite, Index: index}
+		case canCommit:
+			return Choice{Action: Undecided}
+		}
+	}
+	return Choice{Action: Rewrite, Index: NoVersion}
+}
+
+func assertNewestFirst(reports []VersionReport) {
+	for index := 1; index < len(reports); index++ {
+		if reports[index-1].Version.Compare(reports[index].Version) <= 0 {
+			panic(fmt.Sprintf("version=%v precedes version=%v, expected newest first", reports[index-1].Version, reports[index].Version))
+		}
+	}
+}
+
+// CachedVersion describes the version that a holder keeps with its lock.
+type CachedVersion struct {
+	Version    disk.Version
+	Token      uint64 // of the lock; 0 for a read lock
+	PurgeEpoch uint64 // of the lock
+}
+
+// IsCachedVersionValid is one disk's vote on a read from a holder's cache. V such votes, taken after
+// the read arrived, intersect every write quorum, so the read depends on no lease or clock.
+//
+// The holder's own newer writes do not count: it makes each of them current before anyone can
+// observe it. A purge does, because it may have removed the tombstone that would object. The disk
+// must read purgeFloor after newest, since a purge raises the floor before it removes anything.
+func IsCachedVersionValid(cached CachedVersion, newest disk.Version, purgeFloor uint64) bool {
+	hasForeignWrite := newest.Compare(cached.Version) > 0 && newest.Token != cached.Token
+	return !hasForeignWrite && cached.PurgeEpoch >= purgeFloor
+}

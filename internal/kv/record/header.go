@@ -1,0 +1,130 @@
+package record
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	headerFormatVersion = 1
+	// openScopeBit is set in the first header byte of an open scope's record.
+	openScopeBit = 0x80
+)
+
+// State is a version of a key, which may be a tombstone. It is immutable once shared.
+type State struct {
+	Value
+	Exists   bool
+	Requests protocol.RequestList
+	// ScopeMinToken is the protocol.Scope.MinToken of a scope record.
+	ScopeMinToken uint64
+	// EncodedValue is the part of the stored header that gateways need.
+	EncodedValue []byte
+	// unknownTail holds the fields of a later release, so that a rewrite preserves them.
+	unknownTail []byte
+}
+
+// HasData reports whether Data is loaded.
+func (s *State) HasData() bool { return len(s.Data) == s.DataSize }
+
+// Encode returns the stored form of s, the state of the key name, and sets EncodedValue.
+func (s *State) Encode(name string, dataShards int) disk.Record {
+	header := make([]byte, 1, 64+len(s.ETag)+len(s.Meta))
+	header[0] = headerFormatVersion
+	isOpenScope := strings.HasPrefix(name, ScopeRecordPrefix) && len(s.Meta) > 0 && s.Meta[0] == ScopeOpen
+	if isOpenScope {
+		header[0] |= openScopeBit
+	}
+	header = wire.AppendUvarint(header, uint64(max(s.ModTime.UnixMilli(), 0)))
+	header = wire.AppendInt(header, s.DataSize)
+	header = wire.AppendString(header, s.ETag)
+	header = wire.AppendBytes(header, s.Meta)
+	s.EncodedValue = header
+
+	header = wire.AppendUvarint(header, s.Requests.FirstToken)
+	header = wire.AppendInt(header, len(s.Requests.IDs))
+	for _, id := range s.Requests.IDs {
+		header = AppendRequestID(header, id)
+	}
+	// Every release ignores the bytes after the fields that it knows.
+	if s.ScopeMinToken != 0 || len(s.unknownTail) > 0 {
+		header = wire.AppendUvarint(header, s.ScopeMinToken)
+		header = append(header, s.unknownTail...)
+	}
+	return disk.Record{Version: s.Version, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
+}
+
+// Flags returns the flags of the stored form.
+func (s *State) Flags() disk.Flags {
+	switch {
+	case !s.Exists:
+		return disk.Tombstone
+	case s.HasExtents:
+		return disk.HasExtents
+	}
+	return 0
+}
+
+// DecodeState decodes a stored record, without its Data. The result aliases the record's Header.
+func DecodeState(stored disk.Record) (*State, error) {
+	d := wire.NewDecoder(stored.Header)
+	s := &State{Value: ReadValue(d, stored.Version, stored.Flags), Exists: stored.Flags&disk.Tombstone == 0}
+	s.EncodedValue = stored.Header[:len(stored.Header)-d.Len()]
+	s.Requests.FirstToken = d.Uvarint()
+	s.Requests.IDs = make([]protocol.RequestID, d.Count())
+	for index := range s.Requests.IDs {
+		s.Requests.IDs[index] = ReadRequestID(d)
+	}
+	if d.Len() > 0 {
+		s.ScopeMinToken = d.Uvarint()
+	}
+	if d.Len() > 0 {
+		s.unknownTail = d.Rest()
+	}
+	if d.Err() != nil {
+		return s, fmt.Errorf("header of version=%v is not in format version %d: %w", stored.Version, headerFormatVersion, d.Err())
+	}
+	return s, nil
+}
+
+// ParseValue decodes a stored record, without its Data. Meta aliases the record's Header.
+func ParseValue(stored disk.Record) (Value, error) {
+	s, err := DecodeState(stored)
+	return s.Value, err
+}
+
+// ParseScope decodes a stored scope record. A malformed one is closed.
+func ParseScope(stored disk.Record) protocol.Scope {
+	s, err := DecodeState(stored)
+	isOpen := err == nil && stored.Header[0]&openScopeBit != 0
+	return protocol.Scope{IsKnown: true, IsOpen: isOpen, MinToken: s.ScopeMinToken}
+}
+
+// ReadValue decodes a State.EncodedValue. The result aliases the input of d.
+func ReadValue(d *wire.Decoder, version disk.Version, flags disk.Flags) Value {
+	if d.Byte()&^openScopeBit != headerFormatVersion {
+		d.Fail()
+	}
+	value := Value{Version: version, HasExtents: flags&disk.HasExtents != 0}
+	value.ModTime = time.UnixMilli(int64(d.Uvarint()))
+	value.DataSize = d.Int(MaxDataSize)
+	value.ETag = d.Text()
+	value.Meta = d.Bytes()
+	return value
+}
+
+// AppendRequestID appends the encoding of id to b.
+func AppendRequestID(b []byte, id protocol.RequestID) []byte {
+	b = wire.AppendUint64(b, id.Origin)
+	return wire.AppendUvarint(b, id.Sequence)
+}
+
+// ReadRequestID decodes a value written by AppendRequestID.
+func ReadRequestID(d *wire.Decoder) protocol.RequestID {
+	return protocol.RequestID{Origin: d.Uint64(), Sequence: d.Uvarint()}
+}

@@ -1,0 +1,135 @@
+// Package record defines the keys, values and writes of package kv, and their stored form.
+package record
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/storage/disk"
+)
+
+// Errors of package kv. Its Write says which of them leave the outcome unknown.
+var (
+	ErrNotFound           error = errcode.RecordNotFound
+	ErrPreconditionFailed error = errcode.PreconditionFailed
+	ErrScopeClosed        error = errcode.ScopeClosed
+	ErrOverloaded         error = errcode.Overloaded
+	ErrFull               error = errcode.SetFull
+	ErrUnavailable        error = errcode.SetUnavailable
+
+	// ErrTooLate reports a write that was not applied, because its client may have given up and written newer data.
+	ErrTooLate = fmt.Errorf("%w: the request was delayed, and its key may have been written since", ErrUnavailable)
+)
+
+// ReorderingLimit is the documented bound: a write never replaces one that began
+// more than this long after its own last byte was sent.
+const ReorderingLimit = 5 * time.Second
+
+// Size limits of a Write, in bytes.
+const (
+	MaxMetaSize = 32 << 10
+	MaxDataSize = 2 << 20
+)
+
+// A scoped key can be written, other than deleted, only while the record of its scope in the same
+// set is open. This is how a bucket's deletion excludes writes without a bucket lookup per write.
+const (
+	// ScopedKeyPrefix starts the name of a scoped key. The scope and a NUL byte follow.
+	ScopedKeyPrefix = "o"
+	// ScopeRecordPrefix precedes a scope in the name of its record.
+	ScopeRecordPrefix = "S"
+	// ScopeOpen is the first Meta byte of a scope record that admits writes.
+	ScopeOpen = 1
+)
+
+// ScopeName returns the name of the record of scope.
+func ScopeName(scope string) string { return ScopeRecordPrefix + scope }
+
+// Key identifies a record.
+type Key struct {
+	Set  int
+	Name string
+}
+
+// Scope returns the scope of k, or "" if it has none.
+func (k Key) Scope() string {
+	rest, isScoped := strings.CutPrefix(k.Name, ScopedKeyPrefix)
+	if !isScoped {
+		return ""
+	}
+	scope, _, _ := strings.Cut(rest, "\x00")
+	return scope
+}
+
+// Value is one version of a record. Its slices are shared and must not be modified.
+type Value struct {
+	Version    disk.Version
+	ModTime    time.Time // by the holder's clock; never used for ordering
+	ETag       string
+	Meta       []byte // replicated on every disk
+	Data       []byte // erasure-coded; nil unless requested
+	DataSize   int
+	HasExtents bool
+}
+
+// Condition guards a Write. An empty field is not checked, and "*" matches any ETag.
+type Condition struct {
+	IfMatch, IfNoneMatch string
+	// IfVersion can fail without an intervening write, because recovery renumbers a version.
+	IfVersion disk.Version
+}
+
+// Check returns ErrNotFound or ErrPreconditionFailed unless current meets c.
+func (c Condition) Check(current *State) error {
+	matches := func(pattern string) bool { return current.Exists && (pattern == "*" || pattern == current.ETag) }
+	requiresExistence := c.IfMatch != "" || !c.IfVersion.IsZero()
+	switch {
+	case requiresExistence && !current.Exists:
+		return ErrNotFound
+	case c.IfMatch != "" && !matches(c.IfMatch),
+		c.IfNoneMatch != "" && matches(c.IfNoneMatch),
+		!c.IfVersion.IsZero() && c.IfVersion != current.Version:
+		return ErrPreconditionFailed
+	}
+	return nil
+}
+
+// Write replaces or deletes a record.
+type Write struct {
+	Delete      bool
+	ETag        string
+	Meta, Data  []byte
+	HasExtents  bool
+	KeepModTime bool
+	// ResetsScope states, in a write of a scope record, that no key of the scope has a committed
+	// live version. No earlier write of such a key can then become visible.
+	ResetsScope bool
+	Condition   Condition
+	// Confirm, if set, runs after the key's token is taken, and again whenever the
+	// token changes. The write is authorized under that token alone.
+	Confirm func(context.Context) error
+	// OpenScope, if set, runs when a closed scope prevents resolving an unanswered
+	// write. Resolving is repeated until it returns an error.
+	OpenScope func(context.Context) error
+}
+
+// ScanRequest selects live records by name.
+type ScanRequest struct {
+	Sets            []int // nil for all
+	Prefix, StartAt string
+	// Names that contain Delimiter behind Prefix are rolled up into one entry per common prefix.
+	Delimiter string
+	Limit     int
+	// Strict asks enough disks to find every write that a closed scope can still acknowledge.
+	Strict bool
+}
+
+// ScanEntry is a record without its Data, or a common prefix.
+type ScanEntry struct {
+	Key      Key
+	IsPrefix bool
+	Value    Value
+}

@@ -1,0 +1,59 @@
+// Package kv provides linearizable reads and conditional writes of single keys. Each server
+// is a gateway, which forwards a key's requests to its preferred holder, and a holder, which
+// keeps the key's majority lock and newest version. docs/protocol.md describes the protocol.
+package kv
+
+import (
+	"cmp"
+	"context"
+
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/holder"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+)
+
+const defaultCacheBytes = 512 << 20
+
+// Options configures a Service.
+type Options struct {
+	Transport *transport.Transport
+	Locks     *lock.Service
+	Replicas  *replica.Service
+	// CacheBytes bounds cached locks and data. The default is 512 MiB.
+	CacheBytes int64
+}
+
+// Service is one server's gateway and holder.
+type Service struct {
+	*client.Client
+	*holder.Holder
+}
+
+// NewService registers the holder's methods on the transport.
+func NewService(options Options) *Service {
+	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
+	// Every gateway caches the same popular keys, whereas the holders' caches add up.
+	clientCacheBytes := cacheBytes / 8
+	s := &Service{
+		Client: client.New(options.Replicas.Sets(), options.Transport.Stalls(), clientCacheBytes),
+		Holder: holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
+	}
+	options.Replicas.Recover = func(ctx context.Context, set int, name string) {
+		_, _ = s.Rewrite(ctx, record.Key{Set: set, Name: name})
+	}
+	return s
+}
+
+// Stats holds the counters of both roles.
+type Stats struct {
+	client.ForwardStats
+	holder.LockStats
+}
+
+// Stats returns the current counters.
+func (s *Service) Stats() Stats {
+	return Stats{ForwardStats: s.ForwardStats(), LockStats: s.LockStats()}
+}
