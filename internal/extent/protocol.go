@@ -100,6 +100,8 @@ type writeHeader struct {
 	id           disk.ExtentID
 	owner        []byte
 	storedOffset int
+	// maxStoredSize bounds the whole shard. The disk reserves that much contiguous space.
+	maxStoredSize int
 	// commit marks the last write. It is sent after all others are acknowledged.
 	commit bool
 }
@@ -108,11 +110,12 @@ func (h writeHeader) isWholeShard() bool { return h.commit && h.storedOffset == 
 
 func (h writeHeader) appendTo(b []byte) []byte {
 	b = wire.AppendBytes(append(b, h.id[:]...), h.owner)
-	return wire.AppendBool(wire.AppendInt(b, h.storedOffset), h.commit)
+	return wire.AppendBool(wire.AppendInt(wire.AppendInt(b, h.maxStoredSize), h.storedOffset), h.commit)
 }
 
 func readWriteHeader(d *wire.Decoder) writeHeader {
-	return writeHeader{id: readExtentID(d), owner: d.Bytes(), storedOffset: d.Int(computeStoredSize(MaxSize)), commit: d.Bool()}
+	return writeHeader{id: readExtentID(d), owner: d.Bytes(),
+		maxStoredSize: d.Int(computeStoredSize(MaxSize)), storedOffset: d.Int(computeStoredSize(MaxSize)), commit: d.Bool()}
 }
 
 // action is what a methodBatch request does to each of its shards.

@@ -154,7 +154,8 @@ func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []by
 			return err
 		}
 		defer buffer.Put(stored)
-		header := writeHeader{id: e.ID, owner: owner, storedOffset: computeStoredSize(r.offset), commit: r.end() == e.shardSize()}
+		header := writeHeader{id: e.ID, owner: owner, maxStoredSize: int(e.storedShardSize()),
+			storedOffset: computeStoredSize(r.offset), commit: r.end() == e.shardSize()}
 		return file.applyWrite(header, stored)
 	})
 	if err != nil {

@@ -44,12 +44,13 @@ type shardStream struct {
 // stripeWrite is one stripe on its way to the disks.
 type stripeWrite struct {
 	round
-	backing     []byte // charged to Service.writeMemory
-	size        int
-	shardOffset int
-	commit      bool
-	targets     quorum.Mask
-	results     chan writeResult
+	backing       []byte // charged to Service.writeMemory
+	size          int
+	shardOffset   int
+	maxStoredSize int
+	commit        bool
+	targets       quorum.Mask
+	results       chan writeResult
 }
 
 type writeResult struct {
@@ -108,6 +109,7 @@ func (w *stripeWriter) cancelStreams() {
 
 // writeStripes ends the extent early when a required disk fails.
 func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) error {
+	maxSize := source.limitSize(MaxSize)
 	for committing := false; !committing; {
 		if err := w.waitForStripes(ctx, maxStripesInFlight-1); err != nil {
 			return err
@@ -122,6 +124,7 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 			}
 		}
 		committing = stripe.commit
+		stripe.maxStoredSize = computeStoredSize(divideRoundingUp(maxSize, w.extent.DataShards))
 		w.startStripe(stripe)
 	}
 	return w.waitForStripes(ctx, 0)
@@ -205,7 +208,8 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	} else {
 		defer stream.pending.Done()
 	}
-	header := writeHeader{id: id, owner: w.owner, storedOffset: computeStoredSize(stripe.shardOffset), commit: stripe.commit}
+	header := writeHeader{id: id, owner: w.owner, maxStoredSize: stripe.maxStoredSize,
+		storedOffset: computeStoredSize(stripe.shardOffset), commit: stripe.commit}
 	parts := append(make([][]byte, 0, 1+2*unitSize/blockSize), header.appendTo(s.newRequest(w.set)))
 	parts = appendStoredParts(parts, id, shardIndex, stripe.shardOffset, unit)
 	class := transport.Bulk

@@ -134,7 +134,7 @@ func (f *shardFile) applyWrite(header writeHeader, stored []byte) (err error) {
 		return f.store.PutExtent(header.id, header.owner, stored, f.priority)
 	}
 	if f.writer == nil {
-		if f.writer, err = f.store.CreateExtent(header.id, header.owner, f.priority); err != nil {
+		if f.writer, err = f.store.CreateExtent(disk.NewShard{ID: header.id, Owner: header.owner}, int64(header.maxStoredSize), f.priority); err != nil {
 			return err
 		}
 	}

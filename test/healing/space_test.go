@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -223,6 +225,11 @@ func checkDiskUseAfterOverwritesAndDeletes(t *testing.T, duration time.Duration)
 		for index := range f.cluster.Nodes {
 			var usedBytes int64
 			for _, file := range f.listFiles(index, "") {
+				if strings.HasSuffix(file.path, ".container") { // a sparse file
+					var err error
+					file.size, err = faultfs.MeasureDataSize(f.cluster.FS(index), file.path)
+					require.NoError(f, err)
+				}
 				usedBytes += file.size
 			}
 			f.Logf("server=%d usedBytes=%d liveBytes=%d", index, usedBytes, liveBytes)

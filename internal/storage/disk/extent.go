@@ -4,38 +4,58 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math"
 	"time"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/storage/container"
 )
 
 const (
-	// maxLoggedExtentSize is the largest shard that PutExtent stores in the log.
+	// maxLoggedExtentSize is the largest shard that is stored in the log, where it shares the seek
+	// of a commit. A hard disk transfers it in a sixth of a seek.
 	maxLoggedExtentSize = 256 << 10
 	// An extent is a marked record in extentTable. Its fence is a second version with this token,
 	// which is never marked and therefore outlives a replacement of the shard.
 	fenceToken = math.MaxUint64
 )
 
-// fileID makes the name of an extent file unique, so that a commit needs no rename.
-type fileID struct{ run, nonce uint64 }
+// placement states where the bytes of a shard are. The values are stored.
+type placement uint8
+
+const (
+	// placedByVersion1 denotes a shard in its own file, or in the log if it has none.
+	placedByVersion1 placement = iota
+	placedInContainer
+	placedInLog
+)
 
 // storedExtent is the decoded record of an extent.
 type storedExtent struct {
 	ExtentInfo
-	// file is zero if the shard is in the log.
-	file   fileID
-	record Record
+	placement placement
+	// file is set only for placedByVersion1, and containerRange only for placedInContainer.
+	file           fileID
+	containerRange container.Range
+	record         Record
 }
 
 func (x *storedExtent) hasFile() bool { return x.file != fileID{} }
 
+func (x *storedExtent) isLogged() bool { return x.placement != placedInContainer && !x.hasFile() }
+
 func (x *storedExtent) encodeHeader() []byte {
-	b := wire.AppendUint64(appendCounts(nil, x.Size), uint64(x.Created.UnixNano()))
-	return wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(b, x.file.run), x.file.nonce), x.Owner)
+	b := appendCounts(make([]byte, 0, 40+len(x.Owner)), x.Size)
+	b = wire.AppendUint64(b, uint64(x.Created.UnixNano()))
+	b = wire.AppendUvarint(wire.AppendUvarint(b, x.file.run), x.file.nonce)
+	b = wire.AppendBytes(b, x.Owner)
+	if x.placement != placedByVersion1 {
+		b = append(b, byte(x.placement))
+	}
+	if x.placement == placedInContainer {
+		b = appendCounts(wire.AppendUvarint(b, uint64(x.containerRange.Container)), x.containerRange.Offset)
+	}
+	return b
 }
 
 // decodeExtent decodes the records of one key, except for the ID. Owner aliases their header.
@@ -49,6 +69,13 @@ func decodeExtent(records []Record) (storedExtent, error) {
 	x.Created = time.Unix(0, int64(decoder.Uint64()))
 	x.file = fileID{run: decoder.Uvarint(), nonce: decoder.Uvarint()}
 	x.Owner = decoder.Bytes()
+	if decoder.Len() > 0 {
+		x.placement = placement(decoder.Int(int(placedInLog)))
+	}
+	if x.placement == placedInContainer {
+		x.containerRange = container.Range{Container: container.ID(decoder.Uvarint()), Size: x.Size}
+		decodeCounts(decoder, &x.containerRange.Offset)
+	}
 	x.Fenced = len(records) > 1 && wire.NewDecoder(records[1].Header).Bool()
 	return x, decoder.Err()
 }
@@ -63,118 +90,139 @@ func (s *Store) getExtent(id ExtentID) (storedExtent, error) {
 	return stored, err
 }
 
-// updateExtent durably appends the entry that prepare returns, with s.mutex held. Unless that
-// entry is a fence, updateExtent then deletes the file of the previous shard.
-func (s *Store) updateExtent(id ExtentID, prepare func(key string, exists bool) (entry, error)) error {
-	var previous storedExtent
-	var isFence bool
+// locateExtentFile returns the file and offset of a shard that is not in the log.
+func (s *Store) locateExtentFile(stored *storedExtent) (path string, offset int64) {
+	if stored.hasFile() {
+		return s.resolveExtentPath(stored.ID, stored.file), 0
+	}
+	return s.resolveContainerPath(stored.containerRange.Container), stored.containerRange.Offset
+}
+
+// extentBatch changes the records of several extents with one log commit. Each change is visible
+// at once, and durable after commit.
+type extentBatch struct {
+	store         *Store
+	obsoletePaths []string
+}
+
+// update calls change with s.mutex held and with the current shard of id, which may be nil.
+func (b *extentBatch) update(id ExtentID, change func(key string, current *storedExtent) error) error {
 	key := string(id[:])
-	err := s.updateKey(extentTable, key, func(records []Record) (err error) {
-		previous, err = decodeExtent(records)
-		update, err := prepare(key, err == nil)
+	return b.store.updateKey(extentTable, key, func(records []Record) error {
+		current, err := decodeExtent(records)
 		if err != nil {
+			return change(key, nil)
+		}
+		current.ID = id
+		return change(key, &current)
+	})
+}
+
+// supersedeLocked appends an entry that drops previous, if any, and schedules the release of its space.
+func (b *extentBatch) supersedeLocked(previous *storedExtent, e *entry) error {
+	s := b.store
+	if previous != nil && previous.placement == placedInContainer {
+		// If the append below fails, the reclaimer finds the shard still present and keeps it.
+		if err := s.releaseRangeLocked(previous.containerRange); err != nil {
 			return err
 		}
-		isFence = update.kind == kindPut && update.Version.Token == fenceToken
-		return s.appendLocked(&update)
-	})
-	if err != nil {
+	}
+	if err := s.appendLocked(e); err != nil {
 		return err
 	}
-	if err := s.Sync(context.Background()); err != nil || isFence || !previous.hasFile() {
-		return err
+	if previous != nil && previous.hasFile() {
+		b.obsoletePaths = append(b.obsoletePaths, s.resolveExtentPath(previous.ID, previous.file))
 	}
-	return s.removeFile(s.resolveExtentPath(id, previous.file))
+	return nil
 }
 
-func (s *Store) commitExtent(stored storedExtent, data []byte) error {
-	stored.Created = time.Now()
-	put := newPutEntry(extentTable, "", Record{Flags: Marked, Header: stored.encodeHeader()}, data)
-	return s.updateExtent(stored.ID, func(key string, _ bool) (entry, error) {
-		put.key, put.Version = key, s.getNextVersionLocked()
-		return put, nil
-	})
-}
-
-// PutExtent durably stores data as the shard of id, replacing an earlier one.
-func (s *Store) PutExtent(id ExtentID, owner, data []byte, priority Priority) error {
-	if len(data) <= maxLoggedExtentSize && len(owner) <= MaxOwnerSize {
-		return s.commitExtent(storedExtent{ExtentInfo: ExtentInfo{ID: id, Size: int64(len(data)), Owner: owner}}, data)
-	}
-	writer, err := s.CreateExtent(id, owner, priority)
-	if err != nil {
+func (b *extentBatch) commit() error {
+	if err := b.store.Sync(context.Background()); err != nil {
 		return err
 	}
-	defer writer.Abort()
-	if _, err := writer.WriteAt(data, 0); err != nil {
-		return err
+	for _, path := range b.obsoletePaths {
+		if err := b.store.removeFile(path); err != nil {
+			return err
+		}
 	}
-	return writer.Commit()
+	return nil
 }
 
-// SetExtentFence durably sets ExtentInfo.Fenced, or returns ErrNotFound. Replacing the shard
-// keeps the fence.
-func (s *Store) SetExtentFence(id ExtentID, fenced bool) error {
-	return s.updateExtent(id, func(key string, exists bool) (entry, error) {
-		if !exists {
-			return entry{}, ErrNotFound
+// updateExtents durably applies change to those of ids that have a shard.
+func (s *Store) updateExtents(ids []ExtentID, change func(batch *extentBatch, key string, current *storedExtent) error) error {
+	batch := &extentBatch{store: s}
+	for _, id := range ids {
+		err := batch.update(id, func(key string, current *storedExtent) error {
+			if current == nil {
+				return nil
+			}
+			return change(batch, key, current)
+		})
+		if err != nil {
+			return errors.Join(err, batch.commit())
+		}
+	}
+	return batch.commit()
+}
+
+// SetExtentFences durably sets ExtentInfo.Fenced for those of ids that have a shard, with one
+// flush. Replacing a shard keeps its fence.
+func (s *Store) SetExtentFences(fenced bool, ids ...ExtentID) error {
+	return s.updateExtents(ids, func(_ *extentBatch, key string, current *storedExtent) error {
+		if current.Fenced == fenced {
+			return nil
 		}
 		// Tombstone permits the use of the reserve: a fence precedes every collection.
 		fence := Record{Version: Version{Token: fenceToken}, Flags: Tombstone, Header: wire.AppendBool(nil, fenced)}
-		return newPutEntry(extentTable, key, fence, nil), nil
+		return s.appendLocked(new(newPutEntry(extentTable, key, fence, nil)))
 	})
 }
 
-// RemoveExtent durably removes the shard of id and its fence. An absent shard is not an error.
-func (s *Store) RemoveExtent(id ExtentID) error {
-	return ignoreNotFound(s.updateExtent(id, func(key string, exists bool) (entry, error) {
-		if !exists {
-			return entry{}, ErrNotFound
-		}
-		return newVersionEntry(kindRemove, extentTable, key, Version{Token: fenceToken}), nil
-	}))
+// SetExtentFence is SetExtentFences for one shard.
+func (s *Store) SetExtentFence(id ExtentID, fenced bool) error { return s.SetExtentFences(fenced, id) }
+
+// RemoveExtent is RemoveExtents for one shard.
+func (s *Store) RemoveExtent(id ExtentID) error { return s.RemoveExtents(id) }
+
+// RemoveExtents durably removes the shards of ids and their fences, with one flush. An absent shard
+// is not an error. The space returns to the filesystem within seconds.
+func (s *Store) RemoveExtents(ids ...ExtentID) error {
+	return s.updateExtents(ids, (*extentBatch).removeLocked)
 }
 
-// ReadExtent reads from the shard of id like io.ReaderAt. It verifies no checksum.
-func (s *Store) ReadExtent(ctx context.Context, id ExtentID, b []byte, offset int64, priority Priority) (int, error) {
-	if offset < 0 {
-		return 0, fmt.Errorf("offset=%d is negative", offset)
-	}
-	var size int
-	_, err := s.accessExtent(id, func(stored *storedExtent) error {
-		if size = int(min(int64(len(b)), max(0, stored.Size-offset))); size == 0 {
+// RemoveFencedExtents is RemoveExtents for those of ids that are fenced.
+func (s *Store) RemoveFencedExtents(ids ...ExtentID) error {
+	return s.updateExtents(ids, func(batch *extentBatch, key string, current *storedExtent) error {
+		if !current.Fenced {
 			return nil
 		}
-		if stored.hasFile() {
-			return s.readFileAt(ctx, s.resolveExtentPath(id, stored.file), b[:size], offset, priority)
-		}
-		return s.followRelocation(extentTable, string(id[:]), stored.record, func(current location) error {
-			return s.readLog(ctx, b[:size], current.getEnd()-uint64(stored.Size-offset), priority)
-		})
+		return batch.removeLocked(key, current)
 	})
-	switch {
-	case err != nil:
-		return 0, err
-	case size < len(b):
-		return size, io.EOF
-	default:
-		return size, nil
-	}
+}
+
+func (b *extentBatch) removeLocked(key string, current *storedExtent) error {
+	return b.supersedeLocked(current, new(newVersionEntry(kindRemove, extentTable, key, Version{Token: fenceToken})))
 }
 
 // StatExtent describes the durable shard of id, or returns ErrNotFound. Unlike ScanExtents, it
-// detects a deleted or truncated file.
+// detects a deleted or truncated file. An empty shard need not be durable yet.
 func (s *Store) StatExtent(id ExtentID) (ExtentInfo, error) {
 	return s.accessExtent(id, func(stored *storedExtent) error {
-		if err := s.syncTo(context.Background(), stored.record.location.getEnd()); err != nil || !stored.hasFile() {
+		if stored.Size == 0 {
+			return nil
+		}
+		if err := s.syncTo(context.Background(), stored.record.location.getEnd()); err != nil {
 			return err
 		}
-		path := s.resolveExtentPath(id, stored.file)
+		if stored.isLogged() {
+			return nil
+		}
+		path, offset := s.locateExtentFile(stored)
 		info, err := s.device.fs.Stat(path)
 		if err != nil {
 			return s.device.classifyReadError(path, err)
 		}
-		stored.Size = min(stored.Size, info.Size())
+		stored.Size = min(stored.Size, max(0, info.Size()-offset))
 		return nil
 	})
 }
@@ -186,7 +234,8 @@ func (s *Store) accessExtent(id ExtentID, access func(*storedExtent) error) (Ext
 		if err != nil {
 			return ExtentInfo{}, err
 		}
-		if err = access(&stored); !errors.Is(err, ErrNotFound) || stored.record.location == previous {
+		err = access(&stored)
+		if !errors.Is(err, ErrNotFound) || stored.record.location == previous {
 			return stored.ExtentInfo, err
 		}
 		previous = stored.record.location
@@ -196,13 +245,32 @@ func (s *Store) accessExtent(id ExtentID, access func(*storedExtent) error) (Ext
 // ScanExtents returns up to limit extents with IDs above after, in order.
 func (s *Store) ScanExtents(after ExtentID, limit int) ([]ExtentInfo, error) {
 	var infos []ExtentInfo
-	err := s.scanTable(extentTable, string(after[:])+"\x00", "", func(key string, records []Record) (string, bool) {
-		if stored, err := decodeExtent(records); err == nil && len(infos) < limit {
-			copy(stored.ID[:], key)
-			stored.Owner = bytes.Clone(stored.Owner)
+	err := s.scanExtentsByID(string(after[:])+"\x00", func(stored *storedExtent) bool {
+		if len(infos) < limit {
 			infos = append(infos, stored.ExtentInfo)
 		}
-		return "", len(infos) < limit
+		return len(infos) < limit
 	})
 	return infos, err
+}
+
+// scanExtentsByID visits the extents whose ID is not below start.
+func (s *Store) scanExtentsByID(start string, visit func(*storedExtent) (more bool)) error {
+	return s.scanTable(extentTable, start, "", func(key string, records []Record) (string, bool) {
+		stored, err := decodeExtent(records)
+		if err != nil {
+			return "", true
+		}
+		copy(stored.ID[:], key)
+		stored.Owner = bytes.Clone(stored.Owner)
+		return "", visit(&stored)
+	})
+}
+
+func (m *summary) sumExtentBytes() int64 {
+	size := m.extentFileBytes
+	for index := range m.usage {
+		size += m.usage[index].liveBytes[extentTable]
+	}
+	return size
 }

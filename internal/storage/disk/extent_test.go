@@ -27,7 +27,7 @@ func TestExtentLifecycle(t *testing.T) {
 		t.Run(fmt.Sprint("size=", size), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				id := ExtentID{7}
-				require.ErrorIs(t, f.SetExtentFence(id, true), ErrNotFound)
+				require.NoError(t, f.SetExtentFences(true, id))
 				require.NoError(t, f.PutExtent(id, []byte("first"), testbytes.Generate(1, size), Client))
 				require.NoError(t, f.SetExtentFence(id, true))
 				require.NoError(t, f.PutExtent(id, []byte("second"), testbytes.Generate(2, size), Heal))
@@ -63,16 +63,16 @@ func TestExtentLifecycle(t *testing.T) {
 }
 
 func TestExtentWriter(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		data := testbytes.Generate(1, 8000)
+	runInEachFormat(t, func(t *testing.T, f *fixture) {
+		data := testbytes.Generate(1, 400_000)
 		var writers []*ExtentWriter
 		for index := range byte(4) {
-			writer, err := f.CreateExtent(ExtentID{index + 1}, nil, Client)
+			writer, err := f.CreateExtent(NewShard{ID: ExtentID{index + 1}}, 500_000, Client)
 			require.NoError(t, err)
 			var writes sync.WaitGroup
-			for offset := 0; offset < len(data); offset += 1000 {
+			for offset := 0; offset < len(data); offset += 50_000 {
 				writes.Go(func() {
-					_, err := writer.WriteAt(data[offset:offset+1000], int64(offset))
+					_, err := writer.WriteAt(data[offset:offset+50_000], int64(offset))
 					assert.NoError(t, err)
 				})
 			}
@@ -93,9 +93,11 @@ func TestExtentWriter(t *testing.T) {
 		f.reopen() // writers[3] is unfinished
 		waitForMaintenance()
 		f.requireExtent(ExtentID{1}, data)
-		require.Equal(t, []string{writers[0].path}, f.listPaths("extents"))
+		paths := f.listPaths(extentDirectory)
+		require.Len(t, paths, 1)
+		require.Equal(t, countSectors(len(data)), f.countUsedSectors())
 
-		require.NoError(t, f.memory.Remove(writers[0].path))
+		require.NoError(t, f.memory.Remove(paths[0]))
 		_, err = f.StatExtent(ExtentID{1})
 		require.ErrorIs(t, err, ErrNotFound)
 	})

@@ -103,11 +103,11 @@ func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t table, key string, o
 	if err = errors.Join(err, iterator.Error()); err != nil {
 		return err
 	}
-	previousOwnerKey := deriveOwnerKey(t, key, w.records)
+	previousKeys := deriveKeys(t, key, w.records)
 	w.summary.accountRecords(t, w.records, -1)
 	w.records = applyOperations(w.records, operations)
 	w.summary.accountRecords(t, w.records, 1)
-	if err := w.replaceOwnerRow(previousOwnerKey, deriveOwnerKey(t, key, w.records)); err != nil {
+	if err := w.replaceDerivedRows(previousKeys, deriveKeys(t, key, w.records)); err != nil {
 		return err
 	}
 	switch {

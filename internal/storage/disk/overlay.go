@@ -97,8 +97,8 @@ func (o *overlay) add(e *entry) {
 	o.addOperation(e.table, e.key, e.operation)
 	if e.kind == kindRemove {
 		o.removals = append(o.removals, e.location)
-	} else if ownerKey := deriveOwnerKey(e.table, e.key, []Record{e.Record}); ownerKey != "" {
-		o.addOperation(ownerTable, ownerKey, operation{kind: kindPut})
+	} else if e.table == extentTable {
+		o.addDerivedRows(e)
 	}
 }
 

@@ -1,25 +1,34 @@
 package disk
 
 import (
+	"errors"
 	"strings"
 )
 
-// ownerTable orders extents by owner. It is derived from extentTable and never logged. A key is
-// the escaped owner, ownerTerminator and the extent ID; its value is one empty Record.
+// ownerTable holds secondary indexes of extentTable, and is never logged. Each value is one empty
+// Record. The key of a row that orders extents by owner is the escaped owner, ownerTerminator and
+// the extent ID. extentorder.go describes the other rows.
 const (
 	escapedZero     = "\x00\x01"
 	ownerTerminator = "\x00\x00"
 )
 
-// deriveOwnerKey returns the ownerTable key for the records of extentKey, or "" if there is none.
-func deriveOwnerKey(t table, extentKey string, records []Record) string {
+// derivedKeys holds the keys of an extent's owner row and order row. An absent row has the key "".
+type derivedKeys [2]string
+
+// deriveKeys returns the ownerTable keys for the records of extentKey.
+func deriveKeys(t table, extentKey string, records []Record) derivedKeys {
 	if t != extentTable {
-		return ""
+		return derivedKeys{}
 	}
 	stored, err := decodeExtent(records)
 	if err != nil {
-		return ""
+		return derivedKeys{}
 	}
+	return derivedKeys{deriveOwnerKey(&stored, extentKey), deriveOrderKey(&stored, extentKey)}
+}
+
+func deriveOwnerKey(stored *storedExtent, extentKey string) string {
 	return escapeOwner(string(stored.Owner)) + ownerTerminator + extentKey
 }
 
@@ -27,21 +36,41 @@ func escapeOwner(owner string) string { return strings.ReplaceAll(owner, "\x00",
 
 // ScanExtentOwners visits the extents whose owner is not below start, ordered by owner and ID.
 func (s *Store) ScanExtentOwners(start string, visit func(owner string, id ExtentID) (more bool)) error {
-	return s.scanTable(ownerTable, escapeOwner(start), "", func(key string, _ []Record) (string, bool) {
-		var id ExtentID
-		extentKey := key[len(key)-len(id):]
-		// Obsolete rows remain until the next checkpoint. A lookup error also ends the scan.
-		records, err := s.getRecords(extentTable, extentKey)
-		if deriveOwnerKey(extentTable, extentKey, records) != key {
-			return "", err == nil
+	var lookupErr error
+	scanErr := s.scanTable(ownerTable, escapeOwner(start), "", func(key string, _ []Record) (string, bool) {
+		if strings.HasPrefix(key, orderPrefix) {
+			return orderEnd, true
 		}
-		copy(id[:], extentKey)
-		escaped, _, _ := strings.Cut(key, ownerTerminator)
-		return "", visit(strings.ReplaceAll(escaped, escapedZero, "\x00"), id)
+		extentKey := key[len(key)-len(ExtentID{}):]
+		stored, err := s.getExtent(ExtentID([]byte(extentKey)))
+		lookupErr = ignoreNotFound(err)
+		// Obsolete rows remain until the next checkpoint.
+		if err != nil || deriveOwnerKey(&stored, extentKey) != key {
+			return "", lookupErr == nil
+		}
+		return "", visit(string(stored.Owner), stored.ID)
 	})
+	return errors.Join(scanErr, lookupErr)
 }
 
-func (w *indexWriter) replaceOwnerRow(previousKey, currentKey string) error {
+func (o *overlay) addDerivedRows(e *entry) {
+	for _, key := range deriveKeys(e.table, e.key, []Record{e.Record}) {
+		if key != "" {
+			o.addOperation(ownerTable, key, operation{kind: kindPut})
+		}
+	}
+}
+
+func (w *indexWriter) replaceDerivedRows(previous, current derivedKeys) error {
+	for index := range current {
+		if err := w.replaceDerivedRow(previous[index], current[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *indexWriter) replaceDerivedRow(previousKey, currentKey string) error {
 	if previousKey != "" && previousKey != currentKey {
 		if err := w.batch.Delete(appendIndexKey(nil, ownerTable, previousKey), nil); err != nil {
 			return err

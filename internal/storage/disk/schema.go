@@ -94,7 +94,7 @@ func (m *summary) accountRecords(t table, records []Record, sign int64) {
 		m.recordCount += sign
 	}
 	if t == extentTable {
-		if stored, err := decodeExtent(records); err == nil && stored.hasFile() {
+		if stored, err := decodeExtent(records); err == nil && !stored.isLogged() {
 			m.extentFileBytes += sign * stored.Size
 		}
 	}

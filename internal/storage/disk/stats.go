@@ -32,6 +32,7 @@ func (s *Store) Stats() Stats {
 		CapacityBytes:  uint64(s.space.capacity.Load()),
 		UsedBytes:      uint64(s.log.size+s.summary.extentFileBytes) + s.indexBytes,
 		RecordCount:    uint64(max(s.summary.recordCount, int64(len(s.active.tables[recordTable].byKey)))),
+		ExtentBytes:    uint64(s.summary.sumExtentBytes()),
 		Reads:          d.reads.Load(),
 		ReadBytes:      d.readBytes.Load(),
 		IndexReads:     d.indexReads.Load(),

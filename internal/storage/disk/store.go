@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"skerry/internal/storage/container"
 )
 
 // healthCheckInterval is the period of checking the identity file and the free space.
@@ -24,6 +26,8 @@ type Store struct {
 	space    space
 	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
+
+	containers containerState
 
 	commitSignal, checkpointSignal, compactionSignal chan struct{}
 	checkpointRequests                               chan checkpointRequest
@@ -65,6 +69,7 @@ func Open(options Options) (*Store, error) {
 		state:              map[string][]byte{},
 		active:             &overlay{},
 	}
+	s.containers.writer = container.NewWriter(containerDevice{store: s})
 	ready := make(chan struct{})
 	go d.runWatchdog(options.IOTimeout, s.released)
 	go func() {
@@ -95,7 +100,7 @@ func (s *Store) run(ready chan<- struct{}) error {
 	}
 	var workers sync.WaitGroup
 	if s.device.runCritical("recover", s.recoverDirectory) == nil {
-		for _, worker := range []func(){s.runCommitter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.removeOrphanedFiles} {
+		for _, worker := range []func(){s.runCommitter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.runReclaimer, s.runConverter} {
 			workers.Go(worker)
 		}
 		close(ready)

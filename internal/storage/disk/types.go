@@ -20,7 +20,7 @@ const (
 	MaxShardSize  = 4 << 20
 	MaxStateSize  = 16 << 20
 	MaxOwnerSize  = 4 << 10
-	MaxExtentSize = 64 << 30
+	MaxExtentSize = 1 << 30
 )
 
 var (
@@ -138,6 +138,8 @@ type Stats struct {
 	// CapacityBytes and FreeBytes describe the filesystem; FreeBytes excludes the reserve.
 	// UsedBytes is the size of this Store's log, index and extent files.
 	CapacityBytes, FreeBytes, UsedBytes uint64
+	// ExtentBytes is the size of the extent shards at the last checkpoint.
+	ExtentBytes uint64
 	// RecordCount is an estimate.
 	RecordCount uint64
 	// Reads and ReadBytes cover the log and extent files. IndexReads counts block cache misses.

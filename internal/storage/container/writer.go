@@ -1,0 +1,176 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/scheduler"
+)
+
+// ErrSyncFailed reports a failed fdatasync. The kernel may have dropped the unwritten pages of any
+// shard, and reports that only once, so no later flush may be trusted.
+var ErrSyncFailed = errors.New("container sync failed")
+
+// Device is the disk of a Writer.
+type Device interface {
+	// OpenContainer opens an existing container for writing.
+	OpenContainer(id ID) (vfs.File, error)
+	// CloseContainer closes a file after its sync.
+	CloseContainer(file vfs.File)
+	// ScheduleFlush calls flush when the disk is available to class. maxSize is the number of bytes
+	// for which flush may occupy it. After ErrSyncFailed it must call no further flush.
+	ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error
+}
+
+// Chunk is data for a Reservation.
+type Chunk struct {
+	Reservation Reservation
+	// Offset is relative to the start of the Reservation.
+	Offset int64
+	Data   []byte
+}
+
+// request is one call of Writer.Write.
+type request struct {
+	chunks []Chunk
+	class  scheduler.Class
+	size   int
+	err    error
+	done   chan struct{} // closed once err is final
+}
+
+// Writer writes chunks durably. Calls that wait for the disk together share one fdatasync, which on
+// XFS and ext4 costs a seek for each contiguous run of data and one or two for the journal. It is safe
+// for concurrent use.
+type Writer struct {
+	device Device
+	// flushing holds a value while a caller flushes on behalf of the others.
+	flushing chan struct{}
+
+	mutex sync.Mutex
+	queue []*request
+}
+
+// NewWriter returns a Writer that has no goroutine and keeps no file open.
+func NewWriter(device Device) *Writer {
+	return &Writer{device: device, flushing: make(chan struct{}, 1)}
+}
+
+// Write returns when all chunks are durable, which one flush achieves. It cannot be cancelled,
+// because a reservation must not be released while a write to it is pending.
+func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
+	own := &request{chunks: chunks, class: class, done: make(chan struct{})}
+	for _, chunk := range chunks {
+		if chunk.Offset < 0 || chunk.Offset+int64(len(chunk.Data)) > chunk.Reservation.Size {
+			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
+		}
+		own.size += len(chunk.Data)
+	}
+	w.mutex.Lock()
+	w.queue = append(w.queue, own)
+	w.mutex.Unlock()
+	for {
+		select {
+		case <-own.done:
+			return own.err
+		case w.flushing <- struct{}{}:
+			w.flushOldestRequests()
+			<-w.flushing
+		}
+	}
+}
+
+func (w *Writer) flushOldestRequests() {
+	class, hasRequest := w.getOldestClass()
+	if !hasRequest {
+		return
+	}
+	var batch []*request
+	err := w.device.ScheduleFlush(class, func(maxSize int) error {
+		// Taking the batch this late includes the requests that arrived while the disk was busy.
+		batch = w.takeBatch(maxSize)
+		return w.writeBatch(batch)
+	})
+	if batch == nil {
+		batch = w.takeBatch(0)
+	}
+	for _, finished := range batch {
+		finished.err = errors.Join(finished.err, err)
+		close(finished.done)
+	}
+}
+
+func (w *Writer) getOldestClass() (class scheduler.Class, hasRequest bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.queue) == 0 {
+		return 0, false
+	}
+	return w.queue[0].class, true
+}
+
+// takeBatch removes the oldest request, and the following ones that fit in maxSize bytes.
+func (w *Writer) takeBatch(maxSize int) []*request {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count := 1
+	size := w.queue[0].size
+	for count < len(w.queue) && size+w.queue[count].size <= maxSize {
+		size += w.queue[count].size
+		count++
+	}
+	batch := slices.Clone(w.queue[:count])
+	w.queue = slices.Delete(w.queue, 0, count)
+	return batch
+}
+
+type openContainer struct {
+	id   ID
+	file vfs.File
+}
+
+// writeBatch sets the error of each request whose own write fails, and returns the error of a sync.
+func (w *Writer) writeBatch(batch []*request) error {
+	var opened []openContainer
+	writeChunk := func(chunk Chunk) error {
+		id := chunk.Reservation.Container
+		index := slices.IndexFunc(opened, func(candidate openContainer) bool { return candidate.id == id })
+		if index >= 0 {
+			return chunk.writeTo(opened[index].file)
+		}
+		file, err := w.device.OpenContainer(id)
+		if err != nil {
+			return err
+		}
+		opened = append(opened, openContainer{id: id, file: file})
+		return chunk.writeTo(file)
+	}
+	for _, pending := range batch {
+		for index := 0; index < len(pending.chunks) && pending.err == nil; index++ {
+			pending.err = writeChunk(pending.chunks[index])
+		}
+	}
+	var syncErr error
+	for _, written := range opened {
+		if err := written.file.SyncData(); err != nil {
+			syncErr = fmt.Errorf("%w: %w", ErrSyncFailed, err)
+		}
+		w.device.CloseContainer(written.file)
+	}
+	return syncErr
+}
+
+func (c Chunk) writeTo(file vfs.File) error {
+	// Without a preallocation, the filesystem places data in the order of the flushes.
+	space := c.Reservation.Preallocation
+	if space.Size > alignUp(int64(len(c.Data))) {
+		_ = hookfs.Allocate(file, space.Offset, space.Size) // a failure costs only seeks
+	}
+	_, err := file.WriteAt(c.Data, c.Reservation.Offset+c.Offset)
+	return err
+}

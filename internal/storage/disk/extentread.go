@@ -1,0 +1,165 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"skerry/internal/base/buffer"
+)
+
+const (
+	// ReadExtents reads across gaps of up to maxExtentGap bytes, which a hard disk transfers in less
+	// than a seek.
+	maxExtentGap = 3 << 19
+	// maxCoalescedExtentSize bounds the temporary buffer of a read.
+	maxCoalescedExtentSize = 16 << 20
+)
+
+// ReadExtent reads from the shard of id like io.ReaderAt. It verifies no checksum.
+func (s *Store) ReadExtent(ctx context.Context, id ExtentID, b []byte, offset int64, priority Priority) (int, error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("offset=%d is negative", offset)
+	}
+	var size int
+	reclaimCount := s.containers.reclaimCount.Load()
+	_, err := s.accessExtent(id, func(stored *storedExtent) error {
+		size = int(min(int64(len(b)), max(0, stored.Size-offset)))
+		if size == 0 {
+			return nil
+		}
+		if stored.isLogged() {
+			return s.followRelocation(extentTable, string(id[:]), stored.record, func(current location) error {
+				return s.readLog(ctx, b[:size], current.getEnd()-uint64(stored.Size-offset), priority)
+			})
+		}
+		path, start := s.locateExtentFile(stored)
+		if err := s.readFileAt(ctx, path, b[:size], start+offset, priority); err != nil {
+			return err
+		}
+		return s.checkNotReclaimed(stored, reclaimCount)
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case size < len(b):
+		return size, io.EOF
+	default:
+		return size, nil
+	}
+}
+
+// checkNotReclaimed returns ErrNotFound if a read of stored may have returned the zeros of a hole.
+// reclaimCount is the value from before the lookup of stored.
+func (s *Store) checkNotReclaimed(stored *storedExtent, reclaimCount uint64) error {
+	if stored.placement != placedInContainer || s.containers.reclaimCount.Load() == reclaimCount {
+		return nil
+	}
+	current, err := s.getExtent(stored.ID)
+	if err == nil && current.containerRange != stored.containerRange {
+		return ErrNotFound
+	}
+	return err
+}
+
+// ExtentRead is one range of a shard for ReadExtents.
+type ExtentRead struct {
+	ID     ExtentID
+	Offset int64
+	Buffer []byte
+	// Err is the result. It is io.EOF if the shard ends before Buffer is full.
+	Err error
+}
+
+// locatedRead is an ExtentRead with its position in a file or in the log.
+type locatedRead struct {
+	*ExtentRead
+	stored storedExtent
+	path   string
+	start  int64
+}
+
+func (r *locatedRead) getEnd() int64 { return r.start + int64(len(r.Buffer)) }
+
+// ReadExtents is ReadExtent for many ranges, in physical order, with one read for neighbouring ones.
+func (s *Store) ReadExtents(ctx context.Context, reads []ExtentRead, priority Priority) {
+	readSingle := func(read *ExtentRead) {
+		_, read.Err = s.ReadExtent(ctx, read.ID, read.Buffer, read.Offset, priority)
+	}
+	if len(reads) == 1 {
+		readSingle(&reads[0])
+		return
+	}
+	reclaimCount := s.containers.reclaimCount.Load()
+	located := make([]*locatedRead, 0, len(reads))
+	for index := range reads {
+		if read := s.locateRead(&reads[index]); read != nil {
+			located = append(located, read)
+		} else {
+			readSingle(&reads[index])
+		}
+	}
+	slices.SortFunc(located, func(a, b *locatedRead) int { return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.start, b.start)) })
+	for len(located) > 0 {
+		count, end := findNeighbouringReads(located)
+		// After a failure, separate reads confine the error to the shards that cause it.
+		isRead := count > 1 && s.readNeighbours(ctx, located[:count], end, priority) == nil
+		for _, read := range located[:count] {
+			if !isRead || s.checkNotReclaimed(&read.stored, reclaimCount) != nil {
+				readSingle(read.ExtentRead)
+			}
+		}
+		located = located[count:]
+	}
+}
+
+// locateRead returns nil unless read is a nonempty range of a present shard.
+func (s *Store) locateRead(read *ExtentRead) *locatedRead {
+	stored, err := s.getExtent(read.ID)
+	if err != nil || len(read.Buffer) == 0 || read.Offset < 0 || read.Offset > stored.Size-int64(len(read.Buffer)) {
+		return nil
+	}
+	located := &locatedRead{ExtentRead: read, stored: stored}
+	if stored.isLogged() {
+		located.path = s.findSegment(stored.record.location.position).path
+		located.start = int64(stored.record.location.getEnd()) - stored.Size
+	} else {
+		located.path, located.start = s.locateExtentFile(&stored)
+	}
+	located.start += read.Offset
+	return located
+}
+
+// findNeighbouringReads returns how many of the sorted reads to serve with one read, and its end.
+func findNeighbouringReads(reads []*locatedRead) (count int, end int64) {
+	first := reads[0]
+	end = first.getEnd()
+	for count = 1; count < len(reads); count++ {
+		next := reads[count]
+		if next.path != first.path || next.start > end+maxExtentGap || next.getEnd() > first.start+maxCoalescedExtentSize {
+			break
+		}
+		end = max(end, next.getEnd())
+	}
+	return count, end
+}
+
+func (s *Store) readNeighbours(ctx context.Context, reads []*locatedRead, end int64, priority Priority) (err error) {
+	first := reads[0]
+	data := buffer.Get(int(end - first.start))
+	defer buffer.Put(data)
+	if first.stored.isLogged() {
+		err = s.readLog(ctx, data, uint64(first.start), priority)
+	} else {
+		err = s.readFileAt(ctx, first.path, data, first.start, priority)
+	}
+	if err != nil {
+		return err
+	}
+	for _, read := range reads {
+		copy(read.Buffer, data[read.start-first.start:])
+	}
+	return nil
+}
