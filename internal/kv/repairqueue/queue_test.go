@@ -1,0 +1,101 @@
+package repairqueue
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/teststore"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func loadQueue(t *testing.T, store *disk.Store) *Queue {
+	queue, err := Load(store)
+	require.NoError(t, err)
+	return queue
+}
+
+func selectID(firstByte byte) Selection { return SelectOne(disk.ExtentID{firstByte}) }
+
+func TestEntryReportedDuringItsRepairIsKept(t *testing.T) {
+	queue := loadQueue(t, teststore.Open(t, vfs.NewMem(), format.Newest))
+	item := Item{Kind: Extents, Key: "key"}
+	queue.Add(item, selectID(1))
+	entry := queue.ListDue(Extents, 1)[0]
+	queue.Add(item, selectID(2))
+	queue.Remove(entry)
+
+	entry = queue.ListDue(Extents, 1)[0]
+	assert.Equal(t, Selection{IDs: []disk.ExtentID{{1}, {2}}}, entry.Verify)
+	queue.Remove(entry)
+	assert.Zero(t, queue.CountPending(Extents))
+}
+
+func TestUnmarkedVersionIsDamageOnlyAfterRepeatedAttempt(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		queue := loadQueue(t, teststore.Open(t, vfs.NewMem(), format.Newest))
+		item := Item{Kind: Record, Key: "key"}
+		failure := Failure{Version: disk.Version{Token: 1}, IsUnmarked: true, MayBeCommitted: true}
+		queue.AddFailure(item, failure)
+		queue.AddFailure(item, failure)
+		assert.Zero(t, queue.CountPending(Record))
+		assert.Empty(t, queue.ListDue(Record, 1))
+
+		time.Sleep(minRetryDelay)
+		assert.Len(t, queue.ListDue(Record, 1), 1)
+		queue.AddFailure(item, failure)
+		assert.True(t, queue.List(Record)[0].IsUnrepairable())
+
+		failure.Version.Token++
+		queue.AddFailure(item, failure)
+		assert.Zero(t, queue.CountPending(Record))
+	})
+}
+
+func TestEntriesAndOverflowSurviveRestart(t *testing.T) {
+	for _, version := range []format.Version{format.Version1, format.Version2} {
+		store := teststore.Open(t, vfs.NewMem(), version)
+		queue := loadQueue(t, store)
+		queue.Add(Item{Kind: Extents, Key: "one"}, selectID(1))
+		for index := range byte(maxSelectedIDs + 1) {
+			require.True(t, queue.Add(Item{Kind: Extents, Key: "many"}, selectID(index)))
+		}
+		for _, kind := range []Kind{Record, Extents} {
+			for index := range Capacity + 1 {
+				queue.AddFailure(Item{Kind: kind, Key: fmt.Sprint(index)}, Failure{Err: errors.New("no sources")})
+			}
+			assert.False(t, queue.Add(Item{Kind: kind, Key: "refused"}, Selection{}))
+			queue.Remove(*queue.entries[kind]["0"])
+		}
+		require.NoError(t, queue.Save())
+		assert.Equal(t, version == format.Version1, store.State(stateName) == nil)
+
+		queue = loadQueue(t, store)
+		assert.Equal(t, Capacity, queue.CountPending(Record))
+		assert.Equal(t, Capacity, queue.CountPending(Extents))
+		assert.Equal(t, selectID(1), queue.entries[Extents]["one"].Verify)
+		assert.Equal(t, Selection{IncludesAll: true}, queue.entries[Extents]["many"].Verify)
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add([]byte("\x01\x01\x03key"), []byte("\x01\x00\x01\x03key\x01\x00"))
+	f.Add([]byte("\x01\x05"), []byte{})
+	store := teststore.Open(f, vfs.NewMem(), format.Version1)
+	f.Fuzz(func(t *testing.T, records, extents []byte) {
+		if errors.Join(store.SetState(version1RecordStateName, records), store.SetState(version1ExtentsStateName, extents)) != nil {
+			t.Skip("the store is busy")
+		}
+		if queue, err := Load(store); err != nil {
+			assert.Equal(t, 1, queue.CountPending(Record), "an undecodable queue must cause a scan")
+			assert.Equal(t, 1, queue.CountPending(Extents), "an undecodable queue must cause a scan")
+		}
+	})
+}

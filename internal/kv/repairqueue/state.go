@@ -1,0 +1,95 @@
+package repairqueue
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/format"
+	"skerry/internal/kv/repairqueue/queuepb"
+	"skerry/internal/storage/disk"
+)
+
+// stateName holds the queue from format.Version2 on: the version as one byte, then a queuepb.Queue.
+const stateName = "repair/queue"
+
+// Load returns the queue that Save last stored. If that is undecodable, it returns an
+// error together with a usable queue, which has overflowed, so that scans find the lost entries.
+func Load(store *disk.Store) (*Queue, error) {
+	q := &Queue{store: store}
+	for kind := range q.entries {
+		q.entries[kind] = map[string]*Entry{}
+	}
+	stored, err := readState(store)
+	if err != nil {
+		stored = &queuepb.Queue{HasRecordOverflow: true, HasExtentsOverflow: true}
+		err = fmt.Errorf("decode the stored repair queue: %w", err)
+	}
+	for _, key := range stored.RecordKeys {
+		q.createEntry(Item{Kind: Record, Key: string(key)})
+	}
+	for _, storedEntry := range stored.ExtentsEntries {
+		entry := q.createEntry(Item{Kind: Extents, Key: string(storedEntry.Key)})
+		entry.Verify.IncludesAll = storedEntry.VerifiesAll
+		for _, storedID := range storedEntry.VerifiedIds {
+			var id disk.ExtentID
+			copy(id[:], storedID)
+			entry.Verify.IDs = append(entry.Verify.IDs, id)
+		}
+	}
+	if stored.HasRecordOverflow {
+		q.overflowTimes[Record] = time.Now()
+	}
+	if stored.HasExtentsOverflow {
+		q.overflowTimes[Extents] = time.Now()
+	}
+	return q, err
+}
+
+func readState(store *disk.Store) (*queuepb.Queue, error) {
+	value := store.State(stateName)
+	if len(value) == 0 {
+		return readVersion1(store)
+	}
+	stored := &queuepb.Queue{}
+	return stored, proto.Unmarshal(value[1:], stored)
+}
+
+// Save appends the queue to the disk's log if it has changed since the last successful call.
+func (q *Queue) Save() (err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isDirty {
+		return nil
+	}
+	if q.store.FormatVersion() == format.Version1 {
+		err = writeVersion1(q.store, q.encode())
+	} else {
+		err = q.store.SetState(stateName, wire.AppendMessage([]byte{byte(format.Version2)}, q.encode()))
+	}
+	q.isDirty = err != nil
+	return err
+}
+
+func (q *Queue) encode() *queuepb.Queue {
+	stored := &queuepb.Queue{
+		HasRecordOverflow:  !q.overflowTimes[Record].IsZero(),
+		HasExtentsOverflow: !q.overflowTimes[Extents].IsZero(),
+	}
+	for _, key := range slices.Sorted(maps.Keys(q.entries[Record])) {
+		stored.RecordKeys = append(stored.RecordKeys, []byte(key))
+	}
+	for _, key := range slices.Sorted(maps.Keys(q.entries[Extents])) {
+		verify := q.entries[Extents][key].Verify
+		storedEntry := &queuepb.ExtentsEntry{Key: []byte(key), VerifiesAll: verify.IncludesAll}
+		for _, id := range verify.IDs {
+			storedEntry.VerifiedIds = append(storedEntry.VerifiedIds, id[:])
+		}
+		stored.ExtentsEntries = append(stored.ExtentsEntries, storedEntry)
+	}
+	return stored
+}
