@@ -5,13 +5,11 @@ package kv
 
 import (
 	"cmp"
-	"context"
 
 	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/holder"
 	"skerry/internal/kv/lock"
-	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 )
 
@@ -37,14 +35,10 @@ func NewService(options Options) *Service {
 	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
 	// Every gateway caches the same popular keys, whereas the holders' caches add up.
 	clientCacheBytes := cacheBytes / 8
-	s := &Service{
+	return &Service{
 		Client: client.New(options.Replicas.Sets(), options.Transport.Stalls(), clientCacheBytes),
 		Holder: holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
 	}
-	options.Replicas.Recover = func(ctx context.Context, set int, name string) {
-		_, _ = s.Rewrite(ctx, record.Key{Set: set, Name: name})
-	}
-	return s
 }
 
 // Stats holds the counters of both roles.

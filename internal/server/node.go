@@ -21,6 +21,7 @@ import (
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
@@ -143,13 +144,11 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
 	})
 	n.Objects = object.NewService(object.Options{Topology: layout, Records: n.Records, Extents: n.Extents, Logger: logger})
-	n.Healer = heal.NewService(heal.Options{
-		Topology: layout, Replicas: n.Replicas, Records: n.Records,
-		Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
-		Settings: heal.Settings{
-			SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
-			UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
-		},
+	n.Healer = heal.NewService(local.Services{
+		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
+	}, heal.Settings{
+		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
+		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 	})
 	return nil
 }

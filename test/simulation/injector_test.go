@@ -131,7 +131,7 @@ func (in *injector) superviseHost(h *host, state *hostFaults) {
 func (in *injector) hasCaughtUp(p *process) bool {
 	for set := range in.config.Topology.Sets {
 		status := p.Replicas.Status(set)
-		if !status.Voting || len(status.UnrepairedKeys) > 0 {
+		if !status.Voting || status.QueuedCount > 0 {
 			return false
 		}
 		var phase heal.Phase

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
+	"skerry/internal/maintenance/scrub"
 )
 
 const progressBarWidth = 20
@@ -90,7 +91,7 @@ func (d *document) addThrottle(status *health.ClusterStatus) {
 }
 
 func (d *document) addSweep(status *health.ClusterStatus) {
-	var total heal.SweepStatus
+	var total scrub.Status
 	for disk := range status.AllDisks() {
 		total.VerifiedBytes += disk.Heal.Sweep.VerifiedBytes
 		total.DamagedShards += disk.Heal.Sweep.DamagedShards

@@ -8,16 +8,22 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/kv/replica/replicapb"
 	"skerry/internal/storage/disk"
 )
 
 const (
-	followInterval    = time.Second
-	retryInterval     = 100 * time.Millisecond
+	pollInterval      = time.Second
+	minRetryDelay     = 10 * time.Millisecond
+	maxRetryDelay     = pollInterval / 4
 	progressStateName = "replica/progress"
-	// stallReportDelay is how long healing must fail before the cause is logged.
-	stallReportDelay = 10 * time.Second
+	// A peer may read a whole page of its log and find no change. That work is paced too. A cursor
+	// that moves by more than maxPageBytes has skipped compacted segments, which cost nothing.
+	logBytesPerComparison = 2 << 10
+	maxPageBytes          = 4 << 20
 )
 
 // progress says how far this disk has copied from its peers. It is stored in the
@@ -63,11 +69,18 @@ type follower struct {
 	nextPoll time.Time
 	// votingPeers are the voting sources of the latest poll.
 	votingPeers quorum.Mask
+	// failedLogPeers are those whose logs a copy in log order has abandoned.
+	failedLogPeers quorum.Mask
+	late           latePolls
+	wakeup         worker.Wakeup
+	backlogSamples
 }
 
 // run returns when ctx ends or the incarnation has to be replaced.
 func (r *replica) run(ctx context.Context) error {
-	f := &follower{replica: r}
+	f := &follower{replica: r, wakeup: worker.NewWakeup()}
+	f.late.results = make(chan latePollResult, quorum.MaxDiskCount)
+	f.initialRecordCount = r.store.Stats().RecordCount
 	found, err := r.loadState(progressStateName, f.decode)
 	if err != nil {
 		return err
@@ -75,26 +88,31 @@ func (r *replica) run(ctx context.Context) error {
 	f.saved = f.progress
 	f.progress.isBlank = f.progress.isBlank || !found && !r.hasRecords.Load()
 	r.isBlank.Store(f.progress.isBlank)
-	for lastSuccess, isReported := time.Now(), false; ctx.Err() == nil; {
-		switch err := errors.Join(f.runStep(ctx), f.saveProgress()); {
-		case err == nil:
-			lastSuccess, isReported = time.Now(), false
-		case errors.Is(err, errSuperseded), errors.Is(err, errMissedPurge), r.store.Err() != nil:
-			return err
-		default:
-			if !isReported && time.Since(lastSuccess) > stallReportDelay && ctx.Err() == nil {
-				r.logger.Warn("disk cannot catch up with its set", "cause", err)
-				isReported = true
+	r.counters.startedBlank.Store(f.progress.isBlank)
+
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	worker.Task{
+		Name: "catch-up", Logger: r.logger, Wakeup: f.wakeup,
+		Backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+		Step: func(ctx context.Context) (time.Duration, error) {
+			err := errors.Join(f.runStep(ctx), f.saveProgress())
+			if errors.Is(err, errSuperseded) || errors.Is(err, errMissedPurge) || err != nil && r.store.Err() != nil {
+				stop(err)
 			}
-			clock.Sleep(ctx, min(time.Since(lastSuccess)/4+retryInterval/10, followInterval))
-		}
-	}
-	return ctx.Err()
+			if f.comparison.isActive {
+				return 0, err
+			}
+			return time.Until(f.nextPoll), err
+		},
+	}.Run(ctx)
+	return context.Cause(ctx)
 }
 
+// saveProgress stores the repair queue first: it holds the unrepaired keys before the cursors.
 func (f *follower) saveProgress() error {
 	f.counters.isComparing.Store(f.comparison.isActive || f.gaps != 0 && !f.isVoting.Load())
-	if err := f.saveRetries(); err != nil || f.progress == f.saved {
+	if err := f.queue.Save(); err != nil || f.progress == f.saved {
 		return err
 	}
 	if err := f.saveState(progressStateName, f.encode()); err != nil {
@@ -104,56 +122,61 @@ func (f *follower) saveProgress() error {
 	return nil
 }
 
+// runStep polls if that is due. It also advances a comparison, which a backlog of changes must not hold up.
 func (f *follower) runStep(ctx context.Context) error {
-	if f.comparison.isActive && time.Now().Before(f.nextPoll) {
-		return f.advanceComparison(ctx)
-	}
-	clock.Sleep(ctx, time.Until(f.nextPoll))
-	startTime := time.Now()
-	hasMore, err := f.pollPeers(ctx)
-	if err != nil {
+	if err := f.applyLatePolls(ctx); err != nil {
 		return err
 	}
-	if hasMore && f.comparison.isActive {
-		return f.advanceComparison(ctx) // a backlog of changes must not hold up a rebuild
+	if !time.Now().Before(f.nextPoll) {
+		hasMore, err := f.pollPeers(ctx)
+		if err != nil {
+			return err
+		}
+		if !hasMore {
+			f.scheduleNextPoll()
+		}
 	}
-	if hasMore {
-		f.throttle(ctx, startTime)
-		return nil
+	if f.comparison.isActive {
+		f.counters.isComparing.Store(true)
+		return f.advanceComparison(ctx)
 	}
-	// The disks of one server poll at the same time, so that they share system calls.
-	offset := followInterval * time.Duration(f.set.Transport.Self()%quorum.MaxDiskCount) / quorum.MaxDiskCount
-	f.nextPoll = time.Now().Add(followInterval - (time.Duration(time.Now().UnixNano())+offset)%followInterval)
-	return f.retryRepairs(ctx)
+	return nil
 }
 
-func (r *replica) throttle(ctx context.Context, startTime time.Time) {
-	r.service.options.Pacer.Throttle(ctx, time.Since(startTime))
+// scheduleNextPoll makes the disks of one server poll at the same time, so that they share system calls.
+func (f *follower) scheduleNextPoll() {
+	now := time.Now()
+	offset := pollInterval * time.Duration(f.set.Transport.Self()%quorum.MaxDiskCount) / quorum.MaxDiskCount
+	f.nextPoll = now.Add(pollInterval - (time.Duration(now.UnixNano())+offset)%pollInterval)
+}
+
+func (f *follower) buildPollRequest(position int) *replicapb.PollRequest {
+	request := &replicapb.PollRequest{
+		Incarnation: uint64(f.incarnation), Mode: replicapb.PollRequest_ALL_CHANGES,
+		Cursor: encodeCursor(f.cursors[position]), AvoidsDisk: f.late.running.Has(position),
+	}
+	if f.table.Load() == nil {
+		request.Mode = replicapb.PollRequest_NO_CHANGES
+	} else if f.isVoting.Load() || f.target != nil && f.target.reached.Has(position) {
+		request.Mode = replicapb.PollRequest_MISSED_CHANGES
+	}
+	return request
 }
 
 // pollPeers runs one poll and acts on it. It reports whether the next poll should follow at once.
 func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
-	mode := pollMissedChanges
-	if f.table.Load() == nil {
-		mode = pollNoChanges
-	} else if !f.isVoting.Load() {
-		mode = pollAllChanges
-	}
+	hasJoined := f.table.Load() != nil
 	replies, found, err := f.gatherSources(ctx, methodPoll, func(position int) []byte {
-		request := pollRequest{f.incarnation, mode, f.cursors[position]}
-		if f.target != nil && f.target.reached.Has(position) {
-			request.mode = pollMissedChanges
-		}
-		return request.append(nil)
+		return wire.AppendMessage(nil, f.buildPollRequest(position))
 	})
 	f.mutex.Lock()
 	for position := range replies.Accepted.Positions() {
 		f.recordedBy[position] = replies.Epochs[position].Incarnation
 	}
 	f.mutex.Unlock()
-	if staleErr := f.checkCurrent(); errors.Is(staleErr, errMissedPurge) && mode == pollNoChanges && err == nil {
+	if staleErr := f.checkCurrent(); errors.Is(staleErr, errMissedPurge) && !hasJoined && err == nil {
 		return false, errors.Join(staleErr, f.discardRecords(ctx))
-	} else if errors.Is(staleErr, errSuperseded) || staleErr != nil && mode != pollNoChanges {
+	} else if errors.Is(staleErr, errSuperseded) || staleErr != nil && hasJoined {
 		return false, staleErr
 	} else if err != nil {
 		return false, err
@@ -168,23 +191,40 @@ func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 		tokenCeiling = max(tokenCeiling, polled[position].tokenCeiling)
 		hasMore = hasMore || polled[position].hasMore
 	}
-	if mode == pollNoChanges {
+	f.publishReports(polled, found.blank)
+	if !hasJoined {
 		return true, f.joinSet(ctx, tokenCeiling)
 	}
 	if err := f.applyChanges(ctx, polled); err != nil {
 		return false, err
 	}
-	if mode == pollAllChanges {
-		err = f.advanceCatchUp(ctx, found, &replies.Epochs, polled)
-		return hasMore || f.isVoting.Load(), err
+	f.startLatePolls(ctx, f.getPeers()&f.set.ResponsivePositions()&^replies.Accepted)
+	defer f.publishBacklog()
+	if f.isVoting.Load() {
+		return hasMore, f.compareIfIncomplete(found)
 	}
-	if found.isSufficient(found.present&^f.gaps) && !f.retries.takeOverflow() {
+	err = f.advanceCatchUp(ctx, found, &replies.Epochs, polled)
+	return hasMore || f.isVoting.Load(), err
+}
+
+// compareIfIncomplete starts a comparison if a voting disk has lost track of keys that it may lack.
+func (f *follower) compareIfIncomplete(found sources) error {
+	if found.isSufficient(found.present &^ f.gaps) {
 		// The other peers report every committed write that the skipped changes contained.
 		f.gaps = 0
 	} else {
 		f.startComparison()
 	}
-	return hasMore, nil
+	// A comparison that is already running may have passed the keys that overflowed.
+	if f.comparison.isActive || !f.queue.IsScanDue(repairqueue.Record) {
+		return nil
+	}
+	f.startComparison()
+	if err := f.saveProgress(); err != nil {
+		return err
+	}
+	f.queue.ClearOverflow(repairqueue.Record)
+	return nil
 }
 
 // applyChanges copies the reported versions that this disk lacks, then advances the cursors.
@@ -212,16 +252,38 @@ func (f *follower) applyChanges(ctx context.Context, polled map[int]pollReply) e
 			}
 		}
 	}
-	if err := f.repairKeys(ctx, lackingKeys, false); err != nil {
+	startCopiedCount := f.counters.repairedCount.Load()
+	if err := f.copyChangedKeys(ctx, polled, lackingKeys, len(changedKeys)-len(lackingKeys)); err != nil {
 		return err
 	}
 	for position, reply := range polled {
-		if f.cursors[position] = reply.next; reply.isReset {
+		f.sampleLog(position, reply, startCopiedCount)
+		f.cursors[position] = reply.next
+		if reply.isReset {
 			f.gaps |= quorum.MaskOf(position)
 			f.comparison.gaps &^= quorum.MaskOf(position)
 		}
 	}
 	return nil
+}
+
+// copyChangedKeys paces only a backlog. The few writes that a disk misses in normal operation must
+// not wait behind the rebuild of another disk of the server.
+func (f *follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply, keys []string, skippedCount int) error {
+	hasBacklog := false
+	for position, page := range pages {
+		if page.hasMore && !page.isReset {
+			hasBacklog = true
+			scannedBytes := subtractOrZero(page.next.Position, f.cursors[position].Position)
+			skippedCount = max(skippedCount, int(min(scannedBytes, maxPageBytes)/logBytesPerComparison))
+		}
+	}
+	if !hasBacklog {
+		return f.repairKeys(ctx, keys, copyMissing)
+	}
+	copier := f.newPacedCopier()
+	copier.startCopies(ctx, keys, skippedCount)
+	return copier.wait()
 }
 
 // advanceCatchUp starts voting once a target is reached, and chooses a new target
@@ -256,7 +318,7 @@ func (f *follower) advanceCatchUp(ctx context.Context, found sources, epochs *[q
 
 func (f *follower) startVoting(ctx context.Context) error {
 	// The cursors have passed the versions that were skipped as undecodable.
-	if err := f.repairKeys(ctx, f.retries.listKeys(func(retry) bool { return true }), false); err != nil {
+	if err := f.repairKeys(ctx, repairqueue.ListKeys(f.queue.List(repairqueue.Record)), copyBeforeVoting); err != nil {
 		return err
 	}
 	err := f.updateMembership(func() error {

@@ -4,85 +4,94 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/replica/replicapb"
 	"skerry/internal/storage/disk"
 )
 
 // changePageSize bounds the changes in one poll reply.
 const changePageSize = 1024
 
-type pollMode uint8
-
-const (
-	pollNoChanges pollMode = iota
-	pollMissedChanges
-	pollAllChanges
-)
-
-// pollRequest records the sender's incarnation on a peer and reads the peer's change log.
-type pollRequest struct {
-	incarnation quorum.Incarnation
-	mode        pollMode
-	cursor      disk.Cursor
-}
-
-func (r pollRequest) append(b []byte) []byte {
-	return appendCursor(append(wire.AppendUint64(b, uint64(r.incarnation)), byte(r.mode)), r.cursor)
-}
-
+// pollReply is a decoded replicapb.PollReply.
 type pollReply struct {
 	tokenCeiling uint64
 	headPosition uint64
 	next         disk.Cursor
-	isReset      bool // the cursor was unusable, so changes before next were not reported
+	isReset      bool
 	hasMore      bool
 	changes      []disk.Change
+	report       *replicapb.DiskReport
+}
+
+func encodeCursor(cursor disk.Cursor) *replicapb.Cursor {
+	return &replicapb.Cursor{Run: cursor.Run, Position: cursor.Position}
+}
+
+func decodeCursor(cursor *replicapb.Cursor) disk.Cursor {
+	return disk.Cursor{Run: cursor.GetRun(), Position: cursor.GetPosition()}
 }
 
 func (r *pollReply) append(b []byte) []byte {
-	b = appendCursor(wire.AppendUvarint(wire.AppendUvarint(b, r.tokenCeiling), r.headPosition), r.next)
-	return appendChanges(wire.AppendBool(wire.AppendBool(b, r.isReset), r.hasMore), r.changes)
+	return wire.AppendMessage(b, &replicapb.PollReply{
+		TokenCeiling: r.tokenCeiling, HeadPosition: r.headPosition, Next: encodeCursor(r.next),
+		IsReset: r.isReset, HasMore: r.hasMore, Changes: appendChanges(nil, r.changes), Report: r.report,
+	})
 }
 
 func decodePollReply(body []byte) (pollReply, error) {
 	d := wire.NewDecoder(body)
 	readSourceState(d)
-	reply := pollReply{d.Uvarint(), d.Uvarint(), readCursor(d), d.Bool(), d.Bool(), readChanges(d)}
+	var message replicapb.PollReply
+	if err := proto.Unmarshal(d.Rest(), &message); err != nil {
+		return pollReply{}, err
+	}
+	d = wire.NewDecoder(message.Changes)
+	reply := pollReply{
+		tokenCeiling: message.TokenCeiling, headPosition: message.HeadPosition, next: decodeCursor(message.Next),
+		isReset: message.IsReset, hasMore: message.HasMore, changes: readChanges(d), report: message.Report,
+	}
 	return reply, d.Err()
 }
 
 func (r *replica) handlePoll(c call, body []byte) error {
-	d := wire.NewDecoder(body)
-	request := pollRequest{quorum.Incarnation(d.Uint64()), pollMode(d.Byte()), readCursor(d)}
-	if d.Err() != nil || c.sender < 0 {
+	request := &replicapb.PollRequest{}
+	if proto.Unmarshal(body, request) != nil || c.sender < 0 {
 		return errcode.Malformed
 	}
 	r.serve(c, func() ([]byte, error) {
-		if err := r.recordPeerIncarnation(context.Background(), c.sender, request.incarnation); err != nil {
+		if err := r.recordPeerIncarnation(context.Background(), c.sender, quorum.Incarnation(request.Incarnation)); err != nil {
 			return nil, err
 		}
 		state := r.appendSourceState(nil)
 		reply, err := r.readLog(c.sender, request)
+		reply.report = r.buildReport()
 		return reply.append(state), err
 	})
 	return nil
 }
 
-func (r *replica) readLog(peer int, request pollRequest) (reply pollReply, err error) {
+func (r *replica) readLog(peer int, request *replicapb.PollRequest) (reply pollReply, err error) {
 	head := r.store.Head()
 	reply = pollReply{tokenCeiling: r.tokenCeiling.Load(), headPosition: head.Position, next: head}
-	if request.mode == pollNoChanges {
+	if request.Mode == replicapb.PollRequest_NO_CHANGES {
 		return reply, nil
 	}
-	if after, isUsable := r.store.Resolve(request.cursor); isUsable {
-		if request.mode == pollMissedChanges {
+	if after, isUsable := r.store.Resolve(decodeCursor(request.Cursor)); isUsable {
+		if request.Mode == replicapb.PollRequest_MISSED_CHANGES {
 			var isFiltered bool
-			if reply.changes, reply.next.Position, isFiltered = r.missed.readMissed(peer, after, changePageSize); isFiltered {
+			reply.changes, reply.next.Position, isFiltered = r.missed.readMissed(peer, after, changePageSize)
+			if isFiltered {
 				reply.hasMore = len(reply.changes) == changePageSize
 				return reply, nil
 			}
+		}
+		if request.AvoidsDisk {
+			reply.next.Position = after
+			return reply, nil
 		}
 		reply.changes, reply.next.Position, err = r.store.ReadChanges(after, changePageSize)
 		if !errors.Is(err, disk.ErrTrimmed) {
@@ -90,8 +99,10 @@ func (r *replica) readLog(peer int, request pollRequest) (reply pollReply, err e
 			return reply, err
 		}
 	}
+	reply.isReset = true
+	reply.hasMore = true
 	// The new cursor precedes every write of this incarnation that is still uncommitted.
-	reply.isReset, reply.hasMore, reply.next.Position = true, true, r.missed.getStartPosition()
+	reply.next.Position = r.missed.getStartPosition()
 	if _, isUsable := r.store.Resolve(reply.next); !isUsable {
 		reply.next = head // damage has trimmed the change log since then
 	}

@@ -5,15 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
-	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
 
@@ -22,6 +23,23 @@ const (
 	fetchBatchBytes  = 1 << 20
 	fetchConcurrency = 4
 	verifyBatchSize  = 64
+	busyRetryDelay   = 10 * time.Millisecond
+	// The number of overlapping batches rises from the minimum to the maximum with the duty cycle.
+	minCopyConcurrency, maxCopyConcurrency = 3, 8
+)
+
+var errTooFewShards = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
+
+// repairMode says how thorough a repair is.
+type repairMode uint8
+
+const (
+	// copyMissing trusts the local index about which shards the disk holds.
+	copyMissing repairMode = iota
+	// verifyAndCopy also reads the local shards, and replaces the unreadable ones.
+	verifyAndCopy
+	// copyBeforeVoting is copyMissing, but fails if it leaves out a version that may be committed.
+	copyBeforeVoting
 )
 
 // coversVersion reports whether records hold a newer committed version, or version
@@ -34,19 +52,64 @@ func coversVersion(records []disk.Record, version disk.Version, flags disk.Flags
 }
 
 // Repair verifies this server's copies of keys, and repairs them from their peers.
+// It adds a failure to the repair queue for each key that it cannot repair.
 func (s *Service) Repair(ctx context.Context, set int, keys []string) error {
-	r, err := s.findVotingReplica(set)
-	if err != nil {
-		return err
+	r := s.findReplica(set)
+	if r == nil || r.table.Load() == nil {
+		return fmt.Errorf("local disk has not joined set=%d: %w", set, errcode.NotVoting)
 	}
-	return r.repairKeys(ctx, keys, true)
+	return r.repairKeys(ctx, keys, verifyAndCopy)
 }
+
+// scheduleRepair queues a key for which a read found this disk's copy missing or corrupt.
+// If the queue is full, the next read or the sweep reports the key again.
+func (r *replica) scheduleRepair(key string) {
+	r.queue.Add(repairqueue.Item{Kind: repairqueue.Record, Key: key}, repairqueue.Selection{})
+}
+
+func (r *replica) handleRepair(_ call, body []byte) error {
+	d := wire.NewDecoder(body)
+	if key := d.Text(); d.Err() == nil {
+		r.scheduleRepair(key)
+	}
+	return d.Err()
+}
+
+// pacedCopier copies a backlog at the rate that the pacer admits, in overlapping batches.
+type pacedCopier struct {
+	replica *replica
+	copies  errgroup.Group
+}
+
+func (r *replica) newPacedCopier() *pacedCopier {
+	c := &pacedCopier{replica: r}
+	dutyCycle := r.service.options.Pacer.DutyCycle(r.set.Index)
+	c.copies.SetLimit(minCopyConcurrency + int((maxCopyConcurrency-minCopyConcurrency)*dutyCycle))
+	return c
+}
+
+// startCopies returns once the last batch of keys has started. skippedCount is the
+// number of keys that the caller examined and found present.
+func (c *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCount int) {
+	r := c.replica
+	pacer := r.service.options.Pacer
+	if skippedCount >= ComparisonsPerCopy {
+		pacer.AdmitRecords(ctx, r.set.Index, skippedCount/ComparisonsPerCopy)
+	}
+	for len(keys) > 0 {
+		batch := keys[:pacer.AdmitRecords(ctx, r.set.Index, len(keys))]
+		keys = keys[len(batch):]
+		c.copies.Go(func() error { return r.repairKeys(ctx, batch, copyMissing) })
+	}
+}
+
+func (c *pacedCopier) wait() error { return c.copies.Wait() }
 
 // repairKeys brings the local copies of keys up to date. It takes no lock:
 // versions are immutable, and the disk ignores one below a committed version.
-func (r *replica) repairKeys(ctx context.Context, keys []string, verifyShards bool) error {
+func (r *replica) repairKeys(ctx context.Context, keys []string, mode repairMode) error {
 	for page := range slices.Chunk(keys, comparePageSize) {
-		request := ReadRequest{page, DetailVersions}.Append(nil)
+		request := ReadRequest{Keys: page, Detail: DetailVersions}.Append(nil)
 		replies, found, err := r.gatherSources(ctx, MethodRead, func(int) []byte { return request })
 		if err != nil {
 			return err
@@ -60,7 +123,7 @@ func (r *replica) repairKeys(ctx context.Context, keys []string, verifyShards bo
 				return err
 			}
 		}
-		if err := r.repairScanned(ctx, scanned, found, verifyShards); err != nil {
+		if err := r.repairScanned(ctx, scanned, found, mode); err != nil {
 			return err
 		}
 	}
@@ -80,12 +143,12 @@ func mergeReadReply(keys []*ScannedKey, position int, body []byte) error {
 type repairJob struct {
 	*ScannedKey
 	missing Candidates // versions that the local disk should hold and lacks, newest first
-	outcome retry
+	failure repairqueue.Failure
 }
 
 // repairScanned copies, for each key, the newest marked version and the unmarked ones above it.
-func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found sources, verifyShards bool) error {
-	jobs, err := r.planRepairs(keys, verifyShards)
+func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found sources, mode repairMode) error {
+	jobs, err := r.planRepairs(keys, mode == verifyAndCopy)
 	if err != nil {
 		return err
 	}
@@ -108,10 +171,21 @@ func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found s
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	return r.queueFailures(jobs, mode)
+}
+
+// queueFailures lets the caller move past the keys that are still unrepaired. A disk must not
+// vote while it lacks a version that may be committed, so startVoting repeats the queued keys.
+// Only a key that the queue has no room for makes the caller wait.
+func (r *replica) queueFailures(jobs []*repairJob, mode repairMode) (err error) {
 	for _, job := range jobs {
-		r.recordOutcome(ctx, job.Key, job.outcome, verifyShards)
-		if job.outcome.mayBeCommitted && !r.isVoting.Load() {
-			err = fmt.Errorf("key=%q version=%v may be committed, but too few disks have its shards", job.Key, job.outcome.version)
+		if job.failure.Err == nil {
+			continue
+		}
+		isQueued := r.queue.AddFailure(repairqueue.Item{Kind: repairqueue.Record, Key: job.Key}, job.failure)
+		preventsVoting := job.failure.MayBeCommitted && !r.isVoting.Load()
+		if preventsVoting && (mode == copyBeforeVoting || !isQueued) {
+			err = fmt.Errorf("key=%q version=%v may be committed, but too few disks have its shards", job.Key, job.failure.Version)
 		}
 	}
 	return err
@@ -187,97 +261,59 @@ func (r *replica) copyBatch(ctx context.Context, jobs []*repairJob, found *sourc
 	return r.store.Sync(ctx)
 }
 
-// fetchShards reads just enough shards for the missing versions, and replaces those
-// that fail. Successive batches start at different peers, which spreads the reads.
-func (r *replica) fetchShards(ctx context.Context, jobs []*repairJob) error {
-	firstPeer := int(r.counters.batchCount.Add(1) * uint64(r.set.InlineDataShards()+1) % uint64(r.set.DiskCount))
-	asked, usable := make([]quorum.Mask, len(jobs)), r.getPeers()
-	for {
-		var keysByPeer [quorum.MaxDiskCount][]*ScannedKey
-		var targets quorum.Mask
-		for index, job := range jobs {
-			selected := job.selectSources(usable&^asked[index], firstPeer)
-			asked[index], targets = asked[index]|selected, targets|selected
-			for position := range selected.Positions() {
-				keysByPeer[position] = append(keysByPeer[position], job.ScannedKey)
-			}
-		}
-		if targets == 0 {
-			return nil
-		}
-		replies, err := r.set.Gather(ctx, quorum.GatherPlan{
-			Class: transport.Heal, Method: MethodRead, Targets: targets,
-			BuildRequest: func(position int) []byte {
-				request := ReadRequest{Detail: DetailShards}
-				for _, key := range keysByPeer[position] {
-					request.Keys = append(request.Keys, key.Key)
-				}
-				return request.Append(nil)
-			},
-			IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == targets },
-		})
-		if err != nil && !errors.Is(err, quorum.ErrNoQuorum) {
-			return err
-		}
-		usable &^= targets &^ replies.Accepted
-		for position := range replies.Accepted.Positions() {
-			if err := mergeReadReply(keysByPeer[position], position, replies.Bodies[position]); err != nil {
-				return err
-			}
-		}
-		replies.Release()
-	}
-}
-
-// selectSources returns the peers among usable that complete the shards of the missing versions.
-func (job *repairJob) selectSources(usable quorum.Mask, firstPeer int) (selected quorum.Mask) {
-	for _, version := range job.missing {
-		holders, neededCount := version.ShardHolders&usable, int(version.DataShards)-version.ShardCount
-		if version.HasData() || holders.Count() < neededCount {
-			continue
-		}
-		for position := firstPeer; (selected & holders).Count() < neededCount; position++ {
-			selected |= holders & quorum.MaskOf(position%quorum.MaxDiskCount)
-		}
-	}
-	return selected
-}
-
 // installVersion stores this disk's shard of version. If the version cannot be
 // decoded, a committed one is stored without a shard, so that the disk never
 // reports it absent, and an uncommitted one is left out. Both are retried.
-func (r *replica) installVersion(ctx context.Context, job *repairJob, version *Candidate, found *sources) (err error) {
+func (r *replica) installVersion(ctx context.Context, job *repairJob, version *Candidate, found *sources) error {
 	write := WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
 	if !r.isVoting.Load() && !r.isBlank.Load() {
 		write.Record.Flags |= disk.Essential // without votes, no DELETE could free space
 	}
-	var shard []byte
-	if !version.HasData() {
+	storesBody := version.ShardSize > 0 && r.keepsBody(job.Key)
+	shard, decodeErr := r.reconstructShard(version, storesBody)
+	defer buffer.Put(shard)
+	if decodeErr != nil {
+		records, err := r.store.Get(job.Key)
 		// Peers drop a version as soon as a newer one is committed.
-		if records, err := r.store.Get(job.Key); err != nil || !version.Holders.Has(r.set.Position) && coversVersion(records, version.Version, 0) {
+		isObsolete := !version.Holders.Has(r.set.Position) && coversVersion(records, version.Version, 0)
+		if err != nil || isObsolete {
 			return err
 		}
-		if job.outcome.version = version.Version; !version.IsMarked() {
-			job.outcome.isUnmarked = true
-			job.outcome.mayBeCommitted = job.outcome.mayBeCommitted || found.countPossibleAcks(^version.Holders) >= r.set.WriteQuorum()
+		job.failure.Err = decodeErr
+		job.failure.Version = version.Version
+		if !version.IsMarked() {
+			job.failure.IsUnmarked = true
+			job.failure.MayBeCommitted = job.failure.MayBeCommitted || found.countPossibleAcks(^version.Holders) >= r.set.WriteQuorum()
 			return nil
 		}
 		write.Record.Flags |= disk.NoShard
-	} else if version.ShardSize > 0 {
-		shard, err = r.service.codec.Reconstruct(version.Shards[:r.set.DiskCount], int(version.DataShards), r.set.Position)
-		if err != nil {
-			return fmt.Errorf("reconstruct key=%q version=%v: %w", job.Key, version.Version, err)
-		}
-		defer buffer.Put(shard)
+	} else if storesBody {
+		write.Record.Flags |= disk.HasBody
 	}
-	err = r.changeCopy(ctx, r.table.Load(), job.Key, version.Version, func() error {
+	err := r.changeCopy(ctx, r.table.Load(), job.Key, version.Version, func() error {
 		return r.storeRecord(&write, shard, version.Holders, nil)
 	})
-	if err == nil && version.HasData() {
+	if err == nil && decodeErr == nil {
 		r.counters.repairedCount.Add(1)
 		r.counters.repairedBytes.Add(uint64(len(shard)))
 	}
 	return err
+}
+
+// reconstructShard returns this disk's shard of version, or its body, or nil if it has no data.
+func (r *replica) reconstructShard(version *Candidate, returnsBody bool) ([]byte, error) {
+	if !version.HasData() {
+		return nil, errTooFewShards
+	}
+	if version.ShardSize == 0 {
+		return nil, nil
+	}
+	shards := version.Shards[:r.set.DiskCount]
+	dataShards := int(version.DataShards)
+	if returnsBody {
+		return r.service.codec.Decode(shards, dataShards, dataShards*int(version.ShardSize))
+	}
+	return r.service.codec.Reconstruct(shards, dataShards, r.set.Position)
 }
 
 // changeCopy runs change under the key's shard of table, and waits while the disk's queue is full.
@@ -286,7 +322,7 @@ func (r *replica) changeCopy(ctx context.Context, table *lock.Table, key string,
 		if err := table.AcceptCopy(key, version, change); !errors.Is(err, disk.ErrBusy) {
 			return err
 		}
-		clock.Sleep(ctx, retryInterval/10)
+		clock.Sleep(ctx, busyRetryDelay)
 	}
 	return ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
 
@@ -51,22 +52,24 @@ type replica struct {
 	// holds the incarnation of each peer that has recorded this one.
 	durableIncarnations, recordedBy [quorum.MaxDiskCount]quorum.Incarnation
 
-	scopes   scopeTable
-	missed   missedWrites
-	retries  retryList
-	counters counters
+	scopes      scopeTable
+	missed      missedWrites
+	queue       *repairqueue.Queue // outlives the incarnation
+	slowSources slowSources
+	reports     atomic.Pointer[DiskReports]
+	counters    counters
 }
 
 // openReplica starts an incarnation above every one that this disk and server know.
-func openReplica(service *Service, set *quorum.Set, store *disk.Store) (*replica, error) {
-	r := &replica{service: service, set: set, store: store, logger: service.options.Logger.With("set", set.Index)}
+func openReplica(service *Service, set *quorum.Set, store *disk.Store, queue *repairqueue.Queue) (*replica, error) {
+	r := &replica{service: service, set: set, store: store, queue: queue, logger: service.options.Logger.With("set", set.Index)}
 	r.missed.start(store, set.AllPositions()&^quorum.MaskOf(set.Position))
 	_, err := r.loadState(membershipStateName, func(d *wire.Decoder) {
 		r.tokenCeiling.Store(d.Uvarint())
 		r.purgeEpoch.Store(d.Uvarint())
 		set.View.Merge(quorum.ReadSetState(d))
 	})
-	if err = errors.Join(err, r.loadScopes(), r.loadRetries(), r.detectRecords()); err != nil {
+	if err = errors.Join(err, r.loadScopes(), r.detectRecords()); err != nil {
 		return nil, err
 	}
 	r.incarnation = set.View.State().Incarnations[set.Position].Next()

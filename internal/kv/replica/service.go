@@ -22,17 +22,21 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
 
-// Pacer limits the rate of catch-up and rebuilds.
+// reopenDelay separates two incarnations of a disk.
+const reopenDelay = 100 * time.Millisecond
+
+// Pacer limits the rate of the catch-up or rebuild of a set's local disk.
 type Pacer interface {
 	// Throttle pauses in proportion to the duration of the preceding work.
-	Throttle(ctx context.Context, worked time.Duration)
+	Throttle(ctx context.Context, set int, worked time.Duration)
 	// AdmitRecords waits until a batch may be copied, and returns its size, at most maxCount.
-	AdmitRecords(ctx context.Context, maxCount int) int
+	AdmitRecords(ctx context.Context, set, maxCount int) int
 	// DutyCycle returns the share of the time that background work may use.
-	DutyCycle() float64
+	DutyCycle(set int) float64
 }
 
 // Options configures a Service.
@@ -47,6 +51,7 @@ type Options struct {
 // attachment is an open disk. It runs one replica after another, one per incarnation.
 type attachment struct {
 	store   *disk.Store
+	queue   *repairqueue.Queue
 	replica atomic.Pointer[replica] // nil while none runs
 	cancel  context.CancelFunc
 	stopped chan struct{}
@@ -59,9 +64,6 @@ type Service struct {
 	attachments []atomic.Pointer[attachment] // by set
 	codec       *erasure.Codec
 	workers     worker.Pool
-
-	// Recover rewrites a key under a new token. Package record sets it before any disk is attached.
-	Recover func(ctx context.Context, set int, key string)
 }
 
 // NewService registers the replica methods on the transport.
@@ -153,21 +155,25 @@ func (s *Service) findVotingReplica(set int) (*replica, error) {
 func (s *Service) Attach(store *disk.Store) {
 	set := s.sets[store.Identity().Set]
 	ctx, cancel := context.WithCancel(context.Background())
-	a := &attachment{store: store, cancel: cancel, stopped: make(chan struct{})}
+	queue, err := repairqueue.Load(store)
+	if err != nil {
+		s.options.Logger.Warn("the disk will be scanned for pending repairs", "set", set.Index, "cause", err)
+	}
+	a := &attachment{store: store, queue: queue, cancel: cancel, stopped: make(chan struct{})}
 	s.attachments[set.Index].Store(a)
 	go func() {
 		defer close(a.stopped)
 		for ctx.Err() == nil && store.Err() == nil {
 			if err := s.runIncarnation(ctx, set, a); ctx.Err() == nil {
 				s.options.Logger.Warn("disk stopped voting", "set", set.Index, "cause", err)
-				clock.Sleep(ctx, retryInterval)
+				clock.Sleep(ctx, reopenDelay)
 			}
 		}
 	}()
 }
 
 func (s *Service) runIncarnation(ctx context.Context, set *quorum.Set, a *attachment) error {
-	r, err := openReplica(s, set, a.store)
+	r, err := openReplica(s, set, a.store, a.queue)
 	if err != nil {
 		return err
 	}
@@ -200,6 +206,9 @@ func (s *Service) Store(set int) *disk.Store {
 	}
 	return nil
 }
+
+// RepairQueue returns the queue of this server's disk of set, which must be attached.
+func (s *Service) RepairQueue(set int) *repairqueue.Queue { return s.attachments[set].Load().queue }
 
 // Sets returns this server's connection to every set, by index.
 func (s *Service) Sets() []*quorum.Set { return s.sets }

@@ -3,53 +3,83 @@ package heal
 import (
 	"context"
 	"sync"
+	"time"
 
-	"skerry/internal/storage/disk"
+	"skerry/internal/base/clock"
+	"skerry/internal/base/worker"
+	"skerry/internal/maintenance/gc"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/repair"
+	"skerry/internal/maintenance/scrub"
+)
+
+const (
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 4 * time.Second
 )
 
 // healer owns the background tasks of one attached disk.
 type healer struct {
-	*localDisk
-	queue      *repairQueue
-	repairer   *repairer
-	follower   *follower
-	sweeper    *sweeper
-	collector  *collector
-	maintainer *maintainer
-	rates      rateMeter
+	*local.Disk
+	rebuilder *repair.Rebuilder
+	sweeper   *scrub.Sweeper
+	collector *gc.Collector
+	expirer   *gc.Expirer
+
+	progressMutex sync.Mutex // keeps the samples of concurrent callers in order
+	progress      progressTracker
+	lastIdle      facts
+	isRebuild     bool
 
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 }
 
-func startHealer(options Options, store *disk.Store, requests *sweepRequests) *healer {
-	identity := store.Identity()
-	options.Logger = options.Logger.With("set", identity.Set)
-	local := &localDisk{Options: options, store: store, set: identity.Set, position: identity.Position}
+func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *healer {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := &healer{localDisk: local, cancel: cancel, queue: loadRepairQueue(local)}
-	h.repairer = &repairer{localDisk: local, queue: h.queue}
-	h.collector = newCollector(local)
-	finder := newGarbageFinder(h.collector)
-	h.follower = newFollower(h.repairer, finder.observeChanges)
-	h.sweeper = newSweeper(h.repairer, requests)
-	h.maintainer = &maintainer{localDisk: local}
-
-	for name, step := range map[string]taskStep{
-		"extent healing":     h.follower.runStep,
-		"repair queue":       h.repairer.runQueueStep,
-		"scheduled sweep":    h.sweeper.runScheduledStep,
-		"on-demand sweep":    h.sweeper.runRequestedStep,
-		"garbage search":     finder.runChangesStep,
-		"garbage scan":       finder.runScanStep,
-		"garbage collection": h.collector.runStep,
-		"upload expiry":      h.maintainer.runExpiryStep,
-		"tombstone purge":    h.maintainer.runPurgeStep,
-		"rate measurement":   h.runRateStep,
+	repairer := repair.NewRepairer(d)
+	collector := gc.NewCollector(d, settings.GarbageGrace)
+	finder := gc.NewFinder(collector)
+	stored := loadProgress(d.Store)
+	h := &healer{
+		Disk:      d,
+		rebuilder: repair.NewRebuilder(repairer, finder.ObserveChanges),
+		sweeper:   scrub.NewSweeper(repairer, settings.SweepCycle, requests),
+		collector: collector,
+		expirer:   &gc.Expirer{Disk: d, UploadExpiry: settings.UploadExpiry, TombstoneAge: settings.TombstoneAge},
+		progress:  newProgressTracker(time.Now(), stored.Fraction),
+		isRebuild: stored.IsRebuild,
+		cancel:    cancel,
+	}
+	for _, task := range []worker.Task{
+		{Name: "extent healing", Step: h.rebuilder.RunStep},
+		{Name: "repair queue", Step: repairer.RunQueueStep},
+		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep},
+		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup},
+		{Name: "garbage search", Step: finder.RunChangesStep},
+		{Name: "garbage scan", Step: finder.RunScanStep},
+		{Name: "garbage collection", Step: collector.RunStep},
+		{Name: "upload expiry", Step: h.expirer.RunExpiryStep},
+		{Name: "tombstone purge", Step: h.expirer.RunPurgeStep},
+		{Name: "load measurement", Step: d.RunLoadStep},
+		{Name: "progress measurement", Step: h.runProgressStep},
 	} {
-		h.tasks.Go(func() { local.runTask(ctx, name, step) })
+		task.Step = h.stopOnDiskFailure(task.Step)
+		task.Backoff = clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+		task.Logger = d.Logger
+		h.tasks.Go(func() { task.Run(ctx) })
 	}
 	return h
+}
+
+func (h *healer) stopOnDiskFailure(step worker.Step) worker.Step {
+	return func(ctx context.Context) (time.Duration, error) {
+		if err := h.Store.Err(); err != nil {
+			h.cancel()
+			return 0, err
+		}
+		return step(ctx)
+	}
 }
 
 func (h *healer) stop() {

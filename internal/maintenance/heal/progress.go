@@ -1,141 +1,138 @@
 package heal
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"maps"
-	"slices"
-	"sync"
+	"math"
 	"time"
 
 	"skerry/internal/kv/replica"
-	"skerry/internal/object"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/repair"
 )
 
 const (
-	maxListedObjects = 100
-	// Rates are averages over one to two rateInterval.
-	rateInterval = 5 * time.Second
+	// maxFraction is shown until the disk is healed, whatever the estimates say.
+	maxFraction = 0.99
+	// finalPollDuration is the time that the peers need to learn that the disk has caught up.
+	finalPollDuration = time.Second
+	// stallTimeout is the time without any work after which the ETA is unknown.
+	stallTimeout = 30 * time.Second
+	// The ETA rests on about the last quarter of the healing, within these bounds. The displayed
+	// rates use the lower one.
+	minRateWindow = 5 * time.Second
+	maxRateWindow = 30 * time.Minute
 )
 
-var errInlineShard = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
-
-// repairTotals is a sample of the repair counters.
-type repairTotals struct {
-	time                   time.Time
-	objectCount, byteCount uint64
+// work is an amount of healing.
+type work struct {
+	copiedRecords, comparedKeys, inlineBytes float64
+	extents                                  repair.Amount
 }
 
-// rateMeter keeps the two latest samples.
-type rateMeter struct {
-	mutex        sync.Mutex
-	older, newer repairTotals
+// computeCost converts all phases to one unit, at the ratios at which the pacer admits them.
+func (w work) computeCost() float64 {
+	recordCount := w.copiedRecords + w.comparedKeys/replica.ComparisonsPerCopy + float64(w.extents.ShardCount)
+	return recordCount*pace.RecordCost + float64(w.extents.ByteCount)
 }
 
-func (m *rateMeter) addSample(sample repairTotals) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.older, m.newer = m.newer, sample; m.older.time.IsZero() {
-		m.older = sample
+func (w work) countObjects() float64 { return w.copiedRecords + float64(w.extents.ObjectCount) }
+
+func (w work) countBytes() float64 { return w.inlineBytes + float64(w.extents.ByteCount) }
+
+// subtract is never negative, although a replica's counters restart with each of its incarnations.
+func (w work) subtract(other work) work {
+	return work{
+		copiedRecords: max(0, w.copiedRecords-other.copiedRecords),
+		comparedKeys:  max(0, w.comparedKeys-other.comparedKeys),
+		inlineBytes:   max(0, w.inlineBytes-other.inlineBytes),
+		extents:       w.extents.Subtract(other.extents),
 	}
 }
 
-func (m *rateMeter) computeRates(current repairTotals) (objectsPerSecond, bytesPerSecond float64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	seconds := max(current.time.Sub(m.older.time), time.Second).Seconds()
-	// A replica's counters restart with each of its incarnations.
-	computeRate := func(now, before uint64) float64 { return float64(now-min(now, before)) / seconds }
-	return computeRate(current.objectCount, m.older.objectCount), computeRate(current.byteCount, m.older.byteCount)
+// movingRate is an amount per second, with exponentially decaying weights.
+type movingRate struct{ amount, seconds float64 }
+
+func (r *movingRate) add(amount float64, elapsed, window time.Duration) {
+	decay := math.Exp(-elapsed.Seconds() / window.Seconds())
+	r.amount = r.amount*decay + amount
+	r.seconds = r.seconds*decay + elapsed.Seconds()
 }
 
-func (h *healer) sumRepairs(records replica.Status) repairTotals {
-	return repairTotals{
-		time:        time.Now(),
-		objectCount: records.RepairedCount + h.repairer.repairedObjects.Load(),
-		byteCount:   records.RepairedBytes + h.repairer.repairedBytes.Load(),
+func (r *movingRate) getPerSecond() float64 {
+	if r.seconds == 0 || r.amount < 0.01 {
+		return 0
 	}
+	return r.amount / r.seconds
 }
 
-func (h *healer) runRateStep(context.Context) (time.Duration, error) {
-	h.rates.addSample(h.sumRepairs(h.Replicas.Status(h.set)))
-	return rateInterval, nil
+// progressSample is the state of a disk's healing at one instant.
+type progressSample struct {
+	time time.Time
+	// done counts since the disk was attached. remaining is valid if isKnown is set.
+	done, remaining work
+	isKnown, isIdle bool
 }
 
-func (h *healer) getStatus() Status {
-	// Work moves from the replica to the follower, and from there to the queue.
-	// Reading them in that order cannot miss work that moves in between.
-	records := h.Replicas.Status(h.set)
-	extents := h.follower.getBacklog()
-	queuedCount := h.queue.countPending()
-
-	totals := h.sumRepairs(records)
-	status := Status{
-		Set:             h.set,
-		Phase:           selectPhase(records, extents, queuedCount),
-		RepairedObjects: totals.objectCount,
-		RepairedBytes:   totals.byteCount,
-		Sweep:           h.sweeper.getStatus(),
-		Space: SpaceStatus{
-			PendingExtents:   h.collector.countPending(),
-			RemovedExtents:   h.collector.removedCount.Load(),
-			ExpiredUploads:   h.maintainer.expiredUploads.Load(),
-			PurgedTombstones: h.maintainer.purgedTombstones.Load(),
-		},
-	}
-	if h.store.Err() != nil {
-		status.Phase = PhaseOffline
-	}
-	status.ObjectsPerSecond, status.BytesPerSecond = h.rates.computeRates(totals)
-	status.UnrepairableCount, status.Unrepairable = h.listUnrepairable(records.FailedKeys)
-	if status.Phase != PhaseIdle {
-		recordCount, inlineBytes := estimateMissingRecords(records, h.store.Stats().RecordCount)
-		status.RemainingObjects = max(1, recordCount+uint64(extents.objectCount)+uint64(queuedCount+len(records.UnrepairedKeys)))
-		status.RemainingBytes = inlineBytes + uint64(extents.byteCount)
-	}
-	return status
+// progressTracker is the only definition of progress and ETA. Both cover the time from the
+// instant at which a disk stops being idle until it is idle again.
+//
+// Progress cannot be done/total, because the total is an estimate that may rise. Instead, each piece
+// of work covers its share of what was still left. With a constant estimate that is the same number,
+// and a rising estimate slows the progress but never reverses it.
+type progressTracker struct {
+	latest   progressSample
+	fraction float64
+	// firstWorkTime is zero until the current healing has done some work.
+	firstWorkTime, lastWorkTime    time.Time
+	costRate, objectRate, byteRate movingRate
 }
 
-func selectPhase(records replica.Status, extents backlog, queuedCount int) Phase {
-	switch {
-	case !records.Attached:
-		return PhaseOffline
-	case !records.Joined:
-		return PhaseJoining
-	case records.Rebuilding:
-		return PhaseRebuilding
-	case !records.Voting || records.Comparing || len(records.UnrepairedKeys) > 0:
-		return PhaseCatchingUp
-	case !extents.isEmpty || extents.copiedCount != records.RepairedCount || queuedCount > 0:
-		return PhaseExtents
-	}
-	return PhaseIdle
+func newProgressTracker(now time.Time, fraction float64) progressTracker {
+	return progressTracker{latest: progressSample{time: now}, fraction: fraction}
 }
 
-// estimateMissingRecords assumes that the missing records are as large as the copied ones.
-func estimateMissingRecords(records replica.Status, localCount uint64) (recordCount, byteCount uint64) {
-	if !records.Rebuilding {
-		return 0, 0
+func (t *progressTracker) addSample(sample progressSample) {
+	previousTime := t.latest.time
+	elapsed := sample.time.Sub(previousTime)
+	done := sample.done.subtract(t.latest.done)
+	t.latest = sample
+	t.objectRate.add(done.countObjects(), elapsed, minRateWindow)
+	t.byteRate.add(done.countBytes(), elapsed, minRateWindow)
+	if sample.isIdle {
+		t.fraction = 0
+		t.firstWorkTime = time.Time{}
+		t.costRate = movingRate{}
+		return
 	}
-	recordCount = records.EstimatedTotal - min(records.EstimatedTotal, max(localCount, records.RepairedCount))
-	return recordCount, recordCount * (records.RepairedBytes / max(1, records.RepairedCount))
-}
-
-func (h *healer) listUnrepairable(inlineNames []string) (count int, listed []UnrepairableObject) {
-	failures := h.queue.listFailures()
-	for _, name := range inlineNames {
-		failures[name] = errInlineShard
-	}
-	for _, name := range slices.Sorted(maps.Keys(failures))[:min(len(failures), maxListedObjects)] {
-		parsed, isValid := object.ParseName(name)
-		reason := failures[name].Error()
-		if !isValid {
-			reason = fmt.Sprintf("record %q: %s", name, reason)
-		} else if parsed.Kind != object.KindObject {
-			reason = fmt.Sprintf("%v: %s", parsed, reason)
+	cost := done.computeCost()
+	if cost > 0 {
+		t.lastWorkTime = sample.time
+		if t.firstWorkTime.IsZero() {
+			t.firstWorkTime = previousTime
 		}
-		listed = append(listed, UnrepairableObject{Bucket: parsed.Bucket, Key: parsed.Key, Reason: reason})
+		if sample.isKnown {
+			t.fraction = min(maxFraction, t.fraction+(1-t.fraction)*cost/(cost+sample.remaining.computeCost()))
+		}
 	}
-	return len(failures), listed
+	if !t.firstWorkTime.IsZero() {
+		t.costRate.add(cost, elapsed, min(max(sample.time.Sub(t.firstWorkTime)/4, minRateWindow), maxRateWindow))
+	}
+}
+
+// getProgress returns nil if the disk is idle or its remaining work is unknown.
+func (t *progressTracker) getProgress() *float64 {
+	if t.latest.isIdle || !t.latest.isKnown {
+		return nil
+	}
+	return new(t.fraction)
+}
+
+// estimateRemainingTime returns 0 if the progress or the rate is unknown.
+func (t *progressTracker) estimateRemainingTime() time.Duration {
+	rate := t.costRate.getPerSecond()
+	if t.getProgress() == nil || rate == 0 || t.latest.time.Sub(t.lastWorkTime) > stallTimeout {
+		return 0
+	}
+	const maxSeconds = 10 * 365 * 24 * 3600 // fits a time.Duration
+	seconds := min(t.latest.remaining.computeCost()/rate, maxSeconds)
+	return finalPollDuration + time.Duration(seconds*float64(time.Second))
 }

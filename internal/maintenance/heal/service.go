@@ -1,20 +1,18 @@
-// Package heal keeps a server's disks fully redundant and reclaims their space.
-// For each disk it rebuilds missing extent shards, sweeps for damage, and takes
-// its share of the set's garbage collection. Package replica heals records and
-// inline shards. docs/healing.md describes the behaviour.
+// Package heal runs the background tasks of a server's disks, and reports their progress.
+// The tasks are in packages repair, scrub and gc. docs/healing.md describes the behaviour.
 package heal
 
 import (
 	"cmp"
-	"log/slog"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
-	"skerry/internal/kv"
-	"skerry/internal/kv/replica"
-	"skerry/internal/maintenance/pace"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/scrub"
 	"skerry/internal/object"
 	"skerry/internal/storage/disk"
 )
@@ -43,46 +41,34 @@ func (s Settings) applyDefaults() Settings {
 	}
 }
 
-// Options configures a Service.
-type Options struct {
-	Topology *topology.Topology
-	Replicas *replica.Service
-	Records  *kv.Service
-	Extents  *extent.Service
-	Objects  *object.Service
-	Pacer    *pace.Pacer
-	Logger   *slog.Logger
-	Settings Settings
-}
-
 // Service runs the healers of one server's disks.
 type Service struct {
-	options Options
-	healers []atomic.Pointer[healer] // by set
+	services local.Services
+	settings Settings
+	healers  []atomic.Pointer[healer] // by set
 	// sweepRequests outlive a healer, because the damage that a sweep finds may reopen the disk.
-	sweepRequests []sweepRequests
+	sweepRequests []*scrub.Requests
 }
 
-// NewService registers the repair-on-read handler of options.Extents.
-func NewService(options Options) *Service {
-	options.Settings = options.Settings.applyDefaults()
-	s := &Service{options: options, healers: make([]atomic.Pointer[healer], len(options.Topology.Sets))}
-	s.sweepRequests = make([]sweepRequests, len(s.healers))
-	for set := range s.sweepRequests {
-		s.sweepRequests[set].wakeup = newWakeup()
+// NewService registers the repair-on-read handler of services.Extents.
+func NewService(services local.Services, settings Settings) *Service {
+	s := &Service{services: services, settings: settings.applyDefaults()}
+	s.healers = make([]atomic.Pointer[healer], len(services.Replicas.Sets()))
+	for range s.healers {
+		s.sweepRequests = append(s.sweepRequests, scrub.NewRequests())
 	}
-	options.Extents.SetDamageHandler(func(set int, e extent.Extent) {
+	services.Extents.SetDamageHandler(func(set int, e extent.Extent) {
 		if h := s.healers[set].Load(); h != nil {
-			h.queue.reportExtent(e.ID)
+			h.Queue.Add(repairqueue.Item{Kind: repairqueue.Shard, Key: string(e.ID[:])}, repairqueue.Selection{})
 		}
 	})
 	return s
 }
 
-// Attach starts healing store, which must already be attached to Options.Replicas.
+// Attach starts healing store, which must already be attached to the replica service.
 func (s *Service) Attach(store *disk.Store) {
 	set := store.Identity().Set
-	s.healers[set].Store(startHealer(s.options, store, &s.sweepRequests[set]))
+	s.healers[set].Store(startHealer(local.NewDisk(s.services, store), s.settings, s.sweepRequests[set]))
 }
 
 // Detach stops the healer of set, if any, and waits for its goroutines.
@@ -104,5 +90,36 @@ func (s *Service) Status(set int) Status {
 	if h := s.healers[set].Load(); h != nil {
 		return h.getStatus()
 	}
-	return Status{Set: set, Phase: PhaseOffline, RemainingObjects: 1}
+	return Status{Set: set, Phase: PhaseOffline}
+}
+
+// SweepRequest selects what an on-demand sweep verifies.
+type SweepRequest struct {
+	// Sets selects local disks by their set; nil selects all of them.
+	Sets []int
+	// Bucket, if not empty, restricts the sweep to one bucket.
+	Bucket string
+	// Key, if not empty, restricts it to the keys of Bucket with this prefix.
+	Key string
+}
+
+// StartSweep queues a sweep on each selected disk that is online, and returns
+// their number. Status.Sweep.PendingRequests reports when they have finished.
+func (s *Service) StartSweep(request SweepRequest) (startedCount int, err error) {
+	if request.Bucket != "" || request.Key != "" {
+		if err := object.ValidateBucketName(request.Bucket); err != nil {
+			return 0, fmt.Errorf("sweep bucket=%q key=%q: %w", request.Bucket, request.Key, err)
+		}
+	}
+	for set := range s.healers {
+		if s.healers[set].Load() == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
+			continue
+		}
+		if addErr := s.sweepRequests[set].Add(scrub.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
+			err = fmt.Errorf("disk of set=%d: %w", set, addErr)
+		} else {
+			startedCount++
+		}
+	}
+	return startedCount, err
 }

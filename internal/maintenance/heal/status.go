@@ -1,6 +1,10 @@
 package heal
 
-import "time"
+import (
+	"time"
+
+	"skerry/internal/maintenance/scrub"
+)
 
 // Phase names what a disk is doing to regain full redundancy.
 type Phase string
@@ -19,8 +23,14 @@ const (
 type Status struct {
 	Set   int   `json:"set"`
 	Phase Phase `json:"phase"`
-	// RemainingObjects and RemainingBytes estimate the backlog.
-	// RemainingObjects is at least 1 unless Phase is PhaseIdle.
+	// IsRebuild is set from the time at which the disk starts empty until it is idle.
+	IsRebuild bool `json:"is_rebuild,omitempty"`
+	// Progress is the completed fraction of all phases. It never falls before the disk is idle.
+	// It is nil for an idle disk, and while the remaining work is unknown.
+	Progress *float64 `json:"progress,omitempty"`
+	// ETA is the time until the disk is idle, or 0 if that is unknown.
+	ETA time.Duration `json:"eta_ns,omitempty"`
+	// RemainingObjects and RemainingBytes estimate the backlog. They are 0 while Progress is nil.
 	RemainingObjects uint64 `json:"remaining_objects"`
 	RemainingBytes   uint64 `json:"remaining_bytes"`
 	// RepairedObjects and RepairedBytes count since the disk was attached.
@@ -32,7 +42,7 @@ type Status struct {
 	// lists the first maxListedObjects of them. All are retried.
 	UnrepairableCount int                  `json:"unrepairable_count"`
 	Unrepairable      []UnrepairableObject `json:"unrepairable,omitempty"`
-	Sweep             SweepStatus          `json:"sweep"`
+	Sweep             scrub.Status         `json:"sweep"`
 	Space             SpaceStatus          `json:"space"`
 }
 
@@ -41,20 +51,6 @@ type UnrepairableObject struct {
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
 	Reason string `json:"reason"`
-}
-
-// SweepStatus describes the verification of one disk.
-type SweepStatus struct {
-	// Progress is the completed fraction of the current pass.
-	Progress float64 `json:"progress"`
-	// LastCompleted is the end of the last pass over the whole disk.
-	LastCompleted time.Time `json:"last_completed,omitzero"`
-	// PendingRequests counts on-demand sweeps that are queued or running.
-	PendingRequests int `json:"pending_requests"`
-	// The counters start when the disk is attached.
-	VerifiedObjects uint64 `json:"verified_objects"`
-	VerifiedBytes   uint64 `json:"verified_bytes"`
-	DamagedShards   uint64 `json:"damaged_shards"`
 }
 
 // SpaceStatus counts the space reclamation that this disk has coordinated

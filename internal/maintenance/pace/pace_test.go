@@ -41,7 +41,7 @@ func runLoad(t *testing.T, pacer *pace.Pacer, duration time.Duration, hasWorker 
 			time.Sleep(batchDuration)
 			isWorking.Store(false)
 			worked += batchDuration
-			pacer.Throttle(ctx, batchDuration)
+			pacer.Throttle(ctx, 0, batchDuration)
 		}
 	})
 	random, recentDuty, latencies := rand.New(rand.NewPCG(1, 2)), 0.0, []time.Duration{0}
@@ -117,7 +117,7 @@ func TestLimitsApplyToPausedWorker(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { assert.NoError(t, pacer.SetLimits(pace.DefaultLimits())) })
 		startTime := time.Now()
-		pacer.Throttle(t.Context(), 2*time.Second)
+		pacer.Throttle(t.Context(), 0, 2*time.Second)
 		assert.InDelta(t, time.Second, time.Since(startTime), float64(200*time.Millisecond))
 		assert.Equal(t, pace.Status{Limits: pace.DefaultLimits(), DutyCycle: 1}, pacer.Status())
 	})

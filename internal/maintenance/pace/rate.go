@@ -4,77 +4,80 @@ import (
 	"context"
 	"time"
 
-	"skerry/internal/base/clock"
+	"golang.org/x/time/rate"
 )
 
 const (
 	// recordRate is the limit in records per second at a duty cycle of 0.5.
 	recordRate = 30_000
-	// minRecordBatchSize amortizes the round trips of a batch.
-	minRecordBatchSize = 64
 	// byteRate is the limit in rebuilt extent bytes per second at a duty cycle of 0.5.
 	// At the default floor it gives 72 MB/s, or 7 TB in 27 h.
-	byteRate = 650e6
+	byteRate = 650_000_000
+	// RecordCost is the number of extent bytes that are rebuilt in the time of one record.
+	RecordCost = byteRate / recordRate
+
+	// minRecordBatchSize amortizes the round trips of a batch.
+	minRecordBatchSize = 64
 	// ByteBatchUnit divides every result of AdmitBytes that is below its maxCount.
 	ByteBatchUnit = 256 << 10
-	// maxBurstDuration bounds the tokens that accumulate while no worker takes any.
-	maxBurstDuration = 200 * time.Millisecond
+	// A batch costs a seek on each source, so on hard disks it transfers for at least as long.
+	rotatingRecordBatchSize = 512
+	rotatingByteBatchSize   = 4 << 20
+
+	// burstMicroseconds bounds the budget that accumulates while no worker takes any.
+	burstMicroseconds = 200_000
 )
 
-// tokenBucket limits a rate to baseRate * dutyCycle / (1 - dutyCycle).
-type tokenBucket struct {
-	baseRate   float64
-	tokenCount float64 // negative after a grant that exceeded it
-	lastRefill time.Time
+// rateLimit limits one kind of work to baseRate * dutyCycle / (1 - dutyCycle).
+//
+// The disks of a server share it, because they share its network link, but each has the duty
+// cycle of its own set. A token is therefore a microsecond of work at the worker's own rate.
+type rateLimit struct {
+	baseRate                        float64
+	minBatchSize, rotatingBatchSize int
+	microseconds                    *rate.Limiter
 }
 
-// takeTokens grants a multiple of minCount tokens, at most maxCount, or returns a positive delay.
-func (b *tokenBucket) takeTokens(dutyCycle float64, minCount, maxCount int) (count int, delay time.Duration) {
-	if dutyCycle >= 1 {
-		return maxCount, 0
+func newRateLimit(baseRate float64, minBatchSize, rotatingBatchSize int) rateLimit {
+	return rateLimit{
+		baseRate: baseRate, minBatchSize: minBatchSize, rotatingBatchSize: rotatingBatchSize,
+		microseconds: rate.NewLimiter(rate.Every(time.Microsecond), burstMicroseconds),
 	}
-	now, rate := time.Now(), b.baseRate*dutyCycle/(1-dutyCycle)
-	b.tokenCount = min(b.tokenCount+rate*now.Sub(b.lastRefill).Seconds(), rate*maxBurstDuration.Seconds())
-	b.lastRefill = now
-	if delay = time.Duration(-b.tokenCount / rate * float64(time.Second)); delay > 0 {
-		return 0, delay
-	}
-	count = min(max(int(b.tokenCount)/minCount, 1)*minCount, maxCount)
-	b.tokenCount -= float64(count)
-	return count, 0
 }
 
-// AdmitRecords waits until a rebuild may start its next batch or ctx ends, and returns
+// AdmitRecords waits until a rebuild of set may start its next batch or ctx ends, and returns
 // the batch size, from 1 to maxCount. Fast sources get small batches at short intervals.
 // A worker that slow sources delay gets larger batches, which they read sequentially.
-func (p *Pacer) AdmitRecords(ctx context.Context, maxCount int) int {
-	return p.waitForTokens(ctx, &p.records, minRecordBatchSize, maxCount)
+func (p *Pacer) AdmitRecords(ctx context.Context, set, maxCount int) int {
+	return p.admitBatch(ctx, set, p.records, maxCount)
 }
 
-// AdmitBytes is AdmitRecords for the bytes of an extent shard.
-func (p *Pacer) AdmitBytes(ctx context.Context, maxCount int) int {
-	return p.waitForTokens(ctx, &p.bytes, ByteBatchUnit, maxCount)
+// AdmitBytes is AdmitRecords for the bytes of extent shards.
+func (p *Pacer) AdmitBytes(ctx context.Context, set, maxCount int) int {
+	return p.admitBatch(ctx, set, p.bytes, maxCount)
 }
 
-func (p *Pacer) waitForTokens(ctx context.Context, bucket *tokenBucket, minCount, maxCount int) int {
-	for {
-		count, delay := p.takeTokens(bucket, minCount, maxCount)
-		if delay == 0 {
-			return count
+func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCount int) (count int) {
+	count = maxCount
+	if dutyCycle := p.DutyCycle(set); dutyCycle < 1 {
+		unit := limit.minBatchSize
+		if p.isRotating(set) {
+			unit = limit.rotatingBatchSize
 		}
-		if !clock.Sleep(ctx, min(delay, controlInterval)) {
-			return maxCount
+		countPerMicrosecond := limit.baseRate * dutyCycle / (1 - dutyCycle) / 1e6
+		availableCount := int(limit.microseconds.Tokens() * countPerMicrosecond)
+		count = min(max(availableCount/unit, 1)*unit, maxCount)
+		limit.waitForBudget(ctx, int(float64(count)/countPerMicrosecond))
+	}
+	// Work at the rate of a duty cycle counts as at least that share of the time.
+	p.recordWork(time.Duration(float64(count) / limit.baseRate * float64(time.Second)))
+	return count
+}
+
+func (l rateLimit) waitForBudget(ctx context.Context, microseconds int) {
+	for ; microseconds > 0; microseconds -= burstMicroseconds {
+		if l.microseconds.WaitN(ctx, min(microseconds, burstMicroseconds)) != nil {
+			return // ctx has ended, or will before the budget suffices.
 		}
 	}
-}
-
-func (p *Pacer) takeTokens(bucket *tokenBucket, minCount, maxCount int) (count int, delay time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	p.update(now)
-	count, delay = bucket.takeTokens(p.selectDutyCycle(now), minCount, maxCount)
-	// Work at the rate of a duty cycle counts as at least that share of the time.
-	p.activity += float64(count) / bucket.baseRate / activityMemory.Seconds()
-	return count, delay
 }

@@ -12,6 +12,9 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
+// floorByteRate is the rate that docs/healing.md states for the default floor.
+const floorByteRate = 72.2e6
+
 func newPacerAtFloor(t *testing.T) *pace.Pacer {
 	pacer, floor := pace.New(), pace.DefaultLimits().MinDutyCycle
 	require.NoError(t, pacer.SetLimits(pace.Limits{MinDutyCycle: floor, MaxDutyCycle: floor}))
@@ -32,16 +35,16 @@ func TestBatchSizeKeepsFloorRateAtAnySourceLatency(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		for latency, maxBatchSize := range map[time.Duration]int{time.Millisecond: 64, 100 * time.Millisecond: 384} {
 			pacer := newPacerAtFloor(t)
-			rate, batchSize := measureAdmission(latency, func() int { return pacer.AdmitRecords(t.Context(), 1024) })
+			rate, batchSize := measureAdmission(latency, func() int { return pacer.AdmitRecords(t.Context(), 0, 1024) })
 			assert.InEpsilon(t, 3333, rate, 0.02, "latency=%v", latency)
 			assert.LessOrEqual(t, batchSize, maxBatchSize, "latency=%v", latency)
 
 			rate, _ = measureAdmission(latency, func() int {
-				size := pacer.AdmitBytes(t.Context(), 16<<20)
+				size := pacer.AdmitBytes(t.Context(), 0, 16<<20)
 				require.Zero(t, size%pace.ByteBatchUnit)
 				return size
 			})
-			assert.InEpsilon(t, 72.2e6, rate, 0.02, "latency=%v", latency)
+			assert.InEpsilon(t, floorByteRate, rate, 0.02, "latency=%v", latency)
 		}
 	})
 }
@@ -50,7 +53,7 @@ func TestAdmissionIsUnlimitedWithoutClients(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		pacer, startTime := pace.New(), time.Now()
 		for range 1000 {
-			require.Equal(t, 1024, pacer.AdmitRecords(t.Context(), 1024))
+			require.Equal(t, 1024, pacer.AdmitRecords(t.Context(), 0, 1024))
 		}
 		assert.Zero(t, time.Since(startTime))
 	})
@@ -62,7 +65,7 @@ func TestAdmissionDoesNotWaitAfterCancellation(t *testing.T) {
 		cancel()
 		pacer, startTime := newPacerAtFloor(t), time.Now()
 		for range 1000 {
-			require.Positive(t, pacer.AdmitRecords(ctx, 1024))
+			require.Positive(t, pacer.AdmitRecords(ctx, 0, 1024))
 		}
 		assert.Zero(t, time.Since(startTime))
 	})

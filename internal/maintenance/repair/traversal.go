@@ -1,10 +1,11 @@
-package heal
+package repair
 
 import (
 	"errors"
 	"strings"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
 )
 
@@ -26,7 +27,7 @@ func (t traversal) encode() []byte {
 }
 
 func decodeTraversal(d *wire.Decoder) traversal {
-	return traversal{disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}, d.Bool(), d.Text()}
+	return traversal{cursor: disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}, isScanning: d.Bool(), nextName: d.Text()}
 }
 
 // traversalPage is the result of one step of a traversal.
@@ -61,7 +62,7 @@ func (t traversal) readPage(store *disk.Store) (traversalPage, error) {
 			page.names = append(page.names, change.Key)
 		}
 	}
-	page.names = removeDuplicates(page.names)
+	page.names = local.RemoveDuplicates(page.names)
 	return page, err
 }
 
@@ -70,7 +71,7 @@ func (t traversal) scanIndex(store *disk.Store) (traversalPage, error) {
 	err := store.Scan(t.nextName, "", func(name string, versions []disk.Record) (string, bool) {
 		if visitedCount++; visitedCount > traversalPageSize {
 			page.next.isScanning, page.next.nextName = true, strings.Clone(name)
-		} else if hasExtents(versions) {
+		} else if local.HasExtents(versions) {
 			page.names = append(page.names, strings.Clone(name))
 		}
 		return "", !page.next.isScanning

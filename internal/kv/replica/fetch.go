@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+)
+
+const (
+	// A source that has not delivered a batch after slowSourceTimeout is replaced by another, and
+	// is then only a last resort for slowSourceDuration.
+	slowSourceTimeout  = 2 * time.Second
+	slowSourceDuration = 30 * time.Second
+)
+
+// slowSources lists the peers that recently failed to deliver shards in time. It is apart from
+// quorum.DiskHealth, because a disk that is slow at healing priority may serve clients promptly.
+type slowSources struct {
+	mutex       sync.Mutex
+	expiryTimes [quorum.MaxDiskCount]time.Time
+}
+
+func (s *slowSources) add(peers quorum.Mask) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for position := range peers.Positions() {
+		s.expiryTimes[position] = time.Now().Add(slowSourceDuration)
+	}
+}
+
+func (s *slowSources) list() (peers quorum.Mask) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for position, expiryTime := range s.expiryTimes {
+		if now.Before(expiryTime) {
+			peers |= quorum.MaskOf(position)
+		}
+	}
+	return peers
+}
+
+// shardRequests holds the keys to read from each peer in one round.
+type shardRequests struct {
+	targets quorum.Mask
+	keys    [quorum.MaxDiskCount][]*ScannedKey
+}
+
+// fetchShards reads just enough shards for the missing versions, and replaces those
+// that fail. Successive batches start at different peers, which spreads the reads.
+func (r *replica) fetchShards(ctx context.Context, jobs []*repairJob) error {
+	firstPeer := int(r.counters.batchCount.Add(1) * uint64(r.set.InlineDataShards()+1) % uint64(r.set.DiskCount))
+	answered := make([]quorum.Mask, len(jobs))
+	usable := r.getPeers()
+	for {
+		slow := r.slowSources.list() | ^r.set.ReadablePositions()
+		selected := make([]quorum.Mask, len(jobs))
+		var requests shardRequests
+		for index, job := range jobs {
+			selected[index] = job.selectSources(usable&^answered[index], slow, firstPeer)
+			requests.targets |= selected[index]
+			for position := range selected[index].Positions() {
+				requests.keys[position] = append(requests.keys[position], job.ScannedKey)
+			}
+		}
+		if requests.targets == 0 {
+			return nil
+		}
+		accepted, isTimeout, err := r.readPeerShards(ctx, &requests, requests.targets&slow == 0)
+		if err != nil {
+			return err
+		}
+		for index := range jobs {
+			answered[index] |= selected[index] & accepted
+		}
+		if isTimeout {
+			r.slowSources.add(requests.targets &^ accepted)
+		} else {
+			usable &^= requests.targets &^ accepted
+		}
+	}
+}
+
+// readPeerShards merges the replies to requests into their keys. hasTimeout is false when a
+// slow source is among the targets, which means that no other could replace it.
+func (r *replica) readPeerShards(ctx context.Context, requests *shardRequests, hasTimeout bool) (accepted quorum.Mask, isTimeout bool, err error) {
+	readContext := ctx
+	if hasTimeout {
+		var cancel context.CancelFunc
+		readContext, cancel = context.WithTimeout(ctx, slowSourceTimeout)
+		defer cancel()
+	}
+	// An error means only that some target did not deliver.
+	replies, _ := r.set.Gather(readContext, quorum.GatherPlan{
+		Class: transport.Heal, Method: MethodRead, Targets: requests.targets,
+		BuildRequest: func(position int) []byte {
+			request := ReadRequest{Detail: DetailShards}
+			for _, key := range requests.keys[position] {
+				request.Keys = append(request.Keys, key.Key)
+			}
+			return request.Append(nil)
+		},
+		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == requests.targets },
+	})
+	defer replies.Release()
+	for position := range replies.Accepted.Positions() {
+		if err := mergeReadReply(requests.keys[position], position, replies.Bodies[position]); err != nil {
+			return 0, false, err
+		}
+	}
+	return replies.Accepted, readContext.Err() != nil, ctx.Err()
+}
+
+// selectSources returns the peers among usable that complete the shards of the missing
+// versions. It selects slow ones only where the others do not suffice.
+func (job *repairJob) selectSources(usable, slow quorum.Mask, firstPeer int) (selected quorum.Mask) {
+	for _, version := range job.missing {
+		holders := version.ShardHolders & usable
+		neededCount := int(version.DataShards) - version.ShardCount
+		if version.HasData() || holders.Count() < neededCount {
+			continue
+		}
+		for _, candidates := range [...]quorum.Mask{holders &^ slow, holders} {
+			for step := 0; step < quorum.MaxDiskCount && (selected&holders).Count() < neededCount; step++ {
+				selected |= candidates & quorum.MaskOf((firstPeer+step)%quorum.MaxDiskCount)
+			}
+		}
+	}
+	return selected
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/replica/replicapb"
+)
+
+// A blank disk first copies keys in the order of one peer's log. All disks received their shards in
+// about that order, so the sources read sequentially. This is only an optimization: the pass in key
+// order that follows copies whatever it missed. Any peer's log will do, and so will none.
+const (
+	// maxLogPagesPerStep bounds the memory of one step.
+	maxLogPagesPerStep = 32
+	// A peer is abandoned after logAttemptCount failed or late reads of one page. One failure is
+	// tolerated, because the next peer's log must be read from its start.
+	logAttemptCount = 2
+	logPageTimeout  = 3 * time.Second
+)
+
+// selectLogPeer keeps the pass's peer if it is usable, and otherwise restarts in the next usable one's log.
+func (f *follower) selectLogPeer() (found bool) {
+	pass := &f.comparison
+	usable := f.votingPeers &^ f.failedLogPeers
+	for usable != 0 && !usable.Has(pass.logPeer) {
+		pass.logPeer = (pass.logPeer + 1) % f.set.DiskCount
+		pass.logPosition = 0
+	}
+	return usable != 0
+}
+
+// copyInLogOrder copies the keys of some pages of a peer's log, except those that this disk holds.
+func (f *follower) copyInLogOrder(ctx context.Context) error {
+	pass := &f.comparison
+	if !f.selectLogPeer() {
+		pass.isInLogOrder = false
+		return nil
+	}
+	copier := f.newPacedCopier()
+	last := &replicapb.ScanLogReply{NextPosition: pass.logPosition}
+	seen := map[string]bool{}
+	for range maxLogPagesPerStep {
+		page, err := f.readLogPage(ctx, pass.logPeer, last.NextPosition)
+		if err != nil {
+			f.logger.Debug("rebuild continues with another peer's log", "position", pass.logPeer, "cause", err)
+			f.failedLogPeers |= quorum.MaskOf(pass.logPeer)
+			break
+		}
+		last = page
+		keys := f.listAbsentKeys(page.Keys, seen)
+		copier.startCopies(ctx, keys, len(page.Keys)-len(keys))
+		if page.IsLast || !time.Now().Before(f.nextPoll) {
+			break
+		}
+	}
+	if err := copier.wait(); err != nil {
+		return err
+	}
+	pass.logPosition = last.NextPosition
+	pass.isInLogOrder = !last.IsLast
+	return nil
+}
+
+// listAbsentKeys returns the keys that are neither on this disk nor in seen, and adds all to seen.
+func (r *replica) listAbsentKeys(keys [][]byte, seen map[string]bool) (absent []string) {
+	for _, encoded := range keys {
+		key := string(encoded)
+		if seen[key] {
+			continue
+		}
+		seen[key] = true
+		if records, err := r.store.Get(key); err != nil || len(records) == 0 {
+			absent = append(absent, key)
+		}
+	}
+	return absent
+}
+
+func (f *follower) readLogPage(ctx context.Context, peer int, position uint64) (page *replicapb.ScanLogReply, err error) {
+	request := wire.AppendMessage(nil, &replicapb.ScanLogRequest{Position: position})
+	// Each abandoned peer extends the timeout, so that a set whose disks are all slow keeps its log order.
+	timeout := logPageTimeout << f.failedLogPeers.Count()
+	for range logAttemptCount {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		var body []byte
+		body, err = f.callPeer(attemptContext, peer, methodScanLog, request)
+		cancel()
+		if err == nil {
+			page = &replicapb.ScanLogReply{}
+			return page, proto.Unmarshal(body, page)
+		}
+	}
+	return nil, err
+}
+
+func (r *replica) handleScanLog(c call, body []byte) error {
+	request := &replicapb.ScanLogRequest{}
+	if proto.Unmarshal(body, request) != nil {
+		return errcode.Malformed
+	}
+	r.serve(c, func() ([]byte, error) {
+		keys, nextPosition, isLast, err := r.store.ScanLog(request.Position, comparePageSize)
+		reply := &replicapb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
+		for _, key := range keys {
+			reply.Keys = append(reply.Keys, []byte(key))
+		}
+		return wire.AppendMessage(nil, reply), err
+	})
+	return nil
+}

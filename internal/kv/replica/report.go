@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/replica/replicapb"
+)
+
+// DiskReport is what a disk last said about itself. It serves pacing and progress, never safety.
+type DiskReport struct {
+	// Time is that of the report's arrival. It is zero if the disk has not answered this incarnation.
+	Time                     time.Time
+	IsBlank, IsRotating      bool
+	RecordCount, ExtentBytes uint64
+	// ForegroundP99 is the recent tail latency of the disk's client reads and commits.
+	ForegroundP99 time.Duration
+}
+
+// DiskReports has one report per position of a set.
+type DiskReports []DiskReport
+
+// FindMedian returns the median of a value over the disks that have all records, or 0 without any.
+func (reports DiskReports) FindMedian(getValue func(DiskReport) uint64) uint64 {
+	var values []uint64
+	for _, report := range reports {
+		if !report.Time.IsZero() && !report.IsBlank {
+			values = append(values, getValue(report))
+		}
+	}
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// ListDiskReports returns the reports of the disks of set, or nil if this server's disk is offline.
+func (s *Service) ListDiskReports(set int) DiskReports {
+	if r := s.findReplica(set); r != nil {
+		return r.listReports()
+	}
+	return nil
+}
+
+func (r *replica) listReports() DiskReports {
+	if reports := r.reports.Load(); reports != nil {
+		return *reports
+	}
+	return make(DiskReports, r.set.DiskCount)
+}
+
+func (r *replica) buildReport() *replicapb.DiskReport {
+	stats := r.store.Stats()
+	load := r.store.GetLoad()
+	return &replicapb.DiskReport{
+		RecordCount:              stats.RecordCount,
+		ForegroundP99Nanoseconds: int64(load.ForegroundP99), IsRotating: load.IsRotating,
+	}
+}
+
+// publishReports replaces the reports of this disk and of the polled ones.
+func (r *replica) publishReports(polled map[int]pollReply, blank quorum.Mask) {
+	reports := slices.Clone(r.listReports())
+	update := func(position int, report *replicapb.DiskReport) {
+		reports[position] = DiskReport{
+			Time: time.Now(), IsBlank: blank.Has(position), IsRotating: report.GetIsRotating(),
+			RecordCount: report.GetRecordCount(), ExtentBytes: report.GetExtentBytes(),
+			ForegroundP99: time.Duration(report.GetForegroundP99Nanoseconds()),
+		}
+	}
+	update(r.set.Position, r.buildReport())
+	for position, reply := range polled {
+		update(position, reply.report)
+	}
+	r.reports.Store(&reports)
+}

@@ -1,0 +1,164 @@
+// Package gc reclaims the space of unreferenced extents, abandoned uploads and tombstones.
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// An upload must have time to commit or to pin its data, or the collector would fail it. The age
+	// of a shard comes from a wall clock, which may step, so minCandidateAge is measured as well.
+	minExtentAge    = 10 * time.Second
+	minCandidateAge = 3 * time.Second
+
+	collectInterval = 2 * time.Second
+	// retryDelay applies to a candidate that is pinned or has failed.
+	retryDelay = 15 * time.Second
+	// maxCandidates bounds memory; the Finder waits while it is reached.
+	maxCandidates = 1 << 15
+	// maxAttemptsWhenFull lets new candidates replace those that make no progress.
+	maxAttemptsWhenFull = 4
+
+	// A batch shares one flush per disk for its fences, and one for its removals.
+	maxBatchExtents = 1024
+	maxBatchObjects = 128
+)
+
+// candidate is an extent on its way through the collection protocol.
+type candidate struct {
+	disk.ExtentInfo
+	objectName   string
+	dueTime      time.Time
+	attemptCount int
+	// removable is set once the extent is proven unreferenced. It names the shards that
+	// were fenced before the proof, which are the only ones that may be removed.
+	removable quorum.Mask
+}
+
+func listIDs(candidates []*candidate) []disk.ExtentID {
+	ids := make([]disk.ExtentID, len(candidates))
+	for index, c := range candidates {
+		ids[index] = c.ID
+	}
+	return ids
+}
+
+// Collector removes unreferenced extents from all disks of a set.
+// Candidates live in memory. After a crash the Finder's scan finds them again.
+type Collector struct {
+	*local.Disk
+	gracePeriod  time.Duration
+	removedCount atomic.Uint64
+
+	mutex sync.Mutex
+	// Only RunStep modifies the values of pending.
+	pending map[disk.ExtentID]*candidate
+}
+
+// NewCollector returns a Collector that leaves an unreferenced extent readable for gracePeriod.
+func NewCollector(d *local.Disk, gracePeriod time.Duration) *Collector {
+	return &Collector{Disk: d, gracePeriod: gracePeriod, pending: map[disk.ExtentID]*candidate{}}
+}
+
+// CountPending returns the number of extents that wait for a reference check or for their grace period.
+func (c *Collector) CountPending() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.pending)
+}
+
+// CountRemoved returns the number of extents that c has removed.
+func (c *Collector) CountRemoved() uint64 { return c.removedCount.Load() }
+
+func (c *Collector) isPending(id disk.ExtentID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pending[id] != nil
+}
+
+// addCandidates blocks while the Collector is full.
+func (c *Collector) addCandidates(ctx context.Context, candidates []*candidate) {
+	now := time.Now()
+	for _, added := range candidates {
+		added.dueTime = now.Add(max(minCandidateAge, minExtentAge-max(0, now.Sub(added.Created))))
+		for !c.tryAddCandidate(added) {
+			if !clock.Sleep(ctx, collectInterval) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Collector) tryAddCandidate(added *candidate) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) >= maxCandidates {
+		return false
+	}
+	if c.pending[added.ID] == nil {
+		c.pending[added.ID] = added
+	}
+	return true
+}
+
+func (c *Collector) removeCandidates(candidates []*candidate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, removed := range candidates {
+		delete(c.pending, removed.ID)
+	}
+}
+
+// takeBatch returns due candidates and postpones them, so that those that fail or are pinned are retried later.
+func (c *Collector) takeBatch() (objects []*objectCandidates, hasMore bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) >= maxCandidates {
+		maps.DeleteFunc(c.pending, func(_ disk.ExtentID, stuck *candidate) bool { return stuck.attemptCount >= maxAttemptsWhenFull })
+	}
+	now := time.Now()
+	dueByObject := map[string][]*candidate{}
+	for _, pending := range c.pending {
+		if !now.Before(pending.dueTime) {
+			dueByObject[pending.objectName] = append(dueByObject[pending.objectName], pending)
+		}
+	}
+	remainingCount := maxBatchExtents
+	for _, due := range dueByObject {
+		if remainingCount == 0 || len(objects) == maxBatchObjects {
+			return objects, true
+		}
+		taken := slices.Clip(due[:min(len(due), remainingCount)])
+		for _, postponed := range taken {
+			postponed.dueTime = now.Add(retryDelay)
+			postponed.attemptCount++
+		}
+		objects = append(objects, &objectCandidates{candidates: taken})
+		remainingCount -= len(taken)
+	}
+	return objects, remainingCount == 0
+}
+
+// RunStep takes one batch of candidates through their next phase.
+func (c *Collector) RunStep(ctx context.Context) (delay time.Duration, err error) {
+	objects, hasMore := c.takeBatch()
+	if len(objects) > 0 {
+		startTime := time.Now()
+		err = (&batch{Collector: c, objects: objects}).collect(ctx)
+		c.ThrottleSince(ctx, startTime)
+	}
+	if !hasMore {
+		delay = collectInterval
+	}
+	return delay, err
+}

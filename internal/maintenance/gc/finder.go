@@ -1,0 +1,220 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/object"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	scanStateName = "heal/garbage"
+	// searchInterval lets the changes of a hot key share one lookup.
+	searchInterval = 5 * time.Second
+	// maxChangedNames bounds memory. The scan finds the garbage of dropped names.
+	maxChangedNames = 1 << 16
+	// scanPageSize is the number of shards after which a page of the scan
+	// ends at the next object.
+	scanPageSize = 512
+	// scanPauseFactor limits the scan to 0.5% of the time.
+	scanPauseFactor = 200
+	// scanInterval is the pause between two scans, and the longest within one.
+	scanInterval = 2 * time.Minute
+)
+
+// Finder passes the collector the local shards that no local record
+// references. It looks at the extents of each changed record, and slowly scans
+// all extents for those that a crash or a failed upload left behind.
+type Finder struct {
+	*local.Disk
+	collector *Collector
+	nextOwner string // position of the scan
+
+	mutex        sync.Mutex
+	changedNames map[string]bool
+}
+
+// NewFinder returns a Finder that continues the disk's stored scan.
+func NewFinder(c *Collector) *Finder {
+	return &Finder{
+		Disk: c.Disk, collector: c, changedNames: map[string]bool{},
+		nextOwner: local.LoadState(c.Store, scanStateName, (*wire.Decoder).Text),
+	}
+}
+
+// isCollector reports whether this disk is the one among candidates that collects
+// the garbage of an object. Disks that disagree repeat or delay work, which is safe.
+func (f *Finder) isCollector(objectName string, candidates quorum.Mask) bool {
+	diskCount := f.Set.DiskCount
+	position := int(xxh3.HashString(objectName) % uint64(diskCount))
+	for position != f.Set.Position && !candidates.Has(position) {
+		position = (position + 1) % diskCount
+	}
+	return position == f.Set.Position
+}
+
+// ObserveChanges notes the changed records whose garbage this disk collects.
+func (f *Finder) ObserveChanges(changes []disk.Change) {
+	responsive := f.Set.ResponsivePositions()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, change := range changes {
+		objectName, canOwnExtents := f.FindObjectName(change.Key)
+		if canOwnExtents && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, responsive) {
+			f.changedNames[change.Key] = true
+		}
+	}
+}
+
+func (f *Finder) takeChangedNames() []string {
+	f.mutex.Lock()
+	changedNames := f.changedNames
+	f.changedNames = map[string]bool{}
+	f.mutex.Unlock()
+	return slices.Sorted(maps.Keys(changedNames))
+}
+
+// ownedShards maps the name of an object to the owner of each of its local shards.
+type ownedShards map[string]map[disk.ExtentID]string
+
+func (o ownedShards) add(objectName, owner string, id disk.ExtentID) {
+	if o[objectName] == nil {
+		o[objectName] = map[disk.ExtentID]string{}
+	}
+	o[objectName][id] = owner
+}
+
+// RunChangesStep looks for the garbage of the records that have changed since its last call.
+func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
+	if !f.IsVoting() {
+		return searchInterval, nil
+	}
+	for names := range slices.Chunk(f.takeChangedNames(), maxBatchObjects) {
+		startTime := time.Now()
+		shards := ownedShards{}
+		for _, name := range names {
+			if err := f.listOwnedShards(name, shards); err != nil {
+				return 0, err
+			}
+		}
+		garbage := f.findGarbage(ctx, shards)
+		f.ThrottleSince(ctx, startTime)
+		f.collector.addCandidates(ctx, garbage)
+	}
+	return searchInterval, nil
+}
+
+// listOwnedShards adds the shards that an earlier version of a record may have
+// referenced: its own and, for an object, those of its parts.
+func (f *Finder) listOwnedShards(name string, shards ownedShards) error {
+	objectName, _ := f.FindObjectName(name)
+	listFrom := func(start string, matches func(owner string) bool) error {
+		return f.Store.ScanExtentOwners(start, func(owner string, id disk.ExtentID) bool {
+			isMatch := matches(owner)
+			if isMatch {
+				shards.add(objectName, owner, id)
+			}
+			return isMatch
+		})
+	}
+	if err := listFrom(name, func(owner string) bool { return owner == name }); err != nil || name != objectName {
+		return err
+	}
+	parsed, _ := object.ParseName(name)
+	prefix := object.FormatPartPrefix(parsed.Bucket, parsed.Key)
+	return listFrom(prefix, func(owner string) bool { return strings.HasPrefix(owner, prefix) })
+}
+
+// RunScanStep looks for garbage in one page of the disk's shards.
+func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
+	if !f.IsVoting() {
+		return searchInterval, nil
+	}
+	startTime := time.Now()
+	shards := ownedShards{}
+	shardCount := 0
+	nextOwner := ""
+	err := f.Store.ScanExtentOwners(f.nextOwner, func(owner string, id disk.ExtentID) bool {
+		objectName, canOwnExtents := f.FindObjectName(owner)
+		if shardCount >= scanPageSize && shards[objectName] == nil {
+			nextOwner = owner
+		} else if canOwnExtents {
+			shards.add(objectName, owner, id)
+			shardCount++
+		}
+		return nextOwner == ""
+	})
+	if err != nil {
+		return 0, err
+	}
+	garbage := f.findGarbage(ctx, shards)
+	delay := min(scanPauseFactor*time.Since(startTime), scanInterval)
+	f.collector.addCandidates(ctx, garbage)
+	if nextOwner == "" {
+		delay = scanInterval
+	}
+	if nextOwner == f.nextOwner {
+		return delay, nil
+	}
+	f.nextOwner = nextOwner
+	return delay, f.SaveState(scanStateName, wire.AppendString(nil, nextOwner))
+}
+
+// findGarbage returns those of shards that no local record references and that
+// this disk, of all that hold the extent, collects.
+func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) (garbage []*candidate) {
+	var unreferenced []*candidate
+	for objectName, owners := range shards {
+		f.removeReferenced(ctx, objectName, owners)
+		for id := range owners {
+			if f.collector.isPending(id) {
+				continue
+			}
+			// A shard whose data is lost or unreadable still has an owner, and an entry to remove.
+			if info, _ := f.Store.StatExtent(id); len(info.Owner) > 0 {
+				unreferenced = append(unreferenced, &candidate{ExtentInfo: info, objectName: objectName})
+			}
+		}
+	}
+	holders, _ := f.Extents.Locate(ctx, f.Set.Index, listIDs(unreferenced))
+	for index, c := range unreferenced {
+		if f.isCollector(c.objectName, holders[index]) {
+			garbage = append(garbage, c)
+		}
+	}
+	return garbage
+}
+
+// removeReferenced deletes from owners the extents that the local records of the
+// object or of their owners reference, and all of them if a record is unreadable.
+func (f *Finder) removeReferenced(ctx context.Context, objectName string, owners map[disk.ExtentID]string) {
+	names := local.RemoveDuplicates(slices.AppendSeq([]string{objectName}, maps.Values(owners)))
+	for ; len(names) > 0 && len(owners) > 0; names = names[1:] {
+		extents, err := f.ListExtents(ctx, names[0])
+		if err != nil {
+			clear(owners)
+		}
+		for _, e := range extents {
+			// A collector that crashed may have left a fence, which fails the completion
+			// of an upload. The next collector finds the reference and removes the fence.
+			if names[0] == objectName || !f.isFenced(e.ID) {
+				delete(owners, e.ID)
+			}
+		}
+	}
+}
+
+func (f *Finder) isFenced(id disk.ExtentID) bool {
+	info, err := f.Store.StatExtent(id)
+	return err == nil && info.Fenced
+}

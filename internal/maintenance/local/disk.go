@@ -1,0 +1,149 @@
+// Package local holds what the background tasks of one of this server's disks share.
+package local
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/extent"
+	"skerry/internal/kv"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/object"
+	"skerry/internal/storage/disk"
+)
+
+const stateFormatVersion = 1
+
+// Services are the parts of a server that background tasks use.
+type Services struct {
+	Replicas *replica.Service
+	Records  *kv.Service
+	Extents  *extent.Service
+	Objects  *object.Service
+	Pacer    *pace.Pacer
+	Logger   *slog.Logger
+}
+
+// Disk is an open disk of this server.
+type Disk struct {
+	Services
+	Store *disk.Store
+	Set   *quorum.Set
+	Queue *repairqueue.Queue
+
+	attachTime time.Time
+}
+
+// NewDisk requires store to be attached to services.Replicas.
+func NewDisk(services Services, store *disk.Store) *Disk {
+	set := store.Identity().Set
+	services.Logger = services.Logger.With("set", set)
+	return &Disk{
+		Services: services, Store: store, Set: services.Replicas.Sets()[set],
+		Queue: services.Replicas.RepairQueue(set), attachTime: time.Now(),
+	}
+}
+
+// IsVoting reports whether the disk has caught up with the records of its set.
+func (d *Disk) IsVoting() bool { return d.Replicas.Status(d.Set.Index).Voting }
+
+// ThrottleSince pauses in proportion to the work that began at startTime.
+func (d *Disk) ThrottleSince(ctx context.Context, startTime time.Time) {
+	d.Pacer.Throttle(ctx, d.Set.Index, time.Since(startTime))
+}
+
+// MakeKey returns the key of a record in the disk's set.
+func (d *Disk) MakeKey(name string) record.Key { return record.Key{Set: d.Set.Index, Name: name} }
+
+// LoadState decodes a value written by SaveState. It returns the zero T for an
+// absent or unreadable value, which makes every task start from the beginning.
+func LoadState[T any](store *disk.Store, name string, decode func(*wire.Decoder) T) (value T) {
+	d := wire.NewDecoder(store.State(name))
+	if d.Byte() != stateFormatVersion {
+		return value
+	}
+	if decoded := decode(d); d.Err() == nil {
+		value = decoded
+	}
+	return value
+}
+
+// SaveState stores a task's position behind the repair queue, which holds the failures before that
+// position, and behind all earlier writes. It thus never survives a crash or rollback that they do not.
+func (d *Disk) SaveState(name string, value []byte) error {
+	if err := d.Queue.Save(); err != nil {
+		return err
+	}
+	return d.Store.SetState(name, append([]byte{stateFormatVersion}, value...))
+}
+
+// ListExtents returns the extents that any local version of a record references.
+// With an error, the result lacks those of the unreadable versions.
+func (d *Disk) ListExtents(ctx context.Context, name string) (extents []extent.Extent, err error) {
+	versions, err := d.Store.Get(name)
+	for _, version := range versions {
+		if version.Flags&disk.HasExtents == 0 {
+			continue
+		}
+		listed, versionErr := d.listVersionExtents(ctx, name, version)
+		extents = append(extents, listed...)
+		err = errors.Join(err, versionErr)
+	}
+	if len(versions) > 1 {
+		extents = RemoveDuplicates(extents)
+	}
+	return extents, err
+}
+
+func (d *Disk) listVersionExtents(ctx context.Context, name string, version disk.Record) ([]extent.Extent, error) {
+	value, err := record.ParseValue(version)
+	if err == nil && object.NeedsData(value) {
+		value, err = d.Records.ReadVersion(ctx, d.MakeKey(name), version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return object.ListExtents(name, value)
+}
+
+// FindObjectName returns the name of the object record that a part record or an
+// extent's owner belongs to. That record inherits the extents of completed parts.
+func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents bool) {
+	parsed, isValid := object.ParseName(name)
+	if isValid && parsed.Kind == object.KindPart {
+		return d.Objects.LocateObject(parsed.Bucket, parsed.Key).Name, true
+	}
+	return name, isValid && parsed.Kind == object.KindObject
+}
+
+// ListReferrers returns the names of the records that may reference an extent of owner.
+func (d *Disk) ListReferrers(owner []byte) []string {
+	objectName, canOwnExtents := d.FindObjectName(string(owner))
+	if !canOwnExtents {
+		return nil
+	}
+	return slices.Compact([]string{string(owner), objectName})
+}
+
+// HasExtents reports whether any of a record's versions references extents.
+func HasExtents(versions []disk.Record) bool {
+	return slices.ContainsFunc(versions, func(r disk.Record) bool { return r.Flags&disk.HasExtents != 0 })
+}
+
+// RemoveDuplicates keeps the first occurrence of each value, in place.
+func RemoveDuplicates[T comparable](values []T) []T {
+	seen := make(map[T]bool, len(values))
+	return slices.DeleteFunc(values, func(value T) bool {
+		isDuplicate := seen[value]
+		seen[value] = true
+		return isDuplicate
+	})
+}

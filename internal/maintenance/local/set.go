@@ -1,0 +1,71 @@
+package local
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/pace"
+)
+
+const (
+	// lostDiskTimeout exceeds a reboot, after which a disk returns with its data.
+	lostDiskTimeout = 15 * time.Minute
+	// maxReportAge excludes the latency of a disk that has stopped answering.
+	maxReportAge = 5 * time.Second
+	// minRebuildBytes keeps the small differences between disks from looking like a rebuild.
+	minRebuildBytes = 256 << 20
+)
+
+// GetSetExtentBytes returns the extent bytes on a typical disk of the set.
+func (d *Disk) GetSetExtentBytes() uint64 {
+	return d.Replicas.ListDiskReports(d.Set.Index).FindMedian(func(report replica.DiskReport) uint64 { return report.ExtentBytes })
+}
+
+// EstimateMissingExtentBytes returns how many extent bytes this disk has less than a typical one.
+func (d *Disk) EstimateMissingExtentBytes() int64 {
+	reports := d.Replicas.ListDiskReports(d.Set.Index)
+	if reports == nil {
+		return 0
+	}
+	return max(0, int64(d.GetSetExtentBytes())-int64(reports[d.Set.Position].ExtentBytes))
+}
+
+// FindLostDisks returns the disks of the set that are being rebuilt or need a replacement.
+func (d *Disk) FindLostDisks() (lost quorum.Mask) {
+	setBytes := d.GetSetExtentBytes()
+	incarnations := d.Set.View.State().Incarnations
+	for position, report := range d.Replicas.ListDiskReports(d.Set.Index) {
+		isAway := min(time.Since(report.Time), time.Since(d.attachTime)) > lostDiskTimeout
+		lacksExtents := !report.Time.IsZero() && report.ExtentBytes+max(setBytes/16, minRebuildBytes) < setBytes
+		if isAway || lacksExtents || report.IsBlank || incarnations[position].IsLost() {
+			lost |= quorum.MaskOf(position)
+		}
+	}
+	return lost
+}
+
+// RunLoadStep reports the state of the set's disks to the pacer.
+func (d *Disk) RunLoadStep(context.Context) (time.Duration, error) {
+	load := pace.SetLoad{LostDiskCount: d.FindLostDisks().Count()}
+	var latencies []time.Duration
+	rotatingCount := 0
+	for _, report := range d.Replicas.ListDiskReports(d.Set.Index) {
+		if time.Since(report.Time) <= maxReportAge {
+			latencies = append(latencies, report.ForegroundP99)
+		}
+		if report.IsRotating {
+			rotatingCount++
+		}
+	}
+	// The slowest disk is ignored: one that is failing must not hold the rebuild at its floor.
+	slices.Sort(latencies)
+	if len(latencies) > 0 {
+		load.TailLatency = latencies[max(0, len(latencies)-2)]
+	}
+	load.IsRotating = rotatingCount > d.Set.ParityCount
+	d.Pacer.ObserveSet(d.Set.Index, load)
+	return pace.SetLoadInterval, nil
+}

@@ -1,0 +1,162 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// queueInterval lets the reports of many reads share a batch.
+	queueInterval = 500 * time.Millisecond
+	// queuedRecordBatchSize is one round of requests to the peers.
+	queuedRecordBatchSize = 1024
+
+	// maxWriteDuration is the age at which an unmarked version is no longer a write in flight.
+	maxWriteDuration    = 10 * time.Second
+	recoveryTimeout     = 5 * time.Second
+	recoveryConcurrency = 32
+)
+
+// RunQueueStep attempts one batch of each kind of queued repair.
+func (r *Repairer) RunQueueStep(ctx context.Context) (delay time.Duration, err error) {
+	records := r.Queue.ListDue(repairqueue.Record, queuedRecordBatchSize)
+	shards := r.Queue.ListDue(repairqueue.Shard, recordBatchSize)
+	extents := r.Queue.ListDue(repairqueue.Extents, recordBatchSize)
+	err = r.repairRecordEntries(ctx, records)
+	r.repairShardEntries(ctx, shards)
+	err = errors.Join(err, r.repairExtentsEntries(ctx, extents), r.Queue.Save())
+	if len(records) < queuedRecordBatchSize && max(len(shards), len(extents)) < recordBatchSize {
+		delay = queueInterval
+	}
+	return delay, err
+}
+
+// ReportExtents queues damaged extent shards of a record. While the queue is full, it makes
+// one attempt itself: the caller is slowed down, but unrepairable entries never stop it.
+func (r *Repairer) ReportExtents(ctx context.Context, name string, verify repairqueue.Selection) error {
+	item := repairqueue.Item{Kind: repairqueue.Extents, Key: name}
+	if r.Queue.Add(item, verify) {
+		return nil
+	}
+	return r.repairExtentsEntries(ctx, []repairqueue.Entry{{Item: item, Verify: verify}})
+}
+
+// removeEntries keeps those for which the attempt has added a failure.
+func (r *Repairer) removeEntries(entries []repairqueue.Entry) {
+	for _, entry := range entries {
+		r.Queue.Remove(entry)
+	}
+}
+
+func (r *Repairer) repairRecordEntries(ctx context.Context, entries []repairqueue.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	keys := repairqueue.ListKeys(entries)
+	if err := r.Replicas.Repair(ctx, r.Set.Index, keys); err != nil {
+		return err
+	}
+	r.removeEntries(entries)
+	// An unmarked version that stays undecodable is no longer in flight.
+	slices.Sort(keys)
+	undecided := slices.DeleteFunc(r.Queue.List(repairqueue.Record), func(entry repairqueue.Entry) bool {
+		_, wasAttempted := slices.BinarySearch(keys, entry.Key)
+		return !wasAttempted || !entry.Failure.IsUnmarked || entry.IsInFlight()
+	})
+	r.RecoverRecords(ctx, repairqueue.ListKeys(undecided))
+	return nil
+}
+
+func (r *Repairer) repairExtentsEntries(ctx context.Context, entries []repairqueue.Entry) error {
+	jobs := make([]*job, len(entries))
+	for index, entry := range entries {
+		jobs[index] = &job{name: entry.Key, verify: entry.Verify}
+	}
+	if err := r.repairJobs(ctx, r.inspectRecords(ctx, jobs)); err != nil {
+		return err
+	}
+	r.removeEntries(entries)
+	// The extents of a write that never committed may be gone for good.
+	var abandoned []string
+	for _, job := range jobs {
+		if versions, err := r.Store.Get(job.name); err == nil && job.findFailure() != nil && IsAbandoned(versions) {
+			abandoned = append(abandoned, job.name)
+		}
+	}
+	r.RecoverRecords(ctx, abandoned)
+	return nil
+}
+
+// repairShardEntries repairs only the shards that reads have reported. During a rebuild, the other
+// shards of their records are cheaper to repair in physical order.
+func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue.Entry) {
+	infos := make([]disk.ExtentInfo, len(entries))
+	worker.RunConcurrently(entries, inspectConcurrency, func(index int, entry repairqueue.Entry) {
+		id := disk.ExtentID([]byte(entry.Key))
+		infos[index] = disk.ExtentInfo{ID: id, Owner: r.findOwner(ctx, id)}
+	})
+	layouts := newLayoutCache(r.Disk)
+	var shards []*missingShard
+	for _, info := range infos {
+		// An extent without a local record was collected, or its record has yet to arrive.
+		e, isReferenced := layouts.findExtent(ctx, info)
+		if !isReferenced {
+			continue
+		}
+		if shard, _ := r.inspectShard(ctx, e.Extent, true); shard != nil {
+			shard.owner = info.Owner
+			shard.completesObject = e.isLastOfRecord
+			shards = append(shards, shard)
+		}
+	}
+	r.repairShards(ctx, slices.Values(shards))
+	for _, shard := range shards {
+		if shard.err == nil {
+			continue
+		}
+		for _, name := range r.ListReferrers(shard.owner) {
+			r.Queue.Add(repairqueue.Item{Kind: repairqueue.Extents, Key: name}, repairqueue.SelectOne(shard.extent.ID))
+		}
+	}
+	r.removeEntries(entries)
+}
+
+// findOwner returns nil if no disk knows the extent.
+func (r *Repairer) findOwner(ctx context.Context, id disk.ExtentID) []byte {
+	// The owner is also known for a shard whose data is lost.
+	if info, _ := r.Store.StatExtent(id); len(info.Owner) > 0 {
+		return info.Owner
+	}
+	owner, _ := r.Extents.FetchOwner(ctx, r.Set.Index, id)
+	return owner
+}
+
+// IsAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.
+// A wrong clock only causes or postpones a recovery, which is safe at any time.
+func IsAbandoned(versions []disk.Record) bool {
+	if len(versions) == 0 || versions[len(versions)-1].Flags&disk.Marked != 0 {
+		return false
+	}
+	value, err := record.ParseValue(versions[len(versions)-1])
+	return err != nil || time.Since(value.ModTime).Abs() > maxWriteDuration
+}
+
+// RecoverRecords commits or supersedes the unmarked versions of records, under their locks. A read
+// would not suffice, because its lock quorum need not include this disk. An unmarked version reduces
+// no redundancy, so a failure is left for the next attempt or sweep.
+func (r *Repairer) RecoverRecords(ctx context.Context, names []string) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	worker.RunConcurrently(names, recoveryConcurrency, func(_ int, name string) {
+		if _, err := r.Records.Rewrite(ctx, r.MakeKey(name)); err != nil {
+			r.Logger.Debug("recovery ended", "name", name, "result", err)
+		}
+	})
+}

@@ -1,0 +1,244 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	rebuildStateName = "heal/extents"
+	idleInterval     = time.Second
+	// catchUpInterval applies until the disk votes.
+	catchUpInterval = idleInterval / 4
+	// maxRecordStall is how long extents wait for a copy of records that makes no progress.
+	maxRecordStall = 5 * time.Second
+)
+
+// Status describes the extent shards of a disk. The amounts start when it is attached.
+type Status struct {
+	// Found is all that the Rebuilder has found missing, and Backlog the part that still is.
+	Found, Backlog, Repaired Amount
+	// IsBehind means that Backlog omits records that the inspection has yet to reach, and
+	// IsScanning that it reads them from the index, in key order.
+	IsBehind, IsScanning bool
+	// IsComplete holds for the records that the disk had when its replica had copied
+	// CopiedRecordCount of them. Records that clients write later need no check, because
+	// a commit requires enough durable shards without this disk's.
+	IsComplete        bool
+	CopiedRecordCount uint64
+}
+
+// Rebuilder gives the disk a shard of every extent that its records reference.
+//
+// It keeps two positions in the disk's records. The inspection stays at the head of the change log.
+// It repairs the least redundant extents, and adds the others to the backlog. The repair position
+// follows and repairs those, after a pass in physical order has done the bulk of a large backlog.
+// Without a backlog the two are equal and each page is read once. Only the repair position is stored.
+type Rebuilder struct {
+	*Repairer
+	observeChanges            func([]disk.Change)
+	inspection, repair, saved traversal
+	// lastRecordWork is the replica's count of copied and compared keys since lastRecordWorkTime.
+	lastRecordWork     uint64
+	lastRecordWorkTime time.Time
+
+	status Status // guarded by Repairer.mutex; Backlog and Repaired are kept there
+}
+
+// NewRebuilder returns a Rebuilder that passes each change of the disk's records to observeChanges.
+func NewRebuilder(r *Repairer, observeChanges func([]disk.Change)) *Rebuilder {
+	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
+	return &Rebuilder{
+		Repairer: r, observeChanges: observeChanges,
+		inspection: saved, repair: saved, saved: saved, status: Status{IsBehind: true},
+	}
+}
+
+// GetStatus may be called while RunStep runs.
+func (b *Rebuilder) GetStatus() Status {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	status := b.status
+	status.Backlog = b.backlog
+	status.Repaired = b.repaired
+	return status
+}
+
+// addBacklog also withdraws the claim that the disk is complete.
+func (b *Rebuilder) addBacklog(shards []*missingShard) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.status.IsComplete = false
+	for _, shard := range shards {
+		b.backlog = b.backlog.add(shard.getAmount())
+		b.status.Found = b.status.Found.add(shard.getAmount())
+	}
+}
+
+func (b *Rebuilder) markIncomplete() { b.addBacklog(nil) }
+
+func (b *Rebuilder) markComplete(copiedRecordCount uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.backlog = Amount{}
+	b.status = Status{Found: b.status.Found, IsComplete: true, CopiedRecordCount: copiedRecordCount}
+}
+
+// RunStep inspects one page of records, and then repairs one page of the backlog.
+func (b *Rebuilder) RunStep(ctx context.Context) (time.Duration, error) {
+	records := b.Replicas.Status(b.Set.Index)
+	if !records.Joined {
+		b.markIncomplete()
+		return catchUpInterval, nil
+	}
+	delay, err := b.advance(ctx, records)
+	if err == nil {
+		err = b.savePosition()
+	}
+	if err != nil {
+		b.markIncomplete()
+	}
+	return delay, err
+}
+
+func (b *Rebuilder) advance(ctx context.Context, records replica.Status) (delay time.Duration, err error) {
+	isCopyingRecords := b.trackRecordCopy(records)
+	isAtHead, err := b.advanceInspection(ctx)
+	hasBacklog := b.repair != b.inspection
+	switch {
+	case err != nil || !isAtHead:
+		return 0, err
+	case hasBacklog && isCopyingRecords:
+		// Records go first: they are a small part of the work, and the disk votes once it has them.
+		return catchUpInterval, nil
+	case hasBacklog:
+		return 0, b.advanceRepair(ctx)
+	case b.Queue.IsScanDue(repairqueue.Extents):
+		return 0, b.startScan()
+	}
+	b.markComplete(records.RepairedCount)
+	if !records.Voting {
+		return catchUpInterval, nil
+	}
+	return idleInterval, nil
+}
+
+// trackRecordCopy reports whether the replica is making progress towards voting.
+func (b *Rebuilder) trackRecordCopy(records replica.Status) (isCopying bool) {
+	if work := records.RepairedCount + records.ComparedCount; work != b.lastRecordWork {
+		b.lastRecordWork = work
+		b.lastRecordWorkTime = time.Now()
+	}
+	return !records.Voting && time.Since(b.lastRecordWorkTime) < maxRecordStall
+}
+
+func (b *Rebuilder) advanceInspection(ctx context.Context) (isAtHead bool, err error) {
+	startTime := time.Now()
+	page, err := b.inspection.readPage(b.Store)
+	if err != nil {
+		return false, err
+	}
+	b.observeChanges(page.changes)
+	if page.next.isScanning {
+		b.markIncomplete()
+		b.ThrottleSince(ctx, startTime)
+	}
+	hasBacklog := b.repair != b.inspection
+	for names := range slices.Chunk(page.names, recordBatchSize) {
+		jobs := b.inspectRecords(ctx, newJobs(names))
+		if len(jobs) == 0 {
+			continue
+		}
+		b.addBacklog(listShards(jobs))
+		hasBacklog = true
+		if err := b.repairJobs(ctx, b.selectUrgentJobs(ctx, jobs)); err != nil {
+			return false, err
+		}
+	}
+	b.moveInspection(page)
+	if !hasBacklog {
+		b.repair = page.next
+	}
+	return page.isLast, nil
+}
+
+func (b *Rebuilder) moveInspection(page traversalPage) {
+	b.inspection = page.next
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.status.IsBehind = !page.isLast
+	b.status.IsScanning = page.next.isScanning
+}
+
+// selectUrgentJobs returns the jobs with an extent that is less redundant than the rest of the
+// backlog, least redundant first. Disks that are away or being rebuilt lack all extents alike,
+// and so make none of them urgent.
+func (b *Rebuilder) selectUrgentJobs(ctx context.Context, jobs []*job) []*job {
+	var ids []disk.ExtentID
+	for _, shard := range listShards(jobs) {
+		ids = append(ids, shard.extent.ID)
+	}
+	holders, answered := b.Extents.Locate(ctx, b.Set.Index, ids)
+	ignored := b.Set.AllPositions()&^answered | b.FindLostDisks() | quorum.MaskOf(b.Set.Position)
+	// lostCounts has the number of further shards that each job needs to tolerate ParityCount failures.
+	lostCounts := map[*job]int{}
+	for _, job := range jobs {
+		for index, shard := range job.shards {
+			lostCount := shard.extent.DataShards + b.Set.ParityCount - (holders[index] | ignored).Count()
+			lostCounts[job] = max(lostCounts[job], lostCount)
+		}
+		holders = holders[len(job.shards):]
+	}
+	jobs = slices.DeleteFunc(jobs, func(job *job) bool { return lostCounts[job] == 0 })
+	slices.SortStableFunc(jobs, func(first, second *job) int { return cmp.Compare(lostCounts[second], lostCounts[first]) })
+	return jobs
+}
+
+func (b *Rebuilder) advanceRepair(ctx context.Context) error {
+	page, err := b.repair.readPage(b.Store)
+	if err != nil {
+		return err
+	}
+	for names := range slices.Chunk(page.names, recordBatchSize) {
+		if err := b.repairJobs(ctx, b.inspectRecords(ctx, newJobs(names))); err != nil {
+			return err
+		}
+	}
+	b.repair = page.next
+	if page.isLast {
+		// The repair has passed the inspection, which must still observe every change.
+		b.repair = b.inspection
+	}
+	return nil
+}
+
+// startScan starts a scan that finds the records which the repair queue had no room for.
+func (b *Rebuilder) startScan() error {
+	b.markIncomplete()
+	b.inspection = traversal{}
+	b.repair = traversal{}
+	if err := b.savePosition(); err != nil {
+		return err
+	}
+	b.Queue.ClearOverflow(repairqueue.Extents)
+	return nil
+}
+
+func (b *Rebuilder) savePosition() error {
+	if b.repair == b.saved {
+		return nil
+	}
+	if err := b.SaveState(rebuildStateName, b.repair.encode()); err != nil {
+		return err
+	}
+	b.saved = b.repair
+	return nil
+}

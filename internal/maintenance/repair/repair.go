@@ -1,0 +1,129 @@
+// Package repair restores the shards that a disk lacks. Repairer consumes the disk's repair queue.
+// Rebuilder finds the extent shards of the records that package replica has copied.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/extent"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// recordBatchSize is the number of records whose layouts are in memory at once.
+	recordBatchSize = 128
+	// inspectConcurrency is low because the layout of a multipart object costs a seek on
+	// several peers.
+	inspectConcurrency = 8
+)
+
+// job is the work on the extent shards of one record.
+type job struct {
+	name   string
+	verify repairqueue.Selection
+	shards []*missingShard
+	// err is the reason why shards may be incomplete.
+	err error
+}
+
+func newJobs(names []string) []*job {
+	jobs := make([]*job, len(names))
+	for index, name := range names {
+		jobs[index] = &job{name: name}
+	}
+	return jobs
+}
+
+func (j *job) findFailure() error {
+	failure := j.err
+	for _, shard := range j.shards {
+		failure = cmp.Or(failure, shard.err)
+	}
+	return failure
+}
+
+func listShards(jobs []*job) (shards []*missingShard) {
+	for _, job := range jobs {
+		shards = append(shards, job.shards...)
+	}
+	return shards
+}
+
+// Repairer is the repair path that rebuilds, reads and sweeps share. It is safe for concurrent use.
+type Repairer struct {
+	*local.Disk
+
+	mutex sync.Mutex
+	// running holds the shards under repair.
+	running  map[disk.ExtentID]*missingShard
+	repaired Amount
+	// backlog is what the Rebuilder has found missing, less what has been repaired since.
+	backlog Amount
+}
+
+// NewRepairer returns the Repairer of d.
+func NewRepairer(d *local.Disk) *Repairer {
+	return &Repairer{Disk: d, running: map[disk.ExtentID]*missingShard{}}
+}
+
+// inspectRecords fills in the missing shards of jobs, and returns those that need repair.
+func (r *Repairer) inspectRecords(ctx context.Context, jobs []*job) []*job {
+	r.admitRecords(ctx, len(jobs))
+	worker.RunConcurrently(jobs, inspectConcurrency, func(_ int, job *job) { r.findMissingShards(ctx, job) })
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *job) bool { return len(job.shards) == 0 && job.err == nil })
+}
+
+func (r *Repairer) admitRecords(ctx context.Context, count int) {
+	for count > 0 {
+		count -= r.Pacer.AdmitRecords(ctx, r.Set.Index, count)
+	}
+}
+
+func (r *Repairer) findMissingShards(ctx context.Context, job *job) {
+	var extents []extent.Extent
+	extents, job.err = r.ListExtents(ctx, job.name)
+	for _, e := range extents {
+		shard, err := r.inspectShard(ctx, e, job.verify.Contains(e.ID))
+		job.err = cmp.Or(job.err, err)
+		if shard != nil {
+			job.shards = append(job.shards, shard)
+		}
+	}
+	if len(job.shards) > 0 {
+		job.shards[len(job.shards)-1].completesObject = true
+	}
+}
+
+// inspectShard returns nil unless the local shard of e is absent or, with verify, corrupt.
+func (r *Repairer) inspectShard(ctx context.Context, e extent.Extent, verify bool) (*missingShard, error) {
+	err := r.Extents.CheckShard(r.Set.Index, e)
+	isAbsent := err != nil
+	if err == nil && verify {
+		_, err = r.Extents.VerifyShard(ctx, r.Set.Index, e, nil)
+	}
+	if !extent.IsDamage(err) {
+		return nil, err
+	}
+	return &missingShard{extent: e, isAbsent: isAbsent}, nil
+}
+
+// repairJobs rebuilds the missing shards of inspected jobs, in order, and queues the jobs that
+// fail. It returns an error only if ctx has ended.
+func (r *Repairer) repairJobs(ctx context.Context, jobs []*job) error {
+	r.repairShards(ctx, slices.Values(listShards(jobs)))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for _, job := range jobs {
+		if failure := job.findFailure(); failure != nil {
+			r.Queue.AddFailure(repairqueue.Item{Kind: repairqueue.Extents, Key: job.name}, repairqueue.Failure{Err: failure})
+		}
+	}
+	return nil
+}

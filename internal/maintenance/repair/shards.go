@@ -1,0 +1,154 @@
+package repair
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/worker"
+	"skerry/internal/extent"
+)
+
+const (
+	// A batch is one request to each source, and one read there if its shards are adjacent.
+	maxBatchBytes  = 4 << 20
+	maxBatchShards = 256
+	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
+	// batches share its flushes. Package extent bounds their memory.
+	batchConcurrency = 6
+)
+
+// Amount measures extent shards.
+type Amount struct{ ObjectCount, ShardCount, ByteCount int64 }
+
+func (a Amount) add(other Amount) Amount {
+	a.ObjectCount += other.ObjectCount
+	a.ShardCount += other.ShardCount
+	a.ByteCount += other.ByteCount
+	return a
+}
+
+// Subtract returns the difference, or zero in each field where other is larger.
+func (a Amount) Subtract(other Amount) Amount {
+	a.ObjectCount = max(0, a.ObjectCount-other.ObjectCount)
+	a.ShardCount = max(0, a.ShardCount-other.ShardCount)
+	a.ByteCount = max(0, a.ByteCount-other.ByteCount)
+	return a
+}
+
+// missingShard is an extent whose local shard is absent or corrupt.
+type missingShard struct {
+	extent extent.Extent
+	// owner is copied from a peer, during the repair if it is nil. The record's name would be
+	// wrong for a part's extent, and could hide the part's reference from garbage collection.
+	owner    []byte
+	isAbsent bool
+	// completesObject is set on one shard per record, so that objects can be counted in any order.
+	completesObject bool
+	// done is closed when the attempt ends. It is nil before the attempt.
+	done chan struct{}
+	err  error
+}
+
+func (s *missingShard) getAmount() Amount {
+	amount := Amount{ShardCount: 1, ByteCount: int64(erasure.ShardSize(int(s.extent.Size), s.extent.DataShards))}
+	if s.completesObject {
+		amount.ObjectCount = 1
+	}
+	return amount
+}
+
+// repairShards rebuilds shards in batches of consecutive ones, and sets the err of those that fail.
+func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingShard]) {
+	var batches errgroup.Group
+	batches.SetLimit(batchConcurrency)
+	for batch := range splitIntoBatches(shards) {
+		batches.Go(func() error {
+			r.repairBatch(ctx, batch)
+			return nil
+		})
+	}
+	_ = batches.Wait() // Errors are reported per shard.
+}
+
+func splitIntoBatches(shards iter.Seq[*missingShard]) iter.Seq[[]*missingShard] {
+	return func(yield func([]*missingShard) bool) {
+		var batch []*missingShard
+		var batchBytes int64
+		for shard := range shards {
+			size := shard.getAmount().ByteCount
+			if len(batch) == maxBatchShards || len(batch) > 0 && batchBytes+size > maxBatchBytes {
+				if !yield(batch) {
+					return
+				}
+				batch = nil
+				batchBytes = 0
+			}
+			batch = append(batch, shard)
+			batchBytes += size
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+// repairBatch repairs each shard once, even if the queue and the rebuild both found it absent.
+func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard) {
+	claimed, attempts := r.claimShards(batch)
+	r.rebuildShards(ctx, slices.DeleteFunc(slices.Clone(claimed), func(shard *missingShard) bool {
+		return shard.isAbsent && r.Extents.CheckShard(r.Set.Index, shard.extent) == nil
+	}))
+	r.releaseShards(claimed)
+	for index, attempt := range attempts {
+		if attempt != batch[index] {
+			<-attempt.done
+			batch[index].err = attempt.err
+		}
+	}
+}
+
+// claimShards returns the shards of batch that were not under repair. attempts has, for each
+// shard, the one whose result it shares: itself, if it is claimed.
+func (r *Repairer) claimShards(batch []*missingShard) (claimed, attempts []*missingShard) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, shard := range batch {
+		if r.running[shard.extent.ID] == nil {
+			shard.done = make(chan struct{})
+			r.running[shard.extent.ID] = shard
+			claimed = append(claimed, shard)
+		}
+		attempts = append(attempts, r.running[shard.extent.ID])
+	}
+	return claimed, attempts
+}
+
+func (r *Repairer) releaseShards(claimed []*missingShard) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, shard := range claimed {
+		delete(r.running, shard.extent.ID)
+		close(shard.done)
+	}
+}
+
+func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard) {
+	admit := func(ctx context.Context, maxSize int) int { return r.Pacer.AdmitBytes(ctx, r.Set.Index, maxSize) }
+	worker.RunConcurrently(shards, 8, func(_ int, shard *missingShard) {
+		_, shard.err = r.Extents.RepairShard(ctx, r.Set.Index, shard.extent, shard.owner, admit)
+		if shard.err == nil {
+			r.countRepaired(shard.getAmount())
+		}
+	})
+}
+
+func (r *Repairer) countRepaired(amount Amount) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.repaired = r.repaired.add(amount)
+	r.backlog = r.backlog.Subtract(amount)
+}

@@ -1,0 +1,217 @@
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/extent"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/repair"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	logPageSize = 1024
+	// recordCost is the cost of comparing one record, in bytes of shard verification.
+	recordCost = 1 << 10
+	// stepBytes is the verification of extent shards after which a step ends, so that
+	// the position is stored and the schedule consulted.
+	stepBytes = 16 << 20
+)
+
+type stage uint8
+
+const (
+	stageDone stage = iota
+	// stageLog verifies the index files, and then inline shards in physical order.
+	stageLog
+	// stageRecords compares one page of the index with the peers.
+	stageRecords
+	// stageExtents verifies the extent shards of that page.
+	stageExtents
+)
+
+// pass is the position of a sweep.
+type pass struct {
+	stage       stage
+	logPosition uint64
+	// The current page is [nextName, pageEnd); an empty end is unbounded.
+	nextName, pageEnd string
+	// endName bounds a partial sweep. That skips stageLog, and verifies inline
+	// shards in stageRecords.
+	endName string
+	cost    uint64
+}
+
+func (p *pass) isPartial() bool { return p.endName != "" }
+
+// verifier executes the steps of sweeps. It reports each damaged or unreadable item
+// and moves on, so a step fails only while the disk or its set is unavailable.
+type verifier struct {
+	*local.Disk
+	repairer                                      *repair.Repairer
+	verifiedObjects, verifiedBytes, damagedShards atomic.Uint64
+}
+
+// advancePass does one step of p. After an error, the step can be repeated.
+func (v *verifier) advancePass(ctx context.Context, p *pass) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	switch p.stage {
+	case stageLog:
+		return v.verifyLogPage(ctx, p)
+	case stageRecords:
+		return v.verifyRecordPage(ctx, p)
+	default:
+		return v.verifyExtentPage(ctx, p)
+	}
+}
+
+// verifyIndex covers the blocks that no scan reads: archived changes, superseded rows and cached blocks.
+func (v *verifier) verifyIndex(ctx context.Context) error {
+	paths, err := v.Store.ListIndexTables()
+	for index := 0; err == nil && index < len(paths); index++ {
+		startTime := time.Now()
+		err = cmp.Or(v.Store.VerifyIndexTable(paths[index]), ctx.Err())
+		v.ThrottleSince(ctx, startTime)
+	}
+	return err
+}
+
+func (v *verifier) verifyLogPage(ctx context.Context, p *pass) error {
+	if p.logPosition == 0 {
+		if err := v.verifyIndex(ctx); err != nil {
+			return err
+		}
+	}
+	defer v.ThrottleSince(ctx, time.Now())
+	names, nextPosition, isDone, err := v.Store.ScanLog(p.logPosition, logPageSize)
+	if err == nil {
+		err = v.verifyInlineShards(ctx, p, local.RemoveDuplicates(names))
+	}
+	if err != nil {
+		return err
+	}
+	p.logPosition = nextPosition
+	if isDone {
+		p.stage = stageRecords
+	}
+	return nil
+}
+
+func (v *verifier) verifyInlineShards(ctx context.Context, p *pass, names []string) error {
+	var refs []disk.ShardRef
+	for _, name := range names {
+		versions, err := v.Store.Get(name)
+		if err != nil {
+			return err
+		}
+		for _, version := range versions {
+			refs = append(refs, disk.ShardRef{Key: name, Record: version})
+		}
+	}
+	var unreadable []string
+	v.Store.ReadShards(ctx, refs, disk.Scrub, func(index int, shard []byte, err error) {
+		v.countVerified(p, int64(len(shard)))
+		if err != nil {
+			unreadable = append(unreadable, refs[index].Key)
+		}
+	})
+	if ctx.Err() != nil || len(unreadable) == 0 {
+		return ctx.Err()
+	}
+	v.damagedShards.Add(uint64(len(unreadable)))
+	return v.Replicas.Repair(ctx, v.Set.Index, local.RemoveDuplicates(unreadable))
+}
+
+func (v *verifier) countVerified(p *pass, size int64) {
+	p.cost += uint64(size)
+	v.verifiedBytes.Add(uint64(size))
+}
+
+func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
+	defer v.ThrottleSince(ctx, time.Now())
+	pageEnd, err := v.Replicas.Compare(ctx, v.Set.Index, p.nextName)
+	if err != nil {
+		return err
+	}
+	if p.isPartial() {
+		pageEnd = min(cmp.Or(pageEnd, p.endName), p.endName)
+	}
+	var names, abandoned []string
+	err = v.Store.Scan(p.nextName, pageEnd, func(name string, versions []disk.Record) (string, bool) {
+		name = strings.Clone(name)
+		names = append(names, name)
+		if repair.IsAbandoned(versions) {
+			abandoned = append(abandoned, name)
+		}
+		return "", true
+	})
+	if err == nil && (p.isPartial() || v.Store.Stats().LogIncomplete) {
+		err = v.verifyInlineShards(ctx, p, names)
+	}
+	if err != nil {
+		return err
+	}
+	v.repairer.RecoverRecords(ctx, abandoned)
+	v.verifiedObjects.Add(uint64(len(names)))
+	p.stage = stageExtents
+	p.pageEnd = pageEnd
+	p.cost += recordCost * uint64(len(names))
+	return ctx.Err()
+}
+
+func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
+	var names []string
+	err := v.Store.Scan(p.nextName, p.pageEnd, func(name string, versions []disk.Record) (string, bool) {
+		if local.HasExtents(versions) {
+			names = append(names, strings.Clone(name))
+		}
+		return "", true
+	})
+	if err != nil {
+		return err
+	}
+	costLimit := p.cost + stepBytes
+	for _, name := range names {
+		p.nextName = name
+		if p.cost >= costLimit {
+			return nil
+		}
+		if err := v.verifyExtents(ctx, p, name); err != nil {
+			return err
+		}
+	}
+	p.nextName = p.pageEnd
+	p.stage = stageRecords
+	if p.pageEnd == p.endName {
+		p.stage = stageDone
+	}
+	return nil
+}
+
+// verifyExtents reports the shards of one record that are damaged or cannot be checked.
+func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string) error {
+	extents, err := v.ListExtents(ctx, name)
+	failed := repairqueue.Selection{IncludesAll: err != nil}
+	throttle := func(ctx context.Context, worked time.Duration) { v.Pacer.Throttle(ctx, v.Set.Index, worked) }
+	for _, e := range extents {
+		size, err := v.Extents.VerifyShard(ctx, v.Set.Index, e, throttle)
+		v.countVerified(p, size)
+		if extent.IsDamage(err) {
+			v.damagedShards.Add(1)
+		}
+		if err != nil {
+			failed.IDs = append(failed.IDs, e.ID)
+		}
+	}
+	if ctx.Err() != nil || !failed.IncludesAll && len(failed.IDs) == 0 {
+		return ctx.Err()
+	}
+	return v.repairer.ReportExtents(ctx, name, failed)
+}
