@@ -119,7 +119,8 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 		if err != nil {
 			return nil, err
 		}
-		return isHeld, r.store.Sync(context.Background())
+		// Once the index has the tombstones and the epoch, no damaged log entry can revert the epoch.
+		return isHeld, r.store.Checkpoint()
 	})
 	return nil
 }

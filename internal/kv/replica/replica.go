@@ -149,8 +149,11 @@ func (r *replica) saveMembership(tokenCeiling uint64) error {
 	if r.isClosed {
 		return errcode.NotVoting
 	}
-	value := wire.AppendUvarint(wire.AppendUvarint(nil, tokenCeiling), r.purgeEpoch.Load())
-	if err := r.saveState(membershipStateName, r.set.View.State().Append(value)); err != nil {
+	// Without its purge epoch, a disk with one damaged log entry would have to discard all its records.
+	// Such a disk loses its cursors, so it still compares with its peers before it votes.
+	value := wire.AppendUvarint([]byte{stateFormatVersion}, tokenCeiling)
+	value = wire.AppendUvarint(value, r.purgeEpoch.Load())
+	if err := r.store.SetRetainedState(membershipStateName, r.set.View.State().Append(value)); err != nil {
 		return err
 	}
 	r.tokenCeiling.Store(tokenCeiling)

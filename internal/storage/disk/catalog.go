@@ -31,6 +31,8 @@ type history struct {
 	runs []run
 	// recordFloor and stateFloor invalidate the records and state values written below them.
 	recordFloor, stateFloor uint64
+	// retainedStateFloor replaces stateFloor for the values of SetRetainedState.
+	retainedStateFloor uint64
 	// changeFloor is the lowest position that ReadChanges accepts.
 	changeFloor uint64
 	// logIncomplete is set when replaying the whole log might not reproduce the index.
@@ -64,7 +66,8 @@ func (c *catalog) encode() []byte {
 	for _, s := range c.spans {
 		b = appendSpan(b, s)
 	}
-	return b
+	// The field is optional: a release that drops it only deletes more values.
+	return wire.AppendUvarint(b, c.retainedStateFloor)
 }
 
 func decodeCatalog(body []byte) (catalog, error) {
@@ -77,6 +80,10 @@ func decodeCatalog(body []byte) (catalog, error) {
 	c.logIncomplete, c.lossDetected, c.rebuildingIndex = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	for range decoder.Count() {
 		c.spans = append(c.spans, decodeSpan(decoder))
+	}
+	c.retainedStateFloor = c.stateFloor
+	if decoder.Len() > 0 {
+		c.retainedStateFloor = decoder.Uvarint()
 	}
 	if decoder.Err() != nil || len(c.spans) == 0 {
 		return catalog{}, fmt.Errorf("decode catalog: %w", ErrDamaged)

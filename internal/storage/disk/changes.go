@@ -68,9 +68,13 @@ type changePage struct {
 	changes []Change
 	next    uint64
 	limit   int
+	// scannedSize is the number of log bytes that were read for the page.
+	scannedSize int
 }
 
-func (p *changePage) hasCapacity() bool { return len(p.changes) < p.limit }
+func (p *changePage) hasCapacity() bool {
+	return len(p.changes) < p.limit && p.scannedSize < maxLogScanSize
+}
 
 func (p *changePage) add(change loggedChange) (hasCapacity bool) {
 	p.changes, p.next = append(p.changes, change.Change), change.end
@@ -79,6 +83,7 @@ func (p *changePage) add(change loggedChange) (hasCapacity bool) {
 
 // ReadChanges returns up to limit changes after a position, one per Put, whether durable or not.
 // It may omit versions that the Store no longer holds. At the end, next is Head().Position.
+// It reads a bounded number of bytes, so a page before the end may be short or empty.
 func (s *Store) ReadChanges(after uint64, limit int) (changes []Change, next uint64, err error) {
 	page := changePage{next: after, limit: limit}
 	for isAtHead := false; !isAtHead && page.hasCapacity(); {
@@ -117,7 +122,7 @@ func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
 
 	if source.contains(bounds.start) {
 		bounds.end = min(bounds.end, source.end)
-		err = s.scanSegmentChanges(bounds, page.add)
+		err = s.scanSegmentChanges(bounds, page)
 	} else {
 		bounds.end = min(bounds.end, source.start)
 		err = v.index.checkError(scanArchivedChanges(v.reader, bounds, page.add))
@@ -128,19 +133,29 @@ func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
 	return false, ignoreNotFound(err) // the index has the changes of a deleted segment
 }
 
-// scanSegmentChanges returns ErrTrimmed at damaged bytes, which may have held a change.
-func (s *Store) scanSegmentChanges(bounds span, visit func(loggedChange) bool) error {
-	isDamaged := false
+// scanSegmentChanges adds the changes in bounds to page. It returns ErrTrimmed at damaged bytes,
+// which may have held a change.
+func (s *Store) scanSegmentChanges(bounds span, page *changePage) error {
+	var damaged location
 	err := s.scanEntries(bounds, Heal, func(e *entry) bool {
-		isDamaged = !e.kind.isValid()
-		return !isDamaged && (!e.isChange() || visit(newLoggedChange(e)))
+		if !e.kind.isValid() {
+			damaged = e.location
+			return false
+		}
+		if e.isChange() {
+			page.add(newLoggedChange(e))
+		}
+		page.next = e.location.getEnd()
+		page.scannedSize += int(e.location.size)
+		return page.hasCapacity()
 	})
-	if !isDamaged && !errors.Is(err, ErrCorrupt) {
+	if damaged.size == 0 {
 		return err
 	}
+	s.reportDamagedSegment(damaged.position)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.history.changeFloor = max(s.history.changeFloor, bounds.end)
+	s.history.changeFloor = max(s.history.changeFloor, damaged.getEnd())
 	return ErrTrimmed
 }
 

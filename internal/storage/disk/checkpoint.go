@@ -13,6 +13,10 @@ type checkpointRequest struct {
 	result   chan error
 }
 
+// Checkpoint returns when the index reflects every earlier mutation. Damage to the log alone can
+// then undo none of them.
+func (s *Store) Checkpoint() error { return s.requestCheckpoint(checkpointRequest{}) }
+
 // requestCheckpoint returns when the index and the catalog reflect every earlier mutation.
 func (s *Store) requestCheckpoint(request checkpointRequest) error {
 	request.result = make(chan error, 1)
@@ -76,6 +80,7 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 	})
 	for _, obsolete := range request.obsolete {
 		s.log.size -= obsolete.size()
+		s.damage.segmentStarts = slices.DeleteFunc(s.damage.segmentStarts, func(start uint64) bool { return start == obsolete.start })
 	}
 	updated := catalog{history: s.history, spans: s.log.listSpans(position)}
 	s.mutex.Unlock()
@@ -106,8 +111,12 @@ func (s *Store) indexFrozenOverlay() error {
 	frozen, previous, recordFloor, spans := s.frozen, s.summary, s.history.recordFloor, s.log.listSpans(s.activeStart)
 	s.mutex.Unlock()
 
-	updated, err := s.index.applyOverlay(frozen, previous, spans, recordFloor)
-	if err = s.index.checkError(err); err != nil {
+	var updated summary
+	err := s.device.runCritical("write checkpoint", func() (err error) {
+		updated, err = s.index.applyOverlay(frozen, previous, spans, recordFloor)
+		return s.index.checkError(err)
+	})
+	if err != nil {
 		return err
 	}
 	s.publishSummary(updated)

@@ -150,6 +150,7 @@ func (c *committer) writeGroup(g *group) error {
 		if err := syncDirectory(fs, fs.PathDir(path)); err != nil {
 			return err
 		}
+		c.store.handles.preload(path)
 	}
 	offset := int64(g.start - g.segment.start)
 	if _, err := c.file.WriteAt(g.data, offset); err != nil {

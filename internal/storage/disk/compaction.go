@@ -23,20 +23,24 @@ type compactor struct {
 	// lastActiveTime is when the change log, then at lastActiveHead, last advanced significantly.
 	lastActiveTime time.Time
 	lastActiveHead uint64
-	// unreadable holds the start positions of segments with read errors.
-	unreadable   map[uint64]bool
-	unsyncedSize int
+	unsyncedSize   int
 }
 
 func (s *Store) runCompactor() {
-	c := compactor{store: s, lastActiveHead: s.Head().Position, unreadable: map[uint64]bool{}}
+	c := compactor{store: s, lastActiveHead: s.Head().Position}
 	for {
 		select {
 		case <-s.device.stopped:
 			return
 		case <-s.compactionSignal:
 		}
-		if err := c.compactSegments(c.selectSegments()); err != nil && s.Err() == nil {
+		if s.device.lacksDescriptors.Load() {
+			continue // sealing the active segment would stop commits
+		}
+		// Reclaiming space comes first, because a damaged segment may have no garbage.
+		reclaimErr := c.compactSegments(c.selectSegments())
+		replaceErr := c.compactSegments(s.listDamagedSegments())
+		if err := errors.Join(reclaimErr, replaceErr); err != nil && s.Err() == nil {
 			s.options.Logger.Warn("log compaction failed", "error", err)
 		}
 	}
@@ -66,8 +70,7 @@ func (c *compactor) selectSegments() []span {
 	candidates := slices.DeleteFunc(slices.Clone(s.summary.usage), func(usage segmentUsage) bool {
 		// The usage of a segment that has grown significantly since the checkpoint is unknown.
 		current := s.log.findSegment(usage.start)
-		return usage.size() == 0 || current.start != usage.start || current.size() > usage.size()+usage.size()/8 ||
-			c.unreadable[usage.start]
+		return usage.size() == 0 || current.start != usage.start || current.size() > usage.size()+usage.size()/8
 	})
 	s.mutex.Unlock()
 
@@ -117,7 +120,6 @@ func (c *compactor) compactSegments(selected []span) error {
 		})
 		s.mutex.Unlock()
 		if err = job.copyEntries(); err != nil {
-			c.unreadable[bounds.start] = errors.Is(err, ErrCorrupt)
 			break
 		}
 		obsolete = append(obsolete, job.source)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,9 +20,10 @@ import (
 const (
 	// maintenanceWriteSize bounds the bytes of one sync that no request waits for.
 	maintenanceWriteSize = 1 << 20
-	// maxConsecutiveReadErrors distinguishes a failed device from a bad sector, which costs only
-	// the shards in it.
+	// maxConsecutiveReadErrors is the number of failed reads after which a probe distinguishes a
+	// failed device from bad sectors, which cost only the shards in them.
 	maxConsecutiveReadErrors = 8
+	resourceRetryDelay       = 20 * time.Millisecond
 	// watchdogTickCount is the number of watchdog ticks in Options.IOTimeout. The watchdog counts
 	// ticks, not elapsed time, so a pause of the process is not attributed to the disk.
 	watchdogTickCount = 10
@@ -36,6 +38,13 @@ type device struct {
 	// maintenanceFS is fs for checkpoints and other work that no request waits for.
 	maintenanceFS vfs.FS
 	scheduler     scheduler.Scheduler
+	// probePath is a file that always exists.
+	probePath string
+
+	// isServing is set between Open and Close, neither of which may wait for a resource indefinitely.
+	isServing atomic.Bool
+	// lacksDescriptors is set if the latest attempt to open a file failed for lack of a resource.
+	lacksDescriptors atomic.Bool
 
 	stopOnce sync.Once
 	err      atomic.Pointer[error]
@@ -49,8 +58,8 @@ type device struct {
 	counters
 }
 
-func newDevice(fs vfs.FS) *device {
-	d := &device{stopped: make(chan struct{}), failed: make(chan struct{}), hung: make(chan struct{})}
+func newDevice(fs vfs.FS, probePath string) *device {
+	d := &device{probePath: probePath, stopped: make(chan struct{}), failed: make(chan struct{}), hung: make(chan struct{})}
 	d.fs = hookfs.Wrap(fs, d.observeCall)
 	d.maintenanceFS = hookfs.Wrap(d.fs, d.scheduleMaintenanceCall)
 	return d
@@ -68,7 +77,15 @@ func (d *device) observeCall(call hookfs.Call) (int, error) {
 		d.fsyncs.Add(1)
 		defer d.fsyncLatency.observeSince(time.Now())
 	}
-	return call.Run()
+	size, err := call.Run()
+	if call.OpensDescriptor {
+		d.lacksDescriptors.Store(isResourceExhausted(err))
+	}
+	if call.Operation == hookfs.Sync && err != nil {
+		// The kernel may have dropped the dirty pages, so a repeated sync would prove nothing.
+		return 0, d.stop(fmt.Errorf("sync path=%q: %w", call.Path, err))
+	}
+	return size, err
 }
 
 // getError returns nil while the device is online.
@@ -92,13 +109,30 @@ func (d *device) stop(cause error) error {
 	return d.getError()
 }
 
-// runCritical runs call if the device is online, and takes it offline if call fails.
-func (d *device) runCritical(description string, call func() error) error {
-	if err := d.getError(); err != nil {
-		return err
+// isResourceExhausted reports whether err is a shortage in the process or the kernel, which says
+// nothing about the disk.
+func isResourceExhausted(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	switch errno {
+	case syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.ENOLCK:
+		return true
+	default:
+		return false
 	}
-	if err := call(); err != nil {
-		return d.stop(fmt.Errorf("%s: %w", description, err))
+}
+
+// runCritical runs call if the device is online, and takes it offline if call fails. It repeats
+// call while that fails for lack of a resource, so call must be idempotent.
+func (d *device) runCritical(description string, call func() error) error {
+	for d.getError() == nil {
+		err := call()
+		if err == nil {
+			break
+		}
+		if !isResourceExhausted(err) || !d.isServing.Load() {
+			return d.stop(fmt.Errorf("%s: %w", description, err))
+		}
+		time.Sleep(resourceRetryDelay)
 	}
 	return d.getError()
 }
@@ -128,11 +162,15 @@ func (d *device) classifyReadError(path string, err error) error {
 		return nil
 	case errors.Is(err, os.ErrNotExist):
 		return ErrNotFound
-	case !errors.Is(err, io.EOF) && d.consecutiveReadErrors.Add(1) >= maxConsecutiveReadErrors:
-		return d.stop(fmt.Errorf("read path=%q: %w", path, err))
-	default:
-		return d.reportCorruption(fmt.Errorf("read path=%q: %w", path, err))
+	case isResourceExhausted(err):
+		return fmt.Errorf("%w: %w", ErrBusy, err)
 	}
+	if !errors.Is(err, io.EOF) && d.consecutiveReadErrors.Add(1)%maxConsecutiveReadErrors == 0 {
+		if probeErr := d.probe(); probeErr != nil && !isResourceExhausted(probeErr) {
+			return d.stop(fmt.Errorf("read path=%q: %w; %w", path, err, probeErr))
+		}
+	}
+	return d.reportCorruption(fmt.Errorf("read path=%q: %w", path, err))
 }
 
 func (d *device) reportCorruption(cause error) error {

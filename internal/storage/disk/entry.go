@@ -160,10 +160,15 @@ func appendEntry(b []byte, e *entry, position, salt uint64) []byte {
 	return b
 }
 
+func decodeKind(prefix []byte) entryKind { return entryKind(prefix[kindOffset] &^ groupStartBit) }
+
+func hasValidHeaderChecksum(prefixAndHeader []byte) bool {
+	return uint32(xxh3.Hash(prefixAndHeader[prefixSize:])) == binary.LittleEndian.Uint32(prefixAndHeader[headerChecksumOffset:])
+}
+
 // decodePrefix returns the offset of the shard and the size of the entry that starts at data.
 func decodePrefix(data []byte, position, salt uint64) (shardOffset, size int, valid bool) {
-	if len(data) < prefixSize || !entryKind(data[kindOffset]&^groupStartBit).isValid() ||
-		binary.LittleEndian.Uint32(data) != computePrefixChecksum(data, position, salt) {
+	if len(data) < prefixSize || binary.LittleEndian.Uint32(data) != computePrefixChecksum(data, position, salt) {
 		return 0, 0, false
 	}
 	shardOffset = prefixSize + int(binary.LittleEndian.Uint32(data[kindOffset:])>>8)
@@ -179,18 +184,21 @@ func decodeEntry(data []byte, position, salt uint64) (e entry, valid bool) {
 		return entry{}, false
 	}
 	header := data[prefixSize:shardOffset]
-	if uint32(xxh3.Hash(header)) != binary.LittleEndian.Uint32(data[headerChecksumOffset:]) {
+	if !hasValidHeaderChecksum(data[:shardOffset]) {
 		return entry{}, false
 	}
-	e.kind, e.startsGroup = entryKind(data[kindOffset]&^groupStartBit), data[kindOffset]&groupStartBit != 0
-	e.shard, e.shardChecksum = data[shardOffset:size:size], binary.LittleEndian.Uint64(data[shardChecksumOffset:])
+	e.kind = decodeKind(data)
+	e.startsGroup = data[kindOffset]&groupStartBit != 0
+	e.shard = data[shardOffset:size:size]
+	e.shardChecksum = binary.LittleEndian.Uint64(data[shardChecksumOffset:])
 	decoder := wire.NewDecoder(header)
-	e.table, e.key = table(decoder.Byte()), decoder.Text()
+	e.table = table(decoder.Byte())
+	e.key = decoder.Text()
 	if e.kind.hasRecord() {
 		e.Record = decodeRecord(decoder)
 	} else {
 		e.Version = decodeVersion(decoder)
 	}
 	e.setLocation(position, size)
-	return e, decoder.Err() == nil && e.table < tableCount
+	return e, decoder.Err() == nil && e.kind.isValid() && e.table < tableCount
 }

@@ -24,6 +24,8 @@ type fixture struct {
 	memory  *vfs.MemFS
 	faults  *faultfs.FS
 	options Options
+	// badSectors outlives the replacement of the filesystem by a crash image.
+	badSectors faultfs.BadSectors
 }
 
 // newFixture uses a crashable in-memory filesystem, unless configure replaces it.
@@ -40,7 +42,8 @@ func newFixture(t testing.TB, configure ...func(*Options)) *fixture {
 }
 
 func (f *fixture) setFilesystem(memory *vfs.MemFS) {
-	f.memory, f.faults = memory, faultfs.New(memory)
+	f.memory = memory
+	f.faults = faultfs.NewWithBadSectors(memory, &f.badSectors)
 	f.options.FS = f.faults
 }
 

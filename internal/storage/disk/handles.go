@@ -9,8 +9,6 @@ import (
 	"skerry/internal/storage/pagecache"
 )
 
-const maxCachedHandles = 256
-
 // handleKey names a file and the mode in which it is open.
 type handleKey struct {
 	path     string
@@ -27,6 +25,7 @@ func (k handleKey) getOpenOption() vfs.OpenOption {
 // handle is a reference-counted read-only file.
 type handle struct {
 	file           vfs.File
+	generation     uint64
 	referenceCount atomic.Int32
 }
 
@@ -36,55 +35,90 @@ func (h *handle) release() {
 	}
 }
 
-// handleCache keeps segment and extent files open, with random eviction.
+// handleCache keeps files open for reading, with random eviction.
 type handleCache struct {
-	fs      vfs.FS
+	fs       vfs.FS
+	capacity int
+
 	mutex   sync.Mutex
 	handles map[handleKey]*handle
 	closed  bool
+	// generation is the number of calls of expire.
+	generation uint64
 	// evictionCount detects the removal of a file during a concurrent open.
 	evictionCount uint64
 }
 
-func (c *handleCache) acquire(key handleKey) (*handle, error) {
+// handleLookup is the state of the cache when it was searched for a key.
+type handleLookup struct {
+	// cached is nil, or has a reference that the caller must release.
+	cached                    *handle
+	generation, evictionCount uint64
+}
+
+func (c *handleCache) lookUp(key handleKey) handleLookup {
 	c.mutex.Lock()
-	acquired := c.handles[key]
-	evictionCount := c.evictionCount
-	if acquired != nil {
-		acquired.referenceCount.Add(1)
+	defer c.mutex.Unlock()
+	cached := c.handles[key]
+	if cached != nil {
+		cached.referenceCount.Add(1)
 	}
-	c.mutex.Unlock()
-	if acquired != nil {
-		return acquired, nil
+	return handleLookup{cached: cached, generation: c.generation, evictionCount: c.evictionCount}
+}
+
+func (c *handleCache) acquire(key handleKey) (*handle, error) {
+	lookup := c.lookUp(key)
+	cached := lookup.cached
+	if cached != nil && cached.generation == lookup.generation {
+		return cached, nil
 	}
 	file, err := c.fs.Open(key.path, key.getOpenOption())
+	if cached != nil && isResourceExhausted(err) {
+		return cached, nil
+	}
+	cached.release()
 	if err != nil {
 		return nil, err
 	}
-	acquired = &handle{file: file}
-	acquired.referenceCount.Store(2)
-	c.insert(key, acquired, evictionCount).release()
-	return acquired, nil
+	opened := &handle{file: file, generation: lookup.generation}
+	opened.referenceCount.Store(2)
+	c.insert(key, opened, lookup.evictionCount).release()
+	return opened, nil
+}
+
+// preload opens path ahead of its first read, which then needs no new descriptor.
+func (c *handleCache) preload(path string) {
+	opened, _ := c.acquire(handleKey{path: path}) // that read reports an error
+	opened.release()
 }
 
 // insert returns the handle, if any, whose reference the cache gives up.
 func (c *handleCache) insert(key handleKey, opened *handle, evictionCount uint64) *handle {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed || c.handles[key] != nil || c.evictionCount != evictionCount {
+	if c.closed || c.evictionCount != evictionCount {
 		return opened
 	}
 	if c.handles == nil {
 		c.handles = map[handleKey]*handle{}
 	}
+	replaced := c.handles[key]
 	c.handles[key] = opened
-	if len(c.handles) > maxCachedHandles {
+	if len(c.handles) > c.capacity {
 		for evictedKey, evicted := range c.handles {
 			delete(c.handles, evictedKey)
 			return evicted
 		}
 	}
-	return nil
+	return replaced
+}
+
+// expire makes the next read of each file open it again, because an open handle conceals the
+// deletion of its file.
+func (c *handleCache) expire() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.generation++
 }
 
 func (c *handleCache) evict(path string) {
@@ -101,15 +135,24 @@ func (c *handleCache) remove(key handleKey) *handle {
 	return removed
 }
 
-// evictAll empties the cache, permanently if isClosing is set.
-func (c *handleCache) evictAll(isClosing bool) {
+func (c *handleCache) close() {
 	c.mutex.Lock()
 	evicted := c.handles
 	c.handles = nil
-	c.closed = isClosing
+	c.closed = true
 	c.mutex.Unlock()
 	for _, cached := range evicted {
 		cached.release()
+	}
+}
+
+// openRecentSegments preloads the newest segments of earlier runs. It requires that no other
+// goroutine uses the Store.
+func (s *Store) openRecentSegments() {
+	const maxCount = 64 // each may cost a seek
+	sealed := s.log.segments[:len(s.log.segments)-1]
+	for _, recent := range sealed[max(0, len(sealed)-maxCount):] {
+		s.handles.preload(recent.path)
 	}
 }
 

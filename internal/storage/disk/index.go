@@ -31,6 +31,10 @@ type index struct {
 	damagedPath        string
 	minArchivedChanges int64
 	openSnapshots      sync.WaitGroup
+
+	newTablesMutex sync.Mutex
+	// newTableKeys holds the first key of each table that openNewTables has not opened.
+	newTableKeys [][]byte
 }
 
 func (s *Store) openIndex() (*index, error) {
@@ -52,10 +56,12 @@ func (s *Store) openIndex() (*index, error) {
 		L0StopWritesThreshold: 32,
 		MaxManifestFileSize:   4 << 20,
 		BytesPerSync:          maintenanceWriteSize,
-		MaxOpenFiles:          2048,
+		MaxOpenFiles:          s.options.MaxOpenFiles - s.options.getHandleCapacity(),
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.reportDamage(info.Details) },
 			BackgroundError: func(err error) { _ = x.checkError(err) },
+			FlushEnd:        func(info pebble.FlushInfo) { x.addNewTables(info.Output) },
+			CompactionEnd:   func(info pebble.CompactionInfo) { x.addNewTables(info.Output.Tables) },
 		},
 	}
 	options.Experimental.FileCacheShards = 1
@@ -86,6 +92,38 @@ func (x *index) close() {
 	}
 }
 
+func (x *index) addNewTables(tables []pebble.TableInfo) {
+	x.newTablesMutex.Lock()
+	defer x.newTablesMutex.Unlock()
+	for _, table := range tables {
+		x.newTableKeys = append(x.newTableKeys, bytes.Clone(table.Smallest.UserKey))
+	}
+}
+
+func (x *index) takeNewTableKeys() [][]byte {
+	x.newTablesMutex.Lock()
+	defer x.newTablesMutex.Unlock()
+	keys := x.newTableKeys
+	x.newTableKeys = nil
+	return keys
+}
+
+// openNewTables reads one key of each new table. Pebble opens a table at its first read, and every
+// lookup in its key range would fail if no descriptor were available then.
+func (x *index) openNewTables() error {
+	for _, key := range x.takeNewTableKeys() {
+		iterator, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: append(key, 0)})
+		if err == nil {
+			iterator.First()
+			err = iterator.Close()
+		}
+		if err != nil {
+			return x.checkError(err)
+		}
+	}
+	return nil
+}
+
 // getValue returns a copy of the value of key, or nil if key is absent.
 func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
 	value, closer, err := reader.Get(key)
@@ -98,11 +136,14 @@ func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
 	return bytes.Clone(value), closer.Close()
 }
 
-// checkError takes the device offline if err is not nil. It returns the device's error even if
-// err is nil, because indexFS conceals failures from Pebble.
+// checkError takes the device offline unless err is nil or a lack of resources. It returns the
+// device's error even if err is nil, because indexFS conceals failures from Pebble.
 func (x *index) checkError(err error) error {
 	if err == nil {
 		return x.device.getError()
+	}
+	if isResourceExhausted(err) {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
 	}
 	if pebble.IsCorruptionError(err) || errors.Is(err, wire.ErrMalformed) {
 		x.reportDamage(err)
@@ -141,11 +182,19 @@ func (x *index) Fatalf(format string, arguments ...any) {
 // containCall conceals write errors, on which Pebble would end the process. The first one takes
 // the device offline, and every later modification is discarded.
 func (x *index) containCall(call hookfs.Call) (int, error) {
+	size, err := x.runCall(call)
+	if isResourceExhausted(err) {
+		time.Sleep(busyRetryDelay) // Pebble repeats failed background work at once
+	}
+	return size, err
+}
+
+func (x *index) runCall(call hookfs.Call) (int, error) {
 	switch call.Operation {
 	case hookfs.Read:
 		x.device.indexReads.Add(1)
 		size, err := x.scheduleRead(call)
-		if err != nil && !errors.Is(err, io.EOF) {
+		if err != nil && !errors.Is(err, io.EOF) && !isResourceExhausted(err) {
 			x.reportDamage(err)
 		}
 		return size, err
@@ -157,7 +206,10 @@ func (x *index) containCall(call hookfs.Call) (int, error) {
 		return 0, err
 	default:
 		err := x.device.runCritical("write index", func() error {
-			_, err := call.Run()
+			size, err := call.Run()
+			if err != nil && size > 0 {
+				return x.device.stop(fmt.Errorf("write index partially: %w", err)) // it cannot be repeated
+			}
 			if call.Operation == hookfs.Remove && errors.Is(err, os.ErrNotExist) {
 				return nil
 			}
@@ -219,7 +271,8 @@ func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	// Pebble does not order this directory entry before the marker file that refers to it. If a
 	// power loss kept only the marker, the index would have to be rebuilt.
 	if strings.HasPrefix(fs.PathBase(path), "MANIFEST") {
-		_ = syncDirectory(fs.FS, fs.PathDir(path)) // containCall handles an error
+		// An error takes the device offline.
+		_ = fs.device.runCritical("sync index directory", func() error { return syncDirectory(fs.FS, fs.PathDir(path)) })
 	}
 	return indexFile{File: file, device: fs.device}, nil
 }

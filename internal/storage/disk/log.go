@@ -106,13 +106,26 @@ func (s *Store) bufferEntryLocked(e *entry) {
 
 	// The reserve must hold a copy of any segment, so that a full disk can compact it.
 	minSize := s.options.SegmentSize
-	if active.size() >= min(max(s.log.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize, s.space.reserve.Load()/8) {
+	isFull := active.size() >= min(max(s.log.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize, s.space.reserve.Load()/8)
+	// Without a descriptor for the next segment, commits can continue only in this one.
+	if isFull && !s.device.lacksDescriptors.Load() {
 		s.sealSegmentLocked()
 	}
 }
 
 // readLog fills b from one segment. It returns ErrNotFound if compaction has deleted it.
 func (s *Store) readLog(ctx context.Context, b []byte, position uint64, priority Priority) error {
+	err := s.readLogWith(b, position, func(path string, b []byte, offset int64) error {
+		return s.readFileAt(ctx, path, b, offset, priority)
+	})
+	if errors.Is(err, ErrCorrupt) {
+		s.reportDamagedSegment(position)
+	}
+	return err
+}
+
+// readLogWith fills b from the pending groups, and calls readFile for its durable part.
+func (s *Store) readLogWith(b []byte, position uint64, readFile func(path string, b []byte, offset int64) error) error {
 	end := position + uint64(len(b))
 	s.mutex.Lock()
 	source := s.log.findSegment(position)
@@ -130,7 +143,7 @@ func (s *Store) readLog(ctx context.Context, b []byte, position uint64, priority
 	if durableEnd <= position {
 		return s.Err()
 	}
-	err := s.readFileAt(ctx, source.path, b[:durableEnd-position], int64(position-source.start), priority)
+	err := readFile(source.path, b[:durableEnd-position], int64(position-source.start))
 	if errors.Is(err, ErrNotFound) && s.findSegment(position).contains(position) {
 		return s.device.stop(fmt.Errorf("segment path=%q is missing: %w", source.path, ErrDamaged))
 	}

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -92,9 +91,6 @@ func (r *recovery) discardTornTail() error {
 		return err
 	}
 	end, err := r.findValidEnd(last, max(last.start, checkpointEnd))
-	if errors.Is(err, ErrCorrupt) {
-		return r.reportLoss(err)
-	}
 	if err != nil {
 		return err
 	}
@@ -139,7 +135,7 @@ func (r *recovery) findValidEnd(last segment, start uint64) (uint64, error) {
 	}
 	for _, suspect := range suspects {
 		data, position := make([]byte, suspect.location.size), suspect.location.position
-		if err := r.readLog(context.Background(), data, position, Client); err != nil {
+		if err := r.readLogAroundBadBlocks(data, position, Maintenance); err != nil {
 			return 0, err
 		}
 		if suspect.kind == kindTruncated || hasUnwrittenSector(data, position-last.start) {

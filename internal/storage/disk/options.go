@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// DefaultMaxOpenFiles covers the segments and index tables of 50 million records.
+const DefaultMaxOpenFiles = 3072
+
 // Options configures a Store. Only Directory is required.
 type Options struct {
 	FS        vfs.FS
@@ -29,6 +32,8 @@ type Options struct {
 	MinArchivedChanges int64
 	// MaxPendingBytes bounds the shard bytes that wait for fsync. Default: 64 MiB.
 	MaxPendingBytes int64
+	// MaxOpenFiles bounds the descriptors that are kept open for reads. Default: DefaultMaxOpenFiles.
+	MaxOpenFiles int
 	// IOTimeout is the duration of one system call that takes the disk offline. Default: 20 s.
 	IOTimeout time.Duration
 }
@@ -44,6 +49,10 @@ func (o Options) withDefaults() Options {
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 10*time.Second)
 	o.MinArchivedChanges = cmp.Or(o.MinArchivedChanges, 32<<10)
 	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
+	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, DefaultMaxOpenFiles)
 	o.IOTimeout = cmp.Or(o.IOTimeout, 20*time.Second)
 	return o
 }
+
+// getHandleCapacity returns the part of MaxOpenFiles that the index does not use.
+func (o *Options) getHandleCapacity() int { return o.MaxOpenFiles / 3 }

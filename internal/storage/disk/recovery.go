@@ -31,11 +31,7 @@ func (s *Store) recoverDirectory() error {
 }
 
 // reportLoss durably notes that a record may have been lost, before a repair removes the evidence.
-// A read error may be transient, so it only fails this attempt to open the disk.
 func (r *recovery) reportLoss(cause error) error {
-	if _, isReadError := errors.AsType[syscall.Errno](cause); isReadError && errors.Is(cause, ErrCorrupt) {
-		return cause
-	}
 	if !r.catalog.lossDetected {
 		r.options.Logger.Error("disk may have lost records and must be compared with its peers", "cause", cause)
 	}
@@ -50,11 +46,19 @@ func (r *recovery) reportMissingLog(cause error) error {
 }
 
 func (r *recovery) loadCatalog() error {
-	body, err := readMetafile(r.device.fs, r.resolvePath(catalogFile))
+	path := r.resolvePath(catalogFile)
+	body, err := readMetafile(r.device.fs, path)
+	if errors.Is(err, syscall.EIO) {
+		// As in readOrFillBlock, an error counts as damage only while other blocks are readable.
+		if err := r.device.probe(); err != nil {
+			return err
+		}
+		body, err = readMetafile(r.device.fs, path)
+	}
 	if err == nil {
 		r.catalog, err = decodeCatalog(body)
 	}
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) {
 		r.catalog = catalog{spans: []span{{}}}
 		return r.reportMissingLog(fmt.Errorf("read catalog: %w", err))
 	}
@@ -67,6 +71,9 @@ func (r *recovery) loadIndex() error {
 	cause := r.openVerifiedIndex()
 	if cause == nil || r.Err() != nil {
 		return r.Err()
+	}
+	if isResourceExhausted(cause) {
+		return cause
 	}
 	r.options.Logger.Warn("rebuilding the index from the log", "cause", cause)
 	r.closeIndex()
@@ -130,14 +137,12 @@ func (r *recovery) replayLog() error {
 			replayErr = r.replayEntry(e)
 			return replayErr == nil
 		})
-		if errors.Is(scanErr, ErrCorrupt) {
-			scanErr = r.reportLoss(scanErr)
-		}
 		if err := errors.Join(scanErr, replayErr); err != nil {
 			return err
 		}
 	}
-	if r.activeStart = r.summary.position; r.activeStart == r.log.getEnd() {
+	r.activeStart = r.summary.position
+	if r.activeStart == r.log.getEnd() {
 		return nil
 	}
 	r.freezeOverlayLocked(r.log.getEnd())
@@ -145,40 +150,38 @@ func (r *recovery) replayLog() error {
 }
 
 func (r *recovery) replayEntry(e *entry) error {
-	if !e.kind.isValid() && !r.catalog.lossDetected {
+	if !e.kind.isValid() {
+		r.reportDamagedSegment(e.location.position)
+		if r.catalog.lossDetected {
+			return nil
+		}
 		return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.location.position, e.location.size))
 	}
-	if !e.kind.isValid() || r.history.isDiscarded(e) {
+	// A state value after a lost entry may assert that the disk holds that entry.
+	followsLoss := r.catalog.lossDetected && e.table == stateTable
+	if followsLoss || r.history.isDiscarded(e) {
 		return nil
 	}
 	e.Header = bytes.Clone(e.Header)
-	if r.active.add(e); r.active.keyCount < 2*maxCheckpointBacklog*r.options.CheckpointKeyCount {
+	r.active.add(e)
+	if r.active.keyCount < 2*maxCheckpointBacklog*r.options.CheckpointKeyCount {
 		return nil
 	}
 	r.freezeOverlayLocked(e.location.getEnd())
 	return r.indexFrozenOverlay()
 }
 
-func (r *recovery) recoverState() error {
-	if r.catalog.lossDetected {
-		return nil
-	}
-	err := r.loadState(r.history.stateFloor)
-	if errors.Is(err, ErrCorrupt) {
-		return r.reportLoss(err)
-	}
-	return err
-}
-
 // startRun commits all decisions of the recovery with one catalog.
 func (r *recovery) startRun() error {
 	end := r.log.getEnd()
 	if r.catalog.rebuildingIndex {
-		r.history.changeFloor, r.history.logIncomplete = end, false
+		r.history.changeFloor = end
+		r.history.logIncomplete = false
 	}
 	if r.catalog.lossDetected {
-		clear(r.state)
-		r.history.stateFloor, r.history.changeFloor, r.history.runs = end, end, nil
+		r.history.stateFloor = end
+		r.history.changeFloor = end
+		r.history.runs = nil
 	}
 	r.history.runs = append(r.history.runs[max(0, len(r.history.runs)+1-maxRetainedRuns):], run{id: r.runID, start: end})
 	r.changes = recentChanges{span: span{end, end}, capacity: r.options.CheckpointKeyCount}

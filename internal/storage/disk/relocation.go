@@ -1,7 +1,7 @@
 package disk
 
 import (
-	"context"
+	"bytes"
 	"errors"
 )
 
@@ -11,6 +11,8 @@ type segmentCompaction struct {
 	source span
 	// isOldest is set if no earlier segment outlives source.
 	isOldest bool
+	// hasDamage is set if the source has bytes that are no valid entry.
+	hasDamage bool
 	// lookups caches records for frequently overwritten keys. A stale result is safe: it can only
 	// overstate what must be copied, and relocateRecord checks again.
 	lookups map[string][]Record
@@ -21,6 +23,7 @@ func (c *segmentCompaction) copyEntries() error {
 	scanErr := c.store.scanEntries(c.source, Maintenance, func(e *entry) bool {
 		switch e.kind {
 		case kindDamaged, kindTruncated:
+			c.hasDamage = true
 			c.reportDamage(e.location)
 		case kindRemove:
 			copyErr = c.copyRemoval(e)
@@ -29,11 +32,47 @@ func (c *segmentCompaction) copyEntries() error {
 		}
 		return copyErr == nil
 	})
-	return errors.Join(scanErr, copyErr)
+	if err := errors.Join(scanErr, copyErr); err != nil || !c.hasDamage {
+		return err
+	}
+	for t := range tableCount {
+		if err := c.restoreRecords(t); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// reportDamage handles an entry that cannot be copied. The index keeps its record, if any, and
-// reading the shard returns ErrCorrupt until it is repaired.
+// restoreRecords writes new entries for the records of t that are left in the source after its valid
+// entries were copied. Only the index knows their keys, and it is not ordered by position.
+func (c *segmentCompaction) restoreRecords(t table) error {
+	var restoreErr error
+	scanErr := c.store.scanTable(t, "", "", func(key string, records []Record) (string, bool) {
+		for _, record := range records {
+			if restoreErr == nil && record.location.size > 0 && c.source.contains(record.location.position) {
+				restoreErr = c.restoreRecord(t, key, record)
+			}
+		}
+		return "", restoreErr == nil
+	})
+	return errors.Join(scanErr, restoreErr)
+}
+
+// restoreRecord replaces the damaged entry of lost. Unless it is a state value, which is in memory,
+// the new entry has a shard that fails its checksum until it is repaired.
+func (c *segmentCompaction) restoreRecord(t table, key string, lost Record) error {
+	restored := entry{table: t, key: key}
+	if t == stateTable {
+		restored = newPutEntry(t, key, lost, c.store.State(key))
+	} else if lost.Flags&NoShard == 0 {
+		restored.shard = bytes.Repeat([]byte{unreadableFillByte}, int(lost.ShardSize))
+	}
+	_, err := c.appendCopy(restored, lost)
+	return err
+}
+
+// reportDamage handles an entry that cannot be copied. It may have been a mark or a removal, whose
+// effect only the index retains.
 func (c *segmentCompaction) reportDamage(damaged location) {
 	s := c.store
 	s.device.corruptCount.Add(1)
@@ -91,9 +130,11 @@ func (c *segmentCompaction) copyVersion(e *entry) error {
 		s.mutex.Unlock()
 	}
 	for held := &records[index]; c.dependsOnSource(held); {
-		if err := c.relocateRecord(e, held); err != nil {
+		current, err := c.relocateRecord(e, *held)
+		if err != nil {
 			return err
 		}
+		*held = current
 	}
 	return nil
 }
@@ -104,36 +145,45 @@ func (c *segmentCompaction) dependsOnSource(record *Record) bool {
 		(c.source.contains(record.location.position) || record.Flags&Marked != 0 && !record.location.hasMark)
 }
 
-// relocateRecord copies held, a version of e's key, unless it has changed. It updates held, to
-// the zero Record if nothing is left to copy. The shard keeps its checksum, valid or not.
-func (c *segmentCompaction) relocateRecord(e *entry, held *Record) error {
-	s, copied, expected := c.store, *e, held.location
-	*held = Record{}
-	if expected != e.location {
-		data := make([]byte, expected.size)
-		err := s.readLog(context.Background(), data, expected.position, Maintenance)
-		if ignoreNotFound(err) != nil {
-			return err
-		}
-		var valid bool
-		if copied, valid = decodeEntry(data, expected.position, s.label.salt); !valid {
-			c.reportDamage(expected)
-			return nil
-		}
+// relocateRecord copies held, a version of e's key, and returns the result of appendCopy. The shard
+// keeps its checksum, valid or not.
+func (c *segmentCompaction) relocateRecord(e *entry, held Record) (Record, error) {
+	if held.location == e.location {
+		return c.appendCopy(*e, held)
 	}
-	err := s.updateKey(e.table, e.key, func(records []Record) error {
-		index, found := findVersion(records, e.Version)
+	s := c.store
+	data := make([]byte, held.location.size)
+	if err := s.readLogAroundBadBlocks(data, held.location.position, Maintenance); ignoreNotFound(err) != nil {
+		return Record{}, err
+	}
+	if stored, valid := decodeEntry(data, held.location.position, s.label.salt); valid {
+		return c.appendCopy(stored, held)
+	}
+	s.reportDamagedSegment(held.location.position)
+	return Record{}, c.restoreRecord(e.table, e.key, held)
+}
+
+// appendCopy appends copied as the new entry of expected, unless that record has moved. It returns
+// the current record of the version, or the zero Record if the Store no longer holds it.
+func (c *segmentCompaction) appendCopy(copied entry, expected Record) (current Record, err error) {
+	s := c.store
+	isShardLost := copied.table == recordTable && !copied.isShardValid()
+	err = s.updateKey(copied.table, copied.key, func(records []Record) error {
+		index, found := findVersion(records, expected.Version)
 		if !found {
 			return nil
 		}
-		copied.operation = operation{records[index], kindRelocate}
-		if copied.location == expected {
+		copied.operation = operation{Record: records[index], kind: kindRelocate}
+		if copied.location == expected.location {
 			if err := s.appendLocked(&copied); err != nil {
 				return err
 			}
+			if isShardLost {
+				s.damage.addLostKey(copied.key)
+			}
 		}
-		*held = copied.Record
+		current = copied.Record
 		return nil
 	})
-	return errors.Join(err, c.limitUnsyncedSize(held.location))
+	return current, errors.Join(err, c.limitUnsyncedSize(current.location))
 }

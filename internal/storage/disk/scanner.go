@@ -1,9 +1,10 @@
 package disk
 
 import (
-	"context"
+	"fmt"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/format"
 )
 
 // scanWindowSize is the size of a sequential read: about the duration of a hard disk's seek.
@@ -19,8 +20,8 @@ type logScanner struct {
 }
 
 // scanEntries calls visit for each entry in bounds, which lie in one segment, until visit returns
-// false. It reports each range of invalid bytes as one entry of kindDamaged or kindTruncated.
-// The entry is valid only during visit.
+// false. It reports each range of invalid or unreadable bytes as one entry of kindDamaged or
+// kindTruncated. An unreadable shard only fails its checksum. The entry is valid only during visit.
 func (s *Store) scanEntries(bounds span, priority Priority, visit func(*entry) bool) error {
 	scanner := logScanner{store: s, priority: priority, end: bounds.end}
 	defer func() { buffer.Put(scanner.window) }()
@@ -43,7 +44,7 @@ func (c *logScanner) peek(position uint64, size int) ([]byte, error) {
 		copiedSize := copy(window, c.window[min(position-c.windowStart, uint64(len(c.window))):])
 		buffer.Put(c.window)
 		c.window, c.windowStart = window, position
-		if err := c.store.readLog(context.Background(), window[copiedSize:], position+uint64(copiedSize), c.priority); err != nil {
+		if err := c.store.readLogAroundBadBlocks(window[copiedSize:], position+uint64(copiedSize), c.priority); err != nil {
 			return nil, err
 		}
 	}
@@ -56,7 +57,7 @@ func (c *logScanner) decodeAt(position uint64) (entry, error) {
 	if err != nil || len(data) < prefixSize {
 		return newInvalidEntry(kindTruncated, position, c.end), err
 	}
-	_, size, valid := decodePrefix(data, position, salt)
+	shardOffset, size, valid := decodePrefix(data, position, salt)
 	if !valid {
 		next, err := c.findPrefix(position + 1)
 		return newInvalidEntry(kindDamaged, position, next), err
@@ -64,18 +65,30 @@ func (c *logScanner) decodeAt(position uint64) (entry, error) {
 	if data, err = c.peek(position, size); err != nil || len(data) < size {
 		return newInvalidEntry(kindTruncated, position, c.end), err
 	}
-	if decoded, valid := decodeEntry(data, position, salt); valid {
+	decoded, valid := decodeEntry(data, position, salt)
+	switch {
+	case valid:
 		return decoded, nil
+	case hasValidHeaderChecksum(data[:shardOffset]):
+		// Skipping an intact entry of a later release would lose its data.
+		return entry{}, fmt.Errorf("log entry at position=%d has an unknown kind or table: %w", position, format.ErrUnsupported)
+	default:
+		return newInvalidEntry(kindDamaged, position, position+uint64(size)), nil
 	}
-	return newInvalidEntry(kindDamaged, position, position+uint64(size)), nil
 }
 
 // findPrefix returns the position of the next valid prefix, or c.end.
 func (c *logScanner) findPrefix(position uint64) (uint64, error) {
 	for ; position+prefixSize <= c.end; position++ {
 		data, err := c.peek(position, prefixSize)
-		if _, _, valid := decodePrefix(data, position, c.store.label.salt); valid || err != nil {
+		if err != nil {
 			return position, err
+		}
+		if !decodeKind(data).isValid() {
+			continue
+		}
+		if _, _, valid := decodePrefix(data, position, c.store.label.salt); valid {
+			return position, nil
 		}
 	}
 	return c.end, nil

@@ -16,8 +16,9 @@ const (
 	// a sixth of a seek, and a cached read wastes a bounded copy.
 	maxCoalescedGap  = 256 << 10
 	maxCoalescedSize = 8 << 20
-	// maxLogScanSize bounds the bytes that one ScanLog call reads.
-	maxLogScanSize = 64 << 20
+	// maxLogScanSize bounds the bytes that one call of ScanLog or ReadChanges reads, so that a
+	// busy hard disk answers well within a peer's timeout.
+	maxLogScanSize = 2 * scanWindowSize
 )
 
 // ReadShard returns the verified shard of a record from Get or Scan. It returns ErrNotFound for
@@ -128,6 +129,7 @@ func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds span, count int
 
 // ScanLog returns up to limit keys that have shards, in log order from a position (0, or next of
 // an earlier call). Keys may repeat or be obsolete, and a page may be empty before done.
+// It skips damaged entries, whose keys TakeLostKeys returns later.
 func (s *Store) ScanLog(from uint64, limit int) (keys []string, next uint64, done bool, err error) {
 	logEnd := s.findSegment(math.MaxUint64).end
 	scannedSize, hasCapacity := 0, limit > 0
@@ -136,9 +138,7 @@ func (s *Store) ScanLog(from uint64, limit int) (keys []string, next uint64, don
 		next = max(next, source.start)
 		err = s.scanEntries(span{next, source.end}, Heal, func(e *entry) bool {
 			if !e.kind.isValid() {
-				s.mutex.Lock()
-				s.history.logIncomplete = true
-				s.mutex.Unlock()
+				s.reportDamagedSegment(e.location.position)
 			} else if e.table == recordTable && len(e.shard) > 0 {
 				keys = append(keys, e.key)
 			}

@@ -97,8 +97,3 @@ func isMountPoint(fs vfs.FS, directory string) bool {
 	parentInfo, parentErr := fs.Stat(directory + "/..")
 	return err == nil && parentErr == nil && info.DeviceID() != parentInfo.DeviceID()
 }
-
-// isResourceExhausted reports a limit of the process or the kernel, which is no fault of the disk.
-func isResourceExhausted(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}

@@ -2,17 +2,35 @@ package disk
 
 import (
 	"bytes"
-	"context"
 	"errors"
 )
 
 // SetState stores a named value, in order with other mutations. It shares a later fsync.
+// Open deletes the value if any record may have been lost.
 func (s *Store) SetState(name string, value []byte) error {
 	if len(value) > MaxStateSize {
 		return newSizeError("valueSize", len(value), MaxStateSize)
 	}
+	return s.putState(name, Record{Flags: Marked}, bytes.Clone(value))
+}
+
+// SetRetainedState is SetState for a small value that survives damage to the log: Open then restores
+// the latest value that no lost entry precedes. So whatever a value states about earlier mutations
+// holds after any Open, exactly as after a rollback of the disk to the time of that value.
+//
+// Open deletes the value only if it has to rebuild the index from a damaged log. Compaction reorders
+// entries, so a lost one may then be a removal of any age, whose key reappears.
+func (s *Store) SetRetainedState(name string, value []byte) error {
+	if len(value) > MaxHeaderSize {
+		return newSizeError("valueSize", len(value), MaxHeaderSize)
+	}
+	// The header puts a copy into the index. The shard is what SetState stores.
 	value = bytes.Clone(value)
-	put := newPutEntry(stateTable, name, Record{Flags: Marked}, value)
+	return s.putState(name, Record{Flags: Marked, Header: value}, value)
+}
+
+func (s *Store) putState(name string, record Record, value []byte) error {
+	put := newPutEntry(stateTable, name, record, value)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	put.Version = s.getNextVersionLocked()
@@ -24,21 +42,45 @@ func (s *Store) SetState(name string, value []byte) error {
 }
 
 // State returns the value of name, or nil. It does no I/O. Callers must not modify the result.
-// Open deletes all values if any record may have been lost.
 func (s *Store) State(name string) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.state[name]
 }
 
-// loadState reads the values that were written at or above floor.
-func (s *Store) loadState(floor uint64) error {
+// recoverState loads the values that neither this recovery nor an earlier one has invalidated.
+func (r *recovery) recoverState() error {
+	if r.catalog.lossDetected && r.catalog.rebuildingIndex {
+		r.history.retainedStateFloor = r.log.getEnd()
+	}
+	retained := map[string][]byte{}
 	var readErr error
-	err := s.scanTable(stateTable, "", "", func(name string, records []Record) (string, bool) {
-		if records[0].Version.Token >= floor {
-			s.state[name], readErr = s.readShard(context.Background(), stateTable, name, records[0], Client)
+	err := r.scanTable(stateTable, "", "", func(name string, records []Record) (string, bool) {
+		record := records[0]
+		isRetained := len(record.Header) > 0
+		switch {
+		case isRetained && record.Version.Token >= r.history.retainedStateFloor:
+			retained[name] = bytes.Clone(record.Header)
+			r.state[name] = retained[name]
+		case record.Version.Token >= r.history.stateFloor && record.ShardSize > 0 && readErr == nil:
+			r.state[name], readErr = r.readStateValue(name, record)
 		}
-		return "", readErr == nil
+		return "", true
 	})
+	if errors.Is(readErr, ErrCorrupt) {
+		readErr = r.reportLoss(readErr)
+	}
+	if r.catalog.lossDetected {
+		r.state = retained
+	}
 	return errors.Join(err, readErr)
+}
+
+func (r *recovery) readStateValue(name string, record Record) ([]byte, error) {
+	data := make([]byte, record.location.size)
+	// The segment is absent if compaction could not read the entry, which verifyShard then reports.
+	if err := r.readLogAroundBadBlocks(data, record.location.position, Maintenance); ignoreNotFound(err) != nil {
+		return nil, err
+	}
+	return r.verifyShard(data, record.location.position, name, record.Version)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"skerry/internal/storage/container"
@@ -41,6 +42,7 @@ type Store struct {
 	lazyTimer *time.Timer
 	changes   recentChanges
 	history   history
+	damage    logDamage
 	state     map[string][]byte
 	// The current records are snapshot, then frozen (which a checkpoint is moving into the index),
 	// then active (the entries from activeStart on).
@@ -52,15 +54,15 @@ type Store struct {
 }
 
 // Open recovers the formatted directory and starts a new run. It rebuilds a damaged index from
-// the log. If any record may have been lost, it durably deletes all state values.
+// the log. If any record may have been lost, it durably deletes the values of SetState.
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
-	d := newDevice(options.FS)
+	d := newDevice(options.FS, options.FS.PathJoin(options.Directory, identityFile))
 	s := &Store{
 		options:            options,
 		runID:              rand.Uint64() | 1,
 		device:             d,
-		handles:            handleCache{fs: d.fs},
+		handles:            handleCache{fs: d.fs, capacity: options.getHandleCapacity()},
 		commitSignal:       make(chan struct{}, 1),
 		checkpointSignal:   make(chan struct{}, 1),
 		compactionSignal:   make(chan struct{}, 1),
@@ -100,6 +102,8 @@ func (s *Store) run(ready chan<- struct{}) error {
 	}
 	var workers sync.WaitGroup
 	if s.device.runCritical("recover", s.recoverDirectory) == nil {
+		s.device.isServing.Store(true)
+		s.openRecentSegments()
 		for _, worker := range []func(){s.runCommitter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.runReclaimer, s.runConverter} {
 			workers.Go(worker)
 		}
@@ -109,7 +113,7 @@ func (s *Store) run(ready chan<- struct{}) error {
 	s.failWaiters()
 	workers.Wait()
 	s.closeIndex()
-	s.handles.evictAll(true)
+	s.handles.close()
 	return errors.Join(s.Err(), lock.Close())
 }
 
@@ -137,9 +141,10 @@ func (s *Store) closeIndex() {
 // Close makes earlier mutations durable, unless the disk is offline, and releases the directory.
 // It does not wait for a hung system call; the directory then stays locked until the call returns.
 func (s *Store) Close() error {
+	s.device.isServing.Store(false)
 	var err error
 	if s.Err() == nil {
-		err = s.requestCheckpoint(checkpointRequest{})
+		err = s.Checkpoint()
 	}
 	_ = s.device.stop(errClosed)
 	return errors.Join(err, s.waitUntilReleased())
@@ -187,7 +192,11 @@ func (s *Store) runHealthChecks() {
 }
 
 func (s *Store) checkHealth() error {
-	if err := s.verifyIdentity(); err != nil {
+	err := s.verifyIdentity()
+	if errors.Is(err, syscall.EIO) {
+		err = s.replaceUnreadableIdentity()
+	}
+	if err != nil {
 		return err
 	}
 	for _, relativePath := range []string{lockFile, indexDirectory} {
@@ -195,6 +204,9 @@ func (s *Store) checkHealth() error {
 			return err
 		}
 	}
-	s.handles.evictAll(false) // an open handle would conceal the deletion of its file
+	s.handles.expire()
+	if err := s.index.openNewTables(); err != nil {
+		return err
+	}
 	return s.manageSpace()
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"time"
 
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/scheduler"
 )
 
@@ -27,17 +28,17 @@ var (
 	// ErrUnformatted reports a directory without an identity file.
 	ErrUnformatted = errors.New("disk is not formatted")
 	// ErrOffline is wrapped, together with the cause, by every error of a failed or closed Store.
-	ErrOffline = errors.New("disk is offline")
+	ErrOffline error = errcode.DiskOffline
 	// ErrDamaged reports a checksum failure in record headers, the index or the identity.
 	ErrDamaged = errors.New("disk metadata is damaged")
 	// ErrCorrupt reports a checksum failure that affects one shard only.
-	ErrCorrupt = errors.New("shard is corrupt")
-	// ErrBusy reports a full queue. The operation had no effect.
-	ErrBusy = errors.New("disk queue is full")
+	ErrCorrupt error = errcode.ShardCorrupt
+	// ErrBusy reports a full queue, or a lack of descriptors or kernel memory. The operation had no effect.
+	ErrBusy error = errcode.DiskBusy
 	// ErrFull reports that only reserved space is left. The operation had no effect.
-	ErrFull = errors.New("disk is full")
+	ErrFull error = errcode.DiskFull
 	// ErrNotFound reports an extent or shard that the Store does not hold.
-	ErrNotFound = errors.New("shard not found")
+	ErrNotFound error = errcode.ShardNotFound
 	// ErrTrimmed reports a change log position that is no longer retained.
 	ErrTrimmed = errors.New("change log position is no longer retained")
 )
@@ -151,6 +152,7 @@ type Stats struct {
 	CorruptCount uint64
 	// ReclaimedBytes counts log bytes freed by compaction.
 	ReclaimedBytes uint64
-	// LogIncomplete is set once the log is known to be damaged. ScanLog may then omit keys.
+	// LogIncomplete is set from the detection of damage in the log until TakeLostKeys has returned
+	// the affected keys. ScanLog may omit them meanwhile.
 	LogIncomplete bool
 }

@@ -2,6 +2,7 @@
 package loopfs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,8 +11,10 @@ import (
 	"syscall"
 	"testing"
 
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/prerequisite"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -90,4 +93,14 @@ func (f *Filesystem) Unfreeze() {
 		require.NoError(f.t, runCommand("fsfreeze", "--unfreeze", f.mountPoint))
 		f.isFrozen = false
 	}
+}
+
+// CorruptMedium inverts a byte of the first occurrence of content on the device. The page cache of
+// the mounted filesystem keeps the original.
+func (f *Filesystem) CorruptMedium(content []byte) {
+	image, err := os.ReadFile(f.imagePath)
+	require.NoError(f.t, err)
+	offset := bytes.Index(image, content)
+	require.GreaterOrEqual(f.t, offset, 0, "content is not on the device")
+	require.NoError(f.t, faultfs.FlipByte(vfs.Default, f.imagePath, int64(offset)))
 }
