@@ -51,8 +51,11 @@ type Plan struct {
 	// Latency, if set, makes the round replace stalled disks, and gives the hedge delay.
 	Latency *LatencyEstimator
 	// HedgeCount further disks are asked after each hedge delay, within the set's hedge budget.
-	// Such a round reads the disks: it cancels the reads that it no longer needs, and updates their health.
+	// Such a round reads the disks: it cancels the reads that it no longer needs.
 	HedgeCount int
+	// The disks below the rank ShardReaderCount read shards. Only that is sure to
+	// reach the device, so only their replies update the set's disk health.
+	ShardReaderCount int
 
 	// AcceptsMissedPurge counts the replies of disks that precede a completed purge. The
 	// caller must not use their records.
@@ -305,7 +308,7 @@ func (r *Round) finishLocked(err error) step {
 		r.timer.Stop()
 		r.plan.Latency.AddSample(min(time.Since(r.startTime), stallDelay))
 	}
-	if r.plan.HedgeCount > 0 && err == nil {
+	if r.plan.ShardReaderCount > 0 && err == nil {
 		r.updateHealthLocked()
 	}
 	return step{isFinal: true, result: Result{
@@ -314,7 +317,12 @@ func (r *Round) finishLocked(err error) step {
 }
 
 func (r *Round) updateHealthLocked() {
-	for position := range r.initial.Positions() {
+	rank := 0
+	for _, position := range r.set.preference {
+		if !r.initial.Has(position) || rank == r.plan.ShardReaderCount {
+			continue
+		}
+		rank++
 		if r.replied.Has(position) {
 			r.set.Health[position].RecordTimelyRead()
 		} else {

@@ -17,6 +17,8 @@ const (
 	// continuityTimeout leaves every reachable peer the time to reconnect.
 	continuityTimeout      = time.Second
 	continuityPollInterval = 2 * time.Millisecond
+	// assumedFreezeDuration exceeds the age at which any write expires.
+	assumedFreezeDuration = 5 * time.Second
 )
 
 // continuityClaim tells a peer what its process is known to have done.
@@ -45,8 +47,6 @@ func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
 		t.awaitContinuity(peer)
 	case received.ReceivedCount > peer.clock.getReceivedCount():
 		t.cancel(ErrRestored)
-	default:
-		t.continuityCount.Add(1)
 	}
 	if err := t.Err(); err != nil {
 		return err
@@ -75,7 +75,11 @@ func (t *Transport) awaitContinuity(restarted *peerState) {
 		}
 	}
 	deadline := time.Now().Add(continuityTimeout)
-	for hasOtherWitness && t.continuityCount.Load() == initialCount && time.Now().Before(deadline) {
+	for hasOtherWitness && t.continuityCount.Load() == initialCount {
+		if time.Now().After(deadline) && t.continuityCount.CompareAndSwap(initialCount, initialCount+1) {
+			// Nor can any tell whether it was frozen, so it must assume that it was.
+			t.stalls.AdvanceTo(t.stalls.Now() + assumedFreezeDuration)
+		}
 		if !clock.Sleep(t.ctx, continuityPollInterval) {
 			return
 		}
