@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -13,10 +12,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
-	"skerry/internal/storage/disk"
 )
-
-const unmarkedReadConcurrency = 16
 
 // setScan is the progress of a Scan in one set.
 type setScan struct {
@@ -33,7 +29,7 @@ func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries 
 	for _, set := range c.sets {
 		if request.Sets == nil || slices.Contains(request.Sets, set.Index) {
 			scans = append(scans, &setScan{set: set, request: replica.ScanRequest{
-				Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, MustVote: true,
+				Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
 			}})
 		}
 	}
@@ -73,27 +69,43 @@ func (r *scanRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { retu
 func (r *scanRound) ReadReply(position int, d *wire.Decoder)              { r.merger.Add(position, d) }
 func (r *scanRound) IsComplete(accepted quorum.Mask) bool                 { return r.awaited&^accepted == 0 }
 
+func (c *Client) planScan(method transport.Method, diskCount int) quorum.Plan {
+	const hedgeCount = 2
+	return quorum.Plan{Class: transport.Small, Method: method, Initial: diskCount, Minimum: diskCount, Latency: &c.scanLatency, HedgeCount: hedgeCount}
+}
+
+// retryRound repeats runRound for as long as a request to a holder would be repeated.
+func (c *Client) retryRound(ctx context.Context, set *quorum.Set, runRound func(isFirst bool) error) error {
+	retries := c.newRoute(record.Key{Set: set.Index})
+	for {
+		cause := runRound(retries.failureCount == 0)
+		if cause == nil {
+			return ctx.Err()
+		}
+		if err := retries.prepareRetry(ctx, cause); err != nil {
+			return err
+		}
+	}
+}
+
 // scanDisks merges one page from enough voting disks.
-func (c *Client) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (*replica.ScanMerger, quorum.Mask, error) {
+func (c *Client) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (merger *replica.ScanMerger, counted quorum.Mask, err error) {
 	diskCount := scan.set.ValidationQuorum()
 	if isStrict {
 		diskCount = max(scan.set.WriteQuorum(), 2*scan.set.ParityCount+1)
 	}
-	plan := quorum.Plan{Class: transport.Small, Method: replica.MethodScan, Initial: diskCount, Minimum: diskCount, Latency: &c.scanLatency, HedgeCount: 2}
-	for retries := c.newRoute(record.Key{Set: scan.set.Index}); ; {
+	err = c.retryRound(ctx, scan.set, func(isFirst bool) error {
 		r := &scanRound{request: scan.request.Append(nil)}
-		if isStrict && retries.failureCount == 0 {
-			// Also find an unacknowledged write on few disks, which cannot be settled once its scope stays closed.
+		if isStrict && isFirst {
+			// Also find an unacknowledged write on few disks, which cannot be resolved once its scope stays closed.
 			r.awaited = scan.set.ResponsivePositions()
 		}
-		result := r.round.Run(scan.set, plan, r)
-		if result.Err == nil {
-			return &r.merger, result.Accepted, ctx.Err()
-		}
-		if err := retries.prepareRetry(ctx, result.Err); err != nil {
-			return nil, 0, err
-		}
-	}
+		result := r.round.Run(scan.set, c.planScan(replica.MethodScan, diskCount), r)
+		merger = &r.merger
+		counted = result.Accepted
+		return result.Err
+	})
+	return merger, counted, err
 }
 
 func (c *Client) scanPage(ctx context.Context, scan *setScan, isStrict bool) error {
@@ -102,15 +114,21 @@ func (c *Client) scanPage(ctx context.Context, scan *setScan, isStrict bool) err
 		return err
 	}
 	keys := merger.SortKeys()
-	values, err := c.resolveKeys(ctx, scan.set.Index, keys, counted, isStrict)
+	if err := c.completeVersions(ctx, scan.set, keys, counted); err != nil {
+		return err
+	}
+	values, err := c.resolveKeys(ctx, scan.set.Index, keys, isStrict)
 	if err != nil {
 		return err
 	}
-	scan.entries, scan.request.StartAt, scan.isDone = nil, merger.NextKey, merger.NextKey == ""
+	scan.entries = nil
+	scan.request.StartAt = merger.NextKey
+	scan.isDone = merger.NextKey == ""
 	listedPrefix := ""
 	for index, key := range keys {
 		commonPrefix, hasCommonPrefix := scan.request.FindCommonPrefix(key.Key)
-		switch isLive := !values[index].Version.IsZero(); {
+		isLive := !values[index].Version.IsZero()
+		switch {
 		case hasCommonPrefix && commonPrefix == listedPrefix:
 		case isLive && hasCommonPrefix:
 			listedPrefix = commonPrefix
@@ -118,44 +136,11 @@ func (c *Client) scanPage(ctx context.Context, scan *setScan, isStrict bool) err
 		case isLive:
 			scan.entries = append(scan.entries, record.ScanEntry{Key: record.Key{Set: scan.set.Index, Name: key.Key}, Value: values[index]})
 		case key.PrecedesSkip: // a disk with an outdated version skipped keys that matter
-			scan.request.StartAt, scan.isDone = key.Key+"\x00", false
+			scan.request.StartAt = key.Key + "\x00"
+			scan.isDone = false
 			return nil
 		}
 	}
 	scan.request.StartAt = max(scan.request.StartAt, replica.ComputePrefixEnd(listedPrefix))
 	return nil
-}
-
-// resolveKeys returns each key's value, or the zero Value if it is absent.
-// A key whose newest version is unmarked goes through its holder.
-func (c *Client) resolveKeys(ctx context.Context, set int, keys []*replica.ScannedKey, counted quorum.Mask, isStrict bool) ([]record.Value, error) {
-	values := make([]record.Value, len(keys))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(unmarkedReadConcurrency)
-	var parseErr error
-	for index, key := range keys {
-		switch versions := key.Filter(counted); {
-		case len(versions) == 0:
-		case !versions[0].IsMarked():
-			group.Go(func() (err error) {
-				values[index], err = c.resolveUnmarked(ctx, record.Key{Set: set, Name: key.Key}, versions[0].Record, isStrict)
-				return err
-			})
-		case versions[0].Flags&disk.Tombstone == 0 && parseErr == nil:
-			values[index], parseErr = record.ParseValue(versions[0].Record)
-		}
-	}
-	return values, errors.Join(group.Wait(), parseErr)
-}
-
-func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest disk.Record, isStrict bool) (value record.Value, err error) {
-	if !isStrict {
-		value, err = c.Get(ctx, key, false)
-	} else if value, err = c.Rewrite(ctx, key); errors.Is(err, record.ErrScopeClosed) {
-		return record.ParseValue(newest) // only the rewrite of a live version is refused
-	}
-	if errors.Is(err, record.ErrNotFound) {
-		return record.Value{}, nil
-	}
-	return value, err
 }

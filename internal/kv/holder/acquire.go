@@ -179,6 +179,7 @@ func (a *acquisition) planRound() quorum.Plan {
 	plan.Latency = &k.holder.latency.grant
 	if a.withShards {
 		plan.Latency = &k.holder.latency.grantWithShards
+		plan.ShardReaderCount = k.set.InlineDataShards()
 	}
 	return plan
 }

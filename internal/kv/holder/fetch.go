@@ -87,6 +87,7 @@ func (k *keyState) loadData(held *heldLock) error {
 		// A round asks the local disk first.
 		plan = quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
 	}
+	plan.ShardReaderCount = plan.Initial
 	state, err := h.fetchVersion(context.Background(), k.key, held.latest.Version, plan)
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ func FuzzReadRequest(f *testing.F) {
 }
 
 func FuzzScanRequest(f *testing.F) {
-	fuzzRoundTrip(f, ScanRequest{Prefix: "a", StartAt: "ab", Delimiter: "/", LiveKeyLimit: 9, MustVote: true}, readScanRequest, (*ScanRequest).Append)
+	fuzzRoundTrip(f, ScanRequest{Prefix: "a", StartAt: "ab", Delimiter: "/", LiveKeyLimit: 9, IsListing: true}, readScanRequest, (*ScanRequest).Append)
 }
 
 func FuzzPollReply(f *testing.F) {

@@ -58,6 +58,7 @@ type replica struct {
 	slowSources slowSources
 	reports     atomic.Pointer[DiskReports]
 	counters    counters
+	tombstones  tombstoneRuns
 }
 
 // openReplica starts an incarnation above every one that this disk and server know.
@@ -223,7 +224,10 @@ func (r *replica) storeRecord(write *WriteRequest, shard []byte, holders quorum.
 	if write.PurgeEpoch < r.set.View.State().PurgeFloor {
 		return errcode.Purged
 	}
-	if err := r.missed.putRecord(write.Key, write.Record, shard, holders, done); err != nil {
+	err := r.tombstones.recordWrite(write.Key, func() error {
+		return r.missed.putRecord(write.Key, write.Record, shard, holders, done)
+	})
+	if err != nil {
 		return err
 	}
 	r.scopes.update(write.Key, write.Record)

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
@@ -15,6 +16,8 @@ const (
 	// maxScanKeyCount and maxScanBytes bound a reply that is mostly tombstones or large headers.
 	maxScanKeyCount = 4096
 	maxScanBytes    = 1 << 20
+	// maxOmittedKeyCount bounds the time that one reply spends on tombstones.
+	maxOmittedKeyCount = 1 << 16
 )
 
 // ScanRequest asks a disk for its keys in order.
@@ -24,17 +27,18 @@ type ScanRequest struct {
 	// skips the other keys of that common prefix.
 	Delimiter    string
 	LiveKeyLimit int
-	MustVote     bool
+	// IsListing requires a voting disk, and omits the keys whose newest version is a committed tombstone.
+	IsListing bool
 }
 
 // Append appends the encoding of r to b.
 func (r *ScanRequest) Append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(wire.AppendString(b, r.Prefix), r.StartAt), r.Delimiter)
-	return wire.AppendBool(wire.AppendInt(b, min(r.LiveKeyLimit, maxScanKeyCount)), r.MustVote)
+	return wire.AppendBool(wire.AppendInt(b, min(r.LiveKeyLimit, maxScanKeyCount)), r.IsListing)
 }
 
 func readScanRequest(d *wire.Decoder) ScanRequest {
-	return ScanRequest{d.Text(), d.Text(), d.Text(), d.Int(maxScanKeyCount), d.Bool()}
+	return ScanRequest{Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(maxScanKeyCount), IsListing: d.Bool()}
 }
 
 // FindCommonPrefix returns key up to and including the first Delimiter behind Prefix.
@@ -65,7 +69,7 @@ func (r *replica) handleScan(c call, body []byte) error {
 	if d.Err() != nil {
 		return d.Err()
 	}
-	if request.MustVote && !r.isVoting.Load() {
+	if request.IsListing && !r.isVoting.Load() {
 		return errcode.NotVoting
 	}
 	r.serve(c, func() ([]byte, error) { return r.scanKeys(&request) })
@@ -75,13 +79,22 @@ func (r *replica) handleScan(c call, body []byte) error {
 func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
 	const typicalEntryBytes = 256
 	reply := r.appendSourceState(buffer.Get((request.LiveKeyLimit + 1) * typicalEntryBytes)[:0])
-	keyCount, liveCount, nextKey := 0, 0, ""
+	var keyCount, liveCount, omittedCount int
+	var nextKey string
+	runs := r.tombstones.beginScan()
+	defer r.tombstones.endScan(runs)
 	err := r.store.Scan(max(request.Prefix, request.StartAt), ComputePrefixEnd(request.Prefix),
 		func(key string, records []disk.Record) (seekTo string, more bool) {
-			if liveCount >= request.LiveKeyLimit || keyCount >= maxScanKeyCount || len(reply) >= maxScanBytes {
+			isFull := liveCount >= request.LiveKeyLimit || keyCount >= maxScanKeyCount || len(reply) >= maxScanBytes
+			if isFull || omittedCount >= maxOmittedKeyCount {
 				nextKey = strings.Clone(key)
 				return "", false
 			}
+			if request.IsListing && protocol.IsPurgeable(records) {
+				omittedCount++
+				return r.tombstones.addTombstone(runs, key), true
+			}
+			runs.closeRun()
 			keyCount++
 			if flags := records[len(records)-1].Flags; flags&disk.Tombstone == 0 {
 				liveCount++

@@ -1,0 +1,144 @@
+package kv_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/kv/record"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+// countColdReads restarts the cluster, and returns the disk reads of one Get.
+func countColdReads(t *testing.T, c *testnode.Cluster, key record.Key, expected string) uint64 {
+	t.Helper()
+	time.Sleep(3 * time.Second)
+	c.Close()
+	for server := range c.Nodes {
+		c.Restart(server)
+	}
+	c.WaitUntilHealthy()
+	time.Sleep(3 * time.Second)
+	countReads := func() (readCount uint64) {
+		for _, node := range c.Nodes {
+			readCount += node.Replicas.Store(key.Set).Stats().Reads
+		}
+		return readCount
+	}
+	initialCount := countReads()
+	value, err := c.Nodes[0].Records.Get(t.Context(), key, true)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(value.Data))
+	return countReads() - initialCount
+}
+
+func TestColdReadCostsOneDiskRead(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{})
+		key, text := record.Key{Name: "Key"}, strings.Repeat("genome", 1000)+"!"
+		write := func(gateway int) {
+			_, err := c.Nodes[gateway].Records.Write(t.Context(), key, record.Write{Data: []byte(text)})
+			require.NoError(t, err)
+		}
+		write(0)
+		require.EqualValues(t, 1, countColdReads(t, c, key, text))
+		for _, stored := range c.Nodes[0].Replicas.Inspect(t.Context(), key.Set, key.Name) {
+			require.Equal(t, []bool{true}, stored.ShardValid)
+		}
+
+		// Another holder stores no body. The first read restores it.
+		holder := c.Nodes[0].Records.FindHolder(key)
+		c.Nodes[holder].Records.Drain(t.Context())
+		write(0)
+		require.EqualValues(t, c.Topology.Geometry.InlineDataShards(), countColdReads(t, c, key, text))
+		require.EqualValues(t, 1, countColdReads(t, c, key, text))
+
+		// Each other holder reads its successor's shard, which one of them computes from the body.
+		for server, node := range c.Nodes {
+			for other := range c.Nodes {
+				c.Nodes[other].Records.Drain(t.Context())
+			}
+			node.Records.Resume()
+			value, err := c.Nodes[server].Records.Rewrite(t.Context(), key)
+			require.NoError(t, err)
+			require.Equal(t, text, string(value.Data))
+			c.Nodes[holder].Records.Resume()
+			write(0)
+		}
+	})
+}
+
+func TestWriteDoesNotWaitForThePreviousCommitOfItsKey(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		c.Network.SetDefaultLink(memnet.Link{Delay: roundTrip / 2})
+		key := record.Key{Name: "Key"}
+		records := c.Nodes[c.Nodes[0].Records.FindHolder(key)].Records
+		writeText(t, records, key, "initial")
+		var writers sync.WaitGroup
+		for index := range 3 {
+			writers.Go(func() {
+				startTime := time.Now()
+				_, err := records.Write(t.Context(), key, record.Write{Data: fmt.Append(nil, index)})
+				assert.NoError(t, err)
+				assert.Less(t, time.Since(startTime), roundTrip*5/4)
+			})
+			time.Sleep(roundTrip / 10)
+		}
+		writers.Wait()
+		requireText(t, c, key, "2")
+	})
+}
+
+func TestListingSendsNoTombstones(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		const deletedCount = 1000
+		records := c.Nodes[0].Records
+		for index := range deletedCount {
+			_, err := records.Write(t.Context(), record.Key{Name: fmt.Sprint("Key", index)}, record.Write{Delete: true})
+			require.NoError(t, err)
+		}
+		time.Sleep(3 * time.Second)
+		countReceivedBytes := func() (total uint64) {
+			for _, peer := range c.Nodes[0].Transport.PeerStats() {
+				for _, byteCount := range peer.ReceivedBytes {
+					total += byteCount
+				}
+			}
+			return total
+		}
+		for liveCount := range 3 {
+			initialBytes := countReceivedBytes()
+			entries, _, err := records.Scan(t.Context(), record.ScanRequest{Prefix: "Key", Limit: 10})
+			require.NoError(t, err)
+			require.Len(t, entries, liveCount)
+			require.Less(t, countReceivedBytes()-initialBytes, uint64(4*deletedCount))
+			writeText(t, records, record.Key{Name: fmt.Sprint("Key", 500+liveCount)}, "live")
+		}
+	})
+}
+
+func TestListingOmitsAKeyWhoseDeletionOneDiskMissed(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		lagging := (holder + 1) % 4
+		writeText(t, c.Nodes[holder].Records, key, "text")
+		time.Sleep(time.Second)
+		c.Network.SetBlackhole(c.Address(holder), c.Address(lagging), true)
+		_, err := c.Nodes[holder].Records.Write(t.Context(), key, record.Write{Delete: true})
+		require.NoError(t, err)
+		c.Nodes[holder].Records.Drain(t.Context()) // sends the mark
+		time.Sleep(50 * time.Millisecond)
+		entries, _, err := c.Nodes[lagging].Records.Scan(t.Context(), record.ScanRequest{Prefix: "Key", Limit: 10})
+		require.NoError(t, err)
+		require.Empty(t, entries)
+	})
+}

@@ -1,0 +1,218 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/format/errcode"
+	"skerry/internal/storage/disk"
+)
+
+var defaultGeometry = topology.Geometry{DiskCount: 16, ParityCount: 4}
+
+// firstDisks returns the positions below count.
+func firstDisks(count int) quorum.Mask { return quorum.Mask(1<<count - 1) }
+
+func TestChooseVersion(t *testing.T) {
+	marked := VersionReport{Version: disk.Version{Token: 2}, IsMarked: true}
+	unmarked := VersionReport{Version: disk.Version{Token: 4}, IsDecodable: true}
+	require.Equal(t, Choice{Action: Use, Index: NoVersion}, ChooseVersion(nil))
+	require.Equal(t, Choice{Action: Use}, ChooseVersion([]VersionReport{marked}))
+	require.Equal(t, Choice{Action: Undecided}, ChooseVersion([]VersionReport{unmarked, marked}))
+	require.Panics(t, func() { ChooseVersion([]VersionReport{marked, unmarked}) })
+}
+
+func TestRecoverVersion(t *testing.T) {
+	older := VersionReport{Version: disk.Version{Token: 2}, Disks: firstDisks(9), IsMarked: true}
+	useNewest, rewriteNewest, rewriteOlder := Choice{Action: Use}, Choice{Action: Rewrite}, Choice{Action: Rewrite, Index: 1}
+	for name, test := range map[string]struct {
+		newest        VersionReport // has token 10
+		fencedCount   int
+		scopeMinToken uint64
+		expected      Choice
+	}{
+		"marked on one disk":            {newest: VersionReport{Disks: 1, IsMarked: true}, fencedCount: 9, expected: useNewest},
+		"decodable":                     {newest: VersionReport{Disks: firstDisks(4), IsDecodable: true}, fencedCount: 16, expected: rewriteNewest},
+		"m+1 fenced disks lack it":      {newest: VersionReport{Disks: firstDisks(4)}, fencedCount: 9, expected: rewriteOlder},
+		"m fenced disks lack it":        {newest: VersionReport{Disks: firstDisks(5)}, fencedCount: 9, expected: Choice{Action: Undecided}},
+		"one more grant decides":        {newest: VersionReport{Disks: firstDisks(5)}, fencedCount: 10, expected: rewriteOlder},
+		"from a deleted bucket":         {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteOlder},
+		"first token of a new bucket":   {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 10, expected: rewriteNewest},
+		"deletion in an earlier bucket": {newest: VersionReport{Disks: 1, IsDecodable: true, IsTombstone: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteNewest},
+	} {
+		test.newest.Version.Token = 10
+		actual := RecoverVersion(defaultGeometry, []VersionReport{test.newest, older}, firstDisks(test.fencedCount), test.scopeMinToken)
+		require.Equal(t, test.expected, actual, name)
+	}
+	require.Equal(t, Choice{Action: Rewrite, Index: NoVersion}, RecoverVersion(defaultGeometry, []VersionReport{{Disks: 1}}, firstDisks(9), 0))
+	require.Panics(t, func() { RecoverVersion(defaultGeometry, nil, firstDisks(8), 0) })
+}
+
+func listSmallGeometries() (geometries []topology.Geometry) {
+	for diskCount := 4; diskCount <= 8; diskCount++ {
+		for parityCount := 1; 2*parityCount < diskCount; parityCount++ {
+			geometries = append(geometries, topology.Geometry{DiskCount: diskCount, ParityCount: parityCount})
+		}
+	}
+	return geometries
+}
+
+// listSubsets returns every mask of minCount to maxCount of the geometry's disks.
+func listSubsets(geometry topology.Geometry, minCount, maxCount int) (subsets []quorum.Mask) {
+	for mask := range firstDisks(geometry.DiskCount) + 1 {
+		if mask.Count() >= minCount && mask.Count() <= maxCount {
+			subsets = append(subsets, mask)
+		}
+	}
+	return subsets
+}
+
+func TestEveryMajorityRecoversEveryCommittedVersion(t *testing.T) {
+	for _, geometry := range listSmallGeometries() {
+		for _, written := range listSubsets(geometry, geometry.WriteQuorum(), geometry.DiskCount) {
+			for _, fenced := range listSubsets(geometry, geometry.LockQuorum(), geometry.DiskCount) {
+				report := VersionReport{Disks: written & fenced}
+				require.Equal(t, Undecided, RecoverVersion(geometry, []VersionReport{report}, fenced, 0).Action, "with corrupt shards")
+				report.IsDecodable = report.Disks.Count() >= geometry.InlineDataShards()
+				require.Equal(t, Choice{Action: Rewrite}, RecoverVersion(geometry, []VersionReport{report}, fenced, 0))
+			}
+		}
+	}
+}
+
+func TestIsCachedVersionValid(t *testing.T) {
+	version := disk.Version{Token: 4, Sequence: 2}
+	writeLock := CachedVersion{Version: version, Token: 6, PurgeEpoch: 3}
+	readLock := CachedVersion{Version: version, PurgeEpoch: 3}
+	require.True(t, IsCachedVersionValid(readLock, version, 3))
+	require.True(t, IsCachedVersionValid(readLock, disk.Version{}, 3), "the disk missed the version")
+	require.True(t, IsCachedVersionValid(writeLock, disk.Version{Token: 6, Sequence: 1}, 3), "the holder's own write")
+	require.False(t, IsCachedVersionValid(writeLock, disk.Version{Token: 8, Sequence: 1}, 3), "a later holder's write")
+	require.False(t, IsCachedVersionValid(readLock, disk.Version{Token: 4, Sequence: 3}, 3), "an earlier holder's write")
+	require.False(t, IsCachedVersionValid(readLock, disk.Version{}, 5), "a tombstone may have been purged")
+}
+
+func TestTicketAuthorizesOnlyItsTokens(t *testing.T) {
+	ticket := Ticket{MinToken: 4, MaxToken: 8}
+	for token, expected := range map[uint64]bool{2: false, 4: true, 8: true, 10: false} {
+		require.Equal(t, expected, ticket.Authorizes(token), "token=%d", token)
+	}
+	require.False(t, NewOpenTicket(0, 0).Authorizes(0), "a read lock")
+	require.True(t, NewOpenTicket(1<<40, 0).Authorizes(1<<40+quorum.TokenStep), "the next lock")
+	require.False(t, IsTicketExpired(5, 5))
+	require.True(t, IsTicketExpired(5, 6))
+}
+
+func TestMayReplace(t *testing.T) {
+	first, second := disk.Version{Token: 2, Sequence: 1}, disk.Version{Token: 2, Sequence: 2}
+	require.True(t, MayReplace(first, first))
+	require.True(t, MayReplace(first, disk.Version{}))
+	require.False(t, MayReplace(first, second))
+	require.False(t, MayReplace(disk.Version{}, first))
+}
+
+func TestResolveOutcome(t *testing.T) {
+	id, other := RequestID{Origin: 1, Sequence: 1}, RequestID{Origin: 2, Sequence: 1}
+	ticket, committed := Ticket{MinToken: 4, MaxToken: 8}, disk.Version{Token: 10}
+	for name, test := range map[string]struct {
+		list     RequestList
+		expected Outcome
+	}{
+		"listed":                    {list: RequestList{FirstToken: 6, IDs: []RequestID{other, id}}, expected: Applied},
+		"absent from a whole list":  {list: RequestList{FirstToken: 4, IDs: []RequestID{other}}, expected: NotApplied},
+		"list starts in the ticket": {list: RequestList{FirstToken: 5}, expected: Unknown},
+		"deleted and purged since":  {list: RequestList{FirstToken: 9}, expected: Unknown},
+	} {
+		require.Equal(t, test.expected, ResolveOutcome(id, ticket, committed, test.list), name)
+	}
+	require.Panics(t, func() { ResolveOutcome(id, ticket, disk.Version{Token: 8}, RequestList{}) })
+}
+
+func TestSourcesAreSufficient(t *testing.T) {
+	for name, test := range map[string]struct {
+		sources  Sources
+		expected bool
+	}{
+		"8 voting peers":               {sources: Sources{Present: firstDisks(9), Voting: firstDisks(8)}, expected: true},
+		"7 voting peers":               {sources: Sources{Present: firstDisks(8), Voting: firstDisks(7)}},
+		"W disks after a power cut":    {sources: Sources{Present: firstDisks(12), Blank: firstDisks(4), HasRecords: true}, expected: true},
+		"fewer after a power cut":      {sources: Sources{Present: firstDisks(11)}},
+		"one absent disk is lost":      {sources: Sources{Present: firstDisks(11), Lost: quorum.MaskOf(15)}, expected: true},
+		"a new set":                    {sources: Sources{Present: firstDisks(16), Blank: firstDisks(16)}, expected: true},
+		"empty disks outnumber others": {sources: Sources{Present: firstDisks(16), Blank: firstDisks(13), HasRecords: true}},
+	} {
+		test.sources.Geometry = defaultGeometry
+		require.Equal(t, test.expected, test.sources.IsSufficient(test.sources.Present), name)
+	}
+}
+
+func TestSufficientSourcesIntersectEveryMajorityInAnIntactDisk(t *testing.T) {
+	for _, geometry := range listSmallGeometries() {
+		majorities := listSubsets(geometry, geometry.LockQuorum(), geometry.LockQuorum())
+		for presentCount := range geometry.DiskCount + 1 {
+			for votingCount := range presentCount + 1 {
+				sources := Sources{Geometry: geometry, Present: firstDisks(presentCount), Voting: firstDisks(votingCount)}
+				if !sources.IsSufficient(sources.Present) {
+					continue
+				}
+				for _, rolledBack := range listSubsets(geometry, 0, geometry.ParityCount) {
+					intact := sources.Present &^ (rolledBack &^ sources.Voting)
+					for _, majority := range majorities {
+						require.NotZero(t, intact&majority)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestPurgeRules(t *testing.T) {
+	older := disk.Record{Version: disk.Version{Token: 2}, Flags: disk.Marked}
+	tombstone := disk.Record{Version: disk.Version{Token: 4}, Flags: disk.Tombstone | disk.Marked}
+	unmarked := disk.Record{Version: tombstone.Version, Flags: disk.Tombstone}
+	newer := disk.Record{Version: disk.Version{Token: 6}}
+	for name, test := range map[string]struct {
+		records                  []disk.Record
+		isPurgeable, isConfirmed bool
+	}{
+		"committed tombstone": {records: []disk.Record{tombstone}, isPurgeable: true, isConfirmed: true},
+		"being overwritten":   {records: []disk.Record{tombstone, newer}, isConfirmed: true},
+		"not committed":       {records: []disk.Record{unmarked}},
+		"above a live one":    {records: []disk.Record{older, unmarked}},
+		"missed":              {records: []disk.Record{older}},
+		"no record":           {},
+	} {
+		require.Equal(t, test.isPurgeable, IsPurgeable(test.records), name)
+		require.Equal(t, test.isConfirmed, ConfirmsTombstone(test.records, tombstone.Version), name)
+	}
+	tombstones := []disk.Change{{Version: disk.Version{Token: 8}}, {Version: disk.Version{Token: 4}}}
+	require.EqualValues(t, 9, ChoosePurgeEpoch([]quorum.DiskEpochs{{PurgeEpoch: 3}}, tombstones))
+	require.EqualValues(t, 21, ChoosePurgeEpoch([]quorum.DiskEpochs{{PurgeEpoch: 20}, {PurgeEpoch: 3}}, tombstones))
+}
+
+func TestCheckScope(t *testing.T) {
+	open, closed := Scope{IsKnown: true, IsOpen: true, MinToken: 4}, Scope{IsKnown: true}
+	require.NoError(t, CheckScope(defaultGeometry, open, true, 4))
+	require.ErrorIs(t, CheckScope(defaultGeometry, open, true, 2), errcode.Fenced)
+	require.ErrorIs(t, CheckScope(defaultGeometry, closed, true, 4), errcode.ScopeClosed)
+	require.ErrorIs(t, CheckScope(defaultGeometry, closed, false, 4), errcode.ScopeClosed)
+	require.ErrorIs(t, CheckScope(defaultGeometry, Scope{}, true, 4), errcode.ScopeClosed)
+	require.NoError(t, CheckScope(defaultGeometry, Scope{}, false, 4))
+	require.ErrorIs(t, CheckScope(topology.Geometry{DiskCount: 6, ParityCount: 2}, open, false, 4), errcode.NotVoting)
+}
+
+func TestSelectHolderSpreadsKeysAndMovesOnlyThoseOfAnAbsentServer(t *testing.T) {
+	var keyCounts [16]int
+	for set := range 16000 {
+		keyHash := HashKey(set, "key")
+		preferred := SelectHolder(keyHash, firstDisks(16))
+		keyCounts[preferred]++
+		require.Equal(t, preferred != 15, SelectHolder(keyHash, firstDisks(15)) == preferred)
+	}
+	for _, keyCount := range keyCounts {
+		require.InDelta(t, 1000, keyCount, 150)
+	}
+}
