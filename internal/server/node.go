@@ -99,6 +99,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.Upgrade.InformPeers = n.Transport.RenewHandshakes
 	if err := n.createServices(cluster, options.Logger); err != nil {
 		n.Transport.Close()
 		return nil, err

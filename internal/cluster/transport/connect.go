@@ -108,6 +108,7 @@ func (t *Transport) serveConnection(conn *securedConn) {
 	})
 
 	peer.attachSession(s)
+	s.closeIfOutdated()
 	peer.clock.setProcess(conn.processID)
 	if peer.connectCount.Load() > 1 {
 		t.options.Logger.Info("peer reconnected", "peer", peer.index)

@@ -26,6 +26,8 @@ type securedConn struct {
 	peer      int
 	processID uint64
 	protocol  format.Protocol
+	// versions are known to both sides after the handshake.
+	versions format.Versions
 	// isAnnouncement is set if the side with the higher index dialed; see announceAddress.
 	isAnnouncement bool
 	socket         *socket
@@ -76,6 +78,7 @@ func (t *Transport) secureSocket(socket *socket, dialedPeer int) (*securedConn, 
 	}
 	conn.peer = int(received.SenderIndex)
 	conn.processID = received.ProcessId
+	conn.versions = getFormatVersions(sent).Merge(getFormatVersions(received))
 	conn.isAnnouncement = sent.AcceptorIndex == min(sent.SenderIndex, received.SenderIndex)
 	if isDialer {
 		err = readAdmission(conn)
@@ -88,7 +91,7 @@ func (t *Transport) secureSocket(socket *socket, dialedPeer int) (*securedConn, 
 
 	peer := t.peers[conn.peer]
 	peer.announcedAddress.Store(&received.Address)
-	t.options.Formats.RaiseVersions(getFormatVersions(received))
+	t.options.Formats.RaiseVersions(conn.versions)
 	if conn.isAnnouncement {
 		return conn, nil
 	}

@@ -92,19 +92,3 @@ func (t *Transport) checkHello(sent, received *transportpb.Hello) (format.Protoc
 	}
 	return protocol, nil
 }
-
-// FormatTracker connects handshakes to the format versions of the server.
-type FormatTracker interface {
-	GetVersions() format.Versions
-	// RaiseVersions returns before the first message of a peer with these versions is handled.
-	RaiseVersions(format.Versions)
-}
-
-// newestFormat is the FormatTracker of a cluster that needs no upgrade.
-type newestFormat struct{}
-
-func (newestFormat) GetVersions() format.Versions {
-	return format.Versions{Disk: format.Newest, Cluster: format.Newest}
-}
-
-func (newestFormat) RaiseVersions(format.Versions) {}

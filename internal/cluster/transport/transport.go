@@ -19,6 +19,7 @@ import (
 
 	"skerry/internal/base/resolver"
 	"skerry/internal/base/stall"
+	"skerry/internal/format"
 )
 
 // Class is a message's scheduling class. A reply travels in the class of its
@@ -98,6 +99,8 @@ type Transport struct {
 	processID uint64 // random, and never 0
 	// continuityCount rises whenever a peer shows that this process was not restored from a snapshot.
 	continuityCount atomic.Uint64
+	// requiredVersions is the latest argument of RenewHandshakes.
+	requiredVersions atomic.Pointer[format.Versions]
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

@@ -18,6 +18,10 @@ var ErrNoDisk = errors.New("no disk is in service")
 
 // Service tracks the format versions of one server. It is safe for concurrent use.
 type Service struct {
+	// InformPeers must be set before any other use. It receives the versions that a disk or a
+	// peer has revealed, which the other peers may not know. It must not block or call the Service.
+	InformPeers func(format.Versions)
+
 	gate   *format.Gate
 	logger *slog.Logger
 
@@ -67,10 +71,9 @@ func (s *Service) RecordVersions(versions format.Versions) error {
 	if err := versions.Validate(); err != nil {
 		return err
 	}
-	s.RaiseVersions(versions)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, store := range s.stores {
+	// The finalizing server informs the peers.
+	s.raiseTarget(versions, func(format.Versions) {})
+	for _, store := range s.applyTarget() {
 		if store.Versions().Includes(versions) {
 			return nil
 		}
@@ -80,8 +83,23 @@ func (s *Service) RecordVersions(versions format.Versions) error {
 
 // RaiseVersions returns once every attached disk has durably reached minimum or is offline.
 func (s *Service) RaiseVersions(minimum format.Versions) {
+	s.raiseTarget(minimum, s.InformPeers)
+	s.applyTarget()
+}
+
+// raiseTarget calls onChange under the mutex, and so before any goroutine can raise the gate.
+func (s *Service) raiseTarget(minimum format.Versions, onChange func(format.Versions)) {
 	s.mutex.Lock()
-	s.target = s.target.Merge(minimum)
+	defer s.mutex.Unlock()
+	if !s.target.Includes(minimum) {
+		s.target = s.target.Merge(minimum)
+		onChange(s.target)
+	}
+}
+
+// applyTarget raises the attached stores and then the gate, and returns the stores.
+func (s *Service) applyTarget() []*disk.Store {
+	s.mutex.Lock()
 	target := s.target
 	stores := slices.Collect(maps.Values(s.stores))
 	s.mutex.Unlock()
@@ -102,4 +120,5 @@ func (s *Service) RaiseVersions(minimum format.Versions) {
 		s.gate.Raise(target.Cluster)
 		s.logger.Info("cluster format version is active", "format_version", target.Cluster)
 	}
+	return stores
 }
