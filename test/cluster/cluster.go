@@ -41,6 +41,8 @@ const (
 
 // Options configures New. The zero value is 4 servers with 1 disk each.
 type Options struct {
+	// Binary is the initial value of Cluster.Binary. The default is the binary under test.
+	Binary         string
 	ServerCount    int
 	DisksPerServer int
 	// ParityCount is 0 for the default of `skerry init`.
@@ -90,7 +92,7 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	basePort := ReservePorts(t, 2*serverCount)
 	transport := &http.Transport{MaxIdleConnsPerHost: 512}
 	c := &Cluster{
-		Binary:     FindBinary(t),
+		Binary:     cmp.Or(options.Binary, FindBinary(t)),
 		Directory:  t.TempDir(),
 		AccessKey:  rand.Text()[:20],
 		SecretKey:  rand.Text(),

@@ -1,5 +1,6 @@
-// Package compatibility_test opens the data directories in testdata, which
-// earlier versions wrote. To add one that the current version writes, run
+// Package compatibility_test checks upgrades and the other rolling procedures on real processes.
+// It opens the data directories in testdata, which earlier releases wrote. To add one that the
+// current tree writes, or the binary in $SKERRY_TEST_BINARY, run
 //
 //	go test ./test/compatibility -run TestCreateArchive -archive NAME
 package compatibility_test
@@ -7,6 +8,7 @@ package compatibility_test
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
+	"skerry/internal/maintenance/health"
 	"skerry/test/cluster"
 )
 
@@ -24,6 +27,10 @@ const (
 	// indexedBucket is written before a clean shutdown, and tailBucket before a crash.
 	indexedBucket = "indexed"
 	tailBucket    = "tail"
+	// degradedBucket is written without offlineServer, and during the rebuild of rebuildingServer.
+	degradedBucket   = "degraded"
+	rebuildingServer = serverCount - 2
+	offlineServer    = serverCount - 1
 	// storedKeyFile holds the output of `skerry key create`.
 	storedKeyFile = "stored-key.json"
 )
@@ -33,24 +40,62 @@ var archiveName = flag.String("archive", "", "create testdata/`NAME`"+archiveSuf
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func TestOpenArchives(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
+		buckets := []string{indexedBucket, tailBucket, degradedBucket}
+		if filepath.Base(path) == "v1"+archiveSuffix {
+			buckets = buckets[:2] // This archive predates degradedBucket.
+		}
 		t.Run(filepath.Base(path)+"/all servers", func(t *testing.T) {
+			t.Parallel()
 			c := restoreCluster(t, path)
 			startAllServers(c)
-			verifyAndModifyContents(t, c)
+			verifyHealedDisks(t, c, buckets)
+			verifyAndModifyContents(t, c, buckets)
 		})
 		t.Run(filepath.Base(path)+"/one server down", func(t *testing.T) {
+			t.Parallel()
 			c := restoreCluster(t, path)
-			c.Start(c.ListServers()[:serverCount-1]...)
+			c.Start(c.ListServers()[:offlineServer]...)
 			c.WaitUntilReady()
-			verifyAndModifyContents(t, c)
-			c.Start(serverCount - 1)
+			verifyAndModifyContents(t, c, buckets)
+			c.Start(offlineServer)
 			c.WaitForState("healthy", time.Minute)
 		})
+		t.Run(filepath.Base(path)+"/finalized", func(t *testing.T) {
+			t.Parallel()
+			c := restoreCluster(t, path)
+			c.Start(c.ListServers()...)
+			c.WaitUntilReady()
+			c.WaitUntil(time.Minute, func() error {
+				_, err := c.RunCommand("upgrade", "finalize", "--yes", "--config", c.ConfigFile)
+				return err
+			})
+			c.WaitForState("healthy", time.Minute)
+			verifyHealedDisks(t, c, buckets)
+			// The rebuild stores old data in the new format.
+			c.ReplaceDisk(3, 0)
+			c.WaitForState("healthy", time.Minute)
+			c.Kill(c.ListServers()...)
+			startAllServers(c)
+			verifyHealedDisks(t, c, buckets)
+			createKey(t, c, "monitor")
+			verifyAndModifyContents(t, c, buckets)
+		})
 	}
+}
+
+// verifyHealedDisks reads everything without two intact disks, which needs every other disk's shards.
+func verifyHealedDisks(t *testing.T, c *cluster.Cluster, buckets []string) {
+	c.Stop(1, 2)
+	for _, name := range buckets {
+		openBucket(t, c, name).verifyContents()
+	}
+	c.Start(1, 2)
+	c.WaitForState("healthy", time.Minute)
 }
 
 func TestCreateArchive(t *testing.T) {
@@ -60,7 +105,7 @@ func TestCreateArchive(t *testing.T) {
 	path := filepath.Join("testdata", *archiveName+archiveSuffix)
 	require.NoFileExists(t, path, "an archive is never replaced")
 
-	c := cluster.New(t, cluster.Options{ServerCount: serverCount})
+	c := cluster.New(t, cluster.Options{ServerCount: serverCount, ExtraConfig: "heal: {max_duty_cycle: 0.01}\n"})
 	indexed := openBucket(t, c, indexedBucket)
 	indexed.writeContents()
 	indexed.putObject(deletedInTailObject)
@@ -74,14 +119,32 @@ func TestCreateArchive(t *testing.T) {
 	tailStart := time.Now()
 	indexed.deleteObject(deletedInTailObject.key)
 	openBucket(t, c, tailBucket).writeContents()
-	c.Kill(c.ListServers()...)
+	interruptRebuild(t, c)
 	for server := range serverCount {
+		require.NoError(t, os.Remove(c.LogPath(server)))
+	}
+	for server := range rebuildingServer {
 		catalog, err := os.Stat(filepath.Join(c.DiskPath(server, 0), "log", "catalog"))
 		require.NoError(t, err)
 		require.Less(t, catalog.ModTime(), tailStart, "a checkpoint of server=%d indexed the log tail; run again", server)
-		require.NoError(t, os.Remove(c.LogPath(server)))
 	}
 	writeArchive(t, path, c.Directory)
+}
+
+// interruptRebuild kills all servers while one disk lacks shards and another has missed writes.
+func interruptRebuild(t *testing.T, c *cluster.Cluster) {
+	c.Kill(offlineServer)
+	c.ReplaceDisk(rebuildingServer, 0)
+	openBucket(t, c, degradedBucket).writeContents()
+	c.WaitUntil(10*time.Second, func() error {
+		var status health.ClusterStatus
+		require.NoError(t, json.Unmarshal([]byte(runCommand(t, c, "status", "--json")), &status))
+		if disk := status.Servers[rebuildingServer].Disks[0]; !disk.Voting || disk.State != health.DiskHealing {
+			return fmt.Errorf("voting=%t, state=%s, expected a voting disk that is healing; run again", disk.Voting, disk.State)
+		}
+		return nil
+	})
+	c.Kill(c.ListServers()[:offlineServer]...)
 }
 
 func startAllServers(c *cluster.Cluster) {
@@ -101,6 +164,7 @@ func restoreCluster(t *testing.T, archivePath string) *cluster.Cluster {
 
 	sections := readConfigSections(t, c)
 	sections["servers"] = servers
+	delete(sections, "heal")
 	content, err := yaml.Marshal(sections)
 	require.NoError(t, err)
 	// With the default, the open uploads would expire a week after the archive was created.
@@ -119,9 +183,9 @@ func readConfigSections(t *testing.T, c *cluster.Cluster) (sections map[string]y
 	return sections
 }
 
-func verifyAndModifyContents(t *testing.T, c *cluster.Cluster) {
+func verifyAndModifyContents(t *testing.T, c *cluster.Cluster, buckets []string) {
 	verifyStoredKey(t, c)
-	for _, name := range []string{indexedBucket, tailBucket} {
+	for _, name := range buckets {
 		b := openBucket(t, c, name)
 		b.verifyContents()
 		b.modifyContents()

@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 )
 
 // PeerLink is one server's view of its connection to another.
 type PeerLink struct {
-	Server     string `json:"server"`
-	Peer       string `json:"peer"`
-	Connected  bool   `json:"connected"`
-	Responsive bool   `json:"responsive"`
-	Cause      string `json:"cause,omitempty"`
+	Server     string          `json:"server"`
+	Peer       string          `json:"peer"`
+	Connected  bool            `json:"connected"`
+	Responsive bool            `json:"responsive"`
+	Cause      string          `json:"cause,omitempty"`
+	Protocol   format.Protocol `json:"protocol_version,omitempty"`
 	// RoundTrip includes the time that a ping waits in both send queues.
 	RoundTrip     time.Duration `json:"round_trip_ns"`
 	QueuedBytes   uint64        `json:"queued_bytes"`
@@ -46,7 +48,7 @@ func (s *Service) listLocalPeers(context.Context, noArguments) ([]PeerLink, erro
 		}
 		link := PeerLink{
 			Server: s.getLocalName(), Peer: s.getServerName(stats.Peer),
-			Connected: stats.Connected, Responsive: stats.Responsive, Cause: stats.LastError,
+			Connected: stats.Connected, Responsive: stats.Responsive, Cause: stats.LastError, Protocol: stats.Protocol,
 			RoundTrip: stats.RoundTrip, PendingCalls: stats.PendingCallCount, ConnectCount: stats.ConnectCount,
 			QueueDelay: max(stats.QueueDelay[transport.Control], stats.QueueDelay[transport.Small]),
 		}

@@ -83,6 +83,9 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.authenticate(hostBucket); err != nil {
 		return err
 	}
+	if !r.accessKey.Role.Includes(access.ReadOnly) {
+		return newError(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
+	}
 	if routeErr != nil {
 		return routeErr
 	}

@@ -1,0 +1,117 @@
+package compatibility_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/api/admin"
+	"skerry/internal/format"
+	"skerry/test/cluster"
+)
+
+// buildOlderBinary builds this tree with support for only its oldest protocol and format version.
+func buildOlderBinary(t *testing.T) string {
+	directory := t.TempDir()
+	replacements := map[string]string{}
+	newestConstant := regexp.MustCompile(`(?m)^\tNewest(\w*) += .*$`)
+	for _, name := range []string{"version.go", "protocol.go"} {
+		path, err := filepath.Abs(filepath.Join("..", "..", "internal", "format", name))
+		require.NoError(t, err)
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Regexp(t, newestConstant, string(source))
+		replacements[path] = filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(replacements[path], newestConstant.ReplaceAll(source, []byte("Newest$1 = Oldest$1")), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	binary := filepath.Join(directory, "skerry")
+	output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", binary, "skerry/cmd/skerry").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binary
+}
+
+func TestRollingUpgradeAndRollback(t *testing.T) {
+	t.Parallel()
+	older := buildOlderBinary(t)
+	newer := cluster.FindBinary(t)
+	c := cluster.New(t, cluster.Options{Binary: older, DisksPerServer: 2})
+	l := startLoad(t, c, createKey(t, c, "read-write"), "")
+
+	c.Binary = newer
+	l.restartServers(0, 2)
+	requireProtocols(t, c, map[string]format.Protocol{"server1": format.OldestProtocol, "server2": format.NewestProtocol})
+	// The two protocol versions encode this error differently.
+	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
+	requireRefusal(t, c, "only up to 1: server1, server3", "upgrade", "finalize", "--yes")
+	l.restartServers(1, 3)
+	requireRefusal(t, c, "not confirmed", "upgrade", "finalize")
+	requireRefusal(t, c, "run `skerry upgrade finalize` first", "key", "create", "--role", "monitor")
+	// The older release must be able to read what the newer one creates before finalizing.
+	key := createKey(t, c, "read-only")
+	c.ReplaceDisk(3, 1)
+	runCommand(t, c, "status", "--wait-healthy", "50s")
+
+	c.Binary = older
+	l.restartServers(c.ListServers()...)
+	requireAccepted(t, c, key)
+
+	c.Binary = newer
+	l.restartServers(c.ListServers()...)
+	for range 2 {
+		output := runCommand(t, c, "upgrade", "finalize", "--yes")
+		require.Contains(t, output, fmt.Sprintf("finalized at format version %d", format.Newest))
+		l.waitForRequests()
+	}
+	l.restartServer(1, func() {
+		directory := filepath.Dir(c.DiskPath(1, 0))
+		expected := describeFiles(t, directory)
+		c.Binary = older
+		requireRefusal(t, c, "an upgrade was finalized, so this server needs the newer release", "server", "--name", "server1")
+		c.Binary = newer
+		require.Equal(t, expected, describeFiles(t, directory))
+	})
+	l.verifyHistory()
+}
+
+// requireProtocols checks the versions that server0 has negotiated with its peers.
+func requireProtocols(t *testing.T, c *cluster.Cluster, expected map[string]format.Protocol) {
+	t.Helper()
+	var report admin.PeerReport
+	require.NoError(t, json.Unmarshal([]byte(runCommand(t, c, "peers", "--json")), &report))
+	actual := map[string]format.Protocol{}
+	for _, link := range report.Links {
+		if link.Server == "server0" {
+			actual[link.Peer] = link.Protocol
+		}
+	}
+	require.Subset(t, actual, expected)
+}
+
+// describeFiles returns the modification time and content hash of everything under directory.
+func describeFiles(t *testing.T, directory string) map[string]string {
+	descriptions := map[string]string{}
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		var content []byte
+		if !info.IsDir() {
+			content, err = os.ReadFile(path)
+		}
+		descriptions[path] = fmt.Sprintf("%v %x", info.ModTime(), sha256.Sum256(content))
+		return err
+	}))
+	return descriptions
+}
