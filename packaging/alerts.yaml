@@ -3,16 +3,16 @@ groups:
   - name: skerry-redundancy
     rules:
       - alert: SkerrySetUnavailable
-        expr: max by (job, set) (skerry_set_has_quorum) == 0
+        expr: max by (job, set) (skerry_set_available) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: 'Set {{ $labels.set }} has no write quorum.'
-          description: 'Run `skerry status` and follow "Lost quorum" in docs/operations.md.'
+          summary: 'Set {{ $labels.set }} fails requests.'
+          description: 'Run `skerry status` for the reason, and follow "Lost quorum" or "Full disks" in docs/operations.md.'
       - alert: SkerrySetWithoutRedundancy
         expr: |
           max by (job, set) (skerry_set_failure_tolerance) == 0
-          and max by (job, set) (skerry_set_has_quorum) == 1
+          and max by (job, set) (skerry_set_available) == 1
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -26,11 +26,14 @@ groups:
           summary: '{{ $labels.instance }} {{ $labels.disk }} cannot repair {{ $value }} objects.'
           description: 'Run `skerry heal` for the keys and causes.'
       - alert: SkerryMetricsAbsent
-        expr: absent(skerry_server_info)
+        # The second term covers one of several clusters. A job counts as a cluster for a week after its last scrape.
+        expr: |
+          absent(skerry_server_info)
+          or (max by (job) (up) == 0 and on (job) present_over_time(skerry_server_info[7d]))
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: 'No Skerry server can be scraped.'
+          summary: 'No Skerry server{{ with $labels.job }} of {{ . }}{{ end }} can be scraped.'
           description: 'Run `skerry status`, and check the scrape credentials.'
       - alert: SkerryServerUnreachable
         expr: max by (job) (skerry_cluster_servers{state="unreachable"}) > 0
@@ -77,12 +80,36 @@ groups:
           summary: '{{ $labels.instance }} {{ $labels.disk }} is much slower than its set.'
           description: 'Compare latencies with `skerry status --disks`.'
       - alert: SkerryDiskAlmostFull
-        expr: skerry_disk_free_bytes / skerry_disk_capacity_bytes < 0.1
+        expr: skerry_disk_free_bytes / skerry_disk_capacity_bytes and skerry_disk_almost_full == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} {{ $labels.disk }} has {{ $value | humanizePercentage }} free space.'
           description: 'Delete objects, and check `skerry uploads`.'
+      - alert: SkerrySweepOverdue
+        expr: skerry_sweep_overdue == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} {{ $labels.disk }} is late in verifying its checksums.'
+          description: 'Run `skerry heal`. Raise heal.min_duty_cycle or heal.sweep_cycle.'
+
+  - name: skerry-servers
+    rules:
+      - alert: SkerryServerMisconfigured
+        expr: max by (job, kind) (skerry_cluster_problems{kind=~"duplicate_server|root_key_differs|certificate_invalid"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} servers have the problem {{ $labels.kind }}.'
+          description: 'Run `skerry status` for their names.'
+      - alert: SkerryServerNeedsAttention
+        expr: max by (job, kind) (skerry_cluster_problems{kind=~"certificate_renewal|clock_skew|unfinished_change|server_draining"}) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} servers have the problem {{ $labels.kind }}.'
+          description: 'Run `skerry status` for their names.'
 
   - name: skerry-requests
     rules:

@@ -13,8 +13,26 @@ import (
 	"skerry/internal/config"
 )
 
+const (
+	developmentConfigFile = "skerry-data/cluster.yaml"
+	systemConfigFile      = "/etc/skerry/cluster.yaml"
+)
+
+// selectDefaultConfig prefers the file of `skerry dev`, so that a trial on a server cannot act on its cluster.
+// It selects a systemFile that this user may not access, so that the error says so.
+func selectDefaultConfig(developmentFile, systemFile string) string {
+	isAbsent := func(path string) bool {
+		_, err := os.Stat(path)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	if isAbsent(developmentFile) && !isAbsent(systemFile) {
+		return systemFile
+	}
+	return developmentFile
+}
+
 type configFlag struct {
-	Config string `short:"c" env:"SKERRY_CONFIG" default:"skerry-data/cluster.yaml" placeholder:"FILE" help:"Cluster configuration (default: ${default})."`
+	Config string `short:"c" env:"SKERRY_CONFIG" default:"${config}" placeholder:"FILE" help:"Cluster configuration (default: ${default})."`
 }
 
 func (f configFlag) loadConfig() (*config.Config, error) {

@@ -119,7 +119,7 @@ func (c *locateCommand) Run(ctx context.Context) error {
 type locksCommand struct {
 	adminFlags
 	Limit     int  `default:"20" help:"Number of locks to list."`
-	Contended bool `help:"Rank by the number of requests that have ever waited for the key."`
+	Contended bool `help:"Rank by the number of requests that have queued for the key in about the last 10 s."`
 }
 
 func (c *locksCommand) Run(ctx context.Context) error {

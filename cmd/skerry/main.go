@@ -25,6 +25,7 @@ type commandLine struct {
 	Uploads uploadsCommand `cmd:"" group:"Inspect:" help:"Show the space held by open multipart uploads."`
 
 	CanStop canStopCommand `cmd:"" group:"Maintain:" help:"Check whether servers can be stopped safely."`
+	Drain   drainCommand   `cmd:"" group:"Maintain:" help:"Withdraw a server from load balancers and wait for its transfers."`
 	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace or format a disk, or declare it lost."`
 	Heal    healCommand    `cmd:"" group:"Maintain:" help:"Watch, throttle or start healing."`
 	Key     keyCommand     `cmd:"" group:"Maintain:" help:"Create, list and revoke access keys."`
@@ -42,7 +43,7 @@ func main() {
 	parser := kong.Must(&commandLine{},
 		kong.Name("skerry"),
 		kong.Description("An S3-compatible, erasure-coded object store. Start with `skerry dev`."),
-		kong.Vars{"version": getVersion()},
+		kong.Vars{"version": getVersion(), "config": selectDefaultConfig(developmentConfigFile, systemConfigFile)},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindFor(ctx),
 		kong.PostBuild(refuseAmbiguousInput),

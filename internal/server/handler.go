@@ -27,7 +27,7 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	}, logger)))
 	internalRoutes.Handle(console.Path,
 		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, SessionKey: console.DeriveSessionKey(cluster)}))
-	return handler
+	return n.Admin.TrackRequests(handler)
 }
 
 func (n *Node) observeRequest(observation s3api.Observation) {

@@ -17,9 +17,6 @@ import (
 	"skerry/internal/storage/localdisk"
 )
 
-// lockDrainTimeout bounds the handover of locks. Those left over expire with their lease.
-const lockDrainTimeout = 3 * time.Second
-
 // Options configures Run.
 type Options struct {
 	Config *config.Config
@@ -66,6 +63,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	node.Admin.SetCertificateSource(httpServer.DescribeCertificate)
 	// Early clients wait in the listen backlog. Without peers, a transfer would fail with 503.
 	node.Admin.WaitForQuorum(ctx)
 	served := make(chan error, 1)
@@ -95,15 +93,7 @@ func newHTTPServer(node *Node, options Options) (*s3api.Server, error) {
 // active requests. The disks serve their peers throughout.
 func drainServer(node *Node, httpServer *s3api.Server, options Options) {
 	settings := options.Config.S3
-	options.Logger.Info("server is draining")
-	node.Admin.StartDraining()
-	stopAccepting := time.After(settings.DrainDelay)
-
-	lockContext, cancelLocks := context.WithTimeout(context.Background(), lockDrainTimeout)
-	defer cancelLocks()
-	node.Records.Drain(lockContext)
-	<-stopAccepting
-
+	time.Sleep(time.Until(node.Admin.StartDraining(context.Background())))
 	requestContext, cancelRequests := context.WithTimeout(context.Background(), settings.DrainTimeout)
 	defer cancelRequests()
 	if err := httpServer.Shutdown(requestContext); err != nil {

@@ -70,6 +70,7 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 		}
 		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
 	})
+	handleCommand(api, "drain", s.DrainServer)
 	handleCommand(api, "disk/replace", s.ReplaceDisk)
 	handleCommand(api, "disk/declare-lost", s.DeclareLost)
 	handleCommand(api, "heal/throttle", s.SetThrottle)

@@ -18,7 +18,7 @@ const maxLockLimit = 10000
 // LockRequest selects the locks to list.
 type LockRequest struct {
 	Limit int `json:"limit"`
-	// Contended ranks by TotalWaits and omits locks that never had a waiter.
+	// Contended ranks by RecentWaits and omits locks that have none.
 	Contended bool `json:"contended"`
 }
 
@@ -36,6 +36,8 @@ type Lock struct {
 	ExpiresIn   time.Duration `json:"expires_in_ns"`
 	WaiterCount int           `json:"waiters"`
 	TotalWaits  uint64        `json:"total_waits"`
+	// RecentWaits counts the requests that queued in about the last 10 s.
+	RecentWaits uint64 `json:"recent_waits"`
 }
 
 // LockReport lists the locks with the most waiters.
@@ -57,7 +59,7 @@ func (s *Service) ListLocks(ctx context.Context, request LockRequest) (LockRepor
 		report.Locks = append(report.Locks, reply.Locks...)
 	}
 	slices.SortFunc(report.Locks, func(a, b Lock) int {
-		byWaits := cmp.Or(cmp.Compare(b.TotalWaits, a.TotalWaits), cmp.Compare(a.Age, b.Age))
+		byWaits := cmp.Or(cmp.Compare(b.RecentWaits, a.RecentWaits), cmp.Compare(a.Age, b.Age))
 		if request.Contended {
 			return byWaits
 		}
@@ -77,7 +79,7 @@ func (s *Service) listLocalLocks(_ context.Context, request LockRequest) (LockRe
 		entry := Lock{
 			Set: held.Key.Set, Resource: fmt.Sprintf("record %q", held.Key.Name), Mode: held.Mode.String(),
 			Holder: s.getLocalName(), Age: held.Age, ExpiresIn: max(0, lock.MaxHoldTime-held.Age),
-			WaiterCount: held.WaiterCount, TotalWaits: held.WaitCount,
+			WaiterCount: held.WaiterCount, TotalWaits: held.WaitCount, RecentWaits: held.RecentWaitCount,
 		}
 		if name, ok := object.ParseName(held.Key.Name); ok {
 			entry.Resource, entry.Bucket, entry.Key = name.String(), name.Bucket, name.Key

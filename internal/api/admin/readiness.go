@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
 )
 
@@ -26,14 +27,11 @@ type readiness struct {
 	checked time.Time
 }
 
-// StartDraining makes the server report that it is not ready.
-func (s *Service) StartDraining() { s.isDraining.Store(true) }
-
 // CheckReadiness returns nil if this server can serve requests, or else the
 // reason. After startup one set with quorum suffices, because a load balancer
 // would otherwise remove every server when a single set fails.
 func (s *Service) CheckReadiness() error {
-	if s.isDraining.Load() {
+	if s.isDraining() {
 		return errors.New("the server is draining")
 	}
 	_, err, _ := s.readinessChecks.Do("", func() (any, error) {
@@ -59,17 +57,8 @@ func (s *Service) WaitForQuorum(ctx context.Context) {
 }
 
 func (s *Service) countAvailableSets(ctx context.Context) int {
-	layout := s.options.Config.Topology
-	replies, _ := callAllServers[[]int](ctx, s, methodListVotingSets, noArguments{})
-	votingCounts, availableCount := map[int]int{}, 0
-	for _, sets := range replies {
-		for _, set := range sets {
-			if votingCounts[set]++; votingCounts[set] == layout.Geometry.WriteQuorum() {
-				availableCount++
-			}
-		}
-	}
-	return availableCount
+	votingSets, _ := callAllServers[[]int](ctx, s, methodListVotingSets, noArguments{})
+	return health.CountSetsWithQuorum(votingSets, s.options.Config.Topology.Geometry)
 }
 
 func (s *Service) evaluateReadiness() error {

@@ -23,6 +23,7 @@ const (
 	methodStartSweep
 	methodListTraffic
 	methodFindLaggingPeers
+	methodDrain
 )
 
 const (
@@ -30,12 +31,15 @@ const (
 	// unresponsiveTimeout the wait for one that does not.
 	queryTimeout        = 2 * time.Second
 	unresponsiveTimeout = 300 * time.Millisecond
+	// reconnectTimeout is how long a server may need after a stall to reach its peers again.
+	reconnectTimeout      = 2 * time.Second
+	reconnectPollInterval = 100 * time.Millisecond
 	// maxActiveCalls bounds the admin calls that one server executes at a time.
 	maxActiveCalls = 256
 )
 
 // StatusTimeout exceeds the longest duration of GetStatus.
-const StatusTimeout = 3 * queryTimeout
+const StatusTimeout = 2*queryTimeout + 2*reconnectTimeout
 
 // noArguments is the request or reply of a call that has none.
 type noArguments struct{}
@@ -115,6 +119,20 @@ func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(conte
 func (s *Service) waitUntilUnresponsive(ctx context.Context, server int) {
 	for clock.Sleep(ctx, unresponsiveTimeout+2*s.options.Transport.RoundTrip(server)) {
 		if !s.options.Transport.IsResponsive(server) {
+			return
+		}
+	}
+}
+
+// repeatWhileReconnecting runs query once, and again if it misses servers just after a stall of this
+// one. Its peers have then closed their connections, which is indistinguishable from their outage.
+func (s *Service) repeatWhileReconnecting(ctx context.Context, query func() (reachedAll bool)) {
+	if query() {
+		return
+	}
+	deadline := time.Now().Add(max(0, reconnectTimeout-s.options.Transport.Stalls().SinceLastStall()))
+	for time.Now().Before(deadline) && clock.Sleep(ctx, reconnectPollInterval) {
+		if query() {
 			return
 		}
 	}

@@ -1,5 +1,5 @@
 // Package admin implements the operator's view of a cluster: a Service on each
-// server that gathers state over the peer transport, its HTTP API, and a Client.
+// server that gathers state over the peer transport, and its HTTP API.
 package admin
 
 import (
@@ -20,6 +20,7 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
@@ -50,9 +51,13 @@ type Options struct {
 
 // Service answers for the whole cluster. It runs nothing between requests.
 type Service struct {
-	options    Options
-	started    time.Time
-	isDraining atomic.Bool
+	options Options
+	started time.Time
+	// drainStart is nil unless the server is draining.
+	drainStart atomic.Pointer[time.Time]
+	requests   requestTracker
+	// describeCertificate is nil until the S3 port is configured.
+	describeCertificate atomic.Pointer[func() *health.Certificate]
 
 	// mutex orders the start of calls before the cancellation of ctx.
 	mutex  sync.Mutex
@@ -70,6 +75,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	s := &Service{options: options, started: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.requests.running = map[uint64]struct{}{}
 	s.calls.SetLimit(maxActiveCalls)
 	handleMethod(s, methodDescribeServer, s.describeServer)
 	handleMethod(s, methodListVotingSets, s.listVotingSets)
@@ -84,6 +90,7 @@ func NewService(options Options) *Service {
 	handleMethod(s, methodStartSweep, s.startLocalSweep)
 	handleMethod(s, methodListTraffic, s.listLocalTraffic)
 	handleMethod(s, methodFindLaggingPeers, s.findLaggingPeers)
+	handleMethod(s, methodDrain, s.drainLocalServer)
 	return s
 }
 

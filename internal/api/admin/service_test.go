@@ -137,7 +137,7 @@ func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
 		c.Restart(5)
 		time.Sleep(10 * time.Second)
 		require.NoError(t, service.CheckReadiness())
-		service.StartDraining()
+		service.StartDraining(t.Context())
 		assert.ErrorContains(t, service.CheckReadiness(), "draining")
 	})
 }

@@ -2,6 +2,9 @@ package admin
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"time"
@@ -9,16 +12,23 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
-	"skerry/internal/maintenance/heal"
+	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
 )
 
-// GetStatus gathers the state of every server. It waits at most twice queryTimeout.
-//
-// The disks describe themselves only after all have confirmed their peers' writes. A disk
-// that copies a record during the first step thus reports the extent shards that it still lacks.
-func (s *Service) GetStatus(ctx context.Context) *health.ClusterStatus {
+// GetStatus gathers the state of every server, within StatusTimeout.
+func (s *Service) GetStatus(ctx context.Context) (status *health.ClusterStatus) {
+	s.repeatWhileReconnecting(ctx, func() bool {
+		status = s.gatherStatus(ctx)
+		return status.CountProblems()[health.ProblemServerUnreachable] == 0
+	})
+	return status
+}
+
+// gatherStatus takes two steps. The disks describe themselves only after all have confirmed their peers' writes.
+// A disk that copies a record during the first step thus reports the extent shards that it still lacks.
+func (s *Service) gatherStatus(ctx context.Context) *health.ClusterStatus {
 	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, methodFindLaggingPeers, noArguments{})
 	servers, failures := runOnAllServers(ctx, s, func(ctx context.Context, server int) (health.ServerStatus, error) {
 		if lagFailures[server] != nil {
@@ -47,18 +57,51 @@ func (s *Service) GetStatus(ctx context.Context) *health.ClusterStatus {
 
 // GetLocalStatus describes this server without contacting its peers.
 func (s *Service) GetLocalStatus() health.ServerStatus {
-	server := s.options.Config.Servers[s.options.Transport.Self()]
+	cluster := s.options.Config
+	server := cluster.Servers[s.options.Transport.Self()]
+	versions := s.options.Upgrade.GetVersions()
 	status := health.ServerStatus{
 		Name: server.Name, Address: server.PeerAddress, State: health.ServerOnline,
 		Version: s.options.Version, Started: s.started, Throttle: s.options.Pacer.Status(),
+		URL: server.S3URL, Time: time.Now(),
+		FormatVersion: versions.Cluster, NewestFormatVersion: format.Newest, FinalizingUpgrade: versions.Disk > versions.Cluster,
+		RotatingSecrets:     cluster.PreviousRootKey != nil || cluster.PreviousClusterSecret != nil,
+		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),
 	}
-	if s.isDraining.Load() {
+	if describe := s.describeCertificate.Load(); describe != nil {
+		status.Certificate = (*describe)()
+	}
+	if s.isDraining() {
 		status.State = health.ServerDraining
 	}
 	for _, local := range s.options.Disks.ListDisks() {
 		status.Disks = append(status.Disks, s.describeDisk(local))
 	}
 	return status
+}
+
+// SetCertificateSource makes the status include the certificate of the S3 port.
+func (s *Service) SetCertificateSource(describe func() *health.Certificate) {
+	s.describeCertificate.Store(&describe)
+}
+
+func fingerprintRootKeys(cluster *config.Config) (fingerprints []string) {
+	for _, key := range cluster.ListRootKeys() {
+		mac := hmac.New(sha256.New, cluster.DeriveStableKey("root key fingerprint"))
+		fmt.Fprintf(mac, "%q %q", key.AccessKey, key.SecretKey)
+		fingerprints = append(fingerprints, hex.EncodeToString(mac.Sum(nil)))
+	}
+	return fingerprints
+}
+
+func (s *Service) listDuplicatePeers() map[string]string {
+	diagnoses := map[string]string{}
+	for _, peer := range s.options.Transport.PeerStats() {
+		if peer.DuplicateProcess != "" {
+			diagnoses[s.getServerName(peer.Peer)] = peer.DuplicateProcess
+		}
+	}
+	return diagnoses
 }
 
 func (s *Service) describeServer(context.Context, noArguments) (health.ServerStatus, error) {
@@ -88,10 +131,6 @@ func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
 	}
 	status.Voting = s.options.Replicas.Status(local.Set).Voting
 	status.Heal = s.options.Healer.Status(local.Set)
-	status.State = health.DiskHealing
-	if status.Voting && status.Heal.Phase == heal.PhaseIdle && status.Heal.UnrepairableCount == 0 {
-		status.State = health.DiskOnline
-	}
 	if local.Device != 0 {
 		status.Filesystem = fmt.Sprintf("%s:%d", s.options.Config.Servers[self].Host, local.Device)
 	}
@@ -101,6 +140,7 @@ func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
 	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes
 	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs
 	status.ReadLatency, status.FsyncLatency = stats.ReadLatency, stats.FsyncLatency
+	status.Classify(time.Now(), s.options.Healer.Settings().SweepCycle)
 	return status
 }
 
@@ -116,7 +156,9 @@ func ReportNoServer(cluster *config.Config, causes []error) *health.ClusterStatu
 
 func describeUnreachableServer(cluster *config.Config, index int, cause error) health.ServerStatus {
 	server := cluster.Servers[index]
-	status := health.ServerStatus{Name: server.Name, Address: server.PeerAddress, State: health.ServerUnreachable, Cause: cause.Error()}
+	status := health.ServerStatus{
+		Name: server.Name, Address: server.PeerAddress, URL: server.S3URL, State: health.ServerUnreachable, Cause: cause.Error(),
+	}
 	for diskIndex, path := range server.Disks {
 		set, position := cluster.Topology.LocateDisk(topology.DiskRef{Server: index, Disk: diskIndex})
 		status.Disks = append(status.Disks,
@@ -128,5 +170,8 @@ func describeUnreachableServer(cluster *config.Config, index int, cause error) h
 func summarizeCluster(cluster *config.Config, servers []health.ServerStatus) *health.ClusterStatus {
 	status := health.Summarize(cluster.Topology, servers, time.Now())
 	status.ClusterID = cluster.ClusterID
+	for index := range servers {
+		servers[index].RootKeyFingerprints = nil // They would let a holder of the placement key test guesses.
+	}
 	return status
 }

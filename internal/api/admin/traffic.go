@@ -3,16 +3,25 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"skerry/internal/api/metrics/traffic"
 )
 
+// trafficRequest has times in Unix seconds, by the clock of the server that asks.
+type trafficRequest struct{ Since, Now int64 }
+
 // GetTraffic adds up the requests of all reachable servers, from the Unix time since.
-func (s *Service) GetTraffic(ctx context.Context, since int64) traffic.Report {
-	samples, _ := callAllServers[[]traffic.Sample](ctx, s, methodListTraffic, since)
-	return traffic.MergeSamples(slices.Concat(samples...), since)
+func (s *Service) GetTraffic(ctx context.Context, since int64) (report traffic.Report) {
+	s.repeatWhileReconnecting(ctx, func() bool {
+		samples, failures := callAllServers[[]traffic.Sample](ctx, s, methodListTraffic, trafficRequest{Since: since, Now: time.Now().Unix()})
+		report = traffic.MergeSamples(slices.Concat(samples...), since)
+		report.MissingServerCount = len(s.listFailures(failures))
+		return report.MissingServerCount == 0
+	})
+	return report
 }
 
-func (s *Service) listLocalTraffic(_ context.Context, since int64) ([]traffic.Sample, error) {
-	return s.options.Traffic.ListSamples(since), nil
+func (s *Service) listLocalTraffic(_ context.Context, request trafficRequest) ([]traffic.Sample, error) {
+	return s.options.Traffic.ListSamplesForClock(request.Since, request.Now), nil
 }

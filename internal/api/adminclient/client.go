@@ -3,6 +3,7 @@ package adminclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -155,6 +157,11 @@ func (c *Client) ReplaceDisk(ctx context.Context, request admin.DiskRequest) (he
 	return sendCommand[health.DiskStatus](ctx, c, "disk/replace", request)
 }
 
+// DrainServer calls admin.Service.DrainServer.
+func (c *Client) DrainServer(ctx context.Context, request admin.DrainRequest) (admin.DrainReport, error) {
+	return sendCommand[admin.DrainReport](ctx, c, "drain", request)
+}
+
 // DeclareLost calls admin.Service.DeclareLost.
 func (c *Client) DeclareLost(ctx context.Context, request admin.DiskRequest) (admin.LostDiskReport, error) {
 	return sendCommand[admin.LostDiskReport](ctx, c, "disk/declare-lost", request)
@@ -183,11 +190,30 @@ func sendCommand[Reply, Request any](ctx context.Context, c *Client, name string
 	return sendRequest[Reply](ctx, c, http.MethodPost, name, body)
 }
 
+// rejectedKeyError is the message of a server that does not accept the Client's key.
+type rejectedKeyError string
+
+func (e rejectedKeyError) Error() string { return string(e) }
+
+// sendRequest skips servers that reject the key, so that one wrong cluster.yaml cannot prevent its own diagnosis.
 func sendRequest[Reply any](ctx context.Context, c *Client, method, target string, body []byte) (reply Reply, err error) {
-	endpoint, err := c.selectEndpoint(ctx)
-	if err != nil {
-		return reply, err
+	var rejection error
+	for candidates := slices.Clone(c.endpoints); len(candidates) > 0; {
+		endpoint, err := c.selectEndpoint(ctx, candidates)
+		if err != nil {
+			return reply, cmp.Or(rejection, err)
+		}
+		reply, err = sendToEndpoint[Reply](ctx, c, endpoint, method, target, body)
+		if _, isRejected := errors.AsType[rejectedKeyError](err); !isRejected {
+			return reply, err
+		}
+		rejection = err
+		candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == endpoint })
 	}
+	return reply, rejection
+}
+
+func sendToEndpoint[Reply any](ctx context.Context, c *Client, endpoint, method, target string, body []byte) (reply Reply, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, endpoint+admin.APIPrefix+target, bytes.NewReader(body))
 	if err != nil {
 		return reply, err
@@ -203,6 +229,9 @@ func sendRequest[Reply any](ctx context.Context, c *Client, method, target strin
 		var failure admin.ErrorResponse
 		if err := decoder.Decode(&failure); err != nil {
 			return reply, fmt.Errorf("%s answered %s", endpoint, response.Status)
+		}
+		if response.StatusCode == http.StatusUnauthorized {
+			return reply, rejectedKeyError(failure.Message)
 		}
 		return reply, errors.New(failure.Message)
 	}

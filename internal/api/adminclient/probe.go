@@ -66,25 +66,25 @@ func (c *Client) probeEndpoint(ctx context.Context, endpoint string) error {
 }
 
 // selectEndpoint prefers a ready server, which is on the majority side of any partition.
-func (c *Client) selectEndpoint(ctx context.Context) (string, error) {
+func (c *Client) selectEndpoint(ctx context.Context, endpoints []string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type probeResult struct {
 		server int
 		err    error
 	}
-	results, causes := make(chan probeResult, len(c.endpoints)), make([]error, len(c.endpoints))
+	results, causes := make(chan probeResult, len(endpoints)), make([]error, len(endpoints))
 	var readyDeadline <-chan time.Time
 probing:
-	for startedCount, finishedCount := 0, 0; finishedCount < len(c.endpoints); {
-		if server := startedCount; server < len(c.endpoints) {
+	for startedCount, finishedCount := 0, 0; finishedCount < len(endpoints); {
+		if server := startedCount; server < len(endpoints) {
 			startedCount++
-			go func() { results <- probeResult{server: server, err: c.probeEndpoint(ctx, c.endpoints[server])} }()
+			go func() { results <- probeResult{server: server, err: c.probeEndpoint(ctx, endpoints[server])} }()
 		}
 		select {
 		case result := <-results:
 			if result.err == nil {
-				return c.endpoints[result.server], nil
+				return endpoints[result.server], nil
 			}
 			finishedCount++
 			causes[result.server] = result.err
@@ -100,7 +100,7 @@ probing:
 		return "", err
 	}
 	if index := slices.Index(causes, errNotReady); index >= 0 {
-		return c.endpoints[index], nil
+		return endpoints[index], nil
 	}
 	return "", &NoServerError{Causes: causes}
 }

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"skerry/internal/api/admin"
-	"skerry/internal/maintenance/health"
 )
 
 const contendedKeyCount = 8
@@ -16,25 +14,8 @@ const contendedKeyCount = 8
 // queryHandler answers the requests that the page polls.
 type queryHandler struct{ admin *admin.Service }
 
-type statusReply struct {
-	*health.ClusterStatus
-	HealingDisks []healingDisk `json:"healing_disks"`
-}
-
-type healingDisk struct {
-	*health.DiskStatus
-	Progress float64       `json:"progress"`
-	ETA      time.Duration `json:"eta_ns"`
-}
-
 func (q queryHandler) serveStatus(w http.ResponseWriter, r *http.Request) {
-	reply := statusReply{ClusterStatus: q.admin.GetStatus(r.Context()), HealingDisks: []healingDisk{}}
-	for disk := range reply.AllDisks() {
-		if disk.State == health.DiskHealing {
-			reply.HealingDisks = append(reply.HealingDisks, healingDisk{disk, disk.ComputeProgress(), disk.EstimateRemainingTime()})
-		}
-	}
-	admin.WriteResult(w, reply, nil)
+	admin.WriteResult(w, q.admin.GetStatus(r.Context()), nil)
 }
 
 func (q queryHandler) serveTraffic(w http.ResponseWriter, r *http.Request) {

@@ -7,8 +7,8 @@ import (
 )
 
 func collectCluster(e emitter, status *health.ClusterStatus) {
-	for _, state := range []health.State{health.Healthy, health.Healing, health.Degraded, health.Unavailable} {
-		e.withLabel("state", string(state)).emitBoolean("skerry_cluster_state", status.State == state, "1 for the state of the worst set.")
+	for _, state := range health.ListStates() {
+		e.withLabel("state", string(state)).emitBoolean("skerry_cluster_state", status.State == state, "1 for the state that `skerry status` shows.")
 	}
 	serverCounts := map[health.ServerState]int{health.ServerOnline: 0, health.ServerDraining: 0, health.ServerUnreachable: 0}
 	for _, server := range status.Servers {
@@ -17,9 +17,13 @@ func collectCluster(e emitter, status *health.ClusterStatus) {
 	for state, count := range serverCounts {
 		e.withLabel("state", string(state)).emitGauge("skerry_cluster_servers", float64(count), "Servers that are online, draining or unreachable.")
 	}
+	for kind, count := range status.CountProblems() {
+		e.withLabel("kind", string(kind)).emitGauge("skerry_cluster_problems", float64(count), "Problems that `skerry status` lists.")
+	}
 	for _, set := range status.Sets {
 		e := e.withLabel("set", strconv.Itoa(set.Index))
-		e.emitBoolean("skerry_set_has_quorum", set.State != health.Unavailable, "1 if a write quorum of the set's disks votes.")
+		e.emitBoolean("skerry_set_has_quorum", set.Outage != health.NoQuorum, "1 if a write quorum of the set's disks votes.")
+		e.emitBoolean("skerry_set_available", set.State != health.Unavailable, "1 if the set has the quorum, shards and space to serve every request.")
 		e.emitGauge("skerry_set_voting_disks", float64(set.VotingCount), "Disks that count toward quorums.")
 		e.emitGauge("skerry_set_failure_tolerance", float64(set.FailureTolerance), "Further disks that can fail without a request failing.")
 	}
@@ -43,6 +47,9 @@ func collectServer(e emitter, server *health.ServerStatus) {
 func collectDisk(e emitter, disk *health.DiskStatus) {
 	e.emitBoolean("skerry_disk_healing", disk.State == health.DiskHealing, "1 if the disk lacks records or shards.")
 	e.emitBoolean("skerry_disk_slow", disk.Slow, "1 if the disk is much slower than the others in its set.")
+	e.emitBoolean("skerry_disk_full", disk.Full, "1 if the disk refuses new data.")
+	e.emitBoolean("skerry_disk_almost_full", disk.AlmostFull, "1 if less than 10% of the disk is free.")
+	e.emitBoolean("skerry_sweep_overdue", disk.SweepOverdue, "1 if no sweep of the disk has completed for 1.5 times `heal.sweep_cycle`.")
 	e.emitGauge("skerry_disk_capacity_bytes", float64(disk.CapacityBytes), "Size of the filesystem.")
 	e.emitGauge("skerry_disk_free_bytes", float64(disk.FreeBytes), "Space available for new data.")
 	e.emitGauge("skerry_disk_used_bytes", float64(disk.UsedBytes), "Space used by the log, index and extents.")
@@ -59,9 +66,9 @@ func collectDisk(e emitter, disk *health.DiskStatus) {
 
 func collectHealing(e emitter, disk *health.DiskStatus) {
 	healing := &disk.Heal
-	e.emitGauge("skerry_heal_backlog_objects", float64(healing.RemainingObjects), "Estimated objects left to repair.")
-	e.emitGauge("skerry_heal_backlog_bytes", float64(healing.RemainingBytes), "Estimated bytes left to repair.")
-	e.emitGauge("skerry_heal_eta_seconds", disk.EstimateRemainingTime().Seconds(), "Estimated time left; 0 if idle or unknown.")
+	e.emitGauge("skerry_heal_backlog_objects", float64(healing.RemainingObjects), "Estimated objects left to repair; 0 while unknown.")
+	e.emitGauge("skerry_heal_backlog_bytes", float64(healing.RemainingBytes), "Estimated bytes left to repair; 0 while unknown.")
+	e.emitGauge("skerry_heal_eta_seconds", healing.ETA.Seconds(), "Estimated time left; 0 if idle or unknown.")
 	e.emitCounter("skerry_heal_repaired_objects_total", healing.RepairedObjects, "Objects repaired.")
 	e.emitCounter("skerry_heal_repaired_bytes_total", healing.RepairedBytes, "Bytes repaired.")
 	e.emitGauge("skerry_heal_unrepairable_objects", float64(healing.UnrepairableCount), "Objects whose last repair failed.")

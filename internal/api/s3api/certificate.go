@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"skerry/internal/maintenance/health"
 )
 
 const certificateReloadInterval = time.Second
 
-// certificateLoader rereads a key pair during handshakes, at most once per
+// certificateLoader rereads a key pair when it is used, at most once per
 // certificateReloadInterval. It keeps the last valid pair while the files are
 // invalid, as they are between the replacement of the first and the second.
 type certificateLoader struct {
@@ -20,12 +22,23 @@ type certificateLoader struct {
 	mutex       sync.Mutex // protects the fields below
 	certificate *tls.Certificate
 	checkedAt   time.Time
-	failing     bool
+	reloadErr   error
 }
 
+// newCertificateLoader accepts an expired certificate, because the server's peers still need its disks.
 func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) (*certificateLoader, error) {
 	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
-	return loader, loader.loadFiles()
+	if err := loader.loadFiles(); err != nil {
+		return nil, err
+	}
+	if err := describeCertificate(loader.certificate).CheckValidity(time.Now()); err != nil {
+		logger.Error("clients will reject the TLS certificate", "file", certificateFile, "cause", err)
+	}
+	return loader, nil
+}
+
+func describeCertificate(certificate *tls.Certificate) health.Certificate {
+	return health.Certificate{NotBefore: certificate.Leaf.NotBefore, NotAfter: certificate.Leaf.NotAfter}
 }
 
 func (l *certificateLoader) loadFiles() error {
@@ -35,21 +48,43 @@ func (l *certificateLoader) loadFiles() error {
 		return fmt.Errorf("load TLS certificate %q with key %q: %w", l.certificateFile, l.keyFile, err)
 	}
 	if l.certificate != nil && !l.certificate.Leaf.Equal(certificate.Leaf) {
+		if err := describeCertificate(&certificate).CheckValidity(l.checkedAt); err != nil {
+			return fmt.Errorf("load TLS certificate %q: %w", l.certificateFile, err)
+		}
 		l.logger.Info("reloaded the TLS certificate", "not_after", certificate.Leaf.NotAfter)
 	}
 	l.certificate = &certificate
 	return nil
 }
 
-func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+// reload returns the certificate in use, and the reason if that is not the one in the files.
+func (l *certificateLoader) reload() (certificate *tls.Certificate, reloadErr error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if time.Since(l.checkedAt) >= certificateReloadInterval {
 		err := l.loadFiles()
-		if err != nil && !l.failing {
+		if err != nil && l.reloadErr == nil {
 			l.logger.Warn("keeping the previous TLS certificate", "error", err)
 		}
-		l.failing = err != nil
+		l.reloadErr = err
 	}
-	return l.certificate, nil
+	return l.certificate, l.reloadErr
+}
+
+func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	certificate, _ := l.reload() // DescribeCertificate reports the error.
+	return certificate, nil
+}
+
+// DescribeCertificate returns the certificate that the next client would get, or nil without HTTPS.
+func (s *Server) DescribeCertificate() *health.Certificate {
+	if s.certificates == nil {
+		return nil
+	}
+	certificate, reloadErr := s.certificates.reload()
+	description := describeCertificate(certificate)
+	if reloadErr != nil {
+		description.ReloadError = reloadErr.Error()
+	}
+	return &description
 }

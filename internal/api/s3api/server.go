@@ -49,6 +49,7 @@ type ServerOptions struct {
 // Server is an HTTP/1.1 server with limits on headers, connections, idle time and slow clients.
 type Server struct {
 	server         *http.Server
+	certificates   *certificateLoader // nil without HTTPS
 	tlsConfig      *tls.Config
 	maxConnections int
 }
@@ -80,6 +81,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 		if err != nil {
 			return nil, err
 		}
+		s.certificates = loader
 		s.tlsConfig = &tls.Config{
 			GetCertificate: loader.getCertificate,
 			MinVersion:     tls.VersionTLS12,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/maintenance/heal"
@@ -20,12 +21,24 @@ func describeHealing(status *health.ClusterStatus) string {
 	} else if healing.DiskCount == 0 {
 		return "idle"
 	}
-	text := fmt.Sprintf("%s, %s and %s left, ETA %s", formatQuantity(healing.DiskCount, "disk"),
-		formatQuantity(healing.RemainingObjects, "object"), formatBytes(healing.RemainingBytes), formatSeconds(healing.ETA))
+	backlog := fmt.Sprintf("%s and %s left", formatQuantity(healing.RemainingObjects, "object"), formatBytes(healing.RemainingBytes))
+	if healing.UnknownCount == healing.DiskCount {
+		backlog = "remaining work unknown"
+	} else if healing.UnknownCount > 0 {
+		backlog = "at least " + backlog
+	}
+	text := fmt.Sprintf("%s, %s, ETA %s", formatQuantity(healing.DiskCount, "disk"), backlog, formatETA(healing.ETA))
 	if healing.UnrepairableCount > 0 {
 		text += fmt.Sprintf(", %s unrepairable", formatCount(healing.UnrepairableCount))
 	}
 	return text
+}
+
+func formatETA(eta time.Duration) string {
+	if eta == 0 {
+		return "unknown"
+	}
+	return formatSeconds(eta)
 }
 
 func describePhase(disk *health.DiskStatus) string {
@@ -50,9 +63,7 @@ func FormatHealing(status *health.ClusterStatus) string {
 		d.addThrottle(status)
 		d.addSweep(status)
 	}
-	if status.Healing.DiskCount > 0 {
-		d.addHealingDisks(status)
-	}
+	d.addHealingDisks(status)
 	if status.Healing.UnrepairableCount > 0 {
 		d.startSection("UNREPAIRABLE (RETRIED)", "SERVER", "DISK", "REASON")
 		for disk := range status.AllDisks() {
@@ -65,16 +76,21 @@ func FormatHealing(status *health.ClusterStatus) string {
 }
 
 func (d *document) addHealingDisks(status *health.ClusterStatus) {
+	if status.Healing.DiskCount == 0 {
+		return
+	}
 	d.startSection("SERVER", "DISK", "SET", "PHASE", "PROGRESS", "OBJECTS LEFT", "RATE", "ETA")
 	for disk := range status.AllDisks() {
-		if disk.State == health.DiskHealing && disk.Heal.Phase == heal.PhaseIdle {
-			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk), "-", "-", "-", "-")
-		} else if disk.State == health.DiskHealing {
-			rate := fmt.Sprintf("%s/s, %s/s", formatCount(disk.Heal.ObjectsPerSecond), formatBytes(disk.Heal.BytesPerSecond))
-			d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk),
-				formatProgressBar(disk.ComputeProgress()), formatCount(disk.Heal.RemainingObjects), rate,
-				formatSeconds(disk.EstimateRemainingTime()))
+		if disk.State != health.DiskHealing {
+			continue
 		}
+		progress, remainingCount := "unknown", "unknown"
+		if disk.Heal.Progress != nil {
+			progress = formatProgressBar(*disk.Heal.Progress)
+			remainingCount = formatCount(disk.Heal.RemainingObjects)
+		}
+		rate := fmt.Sprintf("%s/s, %s/s", formatCount(disk.Heal.ObjectsPerSecond), formatBytes(disk.Heal.BytesPerSecond))
+		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), describePhase(disk), progress, remainingCount, rate, formatETA(disk.Heal.ETA))
 	}
 }
 

@@ -88,11 +88,11 @@ func FormatLocks(locks admin.LockReport) string {
 	var d document
 	d.addLine("%s held, %d listed.", formatQuantity(locks.HeldCount, "lock"), len(locks.Locks))
 	if len(locks.Locks) > 0 {
-		d.startSection("HOLDER", "MODE", "AGE", "EXPIRES IN", "WAITERS", "TOTAL WAITS", "SET", "RESOURCE")
+		d.startSection("HOLDER", "MODE", "AGE", "EXPIRES IN", "WAITERS", "RECENT WAITS", "TOTAL WAITS", "SET", "RESOURCE")
 	}
 	for _, lock := range locks.Locks {
 		d.addRow(lock.Holder, lock.Mode, formatSeconds(lock.Age), formatSeconds(lock.ExpiresIn),
-			formatCount(lock.WaiterCount), formatCount(lock.TotalWaits), strconv.Itoa(lock.Set), lock.Resource)
+			formatCount(lock.WaiterCount), formatCount(lock.RecentWaits), formatCount(lock.TotalWaits), strconv.Itoa(lock.Set), lock.Resource)
 	}
 	d.addFailures(locks.Failures)
 	return d.String()

@@ -20,7 +20,7 @@ func TestKeyNamesCannotControlTheTerminal(t *testing.T) {
 
 func TestHealingShowsProgressRateAndFailures(t *testing.T) {
 	disk := health.DiskStatus{Server: "server3", Path: "/mnt/disk7", State: health.DiskHealing, Heal: heal.Status{
-		Phase: heal.PhaseRebuilding, RepairedObjects: 30000, RemainingObjects: 90000, ObjectsPerSecond: 1000,
+		Phase: heal.PhaseRebuilding, Progress: new(0.25), ETA: 90 * time.Second, RemainingObjects: 90000, ObjectsPerSecond: 1000,
 		Unrepairable: []heal.UnrepairableObject{{Bucket: "bucket", Key: "key", Reason: "too few shards"}},
 	}}
 	output := FormatHealing(&health.ClusterStatus{
@@ -31,15 +31,20 @@ func TestHealingShowsProgressRateAndFailures(t *testing.T) {
 	assert.Regexp(t, `bucket/key .*too few shards`, output)
 }
 
-func TestStatusListsOnlyImpairedDisks(t *testing.T) {
-	output := FormatStatus(&health.ClusterStatus{ReportedBy: "server0", Servers: []health.ServerStatus{{Disks: []health.DiskStatus{
-		{Path: "/mnt/disk1", State: health.DiskOnline},
-		{Path: "/mnt/disk2", State: health.DiskOnline, Slow: true, FsyncLatency: 250 * time.Millisecond},
-		{Path: "/mnt/disk3", State: "failed", Cause: "input/output error"},
-	}}}})
-	assert.NotContains(t, output, "/mnt/disk1")
-	assert.Regexp(t, `/mnt/disk2 .*slow: .*fsync 250.0ms`, output)
-	assert.Regexp(t, `/mnt/disk3 .*failed +input/output error`, output)
+func TestHealingShowsUnknownProgressAsSuch(t *testing.T) {
+	output := FormatHealing(&health.ClusterStatus{
+		State: health.Healing, ReportedBy: "server0", Healing: health.HealSummary{DiskCount: 1, UnknownCount: 1},
+		Servers: []health.ServerStatus{{Disks: []health.DiskStatus{{State: health.DiskHealing, Heal: heal.Status{Phase: heal.PhaseJoining}}}}},
+	})
+	assert.Contains(t, output, "1 disk, remaining work unknown, ETA unknown")
+	assert.Regexp(t, `joining +unknown +unknown .* unknown`, output)
+}
+
+func TestStatusListsProblemsBeforeServers(t *testing.T) {
+	output := FormatStatus(&health.ClusterStatus{ReportedBy: "server0", Problems: []health.Problem{
+		{Kind: health.ProblemDiskOutOfService, Subject: "server0 /mnt/disk3", Detail: "failed: input/output error"},
+	}})
+	assert.Regexp(t, `(?s)disk out of service +server0 /mnt/disk3 +failed: input/output error.*PEER ADDRESS`, output)
 }
 
 func TestStatusCountsHealingDisksAsInService(t *testing.T) {
@@ -49,11 +54,11 @@ func TestStatusCountsHealingDisksAsInService(t *testing.T) {
 	assert.Regexp(t, `server0 .*2/3, 1 healing`, output)
 }
 
-func TestStatusCountsSetsWithoutQuorum(t *testing.T) {
+func TestStatusCountsUnavailableSets(t *testing.T) {
 	output := FormatStatus(&health.ClusterStatus{
-		ReportedBy: "server0", WriteQuorum: 6, Sets: []health.SetStatus{{State: health.Unavailable}, {State: health.Degraded}},
+		ReportedBy: "server0", Sets: make([]health.SetStatus, 2), Problems: []health.Problem{{Kind: health.ProblemSetUnavailable, Count: 1}},
 	})
-	assert.Regexp(t, `Redundancy: +1 set below the write quorum of 6 disks`, output)
+	assert.Regexp(t, `Redundancy: +requests fail in 1 of 2 sets`, output)
 }
 
 func TestFormatIndexes(t *testing.T) {

@@ -3,13 +3,13 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/storage/localdisk"
 )
 
 // DescribeTopology summarizes a cluster's size and redundancy in one clause.
@@ -19,13 +19,14 @@ func DescribeTopology(layout *topology.Topology) string {
 		layout.Geometry.DiskCount, layout.Geometry.ParityCount)
 }
 
-// FormatStatus shows the summary, the sets, the servers and the disks that need attention.
+// FormatStatus shows the summary, the problems, the healing disks, the sets and the servers.
 func FormatStatus(status *health.ClusterStatus) string {
 	var d document
 	d.addSummary(status)
+	d.addProblems(status.Problems)
+	d.addHealingDisks(status)
 	d.addSets(status)
 	d.addServers(status)
-	d.addImpairedDisks(status)
 	return d.String()
 }
 
@@ -36,23 +37,16 @@ func (d *document) addSummary(status *health.ClusterStatus) {
 	}
 	d.addRow("State:", string(status.State))
 	d.addRow("Redundancy:", fmt.Sprintf("%s (parity %d of %d)", describeRedundancy(status), status.ParityCount, status.SetSize))
-	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s",
+	d.addRow("Raw capacity:", fmt.Sprintf("%s full; %s used, %s free of %s", formatPercent(status.ComputeFullness()),
 		formatBytes(status.UsedBytes), formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes)))
 	d.addRow("Healing:", describeHealing(status))
 }
 
 func describeRedundancy(status *health.ClusterStatus) string {
-	tolerance, unavailableCount := status.ParityCount, 0
-	for _, set := range status.Sets {
-		tolerance = min(tolerance, set.FailureTolerance)
-		if set.State == health.Unavailable {
-			unavailableCount++
-		}
+	if count := status.CountProblems()[health.ProblemSetUnavailable]; count > 0 {
+		return fmt.Sprintf("requests fail in %d of %s", count, formatQuantity(len(status.Sets), "set"))
 	}
-	if unavailableCount > 0 {
-		return fmt.Sprintf("%s below the write quorum of %d disks", formatQuantity(unavailableCount, "set"), status.WriteQuorum)
-	}
-	return "the weakest set can take " + formatQuantity(tolerance, "more failure")
+	return "the weakest set can take " + formatQuantity(status.FailureTolerance, "more failure")
 }
 
 // addSets merges sets in the same condition into one row.
@@ -93,49 +87,28 @@ func (d *document) addServers(status *health.ClusterStatus) {
 		if healingCount > 0 {
 			disks += fmt.Sprintf(", %d healing", healingCount)
 		}
-		used, uptime := "-", "-"
-		if server.State != health.ServerUnreachable {
-			used, uptime = formatBytes(usedBytes), formatSeconds(status.Time.Sub(server.Started))
-		}
-		d.addRow(server.Name, server.Address, string(server.State), disks, used, uptime, cmp.Or(server.Cause, server.Version))
-	}
-}
-
-func (d *document) addImpairedDisks(status *health.ClusterStatus) {
-	hasHeader := false
-	for disk := range status.AllDisks() {
-		problem := describeProblem(disk)
-		if problem == "" {
+		if server.State == health.ServerUnreachable {
+			d.addRow(server.Name, server.Address, string(server.State), "unknown", "-", "-", server.Cause)
 			continue
 		}
-		if !hasHeader {
-			d.startSection("SERVER", "DISK", "SET", "STATE", "DETAIL")
-			hasHeader = true
-		}
-		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), string(disk.State), problem)
+		uptime := formatSeconds(server.Time.Sub(server.Started))
+		d.addRow(server.Name, server.Address, string(server.State), disks, formatBytes(usedBytes), uptime, describeRelease(server))
 	}
 }
 
-// describeProblem returns "" for a disk that needs no row of its own.
-func describeProblem(disk *health.DiskStatus) string {
-	switch {
-	case disk.State == health.DiskUnreachable:
-		return ""
-	case disk.State == health.DiskState(localdisk.Unformatted):
-		return "no identity file: mount the disk, or adopt an empty one with `skerry disk replace`"
-	case !disk.State.IsInService():
-		return cmp.Or(disk.Cause, "reading the log and index")
-	case disk.CapacityBytes > 0 && disk.FreeBytes == 0:
-		return "full: only deletions are accepted"
-	case disk.State == health.DiskHealing:
-		return describePhase(disk)
-	case disk.Slow:
-		return fmt.Sprintf("slow: read %s, fsync %s", formatDuration(disk.ReadLatency), formatDuration(disk.FsyncLatency))
-	case disk.FailureCount > 0 || disk.CorruptCount > 0:
-		return fmt.Sprintf("has had %s and %s",
-			formatQuantity(disk.FailureCount, "failure"), formatQuantity(disk.CorruptCount, "checksum error"))
-	default:
-		return ""
+func describeRelease(server health.ServerStatus) string {
+	if server.FormatVersion < server.NewestFormatVersion {
+		return fmt.Sprintf("%s, format %d of %d", server.Version, server.FormatVersion, server.NewestFormatVersion)
+	}
+	return server.Version
+}
+
+func (d *document) addProblems(problems []health.Problem) {
+	if len(problems) > 0 {
+		d.startSection("PROBLEM", "SUBJECT", "DETAIL")
+	}
+	for _, problem := range problems {
+		d.addRow(strings.ReplaceAll(string(problem.Kind), "_", " "), problem.Subject, problem.Detail)
 	}
 }
 
@@ -143,14 +116,19 @@ func describeProblem(disk *health.DiskStatus) string {
 func FormatDisks(status *health.ClusterStatus) string {
 	var d document
 	d.addSummary(status)
-	d.startSection("SERVER", "DISK", "SET", "STATE", "USED", "FREE", "RECORDS",
+	const diskMeasurementCount = 10
+	d.startSection("SERVER", "DISK", "SET", "STATE", "FULL", "USED", "FREE", "RECORDS",
 		"READS", "WRITES", "FSYNCS", "READ TIME", "FSYNC TIME", "CORRUPT")
 	for disk := range status.AllDisks() {
 		state := string(disk.State)
 		if disk.Slow {
 			state += ", slow"
 		}
-		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), state, formatBytes(disk.UsedBytes),
+		if !disk.State.IsInService() {
+			d.addRow(append([]string{disk.Server, disk.Path, strconv.Itoa(disk.Set), state}, slices.Repeat([]string{"-"}, diskMeasurementCount)...)...)
+			continue
+		}
+		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), state, formatPercent(disk.ComputeFullness()), formatBytes(disk.UsedBytes),
 			formatBytes(disk.FreeBytes), formatCount(disk.RecordCount), formatCount(disk.Reads), formatCount(disk.Writes),
 			formatCount(disk.Fsyncs), formatDuration(disk.ReadLatency), formatDuration(disk.FsyncLatency),
 			formatCount(disk.CorruptCount))
@@ -174,7 +152,9 @@ func FormatStopVerdict(verdict health.StopVerdict) string {
 		var impaired []string
 		for _, disk := range set.ImpairedDisks {
 			state := string(disk.State)
-			if disk.State == health.DiskOnline {
+			if disk.Full {
+				state = "full"
+			} else if disk.State == health.DiskOnline {
 				state = string(health.ServerDraining)
 			}
 			impaired = append(impaired, fmt.Sprintf("%s (%s)", disk.Server, state))

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/base/decay"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/record"
@@ -34,6 +35,7 @@ type keyState struct {
 	queue       []*operation
 	hasWorker   bool
 	waitCount   uint64
+	recentWaits decay.Counter
 
 	commits     []*commit // in flight under lock, oldest first
 	commitEnded sync.Cond
@@ -88,6 +90,7 @@ func (k *keyState) tryEnqueue(op *operation) bool {
 	}
 	if !k.isIdleLocked() {
 		k.waitCount++
+		k.recentWaits.Add(time.Now())
 	}
 	k.queue = append(k.queue, op)
 	k.startWorkerLocked()

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,8 @@ type LockInfo struct {
 	Age         time.Duration
 	WaiterCount int    // requests queued now
 	WaitCount   uint64 // requests that have queued behind another since the key was cached
+	// RecentWaitCount is the part of WaitCount from about the last decay.Window.
+	RecentWaitCount uint64
 }
 
 // ListLocks returns up to limit held locks: those with most waiters, then the most recently used.
@@ -56,21 +59,34 @@ func (h *Holder) ListLocks(limit int) []LockInfo {
 	return h.selectLocks(limit, 0, func(a, b LockInfo) int { return cmp.Compare(b.WaiterCount, a.WaiterCount) })
 }
 
-// ListContendedKeys returns up to limit held locks on which requests have queued, highest WaitCount first.
+// ListContendedKeys returns up to limit held locks on which requests have queued recently, highest RecentWaitCount first.
 func (h *Holder) ListContendedKeys(limit int) []LockInfo {
-	return h.selectLocks(limit, 1, func(a, b LockInfo) int { return cmp.Compare(b.WaitCount, a.WaitCount) })
+	return h.selectLocks(limit, 1, func(a, b LockInfo) int { return cmp.Compare(b.RecentWaitCount, a.RecentWaitCount) })
 }
 
-func (h *Holder) selectLocks(limit int, minWaitCount uint64, compare func(a, b LockInfo) int) (locks []LockInfo) {
+func (h *Holder) selectLocks(limit int, minRecentWaitCount uint64, compare func(a, b LockInfo) int) (locks []LockInfo) {
 	now := time.Now()
 	for _, k := range slices.Backward(h.keys.Values()) {
-		k.mutex.Lock()
-		if k.lock != nil && k.waitCount >= minWaitCount {
-			mode := lock.Request{Token: k.lock.token}.Mode()
-			locks = append(locks, LockInfo{Key: k.key, Mode: mode, Age: now.Sub(k.lock.acquiredAt), WaiterCount: len(k.queue), WaitCount: k.waitCount})
+		if info, isHeld := k.describeLock(now); isHeld && info.RecentWaitCount >= minRecentWaitCount {
+			locks = append(locks, info)
 		}
-		k.mutex.Unlock()
 	}
 	slices.SortStableFunc(locks, compare)
 	return locks[:min(limit, len(locks))]
+}
+
+func (k *keyState) describeLock(now time.Time) (info LockInfo, isHeld bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.lock == nil {
+		return LockInfo{}, false
+	}
+	return LockInfo{
+		Key:             k.key,
+		Mode:            lock.Request{Token: k.lock.token}.Mode(),
+		Age:             now.Sub(k.lock.acquiredAt),
+		WaiterCount:     len(k.queue),
+		WaitCount:       k.waitCount,
+		RecentWaitCount: uint64(math.Round(k.recentWaits.Value(now))),
+	}, true
 }

@@ -65,6 +65,9 @@ func NewService(services local.Services, settings Settings) *Service {
 	return s
 }
 
+// Settings returns the settings in effect, with defaults applied.
+func (s *Service) Settings() Settings { return s.settings }
+
 // Attach starts healing store, which must already be attached to the replica service.
 func (s *Service) Attach(store *disk.Store) {
 	set := store.Identity().Set

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
 )
@@ -19,11 +20,14 @@ const (
 	Healthy State = "healthy"
 	// Healing means that every disk is in service and repairs are outstanding.
 	Healing State = "healing"
-	// Degraded means that a disk or server is out of service, but requests succeed.
+	// Degraded means that a disk is full or a disk or server is out of service, but every set serves all requests.
 	Degraded State = "degraded"
-	// Unavailable means that fewer disks than the write quorum vote.
+	// Unavailable means that a set fails some or all requests; see Outage.
 	Unavailable State = "unavailable"
 )
+
+// ListStates returns the states from best to worst.
+func ListStates() []State { return []State{Healthy, Healing, Degraded, Unavailable} }
 
 // DiskState is the state of one disk. Besides the values below, it can be any
 // localdisk.State except localdisk.Open.
@@ -59,10 +63,15 @@ type ClusterStatus struct {
 	SetSize     int    `json:"set_size"`
 	ParityCount int    `json:"parity"`
 	WriteQuorum int    `json:"write_quorum"`
+	// FailureTolerance is that of the weakest set.
+	FailureTolerance int `json:"failure_tolerance"`
+	// Capacity covers only the disks in service.
 	Capacity
-	Healing HealSummary    `json:"healing"`
-	Sets    []SetStatus    `json:"sets"`
-	Servers []ServerStatus `json:"servers"`
+	// Problems has the most urgent first.
+	Problems []Problem      `json:"problems"`
+	Healing  HealSummary    `json:"healing"`
+	Sets     []SetStatus    `json:"sets"`
+	Servers  []ServerStatus `json:"servers"`
 }
 
 // Capacity is raw space, parity included.
@@ -72,9 +81,16 @@ type Capacity struct {
 	FreeBytes     uint64 `json:"free_bytes"`
 }
 
+// ComputeFullness returns the fraction of the capacity that is not available for new data.
+func (c Capacity) ComputeFullness() float64 {
+	return float64(c.CapacityBytes-c.FreeBytes) / float64(max(1, c.CapacityBytes))
+}
+
 // HealSummary adds up the healing of all disks.
 type HealSummary struct {
-	DiskCount         int     `json:"disk_count"`
+	DiskCount int `json:"disk_count"`
+	// UnknownCount counts the disks whose remaining work is unknown, and thus missing from the sums.
+	UnknownCount      int     `json:"unknown_count"`
 	RemainingObjects  uint64  `json:"remaining_objects"`
 	RemainingBytes    uint64  `json:"remaining_bytes"`
 	ObjectsPerSecond  float64 `json:"objects_per_second"`
@@ -82,31 +98,34 @@ type HealSummary struct {
 	UnrepairableCount int     `json:"unrepairable_count"`
 	// PendingSweeps counts the requested sweeps that disks have not finished.
 	PendingSweeps int `json:"pending_sweeps"`
-	// ETA is that of the slowest disk, or 0 if it is unknown.
+	// ETA is that of the slowest disk, or 0 if that of any disk is unknown.
 	ETA time.Duration `json:"eta_ns"`
-}
-
-// SetStatus describes one erasure set.
-type SetStatus struct {
-	Index       int   `json:"index"`
-	State       State `json:"state"`
-	VotingCount int   `json:"voting_count"`
-	// CompleteCount counts the voting disks that lack no shard.
-	CompleteCount int `json:"complete_count"`
-	// FailureTolerance is how many more disks can fail without any request failing.
-	FailureTolerance int `json:"failure_tolerance"`
 }
 
 // ServerStatus describes one server and its disks.
 type ServerStatus struct {
-	Name     string       `json:"name"`
-	Address  string       `json:"peer_address"`
-	State    ServerState  `json:"state"`
-	Cause    string       `json:"cause,omitempty"`
-	Version  string       `json:"version,omitempty"`
-	Started  time.Time    `json:"started,omitzero"`
-	Throttle pace.Status  `json:"throttle,omitzero"`
-	Disks    []DiskStatus `json:"disks"`
+	Name     string      `json:"name"`
+	Address  string      `json:"peer_address"`
+	State    ServerState `json:"state"`
+	Cause    string      `json:"cause,omitempty"`
+	Version  string      `json:"version,omitempty"`
+	Started  time.Time   `json:"started,omitzero"`
+	Throttle pace.Status `json:"throttle,omitzero"`
+	URL      string      `json:"url"`
+	// Time is the server's clock when it described itself.
+	Time time.Time `json:"time,omitzero"`
+	// Certificate is nil for a server without HTTPS.
+	Certificate *Certificate `json:"certificate,omitempty"`
+	// FormatVersion is the cluster's according to this server. Its binary supports those up to NewestFormatVersion.
+	FormatVersion       format.Version `json:"format_version,omitempty"`
+	NewestFormatVersion format.Version `json:"newest_format_version,omitempty"`
+	FinalizingUpgrade   bool           `json:"finalizing_upgrade,omitempty"`
+	RotatingSecrets     bool           `json:"rotating_secrets,omitempty"`
+	// RootKeyFingerprints are keyed hashes of the root keys that the server accepts.
+	RootKeyFingerprints []string `json:"root_key_fingerprints,omitempty"`
+	// DuplicatePeers has a diagnosis for each server name under which two processes have connected.
+	DuplicatePeers map[string]string `json:"duplicate_peers,omitempty"`
+	Disks          []DiskStatus      `json:"disks"`
 }
 
 // DiskStatus describes one disk. Its counters restart when the disk is reopened.
@@ -121,6 +140,9 @@ type DiskStatus struct {
 	Since        time.Time `json:"since,omitzero"`
 	Voting       bool      `json:"voting"`
 	Slow         bool      `json:"slow"`
+	Full         bool      `json:"full"`
+	AlmostFull   bool      `json:"almost_full"`
+	SweepOverdue bool      `json:"sweep_overdue"`
 	FailureCount uint64    `json:"failure_count"`
 	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.
 	LaggingPositions quorum.Mask `json:"lagging_positions"`
@@ -138,31 +160,4 @@ type DiskStatus struct {
 	FsyncLatency time.Duration `json:"fsync_latency_ns"`
 	CorruptCount uint64        `json:"corrupt_count"`
 	Heal         heal.Status   `json:"heal,omitzero"`
-}
-
-// ComputeProgress returns the completed fraction of the disk's healing.
-func (d *DiskStatus) ComputeProgress() float64 {
-	progress := computeFraction(d.Heal.RepairedObjects, d.Heal.RemainingObjects)
-	return min(progress, computeFraction(d.Heal.RepairedBytes, d.Heal.RemainingBytes))
-}
-
-func computeFraction(completed, remaining uint64) float64 {
-	if remaining == 0 {
-		return 1
-	}
-	return float64(completed) / float64(completed+remaining)
-}
-
-// EstimateRemainingTime returns the ETA of the disk's healing, or 0 if it is unknown.
-func (d *DiskStatus) EstimateRemainingTime() time.Duration {
-	return max(estimateDuration(d.Heal.RemainingObjects, d.Heal.ObjectsPerSecond),
-		estimateDuration(d.Heal.RemainingBytes, d.Heal.BytesPerSecond))
-}
-
-func estimateDuration(remaining uint64, perSecond float64) time.Duration {
-	const maxEstimate = 365 * 24 * time.Hour
-	if float64(remaining) >= perSecond*maxEstimate.Seconds() {
-		return 0
-	}
-	return time.Duration(float64(remaining) / perSecond * float64(time.Second))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/maintenance/heal"
 )
 
 // summarizeChanged summarizes 8 healthy servers x 2 disks after change has edited the disks of set 1.
@@ -38,16 +37,45 @@ func failDisks(disks []*DiskStatus) {
 	}
 }
 
+func fillDisks(disks []*DiskStatus) {
+	for _, disk := range disks {
+		disk.Full = true
+	}
+}
+
+func TestCheckStopCountsFullDisksUntilTheSetIsFull(t *testing.T) {
+	for fullCount, expected := range []bool{true, true, false, true} {
+		status := summarizeChanged(t, func(disks []*DiskStatus) { fillDisks(disks[:fullCount]) })
+		assert.Equal(t, expected, status.CheckStop([]string{"server7"}).Safe, "fullCount=%d", fullCount)
+	}
+}
+
 func TestStateAndFailureTolerance(t *testing.T) {
 	for name, test := range map[string]struct {
 		change    func([]*DiskStatus)
 		state     State
 		tolerance int
 	}{
-		"no fault":          {func([]*DiskStatus) {}, Healthy, 2},
-		"extent backlog":    {func(d []*DiskStatus) { d[0].State = DiskHealing }, Healing, 1},
-		"failed disk":       {func(d []*DiskStatus) { failDisks(d[:1]) }, Degraded, 1},
-		"no write quorum":   {func(d []*DiskStatus) { failDisks(d[:3]) }, Unavailable, 0},
+		"no fault":            {func([]*DiskStatus) {}, Healthy, 2},
+		"extent backlog":      {func(d []*DiskStatus) { d[0].State = DiskHealing }, Healing, 1},
+		"failed disk":         {func(d []*DiskStatus) { failDisks(d[:1]) }, Degraded, 1},
+		"no write quorum":     {func(d []*DiskStatus) { failDisks(d[:3]) }, Unavailable, 0},
+		"full disk":           {func(d []*DiskStatus) { fillDisks(d[:1]) }, Degraded, 1},
+		"too many full disks": {func(d []*DiskStatus) { fillDisks(d[:3]) }, Unavailable, 0},
+		"parity disks away during a rebuild of extents": {func(d []*DiskStatus) {
+			failDisks(d[:2])
+			d[2].State = DiskHealing
+			d[2].Heal.IsRebuild = true
+		}, Unavailable, 0},
+		"parity disks away and a corrupt shard": {func(d []*DiskStatus) {
+			failDisks(d[:2])
+			d[2].State = DiskHealing
+			d[2].Heal.UnrepairableCount = 1
+		}, Unavailable, 0},
+		"parity disks away during a catch-up": {func(d []*DiskStatus) {
+			failDisks(d[:2])
+			d[2].State = DiskHealing
+		}, Degraded, 0},
 		"disk just started": {func(d []*DiskStatus) { d[0].LaggingPositions = 0xfe }, Healing, 2},
 		"two disks missed a write": {func(d []*DiskStatus) {
 			for _, holder := range d[2:] {
@@ -100,10 +128,14 @@ func TestSharedFilesystemCountsOnce(t *testing.T) {
 	assert.Equal(t, Capacity{CapacityBytes: 200, UsedBytes: 30, FreeBytes: 140}, status.Capacity)
 }
 
-func TestProgressFollowsTheSlowerOfObjectsAndBytes(t *testing.T) {
-	disk := DiskStatus{Heal: heal.Status{RepairedObjects: 90, RemainingObjects: 10, RepairedBytes: 100, RemainingBytes: 300}}
-	assert.InDelta(t, 0.25, disk.ComputeProgress(), 1e-9)
-	assert.Zero(t, disk.EstimateRemainingTime())
-	disk.Heal.ObjectsPerSecond, disk.Heal.BytesPerSecond = 10, 10
-	assert.Equal(t, 30*time.Second, disk.EstimateRemainingTime())
+func TestETAIsUnknownIfThatOfAnyDiskIs(t *testing.T) {
+	for secondETA, expected := range map[time.Duration]time.Duration{time.Hour: time.Hour, 0: 0} {
+		status := summarizeChanged(t, func(disks []*DiskStatus) {
+			for index, eta := range []time.Duration{time.Minute, secondETA} {
+				disks[index].State = DiskHealing
+				disks[index].Heal.ETA = eta
+			}
+		})
+		assert.Equal(t, expected, status.Healing.ETA)
+	}
 }

@@ -88,6 +88,17 @@ func (h *History) ListSamples(since int64) (samples []Sample) {
 	return samples
 }
 
+// ListSamplesForClock is ListSamples for a server whose clock shows otherNow. It converts
+// since and the samples by the difference of the clocks, in whole intervals.
+func (h *History) ListSamplesForClock(since, otherNow int64) []Sample {
+	skew := int64(math.Round(float64(time.Now().Unix()-otherNow)/IntervalSeconds)) * IntervalSeconds
+	samples := h.ListSamples(since + skew)
+	for index := range samples {
+		samples[index].Start -= skew
+	}
+	return samples
+}
+
 // Point is the total of all servers for one interval. A quantile is 0 if the
 // interval has no latency.
 type Point struct {
@@ -102,6 +113,8 @@ type Report struct {
 	IntervalSeconds  int     `json:"interval_seconds"`
 	RetentionSeconds int     `json:"retention_seconds"`
 	Points           []Point `json:"points"`
+	// MissingServerCount counts the servers whose requests the points lack.
+	MissingServerCount int `json:"missing_server_count"`
 }
 
 // MergeSamples adds up samples by interval, for the retained intervals with a start >= since.

@@ -53,6 +53,19 @@ func TestHistoryOverwritesExpiredSamples(t *testing.T) {
 	})
 }
 
+func TestSamplesAreConvertedToTheClockOfTheRequester(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		var history History
+		history.RecordRequest("HeadObject", http.StatusOK, 0, false)
+		for _, skew := range []int64{-3600, 0, 840} {
+			otherNow := time.Now().Unix() + skew
+			samples := history.ListSamplesForClock(otherNow, otherNow+1)
+			require.Len(t, samples, 1, "skew=%d", skew)
+			assert.Equal(t, otherNow, samples[0].Start)
+		}
+	})
+}
+
 func BenchmarkRecordRequest(b *testing.B) {
 	var history History
 	for b.Loop() {

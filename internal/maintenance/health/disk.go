@@ -1,0 +1,47 @@
+package health
+
+import (
+	"cmp"
+	"time"
+
+	"skerry/internal/maintenance/heal"
+)
+
+const (
+	// A disk refuses large shards before its last byte is used. It counts as full
+	// below fullRatio of free space, unless that is more than maxFullFreeBytes.
+	fullRatio        = 0.02
+	maxFullFreeBytes = 1 << 30
+	almostFullRatio  = 0.1
+	// overdueCycleCount leaves half a cycle of slack for a sweep that yields to clients and rebuilds.
+	overdueCycleCount = 1.5
+)
+
+// Classify sets the state and the flags of an open disk from its own measurements. now is its server's time.
+func (d *DiskStatus) Classify(now time.Time, sweepCycle time.Duration) {
+	d.State = DiskHealing
+	if d.Voting && d.Heal.Phase == heal.PhaseIdle && d.Heal.UnrepairableCount == 0 {
+		d.State = DiskOnline
+	}
+	free, capacity := float64(d.FreeBytes), float64(d.CapacityBytes)
+	d.Full = free < min(fullRatio*capacity, maxFullFreeBytes)
+	d.AlmostFull = free < almostFullRatio*capacity
+	d.SweepOverdue = now.Sub(d.getUnverifiedSince()).Seconds() > overdueCycleCount*sweepCycle.Seconds()
+}
+
+// getUnverifiedSince returns the start of the period in which no sweep has completed.
+func (d *DiskStatus) getUnverifiedSince() time.Time {
+	return cmp.Or(d.Heal.Sweep.LastCompleted, d.Heal.Sweep.PassStarted, d.Since)
+}
+
+func (d *DiskStatus) isVoting() bool { return d.Voting }
+
+func (d *DiskStatus) isComplete() bool { return d.State == DiskOnline }
+
+func (d *DiskStatus) isRebuilding() bool { return d.State == DiskHealing && d.Heal.IsRebuild }
+
+func (d *DiskStatus) acceptsData() bool { return d.State.IsInService() && !d.Full }
+
+// canServeAnyRequest defines the disks that count toward the failure tolerance: any
+// write quorum of them can store every write and decode every object.
+func (d *DiskStatus) canServeAnyRequest() bool { return d.isComplete() && d.acceptsData() }

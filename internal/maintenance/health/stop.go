@@ -1,0 +1,58 @@
+package health
+
+import "slices"
+
+// StopVerdict tells whether servers can stop without making any object unavailable.
+type StopVerdict struct {
+	Safe         bool          `json:"safe"`
+	Servers      []string      `json:"servers"`
+	WriteQuorum  int           `json:"write_quorum"`
+	BlockingSets []BlockingSet `json:"blocking_sets"`
+	// FailureTolerance is the lowest tolerance among the affected sets after the stop.
+	FailureTolerance int `json:"failure_tolerance"`
+}
+
+// BlockingSet is a set that would be left with fewer complete disks than the write quorum.
+type BlockingSet struct {
+	Index          int `json:"index"`
+	RemainingCount int `json:"remaining_count"`
+	// ImpairedDisks are the set's incomplete disks on other servers.
+	ImpairedDisks []DiskStatus `json:"impaired_disks"`
+}
+
+// CheckStop evaluates stopping the named servers together. Servers that are draining count as stopped.
+func (c *ClusterStatus) CheckStop(servers []string) StopVerdict {
+	verdict := StopVerdict{
+		Servers: servers, WriteQuorum: c.WriteQuorum, FailureTolerance: c.ParityCount, BlockingSets: []BlockingSet{},
+	}
+	isStopping := func(disk *DiskStatus) bool { return slices.Contains(servers, disk.Server) }
+	for index, disks := range c.groupDisksBySet(len(c.Sets)) {
+		if disks.count(isStopping) == 0 {
+			continue
+		}
+		// Only its reads and deletions are at stake if the set already refuses new data.
+		isUsable := (*DiskStatus).canServeAnyRequest
+		if c.Sets[index].Outage == NoSpace {
+			isUsable = (*DiskStatus).isComplete
+		}
+		set := BlockingSet{Index: index}
+		for _, disk := range slices.DeleteFunc(disks, isStopping) {
+			if isUsable(disk) && !c.isDraining(disk.Server) {
+				set.RemainingCount++
+			} else {
+				set.ImpairedDisks = append(set.ImpairedDisks, *disk)
+			}
+		}
+		tolerance := min(c.Sets[index].FailureTolerance, max(0, set.RemainingCount-c.WriteQuorum))
+		verdict.FailureTolerance = min(verdict.FailureTolerance, tolerance)
+		if set.RemainingCount < c.WriteQuorum {
+			verdict.BlockingSets = append(verdict.BlockingSets, set)
+		}
+	}
+	verdict.Safe = len(verdict.BlockingSets) == 0
+	return verdict
+}
+
+func (c *ClusterStatus) isDraining(name string) bool {
+	return slices.ContainsFunc(c.Servers, func(s ServerStatus) bool { return s.Name == name && s.State == ServerDraining })
+}
