@@ -1,10 +1,11 @@
-// An SVG line chart. Its legend shows the values under the pointer, or else the latest ones.
+// An SVG line chart. Its legend shows the values selected by mouse, touch or keyboard, or else the latest ones.
 
 import { createElement, createLegendEntry, createSVGElement } from "./dom.js";
 import { formatTime } from "./format.js";
 
 const margin = { left: 52, right: 16, top: 8, bottom: 22 };
 const maxStepCount = 4;
+const keyOffsets = { ArrowLeft: -1, ArrowRight: 1, Home: -Infinity, End: Infinity };
 
 // chooseStep returns the smallest of 1, 2 or 5 times a power of ten that covers maxValue in maxStepCount steps.
 function chooseStep(maxValue) {
@@ -18,14 +19,20 @@ export class Chart {
   #formatValue;
   #times = [];
   #series = {};
-  #pointerX = null;
+  #selectedTime = null;
 
   constructor(id, formatValue) {
     this.#svg = document.querySelector(`#${id} svg`);
     this.#legend = document.querySelector(`#${id} .legend`);
     this.#formatValue = formatValue;
-    this.#svg.addEventListener("pointermove", (event) => this.#movePointer(event.clientX - this.#svg.getBoundingClientRect().left));
-    this.#svg.addEventListener("pointerleave", () => this.#movePointer(null));
+    this.#svg.addEventListener("pointerdown", (event) => this.#selectAtPointer(event));
+    this.#svg.addEventListener("pointermove", (event) => this.#selectAtPointer(event));
+    // A finger leaves when it is lifted, and would hide the values that it covered.
+    this.#svg.addEventListener("pointerleave", (event) => {
+      if (event.pointerType === "mouse") this.#clearSelection();
+    });
+    this.#svg.addEventListener("keydown", (event) => this.#handleKey(event));
+    this.#svg.addEventListener("blur", () => this.#clearSelection());
     new ResizeObserver(() => this.#drawChart()).observe(this.#svg);
   }
 
@@ -36,9 +43,31 @@ export class Chart {
     this.#drawChart();
   }
 
-  #movePointer(x) {
-    this.#pointerX = x;
+  #getSelectedIndex() {
+    return this.#selectedTime === null ? this.#times.length - 1 : Math.max(0, this.#times.indexOf(this.#selectedTime));
+  }
+
+  #selectIndex(index) {
+    this.#selectedTime = this.#times[Math.max(0, Math.min(index, this.#times.length - 1))] ?? null;
     this.#drawChart();
+  }
+
+  #clearSelection() {
+    this.#selectedTime = null;
+    this.#drawChart();
+  }
+
+  #selectAtPointer(event) {
+    const { left, width } = this.#svg.getBoundingClientRect();
+    const fraction = (event.clientX - left - margin.left) / (width - margin.left - margin.right);
+    this.#selectIndex(Math.round(fraction * (this.#times.length - 1)));
+  }
+
+  #handleKey(event) {
+    if (event.key === "Escape") this.#clearSelection();
+    if (!(event.key in keyOffsets)) return;
+    event.preventDefault();
+    this.#selectIndex(this.#getSelectedIndex() + keyOffsets[event.key]);
   }
 
   #drawChart() {
@@ -71,9 +100,8 @@ export class Chart {
       this.#addShape("path", { d: commands.join(""), "data-tone": name });
     }
 
-    let selectedIndex = times.length - 1;
-    if (this.#pointerX !== null) {
-      selectedIndex = Math.max(0, times.findLastIndex((time) => scaleX(time) <= this.#pointerX));
+    const selectedIndex = this.#getSelectedIndex();
+    if (this.#selectedTime !== null) {
       const x = scaleX(times[selectedIndex]);
       this.#addShape("line", { class: "cursor", x1: x, x2: x, y1: margin.top, y2: bottom });
     }
@@ -87,6 +115,9 @@ export class Chart {
   #drawLegend(index) {
     this.#legend.replaceChildren(...Object.entries(this.#series).map(([name, values]) =>
       createLegendEntry(name, values[index] === null ? "–" : this.#formatValue(values[index]))));
-    if (this.#pointerX !== null) this.#legend.prepend(createElement("span", {}, formatTime(new Date(this.#times[index] * 1000))));
+    if (this.#selectedTime !== null) this.#legend.prepend(createElement("time", {}, formatTime(new Date(this.#times[index] * 1000))));
+    this.#svg.ariaValueMax = this.#times.length - 1;
+    this.#svg.ariaValueNow = index;
+    this.#svg.ariaValueText = Array.from(this.#legend.children, (entry) => entry.textContent).join(", ");
   }
 }

@@ -9,7 +9,7 @@ function createTableRow(cellTag, values) {
 
 // renderContention shows lock.resource, in which the server has escaped control and bidirectional characters.
 export function renderContention({ locks }) {
-  const table = createElement("table", {}, createTableRow("th", ["Key", "Holder", "Waiters", "Total waits"]),
-    ...locks.map((lock) => createTableRow("td", [lock.resource, lock.holder, formatNumber(lock.waiters), formatNumber(lock.total_waits)])));
-  setListContent("contention", locks.length > 0 ? [table] : [], "No request has waited for a lock that is now held.");
+  const table = createElement("table", {}, createTableRow("th", ["Key", "Holder", "Waiting now", "Recent waits"]),
+    ...locks.map((lock) => createTableRow("td", [lock.resource, lock.holder, formatNumber(lock.waiters), formatNumber(lock.recent_waits)])));
+  setListContent("contention", locks.length > 0 ? [table] : [], "No request has queued for a key recently.");
 }

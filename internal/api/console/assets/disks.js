@@ -1,7 +1,7 @@
 // The disk grid. Cells are updated in place, which preserves the keyboard focus.
 
 import { createElement, createLegendEntry, setContent } from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { computeFullness, formatBytes, formatCount, formatDuration, formatPercent } from "./format.js";
 
 const grid = document.getElementById("disks");
 const usageHint = document.getElementById("disk-details").textContent;
@@ -14,17 +14,20 @@ export function isInService(disk) {
 }
 
 function getDisplayState(disk) {
-  return disk.state === "online" && disk.slow ? "slow" : disk.state;
+  if (disk.full) return "full";
+  if (disk.state !== "online") return disk.state;
+  if (disk.slow) return "slow";
+  return disk.almost_full ? "almost full" : "online";
 }
 
-export function describeLatency(disk) {
+function describeLatency(disk) {
   return `read ${formatDuration(disk.read_latency_ns)}, fsync ${formatDuration(disk.fsync_latency_ns)}`;
 }
 
 function describeDisk(disk) {
   const fields = [`${disk.server} ${disk.path}`, `set ${disk.set}`, getDisplayState(disk), disk.cause];
   if (isInService(disk)) {
-    fields.push(`${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free`,
+    fields.push(`${formatPercent(computeFullness(disk))} full`, `${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free`,
       formatCount(disk.record_count, "record"), describeLatency(disk));
   }
   return fields.filter(Boolean).join(" · ");
@@ -56,6 +59,7 @@ function updateCells() {
   disks.forEach((disk, index) => {
     const cell = cells[index];
     cell.dataset.tone = getDisplayState(disk);
+    cell.style.setProperty("--fullness", formatPercent(computeFullness(disk)));
     cell.title = cell.ariaLabel = describeDisk(disk);
     cell.ariaPressed = index === selectedIndex;
     cell.classList.toggle("dimmed", selectedDisk !== undefined && disk.set !== selectedDisk.set);
@@ -67,6 +71,6 @@ export function renderDisks(servers) {
   disks = servers.flatMap((server) => server.disks);
   if (cells.length !== disks.length) buildGrid(servers);
   updateCells();
-  const disksByState = { online: [], healing: [], slow: [], unreachable: [], failed: [], ...Object.groupBy(disks, getDisplayState) };
+  const disksByState = { online: [], healing: [], slow: [], full: [], unreachable: [], failed: [], ...Object.groupBy(disks, getDisplayState) };
   setContent("disk-legend", ...Object.entries(disksByState).map(([state, members]) => createLegendEntry(state, members.length)));
 }

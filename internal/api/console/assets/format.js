@@ -8,6 +8,16 @@ export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+// formatPercent rounds down, so that 100% means complete.
+export function formatPercent(fraction) {
+  return `${Math.floor(100 * fraction)}%`;
+}
+
+// computeFullness takes the status of a disk or of the cluster.
+export function computeFullness({ capacity_bytes: capacity, free_bytes: free }) {
+  return (capacity - free) / Math.max(1, capacity);
+}
+
 // formatWithUnit uses the largest of units, [name, size] in ascending order, that value reaches.
 function formatWithUnit(value, units) {
   const [name, size] = units.findLast(([, size]) => value >= size) ?? units[0];

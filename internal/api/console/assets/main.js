@@ -1,12 +1,12 @@
 // Polls the server and passes each reply to its panels.
 
 import { renderContention } from "./contention.js";
-import { renderStatus } from "./status.js";
+import { Freshness } from "./freshness.js";
+import { renderStaleStatus, renderStatus } from "./status.js";
 import { getTrafficPath, renderTraffic } from "./traffic.js";
 
 const requestTimeoutMilliseconds = 10_000;
 const retryDelayMilliseconds = 2000;
-const errorsByRenderer = new Map();
 
 async function fetchJSON(path) {
   const response = await fetch(`${location.origin}${location.pathname}api/${path}`, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
@@ -15,28 +15,24 @@ async function fetchJSON(path) {
   return response.json();
 }
 
-function renderErrors() {
-  const [error] = errorsByRenderer.values();
-  const banner = document.getElementById("error");
-  banner.hidden = !error;
-  if (error) banner.textContent = `The data below is stale: the update failed (${error.message}). Retrying. Every other server also has this console.`;
-}
-
-async function pollEndpoint(getPath, intervalMilliseconds, render) {
+// pollEndpoint updates the panels whose data-source attribute is name.
+async function pollEndpoint({ name, intervalMilliseconds, render, getPath = () => name, renderStale = () => {} }) {
+  const freshness = new Freshness(name, intervalMilliseconds, renderStale);
   for (;;) {
     if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+    let delayMilliseconds = intervalMilliseconds;
     try {
       render(await fetchJSON(getPath()));
-      errorsByRenderer.delete(render);
+      freshness.recordSuccess();
     } catch (error) {
-      errorsByRenderer.set(render, error);
+      freshness.recordFailure(error);
+      delayMilliseconds = retryDelayMilliseconds;
     }
-    renderErrors();
-    await new Promise((resolve) => setTimeout(resolve, errorsByRenderer.has(render) ? retryDelayMilliseconds : intervalMilliseconds));
+    await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
   }
 }
 
-pollEndpoint(() => "status", 2000, renderStatus);
-pollEndpoint(getTrafficPath, 2500, renderTraffic);
+pollEndpoint({ name: "status", intervalMilliseconds: 2000, render: renderStatus, renderStale: renderStaleStatus });
+pollEndpoint({ name: "traffic", intervalMilliseconds: 2500, render: renderTraffic, getPath: getTrafficPath });
 // Ranking keys scans every server's lock cache, so it has the longest interval.
-pollEndpoint(() => "contention", 15_000, renderContention);
+pollEndpoint({ name: "contention", intervalMilliseconds: 10_000, render: renderContention });

@@ -1,7 +1,8 @@
 // The request rate and latency plots.
 
 import { Chart } from "./chart.js";
-import { formatDuration, formatNumber } from "./format.js";
+import { setContent } from "./dom.js";
+import { formatCount, formatDuration, formatNumber } from "./format.js";
 
 const requestKinds = ["reads", "writes", "listings", "errors"];
 // The latest points are fetched again, because a server whose clock is behind still adds to them.
@@ -12,12 +13,18 @@ const rateChart = new Chart("rate", formatNumber);
 const latencyChart = new Chart("latency", formatDuration);
 let points = [];
 
+// getTrafficPath also asks again for the points that lack a server which answers now.
 export function getTrafficPath() {
-  return `traffic?since=${points.at(-refetchedPointCount)?.start ?? 0}`;
+  const firstPoint = points.find((point, index) =>
+    index >= points.length - refetchedPointCount || point.missingCount > points.at(-1).missingCount);
+  return `traffic?since=${firstPoint?.start ?? 0}`;
 }
 
 export function renderTraffic(report) {
+  const missingCount = report.missing_server_count;
+  setContent("traffic-coverage", missingCount > 0 ? `without ${formatCount(missingCount, "unreachable server")}` : "");
   if (report.points.length === 0) return;
+  for (const point of report.points) point.missingCount = missingCount;
   const expiredStart = report.points.at(-1).start - report.retention_seconds;
   points = [...points.filter(({ start }) => start > expiredStart && start < report.points[0].start), ...report.points];
 
