@@ -59,11 +59,16 @@ func FindBinary(t testing.TB) string {
 // the cached result of a test that imports none of the changed packages.
 func registerSourceFiles(t testing.TB) {
 	t.Helper()
-	output, err := exec.Command("go", "env", "GOMOD").Output()
-	require.NoError(t, err)
-	moduleDirectory := filepath.Dir(strings.TrimSpace(string(output)))
+	moduleDirectory := findModuleDirectory(t)
 	for _, name := range []string{"cmd", "internal"} {
 		require.NoError(t, filepath.WalkDir(filepath.Join(moduleDirectory, name),
 			func(_ string, _ fs.DirEntry, err error) error { return err }))
 	}
+}
+
+func findModuleDirectory(t testing.TB) string {
+	t.Helper()
+	output, err := exec.Command("go", "env", "GOMOD").Output()
+	require.NoError(t, err)
+	return filepath.Dir(strings.TrimSpace(string(output)))
 }

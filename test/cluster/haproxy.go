@@ -1,0 +1,64 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/prerequisite"
+)
+
+// StartHAProxy runs packaging/haproxy.cfg in front of a cluster with Options.HTTPS, and returns its URL.
+// It changes only the addresses and the paths of the certificates.
+func (c *Cluster) StartHAProxy() (endpoint string) {
+	c.t.Helper()
+	binary, err := exec.LookPath("haproxy")
+	prerequisite.RequireClient(c.t, "haproxy", err)
+	address := formatAddress(ReservePorts(c.t, 1))
+	// HAProxy finds the key by the name of the certificate.
+	require.NoError(c.t, os.Symlink("key.pem", c.CertificateFile+".key"))
+
+	common, serverLine, found := strings.Cut(readProjectFile(c.t, "packaging/haproxy.cfg"), "# One line per server:")
+	require.True(c.t, found)
+	content := strings.NewReplacer(
+		":443", address, "/etc/haproxy/s3.pem", c.CertificateFile, "/etc/haproxy/skerry-ca.pem", c.CertificateFile,
+	).Replace(common)
+	for server, url := range c.Endpoints {
+		content += strings.NewReplacer(
+			"node01.example.org:9000", strings.TrimPrefix(url, "https://"), "node01.example.org", "localhost", "node01", formatServerName(server),
+		).Replace(serverLine)
+	}
+	path := filepath.Join(c.Directory, "haproxy.cfg")
+	require.NoError(c.t, os.WriteFile(path, []byte(content), 0o600))
+
+	command := exec.CommandContext(c.t.Context(), binary, "-db", "-n", "400", "-f", path)
+	command.Stderr = c.t.Output()
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(c.t, command.Start())
+	c.t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
+	endpoint = "https://" + address
+	c.WaitUntil(commandTimeout, func() error {
+		response, err := c.HTTPClient.Head(endpoint + "/-/health/ready")
+		if err == nil && response.StatusCode != http.StatusOK {
+			return fmt.Errorf("readiness through HAProxy: status=%d", response.StatusCode)
+		}
+		return err
+	})
+	return endpoint
+}
+
+// SetS3Options adds lines such as "drain_delay: 2s" to the section s3 of a cluster with Options.HTTPS.
+func (c *Cluster) SetS3Options(lines ...string) {
+	c.t.Helper()
+	content, err := os.ReadFile(c.ConfigFile)
+	require.NoError(c.t, err)
+	before, after, found := strings.Cut(string(content), "\ns3:\n")
+	require.True(c.t, found, "the configuration has no section s3")
+	require.NoError(c.t, os.WriteFile(c.ConfigFile, []byte(before+"\ns3:\n  "+strings.Join(lines, "\n  ")+"\n"+after), 0o600))
+}

@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	procedureTimeout = 5 * time.Minute
+	// shellPrelude passes `ssh HOST systemctl ACTION skerry` to the test, and waits until it is executed.
+	shellPrelude = `set -euo pipefail
+skerry() { "$SKERRY_TEST_BINARY" "$@"; }
+ssh() { echo "ssh $*"; read -r; }
+`
+)
+
+// Procedure selects shell commands from the manual.
+type Procedure struct {
+	// Page is relative to the root of the project. Heading has no leading #.
+	Page, Heading string
+	// Replacements holds pairs of an example in the text, such as a host name, and its value in this test.
+	Replacements []string
+	// Prelude is shell code that runs first. It can set variables and stand in for commands that need hardware.
+	Prelude string
+}
+
+// ReadProcedures returns the concatenated blocks of shell commands under each heading of page.
+func ReadProcedures(t testing.TB, page string) map[string]string {
+	scripts := map[string]string{}
+	var heading, openFence string
+	for line := range strings.Lines(readProjectFile(t, page)) {
+		text := strings.TrimSpace(line)
+		switch {
+		case openFence == "" && strings.HasPrefix(text, "```"):
+			openFence = text
+		case openFence == "" && strings.HasPrefix(text, "#"):
+			heading = strings.TrimLeft(text, "# ")
+		case text == "```":
+			openFence = ""
+		case openFence == "```sh":
+			scripts[heading] += line
+		}
+	}
+	return scripts
+}
+
+// RunProcedure runs the commands in bash, requires that each succeeds, and returns their standard output.
+func (c *Cluster) RunProcedure(procedure Procedure) string {
+	c.t.Helper()
+	script := ReadProcedures(c.t, procedure.Page)[procedure.Heading]
+	require.NotEmpty(c.t, script, "page=%s has no commands under heading=%q", procedure.Page, procedure.Heading)
+	script = strings.NewReplacer(procedure.Replacements...).Replace(script)
+
+	ctx, cancel := context.WithTimeout(c.t.Context(), procedureTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "bash", "-c", shellPrelude+procedure.Prelude+"\n"+script)
+	command.Dir = c.Directory
+	// Without the user's environment and home directory, no client finds another endpoint or key.
+	command.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + c.Directory, "AWS_EC2_METADATA_DISABLED=true",
+		binaryVariable + "=" + c.Binary, "SKERRY_CONFIG=" + c.ConfigFile,
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	var output, errorOutput strings.Builder
+	command.Stderr = &errorOutput
+	stdin, err := command.StdinPipe()
+	require.NoError(c.t, err)
+	stdout, err := command.StdoutPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, command.Start())
+	for lines := bufio.NewScanner(stdout); lines.Scan(); {
+		fmt.Fprintln(&output, lines.Text())
+		if strings.HasPrefix(lines.Text(), "ssh ") {
+			c.controlService(lines.Text())
+			fmt.Fprintln(stdin)
+		}
+	}
+	require.NoError(c.t, command.Wait(), "script:\n%s\noutput:\n%s%s", script, &output, &errorOutput)
+	return output.String()
+}
+
+func (c *Cluster) controlService(commandLine string) {
+	var server int
+	var action string
+	_, err := fmt.Sscanf(commandLine, "ssh server%d systemctl %s skerry", &server, &action)
+	require.NoError(c.t, err, commandLine)
+	require.Contains(c.t, []string{"start", "stop", "restart"}, action)
+	if action != "start" {
+		c.Stop(server)
+	}
+	if action != "stop" {
+		c.Start(server)
+	}
+}
+
+func readProjectFile(t testing.TB, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(findModuleDirectory(t), path))
+	require.NoError(t, err)
+	return string(content)
+}
