@@ -8,12 +8,16 @@ import (
 )
 
 // MaxRevocationDelay is the longest time that a server accepts a key after its
-// revocation: no lookup uses a table whose read started longer ago.
+// revocation: no lookup uses a table whose read started longer ago. The exception is a Monitor
+// key on a server that cannot read the table; see monitorTimeout.
 const MaxRevocationDelay = 3 * time.Second
 
 const (
 	// refreshAge leaves two seconds for a background refresh before lookups must wait.
 	refreshAge = time.Second
+	// monitorTimeout is how long the lookup of a known Monitor key waits for a fresh table before it
+	// accepts the key anyway. Metrics matter most while there is no quorum.
+	monitorTimeout = 2 * time.Second
 	// minRefreshInterval bounds the reads that any number of lookups can cause.
 	minRefreshInterval = 100 * time.Millisecond
 )
@@ -43,6 +47,7 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 		current := s.snapshot.Load()
 		key, found := current.keys[id]
 		age, isAfterArrival := current.getAge(arrival), current.attempt > lastEarlierAttempt
+		isMonitor := key != nil && key.Role == Monitor
 		switch {
 		case key != nil && age < MaxRevocationDelay:
 			if age >= refreshAge {
@@ -51,6 +56,8 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 			return key, nil
 		case found && key == nil, !found && !s.mayBeStored(id, current):
 			return nil, ErrUnknownKey
+		case isAfterArrival && isMonitor:
+			return key, nil
 		case isAfterArrival && current.err != nil:
 			return nil, current.err
 		case isAfterArrival && !found:
@@ -59,8 +66,14 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 			return key, nil // age is wrong, because the wall clock was set back.
 		}
 		s.requestRefresh()
+		var monitorDeadline <-chan time.Time
+		if isMonitor {
+			monitorDeadline = time.After(monitorTimeout - time.Since(arrival))
+		}
 		select {
 		case <-current.superseded:
+		case <-monitorDeadline:
+			return key, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-s.store.lifetime.Done():
