@@ -31,6 +31,8 @@ const (
 	degradedBucket   = "degraded"
 	rebuildingServer = serverCount - 2
 	offlineServer    = serverCount - 1
+	// slowHealing lets interruptRebuild observe the rebuild of a few objects.
+	slowHealing = "heal: {max_duty_cycle: 0.01}\n"
 	// storedKeyFile holds the output of `skerry key create`.
 	storedKeyFile = "stored-key.json"
 )
@@ -105,7 +107,7 @@ func TestCreateArchive(t *testing.T) {
 	path := filepath.Join("testdata", *archiveName+archiveSuffix)
 	require.NoFileExists(t, path, "an archive is never replaced")
 
-	c := cluster.New(t, cluster.Options{ServerCount: serverCount, ExtraConfig: "heal: {max_duty_cycle: 0.01}\n"})
+	c := cluster.New(t, cluster.Options{ServerCount: serverCount, ExtraConfig: slowHealing})
 	indexed := openBucket(t, c, indexedBucket)
 	indexed.writeContents()
 	indexed.putObject(deletedInTailObject)

@@ -146,6 +146,12 @@ func (l *load) verifyHistory() {
 	l.t.Helper()
 	l.waitForRequests()
 	l.stopClients()
+	l.readBack()
+}
+
+func (l *load) readBack() {
+	l.t.Helper()
+	defer l.recorder.Close()
 	ctx, cancel := context.WithTimeout(l.t.Context(), time.Minute)
 	defer cancel()
 	require.NoError(l.t, l.recorder.ReadBack(ctx))
