@@ -2,10 +2,11 @@
 
 An uncached read costs a seek per data shard, and space is 16 divided by that count. 16 servers x 4 disks with
 `SKERRY_SIMULATE_HARD_DISKS=true`, restarted after loading. Single runs of 2-10 s at a load average of about 120.
+Each alternative was a temporary patch of the inline shard count or size limit, and was not kept.
 
 ## Shard count: 30,000 objects of 1-64 KiB
 
-| | **4** | 2 (`experiment/inline-2-shards`) |
+| | **4** | 2 |
 |---|--:|--:|
 | Space, MiB | 1,890 (4.3x) | 3,695 (8.3x) |
 | Uncached GET/s; reads per GET | 1,682; 4.3 | 3,229; 2.1 |
@@ -18,7 +19,7 @@ Two shards halve the seeks and the latency, and double the space and the bytes w
 
 ## Size limit: 10,000 objects of 64-256 KiB
 
-| | 64 KiB (`experiment/inline-64k`) | **128 KiB** | 256 KiB (`experiment/inline-256k`) |
+| | 64 KiB | **128 KiB** | 256 KiB |
 |---|--:|--:|--:|
 | Space, MiB | 5,494 | 5,456 | 5,441 |
 | Uncached GET/s; reads per GET | 1,663; 4.1 | 1,454; 4.6 | 1,650; 4.2 |

@@ -9,8 +9,8 @@ A cold read wins a read lock from 9 disks. A majority lock on a range of slots, 
 Not a round trip. The holder's own disk may have missed a write, so the read still needs versions from 5 disks and shards
 from 4, and the lock requests already travel in that round. A range lock removes only the 4 grants that carry nothing.
 
-We did not build range locks. We built their message pattern, a cold read that asks 5 disks (f219843, tag
-`experiment/range-lock-bound`; the runs below switched the same change by an environment variable). `get-once` of 60,000
+We did not build range locks. We built their message pattern, a cold read that asks 5 disks instead of 9
+(a temporary patch, switched by an environment variable). `get-once` of 60,000
 keys of 4 KiB after a restart, 16 x 4 on tmpfs, alternating, on a host at load average 90:
 
 | Disks asked | Server CPU per read, µs | Reads/s |

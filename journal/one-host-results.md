@@ -1,13 +1,13 @@
-# One host: against `baseline`, and attempts on large transfers
+# One host: against the baseline 80797c9, and attempts on large transfers
 
-`docs/performance.md` has the method. The driver is `scripts/one-host.sh` in the tags `experiment/one-host-1` and `-2` (parameters
-and the sweep of sizes, with `GOMAXPROCS=4`) and `experiment/one-host-3` (final runs).
+`docs/performance.md` has the method. A temporary script, which was not kept, ran the workloads in three batches: two for
+parameters and the sweep of sizes, with `GOMAXPROCS=4`, and then the final runs.
 
 ## Three alternating runs
 
 In the first pair the vCPUs waited 500-900 s in total for the host; in the others under 20 s.
 
-| | `baseline` | `93b8b53` | Ratio of medians |
+| | `80797c9` | `93b8b53` | Ratio of medians |
 |---|---|---|--:|
 | `pipeline` at 40,000/s, p99 ms | 139; 47; 28 | 143; 77; 25 | within noise |
 | Its CPU µs | 456; 500; 515 | 528; 572; 568 | 1.14 |

@@ -43,7 +43,7 @@ a cached read starts no goroutine at the holder.
 ## Measured: creating a key without a ticket
 
 A write that applies only if the key has no record needs no token. Three alternating runs on an idle 32-core machine,
-16 x 4 on tmpfs, 300 clients, 4 KiB PUT of new keys, `baseline` against 970a6ec:
+16 x 4 on tmpfs, 300 clients, 4 KiB PUT of new keys, 80797c9 against 970a6ec:
 
 | | PUT/s | Server CPU per PUT |
 |---|---|---|

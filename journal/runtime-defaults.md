@@ -32,4 +32,4 @@ The first machine lost CPU time to other tenants, and its run with 2 threads was
 | 32 | | | 2,866 | 5,781 |
 
 Chosen: 4. By itself it gains 31% on PUT and 10% on GET, and costs 13% more CPU per small request. The p99 gain, which the commit
-message cites, did not repeat in the comparison with `baseline` (`one-host-results.md`).
+message cites, did not repeat in the comparison with 80797c9 (`one-host-results.md`).
