@@ -45,7 +45,7 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 	}
 	for name, read := range readers {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runInEachFormat(t, func(t *testing.T, f *fixture) {
 				f.putKeys(keyCount, 1)
 				f.reopen()
 				var lostIndexes []int
@@ -75,7 +75,7 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 }
 
 func TestBadSectorInEveryFileAtOpen(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 		original, paths := f.createCrashImage()
 		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, identityFile) }) {
 			info, err := original.Stat(path)
@@ -106,7 +106,7 @@ func TestUnreadableIdentityIsRewritten(t *testing.T) {
 }
 
 func TestReadOutageDuringOpenLosesNothing(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 		original, _ := f.createCrashImage()
 		require.NoError(t, f.Close())
 		outage := faultfs.NewIOError(hookfs.Read)

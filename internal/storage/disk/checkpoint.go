@@ -2,6 +2,8 @@ package disk
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -45,16 +47,27 @@ func (s *Store) runCheckpointer() {
 		case <-s.checkpointSignal:
 		case <-timer.C:
 		}
-		request.result <- s.writeCheckpoint(request)
-		timer.Reset(s.options.CheckpointInterval)
+		request.result <- errors.Join(s.writeCheckpoint(request), s.trimSegments())
+		timer.Reset(s.drawCheckpointInterval())
 		notify(s.compactionSignal)
 	}
+}
+
+// drawCheckpointInterval is longer on a rotating disk, where a checkpoint costs about ten seeks, and
+// random there, so that the disks of a set do not delay the same commits.
+func (s *Store) drawCheckpointInterval() time.Duration {
+	interval := s.options.CheckpointInterval
+	if !s.IsRotating() || s.space.isLow() {
+		return interval
+	}
+	return 2*interval + rand.N(2*interval)
 }
 
 // writeCheckpoint makes durable, in this order, the log, the index, the catalog and the deletion
 // of segments. Every error has taken the disk offline.
 func (s *Store) writeCheckpoint(request checkpointRequest) error {
 	s.mutex.Lock()
+	s.sealGroupLocked() // later padding would need another checkpoint
 	position := s.log.getEnd()
 	if position == s.summary.position && !request.discardsRecords && len(request.obsolete) == 0 {
 		s.mutex.Unlock()
@@ -98,7 +111,9 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 
 // freezeOverlayLocked starts a new overlay for the entries from position on.
 func (s *Store) freezeOverlayLocked(position uint64) {
-	s.frozen, s.active, s.activeStart = s.active, &overlay{}, position
+	s.frozen = s.active
+	s.active = &overlay{}
+	s.activeStart = position
 	select {
 	case <-s.checkpointSignal: // it referred to the frozen overlay
 	default:
@@ -108,7 +123,10 @@ func (s *Store) freezeOverlayLocked(position uint64) {
 // indexFrozenOverlay durably moves the frozen overlay, whose entries are durable, into the index.
 func (s *Store) indexFrozenOverlay() error {
 	s.mutex.Lock()
-	frozen, previous, recordFloor, spans := s.frozen, s.summary, s.history.recordFloor, s.log.listSpans(s.activeStart)
+	frozen := s.frozen
+	previous := s.summary
+	recordFloor := s.history.recordFloor
+	spans := s.log.listSpans(s.activeStart)
 	s.mutex.Unlock()
 
 	var updated summary
@@ -125,10 +143,14 @@ func (s *Store) indexFrozenOverlay() error {
 
 // publishSummary atomically replaces the frozen overlay with the current state of the index.
 func (s *Store) publishSummary(current summary) {
-	created, indexBytes := s.index.newSnapshot(), s.index.db.Metrics().DiskSpaceUsage()
+	created := s.index.newSnapshot()
+	indexBytes := s.index.db.Metrics().DiskSpaceUsage()
 	s.mutex.Lock()
 	previous := s.snapshot
-	s.snapshot, s.summary, s.indexBytes, s.frozen = created, current, indexBytes, &overlay{}
+	s.snapshot = created
+	s.summary = current
+	s.indexBytes = indexBytes
+	s.frozen = &overlay{}
 	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)
 	s.history.changeFloor = max(s.history.changeFloor, current.changeFloor)
 	s.mutex.Unlock()

@@ -86,33 +86,79 @@ func (s *Store) runCommitter() {
 }
 
 func (s *Store) scheduleLazyCommitLocked() {
-	if s.lazyTimer != nil {
+	if s.lazyTimer == nil {
+		s.lazyTimer = time.AfterFunc(lazyCommitDelay, s.commitLazyEntries)
+	}
+}
+
+// commitLazyEntries requests a commit only if no other has covered the oldest entry in time.
+func (s *Store) commitLazyEntries() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lazyTimer = nil
+	if len(s.log.groups) == 0 || s.Err() != nil {
 		return
 	}
-	s.lazyTimer = time.AfterFunc(lazyCommitDelay, func() {
-		s.mutex.Lock()
-		s.lazyTimer = nil
-		s.mutex.Unlock()
+	// The request covers all groups. A sealed one can be lazy too, at the end of a segment.
+	if age := time.Since(s.log.groups[0].openTime); age < lazyCommitDelay {
+		s.lazyTimer = time.AfterFunc(lazyCommitDelay-age, s.commitLazyEntries)
+	} else {
 		notify(s.commitSignal)
-	})
+	}
 }
 
 // commitGroup makes the oldest group durable and then runs its callbacks.
 func (c *committer) commitGroup() error {
 	s := c.store
-	var oldest group
+	oldest := s.getOldestGroup()
+	if oldest.start == oldest.segment.start {
+		if err := c.openSegment(oldest.segment); err != nil {
+			return err
+		}
+	}
+	var duration time.Duration
 	err := s.device.runCritical("commit log", func() error {
 		return s.device.runQueued(context.Background(), scheduler.Commit, func() error {
 			// Sealing only now includes the entries that arrived while the commit was queued.
 			oldest = s.sealOldestGroup()
-			return c.writeGroup(&oldest)
+			startTime := time.Now()
+			err := c.writeGroup(&oldest)
+			duration = time.Since(startTime)
+			return err
 		})
 	})
 	if err != nil {
 		return err
 	}
+	c.completeGroup(&oldest, duration)
+	buffer.Put(oldest.data)
+	for _, completed := range c.completed {
+		completed.done(nil)
+	}
+	c.completed = slices.Delete(c.completed, 0, len(c.completed))
+	return nil
+}
 
+func (s *Store) getOldestGroup() group {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log.groups[0]
+}
+
+func (s *Store) sealOldestGroup() group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.log.groups[0].isSealed {
+		s.sealGroupLocked()
+	}
+	return s.log.groups[0]
+}
+
+// completeGroup removes the oldest group, which is durable, and moves its waiters to c.completed.
+func (c *committer) completeGroup(oldest *group, duration time.Duration) {
+	s := c.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.log.groups = slices.Delete(s.log.groups, 0, 1)
 	s.log.durableEnd = oldest.start + uint64(len(oldest.data))
 	for _, pending := range s.waiters {
@@ -122,36 +168,40 @@ func (c *committer) commitGroup() error {
 		c.completed = append(c.completed, pending)
 	}
 	s.waiters = slices.Delete(s.waiters, 0, len(c.completed))
-	s.mutex.Unlock()
-
-	buffer.Put(oldest.data)
-	for _, completed := range c.completed {
-		completed.done(nil)
-	}
-	c.completed = slices.Delete(c.completed, 0, len(c.completed))
-	return nil
+	s.observeCommitLocked(len(oldest.data), duration)
 }
 
-func (s *Store) sealOldestGroup() group {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.log.groups[0].isSealed = true
-	return s.log.groups[0]
+// openSegment durably creates the file of next, from the spare file if next is pre-written.
+func (c *committer) openSegment(next segment) error {
+	s := c.store
+	fs := s.device.fs
+	if next.isPrewritten() {
+		err := s.device.runCritical("rename spare file", func() error { return fs.Rename(s.resolvePath(spareFile), next.path) })
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.log.spare.state = spareAbsent
+		s.mutex.Unlock()
+	}
+	return s.device.runCritical("open segment", func() (err error) {
+		c.closeFile()
+		if next.isPrewritten() {
+			c.file, err = fs.OpenReadWrite(next.path, vfs.WriteCategoryUnspecified)
+		} else {
+			c.file, err = fs.Create(next.path, vfs.WriteCategoryUnspecified)
+		}
+		if err != nil {
+			return err
+		}
+		s.handles.preload(next.path)
+		return s.device.runQueued(context.Background(), scheduler.Commit, func() error {
+			return syncDirectory(fs, fs.PathDir(next.path))
+		})
+	})
 }
 
 func (c *committer) writeGroup(g *group) error {
-	fs, path := c.store.device.fs, g.segment.path
-	if g.start == g.segment.start {
-		c.closeFile()
-		var err error
-		if c.file, err = fs.Create(path, vfs.WriteCategoryUnspecified); err != nil {
-			return err
-		}
-		if err := syncDirectory(fs, fs.PathDir(path)); err != nil {
-			return err
-		}
-		c.store.handles.preload(path)
-	}
 	offset := int64(g.start - g.segment.start)
 	if _, err := c.file.WriteAt(g.data, offset); err != nil {
 		return err
@@ -160,12 +210,12 @@ func (c *committer) writeGroup(g *group) error {
 		return err
 	}
 	c.lastPathCheck = time.Now()
-	info, err := fs.Stat(path)
+	info, err := c.store.device.fs.Stat(g.segment.path)
 	if err != nil {
 		return fmt.Errorf("directory was emptied or unmounted: %w", err)
 	}
-	if expected := offset + int64(len(g.data)); info.Size() != expected {
-		return fmt.Errorf("segment path=%q has size=%d, expected %d: %w", path, info.Size(), expected, ErrDamaged)
+	if expected := offset + int64(len(g.data)); info.Size() != max(expected, g.segment.fileSize) {
+		return fmt.Errorf("segment path=%q has size=%d after a write up to offset=%d: %w", g.segment.path, info.Size(), expected, ErrDamaged)
 	}
 	return nil
 }

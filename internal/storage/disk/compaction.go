@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"skerry/internal/storage/pagecache"
 )
 
 const (
@@ -13,7 +15,9 @@ const (
 	maxCompactedSegments = 32
 	// relocationSyncSize bounds the bytes that compaction adds to a client's commit group.
 	relocationSyncSize = 1 << 20
-	maxCachedLookups   = 16 << 10
+	// minGarbageLimit exceeds the padding of compaction's own groups, which must not start another.
+	minGarbageLimit  = 2 * pagecache.BlockSize
+	maxCachedLookups = 16 << 10
 )
 
 // compactor reclaims log space. It copies to the end of the log whatever a replay of the remaining
@@ -51,7 +55,8 @@ func (s *Store) runCompactor() {
 func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
 	s, segmentSize := c.store, c.store.options.SegmentSize
 	if head := s.Head().Position; int64(head-c.lastActiveHead) > segmentSize/8 {
-		c.lastActiveHead, c.lastActiveTime = head, time.Now()
+		c.lastActiveHead = head
+		c.lastActiveTime = time.Now()
 	}
 	switch {
 	case s.space.isLow():
@@ -80,7 +85,7 @@ func (c *compactor) selectSegments() []span {
 		garbageBytes += usage.getGarbageBytes()
 		removalBytes += usage.removalBytes
 	}
-	limit := c.computeGarbageLimit(retainedBytes)
+	limit := max(c.computeGarbageLimit(retainedBytes), minGarbageLimit)
 	// Only the oldest segment can drop its removals, so an excess of them selects in log order.
 	inLogOrder := garbageBytes <= limit
 	if inLogOrder && removalBytes <= limit {
@@ -94,11 +99,13 @@ func (c *compactor) selectSegments() []span {
 	var selected []span
 	budget := min(s.space.getAvailable(true), max(s.space.reserve.Load()/4, s.space.getAvailable(false)/2))
 	for _, usage := range candidates[:min(len(candidates), maxCompactedSegments)] {
-		if budget -= usage.getRetainedBytes(); budget < 0 && usage.getRetainedBytes() > 0 {
+		budget -= usage.getRetainedBytes()
+		if budget < 0 && usage.getRetainedBytes() > 0 {
 			break
 		}
 		selected = append(selected, usage.span)
-		if garbageBytes -= usage.getGarbageBytes(); !inLogOrder && garbageBytes <= limit*3/4 {
+		garbageBytes -= usage.getGarbageBytes()
+		if !inLogOrder && garbageBytes <= limit*3/4 {
 			break
 		}
 	}
@@ -110,15 +117,7 @@ func (c *compactor) compactSegments(selected []span) error {
 	var obsolete []span
 	var err error
 	for _, bounds := range selected {
-		s.mutex.Lock()
-		if s.log.getActiveSegment().start == bounds.start {
-			s.sealSegmentLocked()
-		}
-		job := segmentCompaction{compactor: c, source: s.log.findSegment(bounds.start).span, lookups: map[string][]Record{}}
-		job.isOldest = !slices.ContainsFunc(s.log.segments, func(other segment) bool {
-			return other.start < bounds.start && !slices.Contains(obsolete, other.span)
-		})
-		s.mutex.Unlock()
+		job := c.beginCompaction(bounds.start, obsolete)
 		if err = job.copyEntries(); err != nil {
 			break
 		}
@@ -130,9 +129,26 @@ func (c *compactor) compactSegments(selected []span) error {
 	return errors.Join(err, s.requestCheckpoint(checkpointRequest{obsolete: obsolete}))
 }
 
+// beginCompaction seals the segment at start, unless it is sealed already.
+func (c *compactor) beginCompaction(start uint64, obsolete []span) segmentCompaction {
+	s := c.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.log.getActiveSegment().start == start {
+		s.sealSegmentLocked()
+		// An entry without effect creates the next file now, while descriptors are available.
+		s.bufferEntryLocked(new(newVersionEntry(kindMark, stateTable, "", Version{})))
+	}
+	hasOlderSegment := slices.ContainsFunc(s.log.segments, func(other segment) bool {
+		return other.start < start && !slices.Contains(obsolete, other.span)
+	})
+	return segmentCompaction{compactor: c, source: s.log.findSegment(start).span, isOldest: !hasOlderSegment, lookups: map[string][]Record{}}
+}
+
 // limitUnsyncedSize waits for fsync after every relocationSyncSize bytes.
 func (c *compactor) limitUnsyncedSize(appended location) error {
-	if c.unsyncedSize += int(appended.size); c.unsyncedSize < relocationSyncSize {
+	c.unsyncedSize += int(appended.size)
+	if c.unsyncedSize < relocationSyncSize {
 		return nil
 	}
 	c.unsyncedSize = 0

@@ -147,9 +147,9 @@ func (s *Store) reclaimSpace(work container.Reclamation) error {
 	path := s.resolveContainerPath(work.Container)
 	return s.device.runQueued(context.Background(), Maintenance, func() error {
 		if isRetired {
-			return s.classifyExtentWriteError(s.removeContainer(path))
+			return s.classifyWriteError(s.removeContainer(path))
 		}
-		return s.classifyExtentWriteError(s.punchHoles(path, holes))
+		return s.classifyWriteError(s.punchHoles(path, holes))
 	})
 }
 

@@ -142,9 +142,9 @@ func (s *Store) createContainerFile(path string) error {
 	return s.device.runQueued(context.Background(), Bulk, func() error {
 		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return s.classifyExtentWriteError(err)
+			return s.classifyWriteError(err)
 		}
-		return s.classifyExtentWriteError(errors.Join(file.Close(), syncDirectory(fs, fs.PathDir(path))))
+		return s.classifyWriteError(errors.Join(file.Close(), syncDirectory(fs, fs.PathDir(path))))
 	})
 }
 
@@ -153,12 +153,12 @@ func (s *Store) writeChunks(priority Priority, chunks ...container.Chunk) error 
 	if len(chunks) == 0 {
 		return nil
 	}
-	return s.classifyExtentWriteError(s.containers.writer.Write(max(priority, Bulk), chunks...))
+	return s.classifyWriteError(s.containers.writer.Write(max(priority, Bulk), chunks...))
 }
 
-// classifyExtentWriteError fails only the request for a lack of space or of another resource. Any
+// classifyWriteError fails only the request for a lack of space or of another resource. Any
 // other error takes the disk offline.
-func (s *Store) classifyExtentWriteError(err error) error {
+func (s *Store) classifyWriteError(err error) error {
 	switch {
 	case err == nil, errors.Is(err, ErrOffline), errors.Is(err, ErrBusy), errors.Is(err, ErrNotFound):
 		return err
@@ -167,7 +167,7 @@ func (s *Store) classifyExtentWriteError(err error) error {
 	case isResourceExhausted(err):
 		return fmt.Errorf("%w: %w", ErrBusy, err)
 	default:
-		return s.device.stop(fmt.Errorf("write extent: %w", err))
+		return s.device.stop(fmt.Errorf("write file: %w", err))
 	}
 }
 

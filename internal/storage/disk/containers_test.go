@@ -26,14 +26,6 @@ import (
 
 const largeShardSize = maxLoggedExtentSize + 1000
 
-func newFixtureWithFormat(t *testing.T, version format.Version) *fixture {
-	f := newFixture(t)
-	image := vfs.NewCrashableMem()
-	require.NoError(t, Format(image, f.options.Directory, f.Identity(), version))
-	f.openImage(image)
-	return f
-}
-
 func runInEachFormat(t *testing.T, test func(*testing.T, *fixture)) {
 	for version := format.Oldest; version <= format.Newest; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {

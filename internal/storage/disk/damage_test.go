@@ -63,7 +63,7 @@ func (f *fixture) openDamagedImage(image *vfs.MemFS, description string) int {
 }
 
 func TestFlippedByteInEveryFile(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 		original, paths := f.createCrashImage()
 		random := rand.New(rand.NewPCG(1, 0))
 		for _, path := range paths {
@@ -89,7 +89,7 @@ func TestFlippedByteInEveryFile(t *testing.T) {
 }
 
 func TestDeletedOrTruncatedFile(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 		f.createCrashImage()
 		require.NoError(t, f.Close())
 		original := f.cloneDurableFiles()

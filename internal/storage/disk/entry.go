@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/storage/pagecache"
 )
 
 // table is a key namespace. State values and extents are stored as records of their own tables,
@@ -31,10 +33,12 @@ const (
 	kindRelocate
 	kindMark
 	kindRemove
+	// kindPadding ends each group of a pre-written segment at a block boundary. It needs format.Version2.
+	kindPadding
 	kindTruncated
 )
 
-func (k entryKind) isValid() bool { return kindPut <= k && k <= kindRemove }
+func (k entryKind) isValid() bool { return kindPut <= k && k <= kindPadding }
 
 func (k entryKind) hasRecord() bool { return k == kindPut || k == kindRelocate }
 
@@ -50,6 +54,8 @@ const (
 	// groupStartBit in the kind byte states that all earlier entries were durable before this one
 	// was written.
 	groupStartBit = 0x80
+	// minEntrySize is the size of an entry with a table, an empty key and the zero Version.
+	minEntrySize = prefixSize + 4
 	// maxFixedEntrySize bounds the size of an entry without its key, Record.Header and shard.
 	maxFixedEntrySize = prefixSize + 40
 )
@@ -93,6 +99,16 @@ func newPutEntry(t table, key string, record Record, shard []byte) entry {
 
 func newVersionEntry(kind entryKind, t table, key string, version Version) entry {
 	return entry{operation: operation{Record{Version: version}, kind}, table: t, key: key}
+}
+
+// paddingBytes are not zero, because zeros denote a sector that was never written.
+var paddingBytes = bytes.Repeat([]byte{0xff}, pagecache.BlockSize)
+
+// newPaddingEntry returns an entry that starts at fileOffset and ends at a block boundary.
+func newPaddingEntry(fileOffset int64) entry {
+	shardOffset := fileOffset + minEntrySize
+	shard := paddingBytes[:pagecache.RoundUp(shardOffset)-shardOffset]
+	return entry{operation: operation{kind: kindPadding}, shard: shard, shardChecksum: xxh3.Hash(shard)}
 }
 
 func (e *entry) isShardValid() bool {

@@ -14,7 +14,7 @@ import (
 func TestReadsAndDeletesContinueWithoutDescriptors(t *testing.T) {
 	for _, errno := range []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
 		t.Run(errno.Error(), func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 				const keyCount = 200
 				f.putKeys(keyCount, 1)
 				f.reopen()

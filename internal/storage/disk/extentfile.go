@@ -57,7 +57,7 @@ func (f *extentFile) runWrite(size int, call func() error) error {
 		if err := s.space.allocate(size, false); err != nil {
 			return err
 		}
-		return s.classifyExtentWriteError(call())
+		return s.classifyWriteError(call())
 	})
 }
 
@@ -74,7 +74,7 @@ func (f *extentFile) sync() error {
 		if err := f.file.SyncData(); err != nil {
 			return d.stop(fmt.Errorf("sync extent: %w", err))
 		}
-		return f.store.classifyExtentWriteError(syncDirectory(d.fs, d.fs.PathDir(f.path)))
+		return f.store.classifyWriteError(syncDirectory(d.fs, d.fs.PathDir(f.path)))
 	})
 }
 

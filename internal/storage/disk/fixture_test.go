@@ -24,18 +24,24 @@ type fixture struct {
 	memory  *vfs.MemFS
 	faults  *faultfs.FS
 	options Options
+	// isPrewriting makes every run start with slow commits and a pre-written segment.
+	isPrewriting bool
 	// badSectors outlives the replacement of the filesystem by a crash image.
 	badSectors faultfs.BadSectors
 }
 
 // newFixture uses a crashable in-memory filesystem, unless configure replaces it.
 func newFixture(t testing.TB, configure ...func(*Options)) *fixture {
+	return newFixtureWithFormat(t, format.Newest, configure...)
+}
+
+func newFixtureWithFormat(t testing.TB, version format.Version, configure ...func(*Options)) *fixture {
 	f := &fixture{t: t, options: Options{Directory: "/mnt/disk", SegmentSize: 32 << 10, CheckpointKeyCount: 64, CheckpointInterval: time.Second}}
 	f.setFilesystem(vfs.NewCrashableMem())
 	for _, apply := range configure {
 		apply(&f.options)
 	}
-	require.NoError(t, Format(f.options.FS, f.options.Directory, Identity{ClusterID: "test", Set: 2, Position: 3}, format.Newest))
+	require.NoError(t, Format(f.options.FS, f.options.Directory, Identity{ClusterID: "test", Set: 2, Position: 3}, version))
 	f.open()
 	t.Cleanup(func() { _ = f.Close() })
 	return f
@@ -51,6 +57,9 @@ func (f *fixture) open() {
 	store, err := Open(f.options)
 	require.NoError(f.t, err)
 	f.Store = store
+	if f.isPrewriting {
+		f.startPrewriting()
+	}
 }
 
 func (f *fixture) reopen() {

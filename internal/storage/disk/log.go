@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"time"
 
 	"skerry/internal/base/buffer"
 )
@@ -21,14 +22,21 @@ const (
 type segment struct {
 	span
 	path string
+	// fileSize is the size to which the file was pre-written, or at which Open found it. It is 0 for a
+	// segment that this run has appended to.
+	fileSize int64
 }
+
+// isPrewritten is meaningful for the segments of this run.
+func (s *segment) isPrewritten() bool { return s.fileSize > 0 }
 
 // group is a sequence of entries that is committed with one write and one fdatasync.
 type group struct {
-	segment segment
-	start   uint64
-	data    []byte
-	// isSealed is set when the commit goroutine starts to write data.
+	segment  segment
+	start    uint64
+	data     []byte
+	openTime time.Time
+	// isSealed is set when data is complete. Only the last group can be open.
 	isSealed bool
 }
 
@@ -40,6 +48,7 @@ type logState struct {
 	// groups holds the bytes from durableEnd on.
 	groups     []group
 	durableEnd uint64
+	spare      spare
 }
 
 func (l *logState) getActiveSegment() *segment { return &l.segments[len(l.segments)-1] }
@@ -72,8 +81,8 @@ func (l *logState) listSpans(end uint64) []span {
 // prepareGroup returns the open group of the active segment, with capacity for size more bytes.
 func (l *logState) prepareGroup(size int) *group {
 	active, last := l.getActiveSegment(), len(l.groups)-1
-	if last < 0 || l.groups[last].isSealed || l.groups[last].segment.start != active.start {
-		l.groups = append(l.groups, group{segment: *active, start: active.end})
+	if last < 0 || l.groups[last].isSealed {
+		l.groups = append(l.groups, group{segment: *active, start: active.end, openTime: time.Now()})
 		last++
 	}
 	open := &l.groups[last]
@@ -91,26 +100,58 @@ func (s *Store) newSegment(bounds span) segment {
 
 // sealSegmentLocked starts a new active segment, unless the current one is empty.
 func (s *Store) sealSegmentLocked() {
+	s.sealGroupLocked()
 	if active := s.log.getActiveSegment(); active.size() > 0 {
-		s.log.segments = append(s.log.segments, s.newSegment(span{active.end, active.end}))
+		s.log.segments = append(s.log.segments, s.newSegment(span{start: active.end, end: active.end}))
 	}
+}
+
+// sealGroupLocked completes the open group, if any. In a pre-written segment the next group starts
+// in a new block, so its write neither reads nor endangers acknowledged bytes.
+func (s *Store) sealGroupLocked() {
+	last := len(s.log.groups) - 1
+	if last < 0 || s.log.groups[last].isSealed {
+		return
+	}
+	if active := s.log.getActiveSegment(); active.isPrewritten() {
+		s.encodeEntryLocked(new(newPaddingEntry(active.size())))
+	}
+	s.log.groups[last].isSealed = true
 }
 
 // bufferEntryLocked adds e to the open group and sets e.location.
 func (s *Store) bufferEntryLocked(e *entry) {
-	open, active := s.log.prepareGroup(e.getMaxSize()), s.log.getActiveSegment()
+	// Without a descriptor for the next segment, commits can continue only in this one.
+	if !s.hasRoomLocked(e) && !s.device.lacksDescriptors.Load() {
+		s.sealSegmentLocked()
+	}
+	s.assignSpareLocked()
+	s.encodeEntryLocked(e)
+}
+
+// hasRoomLocked reports whether e belongs in the active segment.
+func (s *Store) hasRoomLocked(e *entry) bool {
+	active := s.log.getActiveSegment()
+	if active.isPrewritten() {
+		return active.size()+int64(e.getMaxSize())+minEntrySize <= active.fileSize
+	}
+	return active.size() < s.computeSegmentSizeLocked() && s.log.spare.state != spareReady
+}
+
+func (s *Store) encodeEntryLocked(e *entry) {
+	open := s.log.prepareGroup(e.getMaxSize())
+	active := s.log.getActiveSegment()
 	e.startsGroup = len(open.data) == 0
 	open.data = appendEntry(open.data, e, active.end, s.label.salt)
 	active.end = e.location.getEnd()
 	s.log.size += int64(e.location.size)
+}
 
-	// The reserve must hold a copy of any segment, so that a full disk can compact it.
+func (s *Store) computeSegmentSizeLocked() int64 {
 	minSize := s.options.SegmentSize
-	isFull := active.size() >= min(max(s.log.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize, s.space.reserve.Load()/8)
-	// Without a descriptor for the next segment, commits can continue only in this one.
-	if isFull && !s.device.lacksDescriptors.Load() {
-		s.sealSegmentLocked()
-	}
+	size := min(max(s.log.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize)
+	// The reserve must hold a copy of any segment, so that a full disk can compact it.
+	return min(size, s.space.reserve.Load()/8)
 }
 
 // readLog fills b from one segment. It returns ErrNotFound if compaction has deleted it.

@@ -61,6 +61,7 @@ func (r *recovery) loadSegments() error {
 			}
 		}
 		if actual.size() > 0 {
+			actual.fileSize = int64(sizes[bounds.start])
 			r.log.segments = append(r.log.segments, actual)
 			r.log.size += actual.size()
 			delete(sizes, bounds.start)
@@ -78,8 +79,9 @@ func (r *recovery) loadSegments() error {
 	return nil
 }
 
-// discardTornTail moves the end of the log before a partially written last group. The torn bytes
-// stay in their file, outside the segment's span, because every run starts a new segment.
+// discardTornTail moves the end of the log before a partially written last group, or before
+// the unused zeros of a pre-written segment. Those bytes stay in their file,
+// outside the segment's span, because every run starts a new segment.
 func (r *recovery) discardTornTail() error {
 	checkpointEnd := max(r.catalog.getEnd(), r.summary.position)
 	lastIndex := len(r.log.segments) - 2
@@ -95,9 +97,11 @@ func (r *recovery) discardTornTail() error {
 		return err
 	}
 	r.log.segments = r.log.segments[:lastIndex+1]
-	r.log.getActiveSegment().end, r.log.durableEnd = end, end
+	r.log.getActiveSegment().end = end
+	r.log.durableEnd = end
 	r.log.size -= int64(last.end - end)
 	if end == last.start {
+		r.log.getActiveSegment().fileSize = 0
 		return r.removeFile(last.path)
 	}
 	r.sealSegmentLocked()
@@ -120,29 +124,48 @@ func syncAndEvictFile(fs vfs.FS, path string) error {
 // findValidEnd returns the position of the first torn entry in the last group, or last.end.
 // Any other invalid entry is damage, which the replay reports.
 func (r *recovery) findValidEnd(last segment, start uint64) (uint64, error) {
-	var suspects []entry
+	var invalidEntries []entry
 	err := r.scanEntries(span{start, last.end}, Maintenance, func(e *entry) bool {
 		if e.startsGroup {
-			suspects = suspects[:0]
+			invalidEntries = invalidEntries[:0]
 		}
 		if !e.kind.isValid() || !e.isShardValid() {
-			suspects = append(suspects, newInvalidEntry(e.kind, e.location.position, e.location.getEnd()))
+			invalidEntries = append(invalidEntries, newInvalidEntry(e.kind, e.location.position, e.location.getEnd()))
 		}
 		return true
 	})
 	if err != nil {
 		return 0, err
 	}
-	for _, suspect := range suspects {
-		data, position := make([]byte, suspect.location.size), suspect.location.position
-		if err := r.readLogAroundBadBlocks(data, position, Maintenance); err != nil {
-			return 0, err
-		}
-		if suspect.kind == kindTruncated || hasUnwrittenSector(data, position-last.start) {
-			return position, nil
+	for _, invalid := range invalidEntries {
+		isTorn, err := r.isTorn(&invalid, last)
+		if isTorn || err != nil {
+			return invalid.location.position, err
 		}
 	}
 	return last.end, nil
+}
+
+// isTorn reports whether an incomplete write explains why invalid, an entry of source, is invalid.
+func (r *recovery) isTorn(invalid *entry, source segment) (bool, error) {
+	if invalid.kind == kindTruncated {
+		return true, nil
+	}
+	position := invalid.location.position
+	fileOffset := position - source.start
+	// An invalid prefix has no size. Only its own sectors count, not the zeros after the end of the log.
+	prefixSectorsEnd := (fileOffset + prefixSize + sectorSize - 1) / sectorSize * sectorSize
+	data := make([]byte, min(prefixSectorsEnd-fileOffset, uint64(invalid.location.size)))
+	if err := r.readLogAroundBadBlocks(data, position, Maintenance); err != nil {
+		return false, err
+	}
+	if _, _, hasValidPrefix := decodePrefix(data, position, r.label.salt); hasValidPrefix {
+		data = make([]byte, invalid.location.size)
+		if err := r.readLogAroundBadBlocks(data, position, Maintenance); err != nil {
+			return false, err
+		}
+	}
+	return hasUnwrittenSector(data, fileOffset), nil
 }
 
 // hasUnwrittenSector reports whether the part of data within some sector is all zeros.

@@ -21,7 +21,6 @@ import (
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
-	"skerry/internal/testutil/virtualtime"
 )
 
 var seedCount = flag.Int("disk.seeds", 12, "number of model seeds, and of flipped bytes per file")
@@ -255,9 +254,9 @@ func (m *modelRun) runUntilCrash() {
 func TestModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			virtualtime.Test(t, func(t *testing.T) {
+			runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 				m := &modelRun{
-					fixture: newFixture(t, func(options *Options) { options.CheckpointKeyCount = 16 }),
+					fixture: f,
 					random:  rand.New(rand.NewPCG(seed, 0)),
 					states:  []modelState{{Records: map[string][]modelRecord{}}},
 				}
@@ -265,7 +264,7 @@ func TestModel(t *testing.T) {
 				for range 8 {
 					m.runUntilCrash()
 				}
-			})
+			}, func(options *Options) { options.CheckpointKeyCount = 16 })
 		})
 	}
 }

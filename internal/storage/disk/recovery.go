@@ -20,7 +20,7 @@ type recovery struct {
 func (s *Store) recoverDirectory() error {
 	r := &recovery{Store: s}
 	for _, step := range []func() error{
-		r.manageSpace, r.repairIdentity, r.loadCatalog, r.loadSegments, r.loadIndex,
+		r.removeSpare, r.manageSpace, r.repairIdentity, r.loadCatalog, r.loadSegments, r.loadIndex,
 		r.discardTornTail, r.replayLog, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {
@@ -159,7 +159,7 @@ func (r *recovery) replayEntry(e *entry) error {
 	}
 	// A state value after a lost entry may assert that the disk holds that entry.
 	followsLoss := r.catalog.lossDetected && e.table == stateTable
-	if followsLoss || r.history.isDiscarded(e) {
+	if e.kind == kindPadding || followsLoss || r.history.isDiscarded(e) {
 		return nil
 	}
 	e.Header = bytes.Clone(e.Header)

@@ -25,6 +25,7 @@ func (c *segmentCompaction) copyEntries() error {
 		case kindDamaged, kindTruncated:
 			c.hasDamage = true
 			c.reportDamage(e.location)
+		case kindPadding:
 		case kindRemove:
 			copyErr = c.copyRemoval(e)
 		default:

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"fmt"
 
 	"skerry/internal/base/buffer"
@@ -85,6 +86,9 @@ func (c *logScanner) findPrefix(position uint64) (uint64, error) {
 			return position, err
 		}
 		if !decodeKind(data).isValid() {
+			// The unused end of a pre-written segment can be hundreds of megabytes of zeros.
+			rest := c.window[position-c.windowStart+kindOffset+1:]
+			position += uint64(len(rest) - len(bytes.TrimLeft(rest, "\x00")))
 			continue
 		}
 		if _, _, valid := decodePrefix(data, position, c.store.label.salt); valid {

@@ -31,6 +31,7 @@ type Store struct {
 	containers containerState
 
 	commitSignal, checkpointSignal, compactionSignal chan struct{}
+	prewriteSignal                                   chan struct{}
 	checkpointRequests                               chan checkpointRequest
 	// released is closed when all files are closed and the directory is unlocked.
 	released chan struct{}
@@ -66,6 +67,7 @@ func Open(options Options) (*Store, error) {
 		commitSignal:       make(chan struct{}, 1),
 		checkpointSignal:   make(chan struct{}, 1),
 		compactionSignal:   make(chan struct{}, 1),
+		prewriteSignal:     make(chan struct{}, 1),
 		checkpointRequests: make(chan checkpointRequest),
 		released:           make(chan struct{}),
 		state:              map[string][]byte{},
@@ -104,7 +106,9 @@ func (s *Store) run(ready chan<- struct{}) error {
 	if s.device.runCritical("recover", s.recoverDirectory) == nil {
 		s.device.isServing.Store(true)
 		s.openRecentSegments()
-		for _, worker := range []func(){s.runCommitter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.runReclaimer, s.runConverter} {
+		for _, worker := range []func(){
+			s.runCommitter, s.runPrewriter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.runReclaimer, s.runConverter,
+		} {
 			workers.Go(worker)
 		}
 		close(ready)
@@ -144,10 +148,17 @@ func (s *Store) Close() error {
 	s.device.isServing.Store(false)
 	var err error
 	if s.Err() == nil {
+		s.sealSegment() // the next Open then need not search its unused end
 		err = s.Checkpoint()
 	}
 	_ = s.device.stop(errClosed)
 	return errors.Join(err, s.waitUntilReleased())
+}
+
+func (s *Store) sealSegment() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sealSegmentLocked()
 }
 
 func (s *Store) waitUntilReleased() error {

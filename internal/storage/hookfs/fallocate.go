@@ -39,3 +39,16 @@ func callFallocate(file vfs.File, mode uint32, offset, size int64) error {
 	_, err = file.WriteAt(make([]byte, min(size, info.Size()-offset)), offset)
 	return err
 }
+
+// Truncate frees the bytes from size on. An in-memory file, which cannot shrink, keeps them.
+// A hook sees the call as Modify.
+func Truncate(file vfs.File, size int64) error {
+	if hooked, isHooked := file.(*hookedFile); isHooked {
+		call := Call{Operation: Modify, Path: hooked.path}
+		return hooked.hook.intercept(call, func() error { return Truncate(hooked.File, size) })
+	}
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return os.NewSyscallError("ftruncate", unix.Ftruncate(int(file.Fd()), size))
+}

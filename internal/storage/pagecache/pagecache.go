@@ -60,12 +60,8 @@ func ReadDirect(file vfs.File, b []byte, offset int64) error {
 	}
 	skippedSize := int(offset % BlockSize)
 	requiredSize := skippedSize + len(b)
-	alignedSize := (requiredSize + BlockSize - 1) / BlockSize * BlockSize
-	pooled := buffer.Get(alignedSize + BlockSize)
+	aligned, pooled := getAlignedBuffer(int(RoundUp(int64(requiredSize))))
 	defer buffer.Put(pooled)
-	misalignment := int(uintptr(unsafe.Pointer(&pooled[0])) % BlockSize)
-	aligned := pooled[BlockSize-misalignment:][:alignedSize]
-
 	readSize, err := file.ReadAt(aligned, offset-int64(skippedSize))
 	if readSize >= requiredSize {
 		copy(b, aligned[skippedSize:])
@@ -75,4 +71,23 @@ func ReadDirect(file vfs.File, b []byte, offset int64) error {
 		return io.EOF // ReadAt continued at the unaligned end of the file
 	}
 	return err
+}
+
+// WriteZeros writes size zeros to a file that was opened with Direct. offset and size are aligned.
+func WriteZeros(file vfs.File, offset int64, size int) error {
+	aligned, pooled := getAlignedBuffer(size)
+	defer buffer.Put(pooled)
+	clear(aligned)
+	_, err := file.WriteAt(aligned, offset)
+	return err
+}
+
+// RoundUp returns the smallest multiple of BlockSize that is not below size.
+func RoundUp(size int64) int64 { return (size + BlockSize - 1) / BlockSize * BlockSize }
+
+// getAlignedBuffer returns size bytes at an aligned address within pooled, which is from buffer.Get.
+func getAlignedBuffer(size int) (aligned, pooled []byte) {
+	pooled = buffer.Get(size + BlockSize)
+	misalignment := int(uintptr(unsafe.Pointer(&pooled[0])) % BlockSize)
+	return pooled[BlockSize-misalignment:][:size], pooled
 }

@@ -1,0 +1,174 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/format"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/pagecache"
+)
+
+// A sync after an append also commits the filesystem's journal, which costs one or two more seeks.
+// A pre-written segment was filled with zeros and synced before its first entry, so a commit changes
+// no metadata. Its file is always new: recovery recognizes a torn group by sectors of zeros, and would
+// take the stale bytes of a recycled file for damage.
+//
+// Pre-writing doubles the written bytes and pads each group, so a disk uses it only while its commits
+// are slow and small. journal/disk-prewritten-log.md has the measurements.
+const (
+	spareFile = "log/spare"
+
+	minSlowCommitDuration = time.Millisecond
+	// maxSmallGroupSize is written in a third of the seek that pre-writing saves.
+	maxSmallGroupSize = 512 << 10
+	// prewriteScore is the excess of slow, small commits over the others at which pre-writing starts.
+	prewriteScore = 32
+
+	// The first spare file has 1/firstSpareDivisor of Options.SegmentSize, and each later one twice the
+	// previous size, so a disk with few writes holds little unused space.
+	firstSpareDivisor = 8
+	// A sealed segment keeps unused space of up to 1/segmentSlackDivisor of its file.
+	segmentSlackDivisor = 64
+)
+
+type spareState uint8
+
+const (
+	spareAbsent spareState = iota
+	spareRequested
+	spareReady
+	// spareAssigned lasts until the commit goroutine has renamed the file to a segment.
+	spareAssigned
+)
+
+// spare describes the file of the next pre-written segment. Store.mutex protects it.
+type spare struct {
+	state spareState
+	// size is kept after the file has become a segment.
+	size  int64
+	score int
+}
+
+// observeCommitLocked requests a spare file if commits would gain from one.
+func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
+	next := &s.log.spare
+	if duration >= minSlowCommitDuration && groupSize <= maxSmallGroupSize {
+		next.score = min(next.score+1, 2*prewriteScore)
+	} else {
+		next.score = max(next.score-1, 0)
+	}
+	if next.state != spareAbsent || next.score < prewriteScore || s.FormatVersion() < format.Version2 || s.space.isLow() {
+		return
+	}
+	// The disks of a set fill their segments together. A quorum conceals the delay if few of them
+	// write zeros at a time.
+	const phaseCount = 16
+	active := s.log.getActiveSegment()
+	if active.size() < active.fileSize/2*int64(s.label.Position%phaseCount)/phaseCount {
+		return
+	}
+	size := min(max(2*next.size, s.options.SegmentSize/firstSpareDivisor), s.computeSegmentSizeLocked())
+	next.size = pagecache.RoundUp(size)
+	next.state = spareRequested
+	notify(s.prewriteSignal)
+}
+
+// assignSpareLocked makes the active segment pre-written if it is empty and a spare file is ready.
+func (s *Store) assignSpareLocked() {
+	active := s.log.getActiveSegment()
+	if active.size() == 0 && s.log.spare.state == spareReady {
+		s.log.spare.state = spareAssigned
+		active.fileSize = s.log.spare.size
+	}
+}
+
+func (s *Store) runPrewriter() {
+	for {
+		select {
+		case <-s.device.stopped:
+			return
+		case <-s.prewriteSignal:
+		}
+		s.mutex.Lock()
+		size := s.log.spare.size
+		s.mutex.Unlock()
+		err := s.space.allocate(int(size), false)
+		if err == nil {
+			err = s.classifyWriteError(s.writeSpare(size))
+		}
+		if err != nil {
+			// Without space or descriptors, commits continue as appends.
+			_ = s.removeFile(s.resolvePath(spareFile)) // an error takes the disk offline
+			s.sleepWhileOnline(healthCheckInterval)
+		}
+		s.finishSpare(err == nil)
+	}
+}
+
+func (s *Store) finishSpare(isReady bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.log.spare.state = spareAbsent
+	if isReady {
+		s.log.spare.state = spareReady
+	}
+}
+
+// writeSpare durably fills the spare file with size zeros.
+func (s *Store) writeSpare(size int64) (err error) {
+	// Direct writes reach the device within their scheduled call, and need no sync of their own.
+	file, err := s.device.maintenanceFS.OpenReadWrite(s.resolvePath(spareFile), vfs.WriteCategoryUnspecified, pagecache.Direct)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	_ = hookfs.Allocate(file, 0, size) // only makes the file contiguous
+	for offset := int64(0); offset < size; offset += maintenanceWriteSize {
+		err := s.device.runQueued(context.Background(), Maintenance, func() error {
+			return pagecache.WriteZeros(file, offset, int(min(size-offset, maintenanceWriteSize)))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
+}
+
+// removeSpare deletes the spare file of an earlier run, which may be incomplete.
+func (r *recovery) removeSpare() error { return r.removeFile(r.resolvePath(spareFile)) }
+
+// trimSegments frees the unused ends of segments that were sealed early. Only the checkpoint
+// goroutine calls it, so no segment is deleted meanwhile.
+func (s *Store) trimSegments() error {
+	for _, oversized := range s.takeOversizedSegments() {
+		err := s.device.runCritical("trim segment", func() error {
+			file, err := s.device.fs.OpenReadWrite(oversized.path, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			return errors.Join(hookfs.Truncate(file, oversized.size()), file.Close())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) takeOversizedSegments() (oversized []segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range len(s.log.segments) - 1 {
+		sealed := &s.log.segments[index]
+		unusedSize := sealed.fileSize - sealed.size()
+		if sealed.end <= s.log.durableEnd && unusedSize > sealed.fileSize/segmentSlackDivisor {
+			sealed.fileSize = sealed.size()
+			oversized = append(oversized, *sealed)
+		}
+	}
+	return oversized
+}
