@@ -142,3 +142,27 @@ func TestListingOmitsAKeyWhoseDeletionOneDiskMissed(t *testing.T) {
 		require.Empty(t, entries)
 	})
 }
+
+func TestResumedServerGetsItsKeysBackGradually(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		const resumed = 3
+		countKeys := func(gateway int) (keyCount int) {
+			for index := range 1000 {
+				if c.Nodes[gateway].Records.FindHolder(record.Key{Name: fmt.Sprint("Key", index)}) == resumed {
+					keyCount++
+				}
+			}
+			return keyCount
+		}
+		usualCount := countKeys(0)
+		require.InDelta(t, 250, usualCount, 50)
+		c.Network.Pause(c.Address(resumed))
+		time.Sleep(30 * time.Second)
+		c.Network.Resume(c.Address(resumed))
+		time.Sleep(4 * time.Second)
+		require.InDelta(t, usualCount/2, countKeys(0), float64(usualCount)/4)
+		require.InDelta(t, countKeys(0), countKeys(resumed), float64(usualCount)/20, "gateways agree")
+		time.Sleep(6 * time.Second)
+		require.Equal(t, usualCount, countKeys(0))
+	})
+}

@@ -4,6 +4,7 @@ package stall
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,6 +88,16 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 	m.recordStall(interval{start: now, end: earliest})
 	m.frozenTotal.Add(int64(earliest - now))
 	m.lastReading.Store(int64(earliest))
+}
+
+// FindLatestStallEnd returns the value of Now at the end of the latest stall of at least minDuration, or 0.
+func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) time.Duration {
+	for _, stall := range slices.Backward(*m.stalls.Load()) {
+		if stall.end-stall.start >= minDuration {
+			return stall.end
+		}
+	}
+	return 0
 }
 
 func (m *Monitor) readClock() time.Duration {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	scriptedMethod    transport.Method = 1
-	scriptedDiskCount                  = 8
+	scriptedMethod    = transport.Method(1)
+	scriptedDiskCount = 8
 )
 
 // scriptedDisk answers every request in the same way.

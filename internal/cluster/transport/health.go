@@ -163,6 +163,7 @@ func (t *Transport) monitorPeers() {
 		case <-ticker.C:
 		}
 		t.stalls.Now() // The absence of these readings is a stall.
+		t.updateSlowStart()
 		median := t.computeMedianRoundTrip(roundTrips)
 		for _, peer := range t.peers {
 			t.updateHealth(peer, median)

@@ -27,6 +27,7 @@ type peerState struct {
 
 	announcedAddress atomic.Pointer[string]
 
+	withheldShare atomic.Int32 // FullShare minus SlowStartShare
 	roundTrip     atomic.Int64
 	connectCount  atomic.Uint64
 	writeCount    atomic.Uint64

@@ -28,6 +28,7 @@ type clockSample struct {
 	echo      time.Duration // latest timestamp that the sender received on this connection, or 0
 	// receivedCount is the number of samples that the sender's process has received from the receiver.
 	receivedCount uint64
+	uptime        time.Duration // see Transport.getUptime
 }
 
 func (c clockSample) encode() []byte {
@@ -35,7 +36,8 @@ func (c clockSample) encode() []byte {
 	b = wire.AppendUint64(b, uint64(c.wall.UnixMicro()))
 	b = wire.AppendUint64(b, uint64(c.timestamp))
 	b = wire.AppendUint64(b, uint64(c.echo))
-	return wire.AppendUint64(b, c.receivedCount)
+	b = wire.AppendUint64(b, c.receivedCount)
+	return wire.AppendUint64(b, uint64(c.uptime))
 }
 
 func decodeClockSample(payload []byte) (clockSample, error) {
@@ -46,6 +48,7 @@ func decodeClockSample(payload []byte) (clockSample, error) {
 	c.timestamp = time.Duration(d.Uint64())
 	c.echo = time.Duration(d.Uint64())
 	c.receivedCount = d.Uint64()
+	c.uptime = time.Duration(d.Uint64())
 	return c, d.Err()
 }
 
@@ -102,6 +105,16 @@ func (c *peerClock) getReceivedCount() uint64 {
 	return c.receivedCount
 }
 
+func (c *peerClock) getUptime(now time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	age := now - c.receivedAt
+	if age > pongTimeout {
+		return 0 // The peer is in an outage, or has just reconnected.
+	}
+	return c.latest.uptime + age
+}
+
 func (c *peerClock) getLatest() (processID uint64, sample clockSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -116,6 +129,7 @@ func (s *sender) encodeClockFrameLocked(now time.Duration) []byte {
 		timestamp:     max(s.session.transport.stalls.Now(), 1),
 		echo:          s.peerTimestamp,
 		receivedCount: s.session.peer.clock.getReceivedCount(),
+		uptime:        s.session.transport.getUptime(),
 	}.encode()
 	h := header{kind: kindClock, length: len(payload), size: len(payload), argument: s.clockArgument}
 	s.clockArgument = 0

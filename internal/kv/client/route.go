@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -59,6 +60,15 @@ func (r *route) selectHolder() {
 	}
 	if r.responsive&^r.excluded == 0 {
 		r.excluded = 0
+	}
+	// A server that has just returned gets its keys back in the order of their hashes.
+	for remaining := r.responsive &^ r.excluded; remaining != 0; {
+		candidate := protocol.SelectHolder(r.keyHash, remaining)
+		if int(r.keyHash%transport.FullShare) < r.set.Transport.SlowStartShare(r.set.Servers[candidate]) {
+			r.holder = candidate
+			return
+		}
+		remaining &^= quorum.MaskOf(candidate)
 	}
 	r.holder = protocol.SelectHolder(r.keyHash, r.responsive&^r.excluded)
 }
