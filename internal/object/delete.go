@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"skerry/internal/kv/record"
@@ -11,11 +12,17 @@ import (
 func (s *Service) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
 	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(bucket, key))
 	defer endWrite()
-	// A closed scope does not refuse deletes, so the bucket needs its own check.
+	// An object proves that its bucket exists, so its deletion needs no other request.
+	entry := DeleteEntry{Key: key, Condition: condition}
+	if err := s.writeTombstone(ctx, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
+		return s.translateError(ctx, bucket, s.topology.LocateSet(bucket, key), err)
+	}
+	// An absent key gets a tombstone too, which supersedes any unanswered write. A closed
+	// scope does not refuse that, so the bucket needs its own check.
 	if _, err := s.findBucket(ctx, bucket, s.topology.LocateSet(bucket, key)); err != nil {
 		return err
 	}
-	return s.deleteEntry(ctx, bucket, DeleteEntry{key, condition})
+	return s.deleteEntry(ctx, bucket, entry)
 }
 
 // DeleteObjects deletes entries concurrently and returns the result of each.
@@ -39,13 +46,16 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, entries []De
 }
 
 func (s *Service) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {
+	return s.translateError(ctx, bucket, s.topology.LocateSet(bucket, entry.Key), s.writeTombstone(ctx, bucket, entry, false))
+}
+
+func (s *Service) writeTombstone(ctx context.Context, bucket string, entry DeleteEntry, skipsAbsentKey bool) error {
 	if err := validateObjectName(bucket, entry.Key); err != nil {
 		return err
 	}
 	key := s.LocateObject(bucket, entry.Key)
-	err := s.runInScope(ctx, bucket, key.Set, func() error {
-		_, err := s.records.Write(ctx, key, record.Write{Delete: true, Condition: entry.Condition.convert()})
+	return s.runInScope(ctx, bucket, key.Set, func() error {
+		_, err := s.records.Write(ctx, key, record.Write{Delete: true, SkipsAbsentKey: skipsAbsentKey, Condition: entry.Condition.convert()})
 		return err
 	})
-	return s.translateError(ctx, bucket, key.Set, err)
 }

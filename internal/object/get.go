@@ -19,10 +19,11 @@ type Object struct {
 	Partial        bool     // the answer is 206 with Content-Range
 	BodyChecksum   Checksum // checksum of exactly the selected bytes, if one is stored
 
-	body    []byte
-	layout  layout
-	set     int
-	extents *extent.Service // nil for an inline object
+	prefetched []byte // the selected bytes of an object with extents, if they were read already
+	body       []byte
+	layout     layout
+	set        int
+	extents    *extent.Service // nil for an inline object
 }
 
 // GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, the result's Info is valid.
@@ -30,11 +31,24 @@ func (s *Service) GetObject(ctx context.Context, request GetRequest) (Object, er
 	if err := request.validate(); err != nil {
 		return Object{}, err
 	}
+	prefetch := s.startPrefetch(ctx, &request)
+	if prefetch != nil {
+		defer prefetch.cancel()
+	}
 	stored, err := s.getObject(ctx, request.Bucket, request.Key, true)
 	if err != nil {
 		return Object{}, err
 	}
-	o, err := selectBytes(&stored, &request)
+	o, err := s.openObject(&stored, &request)
+	if err == nil && prefetch != nil {
+		o.prefetched = prefetch.awaitData(&stored, &o)
+	}
+	return o, err
+}
+
+// openObject returns the bytes of stored that request selects, ready for WriteBody.
+func (s *Service) openObject(stored *storedObject, request *GetRequest) (Object, error) {
+	o, err := selectBytes(stored, request)
 	if err != nil {
 		return o, err
 	}
@@ -84,6 +98,10 @@ func (s *Service) GetObjectParts(ctx context.Context, bucket, key string) (Info,
 
 // WriteBody writes the selected bytes of a GetObject result to w.
 func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
+	if o.prefetched != nil {
+		_, err := w.Write(o.prefetched)
+		return err
+	}
 	offset, end := o.Offset, o.Offset+o.Length
 	if o.extents == nil {
 		_, err := w.Write(o.body[offset:end])

@@ -68,6 +68,9 @@ func (c *Client) Get(ctx context.Context, key record.Key, withData bool) (record
 	return value, nil
 }
 
+// PeekCache returns the value with Data that Get last returned for key, if it is cached. It may be outdated.
+func (c *Client) PeekCache(key record.Key) (value record.Value, found bool) { return c.values.Get(key) }
+
 // Rewrite commits the newest version of key again under a new token, and returns it with
 // its Data. No write whose Confirm step ran before the call can commit afterwards.
 func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, error) {

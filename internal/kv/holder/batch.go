@@ -103,10 +103,13 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 			continue
 		}
 		k.consumeReservation()
-		op.conditionErr = op.Write.Condition.Check(next)
-		isReplaced := op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Version))
-		if op.conditionErr == nil && isReplaced {
+		switch {
+		case op.Write.SkipsAbsentKey && !next.Exists && !held.isUndecided():
+			op.conditionErr = record.ErrNotFound
+		case op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Version)):
 			op.conditionErr = errcode.PredecessorReplaced
+		default:
+			op.conditionErr = op.Write.Condition.Check(next)
 		}
 		if op.conditionErr != nil {
 			continue

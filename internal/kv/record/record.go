@@ -104,6 +104,9 @@ type Write struct {
 	Meta, Data  []byte
 	HasExtents  bool
 	KeepModTime bool
+	// SkipsAbsentKey fails the write with ErrNotFound if the key is known to be absent.
+	// Unlike a Condition, it lets the write replace a version that cannot be decoded.
+	SkipsAbsentKey bool
 	// ResetsScope states, in a write of a scope record, that no key of the scope has a committed
 	// live version. No earlier write of such a key can then become visible.
 	ResetsScope bool

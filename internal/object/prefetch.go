@@ -1,0 +1,58 @@
+package object
+
+import (
+	"bytes"
+	"context"
+)
+
+// rangePrefetch reads a small range from the layout that this server has cached, while the
+// object's record is being validated. That saves the range one of its two sequential requests.
+type rangePrefetch struct {
+	encodedLayout  []byte
+	offset, length int64
+
+	cancel context.CancelFunc
+	done   chan struct{}
+	data   []byte // nil after an error
+}
+
+// startPrefetch returns nil unless request selects a small range of a cached layout.
+func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *rangePrefetch {
+	if request.Range == nil {
+		return nil
+	}
+	key := s.LocateObject(request.Bucket, request.Key)
+	cached, found := s.records.PeekCache(key)
+	if !found || !cached.HasExtents {
+		return nil
+	}
+	stored, err := decodeObject(cached)
+	if err != nil {
+		return nil
+	}
+	o, err := s.openObject(&stored, request)
+	if err != nil || o.Length > MaxInlineBytes {
+		return nil
+	}
+	p := &rangePrefetch{encodedLayout: stored.content, offset: o.Offset, length: o.Length, done: make(chan struct{})}
+	ctx, p.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(p.done)
+		data := bytes.NewBuffer(make([]byte, 0, o.Length))
+		if o.WriteBody(ctx, data) == nil {
+			p.data = data.Bytes()
+		}
+	}()
+	return p
+}
+
+// awaitData returns the bytes that o selects from the validated record stored, or nil. Extents
+// are immutable, so the same layout has the same bytes. Any other layout's bytes and errors are discarded.
+func (p *rangePrefetch) awaitData(stored *storedObject, o *Object) []byte {
+	isSameRange := stored.hasLayout && o.Offset == p.offset && o.Length == p.length
+	if !isSameRange || !bytes.Equal(stored.content, p.encodedLayout) {
+		return nil
+	}
+	<-p.done
+	return p.data
+}
