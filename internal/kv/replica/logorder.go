@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/replica/replicapb"
+	"skerry/internal/storage/disk"
 )
 
 // A blank disk first copies keys in the order of one peer's log. All disks received their shards in
@@ -105,7 +106,7 @@ func (r *replica) handleScanLog(c call, body []byte) error {
 		return errcode.Malformed
 	}
 	r.serve(c, func() ([]byte, error) {
-		keys, nextPosition, isLast, err := r.store.ScanLog(request.Position, comparePageSize)
+		keys, nextPosition, isLast, err := r.store.ScanLog(c.request.Context(), request.Position, comparePageSize, disk.Heal)
 		reply := &replicapb.ScanLogReply{NextPosition: nextPosition, IsLast: isLast}
 		for _, key := range keys {
 			reply.Keys = append(reply.Keys, []byte(key))

@@ -67,14 +67,14 @@ func (r *replica) handlePoll(c call, body []byte) error {
 			return nil, err
 		}
 		state := r.appendSourceState(nil)
-		reply, err := r.readLog(c.sender, request)
+		reply, err := r.readLog(c.request.Context(), c.sender, request)
 		reply.report = r.buildReport()
 		return reply.append(state), err
 	})
 	return nil
 }
 
-func (r *replica) readLog(peer int, request *replicapb.PollRequest) (reply pollReply, err error) {
+func (r *replica) readLog(ctx context.Context, peer int, request *replicapb.PollRequest) (reply pollReply, err error) {
 	head := r.store.Head()
 	reply = pollReply{tokenCeiling: r.tokenCeiling.Load(), headPosition: head.Position, next: head}
 	if request.Mode == replicapb.PollRequest_NO_CHANGES {
@@ -93,7 +93,7 @@ func (r *replica) readLog(peer int, request *replicapb.PollRequest) (reply pollR
 			reply.next.Position = after
 			return reply, nil
 		}
-		reply.changes, reply.next.Position, err = r.store.ReadChanges(after, changePageSize)
+		reply.changes, reply.next.Position, err = r.store.ReadChanges(ctx, after, changePageSize)
 		if !errors.Is(err, disk.ErrTrimmed) {
 			reply.hasMore = reply.next.Position < head.Position
 			return reply, err

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -48,7 +49,7 @@ func (t traversal) readPage(store *disk.Store) (traversalPage, error) {
 	if !isResolved {
 		return restart, nil
 	}
-	changes, position, err := store.ReadChanges(position, traversalPageSize)
+	changes, position, err := store.ReadChanges(context.Background(), position, traversalPageSize)
 	if errors.Is(err, disk.ErrTrimmed) {
 		return restart, nil
 	}

@@ -90,7 +90,7 @@ func (v *verifier) verifyLogPage(ctx context.Context, p *pass) error {
 		}
 	}
 	defer v.ThrottleSince(ctx, time.Now())
-	names, nextPosition, isDone, err := v.Store.ScanLog(p.logPosition, logPageSize)
+	names, nextPosition, isDone, err := v.Store.ScanLog(ctx, p.logPosition, logPageSize, disk.Scrub)
 	if err == nil {
 		err = v.verifyInlineShards(ctx, p, local.RemoveDuplicates(names))
 	}

@@ -18,7 +18,7 @@ import (
 
 func (f *fixture) scanWholeLog() (keys []string) {
 	for position, isDone := uint64(0), false; !isDone; {
-		page, next, done, err := f.ScanLog(position, 100)
+		page, next, done, err := f.ScanLog(f.t.Context(), position, 100, Heal)
 		require.NoError(f.t, err)
 		keys = append(keys, page...)
 		position = next
@@ -32,7 +32,7 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 	readers := map[string]func(*fixture, int){
 		"ScanLog": func(f *fixture, _ int) { require.Contains(f.t, f.scanWholeLog(), formatKey(keyCount-1)) },
 		"ReadChanges": func(f *fixture, _ int) {
-			_, _, err := f.ReadChanges(0, keyCount)
+			_, _, err := f.ReadChanges(f.t.Context(), 0, keyCount)
 			require.ErrorIs(f.t, err, ErrTrimmed)
 		},
 		"ReadShard": func(f *fixture, lostIndex int) {
@@ -200,7 +200,7 @@ func TestReadChangesReadsBoundedBytes(t *testing.T) {
 		var changes []Change
 		for position := uint64(0); position < f.Head().Position; {
 			before := f.Stats().ReadBytes
-			page, next, err := f.ReadChanges(position, 1000)
+			page, next, err := f.ReadChanges(f.t.Context(), position, 1000)
 			require.NoError(t, err)
 			require.Greater(t, next, position)
 			require.LessOrEqual(t, f.Stats().ReadBytes-before, uint64(maxLogScanSize+scanWindowSize))

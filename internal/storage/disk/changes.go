@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,7 +38,8 @@ func (r *recentChanges) add(change loggedChange) {
 		r.start = r.changes[droppedCount-1].end
 		r.changes = slices.Delete(r.changes, 0, droppedCount)
 	}
-	r.changes, r.end = append(r.changes, change), change.end
+	r.changes = append(r.changes, change)
+	r.end = change.end
 }
 
 // Head returns the end of the change log. Within a run, only Put advances it.
@@ -77,17 +79,18 @@ func (p *changePage) hasCapacity() bool {
 }
 
 func (p *changePage) add(change loggedChange) (hasCapacity bool) {
-	p.changes, p.next = append(p.changes, change.Change), change.end
+	p.changes = append(p.changes, change.Change)
+	p.next = change.end
 	return p.hasCapacity()
 }
 
 // ReadChanges returns up to limit changes after a position, one per Put, whether durable or not.
 // It may omit versions that the Store no longer holds. At the end, next is Head().Position.
 // It reads a bounded number of bytes, so a page before the end may be short or empty.
-func (s *Store) ReadChanges(after uint64, limit int) (changes []Change, next uint64, err error) {
+func (s *Store) ReadChanges(ctx context.Context, after uint64, limit int) (changes []Change, next uint64, err error) {
 	page := changePage{next: after, limit: limit}
 	for isAtHead := false; !isAtHead && page.hasCapacity(); {
-		if isAtHead, err = s.extendPage(&page); err != nil {
+		if isAtHead, err = s.extendPage(ctx, &page); err != nil {
 			return nil, after, fmt.Errorf("read changes after position=%d: %w", after, err)
 		}
 	}
@@ -95,7 +98,7 @@ func (s *Store) ReadChanges(after uint64, limit int) (changes []Change, next uin
 }
 
 // extendPage adds changes from the source that holds page.next.
-func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
+func (s *Store) extendPage(ctx context.Context, page *changePage) (isAtHead bool, err error) {
 	s.mutex.Lock()
 	if page.next < s.history.changeFloor || page.next > s.changes.end {
 		s.mutex.Unlock()
@@ -122,7 +125,7 @@ func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
 
 	if source.contains(bounds.start) {
 		bounds.end = min(bounds.end, source.end)
-		err = s.scanSegmentChanges(bounds, page)
+		err = s.scanSegmentChanges(ctx, bounds, page)
 	} else {
 		bounds.end = min(bounds.end, source.start)
 		err = v.index.checkError(scanArchivedChanges(v.reader, bounds, page.add))
@@ -135,9 +138,9 @@ func (s *Store) extendPage(page *changePage) (isAtHead bool, err error) {
 
 // scanSegmentChanges adds the changes in bounds to page. It returns ErrTrimmed at damaged bytes,
 // which may have held a change.
-func (s *Store) scanSegmentChanges(bounds span, page *changePage) error {
+func (s *Store) scanSegmentChanges(ctx context.Context, bounds span, page *changePage) error {
 	var damaged location
-	err := s.scanEntries(bounds, Heal, func(e *entry) bool {
+	err := s.scanEntries(ctx, bounds, Heal, func(e *entry) bool {
 		if !e.kind.isValid() {
 			damaged = e.location
 			return false

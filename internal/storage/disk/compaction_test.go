@@ -78,7 +78,7 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 		require.EqualValues(t, keyCount/recordsPerArchivedChange, f.summary.archivedChangeCount)
 		_, ok := f.Resolve(cursor)
 		require.False(t, ok)
-		_, _, err := f.ReadChanges(cursor.Position, 10)
+		_, _, err := f.ReadChanges(f.t.Context(), cursor.Position, 10)
 		require.ErrorIs(t, err, ErrTrimmed)
 	}, func(options *Options) {
 		options.MinArchivedChanges, options.CheckpointKeyCount = minArchivedChanges, 0

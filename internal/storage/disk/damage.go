@@ -66,8 +66,7 @@ func (s *Store) TakeLostKeys() []string {
 }
 
 // readLogAroundBadBlocks is readLog, except that it fills unreadable blocks with unreadableFillByte.
-func (s *Store) readLogAroundBadBlocks(b []byte, position uint64, priority Priority) error {
-	ctx := context.Background()
+func (s *Store) readLogAroundBadBlocks(ctx context.Context, b []byte, position uint64, priority Priority) error {
 	return s.readLogWith(b, position, func(path string, b []byte, offset int64) error {
 		if err := s.readFileAt(ctx, path, b, offset, priority); !errors.Is(err, ErrCorrupt) {
 			return err

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -125,7 +126,7 @@ func syncAndEvictFile(fs vfs.FS, path string) error {
 // Any other invalid entry is damage, which the replay reports.
 func (r *recovery) findValidEnd(last segment, start uint64) (uint64, error) {
 	var invalidEntries []entry
-	err := r.scanEntries(span{start, last.end}, Maintenance, func(e *entry) bool {
+	err := r.scanEntries(context.Background(), span{start, last.end}, Maintenance, func(e *entry) bool {
 		if e.startsGroup {
 			invalidEntries = invalidEntries[:0]
 		}
@@ -156,12 +157,12 @@ func (r *recovery) isTorn(invalid *entry, source segment) (bool, error) {
 	// An invalid prefix has no size. Only its own sectors count, not the zeros after the end of the log.
 	prefixSectorsEnd := (fileOffset + prefixSize + sectorSize - 1) / sectorSize * sectorSize
 	data := make([]byte, min(prefixSectorsEnd-fileOffset, uint64(invalid.location.size)))
-	if err := r.readLogAroundBadBlocks(data, position, Maintenance); err != nil {
+	if err := r.readLogAroundBadBlocks(context.Background(), data, position, Maintenance); err != nil {
 		return false, err
 	}
 	if _, _, hasValidPrefix := decodePrefix(data, position, r.label.salt); hasValidPrefix {
 		data = make([]byte, invalid.location.size)
-		if err := r.readLogAroundBadBlocks(data, position, Maintenance); err != nil {
+		if err := r.readLogAroundBadBlocks(context.Background(), data, position, Maintenance); err != nil {
 			return false, err
 		}
 	}

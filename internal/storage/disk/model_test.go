@@ -172,7 +172,7 @@ func (m *modelRun) verifyChanges() error {
 	require.True(m.t, ok)
 	reported := map[Change]bool{}
 	for position != m.Head().Position {
-		changes, next, err := m.ReadChanges(position, 1+m.random.IntN(50))
+		changes, next, err := m.ReadChanges(m.t.Context(), position, 1+m.random.IntN(50))
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -133,7 +134,7 @@ func (r *recovery) replayLog() error {
 	start := r.summary.position
 	for _, source := range r.log.segments {
 		var replayErr error
-		scanErr := r.scanEntries(span{max(start, source.start), source.end}, Maintenance, func(e *entry) bool {
+		scanErr := r.scanEntries(context.Background(), span{max(start, source.start), source.end}, Maintenance, func(e *entry) bool {
 			replayErr = r.replayEntry(e)
 			return replayErr == nil
 		})

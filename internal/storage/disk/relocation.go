@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 )
 
@@ -20,7 +21,7 @@ type segmentCompaction struct {
 
 func (c *segmentCompaction) copyEntries() error {
 	var copyErr error
-	scanErr := c.store.scanEntries(c.source, Maintenance, func(e *entry) bool {
+	scanErr := c.store.scanEntries(context.Background(), c.source, Maintenance, func(e *entry) bool {
 		switch e.kind {
 		case kindDamaged, kindTruncated:
 			c.hasDamage = true
@@ -154,7 +155,7 @@ func (c *segmentCompaction) relocateRecord(e *entry, held Record) (Record, error
 	}
 	s := c.store
 	data := make([]byte, held.location.size)
-	if err := s.readLogAroundBadBlocks(data, held.location.position, Maintenance); ignoreNotFound(err) != nil {
+	if err := s.readLogAroundBadBlocks(context.Background(), data, held.location.position, Maintenance); ignoreNotFound(err) != nil {
 		return Record{}, err
 	}
 	if stored, valid := decodeEntry(data, held.location.position, s.label.salt); valid {

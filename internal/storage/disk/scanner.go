@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
 	"skerry/internal/base/buffer"
@@ -13,6 +14,7 @@ const scanWindowSize = 2 << 20
 
 // logScanner decodes consecutive entries of one segment.
 type logScanner struct {
+	ctx         context.Context
 	store       *Store
 	priority    Priority
 	end         uint64
@@ -23,8 +25,8 @@ type logScanner struct {
 // scanEntries calls visit for each entry in bounds, which lie in one segment, until visit returns
 // false. It reports each range of invalid or unreadable bytes as one entry of kindDamaged or
 // kindTruncated. An unreadable shard only fails its checksum. The entry is valid only during visit.
-func (s *Store) scanEntries(bounds span, priority Priority, visit func(*entry) bool) error {
-	scanner := logScanner{store: s, priority: priority, end: bounds.end}
+func (s *Store) scanEntries(ctx context.Context, bounds span, priority Priority, visit func(*entry) bool) error {
+	scanner := logScanner{ctx: ctx, store: s, priority: priority, end: bounds.end}
 	defer func() { buffer.Put(scanner.window) }()
 	var current entry
 	for position := bounds.start; position < bounds.end; position = current.location.getEnd() {
@@ -44,8 +46,9 @@ func (c *logScanner) peek(position uint64, size int) ([]byte, error) {
 		window := buffer.Get(min(max(size, scanWindowSize), remaining))
 		copiedSize := copy(window, c.window[min(position-c.windowStart, uint64(len(c.window))):])
 		buffer.Put(c.window)
-		c.window, c.windowStart = window, position
-		if err := c.store.readLogAroundBadBlocks(window[copiedSize:], position+uint64(copiedSize), c.priority); err != nil {
+		c.window = window
+		c.windowStart = position
+		if err := c.store.readLogAroundBadBlocks(c.ctx, window[copiedSize:], position+uint64(copiedSize), c.priority); err != nil {
 			return nil, err
 		}
 	}

@@ -130,13 +130,13 @@ func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds span, count int
 // ScanLog returns up to limit keys that have shards, in log order from a position (0, or next of
 // an earlier call). Keys may repeat or be obsolete, and a page may be empty before done.
 // It skips damaged entries, whose keys TakeLostKeys returns later.
-func (s *Store) ScanLog(from uint64, limit int) (keys []string, next uint64, done bool, err error) {
+func (s *Store) ScanLog(ctx context.Context, from uint64, limit int, priority Priority) (keys []string, next uint64, done bool, err error) {
 	logEnd := s.findSegment(math.MaxUint64).end
 	scannedSize, hasCapacity := 0, limit > 0
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.findSegment(next)
 		next = max(next, source.start)
-		err = s.scanEntries(span{next, source.end}, Heal, func(e *entry) bool {
+		err = s.scanEntries(ctx, span{next, source.end}, priority, func(e *entry) bool {
 			if !e.kind.isValid() {
 				s.reportDamagedSegment(e.location.position)
 			} else if e.table == recordTable && len(e.shard) > 0 {

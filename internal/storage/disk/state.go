@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 )
 
@@ -79,7 +80,7 @@ func (r *recovery) recoverState() error {
 func (r *recovery) readStateValue(name string, record Record) ([]byte, error) {
 	data := make([]byte, record.location.size)
 	// The segment is absent if compaction could not read the entry, which verifyShard then reports.
-	if err := r.readLogAroundBadBlocks(data, record.location.position, Maintenance); ignoreNotFound(err) != nil {
+	if err := r.readLogAroundBadBlocks(context.Background(), data, record.location.position, Maintenance); ignoreNotFound(err) != nil {
 		return nil, err
 	}
 	return r.verifyShard(data, record.location.position, name, record.Version)

@@ -126,7 +126,7 @@ func TestSequentialReads(t *testing.T) {
 		for position, done := uint64(0), false; !done; {
 			var keys []string
 			var err error
-			keys, position, done, err = f.ScanLog(position, 7)
+			keys, position, done, err = f.ScanLog(f.t.Context(), position, 7, Heal)
 			require.NoError(t, err)
 			for _, key := range keys {
 				require.Equal(t, formatKey(len(refs)), key)
@@ -177,7 +177,7 @@ func TestResolveCursor(t *testing.T) {
 			position, ok := f.Resolve(cursor)
 			require.True(t, ok)
 			require.Equal(t, expected, position)
-			changes, next, err := f.ReadChanges(position, 100)
+			changes, next, err := f.ReadChanges(f.t.Context(), position, 100)
 			require.NoError(t, err)
 			require.Len(t, changes, 20)
 			require.Equal(t, f.Head().Position, next)
