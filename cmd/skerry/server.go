@@ -14,8 +14,7 @@ type serverCommand struct {
 	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
 
-	SimulateHardDisks bool `hidden:"" env:"SKERRY_SIMULATE_HARD_DISKS" help:"Limit each disk to 120 seeks/s and 200 MB/s, for benchmarks."`
-	StopOnStdinClose  bool `hidden:"" help:"Drain and exit when standard input closes."`
+	StopOnStdinClose bool `hidden:"" help:"Drain and exit when standard input closes."`
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
@@ -38,7 +37,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	}
 	server.TuneRuntime(ctx, cluster.CountColocatedServers(self))
 	err = server.Run(ctx, server.Options{
-		Config: cluster, Self: self, Version: getVersion(), SimulateHardDisks: c.SimulateHardDisks, Logger: logger,
+		Config: cluster, Self: self, Version: getVersion(), Logger: logger,
 	})
 	if err == nil {
 		logger.Info("server stopped")

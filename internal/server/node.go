@@ -45,9 +45,8 @@ type NodeOptions struct {
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
 
-	// Store, WrapFS and IsMountRoot are as in localdisk.Options.
+	// Store and IsMountRoot are as in localdisk.Options.
 	Store       disk.Options
-	WrapFS      func(vfs.FS) vfs.FS
 	IsMountRoot func(path string) bool
 
 	// BeforeStart, if set, may register further transport handlers and observers.
@@ -162,7 +161,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
 	options.Store.Cache, options.Store.Logger = n.indexCache, options.Logger
 	n.Disks = localdisk.NewManager(localdisk.Options{
-		Server: owner, Store: options.Store, WrapFS: options.WrapFS, IsMountRoot: options.IsMountRoot,
+		Server: owner, Store: options.Store, IsMountRoot: options.IsMountRoot,
 		Logger: options.Logger,
 		Attach: func(store *disk.Store) {
 			n.Upgrade.Attach(store)

@@ -13,7 +13,6 @@ import (
 	"skerry/internal/api/s3api"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/upgrade"
-	"skerry/internal/storage/harddisk"
 	"skerry/internal/storage/localdisk"
 )
 
@@ -23,10 +22,7 @@ type Options struct {
 	// Self is the server's index in Config.Servers.
 	Self    int
 	Version string
-	// SimulateHardDisks delays I/O as a rotating disk would. It only slows the
-	// server; use it to benchmark on storage that conceals seeks.
-	SimulateHardDisks bool
-	Logger            *slog.Logger
+	Logger  *slog.Logger
 }
 
 // Run serves until ctx ends, then drains the server and returns nil.
@@ -51,9 +47,11 @@ func Run(ctx context.Context, options Options) error {
 		Config: options.Config, Self: options.Self, Version: options.Version, Logger: options.Logger,
 		Listener: peerListener, IsMountRoot: localdisk.IsMountRoot,
 	}
-	if options.SimulateHardDisks {
-		nodeOptions.WrapFS = func(fs vfs.FS) vfs.FS { return harddisk.New(fs, harddisk.Model{}) }
+	resources, err := readHostResources()
+	if err != nil {
+		return err
 	}
+	resources.applyDefaults(&nodeOptions)
 	node, err := NewNode(nodeOptions)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/storage/harddisk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 )
@@ -143,5 +143,15 @@ func TestScrubBacklogDoesNotBlockClients(t *testing.T) {
 		waitForMaintenance()
 		require.Len(t, completions, 101)
 		require.Equal(t, []Priority{Scrub, Client}, []Priority{<-completions, <-completions})
-	}, func(options *Options) { options.FS = harddisk.New(options.FS, harddisk.Model{}) })
+	}, func(options *Options) {
+		actuator := make(chan struct{}, 1)
+		options.FS = hookfs.Wrap(options.FS, func(call hookfs.Call) (int, error) {
+			if call.Operation == hookfs.Read && strings.HasSuffix(call.Path, ".log") {
+				actuator <- struct{}{}
+				time.Sleep(8 * time.Millisecond)
+				<-actuator
+			}
+			return call.Run()
+		})
+	})
 }

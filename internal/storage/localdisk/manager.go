@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/storage/disk"
@@ -66,8 +64,6 @@ type Options struct {
 	Server
 	// Store is the template for each disk; Directory is overwritten.
 	Store disk.Options
-	// WrapFS, if set, gives each opened store its own wrapper of Store.FS.
-	WrapFS func(vfs.FS) vfs.FS
 	// IsMountRoot selects the empty directories that are formatted automatically. It may be nil.
 	IsMountRoot func(path string) bool
 	// Attach follows each successful open, and Detach precedes each close.

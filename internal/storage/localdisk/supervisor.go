@@ -166,9 +166,6 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 func (s *supervisor) openStore() error {
 	options := s.manager.options.Store
 	options.Directory = s.path
-	if wrap := s.manager.options.WrapFS; wrap != nil {
-		options.FS = wrap(options.FS)
-	}
 	store, err := disk.Open(options)
 	if err != nil {
 		return err
