@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -60,15 +62,43 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 
 				read(f, lostIndexes[1])
 				waitForMaintenance()
-				require.Empty(t, f.faults.BadSectors.List(), "the segment must be replaced")
-				require.Subset(t, f.scanWholeLog(), expectedKeys)
 				require.True(t, f.Stats().LogIncomplete)
 				require.Equal(t, expectedKeys, f.TakeLostKeys())
 				require.False(t, f.Stats().LogIncomplete)
 				for _, index := range lostIndexes {
 					require.NoError(t, f.putKey(index, 1))
 				}
+				waitForMaintenance()
+				waitForMaintenance()
+				require.Empty(t, f.faults.BadSectors.List(), "the segment must be replaced")
 				f.requireKeys(keyCount, 1)
+			})
+		})
+	}
+}
+
+func TestTransientReadFaultsLoseNoShard(t *testing.T) {
+	for name, startFault := range map[string]func(*fixture) (clearFault func()){
+		"one sector": func(f *fixture) func() {
+			f.badSectors.Add(f.findSegment(0).path, faultfs.SectorSize)
+			return func() { f.badSectors.Clear(f.options.Directory) }
+		},
+		"all segments": func(f *fixture) func() {
+			return f.faults.Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: ".log", Err: syscall.EIO})
+		},
+		"flipped bits": func(f *fixture) func() { return f.faults.Inject(faultfs.Fault{PathContains: ".log", FlipsBit: true}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.putKeys(100, 1)
+				clearFault := startFault(f)
+				f.reportDamagedSegment(0)
+				waitForMaintenance()
+				clearFault()
+				f.requireKeys(100, 1)
+				time.Sleep(time.Minute)
+				require.NotZero(t, f.findSegment(0).start, "the segment must be replaced")
+				f.requireKeys(100, 1)
 			})
 		})
 	}
@@ -110,7 +140,9 @@ func TestReadOutageDuringOpenLosesNothing(t *testing.T) {
 		original, _ := f.createCrashImage()
 		require.NoError(t, f.Close())
 		outage := faultfs.NewIOError(hookfs.Read)
-		for outage.SkipCount = range int64(30) {
+		for attempt := range int64(60) {
+			outage.SkipCount = attempt / 2
+			outage.PathContains = []string{"", ".log"}[attempt%2]
 			f.setFilesystem(original.CrashClone(vfs.CrashCloneCfg{}))
 			clearFault := f.faults.Inject(outage)
 			if store, err := Open(f.options); err == nil {

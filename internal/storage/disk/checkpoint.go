@@ -93,7 +93,7 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 	})
 	for _, obsolete := range request.obsolete {
 		s.log.size -= obsolete.size()
-		s.damage.segmentStarts = slices.DeleteFunc(s.damage.segmentStarts, func(start uint64) bool { return start == obsolete.start })
+		s.damage.removeSegment(obsolete.start)
 	}
 	updated := catalog{history: s.history, spans: s.log.listSpans(position)}
 	s.mutex.Unlock()

@@ -75,7 +75,8 @@ func (c *compactor) selectSegments() []span {
 	candidates := slices.DeleteFunc(slices.Clone(s.summary.usage), func(usage segmentUsage) bool {
 		// The usage of a segment that has grown significantly since the checkpoint is unknown.
 		current := s.log.findSegment(usage.start)
-		return usage.size() == 0 || current.start != usage.start || current.size() > usage.size()+usage.size()/8
+		isUsageKnown := current.start == usage.start && current.size() <= usage.size()+usage.size()/8
+		return usage.size() == 0 || !isUsageKnown || s.damage.findSegment(usage.start) != nil
 	})
 	s.mutex.Unlock()
 
@@ -118,7 +119,14 @@ func (c *compactor) compactSegments(selected []span) error {
 	var err error
 	for _, bounds := range selected {
 		job := c.beginCompaction(bounds.start, obsolete)
-		if err = job.copyEntries(); err != nil {
+		err = job.copyEntries()
+		if errors.Is(err, ErrCorrupt) {
+			s.options.Logger.Warn("a damaged log segment is kept until its shards are repaired", "position", bounds.start, "cause", err)
+			s.postponeCompaction(bounds.start)
+			err = nil
+			continue
+		}
+		if err != nil {
 			break
 		}
 		obsolete = append(obsolete, job.source)

@@ -51,13 +51,16 @@ func TestCompactionKeepsCorruptionVisible(t *testing.T) {
 				f.putKeys(40, 1)
 				f.putKeys(40, 2)
 				waitForMaintenance()
-				require.NotContains(t, f.listPaths(logDirectory), path)
+				require.Equal(t, []string{formatKey(99)}, f.TakeLostKeys())
 				_, err := f.ReadShard(f.t.Context(), formatKey(99), f.getRecord(99), Client)
 				require.ErrorIs(t, err, ErrCorrupt)
 
 				f.openImageWithout(f.resolvePath(indexDirectory))
 				f.requireKeys(40, 2)
 				require.Equal(t, name == "header", f.State("name") == nil, "only a lost record deletes the state")
+				require.NoError(t, f.putKey(99, 1))
+				waitForMaintenance()
+				require.NotContains(t, f.listPaths(logDirectory), path)
 			})
 		})
 	}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/storage/pagecache"
 )
 
@@ -15,14 +17,52 @@ const (
 	unreadableFillByte = 0xff
 	// maxLostKeys bounds the keys that wait for TakeLostKeys. A scrub finds the others.
 	maxLostKeys = 64 << 10
+	// Each compaction of a damaged segment scans the index.
+	minSalvageRetryDelay = 5 * time.Second
+	maxSalvageRetryDelay = 6 * time.Hour
 )
+
+// damagedSegment is a segment that compaction must replace. A read error or a wrong byte may be
+// transient, and on more than m disks at once, so the segment is deleted only when every shard in it
+// has been copied, repaired or superseded.
+type damagedSegment struct {
+	start uint64
+	// retryTime is zero until a compaction has listed the lost shards.
+	retryTime time.Time
+	backoff   clock.Backoff
+}
 
 // logDamage is the known damage that has not been repaired. Store.mutex protects it. It need not be
 // durable, because the next scan of the log finds the same damage.
 type logDamage struct {
-	// segmentStarts identifies the segments that compaction must replace.
-	segmentStarts []uint64
-	lostKeys      map[string]bool
+	segments []damagedSegment
+	lostKeys map[string]bool
+}
+
+func (d *logDamage) findSegment(start uint64) *damagedSegment {
+	for index := range d.segments {
+		if d.segments[index].start == start {
+			return &d.segments[index]
+		}
+	}
+	return nil
+}
+
+func (d *logDamage) addSegment(start uint64) *damagedSegment {
+	if d.findSegment(start) == nil {
+		backoff := clock.Backoff{Min: minSalvageRetryDelay, Max: maxSalvageRetryDelay}
+		d.segments = append(d.segments, damagedSegment{start: start, backoff: backoff})
+	}
+	return d.findSegment(start)
+}
+
+func (d *logDamage) removeSegment(start uint64) {
+	d.segments = slices.DeleteFunc(d.segments, func(damaged damagedSegment) bool { return damaged.start == start })
+}
+
+// hasUnreportedKeys reports whether TakeLostKeys will, or may, return keys for the known damage.
+func (d *logDamage) hasUnreportedKeys() bool {
+	return len(d.lostKeys) > 0 || slices.ContainsFunc(d.segments, func(damaged damagedSegment) bool { return damaged.retryTime.IsZero() })
 }
 
 // reportDamagedSegment has the segment that contains position compacted.
@@ -30,19 +70,30 @@ func (s *Store) reportDamagedSegment(position uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	damaged := s.log.findSegment(position)
-	if damaged.contains(position) && !slices.Contains(s.damage.segmentStarts, damaged.start) {
-		s.damage.segmentStarts = append(s.damage.segmentStarts, damaged.start)
+	if damaged.contains(position) && s.damage.findSegment(damaged.start) == nil {
+		s.damage.addSegment(damaged.start)
 		notify(s.compactionSignal)
 	}
 }
 
-func (s *Store) listDamagedSegments() (damaged []span) {
+// postponeCompaction gives the healer time to repair the lost shards of the segment at start.
+func (s *Store) postponeCompaction(start uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, start := range s.damage.segmentStarts {
-		damaged = append(damaged, s.log.findSegment(start).span)
+	damaged := s.damage.addSegment(start)
+	damaged.retryTime = time.Now().Add(damaged.backoff.NextDelay())
+}
+
+// listDamagedSegments returns those whose compaction is due.
+func (s *Store) listDamagedSegments() (due []span) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, damaged := range s.damage.segments {
+		if !time.Now().Before(damaged.retryTime) {
+			due = append(due, s.log.findSegment(damaged.start).span)
+		}
 	}
-	return damaged
+	return due
 }
 
 func (d *logDamage) addLostKey(key string) {
@@ -94,9 +145,12 @@ func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
 		return err
 	}
 	// An outage of a controller fails all reads of many disks for a while, and loses nothing. The
-	// block is lost only if it fails both before and after a successful read of another block.
+	// block is skipped only if it fails both before and after successful reads of other blocks.
 	if err := s.device.runCritical("read after a read error", s.device.probe); err != nil {
 		return err
+	}
+	if err := s.probeLog(path, offset); err != nil {
+		return fmt.Errorf("no block of the log is readable: %v", err) // not ErrCorrupt: nothing is known to be lost
 	}
 	err := s.readRange(key, block, offset)
 	if !errors.Is(err, ErrCorrupt) {
@@ -107,6 +161,32 @@ func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
 		block[index] = unreadableFillByte
 	}
 	return nil
+}
+
+// probeLog returns an error if the log has other blocks than that at offset of path, and a sample
+// of them is unreadable too.
+func (s *Store) probeLog(path string, offset int64) (err error) {
+	const maxSampledSegments = 4
+	s.mutex.Lock()
+	segments := slices.Clone(s.log.segments[:min(len(s.log.segments), maxSampledSegments)])
+	durableEnd := s.log.durableEnd
+	s.mutex.Unlock()
+	for _, sampled := range segments {
+		if sampled.start >= durableEnd {
+			break
+		}
+		lastOffset := int64(min(sampled.end, durableEnd)-sampled.start) - 1
+		for _, sampledOffset := range []int64{0, lastOffset} {
+			if sampled.path == path && sampledOffset/pagecache.BlockSize == offset/pagecache.BlockSize {
+				continue
+			}
+			err = s.readRange(handleKey{path: sampled.path, isDirect: true}, make([]byte, 1), sampledOffset)
+			if ignoreNotFound(err) == nil {
+				return nil
+			}
+		}
+	}
+	return err
 }
 
 // probe returns nil if the device can read one block from its medium.

@@ -1,9 +1,11 @@
 package disk
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
 )
 
 // segmentCompaction makes one sealed segment obsolete.
@@ -12,20 +14,21 @@ type segmentCompaction struct {
 	source span
 	// isOldest is set if no earlier segment outlives source.
 	isOldest bool
-	// hasDamage is set if the source has bytes that are no valid entry.
-	hasDamage bool
+	// damageEnd is the end of the last bytes of the source that are no valid entry, or 0.
+	damageEnd      uint64
+	lostShardCount int
 	// lookups caches records for frequently overwritten keys. A stale result is safe: it can only
 	// overstate what must be copied, and relocateRecord checks again.
 	lookups map[string][]Record
 }
 
+// copyEntries returns ErrCorrupt if the source has live shards that could not be copied.
 func (c *segmentCompaction) copyEntries() error {
 	var copyErr error
 	scanErr := c.store.scanEntries(context.Background(), c.source, Maintenance, func(e *entry) bool {
 		switch e.kind {
 		case kindDamaged, kindTruncated:
-			c.hasDamage = true
-			c.reportDamage(e.location)
+			c.damageEnd = e.location.getEnd()
 		case kindPadding:
 		case kindRemove:
 			copyErr = c.copyRemoval(e)
@@ -34,18 +37,24 @@ func (c *segmentCompaction) copyEntries() error {
 		}
 		return copyErr == nil
 	})
-	if err := errors.Join(scanErr, copyErr); err != nil || !c.hasDamage {
+	if err := errors.Join(scanErr, copyErr); err != nil {
 		return err
 	}
-	for t := range tableCount {
+	for t := table(0); t < tableCount && c.damageEnd > 0; t++ {
 		if err := c.restoreRecords(t); err != nil {
 			return err
 		}
 	}
+	if c.lostShardCount > 0 {
+		return c.store.device.reportCorruption(fmt.Errorf("lostShardCount=%d", c.lostShardCount))
+	}
+	if c.damageEnd > 0 {
+		c.reportDroppedEntries()
+	}
 	return nil
 }
 
-// restoreRecords writes new entries for the records of t that are left in the source after its valid
+// restoreRecords calls restoreRecord for the records of t that are left in the source after its valid
 // entries were copied. Only the index knows their keys, and it is not ordered by position.
 func (c *segmentCompaction) restoreRecords(t table) error {
 	var restoreErr error
@@ -60,29 +69,41 @@ func (c *segmentCompaction) restoreRecords(t table) error {
 	return errors.Join(scanErr, restoreErr)
 }
 
-// restoreRecord replaces the damaged entry of lost. Unless it is a state value, which is in memory,
-// the new entry has a shard that fails its checksum until it is repaired.
-func (c *segmentCompaction) restoreRecord(t table, key string, lost Record) error {
-	restored := entry{table: t, key: key}
+// restoreRecord replaces the damaged entry of record from the index and from memory, or else reports
+// its shard as lost.
+func (c *segmentCompaction) restoreRecord(t table, key string, record Record) error {
+	s := c.store
+	var shard []byte
 	if t == stateTable {
-		restored = newPutEntry(t, key, lost, c.store.State(key))
-	} else if lost.Flags&NoShard == 0 {
-		restored.shard = bytes.Repeat([]byte{unreadableFillByte}, int(lost.ShardSize))
+		shard = s.State(key)
+	} else if record.ShardSize > 0 && record.Flags&NoShard == 0 {
+		c.reportLostShard(t, key)
+		return nil
 	}
-	_, err := c.appendCopy(restored, lost)
+	_, err := c.appendCopy(entry{table: t, key: key, shard: shard, shardChecksum: xxh3.Hash(shard)}, record)
 	return err
 }
 
-// reportDamage handles an entry that cannot be copied. It may have been a mark or a removal, whose
-// effect only the index retains.
-func (c *segmentCompaction) reportDamage(damaged location) {
+// reportLostShard leaves the shard of an extent to the scrub, which reads all of them.
+func (c *segmentCompaction) reportLostShard(t table, key string) {
+	c.lostShardCount++
+	if t == recordTable {
+		c.store.mutex.Lock()
+		defer c.store.mutex.Unlock()
+		c.store.damage.addLostKey(key)
+	}
+}
+
+// reportDroppedEntries handles the invalid bytes of the source. They may have held a change, or a
+// mark or removal whose effect only the index retains.
+func (c *segmentCompaction) reportDroppedEntries() {
 	s := c.store
 	s.device.corruptCount.Add(1)
-	s.options.Logger.Warn("compaction skipped a damaged log entry", "position", damaged.position, "size", damaged.size)
+	s.options.Logger.Warn("compaction dropped damaged log entries", "position", c.source.start)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.history.logIncomplete = true
-	s.history.changeFloor = max(s.history.changeFloor, min(damaged.getEnd(), s.changes.end))
+	s.history.changeFloor = max(s.history.changeFloor, min(c.damageEnd, s.changes.end))
 }
 
 // copyRemoval keeps a removal while an earlier segment may hold a version that it dropped.
@@ -147,29 +168,36 @@ func (c *segmentCompaction) dependsOnSource(record *Record) bool {
 		(c.source.contains(record.location.position) || record.Flags&Marked != 0 && !record.location.hasMark)
 }
 
-// relocateRecord copies held, a version of e's key, and returns the result of appendCopy. The shard
-// keeps its checksum, valid or not.
+// relocateRecord copies held, a version of e's key. It returns the current record of that version, or
+// the zero Record if nothing is left to copy.
 func (c *segmentCompaction) relocateRecord(e *entry, held Record) (Record, error) {
-	if held.location == e.location {
-		return c.appendCopy(*e, held)
-	}
 	s := c.store
-	data := make([]byte, held.location.size)
-	if err := s.readLogAroundBadBlocks(context.Background(), data, held.location.position, Maintenance); ignoreNotFound(err) != nil {
-		return Record{}, err
+	stored := *e
+	isValid := true
+	if held.location != e.location {
+		data := make([]byte, held.location.size)
+		err := s.readLog(context.Background(), data, held.location.position, Maintenance)
+		if ignoreNotFound(err) != nil && !errors.Is(err, ErrCorrupt) {
+			return Record{}, err
+		}
+		stored, isValid = decodeEntry(data, held.location.position, s.label.salt)
 	}
-	if stored, valid := decodeEntry(data, held.location.position, s.label.salt); valid {
+	switch {
+	case isValid && stored.isShardValid():
 		return c.appendCopy(stored, held)
+	case c.source.contains(held.location.position):
+		return Record{}, c.restoreRecord(e.table, e.key, held)
+	default:
+		s.reportDamagedSegment(held.location.position)
+		mark := newVersionEntry(kindMark, e.table, e.key, held.Version)
+		return Record{}, s.updateKey(e.table, e.key, func([]Record) error { return s.appendLocked(&mark) })
 	}
-	s.reportDamagedSegment(held.location.position)
-	return Record{}, c.restoreRecord(e.table, e.key, held)
 }
 
 // appendCopy appends copied as the new entry of expected, unless that record has moved. It returns
 // the current record of the version, or the zero Record if the Store no longer holds it.
 func (c *segmentCompaction) appendCopy(copied entry, expected Record) (current Record, err error) {
 	s := c.store
-	isShardLost := copied.table == recordTable && !copied.isShardValid()
 	err = s.updateKey(copied.table, copied.key, func(records []Record) error {
 		index, found := findVersion(records, expected.Version)
 		if !found {
@@ -179,9 +207,6 @@ func (c *segmentCompaction) appendCopy(copied entry, expected Record) (current R
 		if copied.location == expected.location {
 			if err := s.appendLocked(&copied); err != nil {
 				return err
-			}
-			if isShardLost {
-				s.damage.addLostKey(copied.key)
 			}
 		}
 		current = copied.Record

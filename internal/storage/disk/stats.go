@@ -43,7 +43,7 @@ func (s *Store) Stats() Stats {
 		FsyncLatency:   time.Duration(d.fsyncLatency.nanoseconds.Load()),
 		CorruptCount:   d.corruptCount.Load(),
 		ReclaimedBytes: d.reclaimedBytes.Load(),
-		LogIncomplete:  len(s.damage.segmentStarts) > 0 || len(s.damage.lostKeys) > 0,
+		LogIncomplete:  s.damage.hasUnreportedKeys(),
 	}
 	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
 	return stats
