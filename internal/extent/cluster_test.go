@@ -29,7 +29,7 @@ import (
 const (
 	testDiskCount  = 8
 	testDataShards = 6
-	testStripeSize = testDataShards * unitSize
+	testStripeSize = testDataShards * defaultUnitSize
 	testOwner      = "obucket\x00key"
 )
 
@@ -88,7 +88,7 @@ func (c *testCluster) startServer(layout *topology.Topology, position int, memor
 	replicas := replica.NewService(replica.Options{
 		Transport: peers, Topology: layout, Locks: locks, Pacer: pace.New(), Logger: logger,
 	})
-	server.Service = NewService(Options{Transport: peers, Topology: layout, Locks: locks, Replicas: replicas, MemoryBytes: memoryBytes})
+	server.Service = NewService(Options{Transport: peers, Topology: layout, Locks: locks, Replicas: replicas, Gate: format.NewGate(format.Newest), MemoryBytes: memoryBytes})
 	peers.Start()
 	locks.Start()
 	replicas.Attach(server.store)

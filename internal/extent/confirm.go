@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 )
 
 // maxParallelRepairs bounds the repairs or re-encodings that one commit runs at once.
@@ -25,7 +26,8 @@ type deficit struct {
 }
 
 // Confirm checks that each extent survives the loss of any ParityCount disks,
-// counting only unfenced shards on current disk incarnations. It repairs missing
+// counting only unfenced shards on current disk incarnations. A part's Receipt
+// stands in for a server that is down. Confirm repairs missing
 // shards where that suffices. The caller must already hold the token under which
 // it commits the extents: garbage collection fences shards before it takes a
 // newer token, so the commit either sees the fence or is itself fenced.
@@ -63,7 +65,8 @@ func (s *Service) Reencode(ctx context.Context, set int, extents []Extent, owner
 		}
 		deficits = deficits[1:]
 		group.Go(func() (err error) {
-			result[index], err = s.reencodeExtent(ctx, destination{set: set, dataID: GetDataID(e.ID), owner: owner}, e)
+			target := destination{set: set, dataID: GetDataID(e.ID), owner: owner, isPart: e.Receipt != ""}
+			result[index], err = s.reencodeExtent(ctx, target, e)
 			return err
 		})
 	}
@@ -98,12 +101,13 @@ func (s *Service) findDeficits(ctx context.Context, set int, extents []Extent) (
 func (s *Service) findBatchDeficits(ctx context.Context, set int, extents []Extent) ([]deficit, error) {
 	gatherContext, stopGathering := context.WithTimeout(ctx, quorumTimeout)
 	defer stopGathering()
-	timing, confirmed := round{startedAt: time.Now()}, false
+	timing := round{startedAt: time.Now()}
+	confirmed := false
 	replies, err := s.gatherBatch(gatherContext, set, actionStat, listIDs(extents), func(replies *quorum.Replies) bool {
 		if !s.hasWriteQuorum(replies) {
 			return false
 		}
-		if len(s.listDeficits(replies, extents)) == 0 {
+		if len(s.listDeficits(set, replies, extents)) == 0 {
 			confirmed = true
 			stopGathering()
 		}
@@ -121,12 +125,12 @@ func (s *Service) findBatchDeficits(ctx context.Context, set int, extents []Exte
 	case !s.hasWriteQuorum(replies):
 		return nil, fmt.Errorf("confirm extents in set=%d: %w: %v", set, ErrUnavailable, err)
 	}
-	return s.listDeficits(replies, extents), nil
+	return s.listDeficits(set, replies, extents), nil
 }
 
-func (s *Service) listDeficits(replies *quorum.Replies, extents []Extent) []deficit {
+func (s *Service) listDeficits(set int, replies *quorum.Replies, extents []Extent) []deficit {
 	durable := matchReports(replies, len(extents), func(index int, report shardReport) bool {
-		return report.status == statusOK && !report.fenced && report.storedSize == extents[index].storedShardSize()
+		return report.status == errcode.OK && !report.fenced && report.storedSize == extents[index].storedShardSize()
 	})
 	var deficits []deficit
 	var fenced []quorum.Mask
@@ -137,9 +141,13 @@ func (s *Service) listDeficits(replies *quorum.Replies, extents []Extent) []defi
 		if fenced == nil {
 			fenced = matchReports(replies, len(extents), isFenced)
 		}
+		holders := durable[index] | s.findAbsentHolders(set, e, replies.Accepted, fenced[index])
+		if holders.Count() >= countRequiredShards(s.geometry, e) {
+			continue
+		}
 		deficits = append(deficits, deficit{
-			extent: e, durable: durable[index], fenced: fenced[index],
-			missing: replies.Accepted &^ durable[index] &^ fenced[index],
+			extent: e, durable: holders, fenced: fenced[index],
+			missing: replies.Accepted & e.getMembers(s.geometry.DiskCount) &^ holders &^ fenced[index],
 		})
 	}
 	return deficits

@@ -17,12 +17,13 @@ func TestRepairRestoresDataAndParityShards(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		for _, size := range []int{200_000, testDataShards*repairStepSize + 99} {
 			e := c.writeData(testbytes.Generate(0, size))[0]
-			missing, corrupt := c.findHolder(e, 0), c.findHolder(e, testDiskCount-1)
+			lastIndex := e.getMembers(testDiskCount).Count() - 1
+			missing, corrupt := c.findHolder(e, 0), c.findHolder(e, lastIndex)
 			expected := map[*testServer][]byte{missing: c.loadShard(missing, e), corrupt: c.loadShard(corrupt, e)}
 			require.NoError(c, missing.store.RemoveExtent(e.ID))
 			c.corruptShard(corrupt, e)
 
-			expectedErrors := map[int]error{0: disk.ErrNotFound, testDiskCount - 1: disk.ErrCorrupt}
+			expectedErrors := map[int]error{0: disk.ErrNotFound, lastIndex: disk.ErrCorrupt}
 			for _, state := range c.gateway.Inspect(c.Context(), 0, e, true) {
 				require.ErrorIs(c, state.Err, expectedErrors[state.ShardIndex])
 			}

@@ -8,9 +8,12 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"math"
+	"slices"
 
 	"skerry/internal/base/erasure"
 	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/storage/disk"
 )
 
@@ -18,8 +21,12 @@ import (
 // data that must be re-encoded when a disk fails during an upload.
 const MaxSize = 128 << 20
 
-// formatVersion covers the list encoding, the stripe layout and the block checksums.
-const formatVersion = 2
+// The first byte of an extent list.
+const (
+	// listWithoutCodings is the only list of format.Version1. All its extents have the zero Coding.
+	listWithoutCodings = 2
+	listWithCodings    = 3
+)
 
 // DataID names the data of one upload, and is the unit of pinning. All parts of
 // a multipart upload share one, so that one pin protects a whole download.
@@ -43,13 +50,43 @@ func newExtentID(dataID DataID) disk.ExtentID {
 	return disk.ExtentID(append(dataID[:], suffix[:]...))
 }
 
-// Extent describes consecutive bytes of an object. Every disk of the object's
-// set holds one shard of it, or receives one by healing.
+// CodeID names an erasure code, together with its stripe layout and block checksums. The values are stored.
+type CodeID uint8
+
+const (
+	// CodeVersion1 is CodeReedSolomon with the parameters that format.Version1 implies.
+	CodeVersion1 CodeID = iota
+	// CodeReedSolomon is the systematic code of package erasure.
+	CodeReedSolomon
+)
+
+// Coding holds the parameters of an extent that format.Version1 does not store. The zero value
+// denotes that format's: the set of the extent's record, units of 512 KiB, and a shard on every disk.
+type Coding struct {
+	Code     CodeID
+	Set      int
+	UnitSize int // consecutive object bytes in one shard of a full stripe
+	// Members holds the disks that have a shard, or is 0 if all do. Each other disk of the set stores
+	// an empty placeholder, so that any disk can list and collect all extents.
+	Members quorum.Mask
+	Receipt Receipt
+}
+
+// Extent describes consecutive bytes of an object.
 type Extent struct {
 	ID         disk.ExtentID
 	Size       int64 // object bytes, from 1 to MaxSize
 	DataShards int
 	Rotation   int // position in the set of shard index 0
+	Coding
+}
+
+// resolveSet returns the set that stores e, whose record is in recordSet.
+func (e Extent) resolveSet(recordSet int) int {
+	if e.Code == CodeVersion1 {
+		return recordSet
+	}
+	return e.Set
 }
 
 // SumSizes returns the number of object bytes in extents.
@@ -61,28 +98,33 @@ func SumSizes(extents []Extent) int64 {
 	return size
 }
 
-// AppendExtents appends the encoding of extents: 10 bytes, plus at most 14 for
-// each extent that has the same DataID as its predecessor.
+// AppendExtents appends the encoding of extents: at most 14 bytes for each extent
+// that has the DataID and the Coding of its predecessor. The encoding is that of format.Version1
+// unless an extent was written at a later version.
 func AppendExtents(b []byte, extents []Extent) []byte {
-	b = wire.AppendInt(append(b, formatVersion), len(extents))
-	var previous DataID
+	codec := listCodec{hasCodings: slices.ContainsFunc(extents, func(e Extent) bool { return e.Code != CodeVersion1 })}
+	if codec.hasCodings {
+		b = append(b, listWithCodings)
+	} else {
+		b = append(b, listWithoutCodings)
+	}
+	b = wire.AppendInt(b, len(extents))
 	for _, e := range extents {
-		b = appendExtent(b, e, previous)
-		previous = GetDataID(e.ID)
+		b = codec.appendExtent(b, e)
 	}
 	return b
 }
 
-// ReadExtents decodes what AppendExtents wrote. Invalid input fails d.
+// ReadExtents decodes what AppendExtents wrote. Invalid input, such as an unknown CodeID, fails d.
 func ReadExtents(d *wire.Decoder) []Extent {
-	if d.Byte() != formatVersion {
+	kind := d.Byte()
+	if kind != listWithoutCodings && kind != listWithCodings {
 		d.Fail()
 	}
+	codec := listCodec{hasCodings: kind == listWithCodings}
 	extents := make([]Extent, d.Int(d.Len()/minEncodedSize))
-	var previous DataID
 	for index := range extents {
-		extents[index] = readExtent(d, previous)
-		previous = GetDataID(extents[index].ID)
+		extents[index] = codec.readExtent(d)
 	}
 	if d.Err() != nil {
 		return nil
@@ -92,29 +134,94 @@ func ReadExtents(d *wire.Decoder) []Extent {
 
 const minEncodedSize = 10
 
-// appendExtent omits the extent's DataID if it equals previous.
-func appendExtent(b []byte, e Extent, previous DataID) []byte {
-	id, sizeAndFlag := e.ID[:], uint64(e.Size)<<1
-	if GetDataID(e.ID) == previous {
-		id, sizeAndFlag = id[len(previous):], sizeAndFlag|1
-	}
-	b = wire.AppendUvarint(b, sizeAndFlag)
-	b = append(b, byte((e.DataShards-1)*erasure.MaxShards+e.Rotation))
-	return append(b, id...)
+// The low bits of an extent's first varint. The size is above them.
+const (
+	repeatsDataID = 1 << iota
+	repeatsCoding // absent from a listWithoutCodings
+)
+
+// listCodec encodes or decodes consecutive extents, omitting what repeats.
+type listCodec struct {
+	hasCodings bool
+	previous   Extent
 }
 
-func readExtent(d *wire.Decoder, previous DataID) Extent {
-	sizeAndFlag, code := d.Uvarint(), int(d.Byte())
-	e := Extent{Size: int64(sizeAndFlag >> 1), DataShards: code/erasure.MaxShards + 1, Rotation: code % erasure.MaxShards}
+func (c *listCodec) countFlagBits() int {
+	if c.hasCodings {
+		return 2
+	}
+	return 1
+}
+
+func (c *listCodec) appendExtent(b []byte, e Extent) []byte {
 	id := e.ID[:]
-	if sizeAndFlag&1 != 0 {
-		id = id[copy(id, previous[:]):]
+	sizeAndFlags := uint64(e.Size) << c.countFlagBits()
+	if GetDataID(e.ID) == GetDataID(c.previous.ID) {
+		id = id[len(DataID{}):]
+		sizeAndFlags |= repeatsDataID
+	}
+	if c.hasCodings && e.Coding == c.previous.Coding {
+		sizeAndFlags |= repeatsCoding
+	}
+	b = wire.AppendUvarint(b, sizeAndFlags)
+	b = append(b, byte((e.DataShards-1)*erasure.MaxShards+e.Rotation))
+	b = append(b, id...)
+	if e.Coding != c.previous.Coding {
+		b = appendCoding(b, e.Coding)
+	}
+	c.previous = e
+	return b
+}
+
+func (c *listCodec) readExtent(d *wire.Decoder) Extent {
+	sizeAndFlags := d.Uvarint()
+	shape := int(d.Byte())
+	e := Extent{
+		Size:       int64(sizeAndFlags >> c.countFlagBits()),
+		DataShards: shape/erasure.MaxShards + 1,
+		Rotation:   shape % erasure.MaxShards,
+		Coding:     c.previous.Coding,
+	}
+	id := e.ID[:]
+	if sizeAndFlags&repeatsDataID != 0 {
+		id = id[copy(id, c.previous.ID[:len(DataID{})]):]
 	}
 	copy(id, d.Fixed(len(id)))
-	if e.Size < 1 || e.Size > MaxSize {
+	if c.hasCodings && sizeAndFlags&repeatsCoding == 0 {
+		e.Coding = readCoding(d)
+	}
+	hasTooFewMembers := e.Members != 0 && e.Members.Count() < e.DataShards
+	if e.Size < 1 || e.Size > MaxSize || hasTooFewMembers {
 		d.Fail()
 	}
+	c.previous = e
 	return e
+}
+
+func appendCoding(b []byte, coding Coding) []byte {
+	b = wire.AppendInt(b, int(coding.Code))
+	if coding.Code == CodeVersion1 {
+		return b
+	}
+	b = wire.AppendInt(b, coding.Set)
+	b = wire.AppendInt(b, coding.UnitSize/blockSize)
+	b = coding.Members.Append(b)
+	return wire.AppendString(b, string(coding.Receipt))
+}
+
+func readCoding(d *wire.Decoder) Coding {
+	coding := Coding{Code: CodeID(d.Int(int(CodeReedSolomon)))}
+	if coding.Code == CodeVersion1 {
+		return coding
+	}
+	coding.Set = d.Int(math.MaxInt32)
+	coding.UnitSize = blockSize * d.Int(repairStepSize/blockSize)
+	coding.Members = quorum.ReadMask(d)
+	coding.Receipt = Receipt(d.Text())
+	if coding.UnitSize == 0 {
+		d.Fail()
+	}
+	return coding
 }
 
 // String identifies e in errors and logs.

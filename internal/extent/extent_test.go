@@ -33,6 +33,7 @@ func TestExtentListEncoding(t *testing.T) {
 
 func FuzzReadExtents(f *testing.F) {
 	f.Add(AppendExtents(nil, listSampleExtents()))
+	f.Add(AppendExtents(nil, listExtentsWithCodings()))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		extents := ReadExtents(wire.NewDecoder(input))
 		if extents == nil {
@@ -43,14 +44,17 @@ func FuzzReadExtents(f *testing.F) {
 			last := e.locateBytes(int(e.Size) - 1)
 			require.Equal(t, 1, last.length)
 			require.Less(t, last.index, e.DataShards)
-			require.LessOrEqual(t, last.end(), e.shardSize())
+			require.LessOrEqual(t, last.end(), e.ShardSize())
 		}
 	})
 }
 
 func TestDataShardCountGrowsWithSize(t *testing.T) {
 	geometry := topology.Geometry{DiskCount: 16, ParityCount: 4}
-	for size, expected := range map[int]int{1: 4, 512 << 10: 4, 513 << 10: 5, 1 << 20: 8, 1536 << 10: 12, 3 << 20: 12} {
-		require.Equal(t, expected, chooseDataShards(geometry, size, 12), "size=%d", size)
+	for size, expected := range map[int]int{1: 4, 512 << 10: 4, 513 << 10: 5, 1 << 20: 8, 1536 << 10: 12} {
+		require.Equal(t, expected, chooseDataShards(geometry, size, true), "part size=%d", size)
+	}
+	for size, expected := range map[int]int{1: 2, 1408 << 10: 2, 1409 << 10: 3, 4 << 20: 6, 8 << 20: 12} {
+		require.Equal(t, expected, chooseDataShards(geometry, size, false), "object size=%d", size)
 	}
 }

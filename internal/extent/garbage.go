@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -23,20 +24,35 @@ func formatPinName(dataID DataID) string { return "data/" + dataID.String() }
 // is called. An upload holds it from before Write until after the commit. It does
 // not block: it takes a read pin in the background after pinDelay, with retries.
 func (s *Service) Protect(set int, dataID DataID) (release func()) {
-	return s.protectAll(set, []DataID{dataID})
+	return s.schedulePins(set, []DataID{dataID}).release
 }
 
-func (s *Service) protectAll(set int, dataIDs []DataID) (release func()) {
+// scheduledPins are read pins that are taken in the background after pinDelay.
+type scheduledPins struct {
+	timer  *time.Timer
+	cancel context.CancelFunc
+}
+
+func (s *Service) schedulePins(set int, dataIDs []DataID) *scheduledPins {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	timer := time.AfterFunc(pinDelay, func() {
 		for _, dataID := range dataIDs {
 			s.workers.Go(func() { s.holdPin(ctx, set, dataID) })
 		}
 	})
-	return func() {
-		timer.Stop()
-		cancel()
+	return &scheduledPins{timer: timer, cancel: cancel}
+}
+
+// takeNow skips the rest of pinDelay.
+func (p *scheduledPins) takeNow() {
+	if p.timer.Stop() {
+		p.timer.Reset(0)
 	}
+}
+
+func (p *scheduledPins) release() {
+	p.timer.Stop()
+	p.cancel()
 }
 
 func (s *Service) holdPin(ctx context.Context, set int, dataID DataID) {
@@ -67,7 +83,7 @@ type Fenced struct {
 	Positions quorum.Mask
 }
 
-func isFenced(_ int, report shardReport) bool { return report.status == statusOK && report.fenced }
+func isFenced(_ int, report shardReport) bool { return report.status == errcode.OK && report.fenced }
 
 // setFences applies actionFence or actionUnfence on at least a write quorum, and
 // returns the shards that are fenced afterwards.

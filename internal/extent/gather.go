@@ -5,246 +5,349 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/erasure"
-	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
-// gatherer obtains shard ranges of one extent. It reads each range from its own
-// shard, and decodes it from other shards when that read fails or is late.
-type gatherer struct {
-	service *Service
-	set     int
-	extent  Extent
-	policy  *readPolicy
-	reads   []*shardRead
-	results chan readResult
+const (
+	// minRotatingHedgeDelay is about the time that decoding a range takes on hard disks, where it
+	// waits in the queues of DataShards disks. An earlier hedge would cost their seeks and still lose.
+	minRotatingHedgeDelay = 60 * time.Millisecond
+	// readRetryInterval separates the attempts to read from servers that are not connected.
+	readRetryInterval = 200 * time.Millisecond
+)
+
+// span is a list of shard ranges within one stripe. They share their sources when they are decoded.
+type span struct {
+	extent Extent
+	ranges []shardRange
+
+	// A gatherer sets err, or else an element of data for each range.
+	data  [][]byte
+	err   error
+	reads []*shardRead
 }
 
-// shardRead is one request to a disk. Only the gatherer's goroutine modifies it.
+// shardRead is the request for one range of one shard.
 type shardRead struct {
 	shardRange
-	startedAt      time.Time
-	finished, late bool
-	returned       bool // data belongs to the gatherer's caller
-	data           []byte
-	err            error
+	extent *Extent
+	call   *diskCall
+	data   []byte
+	err    error
 }
 
-type readResult struct {
-	read *shardRead
-	data []byte
-	err  error
+// isExpected reports whether the data has arrived, or is likely to arrive in time.
+func (r *shardRead) isExpected() bool { return r.data != nil || !r.call.isFinished && !r.call.isLate }
+
+// diskCall is one message with reads for one disk, which serves adjacent ones with one seek.
+type diskCall struct {
+	position           int
+	reads              []*shardRead
+	startedAt          time.Time
+	isFinished, isLate bool
 }
 
-// gatherRanges returns the bytes of each range, in buffers from buffer.Get. With
-// the healing policy it always decodes, because the ranges' own shard is suspect.
-func (s *Service) gatherRanges(ctx context.Context, set int, e Extent, policy *readPolicy, ranges []shardRange) ([][]byte, error) {
-	readContext, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	g := &gatherer{service: s, set: set, extent: e, policy: policy, results: make(chan readResult, len(ranges))}
-	defer g.releaseBuffers()
-	for _, r := range ranges {
-		if !g.isHealing() && s.isReadable(set, g.findPosition(r)) {
-			g.startRead(readContext, r)
-		} else if !g.isHealing() && s.sets[set].Health[g.findPosition(r)].IsSlow() && s.isResponsive(set, g.findPosition(r)) {
-			g.startRead(readContext, r) // races with the decoding, to detect the disk's recovery
-			g.reads[len(g.reads)-1].late = true
-		}
+type callResult struct {
+	call  *diskCall
+	reply []byte
+	err   error
+}
+
+// gatherer obtains the ranges of spans. It reads each range from its own shard, and decodes it from
+// other shards when that read fails or is late. With the healing policy it always decodes. Only the
+// goroutine that calls run modifies it.
+type gatherer struct {
+	service *Service
+	set     *quorum.Set
+	policy  *readPolicy
+	spans   []*span
+	// retryTimeout is how long a span that lacks sources waits for connections or for busy disks.
+	retryTimeout time.Duration
+
+	// buffers holds the memory of the spans' data.
+	buffers [][]byte
+	// firstSource is where the search for sources starts. It is random to spread the load, and the
+	// same for all spans so that their reads share calls.
+	firstSource int
+	readable    quorum.Mask
+	unsent      [quorum.MaxDiskCount]*diskCall
+	calls       []*diskCall
+	results     chan callResult
+	// waited advances with timer ticks, so that a pause of this process is not blamed on the disks.
+	waited, nextRetry time.Duration
+	isRetryPending    bool
+}
+
+// run returns when each span has its data or an error. It fails only if ctx ends.
+func (g *gatherer) run(ctx context.Context) error {
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel() // removes the reads that nobody awaits from the disks' queues
+	g.firstSource = rand.IntN(g.set.DiskCount)
+	g.readable = g.set.ReadablePositions()
+	g.results = make(chan callResult, len(g.spans[0].ranges))
+	for _, next := range g.spans {
+		next.data = make([][]byte, len(next.ranges))
+		g.addDirectReads(next)
 	}
-	hedgeDelay := policy.computeHedgeDelay()
+	hedgeDelay := g.policy.computeHedgeDelay()
 	timer := time.NewTimer(min(hedgeDelay, pollInterval))
 	defer timer.Stop()
-	output := make([][]byte, len(ranges))
-	for {
-		complete, err := g.resolveRanges(readContext, ranges, output)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		if err != nil {
-			return nil, err
-		}
-		if complete {
-			g.recordRaces()
-			return output, nil
-		}
-		if readContext.Err() != nil {
-			return nil, g.describeFailure()
-		}
+	for ctx.Err() == nil && !g.resolveSpans() {
+		g.sendCalls(callContext)
 		select {
 		case result := <-g.results:
-			result.read.finished, result.read.data, result.read.err = true, result.data, result.err
+			g.finishCall(result)
 		case <-timer.C:
+			g.waited += min(hedgeDelay, pollInterval)
 			if len(g.results) == 0 {
-				g.markLateReads(hedgeDelay)
+				g.readable = g.set.ReadablePositions()
+				g.markLateCalls(hedgeDelay)
+				g.retryTransientFailures()
 			}
 			timer.Reset(min(hedgeDelay, pollInterval))
-		case <-readContext.Done():
+		case <-ctx.Done():
 		}
 	}
+	if ctx.Err() == nil && !g.isHealing() {
+		g.recordRaces()
+	}
+	return ctx.Err()
+}
+
+// releaseBuffers invalidates the data of all spans.
+func (g *gatherer) releaseBuffers() {
+	for _, data := range g.buffers {
+		buffer.Put(data)
+	}
+	g.buffers = nil
 }
 
 func (g *gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
-func (g *gatherer) findPosition(r shardRange) int {
-	return g.extent.findPosition(r.index, g.service.geometry.DiskCount)
+func (g *gatherer) addDirectReads(target *span) {
+	if g.isHealing() {
+		return
+	}
+	for _, r := range target.ranges {
+		position := target.extent.findPosition(r.index, g.set.DiskCount)
+		if g.readable.Has(position) {
+			g.addRead(target, r, position)
+		} else if g.set.Health[position].IsSlow() && g.service.isResponsive(g.set.Index, position) {
+			// This read races with the decoding, to detect the disk's recovery.
+			g.addRead(target, r, position).call.isLate = true
+		}
+	}
+}
+
+func (g *gatherer) addRead(target *span, r shardRange, position int) *shardRead {
+	if g.unsent[position] == nil {
+		g.unsent[position] = &diskCall{position: position}
+	}
+	read := &shardRead{shardRange: r, extent: &target.extent, call: g.unsent[position]}
+	read.call.reads = append(read.call.reads, read)
+	target.reads = append(target.reads, read)
+	return read
+}
+
+func (g *gatherer) sendCalls(ctx context.Context) {
+	for _, call := range g.unsent {
+		if call == nil {
+			continue
+		}
+		g.unsent[call.position] = nil
+		g.calls = append(g.calls, call)
+		call.startedAt = time.Now()
+		request := appendReadRequest(g.service.newRequest(g.set.Index), call.reads)
+		g.service.workers.Go(func() {
+			reply, err := g.service.callDisk(ctx, g.set.Index, call.position, g.policy.class, methodRead, request)
+			select {
+			case g.results <- callResult{call: call, reply: reply, err: err}:
+			case <-ctx.Done():
+				buffer.Put(reply)
+			}
+		})
+	}
+}
+
+func (g *gatherer) finishCall(result callResult) {
+	call := result.call
+	call.isFinished = true
+	isRotating, err := false, result.err
+	if err == nil {
+		g.buffers = append(g.buffers, result.reply)
+		isRotating, err = decodeReadReply(result.reply, call.reads)
+	}
+	if err != nil {
+		for _, read := range call.reads {
+			read.data = nil
+			read.err = err
+		}
+		return
+	}
+	g.service.isRotating[g.set.Index].CompareAndSwap(!isRotating, isRotating)
+	g.policy.latency.AddSample(time.Since(call.startedAt))
+	g.set.Hedges.CreditRequests(1)
 }
 
 func (g *gatherer) recordRaces() {
-	for _, read := range g.reads {
-		health := &g.service.sets[g.set].Health[g.findPosition(read.shardRange)]
-		if read.finished {
-			health.RecordTimelyRead()
-		} else if read.late {
-			health.RecordLostRace()
+	for _, call := range g.calls {
+		if call.isFinished {
+			g.set.Health[call.position].RecordTimelyRead()
+		} else if call.isLate {
+			g.set.Health[call.position].RecordLostRace()
 		}
 	}
 }
 
-func (g *gatherer) releaseBuffers() {
-	for _, read := range g.reads {
-		if !read.returned {
-			buffer.Put(read.data)
-		}
+// markLateCalls hedges within the budget, and regardless of it for a stalled disk.
+func (g *gatherer) markLateCalls(hedgeDelay time.Duration) {
+	if g.service.isRotating[g.set.Index].Load() {
+		hedgeDelay = max(hedgeDelay, minRotatingHedgeDelay)
 	}
-}
-
-func (g *gatherer) startRead(ctx context.Context, r shardRange) {
-	read := &shardRead{shardRange: r, startedAt: time.Now()}
-	g.reads = append(g.reads, read)
-	request := wire.AppendInt(wire.AppendInt(g.service.newExtentRequest(g.set, g.extent), r.offset), r.length)
-	g.service.workers.Go(func() {
-		data, err := g.service.callDisk(ctx, g.set, g.findPosition(r), g.policy.class, methodRead, request)
-		if err == nil && len(data) != r.length {
-			data, err = nil, fmt.Errorf("reply has size=%d, expected %d: %w", len(data), r.length, wire.ErrMalformed)
-		}
-		if err == nil {
-			g.policy.latency.AddSample(time.Since(read.startedAt))
-			g.service.sets[g.set].Hedges.CreditRequests(1)
-		}
-		select {
-		case g.results <- readResult{read: read, data: data, err: err}:
-		case <-ctx.Done():
-			buffer.Put(data)
-		}
-	})
-}
-
-// markLateReads hedges within the budget, and regardless of it for a stalled disk.
-func (g *gatherer) markLateReads(hedgeDelay time.Duration) {
-	s := g.service
-	for _, read := range g.reads {
-		if read.finished || read.late {
+	// The other ranges of a span are already sources.
+	hedgeCost := max(1, g.spans[0].extent.DataShards+1-len(g.spans[0].ranges))
+	for _, call := range g.calls {
+		if call.isFinished || call.isLate {
 			continue
 		}
-		age, position := time.Since(read.startedAt), g.findPosition(read.shardRange)
-		stalled := age >= stallTimeout+2*hedgeDelay
-		if stalled && !g.isHealing() {
-			s.sets[g.set].Health[position].RecordStall()
+		age := min(time.Since(call.startedAt), g.waited)
+		isStalled := age >= stallTimeout+2*hedgeDelay
+		if isStalled && !g.isHealing() {
+			g.set.Health[call.position].RecordStall()
 		}
-		read.late = stalled || !s.isReadable(g.set, position) ||
-			age >= hedgeDelay && s.sets[g.set].Hedges.TrySpend(g.extent.DataShards)
-		if read.late {
-			s.counters.hedgedReads.Add(1)
+		call.isLate = isStalled || !g.readable.Has(call.position) || age >= hedgeDelay && g.set.Hedges.TrySpend(hedgeCost)
+		if call.isLate {
+			g.service.counters.hedgedReads.Add(1)
 		}
 	}
 }
 
-// resolveRanges fills the elements of output that have become available.
-func (g *gatherer) resolveRanges(ctx context.Context, ranges []shardRange, output [][]byte) (complete bool, err error) {
-	complete = true
-	for index, r := range ranges {
-		if output[index] == nil {
-			if output[index], err = g.resolveRange(ctx, r); err != nil {
-				return false, err
+func (r *shardRead) hasTransientError() bool {
+	return errors.Is(r.err, transport.ErrNotSent) || errors.Is(r.err, transport.ErrDisconnected) || errors.Is(r.err, disk.ErrBusy)
+}
+
+// retryTransientFailures makes the disks of those reads eligible as sources again.
+func (g *gatherer) retryTransientFailures() {
+	if !g.isRetryPending || g.waited < g.nextRetry {
+		return
+	}
+	g.isRetryPending = false
+	g.nextRetry = g.waited + readRetryInterval
+	for _, next := range g.spans {
+		next.reads = slices.DeleteFunc(next.reads, (*shardRead).hasTransientError)
+	}
+}
+
+// resolveSpans sets the data that has become available, and adds the reads that the rest needs.
+func (g *gatherer) resolveSpans() (isComplete bool) {
+	isComplete = true
+	for _, next := range g.spans {
+		for index, r := range next.ranges {
+			if next.err == nil && next.data[index] == nil {
+				next.data[index], next.err = g.resolveRange(next, r)
 			}
 		}
-		complete = complete && output[index] != nil
+		isPending := next.err == nil && slices.ContainsFunc(next.data, func(data []byte) bool { return data == nil })
+		isComplete = isComplete && !isPending
 	}
-	return complete, nil
+	return isComplete
 }
 
 // resolveRange returns the bytes of r, or nil while reads that can supply them are pending.
-func (g *gatherer) resolveRange(ctx context.Context, r shardRange) ([]byte, error) {
-	for _, read := range g.reads {
-		if read.shardRange == r && (read.data != nil || !read.finished && !read.late) {
-			read.returned = read.data != nil
+func (g *gatherer) resolveRange(target *span, r shardRange) ([]byte, error) {
+	for _, read := range target.reads {
+		if read.shardRange == r && read.isExpected() {
 			return read.data, nil
 		}
 	}
-	sources := g.surveySources(r)
-	if sources.availableCount >= g.extent.DataShards {
+	e := target.extent
+	sources := target.findSources(r)
+	if sources.availableCount >= e.DataShards {
 		if !g.isHealing() {
 			g.service.counters.degradedReads.Add(1)
 		}
-		return g.service.codec.Reconstruct(sources.data[:g.service.geometry.DiskCount], g.extent.DataShards, r.index)
+		shards := sources.data[:e.getMembers(g.set.DiskCount).Count()]
+		decoded, err := g.service.getCodec(e).Reconstruct(shards, e.DataShards, r.index)
+		g.buffers = append(g.buffers, decoded)
+		return decoded, err
 	}
-	if startedCount := g.addSources(ctx, r, sources); startedCount == 0 && !sources.hasPending {
-		return nil, g.describeFailure()
+	addedCount := g.addSources(target, r, sources)
+	switch {
+	case g.waited >= quorumTimeout:
+	case addedCount > 0 || sources.hasPending:
+		return nil, nil
+	case g.waited < g.retryTimeout && slices.ContainsFunc(target.reads, (*shardRead).hasTransientError):
+		g.isRetryPending = true
+		return nil, nil
 	}
-	return nil, nil
+	return nil, g.describeFailure(target)
 }
 
-// sourceSurvey summarizes the reads that cover one range, by shard index.
-type sourceSurvey struct {
-	data                [erasure.MaxShards][]byte
-	requested, expected [erasure.MaxShards]bool // expected: available, or pending and not late
+// rangeSources summarizes the reads that cover one range.
+type rangeSources struct {
+	data                [erasure.MaxShards][]byte // by shard index
 	availableCount      int
-	expectedCount       int
+	requested, expected quorum.Mask
 	hasPending          bool
 }
 
-func (g *gatherer) surveySources(r shardRange) *sourceSurvey {
-	survey := &sourceSurvey{}
-	survey.requested[r.index] = g.isHealing()
-	for _, read := range g.reads {
+func (s *span) findSources(r shardRange) *rangeSources {
+	sources := &rangeSources{}
+	for _, read := range s.reads {
 		if !read.covers(r) {
 			continue
 		}
-		survey.requested[read.index] = true
-		survey.hasPending = survey.hasPending || !read.finished
-		if read.data != nil && survey.data[read.index] == nil {
-			survey.data[read.index] = read.data[r.offset-read.offset:][:r.length]
-			survey.availableCount++
+		sources.requested |= quorum.MaskOf(read.call.position)
+		sources.hasPending = sources.hasPending || !read.call.isFinished
+		if read.isExpected() {
+			sources.expected |= quorum.MaskOf(read.call.position)
 		}
-		if (read.data != nil || !read.finished && !read.late) && !survey.expected[read.index] {
-			survey.expected[read.index] = true
-			survey.expectedCount++
+		if read.data != nil && sources.data[read.index] == nil {
+			sources.data[read.index] = read.data[r.offset-read.offset:][:r.length]
+			sources.availableCount++
 		}
 	}
-	return survey
+	return sources
 }
 
-// addSources starts reads until enough shards of r are expected. A random first
-// shard spreads the load. Disks that appear stalled are the last resort.
-func (g *gatherer) addSources(ctx context.Context, r shardRange, survey *sourceSurvey) (startedCount int) {
-	diskCount := g.service.geometry.DiskCount
-	firstIndex := rand.IntN(diskCount)
-	for _, requireReadable := range [...]bool{true, false} {
-		for step := 0; step < diskCount && survey.expectedCount+startedCount < g.extent.DataShards; step++ {
-			r.index = (firstIndex + step) % diskCount
-			if survey.requested[r.index] || requireReadable && !g.service.isReadable(g.set, g.findPosition(r)) {
-				continue
+// addSources adds reads until enough shards of r are expected. Disks that appear stalled are the last resort.
+func (g *gatherer) addSources(target *span, r shardRange, sources *rangeSources) (addedCount int) {
+	e := target.extent
+	diskCount := g.set.DiskCount
+	candidates := e.getMembers(diskCount) &^ sources.requested
+	if g.isHealing() {
+		candidates &^= quorum.MaskOf(g.set.Position)
+	}
+	missingCount := e.DataShards - sources.expected.Count()
+	for _, tier := range [...]quorum.Mask{candidates & g.readable, candidates &^ g.readable} {
+		for step := 0; step < diskCount && addedCount < missingCount; step++ {
+			position := (g.firstSource + step) % diskCount
+			if tier.Has(position) {
+				r.index = e.findShardIndex(position, diskCount)
+				g.addRead(target, r, position)
+				addedCount++
 			}
-			survey.requested[r.index] = true
-			g.startRead(ctx, r)
-			startedCount++
 		}
 	}
-	return startedCount
+	return addedCount
 }
 
-func (g *gatherer) describeFailure() error {
+func (g *gatherer) describeFailure(target *span) error {
 	diskErrors := []error{ErrUnavailable}
-	for _, read := range g.reads {
-		if !read.finished {
-			diskErrors = append(diskErrors, describeDiskError(g.findPosition(read.shardRange), errStalled))
+	for _, read := range target.reads {
+		if !read.call.isFinished {
+			diskErrors = append(diskErrors, describeDiskError(read.call.position, errStalled))
 		} else if read.err != nil {
-			diskErrors = append(diskErrors, describeDiskError(g.findPosition(read.shardRange), read.err))
+			diskErrors = append(diskErrors, describeDiskError(read.call.position, read.err))
 		}
 	}
-	return fmt.Errorf("read %v: set=%d, dataShards=%d: %w", g.extent, g.set, g.extent.DataShards, errors.Join(diskErrors...))
+	e := target.extent
+	return fmt.Errorf("read %v: set=%d, dataShards=%d: %w", e, g.set.Index, e.DataShards, errors.Join(diskErrors...))
 }

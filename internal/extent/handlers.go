@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -31,7 +32,7 @@ type localDisk struct {
 
 	mutex   sync.Mutex
 	uploads map[disk.ExtentID]*shardUpload
-	// abortedIDs keeps a write that arrives after its abort from opening a new file.
+	// abortedIDs keeps a write that arrives after its abort from starting a new upload.
 	abortedIDs recentIDs
 }
 
@@ -62,6 +63,7 @@ func (s *Service) registerHandlers() {
 		methodVerify:   s.serveVerify,
 		methodRepair:   s.serveRepair,
 		methodGetOwner: serveGetOwner,
+		methodList:     serveList,
 	} {
 		handler := func(request diskRequest) []byte { return appendStatus(serve(request)) }
 		s.transport.Handle(method, func(request *transport.Request) {
@@ -113,34 +115,6 @@ func (s *Service) dispatchRequest(request *transport.Request, handler diskHandle
 	return nil
 }
 
-func (s *Service) serveRead(request diskRequest) ([]byte, error) {
-	e := readExtent(request.body, DataID{})
-	r := shardRange{index: s.findLocalShardIndex(request.set.Index, e), offset: request.body.Int(e.shardSize())}
-	r.length = request.body.Int(min(e.shardSize()-r.offset, repairStepSize))
-	if request.body.Err() != nil || r.length == 0 {
-		return nil, wire.ErrMalformed
-	}
-	priority := disk.Client
-	switch request.Class {
-	case transport.Heal:
-		priority = disk.Heal
-	case transport.Bulk:
-		priority = disk.Bulk
-		bulkReads := s.disks[request.set.Index].bulkReads
-		if !bulkReads.TryAcquire(1) { // Avoids building a context in the common case.
-			if err := bulkReads.Acquire(request.Context(), 1); err != nil {
-				return nil, err
-			}
-		}
-		defer bulkReads.Release(1)
-	}
-	data, err := readLocalRange(request.Context(), request.store, e, r, priority)
-	if IsDamage(err) {
-		s.reportDamage(request.set.Index, e)
-	}
-	return data, err
-}
-
 func (s *Service) serveVerify(request diskRequest) ([]byte, error) {
 	return nil, s.serveExtent(request, func(ctx context.Context, set int, e Extent) error {
 		_, err := s.VerifyShard(ctx, set, e, nil)
@@ -160,7 +134,7 @@ func (s *Service) serveRepair(request diskRequest) ([]byte, error) {
 
 // serveExtent runs a long operation, which ends with its request or the Service.
 func (s *Service) serveExtent(request diskRequest, operation func(ctx context.Context, set int, e Extent) error) error {
-	e := readExtent(request.body, DataID{})
+	e := s.readRequestExtent(request.body, &listCodec{hasCodings: true})
 	if request.body.Err() != nil {
 		return request.body.Err()
 	}
@@ -185,32 +159,27 @@ func (s *Service) serveBatch(request diskRequest) []byte {
 	if request.body.Err() != nil {
 		return request.set.AppendReplyPrefix(nil, request.viewDigest, epochs, errcode.Malformed)
 	}
+	actionErr := s.applyAction(request, a, ids)
 	var reports []byte
 	for _, id := range ids {
-		info, err := s.applyAction(request, a, id)
+		info, err := request.store.StatExtent(id)
+		err = cmp.Or(actionErr, err)
 		reports = shardReport{status: classifyError(err), fenced: info.Fenced, storedSize: info.Size}.appendTo(reports)
 	}
 	return append(request.set.AppendReplyPrefix(nil, request.viewDigest, epochs, 0), reports...)
 }
 
-// applyAction returns the state of the shard after a.
-func (s *Service) applyAction(request diskRequest, a action, id disk.ExtentID) (info disk.ExtentInfo, err error) {
-	store := request.store
+func (s *Service) applyAction(request diskRequest, a action, ids []disk.ExtentID) error {
 	switch a {
 	case actionFence, actionUnfence:
-		err = store.SetExtentFence(id, a == actionFence)
+		return request.store.SetExtentFences(a == actionFence, ids...)
 	case actionRemoveFenced:
-		if info, err = store.StatExtent(id); info.Fenced {
-			err = store.RemoveExtent(id)
-		}
+		return request.store.RemoveFencedExtents(ids...)
 	case actionAbort:
-		s.disks[request.set.Index].abortUpload(id)
+		s.disks[request.set.Index].abortUploads(ids)
 	case actionDiscard:
-		s.disks[request.set.Index].abortUpload(id)
-		err = store.RemoveExtent(id)
+		s.disks[request.set.Index].abortUploads(ids)
+		return request.store.RemoveExtents(ids...)
 	}
-	if err != nil {
-		return disk.ExtentInfo{}, err
-	}
-	return store.StatExtent(id)
+	return nil
 }

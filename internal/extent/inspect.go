@@ -8,11 +8,12 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
 // Locate returns, for each of ids, the disks that hold a shard, and the disks
-// that answered for all of them.
+// that answered for all of them. A placeholder is no shard.
 func (s *Service) Locate(ctx context.Context, set int, ids []disk.ExtentID) (holders []quorum.Mask, answered quorum.Mask) {
 	answered = s.sets[set].AllPositions()
 	for batch := range slices.Chunk(ids, maxBatchSize) {
@@ -23,7 +24,9 @@ func (s *Service) Locate(ctx context.Context, set int, ids []disk.ExtentID) (hol
 	return holders, answered
 }
 
-func isPresent(_ int, report shardReport) bool { return report.status == statusOK }
+func isPresent(_ int, report shardReport) bool {
+	return report.status == errcode.OK && report.storedSize > 0
+}
 
 // statShards returns the replies that arrive, even if they are not a quorum.
 func (s *Service) statShards(ctx context.Context, set int, ids []disk.ExtentID) *quorum.Replies {
@@ -33,7 +36,7 @@ func (s *Service) statShards(ctx context.Context, set int, ids []disk.ExtentID) 
 
 // ShardState is the state of one disk's shard of an extent.
 type ShardState struct {
-	ShardIndex int
+	ShardIndex int // -1 for a disk that stores only a placeholder
 	// Err is nil for an intact shard. It matches disk.ErrNotFound or
 	// disk.ErrCorrupt for a damaged one. Any other error leaves the state unknown.
 	Err error
@@ -49,13 +52,17 @@ func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) [
 	var verifications sync.WaitGroup
 	for position := range states {
 		state := &states[position]
-		*state = ShardState{ShardIndex: e.findShardIndex(position, len(states)), Err: disk.ErrOffline}
+		*state = ShardState{ShardIndex: -1, Err: disk.ErrOffline}
+		if e.HasShardAt(position) {
+			state.ShardIndex = e.findShardIndex(position, len(states))
+		}
 		if !replies.Accepted.Has(position) {
 			continue
 		}
 		report := readShardReport(wire.NewDecoder(replies.Bodies[position]))
-		if state.Err = report.status.toError(); state.Err == nil {
-			state.Err = e.checkStoredSize(report.storedSize)
+		state.Err = report.status.Err()
+		if state.Err == nil {
+			state.Err = e.checkStoredSize(position, report.storedSize)
 		}
 		if verify && state.Err == nil {
 			verifications.Go(func() {

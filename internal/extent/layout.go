@@ -1,11 +1,14 @@
 package extent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/storage/disk"
 )
@@ -16,25 +19,18 @@ const (
 	checksumSize    = 8
 	storedBlockSize = blockSize + checksumSize
 
-	// unitSize is the number of consecutive object bytes in one shard of a full
-	// stripe. With eight blocks in a unit, an unaligned 64 KiB range touches 1.125
-	// disks on average instead of two. See journal/extent-layout.md.
-	unitSize = 8 * blockSize
-
-	// targetShardSize is the least data that justifies one more seek when a
-	// small extent is read in full.
-	targetShardSize = 128 << 10
+	// defaultUnitSize makes a part of 8 MiB one stripe. An unaligned 64 KiB range then touches
+	// 1.09 disks on average. See journal/extent-layout.md.
+	defaultUnitSize  = 16 * blockSize
+	version1UnitSize = 8 * blockSize
 )
-
-// chooseDataShards returns the data shard count of an extent whose first stripe
-// has size bytes. It continues the inline code and grows with size up to limit.
-func chooseDataShards(geometry topology.Geometry, size, limit int) int {
-	return min(limit, max(geometry.InlineDataShards(), divideRoundingUp(size, targetShardSize)))
-}
 
 // countRequiredShards returns how many shards of e must be durable for it to
 // survive the loss of any ParityCount disks.
 func countRequiredShards(geometry topology.Geometry, e Extent) int {
+	if e.Members != 0 {
+		return e.DataShards + geometry.ParityCount
+	}
 	return max(geometry.WriteQuorum(), e.DataShards+geometry.ParityCount)
 }
 
@@ -43,17 +39,50 @@ func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 
 // computeStoredSize returns the size of size shard bytes with their checksums.
 func computeStoredSize(size int) int { return size + checksumSize*divideRoundingUp(size, blockSize) }
 
-// shardSize excludes checksums, like every size and offset not named "stored".
-func (e Extent) shardSize() int { return divideRoundingUp(int(e.Size), e.DataShards) }
+// ShardSize returns the size of each shard. It excludes checksums, like every size and offset not named "stored".
+func (e Extent) ShardSize() int { return divideRoundingUp(int(e.Size), e.DataShards) }
 
-func (e Extent) storedShardSize() int64 { return int64(computeStoredSize(e.shardSize())) }
+func (e Extent) storedShardSize() int64 { return int64(computeStoredSize(e.ShardSize())) }
 
-func (e Extent) findPosition(shardIndex, diskCount int) int {
-	return (shardIndex + e.Rotation) % diskCount
+func (e Extent) getUnitSize() int { return cmp.Or(e.UnitSize, version1UnitSize) }
+
+// HasShardAt reports whether the disk at position stores a shard of e instead of a placeholder.
+func (e Extent) HasShardAt(position int) bool { return e.Members == 0 || e.Members.Has(position) }
+
+// getMembers returns the disks that store a shard.
+func (e Extent) getMembers(diskCount int) quorum.Mask {
+	return cmp.Or(e.Members, quorum.Mask(1<<diskCount-1))
 }
 
-func (e Extent) findShardIndex(position, diskCount int) int {
-	return (position + diskCount - e.Rotation%diskCount) % diskCount
+// findPosition returns the disk of a shard. The shards follow each other on the members, starting
+// at Rotation and wrapping around.
+func (e Extent) findPosition(shardIndex, diskCount int) int {
+	for step := range diskCount {
+		position := (e.Rotation + step) % diskCount
+		if !e.HasShardAt(position) {
+			continue
+		}
+		if shardIndex == 0 {
+			return position
+		}
+		shardIndex--
+	}
+	panic(fmt.Sprintf("%v: members=%b lack a shard among diskCount=%d", e, e.Members, diskCount))
+}
+
+// findShardIndex is the inverse of findPosition for a member.
+func (e Extent) findShardIndex(position, diskCount int) (shardIndex int) {
+	for earlier := e.Rotation % diskCount; earlier != position; earlier = (earlier + 1) % diskCount {
+		if e.HasShardAt(earlier) {
+			shardIndex++
+		}
+	}
+	return shardIndex
+}
+
+// fitsGeometry reports whether all shards of e have a disk.
+func (e Extent) fitsGeometry(diskCount int) bool {
+	return e.DataShards <= diskCount && int(e.Members) < 1<<diskCount
 }
 
 // shardRange is a range of bytes of the shard at index.
@@ -69,8 +98,10 @@ func (r shardRange) covers(other shardRange) bool {
 // locateBytes returns the longest range of a data shard that starts with the
 // extent's byte at offset. The last stripe is divided evenly among the shards.
 func (e Extent) locateBytes(offset int) shardRange {
+	unitSize := e.getUnitSize()
 	fullStripeSize := e.DataShards * unitSize
-	stripeIndex, offsetInStripe := offset/fullStripeSize, offset%fullStripeSize
+	stripeIndex := offset / fullStripeSize
+	offsetInStripe := offset % fullStripeSize
 	stripeSize := min(fullStripeSize, int(e.Size)-stripeIndex*fullStripeSize)
 	stripeUnitSize := divideRoundingUp(stripeSize, e.DataShards)
 	offsetInUnit := offsetInStripe % stripeUnitSize
@@ -107,22 +138,27 @@ func appendStoredParts(parts [][]byte, id disk.ExtentID, shardIndex, offset int,
 // locateStoredBlocks returns the stored offset and size of the blocks that cover r.
 func (e Extent) locateStoredBlocks(r shardRange) (offset, size int) {
 	offset = r.offset / blockSize * storedBlockSize
-	end := min(divideRoundingUp(r.end(), blockSize)*blockSize, e.shardSize())
+	end := min(divideRoundingUp(r.end(), blockSize)*blockSize, e.ShardSize())
 	return offset, computeStoredSize(end) - offset
 }
 
-// extractRange verifies the stored blocks that cover r and moves the bytes of r
-// to the start of stored.
-func extractRange(id disk.ExtentID, r shardRange, stored []byte) ([]byte, error) {
-	output, remaining := stored[:0], stored
-	for offset := r.offset / blockSize * blockSize; offset < r.end(); offset += blockSize {
-		size := min(blockSize, len(remaining)-checksumSize)
-		block := remaining[:size]
-		if binary.LittleEndian.Uint64(remaining[size:]) != computeChecksum(id, r.index, offset, block) {
-			return nil, fmt.Errorf("checksum mismatch at shardIndex=%d, offset=%d: %w", r.index, offset, disk.ErrCorrupt)
+// isBlockValid verifies a block that is followed by its checksum.
+func isBlockValid(id disk.ExtentID, shardIndex, offset int, storedBlock []byte) bool {
+	size := len(storedBlock) - checksumSize
+	return size > 0 && binary.LittleEndian.Uint64(storedBlock[size:]) == computeChecksum(id, shardIndex, offset, storedBlock[:size])
+}
+
+// appendVerifiedRange verifies the stored blocks that cover r, and appends the bytes of r to output.
+// stored may be in the spare capacity of output.
+func appendVerifiedRange(output []byte, id disk.ExtentID, r shardRange, stored []byte) ([]byte, error) {
+	extended := output
+	offset := r.offset / blockSize * blockSize
+	for storedBlock := range slices.Chunk(stored, storedBlockSize) {
+		if !isBlockValid(id, r.index, offset, storedBlock) {
+			return output, fmt.Errorf("checksum mismatch at shardIndex=%d, offset=%d: %w", r.index, offset, disk.ErrCorrupt)
 		}
-		output = append(output, block[max(0, r.offset-offset):min(size, r.end()-offset)]...)
-		remaining = remaining[size+checksumSize:]
+		extended = append(extended, storedBlock[max(0, r.offset-offset):min(blockSize, r.end()-offset)]...)
+		offset += blockSize
 	}
-	return output, nil
+	return extended, nil
 }

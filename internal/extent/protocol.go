@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"skerry/internal/base/wire"
@@ -14,7 +15,7 @@ import (
 )
 
 // Every request starts with the set's prefix. A reply to methodBatch starts with
-// the disk's epochs. The other replies end with a status, so that the data before
+// the disk's epochs. The other replies end with an errcode.Code, so that the data before
 // it starts at the beginning of a pooled buffer.
 const (
 	methodWrite transport.Method = 60 + iota
@@ -23,45 +24,12 @@ const (
 	methodVerify
 	methodRepair
 	methodGetOwner
+	methodList
 )
 
 var errStalled = errors.New("disk did not answer in time")
 
-// status is the outcome of an operation on one shard.
-type status uint8
-
-const (
-	statusOK status = iota
-	statusNotFound
-	statusCorrupt
-	statusFull
-	statusBusy
-	statusOffline
-	statusMalformed
-	statusFailed
-)
-
-func (s status) toError() error {
-	errorsByStatus := [...]error{
-		statusNotFound:  disk.ErrNotFound,
-		statusCorrupt:   disk.ErrCorrupt,
-		statusFull:      disk.ErrFull,
-		statusBusy:      disk.ErrBusy,
-		statusOffline:   disk.ErrOffline,
-		statusMalformed: wire.ErrMalformed,
-		statusFailed:    errcode.DiskFailed,
-	}
-	return errorsByStatus[min(s, statusFailed)]
-}
-
-func classifyError(err error) status {
-	for s := range statusFailed {
-		if errors.Is(err, s.toError()) {
-			return s
-		}
-	}
-	return statusFailed
-}
+func classifyError(err error) errcode.Code { return errcode.Classify(err, errcode.DiskFailed) }
 
 func describeDiskError(position int, err error) error {
 	return fmt.Errorf("position=%d: %w", position, err)
@@ -70,7 +38,17 @@ func describeDiskError(position int, err error) error {
 func (s *Service) newRequest(set int) []byte { return s.sets[set].AppendPrefix(make([]byte, 0, 64)) }
 
 func (s *Service) newExtentRequest(set int, e Extent) []byte {
-	return appendExtent(s.newRequest(set), e, DataID{})
+	codec := listCodec{hasCodings: true}
+	return codec.appendExtent(s.newRequest(set), e)
+}
+
+// readRequestExtent fails d unless the extent is valid in this cluster.
+func (s *Service) readRequestExtent(d *wire.Decoder, codec *listCodec) Extent {
+	e := codec.readExtent(d)
+	if !e.fitsGeometry(s.geometry.DiskCount) {
+		d.Fail()
+	}
+	return e
 }
 
 // callDisk returns the reply without its status, in a buffer that may be recycled.
@@ -84,7 +62,7 @@ func (s *Service) callDisk(
 	if len(reply) == 0 {
 		return nil, wire.ErrMalformed
 	}
-	if err := status(reply[len(reply)-1]).toError(); err != nil {
+	if err := errcode.Code(reply[len(reply)-1]).Err(); err != nil {
 		return nil, err
 	}
 	return reply[:len(reply)-1], nil
@@ -97,25 +75,33 @@ func readExtentID(d *wire.Decoder) (id disk.ExtentID) {
 
 // writeHeader precedes the stored blocks of a methodWrite request.
 type writeHeader struct {
-	id           disk.ExtentID
-	owner        []byte
-	storedOffset int
+	disk.NewShard
 	// maxStoredSize bounds the whole shard. The disk reserves that much contiguous space.
 	maxStoredSize int
+	storedOffset  int
 	// commit marks the last write. It is sent after all others are acknowledged.
 	commit bool
 }
 
 func (h writeHeader) isWholeShard() bool { return h.commit && h.storedOffset == 0 }
 
-func (h writeHeader) appendTo(b []byte) []byte {
-	b = wire.AppendBytes(append(b, h.id[:]...), h.owner)
-	return wire.AppendBool(wire.AppendInt(wire.AppendInt(b, h.maxStoredSize), h.storedOffset), h.commit)
+// appendTo ends with the length prefix of the storedSize bytes that follow.
+func (h writeHeader) appendTo(b []byte, storedSize int) []byte {
+	b = wire.AppendBytes(append(b, h.ID[:]...), h.Owner)
+	b = wire.AppendInt(b, h.PartNumber)
+	b = wire.AppendInt(b, h.maxStoredSize)
+	b = wire.AppendInt(b, h.storedOffset)
+	b = wire.AppendBool(b, h.commit)
+	return wire.AppendInt(b, storedSize)
 }
 
 func readWriteHeader(d *wire.Decoder) writeHeader {
-	return writeHeader{id: readExtentID(d), owner: d.Bytes(),
-		maxStoredSize: d.Int(computeStoredSize(MaxSize)), storedOffset: d.Int(computeStoredSize(MaxSize)), commit: d.Bool()}
+	return writeHeader{
+		NewShard:      disk.NewShard{ID: readExtentID(d), Owner: d.Bytes(), PartNumber: d.Int(math.MaxInt32)},
+		maxStoredSize: d.Int(computeStoredSize(MaxSize)),
+		storedOffset:  d.Int(computeStoredSize(MaxSize)),
+		commit:        d.Bool(),
+	}
 }
 
 // action is what a methodBatch request does to each of its shards.
@@ -131,8 +117,8 @@ const (
 	actionCount
 )
 
-// maxBatchSize bounds a batch to about two seconds of seeks.
-const maxBatchSize = 256
+// maxBatchSize bounds the index lookups of one request. Its changes share one log commit.
+const maxBatchSize = 1024
 
 func appendBatch(b []byte, a action, ids []disk.ExtentID) []byte {
 	b = wire.AppendInt(wire.AppendInt(b, int(a)), len(ids))
@@ -152,7 +138,7 @@ func readBatch(d *wire.Decoder) (action, []disk.ExtentID) {
 
 // shardReport is the state of a shard after a batch's action.
 type shardReport struct {
-	status     status
+	status     errcode.Code
 	fenced     bool
 	storedSize int64
 }
@@ -162,9 +148,9 @@ func (r shardReport) appendTo(b []byte) []byte {
 }
 
 func readShardReport(d *wire.Decoder) shardReport {
-	report := shardReport{status: status(d.Byte()), fenced: d.Bool(), storedSize: int64(d.Uvarint())}
+	report := shardReport{status: errcode.Code(d.Byte()), fenced: d.Bool(), storedSize: int64(d.Uvarint())}
 	if d.Err() != nil {
-		return shardReport{status: statusMalformed}
+		return shardReport{status: errcode.Malformed}
 	}
 	return report
 }

@@ -4,197 +4,286 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
 )
 
 const (
 	// maxSmallSize is the largest read or write that travels as small client I/O.
 	maxSmallSize = 256 << 10
 
-	// Read-ahead starts at initialReadAhead, because clients often abandon an
-	// open-ended range, and grows by every byte delivered. A range of at most
-	// maxEagerSize, the part size of most clients, is requested all at once.
-	initialReadAhead = 128 << 10
-	maxReadAhead     = 18 << 20
-	maxEagerSize     = 8 << 20
+	// Read-ahead starts at minReadAhead, because clients often abandon an open-ended range, and
+	// grows by every byte delivered. A range of at most maxEagerSize, the part size of most clients,
+	// is requested all at once.
+	minReadAhead = 128 << 10
+	maxReadAhead = 18 << 20
+	maxEagerSize = 8 << 20
+	// maxRotatingReadAhead lets hard disks read one window while the previous one is delivered.
+	maxRotatingReadAhead = maxWindowSize * 5 / 4
+
+	// maxBufferingTime limits read-ahead to what the client consumes in this time. A client that
+	// takes longer to accept one write loses all its buffers.
+	maxBufferingTime = 3 * time.Second
+	// A blocked write keeps its whole buffer in memory. Beyond maxUncopiedWrites concurrent ones, a
+	// download therefore writes copies of copiedWriteSize bytes.
+	maxUncopiedWrites = 64
+	copiedWriteSize   = 128 << 10
+
+	// reconnectTimeout is how long a read waits for connections before its first byte, when its client
+	// can still get an error and retry. A download that has begun waits for quorumTimeout.
+	reconnectTimeout = time.Second
+	// minPinnedReadAhead identifies a download that will last, before pinDelay does.
+	minPinnedReadAhead = 4 << 20
 )
 
-// Read writes length bytes at offset of the concatenated extents to output. It
-// takes no lock unless it runs long enough to need protection from garbage collection.
+// Read writes length bytes at offset of the concatenated extents, whose record is in set, to output.
+// It takes no lock unless it runs long enough to need protection from garbage collection.
 func (s *Service) Read(ctx context.Context, set int, extents []Extent, offset, length int64, output io.Writer) error {
 	if size := SumSizes(extents); offset < 0 || length < 0 || length > size-offset {
 		return fmt.Errorf("read offset=%d, length=%d: outside object size=%d", offset, length, size)
 	}
-	if length == 0 {
-		return nil
-	}
-	r := rangeReader{
-		service: s, set: set, output: output, policy: s.bulkReads, readAhead: initialReadAhead,
-		cursor: spanCursor{extents: extents, offset: offset, remaining: length},
-	}
-	if length <= maxSmallSize {
-		r.policy = s.smallReads
-	}
-	if length <= maxEagerSize {
-		r.readAhead = maxEagerSize
-		// A range within one stripe needs no read-ahead and no pin.
-		rest := r.cursor
-		if first := rest.takeSpan(r.readAhead); rest.remaining == 0 && r.reserveMemory(first) {
-			defer s.readMemory.Release(first.reservedBytes)
-			r.fetchSpan(ctx, first)
-			return r.deliverSpan(first)
+	for _, e := range extents {
+		if e.resolveSet(set) >= len(s.sets) || !e.fitsGeometry(s.geometry.DiskCount) {
+			return fmt.Errorf("%v: coding=%+v does not match the cluster: %w", e, e.Coding, wire.ErrMalformed)
 		}
+	}
+	cursor := rangeCursor{extents: extents, offset: offset, remaining: length}
+	r := &rangeReader{service: s, set: set, output: output, policy: s.bulkReads, unrequested: cursor, undelivered: cursor}
+	switch {
+	case length <= maxSmallSize:
+		r.policy = s.smallReads
+		return r.readSmallRange(ctx)
+	case length <= maxEagerSize:
+		r.readAhead = maxEagerSize
+	default:
+		r.readAhead = minReadAhead
 	}
 	return r.stream(ctx)
 }
 
-// span is a run of consecutive object bytes within one stripe. Its ranges share
-// their sources when they have to be decoded.
-type span struct {
-	extent        Extent
-	ranges        []shardRange
-	size          int
-	reservedBytes int64
-
-	fetched chan struct{} // closed once data and err are set
-	data    [][]byte
-	err     error
-}
-
-// spanCursor divides a range of an object into spans.
-type spanCursor struct {
-	extents           []Extent
-	offset, remaining int64 // offset is relative to extents[0]
-}
-
-// takeSpan returns the next span. It ends at the first unit boundary at or after
-// targetSize bytes, or with its stripe.
-func (c *spanCursor) takeSpan(targetSize int) *span {
-	for c.offset >= c.extents[0].Size {
-		c.offset -= c.extents[0].Size
-		c.extents = c.extents[1:]
-	}
-	next := &span{extent: c.extents[0]}
-	for next.size < targetSize && c.remaining > 0 && c.offset < next.extent.Size {
-		r := next.extent.locateBytes(int(c.offset))
-		if r.index == 0 && next.size > 0 {
-			break
-		}
-		r.length = int(min(int64(r.length), c.remaining))
-		next.ranges = append(next.ranges, r)
-		next.size += r.length
-		c.offset += int64(r.length)
-		c.remaining -= int64(r.length)
-	}
-	return next
-}
-
-// listDataIDs returns the data IDs of the remaining bytes, without consecutive duplicates.
-func (c *spanCursor) listDataIDs() []DataID {
-	var dataIDs []DataID
-	var start int64
-	for _, e := range c.extents {
-		overlaps := start < c.offset+c.remaining && start+e.Size > c.offset
-		if dataID := GetDataID(e.ID); overlaps && (len(dataIDs) == 0 || dataID != dataIDs[len(dataIDs)-1]) {
-			dataIDs = append(dataIDs, dataID)
-		}
-		start += e.Size
-	}
-	return dataIDs
-}
-
 // rangeReader is the state of one Read.
 type rangeReader struct {
-	service     *Service
-	set         int
-	policy      *readPolicy
-	output      io.Writer
-	cursor      spanCursor
-	readAhead   int
-	queue       []*span // requested and not yet delivered, in order
+	service                  *Service
+	set                      int
+	policy                   *readPolicy
+	output                   io.Writer
+	unrequested, undelivered rangeCursor
+	readAhead                int
+	// isClientSlow is set while the client's rate limits readAhead.
+	isClientSlow bool
+	hasDelivered bool
+
+	queue       []*window // requested and not yet delivered, in order
 	queuedBytes int
+	// pieces holds the undelivered data of the first window.
+	pieces [][]byte
 }
 
-// reserveMemory charges next to the read budget. One unit per Read is exempt, so
-// that every Read advances when stalled clients hold the whole budget.
-func (r *rangeReader) reserveMemory(next *span) bool {
-	if len(r.queue) == 0 && next.size <= unitSize {
-		return true
+func (r *rangeReader) newWindow() *window {
+	retryTimeout := reconnectTimeout
+	if r.hasDelivered {
+		retryTimeout = quorumTimeout
 	}
-	if !r.service.readMemory.TryAcquire(int64(next.size)) {
-		return false
+	set := r.service.sets[r.unrequested.seekExtent().resolveSet(r.set)]
+	return &window{gatherer: gatherer{service: r.service, set: set, policy: r.policy, retryTimeout: retryTimeout}}
+}
+
+// listPieces returns the data of a fetched window in order.
+func (w *window) listPieces() ([][]byte, error) {
+	if w.err != nil {
+		return nil, w.err
 	}
-	next.reservedBytes = int64(next.size)
-	return true
-}
-
-func (r *rangeReader) fetchSpan(ctx context.Context, next *span) {
-	next.data, next.err = r.service.gatherRanges(ctx, r.set, next.extent, r.policy, next.ranges)
-}
-
-func (r *rangeReader) deliverSpan(next *span) error {
-	for _, data := range next.data {
-		if _, err := r.output.Write(data); err != nil {
-			return fmt.Errorf("write to output: %w", err)
+	var pieces [][]byte
+	for _, fetched := range w.spans {
+		if fetched.err != nil {
+			return nil, fetched.err
 		}
-		r.service.counters.readBytes.Add(uint64(len(data)))
-		buffer.Put(data)
+		pieces = append(pieces, fetched.data...)
 	}
-	return next.err
+	return pieces, nil
 }
 
-func (r *rangeReader) stream(ctx context.Context) error {
-	defer r.service.protectAll(r.set, r.cursor.listDataIDs())()
-	ctx, cancel := context.WithCancel(ctx)
-	defer func() {
-		cancel()
-		for len(r.queue) > 0 {
-			r.dequeueSpan()
+// readSmallRange needs no read-ahead, no memory budget and no pin.
+func (r *rangeReader) readSmallRange(ctx context.Context) error {
+	for r.unrequested.remaining > 0 {
+		w := r.newWindow()
+		r.unrequested.takeGroup(w, r.set)
+		w.err = w.run(ctx)
+		pieces, err := w.listPieces()
+		for index := 0; index < len(pieces) && err == nil; index++ {
+			err = r.writeOutput(pieces[index])
 		}
-	}()
-	for r.cursor.remaining > 0 || len(r.queue) > 0 {
-		if err := ctx.Err(); err != nil {
+		w.releaseBuffers()
+		if err != nil {
 			return err
 		}
-		r.requestSpans(ctx)
-		head := r.queue[0]
-		<-head.fetched
-		if err := r.deliverSpan(head); err != nil {
-			return err
-		}
-		r.readAhead = min(r.readAhead+head.size, maxReadAhead)
-		r.dequeueSpan()
 	}
 	return nil
 }
 
-// requestSpans fills the read-ahead window, and leaves at least one span queued.
-func (r *rangeReader) requestSpans(ctx context.Context) {
-	for r.cursor.remaining > 0 && r.queuedBytes < r.readAhead {
-		rest := r.cursor
-		next := rest.takeSpan(r.readAhead)
-		switch {
-		case r.reserveMemory(next):
-			r.cursor = rest
-		case len(r.queue) == 0:
-			next = r.cursor.takeSpan(1)
-		default:
+func (r *rangeReader) writeOutput(data []byte) error {
+	if _, err := r.output.Write(data); err != nil {
+		return fmt.Errorf("write to output: %w", err)
+	}
+	r.hasDelivered = true
+	r.undelivered.advance(len(data))
+	r.service.counters.readBytes.Add(uint64(len(data)))
+	return nil
+}
+
+func (r *rangeReader) stream(ctx context.Context) error {
+	pins := r.service.schedulePins(r.set, r.undelivered.listDataIDs())
+	defer pins.release()
+	for r.undelivered.remaining > 0 {
+		if err := r.streamUntilIdle(ctx, pins); err != nil {
+			return err
+		}
+		r.unrequested = r.undelivered
+		r.readAhead = minReadAhead
+		r.isClientSlow = true
+	}
+	return nil
+}
+
+// streamUntilIdle returns without an error at the end of the range, and also after a write during
+// which the buffers were discarded.
+func (r *rangeReader) streamUntilIdle(ctx context.Context, pins *scheduledPins) error {
+	ctx, cancel := context.WithCancel(ctx)
+	discardBuffers := func() {
+		cancel()
+		r.pieces = nil
+		for len(r.queue) > 0 {
+			r.dequeueWindow()
+		}
+	}
+	defer discardBuffers()
+	for r.undelivered.remaining > 0 {
+		if err := r.waitForFirstWindow(ctx); err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		for len(r.pieces) > 0 {
+			if wasIdle, err := r.deliverPiece(discardBuffers); wasIdle || err != nil {
+				return err
+			}
+		}
+		delivered := r.dequeueWindow()
+		delivered.releaseBuffers()
+		r.adaptReadAhead(delivered, time.Since(startedAt))
+		if r.readAhead >= minPinnedReadAhead && r.unrequested.remaining > 0 {
+			pins.takeNow()
+		}
+	}
+	return nil
+}
+
+func (r *rangeReader) waitForFirstWindow(ctx context.Context) (err error) {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	r.requestWindows(ctx)
+	<-r.queue[0].fetched
+	r.pieces, err = r.queue[0].listPieces()
+	return err
+}
+
+// deliverPiece makes one write. If that blocks for maxBufferingTime, onIdle runs meanwhile on another
+// goroutine, which then owns the queue and the pieces.
+func (r *rangeReader) deliverPiece(onIdle func()) (wasIdle bool, err error) {
+	data := r.pieces[0]
+	if r.service.uncopiedWrites.TryAcquire(1) {
+		defer r.service.uncopiedWrites.Release(1)
+	} else {
+		data = buffer.Get(min(len(data), copiedWriteSize))
+		defer buffer.Put(data)
+		copy(data, r.pieces[0])
+	}
+	r.pieces[0] = r.pieces[0][len(data):]
+	if len(r.pieces[0]) == 0 {
+		r.pieces = r.pieces[1:]
+	}
+	finished := make(chan struct{})
+	timer := time.AfterFunc(maxBufferingTime, func() {
+		defer close(finished)
+		onIdle()
+	})
+	err = r.writeOutput(data)
+	if timer.Stop() {
+		return false, err
+	}
+	<-finished
+	return true, err
+}
+
+func (r *rangeReader) adaptReadAhead(delivered *window, duration time.Duration) {
+	limit := maxReadAhead
+	if r.service.isRotating[delivered.set.Index].Load() {
+		limit = maxRotatingReadAhead
+	}
+	grown := min(r.readAhead+delivered.size, limit)
+	consumable := int(time.Duration(delivered.size) * maxBufferingTime / max(duration, time.Millisecond))
+	r.isClientSlow = consumable < grown
+	r.readAhead = max(minReadAhead, min(grown, consumable))
+}
+
+// requestWindows fills the read-ahead, and leaves at least one window queued.
+func (r *rangeReader) requestWindows(ctx context.Context) {
+	for r.unrequested.remaining > 0 && r.queuedBytes < r.readAhead {
+		next := r.reserveWindow()
+		if next == nil {
 			return
 		}
 		next.fetched = make(chan struct{})
 		r.queue = append(r.queue, next)
 		r.queuedBytes += next.size
-		r.service.workers.Go(func() {
+		fetch := func() {
 			defer close(next.fetched)
-			r.fetchSpan(ctx, next)
-		})
+			next.err = next.run(ctx)
+		}
+		if len(r.queue) == 1 && r.unrequested.remaining == 0 {
+			fetch()
+		} else {
+			r.service.workers.Go(fetch)
+		}
 	}
 }
 
-func (r *rangeReader) dequeueSpan() {
-	head := r.queue[0]
-	r.queue[0], r.queue = nil, r.queue[1:]
-	r.queuedBytes -= head.size
-	r.service.readMemory.Release(head.reservedBytes)
+// reserveWindow returns the next window, or nil if that should wait for the delivery of a queued one.
+func (r *rangeReader) reserveWindow() *window {
+	next := r.newWindow()
+	rest := r.unrequested
+	isRotating := r.service.isRotating[next.set.Index].Load()
+	switch {
+	case isRotating && r.readAhead >= maxEagerSize:
+		rest.takeGroup(next, r.set)
+	case isRotating && len(r.queue) > 0:
+		return nil // a larger window will need fewer seeks
+	case r.isClientSlow && r.readAhead < defaultUnitSize:
+		rest.takeSpan(next, r.readAhead, r.readAhead)
+	default:
+		rest.takeSpan(next, r.readAhead, maxReadSize)
+	}
+	if r.service.readMemory.TryAcquire(int64(next.size)) {
+		next.reservedBytes = int64(next.size)
+		r.unrequested = rest
+		return next
+	}
+	if len(r.queue) > 0 {
+		return nil
+	}
+	// One unit for each Read is exempt from the budget, so that every Read advances.
+	exempt := r.newWindow()
+	r.unrequested.takeSpan(exempt, 1, next.size)
+	return exempt
+}
+
+func (r *rangeReader) dequeueWindow() *window {
+	first := r.queue[0]
+	r.queue[0] = nil
+	r.queue = r.queue[1:]
+	r.queuedBytes -= first.size
+	r.service.readMemory.Release(first.reservedBytes)
+	return first
 }

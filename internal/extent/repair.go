@@ -1,13 +1,14 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"time"
+	"slices"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/storage/disk"
 )
@@ -20,107 +21,28 @@ const (
 	maxRepairBytes = 256 << 20
 )
 
-// Throttle is called after each I/O step of a verification, with the
-// step's duration. A nil Throttle does not delay.
-type Throttle func(ctx context.Context, worked time.Duration)
-
 // Admit is called before each I/O step of a repair, and returns the step's size:
 // maxSize or a smaller multiple of the block size. A nil Admit does not delay.
 type Admit func(ctx context.Context, maxSize int) int
-
-// SetDamageHandler sets the function that learns of a local shard that a read
-// found missing or corrupt. It may be called repeatedly for one extent, also for
-// one that no record references, and must not block.
-func (s *Service) SetDamageHandler(handler func(set int, e Extent)) { s.damageHandler.Store(&handler) }
-
-func (s *Service) reportDamage(set int, e Extent) {
-	s.counters.damagedShards.Add(1)
-	if handler := s.damageHandler.Load(); handler != nil {
-		(*handler)(set, e)
-	}
-}
-
-// IsDamage reports whether err means that a shard is missing or corrupt.
-func IsDamage(err error) bool {
-	return errors.Is(err, disk.ErrNotFound) || errors.Is(err, disk.ErrCorrupt)
-}
 
 func (s *Service) findLocalShardIndex(set int, e Extent) int {
 	return e.findShardIndex(s.sets[set].Position, s.geometry.DiskCount)
 }
 
-// readLocalRange returns the verified bytes of r in a buffer from buffer.Get,
-// which has spare capacity for a status.
-func readLocalRange(ctx context.Context, store *disk.Store, e Extent, r shardRange, priority disk.Priority) (data []byte, err error) {
-	storedOffset, storedSize := e.locateStoredBlocks(r)
-	stored := buffer.Get(storedSize)
-	readSize, err := store.ReadExtent(ctx, e.ID, stored, int64(storedOffset), priority)
-	switch {
-	case err != nil && !errors.Is(err, io.EOF):
-	case readSize < storedSize:
-		store.CountCorruption()
-		err = fmt.Errorf("shard is truncated at storedOffset=%d: %w", storedOffset+readSize, disk.ErrCorrupt)
-	default:
-		if data, err = extractRange(e.ID, r, stored); err != nil {
-			store.CountCorruption()
-		}
+// getLocalShardSize returns 0 if the local disk stores only a placeholder.
+func (s *Service) getLocalShardSize(set int, e Extent) int {
+	if !e.HasShardAt(s.sets[set].Position) {
+		return 0
 	}
-	if err != nil {
-		buffer.Put(stored)
-		return nil, fmt.Errorf("%v: %w", e, err)
-	}
-	return data, nil
-}
-
-// CheckShard checks the presence and size of the local shard of e without
-// reading it. The error matches disk.ErrNotFound or disk.ErrCorrupt if the shard
-// needs repair.
-func (s *Service) CheckShard(set int, e Extent) error {
-	store, err := s.findStore(set)
-	if err != nil {
-		return err
-	}
-	info, err := store.StatExtent(e.ID)
-	if err != nil {
-		return fmt.Errorf("%v: %w", e, err)
-	}
-	return e.checkStoredSize(info.Size)
-}
-
-func (e Extent) checkStoredSize(storedSize int64) error {
-	if expected := e.storedShardSize(); storedSize != expected {
-		return fmt.Errorf("%v: storedSize=%d, expected %d: %w", e, storedSize, expected, disk.ErrCorrupt)
-	}
-	return nil
-}
-
-// VerifyShard is CheckShard followed by a verification of every checksum, at
-// scrub priority. It returns the number of bytes verified.
-func (s *Service) VerifyShard(ctx context.Context, set int, e Extent, throttle Throttle) (int64, error) {
-	store, err := s.findStore(set)
-	if err == nil {
-		err = s.CheckShard(set, e)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return s.walkLocalShard(ctx, set, e, nil, func(r shardRange) error {
-		startedAt := time.Now()
-		data, err := readLocalRange(ctx, store, e, r, disk.Scrub)
-		buffer.Put(data)
-		if err == nil && throttle != nil {
-			throttle(ctx, time.Since(startedAt))
-		}
-		return err
-	})
+	return e.ShardSize()
 }
 
 // walkLocalShard calls step for consecutive ranges of the local shard of e, and
 // returns the number of bytes processed.
 func (s *Service) walkLocalShard(ctx context.Context, set int, e Extent, admit Admit, step func(shardRange) error) (int64, error) {
 	r := shardRange{index: s.findLocalShardIndex(set, e)}
-	for ; r.offset < e.shardSize(); r.offset += r.length {
-		r.length = min(repairStepSize, e.shardSize()-r.offset)
+	for ; r.offset < s.getLocalShardSize(set, e); r.offset += r.length {
+		r.length = min(repairStepSize, e.ShardSize()-r.offset)
 		if admit != nil {
 			r.length = admit(ctx, r.length)
 		}
@@ -135,52 +57,179 @@ func (s *Service) walkLocalShard(ctx context.Context, set int, e Extent, admit A
 	return int64(r.offset), nil
 }
 
-// RepairShard decodes the local shard of e from the other disks, and durably
-// replaces whatever the local disk holds. It returns the number of bytes written.
-// If owner is nil, it is copied from another disk.
-func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []byte, admit Admit) (int64, error) {
-	store, err := s.findStore(set)
-	if err == nil && owner == nil {
-		owner, err = s.FetchOwner(ctx, set, e.ID)
-	}
-	if err != nil {
-		return 0, err
-	}
-	file := shardFile{store: store, priority: disk.Heal}
-	defer file.abortUnlessCommitted()
-	size, err := s.walkLocalShard(ctx, set, e, admit, func(r shardRange) error {
-		stored, err := s.decodeStoredRange(ctx, set, e, r)
-		if err != nil {
-			return err
-		}
-		defer buffer.Put(stored)
-		header := writeHeader{id: e.ID, owner: owner, maxStoredSize: int(e.storedShardSize()),
-			storedOffset: computeStoredSize(r.offset), commit: r.end() == e.shardSize()}
-		return file.applyWrite(header, stored)
-	})
-	if err != nil {
-		return 0, fmt.Errorf("repair %v: %w", e, err)
-	}
-	s.counters.repairedShards.Add(1)
-	s.counters.repairedBytes.Add(uint64(size))
-	return size, nil
+// RepairItem names a local shard to rebuild.
+type RepairItem struct {
+	Extent Extent
+	// Owner is copied from another disk if it is nil.
+	Owner []byte
 }
 
-// decodeStoredRange returns r with its checksums, in a buffer from buffer.Get.
-func (s *Service) decodeStoredRange(ctx context.Context, set int, e Extent, r shardRange) ([]byte, error) {
-	sourceBytes := int64(r.length * e.DataShards)
+// repairTask is a RepairItem in progress.
+type repairTask struct {
+	RepairItem
+	err error
+}
+
+// RepairShard is RepairShards for one extent. It returns the number of bytes written.
+func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []byte, admit Admit) (int64, error) {
+	if err := s.RepairShards(ctx, set, []RepairItem{{Extent: e, Owner: owner}}, admit)[0]; err != nil {
+		return 0, err
+	}
+	return int64(s.getLocalShardSize(set, e)), nil
+}
+
+// RepairShards decodes the local shards of items from the other disks, durably replaces whatever the
+// local disk holds, and returns the error of each item. Consecutive items with up to 4 MiB of shards
+// share one request to each source, and one local flush. In the order of ListShards, that is usually
+// one seek on each source.
+func (s *Service) RepairShards(ctx context.Context, set int, items []RepairItem, admit Admit) []error {
+	store, err := s.findStore(set)
+	if err != nil {
+		return slices.Repeat([]error{err}, len(items))
+	}
+	r := shardRepairer{service: s, set: set, store: store, admit: admit}
+	tasks := make([]repairTask, len(items))
+	for index, item := range items {
+		tasks[index].RepairItem = item
+		r.addTask(ctx, &tasks[index])
+	}
+	r.flushBatch(ctx)
+
+	errs := make([]error, len(items))
+	for index, task := range tasks {
+		if task.err != nil {
+			errs[index] = fmt.Errorf("repair %v: %w", task.Extent, task.err)
+			continue
+		}
+		s.counters.repairedShards.Add(1)
+		s.counters.repairedBytes.Add(uint64(s.getLocalShardSize(set, task.Extent)))
+	}
+	return errs
+}
+
+// shardRepairer is the state of one RepairShards.
+type shardRepairer struct {
+	service   *Service
+	set       int
+	store     *disk.Store
+	admit     Admit
+	batch     []*repairTask
+	batchSize int
+}
+
+func (r *shardRepairer) addTask(ctx context.Context, task *repairTask) {
+	s := r.service
+	if !task.Extent.fitsGeometry(s.geometry.DiskCount) {
+		task.err = wire.ErrMalformed
+	} else if task.Owner == nil {
+		task.Owner, task.err = s.FetchOwner(ctx, r.set, task.Extent.ID)
+	}
+	if task.err != nil {
+		return
+	}
+	size := s.getLocalShardSize(r.set, task.Extent)
+	if size > repairStepSize {
+		task.err = r.repairLargeShard(ctx, task.RepairItem)
+		return
+	}
+	// One more block admits six shards of 8 MiB parts, which exceed repairStepSize by two bytes.
+	if r.batchSize+size > repairStepSize+blockSize {
+		r.flushBatch(ctx)
+	}
+	r.batch = append(r.batch, task)
+	r.batchSize += size
+}
+
+func (r *shardRepairer) flushBatch(ctx context.Context) {
+	for size := r.batchSize; size > 0 && r.admit != nil && ctx.Err() == nil; {
+		size -= r.admit(ctx, size)
+	}
+	err := r.repairBatch(ctx)
+	for _, task := range r.batch {
+		task.err = cmp.Or(task.err, err)
+	}
+	r.batch = nil
+	r.batchSize = 0
+}
+
+// repairBatch sets the error of each task that cannot be decoded, and returns an error that applies to all.
+func (r *shardRepairer) repairBatch(ctx context.Context) error {
+	spans := make([]*span, len(r.batch))
+	for index, task := range r.batch {
+		spans[index] = &span{extent: task.Extent}
+		if size := r.service.getLocalShardSize(r.set, task.Extent); size > 0 {
+			spans[index].ranges = []shardRange{{index: r.service.findLocalShardIndex(r.set, task.Extent), length: size}}
+		}
+	}
+	stored, err := r.decodeSpans(ctx, spans)
+	if err != nil {
+		return err
+	}
+	var shards []disk.WholeShard
+	for index, task := range r.batch {
+		task.err = spans[index].err
+		if task.err == nil {
+			defer buffer.Put(stored[index])
+			shards = append(shards, disk.WholeShard{NewShard: disk.NewShard{ID: task.Extent.ID, Owner: task.Owner}, Data: stored[index]})
+		}
+	}
+	return r.store.PutExtents(disk.Heal, shards...)
+}
+
+func (r *shardRepairer) repairLargeShard(ctx context.Context, item RepairItem) error {
+	e := item.Extent
+	file := shardFile{store: r.store, priority: disk.Heal}
+	defer file.abortUnlessCommitted()
+	_, err := r.service.walkLocalShard(ctx, r.set, e, r.admit, func(step shardRange) error {
+		target := &span{extent: e, ranges: []shardRange{step}}
+		stored, err := r.decodeSpans(ctx, []*span{target})
+		if err := cmp.Or(err, target.err); err != nil {
+			return err
+		}
+		defer buffer.Put(stored[0])
+		return file.applyWrite(writeHeader{
+			NewShard:      disk.NewShard{ID: e.ID, Owner: item.Owner},
+			maxStoredSize: int(e.storedShardSize()),
+			storedOffset:  computeStoredSize(step.offset),
+			commit:        step.end() == e.ShardSize(),
+		}, stored[0])
+	})
+	return err
+}
+
+// decodeSpans returns the range of each span with its checksums, in a buffer from buffer.Get. A span
+// has at most one range. The result is nil for a span without one, or with an error.
+func (r *shardRepairer) decodeSpans(ctx context.Context, spans []*span) ([][]byte, error) {
+	s := r.service
+	g := gatherer{service: s, set: s.sets[r.set], policy: s.healReads}
+	var sourceBytes int64
+	for _, target := range spans {
+		if len(target.ranges) > 0 {
+			g.spans = append(g.spans, target)
+			sourceBytes += int64(target.ranges[0].length * target.extent.DataShards)
+		}
+	}
+	stored := make([][]byte, len(spans))
+	if sourceBytes == 0 {
+		return stored, nil
+	}
 	if err := s.repairMemory.Acquire(ctx, sourceBytes); err != nil {
 		return nil, err
 	}
 	defer s.repairMemory.Release(sourceBytes)
-	decoded, err := s.gatherRanges(ctx, set, e, s.healReads, []shardRange{r})
-	if err != nil {
+	defer g.releaseBuffers()
+	if err := g.run(ctx); err != nil {
 		return nil, err
 	}
-	defer buffer.Put(decoded[0])
-	stored := buffer.Get(computeStoredSize(r.length))[:0]
-	for _, part := range appendStoredParts(nil, e.ID, r.index, r.offset, decoded[0]) {
-		stored = append(stored, part...)
+	for index, target := range spans {
+		if len(target.ranges) == 0 || target.err != nil {
+			continue
+		}
+		decoded := target.ranges[0]
+		stored[index] = buffer.Get(computeStoredSize(decoded.length))[:0]
+		for _, part := range appendStoredParts(nil, target.extent.ID, decoded.index, decoded.offset, target.data[0]) {
+			stored[index] = append(stored[index], part...)
+		}
 	}
 	return stored, nil
 }

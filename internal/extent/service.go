@@ -15,6 +15,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 )
@@ -33,7 +34,7 @@ var (
 const (
 	defaultMemoryBytes = 2 << 30
 	// minMemoryBytes leaves writes the memory for one encoded stripe.
-	minMemoryBytes = 2 * erasure.MaxShards * unitSize
+	minMemoryBytes = 2 * erasure.MaxShards * defaultUnitSize
 )
 
 // Options configures a Service.
@@ -42,6 +43,8 @@ type Options struct {
 	Topology  *topology.Topology
 	Locks     *lock.Service
 	Replicas  *replica.Service
+	// Gate selects the coding of new extents.
+	Gate *format.Gate
 	// MemoryBytes bounds the gateway's buffers: half for uploads, which wait for
 	// memory, and half for read-ahead, which shrinks. Zero selects 2 GiB.
 	MemoryBytes int64
@@ -56,15 +59,20 @@ type Service struct {
 	locks     *lock.Service
 	replicas  *replica.Service
 	logger    *slog.Logger
-	codec     *erasure.Codec
+	gate      *format.Gate
+	codecs    [erasure.MaxShards + 1]*erasure.Codec // by total shard count
 
 	// Separate budgets keep a copy, whose read feeds a write, from deadlocking.
-	writeMemory, readMemory *semaphore.Weighted
-	repairMemory            *semaphore.Weighted
+	writeMemory *uploadMemory
+	readMemory  *semaphore.Weighted
+	// uncopiedWrites bounds the downloads that pass a whole reply buffer to their client.
+	uncopiedWrites *semaphore.Weighted
+	repairMemory   *semaphore.Weighted
 
 	smallReads, bulkReads *readPolicy
 	healReads             *readPolicy
-	disks                 []*localDisk // by set; nil where this server has no disk
+	disks                 []*localDisk  // by set; nil where this server has no disk
+	isRotating            []atomic.Bool // by set, from the latest reply to a read
 	damageHandler         atomic.Pointer[func(set int, e Extent)]
 	counters              counters
 
@@ -79,20 +87,22 @@ type Service struct {
 func NewService(options Options) *Service {
 	memoryBytes := max(cmp.Or(options.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	s := &Service{
-		transport:    options.Transport,
-		sets:         options.Replicas.Sets(),
-		geometry:     options.Topology.Geometry,
-		locks:        options.Locks,
-		replicas:     options.Replicas,
-		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		codec:        erasure.NewCodec(options.Topology.Geometry.DiskCount),
-		writeMemory:  semaphore.NewWeighted(memoryBytes / 2),
-		readMemory:   semaphore.NewWeighted(memoryBytes / 2),
-		repairMemory: semaphore.NewWeighted(maxRepairBytes),
-		smallReads:   &readPolicy{class: transport.Small, minHedgeDelay: 10 * time.Millisecond},
-		bulkReads:    &readPolicy{class: transport.Bulk, minHedgeDelay: 100 * time.Millisecond},
-		healReads:    &readPolicy{class: transport.Heal, minHedgeDelay: 2 * time.Second},
-		disks:        make([]*localDisk, len(options.Topology.Sets)),
+		transport:      options.Transport,
+		sets:           options.Replicas.Sets(),
+		geometry:       options.Topology.Geometry,
+		locks:          options.Locks,
+		replicas:       options.Replicas,
+		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		gate:           options.Gate,
+		uncopiedWrites: semaphore.NewWeighted(maxUncopiedWrites),
+		isRotating:     make([]atomic.Bool, len(options.Topology.Sets)),
+		writeMemory:    newUploadMemory(memoryBytes / 2),
+		readMemory:     semaphore.NewWeighted(memoryBytes / 2),
+		repairMemory:   semaphore.NewWeighted(maxRepairBytes),
+		smallReads:     &readPolicy{class: transport.Small, minHedgeDelay: 10 * time.Millisecond},
+		bulkReads:      &readPolicy{class: transport.Bulk, minHedgeDelay: 100 * time.Millisecond},
+		healReads:      &readPolicy{class: transport.Heal, minHedgeDelay: 2 * time.Second},
+		disks:          make([]*localDisk, len(options.Topology.Sets)),
 
 		uploadIdleTimeout: defaultUploadIdleTimeout,
 	}
@@ -101,6 +111,9 @@ func NewService(options Options) *Service {
 		if set.Position >= 0 {
 			s.disks[set.Index] = newLocalDisk()
 		}
+	}
+	for shardCount := 1; shardCount <= s.geometry.DiskCount; shardCount++ {
+		s.codecs[shardCount] = erasure.NewCodec(shardCount)
 	}
 	s.registerHandlers()
 	return s
@@ -113,6 +126,10 @@ func (s *Service) Close() {
 }
 
 func (s *Service) findServer(set, position int) int { return s.sets[set].Servers[position] }
+
+func (s *Service) getCodec(e Extent) *erasure.Codec {
+	return s.codecs[e.getMembers(s.geometry.DiskCount).Count()]
+}
 
 type counters struct {
 	writtenBytes, readBytes, hedgedReads, degradedReads, reencoded atomic.Uint64

@@ -22,11 +22,6 @@ func (s *Service) isResponsive(set, position int) bool {
 	return s.transport.IsResponsive(s.findServer(set, position))
 }
 
-// isReadable reports whether to read from a disk instead of decoding its shard.
-func (s *Service) isReadable(set, position int) bool {
-	return s.sets[set].ReadablePositions().Has(position)
-}
-
 // selectTargets returns the disks to send a new extent to, and the subset that
 // is expected to store it.
 func (s *Service) selectTargets(set int) (targets, reliable quorum.Mask) {

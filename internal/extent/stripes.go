@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/base/buffer"
 	"skerry/internal/base/erasure"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -27,8 +26,11 @@ type stripeWriter struct {
 	service *Service
 	destination
 	extent        Extent
+	maxSize       int // of the extent
 	maxDataShards int
+	writable      quorum.Mask // disks that are expected to store their shard
 	active        quorum.Mask // disks that have neither failed nor stalled
+	committed     quorum.Mask // disks that had acknowledged their whole shard when the extent became durable
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
 	diskErrors    []error
@@ -44,7 +46,6 @@ type shardStream struct {
 // stripeWrite is one stripe on its way to the disks.
 type stripeWrite struct {
 	round
-	backing       []byte // charged to Service.writeMemory
 	size          int
 	shardOffset   int
 	maxStoredSize int
@@ -62,6 +63,7 @@ type writeResult struct {
 // writeExtent stores the next bytes of source as one extent. With ErrNotDurable
 // it also returns an extent, which is readable but has too few shards.
 func (s *Service) writeExtent(ctx context.Context, target destination, source *bodySource) (Extent, error) {
+	initialState := s.sets[target.set].View.State()
 	w := s.newStripeWriter(target)
 	if err := w.writeStripes(ctx, source); err != nil {
 		w.cancelStreams()
@@ -72,29 +74,51 @@ func (s *Service) writeExtent(ctx context.Context, target destination, source *b
 		s.logger.Debug("extent lost a required shard during its write", "set", w.set, "error", errors.Join(w.diskErrors...))
 		return w.extent, ErrNotDurable
 	}
+	if target.isPart && w.extent.Code != CodeVersion1 {
+		w.extent.Receipt = newReceipt(initialState, w.committed, s.geometry.DiskCount)
+	}
+	if w.extent.Members != 0 {
+		w.sendPlaceholders()
+	}
 	return w.extent, nil
 }
 
 func (s *Service) newStripeWriter(target destination) *stripeWriter {
-	targets, reliable := s.selectTargets(target.set)
-	w := &stripeWriter{
+	targets, writable := s.selectTargets(target.set)
+	return &stripeWriter{
 		service:       s,
 		destination:   target,
-		extent:        Extent{ID: newExtentID(target.dataID)},
-		maxDataShards: max(reliable.Count(), s.geometry.WriteQuorum()) - s.geometry.ParityCount,
+		extent:        Extent{ID: newExtentID(target.dataID), Coding: s.newCoding(target.set)},
+		maxDataShards: max(writable.Count(), s.geometry.WriteQuorum()) - s.geometry.ParityCount,
+		writable:      writable,
 		active:        targets,
 	}
-	// A random rotation spreads reads over all disks. A disk that will probably
-	// miss its shard gets parity instead, so that reads need no decoding.
-	w.extent.Rotation = int(w.extent.ID[len(w.extent.ID)-1]) % s.geometry.DiskCount
-	for position := range (s.sets[target.set].AllPositions() &^ reliable).Positions() {
-		w.extent.Rotation = (position + 1) % s.geometry.DiskCount
-	}
-	for position := range targets.Positions() {
+}
+
+// openStreams follows the choice of the extent's disks.
+func (w *stripeWriter) openStreams() {
+	w.active &= w.extent.getMembers(w.service.geometry.DiskCount)
+	for position := range w.active.Positions() {
 		stream := &w.streams[position]
-		stream.ctx, stream.cancel = context.WithCancel(s.lifetime)
+		stream.ctx, stream.cancel = context.WithCancel(w.service.lifetime)
 	}
-	return w
+}
+
+// getQuorumSize returns the number of acknowledgments after which the other disks are stragglers, and
+// below which the write fails. That many shards suffice to read the extent back and re-encode it.
+func (w *stripeWriter) getQuorumSize() int {
+	geometry := w.service.geometry
+	return w.extent.getMembers(geometry.DiskCount).Count() - geometry.ParityCount
+}
+
+// sendPlaceholders does not wait: no guarantee depends on a placeholder, and healing supplies a lost one.
+func (w *stripeWriter) sendPlaceholders() {
+	s := w.service
+	header := writeHeader{NewShard: disk.NewShard{ID: w.extent.ID, Owner: w.owner}, commit: true}
+	request := header.appendTo(s.newRequest(w.set), 0)
+	for position := range (s.sets[w.set].AllPositions() &^ w.extent.Members).Positions() {
+		s.transport.Notify(s.findServer(w.set, position), transport.Small, methodWrite, request)
+	}
 }
 
 func (w *stripeWriter) isDurable(holders quorum.Mask) bool {
@@ -103,87 +127,61 @@ func (w *stripeWriter) isDurable(holders quorum.Mask) bool {
 
 func (w *stripeWriter) cancelStreams() {
 	for position := range w.active.Positions() {
-		w.streams[position].cancel()
+		if cancel := w.streams[position].cancel; cancel != nil {
+			cancel()
+		}
 	}
 }
 
 // writeStripes ends the extent early when a required disk fails.
 func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) error {
-	maxSize := source.limitSize(MaxSize)
+	w.maxSize = source.limitSize(MaxSize)
 	for committing := false; !committing; {
 		if err := w.waitForStripes(ctx, maxStripesInFlight-1); err != nil {
 			return err
 		}
-		stripe := &stripeWrite{commit: true}
-		if w.extent.Size > 0 {
-			stripe.shardOffset = w.extent.shardSize()
-		}
-		if w.isDurable(w.active) {
-			if err := w.readStripe(ctx, source, stripe); err != nil {
+		isFirst := w.extent.Size == 0
+		data := stripeData{isLast: true}
+		if isFirst || w.isDurable(w.active) {
+			var err error
+			if data, err = w.receiveStripe(ctx, source); err != nil {
 				return err
 			}
 		}
-		committing = stripe.commit
-		stripe.maxStoredSize = computeStoredSize(divideRoundingUp(maxSize, w.extent.DataShards))
-		w.startStripe(stripe)
+		if isFirst {
+			w.openStreams()
+		}
+		committing = data.isLast
+		w.startStripe(data)
 	}
 	return w.waitForStripes(ctx, 0)
 }
 
-// computeDataShards returns the extent's data shard count if its next stripe has size bytes.
-func (w *stripeWriter) computeDataShards(size int) int {
-	if w.extent.Size > 0 {
-		return w.extent.DataShards
+// startStripe encodes and sends data in the background.
+func (w *stripeWriter) startStripe(data stripeData) {
+	stripe := &stripeWrite{
+		round:         round{startedAt: time.Now()},
+		size:          data.size,
+		shardOffset:   w.extent.ShardSize(),
+		maxStoredSize: computeStoredSize(divideRoundingUp(w.maxSize, w.extent.DataShards)),
+		commit:        data.isLast,
+		targets:       w.active,
+		results:       make(chan writeResult, w.active.Count()),
 	}
-	return chooseDataShards(w.service.geometry, size, w.maxDataShards)
-}
-
-func (w *stripeWriter) readStripe(ctx context.Context, source *bodySource, stripe *stripeWrite) error {
-	s := w.service
-	sizeLimit := source.limitSize(min(w.maxDataShards*unitSize, MaxSize-int(w.extent.Size)))
-	backingSize := s.geometry.DiskCount * erasure.ShardSize(sizeLimit, w.computeDataShards(sizeLimit))
-	if !s.writeMemory.TryAcquire(int64(backingSize)) {
-		// A stalled disk holds this writer's own stripes until it is detected.
-		if err := w.waitForStripes(ctx, 0); err != nil {
-			return err
-		}
-		if err := s.writeMemory.Acquire(ctx, int64(backingSize)); err != nil {
-			return err
-		}
-	}
-	stripe.backing = buffer.Get(backingSize)
-	size, err := source.fill(stripe.backing[:sizeLimit])
-	if err != nil {
-		s.releaseStripe(stripe)
-		return err
-	}
-	w.extent.DataShards = w.computeDataShards(size)
-	w.extent.Size += int64(size)
-	stripe.size, stripe.commit = size, source.atEnd || w.extent.Size == MaxSize
-	return nil
-}
-
-func (s *Service) releaseStripe(stripe *stripeWrite) {
-	buffer.Put(stripe.backing)
-	s.writeMemory.Release(int64(len(stripe.backing)))
-}
-
-// startStripe encodes and sends stripe in the background.
-func (w *stripeWriter) startStripe(stripe *stripeWrite) {
-	s, e := w.service, w.extent
-	stripe.startedAt, stripe.targets = time.Now(), w.active
-	stripe.results = make(chan writeResult, w.active.Count())
+	w.extent.Size += int64(data.size)
 	w.inFlight = append(w.inFlight, stripe)
 	if !stripe.commit {
 		for position := range stripe.targets.Positions() {
 			w.streams[position].pending.Add(1)
 		}
 	}
+	s := w.service
+	e := w.extent
 	s.workers.Go(func() {
-		defer s.releaseStripe(stripe)
 		shards := make([][]byte, s.geometry.DiskCount)
-		if stripe.size > 0 {
-			shards = s.codec.EncodeInPlace(stripe.backing, stripe.size, e.DataShards)
+		if data.size > 0 {
+			defer data.release()
+			shards = s.getCodec(e).EncodeInPlace(data.bytes, data.size, e.DataShards)
 		}
 		var senders sync.WaitGroup
 		for position := range stripe.targets.Positions() {
@@ -208,9 +206,14 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	} else {
 		defer stream.pending.Done()
 	}
-	header := writeHeader{id: id, owner: w.owner, maxStoredSize: stripe.maxStoredSize,
-		storedOffset: computeStoredSize(stripe.shardOffset), commit: stripe.commit}
-	parts := append(make([][]byte, 0, 1+2*unitSize/blockSize), header.appendTo(s.newRequest(w.set)))
+	header := writeHeader{
+		NewShard:      disk.NewShard{ID: id, Owner: w.owner, PartNumber: w.partNumber},
+		maxStoredSize: stripe.maxStoredSize,
+		storedOffset:  computeStoredSize(stripe.shardOffset),
+		commit:        stripe.commit,
+	}
+	parts := make([][]byte, 1, 1+2*divideRoundingUp(len(unit), blockSize))
+	parts[0] = header.appendTo(s.newRequest(w.set), computeStoredSize(len(unit)))
 	parts = appendStoredParts(parts, id, shardIndex, stripe.shardOffset, unit)
 	class := transport.Bulk
 	if stripe.shardOffset == 0 && stripe.size <= maxSmallSize {
@@ -242,10 +245,16 @@ func (w *stripeWriter) waitForStripes(ctx context.Context, limit int) error {
 // waitForStripe returns once every active disk has acknowledged stripe, or
 // enough have committed it. It deactivates the disks that fail or stall.
 func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) error {
-	writeQuorum := w.service.geometry.WriteQuorum()
+	writeQuorum := w.getQuorumSize()
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for acknowledged := quorum.Mask(0); acknowledged != w.active; {
+	for acknowledged := quorum.Mask(0); ; {
+		if stripe.commit {
+			w.committed = acknowledged
+		}
+		if acknowledged == w.active {
+			return nil
+		}
 		if stripe.commit && w.isDurable(acknowledged) {
 			time.AfterFunc(lingerTimeout, w.cancelStreams)
 			return nil
@@ -271,7 +280,6 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 				w.extent, w.set, w.active.Count(), writeQuorum, ErrUnavailable, errors.Join(w.diskErrors...))
 		}
 	}
-	return nil
 }
 
 func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged quorum.Mask) {

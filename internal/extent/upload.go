@@ -12,7 +12,7 @@ const (
 	// defaultUploadIdleTimeout aborts the shard of a gateway that died. A client
 	// that sends less than one stripe in this time loses its upload too.
 	defaultUploadIdleTimeout = 10 * time.Minute
-	// maxUploadCount bounds one disk's uncommitted shards and their file descriptors.
+	// maxUploadCount bounds one disk's uncommitted shards and the space that they reserve.
 	maxUploadCount = 2048
 )
 
@@ -30,7 +30,7 @@ type shardWrite struct {
 }
 
 func (s *Service) serveWrite(request diskRequest) ([]byte, error) {
-	write := shardWrite{writeHeader: readWriteHeader(request.body), data: request.body.Rest()}
+	write := shardWrite{writeHeader: readWriteHeader(request.body), data: request.body.Bytes()}
 	if request.body.Err() != nil {
 		return nil, request.body.Err()
 	}
@@ -38,7 +38,7 @@ func (s *Service) serveWrite(request diskRequest) ([]byte, error) {
 	if write.isWholeShard() {
 		return nil, file.applyWrite(write.writeHeader, write.data)
 	}
-	upload, err := s.openUpload(s.disks[request.set.Index], write.id, file)
+	upload, err := s.openUpload(s.disks[request.set.Index], write.ID, file)
 	if err != nil {
 		return nil, err
 	}
@@ -79,12 +79,14 @@ func (s *Service) openUpload(local *localDisk, id disk.ExtentID, file *shardFile
 	return upload, nil
 }
 
-func (d *localDisk) abortUpload(id disk.ExtentID) {
+func (d *localDisk) abortUploads(ids []disk.ExtentID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.abortedIDs.add(id)
-	if upload, found := d.uploads[id]; found {
-		upload.cancel(nil)
+	for _, id := range ids {
+		d.abortedIDs.add(id)
+		if upload, found := d.uploads[id]; found {
+			upload.cancel(nil)
+		}
 	}
 }
 
@@ -131,10 +133,10 @@ func (f *shardFile) applyWrite(header writeHeader, stored []byte) (err error) {
 		return fmt.Errorf("commit at storedOffset=%d follows writtenSize=%d", header.storedOffset, f.writtenSize)
 	}
 	if header.isWholeShard() {
-		return f.store.PutExtent(header.id, header.owner, stored, f.priority)
+		return f.store.PutExtents(f.priority, disk.WholeShard{NewShard: header.NewShard, Data: stored})
 	}
 	if f.writer == nil {
-		if f.writer, err = f.store.CreateExtent(disk.NewShard{ID: header.id, Owner: header.owner}, int64(header.maxStoredSize), f.priority); err != nil {
+		if f.writer, err = f.store.CreateExtent(header.NewShard, int64(header.maxStoredSize), f.priority); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,9 @@ type WriteRequest struct {
 	DataID DataID
 	// Owner is stored with every shard, so that garbage collection can find the record.
 	Owner []byte
+	// PartNumber is 0 for a whole object. A part uses the widest code, and the disks store
+	// consecutive parts adjacently.
+	PartNumber int
 	// Body is read up to io.EOF on the calling goroutine. Write wraps its errors.
 	Body io.Reader
 	// Size is the exact size of Body, or -1 if it is unknown.
@@ -28,13 +31,12 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) ([]Extent, er
 	if err != nil {
 		return nil, err
 	}
-	target := destination{set: request.Set, dataID: request.DataID, owner: request.Owner}
+	target := destination{set: request.Set, dataID: request.DataID, owner: request.Owner, isPart: request.PartNumber > 0, partNumber: request.PartNumber}
 	var extents []Extent
 	for !source.atEnd {
 		e, err := s.writeExtent(ctx, target, source)
 		if errors.Is(err, ErrNotDurable) {
-			// The failed disk's acknowledged stripes were never synced, and the
-			// body is gone, so the data must come from the other shards.
+			// The body is gone, so the data must come from the shards of the other disks.
 			original := e
 			e, err = s.reencodeExtent(ctx, target, original)
 			s.Discard(request.Set, []Extent{original})
@@ -51,9 +53,11 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) ([]Extent, er
 
 // destination is what the extents of one upload have in common.
 type destination struct {
-	set    int
-	dataID DataID
-	owner  []byte
+	set        int
+	dataID     DataID
+	owner      []byte
+	isPart     bool
+	partNumber int // 0 if it is unknown
 }
 
 // reencodeExtent copies original to a new extent whose data shard count suits

@@ -111,7 +111,7 @@ func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(c, c.countShards())
 		require.Zero(c, c.countOpenWriters())
-		require.True(c, c.gateway.writeMemory.TryAcquire(minMemoryBytes/2))
+		require.True(c, c.gateway.writeMemory.fullStripes.TryAcquire(minMemoryBytes/2))
 	})
 }
 
@@ -151,7 +151,7 @@ func TestConcurrentCopiesCompleteWithMinimalMemory(t *testing.T) {
 		for _, extents := range copies {
 			c.requireRange(extents, data, 0, len(data))
 		}
-		require.True(c, c.gateway.writeMemory.TryAcquire(minMemoryBytes/2))
+		require.True(c, c.gateway.writeMemory.fullStripes.TryAcquire(minMemoryBytes/2))
 		require.True(c, c.gateway.readMemory.TryAcquire(minMemoryBytes/2))
 	})
 }

@@ -46,7 +46,7 @@ func (s *Service) PutPart(ctx context.Context, ref UploadRef, partNumber int, bo
 	key := record.Key{Set: upload.key.Set, Name: ref.formatPartName(partNumber)}
 	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
 	defer endWrite()
-	info, err := s.storeBody(ctx, destination{bucket: ref.Bucket, key: key, dataID: upload.dataID}, body, Metadata{})
+	info, err := s.storeBody(ctx, destination{bucket: ref.Bucket, key: key, dataID: upload.dataID, partNumber: partNumber}, body, Metadata{})
 	if err != nil {
 		return Part{}, err
 	}

@@ -45,6 +45,7 @@ type destination struct {
 	condition   record.Condition
 	keepModTime bool
 	dataID      extent.DataID // for new extents
+	partNumber  int           // 0 for an object
 }
 
 func (d *destination) getKind() Kind { return Kind(d.key.Name[0]) }
@@ -110,7 +111,8 @@ func (s *Service) storeExtents(ctx context.Context, target destination, reader *
 	release := s.extents.Protect(target.key.Set, target.dataID)
 	defer release()
 	extents, err := s.extents.Write(ctx, extent.WriteRequest{
-		Set: target.key.Set, DataID: target.dataID, Owner: []byte(target.key.Name), Body: reader, Size: reader.body.Size,
+		Set: target.key.Set, DataID: target.dataID, Owner: []byte(target.key.Name), PartNumber: target.partNumber,
+		Body: reader, Size: reader.body.Size,
 	})
 	if err != nil {
 		return Info{}, err

@@ -140,6 +140,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		return err
 	}
 	n.Extents = extent.NewService(extent.Options{
+		Gate:      n.Gate,
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
 		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/storage/disk"
@@ -125,7 +126,8 @@ func TestRebuildUnderOverwritesDeletesAndCrashes(t *testing.T) {
 }
 
 func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
-	runSimulation(t, testnode.Options{}, func(f *fixture) {
+	// At this format version, every disk has a shard of every extent.
+	runSimulation(t, testnode.Options{FormatVersion: format.Version1}, func(f *fixture) {
 		const objectCount = 400
 		f.putSmallExtents(objectCount)
 		time.Sleep(2 * time.Second)

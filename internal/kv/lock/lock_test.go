@@ -60,10 +60,12 @@ func TestOldestWaiterWinsAndRevocationTimesOut(t *testing.T) {
 	})
 }
 
-func TestPinLastsAsLongAsItsLease(t *testing.T) {
+func TestOnlyReadPinOutlivesItsLease(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4})
 		_, err := c.Nodes[0].Locks.Pin(t.Context(), 0, "data", lock.Read)
+		require.NoError(t, err)
+		_, err = c.Nodes[0].Locks.Pin(t.Context(), 0, "collected", lock.Write)
 		require.NoError(t, err)
 		for server := 1; server < 4; server++ {
 			c.Restart(server)
@@ -74,6 +76,12 @@ func TestPinLastsAsLongAsItsLease(t *testing.T) {
 		require.ErrorIs(t, err, lock.ErrConflict, "restarted lock servers must have the pin again")
 
 		time.Sleep(1500 * time.Millisecond)
+		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "collected", lock.Write)
+		require.NoError(t, err)
+		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
+		require.ErrorIs(t, err, lock.ErrConflict, "a paused gateway must keep the data of its downloads")
+
+		time.Sleep(lock.ReadPinRetention)
 		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
 		require.NoError(t, err)
 		c.Network.Resume(c.Address(0))

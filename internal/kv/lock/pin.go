@@ -18,7 +18,13 @@ import (
 // ErrConflict reports that another pin on the name excludes the requested one.
 var ErrConflict = errors.New("lock is held in a conflicting mode")
 
-const pinTimeout = 5 * time.Second
+const (
+	pinTimeout = 5 * time.Second
+	// ReadPinRetention is how long a read pin outlives its holder's lease. A paused gateway continues
+	// its downloads when it resumes, and keeping their data only delays garbage collection. A holder
+	// that restarts disowns its pins at the first conflict.
+	ReadPinRetention = 15 * time.Minute
+)
 
 type pinGrant struct {
 	id     uint64
@@ -35,14 +41,43 @@ type pinState struct {
 	mutex   sync.Mutex
 	granted map[string][]pinGrant // by this lock server
 	held    map[uint64]heldPin    // by this holder
+	// retained holds the timers that remove the granted read pins whose lease has expired.
+	retained map[pinGrant]*time.Timer
 }
 
-// removeGrants requires the mutex.
-func (p *pinState) removeGrants(name string, matches func(pinGrant) bool) {
-	if remaining := slices.DeleteFunc(p.granted[name], matches); len(remaining) > 0 {
+// removeGrant requires the mutex.
+func (p *pinState) removeGrant(name string, pin pinGrant) {
+	p.cancelRetention(pin)
+	remaining := slices.DeleteFunc(p.granted[name], func(other pinGrant) bool { return other == pin })
+	if len(remaining) > 0 {
 		p.granted[name] = remaining
 	} else {
 		delete(p.granted, name)
+	}
+}
+
+// startRetention requires the mutex.
+func (p *pinState) startRetention(name string, pin pinGrant) {
+	if p.retained[pin] != nil {
+		return
+	}
+	if p.retained == nil {
+		p.retained = map[pinGrant]*time.Timer{}
+	}
+	p.retained[pin] = time.AfterFunc(ReadPinRetention, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.retained[pin] != nil {
+			p.removeGrant(name, pin)
+		}
+	})
+}
+
+// cancelRetention requires the mutex.
+func (p *pinState) cancelRetention(pin pinGrant) {
+	if timer := p.retained[pin]; timer != nil {
+		timer.Stop()
+		delete(p.retained, pin)
 	}
 }
 
@@ -112,6 +147,7 @@ func (s *Service) handlePin(request *transport.Request) {
 	name, pin := decodePin(request)
 	var conflicts []pinGrant
 	s.pins.mutex.Lock()
+	s.pins.cancelRetention(pin)
 	grants := s.pins.granted[name]
 	for _, other := range grants {
 		if other != pin && (other.mode == Write || pin.mode == Write) {
@@ -132,7 +168,7 @@ func (s *Service) handleUnpin(request *transport.Request) {
 	name, pin := decodePin(request)
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
-	s.pins.removeGrants(name, func(other pinGrant) bool { return other == pin })
+	s.pins.removeGrant(name, pin)
 }
 
 // handleCheckPin repeats a release that the lock server has not received.
@@ -146,12 +182,21 @@ func (s *Service) handleCheckPin(request *transport.Request) {
 	}
 }
 
-// dropPins removes the pins of a holder whose lease expired.
+// dropPins removes the pins of a holder whose lease expired: write pins at once, and read pins
+// unless restorePins asks for them within ReadPinRetention.
 func (s *Service) dropPins(server int) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
-	for name := range s.pins.granted {
-		s.pins.removeGrants(name, func(pin pinGrant) bool { return pin.server == server })
+	for name, grants := range s.pins.granted {
+		for _, pin := range slices.Clone(grants) {
+			switch {
+			case pin.server != server:
+			case pin.mode == Write:
+				s.pins.removeGrant(name, pin)
+			default:
+				s.pins.startRetention(name, pin)
+			}
+		}
 	}
 }
 

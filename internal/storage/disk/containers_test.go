@@ -81,7 +81,7 @@ func (f *fixture) readShards(shards []WholeShard) []ExtentRead {
 
 func (f *fixture) listAllExtents() (ids []ExtentID) {
 	for cursor := ""; ; {
-		infos, next, err := f.ListExtents(cursor, 3)
+		infos, next, err := f.ListExtents(cursor, 3, 1<<20)
 		require.NoError(f.t, err)
 		for _, info := range infos {
 			ids = append(ids, info.ID)

@@ -64,41 +64,56 @@ func (s *Store) listShardRanges(r container.Range, limit int) ([]container.Range
 // version1CursorPrefix starts a cursor of ListExtents that continues with an extent ID.
 const version1CursorPrefix = "\x00\x01"
 
-// ListExtents returns up to limit shards from cursor, which is "" or an earlier call's next. next is
-// "" after the last page, and an earlier page may be empty.
+// extentPage collects the result of ListExtents.
+type extentPage struct {
+	infos          []ExtentInfo
+	remainingCount int
+	remainingBytes int64
+}
+
+func (p *extentPage) isFull() bool { return p.remainingCount <= 0 || p.remainingBytes <= 0 }
+
+func (p *extentPage) add(info ExtentInfo) {
+	p.infos = append(p.infos, info)
+	p.remainingBytes -= info.Size
+}
+
+// ListExtents returns shards from cursor, which is "" or an earlier call's next, until it has maxCount
+// of them or maxBytes. next is "" after the last page, and an earlier page may be empty.
 //
 // Unconverted shards of format version 1 come first, in the order of their IDs. The shards in
 // containers and those in the log follow, each in physical order. Conversion and compaction thus move
 // a shard only towards the end, so a shard that exists throughout a listing appears at least once.
-func (s *Store) ListExtents(cursor string, limit int) (infos []ExtentInfo, next string, err error) {
-	limit = max(limit, 1)
+func (s *Store) ListExtents(cursor string, maxCount int, maxBytes int64) (infos []ExtentInfo, next string, err error) {
+	page := &extentPage{remainingCount: max(maxCount, 1), remainingBytes: max(maxBytes, 1)}
 	if cursor < orderPrefix && !s.isConversionComplete() {
-		return s.listVersion1Extents(strings.TrimPrefix(cursor, version1CursorPrefix), limit)
+		next, err = s.listVersion1Extents(strings.TrimPrefix(cursor, version1CursorPrefix), page)
+		return page.infos, next, err
 	}
 	err = s.scanExtentOrder(max(cursor, orderPrefix), orderEnd, func(key string, stored *storedExtent) bool {
-		if len(infos) == limit {
+		if page.isFull() {
 			next = key
 			return false
 		}
-		infos = append(infos, stored.ExtentInfo)
+		page.remainingCount--
+		page.add(stored.ExtentInfo)
 		return true
 	})
-	return infos, next, err
+	return page.infos, next, err
 }
 
-func (s *Store) listVersion1Extents(startID string, limit int) (infos []ExtentInfo, next string, err error) {
+func (s *Store) listVersion1Extents(startID string, page *extentPage) (next string, err error) {
 	next = orderPrefix
-	scannedCount := 0
 	err = s.scanExtentsByID(startID, func(stored *storedExtent) bool {
-		if scannedCount == limit {
+		if page.isFull() {
 			next = version1CursorPrefix + string(stored.ID[:])
 			return false
 		}
-		scannedCount++
+		page.remainingCount--
 		if stored.placement == placedByVersion1 {
-			infos = append(infos, stored.ExtentInfo)
+			page.add(stored.ExtentInfo)
 		}
 		return true
 	})
-	return infos, next, err
+	return next, err
 }

@@ -1,0 +1,69 @@
+package extent
+
+import (
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
+)
+
+// journal/extent-medium-objects.md has the seeks and the space of other values.
+const (
+	// objectShardSize is the data that justifies one more seek when a whole object is read. An
+	// object of 8 MiB gets 12 data shards.
+	objectShardSize = 11 * blockSize
+	// minObjectDataShards avoids replication, which would take ParityCount+2 times the space.
+	minObjectDataShards = 2
+	// wideShardSize applies where space counts more than seeks: to parts, which are most of the
+	// bytes, and to format.Version1, whose extents occupy every disk however few data shards they have.
+	wideShardSize = 2 * blockSize
+	// spareShardCount lets the write of a narrow extent finish without its slowest disk.
+	spareShardCount = 1
+)
+
+func (s *Service) newCoding(set int) Coding {
+	if s.gate.Version() == format.Version1 {
+		return Coding{}
+	}
+	return Coding{Code: CodeReedSolomon, Set: set, UnitSize: defaultUnitSize}
+}
+
+// chooseDataShards returns the data shard count, before its upper limit, of an extent that is one
+// stripe of size bytes.
+func chooseDataShards(geometry topology.Geometry, size int, isWide bool) int {
+	if isWide {
+		return max(geometry.InlineDataShards(), divideRoundingUp(size, wideShardSize))
+	}
+	return max(minObjectDataShards, divideRoundingUp(size, objectShardSize))
+}
+
+// planExtent returns the writer's extent with the shape that a next stripe of size bytes gives it.
+// Only the first stripe decides the shape.
+func (w *stripeWriter) planExtent(size int, endsBody bool) Extent {
+	e := w.extent
+	if e.Size > 0 {
+		return e
+	}
+	geometry := w.service.geometry
+	e.DataShards = w.maxDataShards
+	if endsBody {
+		isWide := e.Code == CodeVersion1 || w.isPart
+		e.DataShards = min(e.DataShards, chooseDataShards(geometry, size, isWide))
+	}
+	// A random rotation spreads reads over all disks. The extents of one upload share it, so that
+	// the shards that are adjacent on a disk are all data or all parity.
+	e.Rotation = int(w.dataID[0]) % geometry.DiskCount
+
+	shardCount := e.DataShards + geometry.ParityCount + spareShardCount
+	if e.Code != CodeVersion1 && shardCount < geometry.DiskCount && shardCount <= w.writable.Count() {
+		for position := e.Rotation; e.Members.Count() < shardCount; position++ {
+			e.Members |= w.writable & quorum.MaskOf(position%geometry.DiskCount)
+		}
+		e.Rotation = e.findPosition(0, geometry.DiskCount)
+		return e
+	}
+	// A disk that will probably miss its shard gets parity, so that reads need no decoding.
+	for position := range (w.service.sets[w.set].AllPositions() &^ w.writable).Positions() {
+		e.Rotation = (position + 1) % geometry.DiskCount
+	}
+	return e
+}

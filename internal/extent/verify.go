@@ -1,0 +1,199 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/erasure"
+	"skerry/internal/storage/disk"
+)
+
+// Throttle is called after each I/O step of a verification, with the
+// step's duration. A nil Throttle does not delay.
+type Throttle func(ctx context.Context, worked time.Duration)
+
+// SetDamageHandler sets the function that learns of a local shard that a read
+// found missing or corrupt. It may be called repeatedly for one extent, also for
+// one that no record references, and must not block.
+func (s *Service) SetDamageHandler(handler func(set int, e Extent)) { s.damageHandler.Store(&handler) }
+
+func (s *Service) reportDamage(set int, e Extent) {
+	s.counters.damagedShards.Add(1)
+	if handler := s.damageHandler.Load(); handler != nil {
+		(*handler)(set, e)
+	}
+}
+
+// IsDamage reports whether err means that a shard is missing or corrupt.
+func IsDamage(err error) bool {
+	return errors.Is(err, disk.ErrNotFound) || errors.Is(err, disk.ErrCorrupt)
+}
+
+// CheckShard checks the presence and size of the local shard or placeholder of e without reading it.
+// The error matches disk.ErrNotFound or disk.ErrCorrupt if the shard needs repair.
+func (s *Service) CheckShard(set int, e Extent) error {
+	store, err := s.findStore(set)
+	if err != nil {
+		return err
+	}
+	info, err := store.StatExtent(e.ID)
+	if err != nil {
+		return fmt.Errorf("%v: %w", e, err)
+	}
+	return e.checkStoredSize(s.sets[set].Position, info.Size)
+}
+
+func (e Extent) checkStoredSize(position int, storedSize int64) error {
+	var expected int64
+	if e.HasShardAt(position) {
+		expected = e.storedShardSize()
+	}
+	if storedSize != expected {
+		return fmt.Errorf("%v: storedSize=%d, expected %d: %w", e, storedSize, expected, disk.ErrCorrupt)
+	}
+	return nil
+}
+
+// VerifyShard is CheckShard followed by a verification of every checksum, at
+// scrub priority. It returns the number of bytes verified.
+func (s *Service) VerifyShard(ctx context.Context, set int, e Extent, throttle Throttle) (int64, error) {
+	store, err := s.findStore(set)
+	if err == nil {
+		err = s.CheckShard(set, e)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return s.walkLocalShard(ctx, set, e, nil, func(r shardRange) error {
+		startedAt := time.Now()
+		reads := []localRead{{shardRange: r, extent: e}}
+		buffer.Put(readLocalRanges(ctx, store, reads, disk.Scrub))
+		if err := reads[0].err; err != nil {
+			return fmt.Errorf("%v: %w", e, err)
+		}
+		if throttle != nil {
+			throttle(ctx, time.Since(startedAt))
+		}
+		return nil
+	})
+}
+
+// VerifyResult is the outcome of VerifyShards.
+type VerifyResult struct {
+	// Damaged holds the shards that are unreadable, truncated or corrupt, or whose file is missing.
+	Damaged       []disk.ExtentInfo
+	VerifiedBytes int64
+	// NextCursor is "" after the last shard.
+	NextCursor string
+}
+
+// VerifyShards reads about maxBytes of local shards from the disk itself, in physical order, and
+// verifies their checksums. It needs no record. cursor is "" or the NextCursor of an earlier call.
+func (s *Service) VerifyShards(ctx context.Context, set int, cursor string, maxBytes int64) (VerifyResult, error) {
+	store, err := s.findStore(set)
+	if err != nil {
+		return VerifyResult{}, err
+	}
+	infos, next, err := store.ListExtents(cursor, maxBatchSize, maxBytes)
+	if err != nil {
+		return VerifyResult{}, err
+	}
+	v := shardVerifier{store: store, buffer: buffer.Get(verifyStepSize), shardIndexes: map[disk.ExtentID]int{}}
+	defer buffer.Put(v.buffer)
+	for _, info := range infos {
+		if err := v.addShard(ctx, info); err != nil {
+			return VerifyResult{}, err
+		}
+	}
+	if err := v.verifyPendingReads(ctx); err != nil {
+		return VerifyResult{}, err
+	}
+	result := VerifyResult{NextCursor: next}
+	for _, info := range infos {
+		result.VerifiedBytes += info.Size
+		if !slices.Contains(v.damagedIDs, info.ID) {
+			continue
+		}
+		// A shard that was removed or replaced since the listing is not damaged.
+		if current, _ := store.StatExtent(info.ID); current.Created.Equal(info.Created) {
+			result.Damaged = append(result.Damaged, info)
+		}
+	}
+	return result, nil
+}
+
+// verifyStepSize bounds the stored bytes of one read. The disk's scheduler lets clients interrupt it.
+const verifyStepSize = 128 * storedBlockSize
+
+// shardVerifier collects the blocks of consecutive shards into large reads.
+type shardVerifier struct {
+	store *disk.Store
+	// The pending reads use the first pendingSize bytes of buffer.
+	buffer      []byte
+	pending     []disk.ExtentRead
+	pendingSize int
+	// shardIndexes holds the index that matches the checksum of each shard's first block.
+	shardIndexes map[disk.ExtentID]int
+	damagedIDs   []disk.ExtentID
+}
+
+func (v *shardVerifier) addShard(ctx context.Context, info disk.ExtentInfo) error {
+	for offset := int64(0); offset < info.Size; offset += verifyStepSize {
+		size := int(min(verifyStepSize, info.Size-offset))
+		if v.pendingSize+size > len(v.buffer) {
+			if err := v.verifyPendingReads(ctx); err != nil {
+				return err
+			}
+		}
+		v.pending = append(v.pending, disk.ExtentRead{ID: info.ID, Offset: offset, Buffer: v.buffer[v.pendingSize:][:size]})
+		v.pendingSize += size
+	}
+	return nil
+}
+
+func (v *shardVerifier) verifyPendingReads(ctx context.Context) error {
+	v.store.ReadExtents(ctx, v.pending, disk.Scrub)
+	for _, read := range v.pending {
+		switch {
+		case IsDamage(read.Err), errors.Is(read.Err, io.EOF):
+			v.damagedIDs = append(v.damagedIDs, read.ID)
+		case read.Err != nil:
+			return read.Err
+		case !v.hasValidBlocks(read):
+			v.store.CountCorruption()
+			v.damagedIDs = append(v.damagedIDs, read.ID)
+		}
+	}
+	v.pending = v.pending[:0]
+	v.pendingSize = 0
+	return nil
+}
+
+func (v *shardVerifier) hasValidBlocks(read disk.ExtentRead) bool {
+	offset := int(read.Offset) / storedBlockSize * blockSize
+	for storedBlock := range slices.Chunk(read.Buffer, storedBlockSize) {
+		if offset == 0 {
+			v.shardIndexes[read.ID] = findChecksummedIndex(read.ID, storedBlock)
+		}
+		if !isBlockValid(read.ID, v.shardIndexes[read.ID], offset, storedBlock) {
+			return false
+		}
+		offset += blockSize
+	}
+	return true
+}
+
+// findChecksummedIndex returns the shard index for which a first block is valid, or 0 if there is none.
+func findChecksummedIndex(id disk.ExtentID, storedBlock []byte) int {
+	for shardIndex := range erasure.MaxShards {
+		if isBlockValid(id, shardIndex, 0, storedBlock) {
+			return shardIndex
+		}
+	}
+	return 0
+}
