@@ -60,6 +60,9 @@ func EditSecrets(path string, edit func(*Secrets) error) error {
 	if content, err = encodeNode(&document); err != nil {
 		return err
 	}
+	if _, err := Parse(content, path); err != nil {
+		return fmt.Errorf("the edit would make the file invalid: %w", err)
+	}
 	return replaceFile(path, content)
 }
 
