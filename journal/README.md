@@ -1,0 +1,68 @@
+# Journal
+
+One entry per design decision: the problem, the options, their measurements, and what failed. An entry describes the code at the time
+of its decision, and its figures often come from a busy machine. [docs/](../docs) describes the product as it is now.
+
+## Locks and records
+
+- [Inline objects: shard count, size limit and device operations](inline-shards.md)
+- [Per-key locks or range locks](lock-granularity.md)
+- [The lock and record protocol](record-protocol.md)
+
+## Disk storage
+
+- [Disk: index block size, and 50 million records](disk-index-blocks.md)
+- [Disk lifecycle and the cluster state](disk-lifecycle.md)
+- [Disk: writes that neither block nor read the index](disk-overlay.md)
+- [Disk: compaction, index rebuilds and damage](disk-recovery.md)
+- [An own log, with Pebble only as its index](own-log.md)
+
+## Extents
+
+- [A disk that fails during an upload or a read](extent-failover.md)
+- [Extent layout: unit size, shard count and throughput](extent-layout.md)
+
+## Healing
+
+- [Finding unreferenced extents](heal-garbage-collection.md)
+- [Rebuilding on hard disks](heal-hard-disks.md)
+- [Pacing background work](heal-pacing.md)
+- [Pacing a rebuild by rate](heal-rebuild-rate.md)
+
+## Peer transport
+
+- [An own peer transport](own-transport.md)
+- [Addresses, DNS and duplicate processes](peer-handshake.md)
+- [When the transport writes](transport-flushing.md)
+- [Keeping Control latency low beside bulk data](transport-priorities.md)
+
+## Objects and the S3 API
+
+- [Storing and caching access keys](object-access-keys.md)
+- [A PUT that races with DeleteBucket](object-bucket-deletion.md)
+- [Long layouts, and the cost of the object layer](object-layout.md)
+- [Atomic multipart completion](object-multipart.md)
+- [Admission control](s3-admission.md)
+- [One system call per response](s3-response-writes.md)
+
+## Upgrades and operations
+
+- [Cluster-wide views without a collector](console-and-metrics.md)
+- [Where the cluster's format version lives](format-versions.md)
+- [Operator and user trial](operator-trial.md)
+- [Rotating the root key and the cluster secret](secret-rotation.md)
+
+## Fault tests
+
+- [Independent promise check](promise-check.md)
+- [Go runtime defaults](runtime-defaults.md)
+- [Can the simulation fail?](simulation-mutations.md)
+- [Simulating the production code](simulation.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [The load generator's CPU cost and checks](bench-generator.md)
+- [MinIO on one host](bench-minio.md)
+- [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
+- [Latency and faults on separate machines](separate-machines.md)
