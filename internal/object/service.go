@@ -64,7 +64,7 @@ func NewService(options Options) *Service {
 
 // retryOnConflict repeats attempt, with randomized backoff, while it returns errConflict.
 func retryOnConflict(ctx context.Context, attempt func() error) error {
-	backoff := time.Millisecond
+	backoff := clock.Backoff{Min: time.Millisecond, Max: maxBackoff, HasJitter: true}
 	for attemptCount := 1; ; attemptCount++ {
 		err := attempt()
 		if !errors.Is(err, errConflict) {
@@ -73,10 +73,9 @@ func retryOnConflict(ctx context.Context, attempt func() error) error {
 		if attemptCount == maxAttemptCount {
 			return fmt.Errorf("%w: attemptCount=%d: %v", ErrOperationAborted, attemptCount, err)
 		}
-		if !clock.Sleep(ctx, rand.N(backoff)) {
+		if !backoff.Sleep(ctx) {
 			return ctx.Err()
 		}
-		backoff = min(2*backoff, maxBackoff)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/format"
 	"skerry/internal/storage/scheduler"
 )
@@ -56,12 +57,13 @@ func (s *Store) runConverter() {
 }
 
 func (s *Store) retryWhileOnline(description string, work func() error) (succeeded bool) {
-	for delay := conversionPollInterval; ; delay = min(2*delay, conversionRetryDelay) {
+	backoff := clock.Backoff{Min: conversionPollInterval, Max: conversionRetryDelay}
+	for {
 		err := work()
 		if err == nil {
 			return true
 		}
-		if !s.sleepWhileOnline(delay) {
+		if !s.sleepWhileOnline(backoff.NextDelay()) {
 			return false
 		}
 		s.options.Logger.Warn("retrying background work", "work", description, "error", err)

@@ -6,10 +6,11 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"skerry/internal/base/histogram"
 )
 
 const (
@@ -19,8 +20,9 @@ const (
 	// RetentionSeconds is the age of the oldest Sample.
 	RetentionSeconds = 600
 
-	// bucketsPerOctave limits the error of a quantile to 9%.
-	bucketsPerOctave = 4
+	// Latencies are rounded to stepsPerOctave values, because the console fetches every sample
+	// of every server. That limits the error of a quantile to 11%.
+	stepsPerOctave = 4
 )
 
 // Counts classifies requests. A server error counts only as an error.
@@ -36,8 +38,7 @@ type Sample struct {
 	// Start is in Unix seconds.
 	Start int64 `json:"start"`
 	Counts
-	// Latencies maps a logarithmic bucket index to a request count.
-	Latencies map[int]uint64 `json:"latencies"`
+	Latencies histogram.Histogram `json:"latencies"`
 }
 
 // History holds the samples of one server. The zero value is ready for concurrent use.
@@ -53,12 +54,12 @@ func getIntervalStart() int64 { return time.Now().Unix() / IntervalSeconds * Int
 // which depends on the size and on the client.
 func (h *History) RecordRequest(operation string, status int, duration time.Duration, isBulk bool) {
 	start := getIntervalStart()
-	bucket := int(math.Round(bucketsPerOctave * math.Log2(float64(max(duration, time.Microsecond)))))
+	rounded := roundLatency(duration)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	sample := &h.samples[start/IntervalSeconds%int64(len(h.samples))]
 	if sample.Latencies == nil || sample.Start != start {
-		*sample = Sample{Start: start, Latencies: map[int]uint64{}}
+		*sample = Sample{Start: start, Latencies: histogram.Histogram{}}
 	}
 	switch {
 	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
@@ -71,7 +72,7 @@ func (h *History) RecordRequest(operation string, status int, duration time.Dura
 		sample.Writes++
 	}
 	if !isBulk {
-		sample.Latencies[bucket]++
+		sample.Latencies.Add(rounded)
 	}
 }
 
@@ -134,29 +135,21 @@ func MergeSamples(samples []Sample, since int64) Report {
 }
 
 func computePoint(start int64, samples []Sample) Point {
-	point, latencies := Point{Start: start}, map[int]uint64{}
+	point := Point{Start: start}
+	var latencies histogram.Histogram
 	for _, sample := range samples {
 		point.Reads += sample.Reads
 		point.Writes += sample.Writes
 		point.Listings += sample.Listings
 		point.Errors += sample.Errors
-		for bucket, count := range sample.Latencies {
-			latencies[bucket] += count
-		}
+		latencies.Merge(sample.Latencies)
 	}
-	point.P50, point.P99 = computeQuantile(latencies, 0.5), computeQuantile(latencies, 0.99)
+	point.P50 = latencies.Quantile(0.5)
+	point.P99 = latencies.Quantile(0.99)
 	return point
 }
 
-func computeQuantile(latencies map[int]uint64, quantile float64) time.Duration {
-	var totalCount, cumulativeCount uint64
-	for _, count := range latencies {
-		totalCount += count
-	}
-	for _, bucket := range slices.Sorted(maps.Keys(latencies)) {
-		if cumulativeCount += latencies[bucket]; float64(cumulativeCount) >= quantile*float64(totalCount) {
-			return time.Duration(math.Exp2(float64(bucket) / bucketsPerOctave))
-		}
-	}
-	return 0
+func roundLatency(latency time.Duration) time.Duration {
+	step := math.Round(stepsPerOctave * math.Log2(float64(max(latency, time.Microsecond))))
+	return time.Duration(math.Exp2(step / stepsPerOctave))
 }
