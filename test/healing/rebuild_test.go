@@ -138,16 +138,20 @@ func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
 		for _, index := range otherServers {
 			require.NoError(f, f.getStore(index).RemoveExtent(last.ID))
 		}
-		f.slowDownDisk(damagedServer)
+		var totalBytes uint64
+		for _, shard := range f.listExtents(damagedServer) {
+			totalBytes += uint64(shard.Size)
+		}
+		node := f.cluster.Nodes[damagedServer]
+		setLowestRate(f.T, node)
 		f.cluster.ReplaceDisk(damagedServer, 0)
 
-		f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return len(f.listExtents(damagedServer)) >= objectCount/4 })
-		// The disk also lists shards that wait for their fsync, and are still part of the backlog.
-		missingCount := objectCount - f.cluster.Nodes[damagedServer].Extents.Stats().RepairedShardCount
+		f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return node.Extents.Stats().RepairedShardCount >= objectCount/4 })
+		repaired := node.Extents.Stats()
 		status := f.getHealStatus(damagedServer)
 		assert.Equal(f, heal.PhaseExtents, status.Phase)
-		assert.InDelta(f, missingCount, status.RemainingObjects, 10)
-		assert.InEpsilon(f, int64(missingCount)*last.Size, status.RemainingBytes, 0.05)
+		assert.InDelta(f, objectCount-repaired.RepairedShardCount, status.RemainingObjects, 10)
+		assert.InEpsilon(f, totalBytes-repaired.RepairedBytes, status.RemainingBytes, 0.05)
 		assert.Positive(f, status.BytesPerSecond)
 		_, err := f.getStore(damagedServer).StatExtent(last.ID)
 		require.NoError(f, err)

@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
+	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -22,6 +26,13 @@ func (f *fixture) putInlineObjects(objectCount, size int) {
 	}
 }
 
+// addBadLogSector makes the middle of a log segment of a server unreadable.
+func (f *fixture) addBadLogSector(index, segmentIndex int) {
+	segments := slices.DeleteFunc(f.listFiles(index, "log"), func(file storedFile) bool { return !strings.HasSuffix(file.path, ".log") })
+	segment := segments[segmentIndex]
+	f.faults[index].BadSectors.Add(segment.path, segment.size/2)
+}
+
 func (f *fixture) waitUntilIdle(timeout time.Duration) {
 	f.Helper()
 	f.waitUntil(timeout, "the disk is healed", func() bool { return f.getHealStatus(damagedServer).Phase == heal.PhaseIdle })
@@ -32,6 +43,18 @@ func (f *fixture) waitUntilHealthy(timeout time.Duration) {
 	f.waitUntil(timeout, "the cluster is healthy", func() bool { return f.cluster.GetStatus().State == health.Healthy })
 }
 
+func TestSweepRepairsShardInBadLogSector(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putInlineObjects(200, inlineSize)
+		time.Sleep(30 * time.Second) // The index reaches the disk.
+		f.addBadLogSector(damagedServer, 5)
+		f.runSweep(damagedServer, heal.SweepRequest{})
+		assert.Positive(f, f.faults[damagedServer].BadSectors.GetFailedReadCount())
+		f.cluster.WaitUntilHealthy()
+		require.Empty(f, f.listDamagedShards())
+	})
+}
+
 func TestRebuildWithBadLogSectorOnEverySource(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putObject("large", loggedExtentSize)
@@ -39,9 +62,8 @@ func TestRebuildWithBadLogSectorOnEverySource(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		// Each source loses a different segment's sector, so every object stays decodable.
 		for index := range f.cluster.Nodes {
-			segments := slices.DeleteFunc(f.listFiles(index, "log"), func(file storedFile) bool { return !strings.HasSuffix(file.path, ".log") })
-			if segment := segments[index+2]; index != damagedServer {
-				f.faults[index].BadSectors.Add(segment.path, segment.size/2)
+			if index != damagedServer {
+				f.addBadLogSector(index, index+2)
 			}
 		}
 		layout := f.readLayout("large")
@@ -88,5 +110,50 @@ func TestCatchUpReachesEndOfLogOfPeerThatAlwaysRepliesLast(t *testing.T) {
 		defer f.faults[lateServer].Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: ".log", Delay: time.Second})()
 		f.cluster.Restart(damagedServer)
 		f.waitUntilHealthy(30 * time.Second)
+	})
+}
+
+func TestRestartAfterCompactionReadsLogOncePerPeer(t *testing.T) {
+	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
+		const objectCount = 600
+		f.putInlineObjects(objectCount, inlineSize)
+		for index := 0; index < objectCount; index += 3 {
+			f.deleteObject(fmt.Sprint("inline/", index))
+		}
+		time.Sleep(2 * time.Minute)
+		require.Positive(f, f.getStore(damagedServer).Stats().ReclaimedBytes)
+
+		f.cluster.Restart(damagedServer)
+		defer f.faults[damagedServer].Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: ".log", Delay: 10 * time.Millisecond})()
+		f.waitUntilHealthy(10 * time.Second)
+		time.Sleep(time.Minute)
+		assert.LessOrEqual(f, f.getStore(damagedServer).Stats().ReadBytes, uint64(len(f.cluster.Nodes)*objectCount*inlineSize))
+	})
+}
+
+// A version that may be committed, and cannot be decoded, keeps a disk from voting, but not from copying the other keys.
+func TestRebuildContinuesPastUndecidedKey(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("a", inlineSize)
+		time.Sleep(2 * time.Second)
+		name := f.getGateway().LocateObject(bucket, "a").Name
+		versions, err := f.getStore(0).Get(name)
+		require.NoError(f, err)
+		undecided := versions[0]
+		undecided.Version.Sequence++
+		undecided.Flags = disk.NoShard
+		for index := range f.cluster.Nodes {
+			_, err := f.getStore(index).Put(name, undecided, nil, nil)
+			require.NoError(f, err)
+		}
+		const objectCount = 5000
+		f.putInlineObjects(objectCount, 0)
+
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		time.Sleep(10 * time.Second)
+		status := f.getHealStatus(damagedServer)
+		assert.GreaterOrEqual(f, status.RepairedObjects, uint64(objectCount))
+		assert.Equal(f, 1, status.UnrepairableCount)
+		assert.False(f, f.cluster.Nodes[damagedServer].Replicas.Status(0).Voting)
 	})
 }

@@ -24,9 +24,17 @@ type logSample struct {
 	startCopiedCount                     uint64
 }
 
-// sampleLog notes a page of a peer's log, whose changes took the copied count from startCopiedCount
-// to its current value. It must precede the update of the cursor.
-func (f *follower) sampleLog(peer int, reply pollReply, startCopiedCount uint64) {
+// sampleLogs notes pages of the peers' logs, before their lackingCount keys are copied and the cursors move.
+func (f *follower) sampleLogs(pages map[int]pollReply, lackingCount int) {
+	for peer, page := range pages {
+		f.sampleLog(peer, page)
+	}
+	if lackingCount > 0 && f.estimateMissedWrites(uint64(lackingCount)) > 0 {
+		f.publishBacklog(uint64(lackingCount))
+	}
+}
+
+func (f *follower) sampleLog(peer int, reply pollReply) {
 	sample := &f.logSamples[peer]
 	if !reply.hasMore || reply.isReset {
 		*sample = logSample{}
@@ -34,7 +42,7 @@ func (f *follower) sampleLog(peer int, reply pollReply, startCopiedCount uint64)
 	}
 	if sample.endPosition == 0 {
 		sample.startPosition = min(f.cursors[peer].Position, reply.next.Position)
-		sample.startCopiedCount = startCopiedCount
+		sample.startCopiedCount = f.counters.repairedCount.Load()
 		// The disk has accepted writes since it joined, so it has missed none above the present head.
 		sample.endPosition = reply.headPosition
 	}
@@ -42,13 +50,13 @@ func (f *follower) sampleLog(peer int, reply pollReply, startCopiedCount uint64)
 }
 
 // estimateMissedWrites uses the log that has been read furthest: the others repeat its changes.
-func (f *follower) estimateMissedWrites() uint64 {
+func (f *follower) estimateMissedWrites(pendingCount uint64) uint64 {
 	var estimates []uint64
 	for _, sample := range f.logSamples {
 		if sample.position <= sample.startPosition {
 			continue
 		}
-		copiedCount := f.counters.repairedCount.Load() - sample.startCopiedCount
+		copiedCount := f.counters.repairedCount.Load() + pendingCount - sample.startCopiedCount
 		remainingBytes := subtractOrZero(sample.endPosition, sample.position)
 		estimates = append(estimates, uint64(float64(copiedCount)*float64(remainingBytes)/float64(sample.position-sample.startPosition)))
 	}
@@ -59,9 +67,9 @@ func (f *follower) estimateMissedWrites() uint64 {
 	return slices.Min(estimates)
 }
 
-// publishBacklog runs after each poll that has read the peers' logs.
-func (f *follower) publishBacklog() {
-	backlog := Backlog{CopyCount: f.estimateMissedWrites()}
+// publishBacklog updates the estimate. pendingCount keys of the sampled pages are not copied yet.
+func (f *follower) publishBacklog(pendingCount uint64) {
+	backlog := Backlog{CopyCount: pendingCount + f.estimateMissedWrites(pendingCount)}
 	if f.comparison.isActive {
 		setRecordCount := f.listReports().FindMedian(func(report DiskReport) uint64 { return report.RecordCount })
 		// The store's own count lags by a checkpoint.

@@ -199,7 +199,7 @@ func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	f.startLatePolls(ctx, f.getPeers()&f.set.ResponsivePositions()&^replies.Accepted)
-	defer f.publishBacklog()
+	defer f.publishBacklog(0)
 	if f.isVoting.Load() {
 		return hasMore, f.compareIfIncomplete(found)
 	}
@@ -252,12 +252,11 @@ func (f *follower) applyChanges(ctx context.Context, polled map[int]pollReply) e
 			}
 		}
 	}
-	startCopiedCount := f.counters.repairedCount.Load()
+	f.sampleLogs(polled, len(lackingKeys))
 	if err := f.copyChangedKeys(ctx, polled, lackingKeys, len(changedKeys)-len(lackingKeys)); err != nil {
 		return err
 	}
 	for position, reply := range polled {
-		f.sampleLog(position, reply, startCopiedCount)
 		f.cursors[position] = reply.next
 		if reply.isReset {
 			f.gaps |= quorum.MaskOf(position)

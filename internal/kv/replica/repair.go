@@ -148,7 +148,7 @@ type repairJob struct {
 
 // repairScanned copies, for each key, the newest marked version and the unmarked ones above it.
 func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found sources, mode repairMode) error {
-	jobs, err := r.planRepairs(keys, mode == verifyAndCopy)
+	jobs, err := r.planRepairs(ctx, keys, mode == verifyAndCopy)
 	if err != nil {
 		return err
 	}
@@ -191,9 +191,9 @@ func (r *replica) queueFailures(jobs []*repairJob, mode repairMode) (err error) 
 	return err
 }
 
-func (r *replica) planRepairs(keys []*ScannedKey, verifyShards bool) (jobs []*repairJob, err error) {
+func (r *replica) planRepairs(ctx context.Context, keys []*ScannedKey, verifyShards bool) (jobs []*repairJob, err error) {
 	for batch := range slices.Chunk(keys, verifyBatchSize) {
-		local, err := r.readLocalRecords(batch, verifyShards)
+		local, err := r.readLocalRecords(ctx, batch, verifyShards)
 		if err != nil {
 			return nil, err
 		}
@@ -221,7 +221,7 @@ func (r *replica) planRepairs(keys []*ScannedKey, verifyShards bool) (jobs []*re
 }
 
 // readLocalRecords returns each key's records. With verifyShards, those with an unreadable shard have NoShard set.
-func (r *replica) readLocalRecords(keys []*ScannedKey, verifyShards bool) (records [][]disk.Record, err error) {
+func (r *replica) readLocalRecords(ctx context.Context, keys []*ScannedKey, verifyShards bool) (records [][]disk.Record, err error) {
 	names, records := make([]string, len(keys)), make([][]disk.Record, len(keys))
 	for index, key := range keys {
 		names[index] = key.Key
@@ -232,7 +232,7 @@ func (r *replica) readLocalRecords(keys []*ScannedKey, verifyShards bool) (recor
 	if !verifyShards {
 		return records, nil
 	}
-	shards := r.readShards(context.Background(), names, records, disk.Heal, func(string) {})
+	shards := r.readShards(ctx, names, records, disk.Heal, func(string) {})
 	for keyIndex := range records {
 		records[keyIndex] = slices.Clone(records[keyIndex])
 		for index, record := range records[keyIndex] {

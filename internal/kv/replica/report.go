@@ -55,7 +55,7 @@ func (r *replica) buildReport() *replicapb.DiskReport {
 	stats := r.store.Stats()
 	load := r.store.GetLoad()
 	return &replicapb.DiskReport{
-		RecordCount:              stats.RecordCount,
+		RecordCount: stats.RecordCount, ExtentBytes: stats.ExtentBytes,
 		ForegroundP99Nanoseconds: int64(load.ForegroundP99), IsRotating: load.IsRotating,
 	}
 }

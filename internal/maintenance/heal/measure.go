@@ -22,22 +22,23 @@ import (
 const (
 	maxListedObjects = 100
 	progressInterval = time.Second
-	// progressStateName keeps the progress across restarts, in steps of fractionStep.
+	// progressStateName keeps the progress across restarts.
 	progressStateName = "heal/progress"
-	fractionStep      = 0.001
 )
 
 // facts is what the parts of a disk's healing report at one instant.
 type facts struct {
-	records replica.Status
-	extents repair.Status
+	hasUnqueuedDamage bool
+	records           replica.Status
+	extents           repair.Status
 	// queuedExtentCount counts the queued repairs of extent shards.
 	queuedExtentCount int
 }
 
 func (h *healer) collectFacts() (f facts) {
-	// Work moves from the replica to the rebuilder, then to the queue, and there from one kind to
-	// the next. Reading them in that order cannot miss work that moves in between.
+	// Work moves from the store to the replica, the rebuilder and the queue, and there from one kind
+	// to the next. Reading them in that order cannot miss work that moves in between.
+	f.hasUnqueuedDamage = h.rebuilder.HasUnqueuedDamage()
 	f.records = h.Replicas.Status(h.Set.Index)
 	f.extents = h.rebuilder.GetStatus()
 	f.queuedExtentCount = h.Queue.CountPending(repairqueue.Shard)
@@ -53,7 +54,7 @@ func (f facts) selectPhase() Phase {
 		return PhaseJoining
 	case f.records.Rebuilding:
 		return PhaseRebuilding
-	case !f.records.Voting || f.records.Comparing || f.records.QueuedCount > 0 || f.records.Backlog.CopyCount > 0:
+	case !f.records.Voting, f.records.Comparing, f.records.Backlog.CopyCount > 0, f.records.QueuedCount > 0, f.hasUnqueuedDamage:
 		return PhaseCatchingUp
 	case !f.extents.IsComplete || f.extents.CopiedRecordCount != f.records.RepairedCount || f.queuedExtentCount > 0:
 		return PhaseExtents
@@ -131,18 +132,23 @@ func (h *healer) measureProgress() Status {
 
 // runProgressStep samples the progress while nobody asks for it, and stores it.
 func (h *healer) runProgressStep(context.Context) (time.Duration, error) {
+	return progressInterval, h.saveProgress()
+}
+
+func (h *healer) saveProgress() error {
 	status := h.measureProgress()
 	stored := loadProgress(h.Store)
 	current := &healpb.Progress{Fraction: stored.Fraction, IsRebuild: status.IsRebuild}
+	isLongHealing := stored.Fraction > 0 || status.ETA > minRateWindow
 	if status.Phase == PhaseIdle {
 		current.Fraction = 0
-	} else if status.Progress != nil && *status.Progress >= stored.Fraction+fractionStep && status.ETA > minRateWindow {
+	} else if status.Progress != nil && isLongHealing {
 		current.Fraction = *status.Progress
 	}
 	if h.Store.FormatVersion() == format.Version1 || proto.Equal(current, stored) {
-		return progressInterval, nil
+		return nil
 	}
-	return progressInterval, h.Store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, current))
+	return h.Store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, current))
 }
 
 func loadProgress(store *disk.Store) *healpb.Progress {

@@ -57,6 +57,10 @@ func (p *Pacer) AdmitBytes(ctx context.Context, set, maxCount int) int {
 	return p.admitBatch(ctx, set, p.bytes, maxCount)
 }
 
+// PrefersLargeBatches is false for flash under client load, where a large batch saves
+// no seek, and its burst of decoding delays requests.
+func (p *Pacer) PrefersLargeBatches(set int) bool { return p.isRotating(set) || p.DutyCycle(set) == 1 }
+
 func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCount int) (count int) {
 	count = maxCount
 	if dutyCycle := p.DutyCycle(set); dutyCycle < 1 {

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
@@ -30,25 +31,46 @@ func newLayoutCache(d *local.Disk) *layoutCache {
 	return &layoutCache{disk: d, isLoaded: map[string]bool{}, extents: map[disk.ExtentID]referencedExtent{}}
 }
 
-// findExtent reports false if no readable local record references the shard.
-func (c *layoutCache) findExtent(ctx context.Context, shard disk.ExtentInfo) (e referencedExtent, found bool) {
+// loadRecords reads the records that may reference shards, except those that it has read before.
+func (c *layoutCache) loadRecords(ctx context.Context, shards []disk.ExtentInfo) {
 	if len(c.extents)+len(c.isLoaded) > maxCachedExtents {
 		clear(c.extents)
 		clear(c.isLoaded)
 	}
-	for _, name := range c.disk.ListReferrers(shard.Owner) {
-		if _, isCached := c.extents[shard.ID]; !isCached && !c.isLoaded[name] {
-			c.loadRecord(ctx, name)
+	var names []string
+	for _, shard := range shards {
+		for _, name := range c.disk.ListReferrers(shard.Owner) {
+			if _, isCached := c.extents[shard.ID]; !isCached && !c.isLoaded[name] {
+				c.isLoaded[name] = true
+				names = append(names, name)
+			}
 		}
 	}
-	e, found = c.extents[shard.ID]
-	return e, found
+	layouts := make([][]extent.Extent, len(names))
+	worker.RunConcurrently(names, inspectConcurrency, func(index int, name string) {
+		layouts[index], _ = c.disk.ListExtents(ctx, name) // A pass in record order reports the error.
+	})
+	for _, layout := range layouts {
+		for index, e := range layout {
+			c.extents[e.ID] = referencedExtent{Extent: e, isLastOfRecord: index == len(layout)-1}
+		}
+	}
 }
 
-func (c *layoutCache) loadRecord(ctx context.Context, name string) {
-	extents, _ := c.disk.ListExtents(ctx, name) // The pass in record order reports the error.
-	for index, e := range extents {
-		c.extents[e.ID] = referencedExtent{Extent: e, isLastOfRecord: index == len(extents)-1}
+// inspectListedShards returns those of listed that are absent or corrupt. An extent that no local
+// record references is garbage, or its record has yet to arrive.
+func (r *Repairer) inspectListedShards(ctx context.Context, layouts *layoutCache, listed []disk.ExtentInfo) (shards []*missingShard) {
+	layouts.loadRecords(ctx, listed)
+	for _, info := range listed {
+		e, isReferenced := layouts.extents[info.ID]
+		if !isReferenced {
+			continue
+		}
+		if shard, _ := r.inspectShard(ctx, e.Extent, true); shard != nil {
+			shard.owner = info.Owner
+			shard.completesObject = e.isLastOfRecord
+			shards = append(shards, shard)
+		}
 	}
-	c.isLoaded[name] = true
+	return shards
 }

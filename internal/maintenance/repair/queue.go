@@ -26,6 +26,7 @@ const (
 
 // RunQueueStep attempts one batch of each kind of queued repair.
 func (r *Repairer) RunQueueStep(ctx context.Context) (delay time.Duration, err error) {
+	r.queueLostKeys()
 	records := r.Queue.ListDue(repairqueue.Record, queuedRecordBatchSize)
 	shards := r.Queue.ListDue(repairqueue.Shard, recordBatchSize)
 	extents := r.Queue.ListDue(repairqueue.Extents, recordBatchSize)
@@ -36,6 +37,25 @@ func (r *Repairer) RunQueueStep(ctx context.Context) (delay time.Duration, err e
 		delay = queueInterval
 	}
 	return delay, err
+}
+
+// queueLostKeys moves to the queue, as far as it has room, the keys whose inline shards the store has lost.
+func (r *Repairer) queueLostKeys() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.lostKeys) == 0 {
+		r.lostKeys = r.Store.TakeLostKeys()
+	}
+	for len(r.lostKeys) > 0 && r.Queue.Add(repairqueue.Item{Kind: repairqueue.Record, Key: r.lostKeys[0]}, repairqueue.Selection{}) {
+		r.lostKeys = r.lostKeys[1:]
+	}
+}
+
+// HasUnqueuedDamage reports whether the store knows of damage that is not in the queue yet.
+func (r *Repairer) HasUnqueuedDamage() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.lostKeys) > 0 || r.Store.Stats().LogIncomplete
 }
 
 // ReportExtents queues damaged extent shards of a record. While the queue is full, it makes
@@ -102,20 +122,7 @@ func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue
 		id := disk.ExtentID([]byte(entry.Key))
 		infos[index] = disk.ExtentInfo{ID: id, Owner: r.findOwner(ctx, id)}
 	})
-	layouts := newLayoutCache(r.Disk)
-	var shards []*missingShard
-	for _, info := range infos {
-		// An extent without a local record was collected, or its record has yet to arrive.
-		e, isReferenced := layouts.findExtent(ctx, info)
-		if !isReferenced {
-			continue
-		}
-		if shard, _ := r.inspectShard(ctx, e.Extent, true); shard != nil {
-			shard.owner = info.Owner
-			shard.completesObject = e.isLastOfRecord
-			shards = append(shards, shard)
-		}
-	}
+	shards := r.inspectListedShards(ctx, newLayoutCache(r.Disk), infos)
 	r.repairShards(ctx, slices.Values(shards))
 	for _, shard := range shards {
 		if shard.err == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/extent"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/local"
@@ -46,6 +47,8 @@ type Rebuilder struct {
 	*Repairer
 	observeChanges            func([]disk.Change)
 	inspection, repair, saved traversal
+	// physical is nil until the current backlog is large enough.
+	physical *physicalPass
 	// lastRecordWork is the replica's count of copied and compared keys since lastRecordWorkTime.
 	lastRecordWork     uint64
 	lastRecordWorkTime time.Time
@@ -124,6 +127,7 @@ func (b *Rebuilder) advance(ctx context.Context, records replica.Status) (delay 
 	case b.Queue.IsScanDue(repairqueue.Extents):
 		return 0, b.startScan()
 	}
+	b.physical = nil
 	b.markComplete(records.RepairedCount)
 	if !records.Voting {
 		return catchUpInterval, nil
@@ -142,7 +146,7 @@ func (b *Rebuilder) trackRecordCopy(records replica.Status) (isCopying bool) {
 
 func (b *Rebuilder) advanceInspection(ctx context.Context) (isAtHead bool, err error) {
 	startTime := time.Now()
-	page, err := b.inspection.readPage(b.Store)
+	page, err := b.inspection.readPage(ctx, b.Store)
 	if err != nil {
 		return false, err
 	}
@@ -188,12 +192,10 @@ func (b *Rebuilder) selectUrgentJobs(ctx context.Context, jobs []*job) []*job {
 	}
 	holders, answered := b.Extents.Locate(ctx, b.Set.Index, ids)
 	ignored := b.Set.AllPositions()&^answered | b.FindLostDisks() | quorum.MaskOf(b.Set.Position)
-	// lostCounts has the number of further shards that each job needs to tolerate ParityCount failures.
 	lostCounts := map[*job]int{}
 	for _, job := range jobs {
 		for index, shard := range job.shards {
-			lostCount := shard.extent.DataShards + b.Set.ParityCount - (holders[index] | ignored).Count()
-			lostCounts[job] = max(lostCounts[job], lostCount)
+			lostCounts[job] = max(lostCounts[job], b.countLostShards(shard.extent, holders[index]|ignored))
 		}
 		holders = holders[len(job.shards):]
 	}
@@ -202,8 +204,26 @@ func (b *Rebuilder) selectUrgentJobs(ctx context.Context, jobs []*job) []*job {
 	return jobs
 }
 
+// countLostShards returns the number of further shards that e needs to tolerate ParityCount failures.
+func (b *Rebuilder) countLostShards(e extent.Extent, holders quorum.Mask) int {
+	lostCount := e.DataShards + b.Set.ParityCount
+	for position := range holders.Positions() {
+		if e.HasShardAt(position) {
+			lostCount--
+		}
+	}
+	return lostCount
+}
+
 func (b *Rebuilder) advanceRepair(ctx context.Context) error {
-	page, err := b.repair.readPage(b.Store)
+	if b.physical == nil && b.GetStatus().Backlog.ByteCount >= max(minPhysicalPassBytes, int64(b.GetSetExtentBytes())/physicalPassDivisor) {
+		b.physical = newPhysicalPass(b.Repairer)
+	}
+	if b.physical != nil && !b.physical.isDone {
+		b.physical.advance(ctx)
+		return ctx.Err()
+	}
+	page, err := b.repair.readPage(ctx, b.Store)
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,8 @@ type Repairer struct {
 	repaired Amount
 	// backlog is what the Rebuilder has found missing, less what has been repaired since.
 	backlog Amount
+	// lostKeys wait for room in the queue.
+	lostKeys []string
 }
 
 // NewRepairer returns the Repairer of d.
@@ -110,7 +112,11 @@ func (r *Repairer) inspectShard(ctx context.Context, e extent.Extent, verify boo
 	if !extent.IsDamage(err) {
 		return nil, err
 	}
-	return &missingShard{extent: e, isAbsent: isAbsent}, nil
+	shard := &missingShard{extent: e, isAbsent: isAbsent}
+	if e.HasShardAt(r.Set.Position) {
+		shard.size = int64(e.ShardSize())
+	}
+	return shard, nil
 }
 
 // repairJobs rebuilds the missing shards of inspected jobs, in order, and queues the jobs that

@@ -7,15 +7,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/base/erasure"
-	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 )
 
 const (
 	// A batch is one request to each source, and one read there if its shards are adjacent.
-	maxBatchBytes  = 4 << 20
-	maxBatchShards = 256
+	// It has room for six shards of 8 MiB parts, which exceed 4 MiB by two bytes.
+	maxBatchBytes   = 4<<20 + 64<<10
+	maxBatchShards  = 256
+	smallBatchBytes = 1 << 20
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
 	// batches share its flushes. Package extent bounds their memory.
 	batchConcurrency = 6
@@ -42,6 +42,7 @@ func (a Amount) Subtract(other Amount) Amount {
 // missingShard is an extent whose local shard is absent or corrupt.
 type missingShard struct {
 	extent extent.Extent
+	size   int64 // 0 if the disk stores only a placeholder
 	// owner is copied from a peer, during the repair if it is nil. The record's name would be
 	// wrong for a part's extent, and could hide the part's reference from garbage collection.
 	owner    []byte
@@ -54,7 +55,7 @@ type missingShard struct {
 }
 
 func (s *missingShard) getAmount() Amount {
-	amount := Amount{ShardCount: 1, ByteCount: int64(erasure.ShardSize(int(s.extent.Size), s.extent.DataShards))}
+	amount := Amount{ShardCount: 1, ByteCount: s.size}
 	if s.completesObject {
 		amount.ObjectCount = 1
 	}
@@ -65,43 +66,67 @@ func (s *missingShard) getAmount() Amount {
 func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingShard]) {
 	var batches errgroup.Group
 	batches.SetLimit(batchConcurrency)
-	for batch := range splitIntoBatches(shards) {
+	for batch, batchBytes := range r.splitIntoBatches(shards) {
+		// Batches that waited for the pacer at the same time would all start at the same time.
+		var admit extent.Admit
+		if batchBytes <= maxBatchBytes {
+			r.admitBatch(ctx, int(batchBytes))
+		} else {
+			admit = r.admitBytes // one large shard, in several steps
+		}
 		batches.Go(func() error {
-			r.repairBatch(ctx, batch)
+			r.repairBatch(ctx, batch, admit)
 			return nil
 		})
 	}
 	_ = batches.Wait() // Errors are reported per shard.
 }
 
-func splitIntoBatches(shards iter.Seq[*missingShard]) iter.Seq[[]*missingShard] {
-	return func(yield func([]*missingShard) bool) {
+func (r *Repairer) admitBytes(ctx context.Context, maxSize int) int {
+	return r.Pacer.AdmitBytes(ctx, r.Set.Index, maxSize)
+}
+
+func (r *Repairer) admitBatch(ctx context.Context, size int) {
+	for size > 0 {
+		size -= r.admitBytes(ctx, size)
+	}
+}
+
+func (r *Repairer) selectBatchBytes() int64 {
+	if r.Pacer.PrefersLargeBatches(r.Set.Index) {
+		return maxBatchBytes
+	}
+	return smallBatchBytes
+}
+
+// splitIntoBatches yields each batch with its size in bytes.
+func (r *Repairer) splitIntoBatches(shards iter.Seq[*missingShard]) iter.Seq2[[]*missingShard, int64] {
+	return func(yield func([]*missingShard, int64) bool) {
 		var batch []*missingShard
 		var batchBytes int64
 		for shard := range shards {
-			size := shard.getAmount().ByteCount
-			if len(batch) == maxBatchShards || len(batch) > 0 && batchBytes+size > maxBatchBytes {
-				if !yield(batch) {
+			if len(batch) == maxBatchShards || len(batch) > 0 && batchBytes+shard.size > r.selectBatchBytes() {
+				if !yield(batch, batchBytes) {
 					return
 				}
 				batch = nil
 				batchBytes = 0
 			}
 			batch = append(batch, shard)
-			batchBytes += size
+			batchBytes += shard.size
 		}
 		if len(batch) > 0 {
-			yield(batch)
+			yield(batch, batchBytes)
 		}
 	}
 }
 
 // repairBatch repairs each shard once, even if the queue and the rebuild both found it absent.
-func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard) {
+func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard, admit extent.Admit) {
 	claimed, attempts := r.claimShards(batch)
 	r.rebuildShards(ctx, slices.DeleteFunc(slices.Clone(claimed), func(shard *missingShard) bool {
 		return shard.isAbsent && r.Extents.CheckShard(r.Set.Index, shard.extent) == nil
-	}))
+	}), admit)
 	r.releaseShards(claimed)
 	for index, attempt := range attempts {
 		if attempt != batch[index] {
@@ -136,14 +161,17 @@ func (r *Repairer) releaseShards(claimed []*missingShard) {
 	}
 }
 
-func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard) {
-	admit := func(ctx context.Context, maxSize int) int { return r.Pacer.AdmitBytes(ctx, r.Set.Index, maxSize) }
-	worker.RunConcurrently(shards, 8, func(_ int, shard *missingShard) {
-		_, shard.err = r.Extents.RepairShard(ctx, r.Set.Index, shard.extent, shard.owner, admit)
-		if shard.err == nil {
-			r.countRepaired(shard.getAmount())
+func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard, admit extent.Admit) {
+	items := make([]extent.RepairItem, len(shards))
+	for index, shard := range shards {
+		items[index] = extent.RepairItem{Extent: shard.extent, Owner: shard.owner}
+	}
+	for index, err := range r.Extents.RepairShards(ctx, r.Set.Index, items, admit) {
+		shards[index].err = err
+		if err == nil {
+			r.countRepaired(shards[index].getAmount())
 		}
-	})
+	}
 }
 
 func (r *Repairer) countRepaired(amount Amount) {

@@ -39,7 +39,7 @@ type traversalPage struct {
 	isLast  bool
 }
 
-func (t traversal) readPage(store *disk.Store) (traversalPage, error) {
+func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPage, error) {
 	if t.isScanning {
 		return t.scanIndex(store)
 	}
@@ -49,7 +49,7 @@ func (t traversal) readPage(store *disk.Store) (traversalPage, error) {
 	if !isResolved {
 		return restart, nil
 	}
-	changes, position, err := store.ReadChanges(context.Background(), position, traversalPageSize)
+	changes, position, err := store.ReadChanges(ctx, position, traversalPageSize)
 	if errors.Is(err, disk.ErrTrimmed) {
 		return restart, nil
 	}

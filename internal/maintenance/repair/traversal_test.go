@@ -29,7 +29,7 @@ func TestTraversalResumesAndSeesWritesBehindItsScan(t *testing.T) {
 	}
 	for page := (traversalPage{}); !page.isLast; {
 		var err error
-		page, err = decodeTraversal(wire.NewDecoder(page.next.encode())).readPage(store)
+		page, err = decodeTraversal(wire.NewDecoder(page.next.encode())).readPage(t.Context(), store)
 		require.NoError(t, err)
 		actual = append(actual, page.names...)
 		if page.next.nextName != "" {

@@ -21,7 +21,13 @@ func appendTime(b []byte, t time.Time) []byte { return wire.AppendUint64(b, uint
 
 func readTime(d *wire.Decoder) time.Time { return time.UnixMilli(int64(d.Uint64())) }
 
+// encode puts stageShards into a tail, which releases without that stage ignore. They
+// read it as the start of stageRecords, where they verify all shards.
 func (s schedule) encode() []byte {
+	isInShardStage := s.pass.stage == stageShards
+	if isInShardStage {
+		s.pass.stage = stageRecords
+	}
 	b := []byte{byte(s.pass.stage)}
 	b = wire.AppendUvarint(b, s.pass.logPosition)
 	b = wire.AppendString(b, s.pass.nextName)
@@ -30,7 +36,11 @@ func (s schedule) encode() []byte {
 	b = wire.AppendUvarint(b, s.pass.cost)
 	b = appendTime(b, s.startTime)
 	b = appendTime(b, s.lastCompleted)
-	return wire.AppendUvarint(b, s.logEnd)
+	b = wire.AppendUvarint(b, s.logEnd)
+	if isInShardStage {
+		b = wire.AppendString(b, s.pass.shardCursor)
+	}
+	return b
 }
 
 func decodeSchedule(d *wire.Decoder) (s schedule) {
@@ -43,5 +53,9 @@ func decodeSchedule(d *wire.Decoder) (s schedule) {
 	s.startTime = readTime(d)
 	s.lastCompleted = readTime(d)
 	s.logEnd = d.Uvarint()
+	if d.Len() > 0 {
+		s.pass.stage = stageShards
+		s.pass.shardCursor = d.Text()
+	}
 	return s
 }

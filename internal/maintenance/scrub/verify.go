@@ -20,7 +20,7 @@ const (
 	recordCost = 1 << 10
 	// stepBytes is the verification of extent shards after which a step ends, so that
 	// the position is stored and the schedule consulted.
-	stepBytes = 16 << 20
+	stepBytes = 32 << 20
 )
 
 type stage uint8
@@ -31,8 +31,10 @@ const (
 	stageLog
 	// stageRecords compares one page of the index with the peers.
 	stageRecords
-	// stageExtents verifies the extent shards of that page.
+	// stageExtents checks that the disk has the extent shards of that page.
 	stageExtents
+	// stageShards verifies all extent shards in physical order, after the last page.
+	stageShards
 )
 
 // pass is the position of a sweep.
@@ -41,10 +43,11 @@ type pass struct {
 	logPosition uint64
 	// The current page is [nextName, pageEnd); an empty end is unbounded.
 	nextName, pageEnd string
-	// endName bounds a partial sweep. That skips stageLog, and verifies inline
-	// shards in stageRecords.
-	endName string
-	cost    uint64
+	// endName bounds a partial sweep. That has only stageRecords and stageExtents,
+	// which then verify the shards in key order.
+	endName     string
+	shardCursor string
+	cost        uint64
 }
 
 func (p *pass) isPartial() bool { return p.endName != "" }
@@ -67,8 +70,10 @@ func (v *verifier) advancePass(ctx context.Context, p *pass) error {
 		return v.verifyLogPage(ctx, p)
 	case stageRecords:
 		return v.verifyRecordPage(ctx, p)
-	default:
+	case stageExtents:
 		return v.verifyExtentPage(ctx, p)
+	default:
+		return v.verifyShardPage(ctx, p)
 	}
 }
 
@@ -152,7 +157,7 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 		}
 		return "", true
 	})
-	if err == nil && (p.isPartial() || v.Store.Stats().LogIncomplete) {
+	if err == nil && p.isPartial() {
 		err = v.verifyInlineShards(ctx, p, names)
 	}
 	if err != nil {
@@ -188,21 +193,25 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 		}
 	}
 	p.nextName = p.pageEnd
-	p.stage = stageRecords
-	if p.pageEnd == p.endName {
+	switch {
+	case p.pageEnd != p.endName:
+		p.stage = stageRecords
+	case p.isPartial():
 		p.stage = stageDone
+	default:
+		p.stage = stageShards
 	}
 	return nil
 }
 
 // verifyExtents reports the shards of one record that are damaged or cannot be checked.
 func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string) error {
+	startTime := time.Now()
 	extents, err := v.ListExtents(ctx, name)
+	v.ThrottleSince(ctx, startTime)
 	failed := repairqueue.Selection{IncludesAll: err != nil}
-	throttle := func(ctx context.Context, worked time.Duration) { v.Pacer.Throttle(ctx, v.Set.Index, worked) }
 	for _, e := range extents {
-		size, err := v.Extents.VerifyShard(ctx, v.Set.Index, e, throttle)
-		v.countVerified(p, size)
+		err := v.checkShard(ctx, p, e)
 		if extent.IsDamage(err) {
 			v.damagedShards.Add(1)
 		}
@@ -214,4 +223,37 @@ func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string) erro
 		return ctx.Err()
 	}
 	return v.repairer.ReportExtents(ctx, name, failed)
+}
+
+func (v *verifier) checkShard(ctx context.Context, p *pass, e extent.Extent) error {
+	if !p.isPartial() {
+		return v.Extents.CheckShard(v.Set.Index, e)
+	}
+	size, err := v.Extents.VerifyShard(ctx, v.Set.Index, e, func(ctx context.Context, worked time.Duration) {
+		v.Pacer.Throttle(ctx, v.Set.Index, worked)
+	})
+	v.countVerified(p, size)
+	return err
+}
+
+func (v *verifier) verifyShardPage(ctx context.Context, p *pass) error {
+	defer v.ThrottleSince(ctx, time.Now())
+	result, err := v.Extents.VerifyShards(ctx, v.Set.Index, p.shardCursor, stepBytes)
+	if err != nil {
+		return err
+	}
+	for _, shard := range result.Damaged {
+		for _, name := range v.ListReferrers(shard.Owner) {
+			if err := v.repairer.ReportExtents(ctx, name, repairqueue.SelectOne(shard.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	v.damagedShards.Add(uint64(len(result.Damaged)))
+	v.countVerified(p, result.VerifiedBytes)
+	p.shardCursor = result.NextCursor
+	if p.shardCursor == "" {
+		p.stage = stageDone
+	}
+	return nil
 }

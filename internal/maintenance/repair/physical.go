@@ -1,0 +1,103 @@
+package repair
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// A pass in physical order lists all shards of a peer. That pays once the backlog
+	// is 1/physicalPassDivisor of them, and a few batches.
+	physicalPassDivisor  = 64
+	minPhysicalPassBytes = 4 * maxBatchBytes
+
+	shardPageSize = 256
+	// lookupsPerRecord is the number of listed shards that are paced like one copied record.
+	lookupsPerRecord = 8
+	// listTimeout doubles with each abandoned peer, in case all are slow.
+	listTimeout = 5 * time.Second
+	// physicalStepDuration is how long the inspection of new records waits. The batches
+	// in flight drain at the end of each step.
+	physicalStepDuration = 20 * time.Second
+)
+
+// physicalPass repairs shards in the order in which they lie on one peer.
+//
+// The parts of concurrent uploads alternate on the disks, so in the order of their records each
+// shard costs a seek on every source. All disks received them in about the same order, so in any
+// peer's order a batch costs about one. The pass is only an optimization: the repair in record
+// order follows, and reports whatever fails here. Its position is therefore not stored.
+type physicalPass struct {
+	*Repairer
+	peer        int
+	cursor      string
+	failedPeers quorum.Mask
+	isDone      bool
+	layouts     *layoutCache
+}
+
+func newPhysicalPass(r *Repairer) *physicalPass {
+	return &physicalPass{Repairer: r, peer: r.Set.Position, layouts: newLayoutCache(r.Disk)}
+}
+
+// advance repairs shards for about physicalStepDuration. It prepares each page during the repair of the previous one.
+func (p *physicalPass) advance(ctx context.Context) {
+	pages := make(chan []*missingShard)
+	var lister sync.WaitGroup
+	defer lister.Wait()
+	lister.Go(func() {
+		defer close(pages)
+		for deadline := time.Now().Add(physicalStepDuration); !p.isDone && ctx.Err() == nil && time.Now().Before(deadline); {
+			pages <- p.inspectListedShards(ctx, p.layouts, p.listAbsentShards(ctx))
+		}
+	})
+	p.repairShards(ctx, func(yield func(*missingShard) bool) {
+		for page := range pages {
+			for _, shard := range page {
+				yield(shard) // repairShards consumes the whole sequence.
+			}
+		}
+	})
+}
+
+// selectPeer keeps the peer if it is usable, and otherwise restarts with the next usable one.
+func (p *physicalPass) selectPeer() (found bool) {
+	usable := p.Set.AllPositions() &^ (p.failedPeers | p.FindLostDisks() | quorum.MaskOf(p.Set.Position))
+	if p.cursor == "" {
+		usable &= p.Set.ResponsivePositions()
+	}
+	for usable != 0 && !usable.Has(p.peer) {
+		p.peer = (p.peer + 1) % p.Set.DiskCount
+		p.cursor = ""
+	}
+	return usable != 0
+}
+
+// listAbsentShards returns the shards of the peer's next page that this disk lacks.
+func (p *physicalPass) listAbsentShards(ctx context.Context) (absent []disk.ExtentInfo) {
+	if !p.selectPeer() {
+		p.isDone = true
+		return nil
+	}
+	listContext, cancel := context.WithTimeout(ctx, listTimeout<<p.failedPeers.Count())
+	defer cancel()
+	infos, next, err := p.Extents.ListShards(listContext, p.Set.Index, p.peer, p.cursor, shardPageSize)
+	if err != nil {
+		p.Logger.Debug("rebuild continues in another peer's order", "position", p.peer, "cause", err)
+		p.failedPeers |= quorum.MaskOf(p.peer)
+		return nil
+	}
+	p.cursor = next
+	p.isDone = next == ""
+	p.admitRecords(ctx, len(infos)/lookupsPerRecord)
+	for _, info := range infos {
+		if _, err := p.Store.StatExtent(info.ID); err != nil {
+			absent = append(absent, info)
+		}
+	}
+	return absent
+}

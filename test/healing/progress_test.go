@@ -1,0 +1,150 @@
+package healing
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/base/worker"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/object"
+	"skerry/internal/server"
+	"skerry/internal/testutil/testnode"
+)
+
+const mixedObjectCount = 4000
+
+// setLowestRate makes node heal 300 records or 6.5 MB a second, so that little data takes long enough.
+func setLowestRate(t *testing.T, node *server.Node) {
+	require.NoError(t, node.Pacer.SetLimits(pace.Limits{MinDutyCycle: 0.01, MaxDutyCycle: 0.01}))
+}
+
+func runAtLowestRate(t *testing.T, test func(*fixture)) {
+	configure := func(options *server.NodeOptions) {
+		options.BeforeStart = func(node *server.Node) { setLowestRate(t, node) }
+	}
+	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, test)
+}
+
+// putMixedSizes gives records and extents about equal shares of the healing time.
+func (f *fixture) putMixedSizes() {
+	random := rand.New(rand.NewPCG(7, 8))
+	content := f.generateData(fileExtentSize)
+	sizes := make([]int, mixedObjectCount)
+	for index := range sizes {
+		sizes[index] = 1 + random.IntN(1000)
+		if random.IntN(60) == 0 {
+			sizes[index] = loggedExtentSize + random.IntN(fileExtentSize-loggedExtentSize)
+		}
+	}
+	worker.RunConcurrently(sizes, 16, func(index, size int) {
+		_, err := f.getGateway().PutObject(f.Context(), object.PutRequest{Bucket: bucket, Key: fmt.Sprint(index), Body: newBody(content[:size])})
+		assert.NoError(f, err)
+	})
+	time.Sleep(time.Minute)
+}
+
+// startSteadyLoad writes new keys until stopLoad is called.
+func (f *fixture) startSteadyLoad() (stopLoad func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	gateway := f.getGateway()
+	var client sync.WaitGroup
+	client.Go(func() {
+		for index := 0; clock.Sleep(ctx, 50*time.Millisecond); index++ {
+			_, err := gateway.PutObject(f.Context(), object.PutRequest{Bucket: bucket, Key: fmt.Sprint("load/", index), Body: newBody([]byte("data"))})
+			assert.NoError(f, err)
+		}
+	})
+	return func() {
+		cancel()
+		client.Wait()
+	}
+}
+
+type progressSample struct {
+	time time.Time
+	heal.Status
+}
+
+// sampleProgress returns the samples with a known progress, until isDone accepts one.
+func (f *fixture) sampleProgress(isDone func(heal.Status) bool) (samples []progressSample) {
+	f.waitUntil(2*time.Minute, "the healing advances", func() bool {
+		status := f.getHealStatus(damagedServer)
+		if status.Progress != nil {
+			samples = append(samples, progressSample{time: time.Now(), Status: status})
+		} else {
+			require.Zero(f, status.RemainingObjects, "an unknown backlog must not be reported as a number")
+			require.Zero(f, status.ETA)
+		}
+		return isDone(status)
+	})
+	return samples
+}
+
+func isIdle(status heal.Status) bool { return status.Phase == heal.PhaseIdle }
+
+// requireTrueProgress follows a healing to its end.
+func (f *fixture) requireTrueProgress() {
+	startTime := time.Now()
+	samples := f.sampleProgress(isIdle)
+	f.cluster.WaitUntilHealthy()
+	total := time.Since(startTime)
+	require.Greater(f, total, 15*time.Second)
+	require.Less(f, samples[0].time.Sub(startTime), total/10, "progress must be known from 10%% on")
+	for index, sample := range samples[1:] {
+		elapsed := sample.time.Sub(startTime)
+		actual := total - elapsed
+		description := fmt.Sprintf("phase=%q progress=%.2f elapsed=%v total=%v", sample.Phase, *sample.Progress, elapsed, total)
+		if index%20 == 0 {
+			f.Logf("%s eta=%v remainingObjects=%d remainingBytes=%d", description, sample.ETA, sample.RemainingObjects, sample.RemainingBytes)
+		}
+		require.GreaterOrEqual(f, *sample.Progress, *samples[index].Progress, description)
+		require.InDelta(f, elapsed.Seconds()/total.Seconds(), *sample.Progress, 0.2, description)
+		// The end is only known to within one poll of the peers.
+		if (*sample.Progress >= 0.1 || elapsed >= total/10) && actual > 2*time.Second {
+			require.LessOrEqual(f, sample.ETA, 2*actual, description)
+			require.GreaterOrEqual(f, sample.ETA, actual/2, description)
+		}
+	}
+}
+
+func TestProgressOfRebuild(t *testing.T) {
+	runAtLowestRate(t, func(f *fixture) {
+		f.putMixedSizes()
+		defer f.startSteadyLoad()()
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		f.requireTrueProgress()
+	})
+}
+
+func TestProgressOfCatchUp(t *testing.T) {
+	runAtLowestRate(t, func(f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.cluster.Stop(damagedServer)
+		f.putMixedSizes()
+		defer f.startSteadyLoad()()
+		f.cluster.Restart(damagedServer)
+		f.requireTrueProgress()
+	})
+}
+
+func TestProgressOfRebuildSurvivesRestart(t *testing.T) {
+	runAtLowestRate(t, func(f *fixture) {
+		f.putMixedSizes()
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		before := f.sampleProgress(func(status heal.Status) bool { return status.Phase == heal.PhaseExtents })
+		f.cluster.Restart(damagedServer)
+		after := f.sampleProgress(isIdle)
+		assert.GreaterOrEqual(f, *after[0].Progress, *before[len(before)-1].Progress)
+		assert.True(f, after[0].IsRebuild)
+		assert.False(f, f.getHealStatus(damagedServer).IsRebuild)
+	})
+}
