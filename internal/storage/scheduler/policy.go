@@ -12,17 +12,18 @@ type policy struct {
 	// delay is the time from the arrival of a call to its deadline. A rotating disk runs the call
 	// with the earliest deadline, so a call is overtaken for a bounded time and no class starves.
 	delay time.Duration
+	// maxReadSize is the most bytes that are read while a foreground call waits.
+	maxReadSize int
 }
 
 var policies = [ClassCount]policy{
-	// One commit serves many clients, and an update of a contended key waits for two.
-	Commit: {flashConcurrency: 16, delay: 0},
-	Client: {flashConcurrency: 32, delay: 10 * time.Millisecond},
-	Bulk:   {flashConcurrency: 16, delay: 20 * time.Millisecond},
-	// The healer paces itself by Load, and needs about half of a busy disk for its target rate.
-	Heal:        {flashConcurrency: 2, delay: 10 * time.Millisecond},
-	Maintenance: {flashConcurrency: 4, delay: 60 * time.Millisecond},
-	Scrub:       {flashConcurrency: 1, delay: 200 * time.Millisecond},
+	Commit: {flashConcurrency: 16, maxReadSize: MaxTransferSize},
+	Client: {flashConcurrency: 32, maxReadSize: MaxTransferSize},
+	Bulk:   {flashConcurrency: 16, delay: 20 * time.Millisecond, maxReadSize: MaxTransferSize},
+	// The healer paces itself by Load. With smaller reads, a busy disk cannot supply its target rate.
+	Heal:        {flashConcurrency: 2, delay: 5 * time.Millisecond, maxReadSize: 2 * MaxTransferSize},
+	Maintenance: {flashConcurrency: 4, delay: 60 * time.Millisecond, maxReadSize: MaxTransferSize},
+	Scrub:       {flashConcurrency: 1, delay: 200 * time.Millisecond, maxReadSize: MaxTransferSize},
 }
 
 const (
@@ -67,7 +68,7 @@ func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 	background, backgroundEnd := s.findCandidateLocked(false, now)
 	if background.exists() {
 		// Foreground calls that arrived during one background call precede the next, of any class.
-		background.deadline = getLater(background.deadline, backgroundEnd.Add(policies[Client].delay))
+		background.deadline = getLater(background.deadline, backgroundEnd)
 	}
 	anticipationEnd := foregroundEnd.Add(anticipationTime)
 	switch {

@@ -106,9 +106,10 @@ func (s *Scheduler) readUntilPreempted(ctx context.Context, class Class, start, 
 		return start, err
 	}
 	defer s.releaseSlot(&held)
+	maxReadSize := policies[class].maxReadSize
 	for {
 		// Ranges of equal size leave no short remainder that would cost a seek of its own.
-		rangeCount := (size - start + MaxTransferSize - 1) / MaxTransferSize
+		rangeCount := (size - start + maxReadSize - 1) / maxReadSize
 		end = start + (size-start)/rangeCount
 		if err := read(start, end); err != nil {
 			return start, err

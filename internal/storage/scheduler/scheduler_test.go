@@ -99,8 +99,9 @@ func TestRotatingDiskRunsOneCallAtATimeInClassOrder(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
 		startTime := time.Now()
 		completions := make(chan Class, ClassCount)
-		for _, class := range []Class{Heal, Scrub, Maintenance, Bulk, Client, Commit} {
+		for _, class := range []Class{Heal, Scrub, Maintenance, Bulk, Commit, Client} {
 			f.startCall(class, seekTime, completions)
+			time.Sleep(time.Microsecond)
 		}
 		for _, expected := range []Class{Heal, Commit, Client, Bulk, Maintenance, Scrub} {
 			require.Equal(t, expected, <-completions)
@@ -150,7 +151,7 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 		const size = 10*MaxTransferSize + 1
 		readSize := 0
 		f.callers.Go(func() {
-			assert.NoError(t, f.Read(t.Context(), Heal, size, func(start, end int) error {
+			assert.NoError(t, f.Read(t.Context(), Bulk, size, func(start, end int) error {
 				assert.Equal(t, readSize, start)
 				readSize = end
 				time.Sleep(2 * seekTime)
@@ -164,7 +165,7 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 
 		load := f.GetLoad()
 		require.Equal(t, 3*seekTime, load.ForegroundP99)
-		require.InEpsilon(t, 22*load.Utilization[Commit], load.Utilization[Heal], 0.01)
+		require.InEpsilon(t, 22*load.Utilization[Commit], load.Utilization[Bulk], 0.01)
 		time.Sleep(3 * loadWindowDuration)
 		require.Equal(t, Load{IsRotating: true}, f.GetLoad())
 	})
