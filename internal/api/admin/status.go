@@ -104,7 +104,8 @@ func (s *Service) listDuplicatePeers() map[string]string {
 	return diagnoses
 }
 
-func (s *Service) describeServer(context.Context, noArguments) (health.ServerStatus, error) {
+func (s *Service) describeServer(ctx context.Context, _ noArguments) (health.ServerStatus, error) {
+	s.options.Healer.AwaitInspection(ctx)
 	return s.GetLocalStatus(), nil
 }
 

@@ -52,7 +52,7 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		cancel:    cancel,
 	}
 	for _, task := range []worker.Task{
-		{Name: "extent healing", Step: h.rebuilder.RunStep},
+		{Name: "extent healing", Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup},
 		{Name: "repair queue", Step: repairer.RunQueueStep},
 		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep},
 		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup},

@@ -4,8 +4,10 @@ package heal
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +88,17 @@ func (s *Service) Close() {
 	for set := range s.healers {
 		s.Detach(set)
 	}
+}
+
+// AwaitInspection returns once Status covers the extents of the records that the disks held before the call.
+func (s *Service) AwaitInspection(ctx context.Context) {
+	var inspections sync.WaitGroup
+	for set := range s.healers {
+		if h := s.healers[set].Load(); h != nil {
+			inspections.Go(func() { h.rebuilder.AwaitInspection(ctx) })
+		}
+	}
+	inspections.Wait()
 }
 
 // Status returns the state of this server's disk of set. It does no I/O.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
 	"skerry/internal/kv/repairqueue"
@@ -35,6 +37,7 @@ type Status struct {
 	// a commit requires enough durable shards without this disk's.
 	IsComplete        bool
 	CopiedRecordCount uint64
+	completeStep      uint64 // the value of stepCount when IsComplete was last established
 }
 
 // Rebuilder gives the disk a shard of every extent that its records reference.
@@ -45,6 +48,10 @@ type Status struct {
 // Without a backlog the two are equal and each page is read once. Only the repair position is stored.
 type Rebuilder struct {
 	*Repairer
+	// Wakeup is for the task that calls RunStep.
+	Wakeup    worker.Wakeup
+	stepCount atomic.Uint64
+
 	observeChanges            func([]disk.Change)
 	inspection, repair, saved traversal
 	// physical is nil until the current backlog is large enough.
@@ -60,7 +67,7 @@ type Rebuilder struct {
 func NewRebuilder(r *Repairer, observeChanges func([]disk.Change)) *Rebuilder {
 	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
 	return &Rebuilder{
-		Repairer: r, observeChanges: observeChanges,
+		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(),
 		inspection: saved, repair: saved, saved: saved, status: Status{IsBehind: true},
 	}
 }
@@ -92,11 +99,12 @@ func (b *Rebuilder) markComplete(copiedRecordCount uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.backlog = Amount{}
-	b.status = Status{Found: b.status.Found, IsComplete: true, CopiedRecordCount: copiedRecordCount}
+	b.status = Status{Found: b.status.Found, IsComplete: true, CopiedRecordCount: copiedRecordCount, completeStep: b.stepCount.Load()}
 }
 
 // RunStep inspects one page of records, and then repairs one page of the backlog.
 func (b *Rebuilder) RunStep(ctx context.Context) (time.Duration, error) {
+	b.stepCount.Add(1)
 	records := b.Replicas.Status(b.Set.Index)
 	if !records.Joined {
 		b.markIncomplete()
