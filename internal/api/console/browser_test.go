@@ -37,6 +37,7 @@ func startBrowser(t *testing.T) browser {
 		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1440, 1200),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.IgnoreCertErrors, // The servers of the tests have self-signed certificates.
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)
 	t.Cleanup(cancelAllocator)
 	ctx, cancelBrowser := chromedp.NewContext(ctx)
@@ -80,8 +81,15 @@ func (b browser) waitForText(selector, expected string) {
 	b.waitForTexts(selector, func(t *assert.CollectT, texts []string) { assert.Contains(t, strings.Join(texts, "\n"), expected) })
 }
 
-func (b browser) submitLogin(secret string) {
-	b.runActions(chromedp.SendKeys(chromedp.CSS("[name=access_key]"), testnode.AccessKey),
+func (b browser) requireNoOverflow() {
+	b.t.Helper()
+	require.Empty(b.t, b.evaluateStrings(
+		`[...document.querySelectorAll("html, .card")].filter(e => e.scrollWidth > e.clientWidth).map(e => e.textContent)`),
+		"elements overflow horizontally")
+}
+
+func (b browser) submitLogin(accessKey, secret string) {
+	b.runActions(chromedp.SendKeys(chromedp.CSS("[name=access_key]"), accessKey),
 		chromedp.SendKeys(chromedp.CSS("[name=secret_key]"), secret), chromedp.Click(chromedp.CSS("button")))
 }
 
@@ -119,10 +127,10 @@ func TestConsoleInChromium(t *testing.T) {
 
 	t.Log("login")
 	b.runActions(chromedp.Navigate(server.URL + console.Path))
-	b.submitLogin("wrong")
+	b.submitLogin(testnode.AccessKey, "wrong")
 	b.waitForText("[role=alert]", "secret key is wrong")
 	e.createContention(t, hostileKeys)
-	b.submitLogin(testnode.SecretKey)
+	b.submitLogin(testnode.AccessKey, testnode.SecretKey)
 	b.waitForText("#state", "healthy")
 	b.waitForCount(".disk[data-tone=online]", 8)
 	b.waitForCount(".set .segment.filled", 2)
@@ -132,9 +140,7 @@ func TestConsoleInChromium(t *testing.T) {
 		b.waitForText("#contention td", fmt.Sprintf("%q", "bucket/"+key))
 	}
 	b.waitForCount("#contention td *", 0)
-	assert.Empty(t, b.evaluateStrings(
-		`[...document.querySelectorAll("html, .card")].filter(e => e.scrollWidth > e.clientWidth).map(e => e.textContent)`),
-		"elements overflow horizontally")
+	b.requireNoOverflow()
 
 	t.Log("plots and disk selection")
 	b.waitForCount(`#rate path[data-tone=writes][d^=M]`, 1)
@@ -163,7 +169,7 @@ func TestConsoleInChromium(t *testing.T) {
 	t.Log("logout, then loss of the connection")
 	b.runActions(chromedp.Click(chromedp.ID("logout")))
 	b.waitForCount("[name=secret_key]", 1)
-	b.submitLogin(testnode.SecretKey)
+	b.submitLogin(testnode.AccessKey, testnode.SecretKey)
 	b.waitForText("#state", "unavailable")
 	b.waitForCount("#error[hidden]", 1)
 	server.Close()

@@ -1,0 +1,43 @@
+package s3api_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/api/s3api"
+	"skerry/internal/testutil/virtualtime"
+	"skerry/test/cluster"
+)
+
+func TestExpiredCertificateDoesNotReplaceAValidOne(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		// The certificates are valid for one day.
+		expired, current := t.TempDir(), t.TempDir()
+		cluster.WriteCertificate(t, filepath.Join(expired, "certificate"), filepath.Join(expired, "key"))
+		time.Sleep(48 * time.Hour)
+		options := s3api.ServerOptions{
+			CertificateFile: filepath.Join(current, "certificate"), KeyFile: filepath.Join(current, "key"), Logger: slog.New(slog.DiscardHandler),
+		}
+		cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
+		server, err := s3api.NewServer(options)
+		require.NoError(t, err)
+
+		for _, name := range []string{"certificate", "key"} {
+			require.NoError(t, os.Rename(filepath.Join(expired, name), filepath.Join(current, name)))
+		}
+		time.Sleep(time.Minute)
+		certificate := server.DescribeCertificate()
+		assert.NoError(t, certificate.CheckValidity(time.Now()))
+		assert.Contains(t, certificate.ReloadError, "expired at")
+
+		restarted, err := s3api.NewServer(options)
+		require.NoError(t, err, "the server's disks must return to service")
+		assert.ErrorContains(t, restarted.DescribeCertificate().CheckValidity(time.Now()), "expired at")
+	})
+}
