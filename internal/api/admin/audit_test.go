@@ -33,7 +33,7 @@ type audit struct {
 	random  *rand.Rand
 
 	mutex        sync.Mutex
-	etags map[string]string // the latest acknowledged ETag of each record; later ones sort higher
+	etags        map[string]string // the latest acknowledged ETag of each record; later ones sort higher
 	largeObjects []string
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -56,9 +57,26 @@ func (s *Service) WaitForQuorum(ctx context.Context) {
 	}
 }
 
-func (s *Service) countAvailableSets(ctx context.Context) int {
-	votingSets, _ := callAllServers[[]int](ctx, s, methodListVotingSets, noArguments{})
-	return health.CountSetsWithQuorum(votingSets, s.options.Config.Topology.Geometry)
+// countAvailableSets returns as soon as all sets have a quorum. Waiting for one stalled
+// server would delay the health checks of all the others.
+func (s *Service) countAvailableSets(ctx context.Context) (availableCount int) {
+	layout := s.options.Config.Topology
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var votingSets [][]int
+	runOnAllServers(ctx, s, func(ctx context.Context, server int) (noArguments, error) {
+		sets, err := callServer[[]int](ctx, s, server, methodListVotingSets, noArguments{})
+		mutex.Lock()
+		defer mutex.Unlock()
+		votingSets = append(votingSets, sets)
+		availableCount = health.CountSetsWithQuorum(votingSets, layout.Geometry)
+		if availableCount == len(layout.Sets) {
+			cancel()
+		}
+		return noArguments{}, err
+	})
+	return availableCount
 }
 
 func (s *Service) evaluateReadiness() error {

@@ -27,10 +27,10 @@ const (
 )
 
 const (
-	// queryTimeout bounds the wait for a server that appears responsive, and
-	// unresponsiveTimeout the wait for one that does not.
-	queryTimeout        = 2 * time.Second
-	unresponsiveTimeout = 300 * time.Millisecond
+	// queryTimeout bounds the wait for a server that answers pings, and
+	// silentTimeout the wait for one that does not.
+	queryTimeout  = 2 * time.Second
+	silentTimeout = 300 * time.Millisecond
 	// reconnectTimeout is how long a server may need after a stall to reach its peers again.
 	reconnectTimeout      = 2 * time.Second
 	reconnectPollInterval = 100 * time.Millisecond
@@ -93,7 +93,7 @@ func callAllServers[Reply, Request any](ctx context.Context, s *Service, method 
 	})
 }
 
-// runOnAllServers runs call concurrently for every server, and cancels it for one that is unresponsive.
+// runOnAllServers runs call concurrently for every server, and cancels it for one that is silent.
 func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(context.Context, int) (Reply, error)) ([]Reply, []error) {
 	serverCount := len(s.options.Config.Servers)
 	replies, failures := make([]Reply, serverCount), make([]error, serverCount)
@@ -102,7 +102,7 @@ func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(conte
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		calls.Go(func() {
 			defer cancel()
-			s.waitUntilUnresponsive(ctx, server)
+			s.waitUntilSilent(ctx, server)
 		})
 		calls.Go(func() {
 			defer cancel()
@@ -116,9 +116,9 @@ func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(conte
 	return replies, failures
 }
 
-func (s *Service) waitUntilUnresponsive(ctx context.Context, server int) {
-	for clock.Sleep(ctx, unresponsiveTimeout+2*s.options.Transport.RoundTrip(server)) {
-		if !s.options.Transport.IsResponsive(server) {
+func (s *Service) waitUntilSilent(ctx context.Context, server int) {
+	for clock.Sleep(ctx, silentTimeout+2*s.options.Transport.RoundTrip(server)) {
+		if s.options.Transport.IsSilent(server) {
 			return
 		}
 	}

@@ -125,6 +125,15 @@ func TestStatusDoesNotWaitForAPausedServer(t *testing.T) {
 	})
 }
 
+func TestReadinessDoesNotWaitForAPausedServer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+		c.Network.Pause(c.Address(5))
+		start := time.Now()
+		require.NoError(t, service.CheckReadiness())
+		assert.Less(t, time.Since(start), 50*time.Millisecond, "virtual time")
+	})
+}
+
 func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
 		c.Stop(6)

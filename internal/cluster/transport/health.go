@@ -194,6 +194,7 @@ func (t *Transport) updateHealth(peer *peerState, medianRoundTrip time.Duration)
 	if health == healthDead {
 		s.close(fmt.Errorf("ping unanswered for %v", disconnectTimeout))
 	}
+	s.isSilent.Store(health == healthSilent)
 	if peer.setResponsive(s, health == healthResponsive) {
 		t.options.Logger.Info("peer health changed", "peer", peer.index, "health", health, "round_trip", t.RoundTrip(peer.index))
 	}

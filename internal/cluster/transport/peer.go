@@ -80,6 +80,12 @@ func (p *peerState) recordError(err error) {
 // slower than the median peer. It is a routing hint and costs one atomic load.
 func (t *Transport) IsResponsive(peer int) bool { return t.peers[peer].responsive.Load() }
 
+// IsSilent reports whether peer is disconnected or leaves pings unanswered. A slow peer is unresponsive, but not silent.
+func (t *Transport) IsSilent(peer int) bool {
+	s := t.peers[peer].session.Load()
+	return s == nil || s.isSilent.Load()
+}
+
 // RoundTrip returns the smoothed round-trip time to peer, or 0 if it is unknown.
 func (t *Transport) RoundTrip(peer int) time.Duration {
 	return time.Duration(t.peers[peer].roundTrip.Load())

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/buffer"
@@ -20,6 +21,7 @@ type session struct {
 	sender    *sender
 	conn      *securedConn
 	protocol  format.Protocol
+	isSilent  atomic.Bool
 
 	ctx   context.Context
 	close context.CancelCauseFunc

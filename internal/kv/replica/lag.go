@@ -25,7 +25,7 @@ const (
 )
 
 // FindLaggingPeers returns, by set, the peers that may lack a write that this server's
-// disk stored before the call. It does not wait for an unresponsive peer.
+// disk stored before the call. It does not wait for a silent peer.
 //
 // Marks alone cannot tell. A mark omits a disk that is merely slower than the next
 // overwrite of the key, and the mark of a write that a disk missed arrives late or never.
@@ -73,11 +73,13 @@ func (r *replica) queryPeers(ctx context.Context, targets quorum.Mask, requests 
 		Class: transport.Small, Method: methodConfirmWrites, Targets: targets,
 		BuildRequest: func(position int) []byte { return requests[position] },
 		IsSufficient: func(replies *quorum.Replies) bool {
-			awaited := targets &^ replies.Accepted
-			if time.Since(startTime) >= arrivalTimeout {
-				awaited &= r.set.ResponsivePositions()
+			mayIgnoreSilent := time.Since(startTime) >= arrivalTimeout
+			for position := range (targets &^ replies.Accepted).Positions() {
+				if !mayIgnoreSilent || !r.set.Transport.IsSilent(r.set.Servers[position]) {
+					return false
+				}
 			}
-			return awaited == 0
+			return true
 		},
 	})
 	defer replies.Release()
