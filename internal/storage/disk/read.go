@@ -23,7 +23,16 @@ func (s *Store) readFileAt(ctx context.Context, path string, b []byte, offset in
 	}
 	// Where a miss costs a seek, large reads must not displace the index from the page cache.
 	key := handleKey{path: path, isDirect: priority == Scrub || isRotating && priority != Client}
+	// Two ranges that shared a block would move the head backwards, which costs a rotation.
+	alignBoundary := func(index int) int {
+		if index == 0 || index == len(b) {
+			return index
+		}
+		return index - int((offset+int64(index))%pagecache.BlockSize)
+	}
 	err := d.scheduler.Read(ctx, priority, len(b), func(start, end int) error {
+		start = alignBoundary(start)
+		end = alignBoundary(end)
 		return s.readRange(key, b[start:end], offset+int64(start))
 	})
 	return convertSchedulerError(err)
