@@ -48,6 +48,8 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 ## Upgrades and operations
 
 - [Cluster-wide views without a collector](console-and-metrics.md)
+- [Draining, and testing the manual](drain-and-procedures.md)
+- [What `healthy` means](status-healthy.md)
 - [Where the cluster's format version lives](format-versions.md)
 - [Operator and user trial](operator-trial.md)
 - [Rotating the root key and the cluster secret](secret-rotation.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/maintenance/health"
+	"skerry/internal/testutil/loopfs"
 	"skerry/test/cluster"
 	"skerry/test/history"
 )
@@ -99,11 +100,21 @@ func testSpeedUpRebuild(f *fixture, run runFunc) {
 	f.requireAllShards()
 }
 
-// Only a mounted filesystem is adopted without a command, so this covers the case of intact disks.
 func testReplaceServer(f *fixture, run runFunc) {
 	f.Kill(3)
 	require.NoError(f.t, putObject(f.t.Context(), f.sdk, "sample.bam", 3<<20))
 	run("", "node04", "server3")
+	f.requireAllShards()
+}
+
+func TestReplaceServerWithEmptyFilesystems(t *testing.T) {
+	f := newFixture(t, cluster.New(t, cluster.Options{}))
+	require.NoError(t, putObject(t.Context(), f.sdk, "sample.bam", 2<<20))
+	defer f.startLoad()()
+	f.Kill(3)
+	loopfs.New(t, f.DiskPath(3, 0), 2<<30)
+	f.RunProcedure(cluster.Procedure{Page: operationsPage, Heading: "Replace a server", Replacements: []string{"node04", "server3"}})
+	defer f.Kill(3) // releases the filesystem
 	f.requireAllShards()
 }
 

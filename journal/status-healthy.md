@@ -1,0 +1,54 @@
+# What `healthy` means
+
+## Problem
+
+Operators restart the next server when the state is `healthy`, so it must cover every acknowledged write. A disk learned that a peer had
+missed a write only from the write's commit mark, and commit a61029d made status wait up to 1.1 s for marks. That was wrong in three ways:
+
+- With a paused server, marks are late, so status was slow. `TestStatusDoesNotWaitForAPausedServer` failed.
+- An overwrite settles the older write before its mark arrives, which ended the wait. The state was `healthy` while a disk had neither version.
+- The holder marks a version as soon as the next one commits, and omits the disks that have not answered yet. Those counted as lagging until their next poll.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Wait for marks, but not for those of a silent peer | Not built: fixes only the first fault |
+| Send a second mark after the last reply | Not built: doubles the marks of hot keys for the sake of a rare query, and a crashed holder sends none |
+| Ask each peer about the writes that no mark or cursor has confirmed | Chosen (702140c). It costs nothing on the write path. |
+
+The query follows a wait of 50 ms, in which most marks arrive. The peer waits up to 300 ms for a write in flight, and syncs before it confirms.
+
+Status polled in a loop for 14 s, on 8 x 2 processes on a busy machine:
+
+| Load | `healing` at 586ee3e | After |
+|---|--:|--:|
+| `hot-key`, 400/s | 124 of 408 | 0 of 164 |
+| `pipeline`, 1,500/s | 0 of 173 | 0 of 111 |
+| 1 MiB PUT, 15/s | 0 of 285 | 0 of 213 |
+
+The lower poll counts are the price: a status under writes takes up to 50 ms longer. On 48 x 12 processes it took 0.06 s idle and 0.12 s at 1,500 requests/s.
+
+## What the checker found
+
+`TestHealthyIsTrueUnderRandomFaults` asks a random server during and after each fault, and reads every disk when the answer is `healthy`.
+Records passed at once. Extents failed in 5 of 12 seeds: a disk that missed a shard but received the record was `healthy` until its next
+inspection, up to 1 s later. Such an extent has fewer data shards, so no redundancy was lost. Status now wakes the inspection and waits for it, and 40 seeds pass.
+
+That wait must follow the confirmation of all records, so a status has two rounds.
+
+## Wrong guesses
+
+- A slow link in virtual time did not reproduce the false `healing`. The likely reason is that a mark must overtake the next write, which
+  needs a real send queue. `TestStatusStaysHealthyUnderOverwrites` therefore uses processes.
+- The first version gave up on every *unresponsive* peer, which includes slow ones. With the machine overloaded (client p99 of 1 to 2 s), 6 of 20
+  polls of 48 x 12 said `healing` or `degraded`. Status now gives up only on *silent* peers. A peer that needs over 1 s to confirm still counts as lagging:
+  unknown is not `healthy`.
+
+## States
+
+`degraded` promises that requests succeed, and the JSON field keeps its four values. So a set without space or without enough shards is
+`unavailable`, and the new field `outage` gives the reason.
+
+"Fewer complete disks than the write quorum" would be a simpler rule for failing reads, but is true of every set after a restart of the cluster,
+when all reads succeed. Only disks that are away, being rebuilt or damaged count, because a write never relied on the disks that missed it.
