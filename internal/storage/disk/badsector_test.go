@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/log"
 	"skerry/internal/testutil/faultfs"
 )
 
@@ -39,7 +40,7 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 		},
 		"ReadShard": func(f *fixture, lostIndex int) {
 			record := f.getRecord(lostIndex)
-			for range 10 * maxConsecutiveReadErrors {
+			for range 10 * device.MaxConsecutiveReadErrors {
 				_, err := f.ReadShard(f.t.Context(), formatKey(lostIndex), record, Client)
 				require.ErrorIs(f.t, err, ErrCorrupt)
 			}
@@ -53,7 +54,7 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 				var lostIndexes []int
 				var expectedKeys []string
 				for index := range keyCount {
-					if entry := f.getRecord(index).location; entry.position < sectorOffset+faultfs.SectorSize && entry.getEnd() > sectorOffset {
+					if entry := f.getRecord(index).Location; entry.Position < sectorOffset+faultfs.SectorSize && entry.GetEnd() > sectorOffset {
 						lostIndexes = append(lostIndexes, index)
 						expectedKeys = append(expectedKeys, formatKey(index))
 					}
@@ -97,7 +98,7 @@ func TestTransientReadFaultsLoseNoShard(t *testing.T) {
 				clearFault()
 				f.requireKeys(100, 1)
 				time.Sleep(time.Minute)
-				require.NotZero(t, f.findSegment(0).start, "the segment must be replaced")
+				require.NotZero(t, f.findSegment(0).Start, "the segment must be replaced")
 				f.requireKeys(100, 1)
 			})
 		})
@@ -178,8 +179,8 @@ func TestRetainedStatePrecedesTheFirstLostEntry(t *testing.T) {
 				require.NoError(t, f.putKey(2, 1))
 
 				image := f.cloneDurableFiles()
-				position := f.getRecord(test.damagedKeyIndex).location.position
-				require.NoError(t, faultfs.FlipByte(image, f.findSegment(0).path, int64(position)+prefixSize))
+				position := f.getRecord(test.damagedKeyIndex).Location.Position
+				require.NoError(t, faultfs.FlipByte(image, f.findSegment(0).path, int64(position)+log.PrefixSize))
 				if test.losesIndex {
 					require.NoError(t, image.RemoveAll(f.resolvePath(indexDirectory)))
 				}
@@ -212,8 +213,8 @@ func TestUnknownEntryKindFailsOpen(t *testing.T) {
 		image, path := f.cloneDurableFiles(), f.findSegment(0).path
 		data, err := readFile(image, path)
 		require.NoError(t, err)
-		data[kindOffset] = 0x7f
-		binary.LittleEndian.PutUint32(data, computePrefixChecksum(data, 0, f.label.salt))
+		const unknownKind = 0x7f
+		data = log.AppendEntry(data, new(log.NewVersionEntry(unknownKind, log.RecordTable, "key", Version{})), uint64(len(data)), f.label.salt)
 		writeTestFile(t, image, path, data)
 		f.setFilesystem(image)
 		_, err = Open(f.options)
@@ -235,7 +236,7 @@ func TestReadChangesReadsBoundedBytes(t *testing.T) {
 			page, next, err := f.ReadChanges(f.t.Context(), position, 1000)
 			require.NoError(t, err)
 			require.Greater(t, next, position)
-			require.LessOrEqual(t, f.Stats().ReadBytes-before, uint64(maxLogScanSize+scanWindowSize))
+			require.LessOrEqual(t, f.Stats().ReadBytes-before, uint64(maxLogScanSize+log.ScanWindowSize))
 			changes = append(changes, page...)
 			position = next
 		}

@@ -113,7 +113,7 @@ func newRecoveredFixture(b *testing.B, recordCount int) *fixture {
 		(getProcessCPUTime(b)-startCPUTime)/time.Duration(recordCount), measureLiveHeapMiB(), f.Stats())
 	require.NoError(b, f.requestCheckpoint(checkpointRequest{}))
 	f.loadRecords(b, 0, tailCount, 4<<10)
-	_ = f.device.stop(errors.New("simulated crash"))
+	_ = f.device.Stop(errors.New("simulated crash"))
 	require.NoError(b, f.Close())
 	start = time.Now()
 	f.open()

@@ -4,23 +4,16 @@ import (
 	"fmt"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/storage/log"
 )
 
-// span is the range [start, end) of log positions. A position is a byte offset in the
-// concatenation of all segments ever written.
-type span struct{ start, end uint64 }
-
-func (s span) size() int64 { return int64(s.end - s.start) }
-
-func (s span) contains(position uint64) bool { return s.start <= position && position < s.end }
-
-func appendSpan(b []byte, s span) []byte {
-	return wire.AppendUvarint(wire.AppendUvarint(b, s.start), s.end-s.start)
+func appendSpan(b []byte, s log.Span) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(b, s.Start), s.End-s.Start)
 }
 
-func decodeSpan(decoder *wire.Decoder) span {
+func decodeSpan(decoder *wire.Decoder) log.Span {
 	start := decoder.Uvarint()
-	return span{start, start + decoder.Uvarint()}
+	return log.Span{Start: start, End: start + decoder.Uvarint()}
 }
 
 // run is one Open of the Store. It ends where the next run starts.
@@ -44,12 +37,12 @@ type history struct {
 type catalog struct {
 	history
 	// spans lists the segments. It is never empty, and the last one ends at the checkpoint.
-	spans []span
+	spans []log.Span
 	// lossDetected and rebuildingIndex carry decisions across a crash during Open.
 	lossDetected, rebuildingIndex bool
 }
 
-func (c *catalog) getEnd() uint64 { return c.spans[len(c.spans)-1].end }
+func (c *catalog) getEnd() uint64 { return c.spans[len(c.spans)-1].End }
 
 func (c *catalog) encode() []byte {
 	b := wire.AppendInt(nil, len(c.runs))
@@ -92,12 +85,12 @@ func decodeCatalog(body []byte) (catalog, error) {
 }
 
 func (s *Store) writeCatalog(c *catalog) error {
-	return s.device.runCritical("write catalog", func() error {
-		return writeMetafile(s.device.maintenanceFS, s.resolvePath(catalogFile), c.encode())
+	return s.device.RunCritical("write catalog", func() error {
+		return writeMetafile(s.device.MaintenanceFS, s.resolvePath(catalogFile), c.encode())
 	})
 }
 
 // isDiscarded reports whether DiscardRecords has invalidated e.
-func (h *history) isDiscarded(e *entry) bool {
-	return e.table == recordTable && e.location.position < h.recordFloor
+func (h *history) isDiscarded(e *log.Entry) bool {
+	return e.Table == log.RecordTable && e.Location.Position < h.recordFloor
 }

@@ -8,6 +8,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"skerry/internal/storage/log"
 )
 
 // The change log has three sources: memory for recent changes, the segments, and the index for
@@ -19,15 +21,13 @@ type loggedChange struct {
 	end uint64
 }
 
-func newLoggedChange(put *entry) loggedChange {
-	return loggedChange{Change{Key: put.key, Version: put.Version, Flags: put.Flags}, put.location.getEnd()}
+func newLoggedChange(put *log.Entry) loggedChange {
+	return loggedChange{Change{Key: put.Key, Version: put.Version, Flags: put.Flags}, put.Location.GetEnd()}
 }
-
-func (e *entry) isChange() bool { return e.kind == kindPut && e.table == recordTable }
 
 // recentChanges holds every change in its span, which ends at the head of the change log.
 type recentChanges struct {
-	span
+	log.Span
 	changes  []loggedChange
 	capacity int
 }
@@ -35,18 +35,18 @@ type recentChanges struct {
 func (r *recentChanges) add(change loggedChange) {
 	if len(r.changes) >= r.capacity {
 		droppedCount := (len(r.changes) + 1) / 2
-		r.start = r.changes[droppedCount-1].end
+		r.Start = r.changes[droppedCount-1].end
 		r.changes = slices.Delete(r.changes, 0, droppedCount)
 	}
 	r.changes = append(r.changes, change)
-	r.end = change.end
+	r.End = change.end
 }
 
 // Head returns the end of the change log. Within a run, only Put advances it.
 func (s *Store) Head() Cursor {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Cursor{Run: s.runID, Position: s.changes.end}
+	return Cursor{Run: s.runID, Position: s.changes.End}
 }
 
 // Resolve returns the position from which a reader at cursor continues: a crash may have cut off
@@ -54,7 +54,7 @@ func (s *Store) Head() Cursor {
 func (s *Store) Resolve(cursor Cursor) (position uint64, ok bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	runEnd := s.changes.end
+	runEnd := s.changes.End
 	for _, candidate := range slices.Backward(s.history.runs) {
 		if candidate.id == cursor.Run {
 			position = min(cursor.Position, runEnd)
@@ -100,11 +100,11 @@ func (s *Store) ReadChanges(ctx context.Context, after uint64, limit int) (chang
 // extendPage adds changes from the source that holds page.next.
 func (s *Store) extendPage(ctx context.Context, page *changePage) (isAtHead bool, err error) {
 	s.mutex.Lock()
-	if page.next < s.history.changeFloor || page.next > s.changes.end {
+	if page.next < s.history.changeFloor || page.next > s.changes.End {
 		s.mutex.Unlock()
 		return false, ErrTrimmed
 	}
-	if page.next >= s.changes.start {
+	if page.next >= s.changes.Start {
 		defer s.mutex.Unlock()
 		recent := s.changes.changes
 		recent = recent[sort.Search(len(recent), func(index int) bool { return recent[index].end > page.next }):]
@@ -113,59 +113,59 @@ func (s *Store) extendPage(ctx context.Context, page *changePage) (isAtHead bool
 		for _, change := range recent {
 			page.add(change)
 		}
-		return page.next == s.changes.end, s.Err()
+		return page.next == s.changes.End, s.Err()
 	}
-	source, bounds := s.log.findSegment(page.next), span{page.next, s.changes.start}
+	source, bounds := s.log.findSegment(page.next), log.Span{Start: page.next, End: s.changes.Start}
 	v, err := s.acquireViewLocked()
 	s.mutex.Unlock()
 	if err != nil {
 		return false, err
 	}
-	defer v.release()
+	defer v.Release()
 
-	if source.contains(bounds.start) {
-		bounds.end = min(bounds.end, source.end)
+	if source.Contains(bounds.Start) {
+		bounds.End = min(bounds.End, source.End)
 		err = s.scanSegmentChanges(ctx, bounds, page)
 	} else {
-		bounds.end = min(bounds.end, source.start)
-		err = v.index.checkError(scanArchivedChanges(v.reader, bounds, page.add))
+		bounds.End = min(bounds.End, source.Start)
+		err = v.Index.CheckError(scanArchivedChanges(v.Reader, bounds, page.add))
 	}
 	if err == nil && page.hasCapacity() {
-		page.next = bounds.end
+		page.next = bounds.End
 	}
 	return false, ignoreNotFound(err) // the index has the changes of a deleted segment
 }
 
 // scanSegmentChanges adds the changes in bounds to page. It returns ErrTrimmed at damaged bytes,
 // which may have held a change.
-func (s *Store) scanSegmentChanges(ctx context.Context, bounds span, page *changePage) error {
-	var damaged location
-	err := s.scanEntries(ctx, bounds, Heal, func(e *entry) bool {
-		if !e.kind.isValid() {
-			damaged = e.location
+func (s *Store) scanSegmentChanges(ctx context.Context, bounds log.Span, page *changePage) error {
+	var damaged log.Location
+	err := s.newLogReader(ctx, Heal).Scan(bounds, func(e *log.Entry) bool {
+		if !e.Kind.IsValid() {
+			damaged = e.Location
 			return false
 		}
-		if e.isChange() {
+		if e.IsChange() {
 			page.add(newLoggedChange(e))
 		}
-		page.next = e.location.getEnd()
-		page.scannedSize += int(e.location.size)
+		page.next = e.Location.GetEnd()
+		page.scannedSize += int(e.Location.Size)
 		return page.hasCapacity()
 	})
-	if damaged.size == 0 {
+	if damaged.Size == 0 {
 		return err
 	}
-	s.reportDamagedSegment(damaged.position)
+	s.reportDamagedSegment(damaged.Position)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.history.changeFloor = max(s.history.changeFloor, damaged.getEnd())
+	s.history.changeFloor = max(s.history.changeFloor, damaged.GetEnd())
 	return ErrTrimmed
 }
 
-func scanArchivedChanges(reader pebble.Reader, bounds span, visit func(loggedChange) bool) error {
+func scanArchivedChanges(reader pebble.Reader, bounds log.Span, visit func(loggedChange) bool) error {
 	iterator, err := reader.NewIter(&pebble.IterOptions{
-		LowerBound: encodeChangeKey(bounds.start + 1),
-		UpperBound: encodeChangeKey(bounds.end + 1),
+		LowerBound: encodeChangeKey(bounds.Start + 1),
+		UpperBound: encodeChangeKey(bounds.End + 1),
 	})
 	if err != nil {
 		return err

@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"skerry/internal/storage/log"
 )
 
 type checkpointRequest struct {
 	discardsRecords bool
 	// obsolete lists compacted segments, which are deleted after the checkpoint.
-	obsolete []span
+	obsolete []log.Span
 	result   chan error
 }
 
@@ -24,12 +26,12 @@ func (s *Store) requestCheckpoint(request checkpointRequest) error {
 	request.result = make(chan error, 1)
 	select {
 	case s.checkpointRequests <- request:
-	case <-s.device.stopped:
+	case <-s.device.Stopped:
 	}
 	select {
 	case err := <-request.result:
 		return err
-	case <-s.device.stopped:
+	case <-s.device.Stopped:
 		return s.Err()
 	}
 }
@@ -41,7 +43,7 @@ func (s *Store) runCheckpointer() {
 	for {
 		request := checkpointRequest{result: make(chan error, 1)}
 		select {
-		case <-s.device.stopped:
+		case <-s.device.Stopped:
 			return
 		case request = <-s.checkpointRequests:
 		case <-s.checkpointSignal:
@@ -89,11 +91,11 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 
 	s.mutex.Lock()
 	s.log.segments = slices.DeleteFunc(s.log.segments, func(candidate segment) bool {
-		return slices.Contains(request.obsolete, candidate.span)
+		return slices.Contains(request.obsolete, candidate.Span)
 	})
 	for _, obsolete := range request.obsolete {
-		s.log.size -= obsolete.size()
-		s.damage.removeSegment(obsolete.start)
+		s.log.size -= obsolete.Size()
+		s.damage.removeSegment(obsolete.Start)
 	}
 	updated := catalog{history: s.history, spans: s.log.listSpans(position)}
 	s.mutex.Unlock()
@@ -101,10 +103,10 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 		return err
 	}
 	for _, obsolete := range request.obsolete {
-		if err := s.removeFile(s.newSegment(obsolete).path); err != nil {
+		if err := s.device.RemoveFile(s.newSegment(obsolete).path); err != nil {
 			return err
 		}
-		s.device.reclaimedBytes.Add(uint64(obsolete.size()))
+		s.device.ReclaimedBytes.Add(uint64(obsolete.Size()))
 	}
 	return nil
 }
@@ -130,9 +132,9 @@ func (s *Store) indexFrozenOverlay() error {
 	s.mutex.Unlock()
 
 	var updated summary
-	err := s.device.runCritical("write checkpoint", func() (err error) {
-		updated, err = s.index.applyOverlay(frozen, previous, spans, recordFloor)
-		return s.index.checkError(err)
+	err := s.device.RunCritical("write checkpoint", func() (err error) {
+		updated, err = s.applyOverlay(frozen, previous, spans, recordFloor)
+		return s.index.CheckError(err)
 	})
 	if err != nil {
 		return err
@@ -143,8 +145,8 @@ func (s *Store) indexFrozenOverlay() error {
 
 // publishSummary atomically replaces the frozen overlay with the current state of the index.
 func (s *Store) publishSummary(current summary) {
-	created := s.index.newSnapshot()
-	indexBytes := s.index.db.Metrics().DiskSpaceUsage()
+	created := s.index.NewSnapshot()
+	indexBytes := s.index.DB.Metrics().DiskSpaceUsage()
 	s.mutex.Lock()
 	previous := s.snapshot
 	s.snapshot = created
@@ -154,5 +156,5 @@ func (s *Store) publishSummary(current summary) {
 	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)
 	s.history.changeFloor = max(s.history.changeFloor, current.changeFloor)
 	s.mutex.Unlock()
-	previous.release()
+	previous.Release()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/scheduler"
 )
 
@@ -69,7 +70,7 @@ func (s *Store) runCommitter() {
 	defer c.closeFile()
 	for {
 		select {
-		case <-s.device.stopped:
+		case <-s.device.Stopped:
 			return
 		case <-s.commitSignal:
 		}
@@ -111,14 +112,14 @@ func (s *Store) commitLazyEntries() {
 func (c *committer) commitGroup() error {
 	s := c.store
 	oldest := s.getOldestGroup()
-	if oldest.start == oldest.segment.start {
+	if oldest.start == oldest.segment.Start {
 		if err := c.openSegment(oldest.segment); err != nil {
 			return err
 		}
 	}
 	var duration time.Duration
-	err := s.device.runCritical("commit log", func() error {
-		return s.device.runQueued(context.Background(), scheduler.Commit, func() error {
+	err := s.device.RunCritical("commit log", func() error {
+		return s.device.RunQueued(context.Background(), scheduler.Commit, func() error {
 			// Sealing only now includes the entries that arrived while the commit was queued.
 			oldest = s.sealOldestGroup()
 			startTime := time.Now()
@@ -174,9 +175,9 @@ func (c *committer) completeGroup(oldest *group, duration time.Duration) {
 // openSegment durably creates the file of next, from the spare file if next is pre-written.
 func (c *committer) openSegment(next segment) error {
 	s := c.store
-	fs := s.device.fs
+	fs := s.device.FS
 	if next.isPrewritten() {
-		err := s.device.runCritical("rename spare file", func() error { return fs.Rename(s.resolvePath(spareFile), next.path) })
+		err := s.device.RunCritical("rename spare file", func() error { return fs.Rename(s.resolvePath(spareFile), next.path) })
 		if err != nil {
 			return err
 		}
@@ -184,7 +185,7 @@ func (c *committer) openSegment(next segment) error {
 		s.log.spare.state = spareAbsent
 		s.mutex.Unlock()
 	}
-	return s.device.runCritical("open segment", func() (err error) {
+	return s.device.RunCritical("open segment", func() (err error) {
 		c.closeFile()
 		if next.isPrewritten() {
 			c.file, err = fs.OpenReadWrite(next.path, vfs.WriteCategoryUnspecified)
@@ -194,15 +195,15 @@ func (c *committer) openSegment(next segment) error {
 		if err != nil {
 			return err
 		}
-		s.handles.preload(next.path)
-		return s.device.runQueued(context.Background(), scheduler.Commit, func() error {
-			return syncDirectory(fs, fs.PathDir(next.path))
+		s.device.Handles.Preload(next.path)
+		return s.device.RunQueued(context.Background(), scheduler.Commit, func() error {
+			return device.SyncDirectory(fs, fs.PathDir(next.path))
 		})
 	})
 }
 
 func (c *committer) writeGroup(g *group) error {
-	offset := int64(g.start - g.segment.start)
+	offset := int64(g.start - g.segment.Start)
 	if _, err := c.file.WriteAt(g.data, offset); err != nil {
 		return err
 	}
@@ -210,7 +211,7 @@ func (c *committer) writeGroup(g *group) error {
 		return err
 	}
 	c.lastPathCheck = time.Now()
-	info, err := c.store.device.fs.Stat(g.segment.path)
+	info, err := c.store.device.FS.Stat(g.segment.path)
 	if err != nil {
 		return fmt.Errorf("directory was emptied or unmounted: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 )
 
@@ -34,11 +35,11 @@ func (s *Store) runCompactor() {
 	c := compactor{store: s, lastActiveHead: s.Head().Position}
 	for {
 		select {
-		case <-s.device.stopped:
+		case <-s.device.Stopped:
 			return
 		case <-s.compactionSignal:
 		}
-		if s.device.lacksDescriptors.Load() {
+		if s.device.LacksDescriptors.Load() {
 			continue // sealing the active segment would stop commits
 		}
 		// Reclaiming space comes first, because a damaged segment may have no garbage.
@@ -69,14 +70,14 @@ func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
 }
 
 // selectSegments returns the segments with the highest share of garbage.
-func (c *compactor) selectSegments() []span {
+func (c *compactor) selectSegments() []log.Span {
 	s := c.store
 	s.mutex.Lock()
 	candidates := slices.DeleteFunc(slices.Clone(s.summary.usage), func(usage segmentUsage) bool {
 		// The usage of a segment that has grown significantly since the checkpoint is unknown.
-		current := s.log.findSegment(usage.start)
-		isUsageKnown := current.start == usage.start && current.size() <= usage.size()+usage.size()/8
-		return usage.size() == 0 || !isUsageKnown || s.damage.findSegment(usage.start) != nil
+		current := s.log.findSegment(usage.Start)
+		isUsageKnown := current.Start == usage.Start && current.Size() <= usage.Size()+usage.Size()/8
+		return usage.Size() == 0 || !isUsageKnown || s.damage.findSegment(usage.Start) != nil
 	})
 	s.mutex.Unlock()
 
@@ -94,17 +95,17 @@ func (c *compactor) selectSegments() []span {
 	}
 	if !inLogOrder {
 		slices.SortStableFunc(candidates, func(a, b segmentUsage) int {
-			return cmp.Compare(b.getGarbageBytes()*a.size(), a.getGarbageBytes()*b.size())
+			return cmp.Compare(b.getGarbageBytes()*a.Size(), a.getGarbageBytes()*b.Size())
 		})
 	}
-	var selected []span
+	var selected []log.Span
 	budget := min(s.space.getAvailable(true), max(s.space.reserve.Load()/4, s.space.getAvailable(false)/2))
 	for _, usage := range candidates[:min(len(candidates), maxCompactedSegments)] {
 		budget -= usage.getRetainedBytes()
 		if budget < 0 && usage.getRetainedBytes() > 0 {
 			break
 		}
-		selected = append(selected, usage.span)
+		selected = append(selected, usage.Span)
 		garbageBytes -= usage.getGarbageBytes()
 		if !inLogOrder && garbageBytes <= limit*3/4 {
 			break
@@ -113,16 +114,16 @@ func (c *compactor) selectSegments() []span {
 	return selected
 }
 
-func (c *compactor) compactSegments(selected []span) error {
+func (c *compactor) compactSegments(selected []log.Span) error {
 	s := c.store
-	var obsolete []span
+	var obsolete []log.Span
 	var err error
 	for _, bounds := range selected {
-		job := c.beginCompaction(bounds.start, obsolete)
+		job := c.beginCompaction(bounds.Start, obsolete)
 		err = job.copyEntries()
 		if errors.Is(err, ErrCorrupt) {
-			s.options.Logger.Warn("a damaged log segment is kept until its shards are repaired", "position", bounds.start, "cause", err)
-			s.postponeCompaction(bounds.start)
+			s.options.Logger.Warn("a damaged log segment is kept until its shards are repaired", "position", bounds.Start, "cause", err)
+			s.postponeCompaction(bounds.Start)
 			err = nil
 			continue
 		}
@@ -138,24 +139,24 @@ func (c *compactor) compactSegments(selected []span) error {
 }
 
 // beginCompaction seals the segment at start, unless it is sealed already.
-func (c *compactor) beginCompaction(start uint64, obsolete []span) segmentCompaction {
+func (c *compactor) beginCompaction(start uint64, obsolete []log.Span) segmentCompaction {
 	s := c.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.log.getActiveSegment().start == start {
+	if s.log.getActiveSegment().Start == start {
 		s.sealSegmentLocked()
 		// An entry without effect creates the next file now, while descriptors are available.
-		s.bufferEntryLocked(new(newVersionEntry(kindMark, stateTable, "", Version{})))
+		s.bufferEntryLocked(new(log.NewVersionEntry(log.KindMark, log.StateTable, "", Version{})))
 	}
 	hasOlderSegment := slices.ContainsFunc(s.log.segments, func(other segment) bool {
-		return other.start < start && !slices.Contains(obsolete, other.span)
+		return other.Start < start && !slices.Contains(obsolete, other.Span)
 	})
-	return segmentCompaction{compactor: c, source: s.log.findSegment(start).span, isOldest: !hasOlderSegment, lookups: map[string][]Record{}}
+	return segmentCompaction{compactor: c, source: s.log.findSegment(start).Span, isOldest: !hasOlderSegment, lookups: map[string][]Record{}}
 }
 
 // limitUnsyncedSize waits for fsync after every relocationSyncSize bytes.
-func (c *compactor) limitUnsyncedSize(appended location) error {
-	c.unsyncedSize += int(appended.size)
+func (c *compactor) limitUnsyncedSize(appended log.Location) error {
+	c.unsyncedSize += int(appended.Size)
 	if c.unsyncedSize < relocationSyncSize {
 		return nil
 	}

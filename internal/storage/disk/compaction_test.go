@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/storage/log"
 	"skerry/internal/testutil/faultfs"
 )
 
@@ -30,7 +31,7 @@ func TestCompactionReclaimsSpace(t *testing.T) {
 		require.Less(t, logSize, int64(1.3*keyCount*1000))
 		require.EqualValues(t, keyCount, f.Stats().RecordCount)
 
-		require.NotEqual(t, stale.location, f.getRecord(0).location)
+		require.NotEqual(t, stale.Location, f.getRecord(0).Location)
 		shard, err := f.ReadShard(f.t.Context(), formatKey(0), stale, Client)
 		require.NoError(t, err)
 		require.Equal(t, generateShard(0, 1), shard)
@@ -41,7 +42,7 @@ func TestCompactionReclaimsSpace(t *testing.T) {
 }
 
 func TestCompactionKeepsCorruptionVisible(t *testing.T) {
-	for name, offset := range map[string]int64{"header": prefixSize + 3, "shard": 500} {
+	for name, offset := range map[string]int64{"header": log.PrefixSize + 3, "shard": 500} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				require.NoError(t, f.putKey(99, 1))

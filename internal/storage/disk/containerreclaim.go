@@ -11,14 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/container"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/log"
 )
 
 const (
 	// reclaimInterval lets the removals of a container share one commit of the filesystem's journal.
 	reclaimInterval = 2 * time.Second
 
-	// A marker is a row of stateTable that names a container which may hold unreferenced space.
+	// A marker is a row of StateTable that names a container which may hold unreferenced space.
 	// It precedes, in the log, every reservation and removal in that container, and is removed only
 	// after the space is durably free. A start therefore examines only the marked containers.
 	markerPrefix = "container/"
@@ -27,7 +29,7 @@ const (
 
 func (s *Store) appendMarkerLocked(id container.ID) error {
 	marker := Record{Version: s.getNextVersionLocked(), Flags: Marked}
-	return s.appendLocked(new(newPutEntry(stateTable, markerPrefix+formatContainerName(id), marker, nil)))
+	return s.appendLocked(new(log.NewPutEntry(log.StateTable, markerPrefix+formatContainerName(id), marker, nil)))
 }
 
 // ensureMarkerLocked relies on the invariant that every tracked container has a marker.
@@ -64,7 +66,7 @@ func (s *Store) releaseUnreferenced(id container.ID) error {
 
 func (s *Store) releaseMarkedContainers() error {
 	var releaseErr error
-	scanErr := s.scanTable(stateTable, markerPrefix, markerEnd, func(key string, _ []Record) (string, bool) {
+	scanErr := s.scanTable(log.StateTable, markerPrefix, markerEnd, func(key string, _ []Record) (string, bool) {
 		if id, valid := parseContainerName(strings.TrimPrefix(key, markerPrefix)); valid {
 			releaseErr = s.releaseUnreferenced(id)
 		}
@@ -76,7 +78,7 @@ func (s *Store) releaseMarkedContainers() error {
 // sleepWhileOnline returns false if the Store stops before duration has passed.
 func (s *Store) sleepWhileOnline(duration time.Duration) bool {
 	select {
-	case <-s.device.stopped:
+	case <-s.device.Stopped:
 		return false
 	case <-time.After(duration):
 		return s.Err() == nil
@@ -111,7 +113,7 @@ func (s *Store) endReclamation(work container.Reclamation, isComplete bool) {
 	if s.containers.allocator.EndReclamation(work, isComplete) {
 		key := markerPrefix + formatContainerName(work.Container)
 		// A marker that remains costs only a search at the next start.
-		_ = s.appendLocked(new(newVersionEntry(kindRemove, stateTable, key, s.getNextVersionLocked())))
+		_ = s.appendLocked(new(log.NewVersionEntry(log.KindRemove, log.StateTable, key, s.getNextVersionLocked())))
 	}
 }
 
@@ -145,7 +147,7 @@ func (s *Store) reclaimSpace(work container.Reclamation) error {
 	}
 	s.containers.reclaimCount.Add(1)
 	path := s.resolveContainerPath(work.Container)
-	return s.device.runQueued(context.Background(), Maintenance, func() error {
+	return s.device.RunQueued(context.Background(), Maintenance, func() error {
 		if isRetired {
 			return s.classifyWriteError(s.removeContainer(path))
 		}
@@ -154,18 +156,18 @@ func (s *Store) reclaimSpace(work container.Reclamation) error {
 }
 
 func (s *Store) removeContainer(path string) error {
-	defer s.handles.evict(path)
-	if err := ignoreNotExist(s.device.fs.Remove(path)); err != nil {
+	defer s.device.Handles.Evict(path)
+	if err := device.IgnoreNotExist(s.device.FS.Remove(path)); err != nil {
 		return err
 	}
-	return syncDirectory(s.device.fs, s.device.fs.PathDir(path))
+	return device.SyncDirectory(s.device.FS, s.device.FS.PathDir(path))
 }
 
 func (s *Store) punchHoles(path string, holes []container.Range) error {
-	if _, err := s.device.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+	if _, err := s.device.FS.Stat(path); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	file, err := s.device.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := s.device.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -182,7 +184,7 @@ func (s *Store) punchHoles(path string, holes []container.Range) error {
 	}
 	// This sync may be the only one that sees an error of the container writer's pages.
 	if err := file.Sync(); err != nil {
-		return s.device.stop(err)
+		return s.device.Stop(err)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/storage/container"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 )
@@ -88,7 +89,7 @@ func (s *Store) reserveContainerSpace(size int64, sequence container.Sequence) (
 }
 
 func (s *Store) containerExists(id container.ID) bool {
-	_, err := s.device.fs.Stat(s.resolveContainerPath(id))
+	_, err := s.device.FS.Stat(s.resolveContainerPath(id))
 	return !errors.Is(err, os.ErrNotExist)
 }
 
@@ -138,13 +139,13 @@ func (s *Store) assignContainerID() (container.ID, error) {
 }
 
 func (s *Store) createContainerFile(path string) error {
-	fs := s.device.fs
-	return s.device.runQueued(context.Background(), Bulk, func() error {
+	fs := s.device.FS
+	return s.device.RunQueued(context.Background(), Bulk, func() error {
 		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return s.classifyWriteError(err)
 		}
-		return s.classifyWriteError(errors.Join(file.Close(), syncDirectory(fs, fs.PathDir(path))))
+		return s.classifyWriteError(errors.Join(file.Close(), device.SyncDirectory(fs, fs.PathDir(path))))
 	})
 }
 
@@ -164,10 +165,10 @@ func (s *Store) classifyWriteError(err error) error {
 		return err
 	case isOutOfSpace(err):
 		return fmt.Errorf("%w: %w", ErrFull, err)
-	case isResourceExhausted(err):
+	case device.IsResourceExhausted(err):
 		return fmt.Errorf("%w: %w", ErrBusy, err)
 	default:
-		return s.device.stop(fmt.Errorf("write file: %w", err))
+		return s.device.Stop(fmt.Errorf("write file: %w", err))
 	}
 }
 
@@ -185,7 +186,7 @@ func (d containerDevice) OpenContainer(id container.ID) (vfs.File, error) {
 	if !s.containerExists(id) {
 		return nil, fmt.Errorf("container name=%q was deleted: %w", formatContainerName(id), ErrNotFound)
 	}
-	return s.device.fs.OpenReadWrite(s.resolveContainerPath(id), vfs.WriteCategoryUnspecified)
+	return s.device.FS.OpenReadWrite(s.resolveContainerPath(id), vfs.WriteCategoryUnspecified)
 }
 
 // CloseContainer leaves the page cache to the index where a miss costs a seek.
@@ -202,9 +203,9 @@ func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize
 	if s.isServingClients() {
 		maxSize = scheduler.MaxTransferSize
 	}
-	return s.device.runQueued(context.Background(), class, func() error {
+	return s.device.RunQueued(context.Background(), class, func() error {
 		if err := flush(maxSize); err != nil {
-			return s.device.stop(err)
+			return s.device.Stop(err)
 		}
 		return s.Err()
 	})

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 )
 
@@ -70,8 +72,8 @@ func (s *Store) reportDamagedSegment(position uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	damaged := s.log.findSegment(position)
-	if damaged.contains(position) && s.damage.findSegment(damaged.start) == nil {
-		s.damage.addSegment(damaged.start)
+	if damaged.Contains(position) && s.damage.findSegment(damaged.Start) == nil {
+		s.damage.addSegment(damaged.Start)
 		notify(s.compactionSignal)
 	}
 }
@@ -85,12 +87,12 @@ func (s *Store) postponeCompaction(start uint64) {
 }
 
 // listDamagedSegments returns those whose compaction is due.
-func (s *Store) listDamagedSegments() (due []span) {
+func (s *Store) listDamagedSegments() (due []log.Span) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, damaged := range s.damage.segments {
 		if !time.Now().Before(damaged.retryTime) {
-			due = append(due, s.log.findSegment(damaged.start).span)
+			due = append(due, s.log.findSegment(damaged.start).Span)
 		}
 	}
 	return due
@@ -119,11 +121,11 @@ func (s *Store) TakeLostKeys() []string {
 // readLogAroundBadBlocks is readLog, except that it fills unreadable blocks with unreadableFillByte.
 func (s *Store) readLogAroundBadBlocks(ctx context.Context, b []byte, position uint64, priority Priority) error {
 	return s.readLogWith(b, position, func(path string, b []byte, offset int64) error {
-		if err := s.readFileAt(ctx, path, b, offset, priority); !errors.Is(err, ErrCorrupt) {
+		if err := s.device.ReadFileAt(ctx, path, b, offset, priority); !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		// One queued call keeps the reads sequential.
-		return s.device.runQueued(ctx, priority, func() error { return s.readEachBlock(path, b, offset) })
+		return s.device.RunQueued(ctx, priority, func() error { return s.readEachBlock(path, b, offset) })
 	})
 }
 
@@ -140,19 +142,19 @@ func (s *Store) readEachBlock(path string, b []byte, offset int64) error {
 }
 
 func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
-	key := handleKey{path: path, isDirect: true}
-	if err := s.readRange(key, block, offset); !errors.Is(err, ErrCorrupt) {
+	key := device.HandleKey{Path: path, IsDirect: true}
+	if err := s.device.ReadRange(key, block, offset); !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	// An outage of a controller fails all reads of many disks for a while, and loses nothing. The
 	// block is skipped only if it fails both before and after successful reads of other blocks.
-	if err := s.device.runCritical("read after a read error", s.device.probe); err != nil {
+	if err := s.device.RunCritical("read after a read error", s.device.Probe); err != nil {
 		return err
 	}
 	if err := s.probeLog(path, offset); err != nil {
 		return fmt.Errorf("no block of the log is readable: %v", err) // not ErrCorrupt: nothing is known to be lost
 	}
-	err := s.readRange(key, block, offset)
+	err := s.device.ReadRange(key, block, offset)
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
@@ -172,33 +174,21 @@ func (s *Store) probeLog(path string, offset int64) (err error) {
 	durableEnd := s.log.durableEnd
 	s.mutex.Unlock()
 	for _, sampled := range segments {
-		if sampled.start >= durableEnd {
+		if sampled.Start >= durableEnd {
 			break
 		}
-		lastOffset := int64(min(sampled.end, durableEnd)-sampled.start) - 1
+		lastOffset := int64(min(sampled.End, durableEnd)-sampled.Start) - 1
 		for _, sampledOffset := range []int64{0, lastOffset} {
 			if sampled.path == path && sampledOffset/pagecache.BlockSize == offset/pagecache.BlockSize {
 				continue
 			}
-			err = s.readRange(handleKey{path: sampled.path, isDirect: true}, make([]byte, 1), sampledOffset)
+			err = s.device.ReadRange(device.HandleKey{Path: sampled.path, IsDirect: true}, make([]byte, 1), sampledOffset)
 			if ignoreNotFound(err) == nil {
 				return nil
 			}
 		}
 	}
 	return err
-}
-
-// probe returns nil if the device can read one block from its medium.
-func (d *device) probe() error {
-	file, err := d.fs.Open(d.probePath, pagecache.Direct)
-	if err == nil {
-		err = errors.Join(pagecache.ReadDirect(file, make([]byte, 1), 0), file.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("probe path=%q: %w", d.probePath, err)
-	}
-	return nil
 }
 
 // replaceUnreadableIdentity moves the identity file to another sector, and verifies it there.

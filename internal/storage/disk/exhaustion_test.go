@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 )
@@ -48,7 +49,7 @@ func TestReadWithoutMemoryFailsOnlyTheRequest(t *testing.T) {
 		record := f.getRecord(1500)
 		f.reopen()
 		clearFault := f.faults.Inject(faultfs.Fault{Operations: hookfs.Read, Err: syscall.ENOMEM})
-		for range 2 * maxConsecutiveReadErrors {
+		for range 2 * device.MaxConsecutiveReadErrors {
 			_, err := f.Get(formatKey(1500))
 			require.ErrorIs(t, err, ErrBusy)
 			_, err = f.ReadShard(t.Context(), formatKey(1500), record, Client)

@@ -9,13 +9,14 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/storage/container"
+	"skerry/internal/storage/log"
 )
 
 const (
 	// maxLoggedExtentSize is the largest shard that is stored in the log, where it shares the seek
 	// of a commit. A hard disk transfers it in a sixth of a seek.
 	maxLoggedExtentSize = 256 << 10
-	// An extent is a marked record in extentTable. Its fence is a second version with this token,
+	// An extent is a marked record in ExtentTable. Its fence is a second version with this token,
 	// which is never marked and therefore outlives a replacement of the shard.
 	fenceToken = math.MaxUint64
 )
@@ -81,7 +82,7 @@ func decodeExtent(records []Record) (storedExtent, error) {
 }
 
 func (s *Store) getExtent(id ExtentID) (storedExtent, error) {
-	records, err := s.getRecords(extentTable, string(id[:]))
+	records, err := s.getRecords(log.ExtentTable, string(id[:]))
 	if err != nil {
 		return storedExtent{}, err
 	}
@@ -108,7 +109,7 @@ type extentBatch struct {
 // update calls change with s.mutex held and with the current shard of id, which may be nil.
 func (b *extentBatch) update(id ExtentID, change func(key string, current *storedExtent) error) error {
 	key := string(id[:])
-	return b.store.updateKey(extentTable, key, func(records []Record) error {
+	return b.store.updateKey(log.ExtentTable, key, func(records []Record) error {
 		current, err := decodeExtent(records)
 		if err != nil {
 			return change(key, nil)
@@ -119,7 +120,7 @@ func (b *extentBatch) update(id ExtentID, change func(key string, current *store
 }
 
 // supersedeLocked appends an entry that drops previous, if any, and schedules the release of its space.
-func (b *extentBatch) supersedeLocked(previous *storedExtent, e *entry) error {
+func (b *extentBatch) supersedeLocked(previous *storedExtent, e *log.Entry) error {
 	s := b.store
 	if previous != nil && previous.placement == placedInContainer {
 		// If the append below fails, the reclaimer finds the shard still present and keeps it.
@@ -141,7 +142,7 @@ func (b *extentBatch) commit() error {
 		return err
 	}
 	for _, path := range b.obsoletePaths {
-		if err := b.store.removeFile(path); err != nil {
+		if err := b.store.device.RemoveFile(path); err != nil {
 			return err
 		}
 	}
@@ -174,7 +175,7 @@ func (s *Store) SetExtentFences(fenced bool, ids ...ExtentID) error {
 		}
 		// Tombstone permits the use of the reserve: a fence precedes every collection.
 		fence := Record{Version: Version{Token: fenceToken}, Flags: Tombstone, Header: wire.AppendBool(nil, fenced)}
-		return s.appendLocked(new(newPutEntry(extentTable, key, fence, nil)))
+		return s.appendLocked(new(log.NewPutEntry(log.ExtentTable, key, fence, nil)))
 	})
 }
 
@@ -201,7 +202,7 @@ func (s *Store) RemoveFencedExtents(ids ...ExtentID) error {
 }
 
 func (b *extentBatch) removeLocked(key string, current *storedExtent) error {
-	return b.supersedeLocked(current, new(newVersionEntry(kindRemove, extentTable, key, Version{Token: fenceToken})))
+	return b.supersedeLocked(current, new(log.NewVersionEntry(log.KindRemove, log.ExtentTable, key, Version{Token: fenceToken})))
 }
 
 // StatExtent describes the durable shard of id, or returns ErrNotFound. Unlike ScanExtents, it
@@ -211,16 +212,16 @@ func (s *Store) StatExtent(id ExtentID) (ExtentInfo, error) {
 		if stored.Size == 0 {
 			return nil
 		}
-		if err := s.syncTo(context.Background(), stored.record.location.getEnd()); err != nil {
+		if err := s.syncTo(context.Background(), stored.record.Location.GetEnd()); err != nil {
 			return err
 		}
 		if stored.isLogged() {
 			return nil
 		}
 		path, offset := s.locateExtentFile(stored)
-		info, err := s.device.fs.Stat(path)
+		info, err := s.device.FS.Stat(path)
 		if err != nil {
-			return s.device.classifyReadError(path, err)
+			return s.device.ClassifyReadError(path, err)
 		}
 		stored.Size = min(stored.Size, max(0, info.Size()-offset))
 		return nil
@@ -229,16 +230,16 @@ func (s *Store) StatExtent(id ExtentID) (ExtentInfo, error) {
 
 // accessExtent repeats access if it returns ErrNotFound because the shard was just replaced.
 func (s *Store) accessExtent(id ExtentID, access func(*storedExtent) error) (ExtentInfo, error) {
-	for previous := (location{}); ; {
+	for previous := (log.Location{}); ; {
 		stored, err := s.getExtent(id)
 		if err != nil {
 			return ExtentInfo{}, err
 		}
 		err = access(&stored)
-		if !errors.Is(err, ErrNotFound) || stored.record.location == previous {
+		if !errors.Is(err, ErrNotFound) || stored.record.Location == previous {
 			return stored.ExtentInfo, err
 		}
-		previous = stored.record.location
+		previous = stored.record.Location
 	}
 }
 
@@ -256,7 +257,7 @@ func (s *Store) ScanExtents(after ExtentID, limit int) ([]ExtentInfo, error) {
 
 // scanExtentsByID visits the extents whose ID is not below start.
 func (s *Store) scanExtentsByID(start string, visit func(*storedExtent) (more bool)) error {
-	return s.scanTable(extentTable, start, "", func(key string, records []Record) (string, bool) {
+	return s.scanTable(log.ExtentTable, start, "", func(key string, records []Record) (string, bool) {
 		stored, err := decodeExtent(records)
 		if err != nil {
 			return "", true
@@ -270,7 +271,7 @@ func (s *Store) scanExtentsByID(start string, visit func(*storedExtent) (more bo
 func (m *summary) sumExtentBytes() int64 {
 	size := m.extentFileBytes
 	for index := range m.usage {
-		size += m.usage[index].liveBytes[extentTable]
+		size += m.usage[index].liveBytes[log.ExtentTable]
 	}
 	return size
 }

@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/scheduler"
 )
 
@@ -91,7 +92,7 @@ func (s *Store) convertShards() error {
 // completeConversion makes the deletion of the files durable, because no later start looks for them.
 func (s *Store) completeConversion() error {
 	for index := range extentDirectoryCount {
-		if err := syncDirectory(s.device.maintenanceFS, s.resolvePath(formatExtentDirectory(index))); err != nil {
+		if err := device.SyncDirectory(s.device.MaintenanceFS, s.resolvePath(formatExtentDirectory(index))); err != nil {
 			return err
 		}
 	}

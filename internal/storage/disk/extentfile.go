@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/device"
 )
 
 // Format version 1 stores each large shard in its own file.
@@ -41,7 +43,7 @@ type extentFile struct {
 func (s *Store) createExtentFile(path string, priority Priority) (*extentFile, error) {
 	f := &extentFile{store: s, path: path, priority: priority}
 	err := f.runWrite(0, func() (err error) {
-		f.file, err = s.device.fs.Create(path, vfs.WriteCategoryUnspecified)
+		f.file, err = s.device.FS.Create(path, vfs.WriteCategoryUnspecified)
 		return err
 	})
 	if err != nil {
@@ -53,7 +55,7 @@ func (s *Store) createExtentFile(path string, priority Priority) (*extentFile, e
 // runWrite runs a call that consumes size bytes.
 func (f *extentFile) runWrite(size int, call func() error) error {
 	s := f.store
-	return s.device.runQueued(context.Background(), f.priority, func() error {
+	return s.device.RunQueued(context.Background(), f.priority, func() error {
 		if err := s.space.allocate(size, false); err != nil {
 			return err
 		}
@@ -70,18 +72,18 @@ func (f *extentFile) writeAt(b []byte, offset int64) error {
 
 func (f *extentFile) sync() error {
 	d := f.store.device
-	return d.runQueued(context.Background(), f.priority, func() error {
+	return d.RunQueued(context.Background(), f.priority, func() error {
 		if err := f.file.SyncData(); err != nil {
-			return d.stop(fmt.Errorf("sync extent: %w", err))
+			return d.Stop(fmt.Errorf("sync extent: %w", err))
 		}
-		return f.store.classifyWriteError(syncDirectory(d.fs, d.fs.PathDir(f.path)))
+		return f.store.classifyWriteError(device.SyncDirectory(d.FS, d.FS.PathDir(f.path)))
 	})
 }
 
 func (f *extentFile) close(isPublished bool) {
 	_ = f.file.Close() // the file is either synced or abandoned
 	if !isPublished {
-		_ = f.store.removeFile(f.path) // an error takes the disk offline
+		_ = f.store.device.RemoveFile(f.path) // an error takes the disk offline
 	}
 }
 
@@ -117,7 +119,7 @@ func (s *Store) listLargeDirectory(directory string) ([]string, error) {
 	select {
 	case err := <-result:
 		return names, err
-	case <-s.device.stopped:
+	case <-s.device.Stopped:
 		return nil, s.Err()
 	}
 }
@@ -138,5 +140,5 @@ func (s *Store) removeFileIfOrphaned(directory, name string) error {
 	if err := s.Sync(context.Background()); err != nil {
 		return err
 	}
-	return s.removeFile(s.device.fs.PathJoin(directory, name))
+	return s.device.RemoveFile(s.device.FS.PathJoin(directory, name))
 }

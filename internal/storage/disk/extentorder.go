@@ -6,9 +6,10 @@ import (
 	"strings"
 
 	"skerry/internal/storage/container"
+	"skerry/internal/storage/log"
 )
 
-// ownerTable also orders extents physically, in rows that start with orderPrefix, which no escaped
+// OwnerTable also orders extents physically, in rows that start with orderPrefix, which no escaped
 // owner does. The placement, the position and the extent ID follow. A shard that was placed by
 // format version 1 has no such row.
 const (
@@ -23,7 +24,7 @@ func deriveOrderKey(stored *storedExtent, extentKey string) string {
 		return encodeRangeKey(stored.containerRange) + extentKey
 	case placedInLog:
 		key := append([]byte(orderPrefix), byte(placedInLog))
-		return string(binary.BigEndian.AppendUint64(key, stored.record.location.position)) + extentKey
+		return string(binary.BigEndian.AppendUint64(key, stored.record.Location.Position)) + extentKey
 	default:
 		return ""
 	}
@@ -37,7 +38,7 @@ func encodeRangeKey(r container.Range) string {
 // scanExtentOrder visits the shards whose rows are in [start, end).
 func (s *Store) scanExtentOrder(start, end string, visit func(key string, stored *storedExtent) (more bool)) error {
 	var lookupErr error
-	scanErr := s.scanTable(ownerTable, start, end, func(key string, _ []Record) (string, bool) {
+	scanErr := s.scanTable(log.OwnerTable, start, end, func(key string, _ []Record) (string, bool) {
 		extentKey := key[len(key)-len(ExtentID{}):]
 		stored, err := s.getExtent(ExtentID([]byte(extentKey)))
 		lookupErr = ignoreNotFound(err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/log"
 )
 
 const (
@@ -31,12 +32,12 @@ func (s *Store) ReadExtent(ctx context.Context, id ExtentID, b []byte, offset in
 			return nil
 		}
 		if stored.isLogged() {
-			return s.followRelocation(extentTable, string(id[:]), stored.record, func(current location) error {
-				return s.readLog(ctx, b[:size], current.getEnd()-uint64(stored.Size-offset), priority)
+			return s.followRelocation(log.ExtentTable, string(id[:]), stored.record, func(current log.Location) error {
+				return s.readLog(ctx, b[:size], current.GetEnd()-uint64(stored.Size-offset), priority)
 			})
 		}
 		path, start := s.locateExtentFile(stored)
-		if err := s.readFileAt(ctx, path, b[:size], start+offset, priority); err != nil {
+		if err := s.device.ReadFileAt(ctx, path, b[:size], start+offset, priority); err != nil {
 			return err
 		}
 		return s.checkNotReclaimed(stored, reclaimCount)
@@ -123,8 +124,8 @@ func (s *Store) locateRead(read *ExtentRead) *locatedRead {
 	}
 	located := &locatedRead{ExtentRead: read, stored: stored}
 	if stored.isLogged() {
-		located.path = s.findSegment(stored.record.location.position).path
-		located.start = int64(stored.record.location.getEnd()) - stored.Size
+		located.path = s.findSegment(stored.record.Location.Position).path
+		located.start = int64(stored.record.Location.GetEnd()) - stored.Size
 	} else {
 		located.path, located.start = s.locateExtentFile(&stored)
 	}
@@ -153,7 +154,7 @@ func (s *Store) readNeighbours(ctx context.Context, reads []*locatedRead, end in
 	if first.stored.isLogged() {
 		err = s.readLog(ctx, data, uint64(first.start), priority)
 	} else {
-		err = s.readFileAt(ctx, first.path, data, first.start, priority)
+		err = s.device.ReadFileAt(ctx, first.path, data, first.start, priority)
 	}
 	if err != nil {
 		return err

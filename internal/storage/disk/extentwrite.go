@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/format"
 	"skerry/internal/storage/container"
+	"skerry/internal/storage/log"
 )
 
 // NewShard describes a shard to be stored.
@@ -204,7 +205,7 @@ func (w *ExtentWriter) publish(batch *extentBatch) error {
 	if w.stored.isLogged() {
 		data = w.loggedData[:w.stored.Size]
 	}
-	put := newPutEntry(extentTable, string(w.shard.ID[:]), Record{Flags: Marked, Header: w.stored.encodeHeader()}, data)
+	put := log.NewPutEntry(log.ExtentTable, string(w.shard.ID[:]), Record{Flags: Marked, Header: w.stored.encodeHeader()}, data)
 	return batch.update(w.shard.ID, func(_ string, current *storedExtent) error {
 		if source != nil && (current == nil || current.record.Version != source.record.Version) {
 			return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 )
@@ -96,7 +97,7 @@ func TestReadErrors(t *testing.T) {
 		require.EqualValues(t, 2, f.Stats().CorruptCount)
 
 		f.faults.Inject(faultfs.NewIOError(hookfs.Read))
-		for range maxConsecutiveReadErrors {
+		for range device.MaxConsecutiveReadErrors {
 			require.NoError(t, f.Err())
 			_, err := f.ReadShard(f.t.Context(), formatKey(0), record, Client)
 			require.Error(t, err)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
+	"skerry/internal/storage/log"
 )
 
 // requireRoundTrip checks that a value that decode accepts survives encoding.
@@ -20,8 +21,8 @@ func requireRoundTrip[T any](t *testing.T, data []byte, decode func([]byte) (T, 
 func FuzzDecoders(f *testing.F) {
 	f.Add(encodeMetafile([]byte("body")))
 	f.Add(identityContent{versions: format.Versions{Disk: format.Newest, Cluster: format.Oldest}}.encode())
-	f.Add((&catalog{spans: []span{{1, 2}}, history: history{runs: []run{{3, 4}}}}).encode())
-	f.Add((&summary{usage: []segmentUsage{{span: span{1, 2}}}}).encode())
+	f.Add((&catalog{spans: []log.Span{{Start: 1, End: 2}}, history: history{runs: []run{{3, 4}}}}).encode())
+	f.Add((&summary{usage: []segmentUsage{{Span: log.Span{Start: 1, End: 2}}}}).encode())
 	f.Add(appendIndexValue(nil, []Record{{Header: []byte("header")}}))
 	f.Add(appendChange(nil, loggedChange{Change{Key: "key"}, 1}))
 	f.Add((&storedExtent{}).encodeHeader())
@@ -38,28 +39,5 @@ func FuzzDecoders(f *testing.F) {
 			stored.record = Record{}
 			return stored, err
 		}, func(stored storedExtent) []byte { return stored.encodeHeader() })
-	})
-}
-
-func FuzzEntryChecksums(f *testing.F) {
-	f.Add("key", []byte("header"), []byte("shard"), uint16(30), byte(1))
-	f.Fuzz(func(t *testing.T, key string, header, shard []byte, offset uint16, mask byte) {
-		const position, salt = 1000, 7
-		isIntact := func(data []byte, position uint64) bool {
-			decoded, valid := decodeEntry(data, position, salt)
-			return valid && decoded.isShardValid() && decoded.key == key && string(decoded.shard) == string(shard)
-		}
-		if len(key) > MaxKeySize || len(header) > MaxHeaderSize {
-			t.Skip("the key or header exceeds its limit")
-		}
-		put := newPutEntry(recordTable, key, Record{Header: header}, shard)
-		encoded := appendEntry(nil, &put, position, salt)
-		require.LessOrEqual(t, len(encoded), put.getMaxSize())
-		require.True(t, isIntact(encoded, position))
-		require.False(t, isIntact(encoded, position+1))
-		require.False(t, isIntact(encoded[:int(offset)%len(encoded)], position))
-		require.False(t, isIntact(shard, position))
-		encoded[int(offset)%len(encoded)] ^= mask
-		require.Equal(t, mask == 0, isIntact(encoded, position))
 	})
 }

@@ -11,6 +11,8 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/log"
 )
 
 // Paths relative to a disk's directory. An open Store creates files only in subdirectories and
@@ -110,7 +112,7 @@ func formatDirectory(fs vfs.FS, directory string, identity Identity, version for
 		return err
 	}
 	names, err := fs.List(directory)
-	if ignoreNotExist(err) != nil {
+	if device.IgnoreNotExist(err) != nil {
 		return err
 	}
 	for _, name := range names {
@@ -129,7 +131,7 @@ func formatDirectory(fs vfs.FS, directory string, identity Identity, version for
 	if err := createDirectories(fs, subdirectories...); err != nil {
 		return err
 	}
-	empty := catalog{spans: []span{{}}}
+	empty := catalog{spans: []log.Span{{}}}
 	if err := writeMetafile(fs, fs.PathJoin(directory, catalogFile), empty.encode()); err != nil {
 		return err
 	}
@@ -164,7 +166,7 @@ func createDirectories(fs vfs.FS, paths ...string) error {
 		}
 	}
 	for parent := range modified {
-		if err := syncDirectory(fs, parent); err != nil {
+		if err := device.SyncDirectory(fs, parent); err != nil {
 			return err
 		}
 	}

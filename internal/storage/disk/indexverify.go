@@ -15,12 +15,12 @@ func (s *Store) ListIndexTables() (paths []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer v.release()
-	levels, err := v.index.db.SSTables()
+	defer v.Release()
+	levels, err := v.Index.DB.SSTables()
 	for _, table := range slices.Concat(levels...) {
-		paths = append(paths, s.device.fs.PathJoin(s.resolvePath(indexDirectory), fmt.Sprintf("%s.sst", table.BackingSSTNum)))
+		paths = append(paths, s.device.FS.PathJoin(s.resolvePath(indexDirectory), fmt.Sprintf("%s.sst", table.BackingSSTNum)))
 	}
-	return paths, v.index.checkError(err)
+	return paths, v.Index.CheckError(err)
 }
 
 // VerifyIndexTable reads every block of a table, bypassing all caches. Damage takes the
@@ -30,23 +30,23 @@ func (s *Store) VerifyIndexTable(path string) error {
 	if err != nil {
 		return err
 	}
-	defer v.release()
-	err = s.verifyTableChecksums(path, v.index.options.MakeReaderOptions())
+	defer v.Release()
+	err = s.verifyTableChecksums(path, v.Index.Options.MakeReaderOptions())
 	if errors.Is(err, ErrCorrupt) {
-		v.index.reportDamage(fmt.Errorf("verify path=%q: %w", path, err))
+		v.Index.ReportDamage(fmt.Errorf("verify path=%q: %w", path, err))
 		return s.Err()
 	}
 	return ignoreNotFound(err)
 }
 
 func (s *Store) verifyTableChecksums(path string, options sstable.ReaderOptions) error {
-	info, err := s.device.fs.Stat(path)
+	info, err := s.device.FS.Stat(path)
 	if err != nil {
-		return s.device.classifyReadError(path, err)
+		return s.device.ClassifyReadError(path, err)
 	}
-	defer s.handles.evict(path) // Pebble deletes its tables without the handle cache
+	defer s.device.Handles.Evict(path) // Pebble deletes its tables without the handle cache
 	data := make([]byte, info.Size())
-	if err := s.readFileAt(context.Background(), path, data, 0, Scrub); err != nil {
+	if err := s.device.ReadFileAt(context.Background(), path, data, 0, Scrub); err != nil {
 		return err
 	}
 	reader, err := sstable.NewMemReader(data, options)

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"skerry/internal/storage/log"
 )
 
 // The index retains one archived change per recordsPerArchivedChange records, and at least
@@ -15,9 +17,10 @@ const (
 
 // indexWriter builds the batch of one checkpoint.
 type indexWriter struct {
-	*index
-	batch   *pebble.Batch
-	summary summary
+	db                 *pebble.DB
+	minArchivedChanges int64
+	batch              *pebble.Batch
+	summary            summary
 	// key, value and records are reused between rows.
 	key, value []byte
 	records    []Record
@@ -25,18 +28,22 @@ type indexWriter struct {
 
 // applyOverlay writes changes as one atomic, sorted batch and flushes it. spans describes the log
 // up to the last entry of changes.
-func (x *index) applyOverlay(changes *overlay, previous summary, spans []span, recordFloor uint64) (summary, error) {
-	w := indexWriter{index: x, batch: x.db.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous}
-	w.summary.position, w.summary.recordFloor = spans[len(spans)-1].end, recordFloor
+func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Span, recordFloor uint64) (summary, error) {
+	w := indexWriter{
+		db: s.index.DB, minArchivedChanges: s.options.MinArchivedChanges,
+		batch: s.index.DB.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous,
+	}
+	w.summary.position = spans[len(spans)-1].End
+	w.summary.recordFloor = recordFloor
 	w.summary.usage = make([]segmentUsage, len(spans))
 	for index, bounds := range spans {
-		if usage := previous.findUsage(bounds.start); usage != nil {
+		if usage := previous.findUsage(bounds.Start); usage != nil {
 			w.summary.usage[index] = *usage
 		}
-		w.summary.usage[index].span = bounds
+		w.summary.usage[index].Span = bounds
 	}
 	for _, removal := range changes.removals {
-		w.summary.findUsage(removal.position).removalBytes += int64(removal.size)
+		w.summary.findUsage(removal.Position).removalBytes += int64(removal.Size)
 	}
 	err := w.commitBatch(changes, recordFloor > previous.recordFloor)
 	return w.summary, errors.Join(err, w.batch.Close())
@@ -70,9 +77,9 @@ func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error 
 func (w *indexWriter) discardRecords() error {
 	w.summary.recordCount = 0
 	for index := range w.summary.usage {
-		w.summary.usage[index].liveBytes[recordTable] = 0
+		w.summary.usage[index].liveBytes[log.RecordTable] = 0
 	}
-	return w.batch.DeleteRange(appendIndexKey(nil, recordTable, ""), appendIndexKey(nil, recordTable+1, ""), nil)
+	return w.batch.DeleteRange(appendIndexKey(nil, log.RecordTable, ""), appendIndexKey(nil, log.RecordTable+1, ""), nil)
 }
 
 func (w *indexWriter) mergeTables(changes *overlay) error {
@@ -80,8 +87,8 @@ func (w *indexWriter) mergeTables(changes *overlay) error {
 	if err != nil {
 		return err
 	}
-	for t := table(0); t < tableCount && err == nil; t++ {
-		if t == ownerTable {
+	for t := log.Table(0); t < log.TableCount && err == nil; t++ {
+		if t == log.OwnerTable {
 			continue // mergeKey derives its rows
 		}
 		changes.tables[t].sorted.Scan(func(key string, change *delta) bool {
@@ -93,8 +100,9 @@ func (w *indexWriter) mergeTables(changes *overlay) error {
 }
 
 // mergeKey reads the previous row, because it names the log entries that become garbage.
-func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t table, key string, operations []operation) error {
-	w.key, w.records = appendIndexKey(w.key[:0], t, key), w.records[:0]
+func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t log.Table, key string, operations []log.Operation) error {
+	w.key = appendIndexKey(w.key[:0], t, key)
+	w.records = w.records[:0]
 	var err error
 	existed := iterator.SeekPrefixGE(w.key)
 	if existed {
@@ -142,7 +150,7 @@ func (w *indexWriter) trimArchivedChanges() error {
 		return nil
 	}
 	w.summary.archivedChangeCount = limit
-	err := scanArchivedChanges(w.db, span{w.summary.changeFloor, w.summary.position}, func(change loggedChange) bool {
+	err := scanArchivedChanges(w.db, log.Span{Start: w.summary.changeFloor, End: w.summary.position}, func(change loggedChange) bool {
 		w.summary.changeFloor = change.end
 		excessCount--
 		return excessCount > 0

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/log"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // segment is one log file. Its span includes the entries that wait for fsync.
 type segment struct {
-	span
+	log.Span
 	path string
 	// fileSize is the size to which the file was pre-written, or at which Open found it. It is 0 for a
 	// segment that this run has appended to.
@@ -53,7 +54,7 @@ type logState struct {
 
 func (l *logState) getActiveSegment() *segment { return &l.segments[len(l.segments)-1] }
 
-func (l *logState) getEnd() uint64 { return l.getActiveSegment().end }
+func (l *logState) getEnd() uint64 { return l.getActiveSegment().End }
 
 func (l *logState) getPendingSize() int64 {
 	if len(l.groups) == 0 {
@@ -64,15 +65,15 @@ func (l *logState) getPendingSize() int64 {
 
 // findSegment returns the first segment that ends after position, or else the active segment.
 func (l *logState) findSegment(position uint64) segment {
-	return l.segments[sort.Search(len(l.segments)-1, func(index int) bool { return l.segments[index].end > position })]
+	return l.segments[sort.Search(len(l.segments)-1, func(index int) bool { return l.segments[index].End > position })]
 }
 
 // listSpans returns the segments as they were when the log ended at end.
-func (l *logState) listSpans(end uint64) []span {
-	spans := make([]span, 0, len(l.segments))
+func (l *logState) listSpans(end uint64) []log.Span {
+	spans := make([]log.Span, 0, len(l.segments))
 	for _, listed := range l.segments {
-		if listed.start <= end {
-			spans = append(spans, span{listed.start, min(listed.end, end)})
+		if listed.Start <= end {
+			spans = append(spans, log.Span{Start: listed.Start, End: min(listed.End, end)})
 		}
 	}
 	return spans
@@ -82,7 +83,7 @@ func (l *logState) listSpans(end uint64) []span {
 func (l *logState) prepareGroup(size int) *group {
 	active, last := l.getActiveSegment(), len(l.groups)-1
 	if last < 0 || l.groups[last].isSealed {
-		l.groups = append(l.groups, group{segment: *active, start: active.end, openTime: time.Now()})
+		l.groups = append(l.groups, group{segment: *active, start: active.End, openTime: time.Now()})
 		last++
 	}
 	open := &l.groups[last]
@@ -94,15 +95,15 @@ func (l *logState) prepareGroup(size int) *group {
 	return open
 }
 
-func (s *Store) newSegment(bounds span) segment {
-	return segment{span: bounds, path: s.resolvePath(logDirectory + "/" + fmt.Sprintf(segmentNameFormat, bounds.start))}
+func (s *Store) newSegment(bounds log.Span) segment {
+	return segment{Span: bounds, path: s.resolvePath(logDirectory + "/" + fmt.Sprintf(segmentNameFormat, bounds.Start))}
 }
 
 // sealSegmentLocked starts a new active segment, unless the current one is empty.
 func (s *Store) sealSegmentLocked() {
 	s.sealGroupLocked()
-	if active := s.log.getActiveSegment(); active.size() > 0 {
-		s.log.segments = append(s.log.segments, s.newSegment(span{start: active.end, end: active.end}))
+	if active := s.log.getActiveSegment(); active.Size() > 0 {
+		s.log.segments = append(s.log.segments, s.newSegment(log.Span{Start: active.End, End: active.End}))
 	}
 }
 
@@ -114,15 +115,15 @@ func (s *Store) sealGroupLocked() {
 		return
 	}
 	if active := s.log.getActiveSegment(); active.isPrewritten() {
-		s.encodeEntryLocked(new(newPaddingEntry(active.size())))
+		s.encodeEntryLocked(new(log.NewPaddingEntry(active.Size())))
 	}
 	s.log.groups[last].isSealed = true
 }
 
 // bufferEntryLocked adds e to the open group and sets e.location.
-func (s *Store) bufferEntryLocked(e *entry) {
+func (s *Store) bufferEntryLocked(e *log.Entry) {
 	// Without a descriptor for the next segment, commits can continue only in this one.
-	if !s.hasRoomLocked(e) && !s.device.lacksDescriptors.Load() {
+	if !s.hasRoomLocked(e) && !s.device.LacksDescriptors.Load() {
 		s.sealSegmentLocked()
 	}
 	s.assignSpareLocked()
@@ -130,21 +131,21 @@ func (s *Store) bufferEntryLocked(e *entry) {
 }
 
 // hasRoomLocked reports whether e belongs in the active segment.
-func (s *Store) hasRoomLocked(e *entry) bool {
+func (s *Store) hasRoomLocked(e *log.Entry) bool {
 	active := s.log.getActiveSegment()
 	if active.isPrewritten() {
-		return active.size()+int64(e.getMaxSize())+minEntrySize <= active.fileSize
+		return active.Size()+int64(e.GetMaxSize())+log.MinEntrySize <= active.fileSize
 	}
-	return active.size() < s.computeSegmentSizeLocked() && s.log.spare.state != spareReady
+	return active.Size() < s.computeSegmentSizeLocked() && s.log.spare.state != spareReady
 }
 
-func (s *Store) encodeEntryLocked(e *entry) {
-	open := s.log.prepareGroup(e.getMaxSize())
+func (s *Store) encodeEntryLocked(e *log.Entry) {
+	open := s.log.prepareGroup(e.GetMaxSize())
 	active := s.log.getActiveSegment()
-	e.startsGroup = len(open.data) == 0
-	open.data = appendEntry(open.data, e, active.end, s.label.salt)
-	active.end = e.location.getEnd()
-	s.log.size += int64(e.location.size)
+	e.StartsGroup = len(open.data) == 0
+	open.data = log.AppendEntry(open.data, e, active.End, s.label.salt)
+	active.End = e.Location.GetEnd()
+	s.log.size += int64(e.Location.Size)
 }
 
 func (s *Store) computeSegmentSizeLocked() int64 {
@@ -157,7 +158,7 @@ func (s *Store) computeSegmentSizeLocked() int64 {
 // readLog fills b from one segment. It returns ErrNotFound if compaction has deleted it.
 func (s *Store) readLog(ctx context.Context, b []byte, position uint64, priority Priority) error {
 	err := s.readLogWith(b, position, func(path string, b []byte, offset int64) error {
-		return s.readFileAt(ctx, path, b, offset, priority)
+		return s.device.ReadFileAt(ctx, path, b, offset, priority)
 	})
 	if errors.Is(err, ErrCorrupt) {
 		s.reportDamagedSegment(position)
@@ -178,15 +179,15 @@ func (s *Store) readLogWith(b []byte, position uint64, readFile func(path string
 		}
 	}
 	s.mutex.Unlock()
-	if position < source.start || end > source.end {
+	if position < source.Start || end > source.End {
 		return ErrNotFound
 	}
 	if durableEnd <= position {
 		return s.Err()
 	}
-	err := readFile(source.path, b[:durableEnd-position], int64(position-source.start))
-	if errors.Is(err, ErrNotFound) && s.findSegment(position).contains(position) {
-		return s.device.stop(fmt.Errorf("segment path=%q is missing: %w", source.path, ErrDamaged))
+	err := readFile(source.path, b[:durableEnd-position], int64(position-source.Start))
+	if errors.Is(err, ErrNotFound) && s.findSegment(position).Contains(position) {
+		return s.device.Stop(fmt.Errorf("segment path=%q is missing: %w", source.path, ErrDamaged))
 	}
 	return err
 }
@@ -202,4 +203,21 @@ func ignoreNotFound(err error) error {
 		return nil
 	}
 	return err
+}
+
+// openRecentSegments preloads the newest segments of earlier runs. It requires that no other
+// goroutine uses the Store.
+func (s *Store) openRecentSegments() {
+	const maxCount = 64 // each may cost a seek
+	sealed := s.log.segments[:len(s.log.segments)-1]
+	for _, recent := range sealed[max(0, len(sealed)-maxCount):] {
+		s.device.Handles.Preload(recent.path)
+	}
+}
+
+func (s *Store) newLogReader(ctx context.Context, priority Priority) log.Reader {
+	return log.Reader{
+		Salt: s.label.salt,
+		Read: func(b []byte, position uint64) error { return s.readLogAroundBadBlocks(ctx, b, position, priority) },
+	}
 }

@@ -9,15 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 )
 
-// sectorSize is the smallest unit that a power loss leaves unwritten.
-const sectorSize = 512
-
 // listSegmentFiles maps the start position of each segment file to its size.
 func (r *recovery) listSegmentFiles() (map[uint64]uint64, error) {
-	names, err := r.device.fs.List(r.resolvePath(logDirectory))
+	names, err := r.device.FS.List(r.resolvePath(logDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +25,7 @@ func (r *recovery) listSegmentFiles() (map[uint64]uint64, error) {
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &start); err != nil || name != fmt.Sprintf(segmentNameFormat, start) {
 			continue
 		}
-		info, err := r.device.fs.Stat(r.newSegment(span{start: start}).path)
+		info, err := r.device.FS.Stat(r.newSegment(log.Span{Start: start}).path)
 		if err != nil {
 			return nil, err
 		}
@@ -45,35 +43,35 @@ func (r *recovery) loadSegments() error {
 	}
 	expected := slices.Clone(r.catalog.spans)
 	for _, start := range slices.Sorted(maps.Keys(sizes)) {
-		if last := &expected[len(expected)-1]; start > last.start {
-			last.end = start
-			expected = append(expected, span{start, start})
+		if last := &expected[len(expected)-1]; start > last.Start {
+			last.End = start
+			expected = append(expected, log.Span{Start: start, End: start})
 		}
 	}
 	last := &expected[len(expected)-1]
-	last.end = max(last.end, last.start+sizes[last.start])
+	last.End = max(last.End, last.Start+sizes[last.Start])
 
 	for _, bounds := range expected {
-		actual := r.newSegment(span{bounds.start, min(bounds.end, bounds.start+sizes[bounds.start])})
-		if actual.span != bounds {
-			cause := fmt.Errorf("segment path=%q has size=%d, expected %d", actual.path, actual.size(), bounds.size())
+		actual := r.newSegment(log.Span{Start: bounds.Start, End: min(bounds.End, bounds.Start+sizes[bounds.Start])})
+		if actual.Span != bounds {
+			cause := fmt.Errorf("segment path=%q has size=%d, expected %d", actual.path, actual.Size(), bounds.Size())
 			if err := r.reportMissingLog(cause); err != nil {
 				return err
 			}
 		}
-		if actual.size() > 0 {
-			actual.fileSize = int64(sizes[bounds.start])
+		if actual.Size() > 0 {
+			actual.fileSize = int64(sizes[bounds.Start])
 			r.log.segments = append(r.log.segments, actual)
-			r.log.size += actual.size()
-			delete(sizes, bounds.start)
+			r.log.size += actual.Size()
+			delete(sizes, bounds.Start)
 		}
 	}
-	r.log.segments = append(r.log.segments, r.newSegment(span{last.end, last.end}))
-	r.log.durableEnd = last.end
+	r.log.segments = append(r.log.segments, r.newSegment(log.Span{Start: last.End, End: last.End}))
+	r.log.durableEnd = last.End
 
 	// The remaining files are empty, or were compacted just before a crash.
 	for start := range sizes {
-		if err := r.removeFile(r.newSegment(span{start: start}).path); err != nil {
+		if err := r.device.RemoveFile(r.newSegment(log.Span{Start: start}).path); err != nil {
 			return err
 		}
 	}
@@ -86,24 +84,24 @@ func (r *recovery) loadSegments() error {
 func (r *recovery) discardTornTail() error {
 	checkpointEnd := max(r.catalog.getEnd(), r.summary.position)
 	lastIndex := len(r.log.segments) - 2
-	if lastIndex < 0 || r.log.segments[lastIndex].end <= checkpointEnd {
+	if lastIndex < 0 || r.log.segments[lastIndex].End <= checkpointEnd {
 		return nil
 	}
 	last := r.log.segments[lastIndex]
-	if err := syncAndEvictFile(r.device.fs, last.path); err != nil {
+	if err := syncAndEvictFile(r.device.FS, last.path); err != nil {
 		return err
 	}
-	end, err := r.findValidEnd(last, max(last.start, checkpointEnd))
+	end, err := r.newLogReader(context.Background(), Maintenance).FindValidEnd(last.Span, max(last.Start, checkpointEnd))
 	if err != nil {
 		return err
 	}
 	r.log.segments = r.log.segments[:lastIndex+1]
-	r.log.getActiveSegment().end = end
+	r.log.getActiveSegment().End = end
 	r.log.durableEnd = end
-	r.log.size -= int64(last.end - end)
-	if end == last.start {
+	r.log.size -= int64(last.End - end)
+	if end == last.Start {
 		r.log.getActiveSegment().fileSize = 0
-		return r.removeFile(last.path)
+		return r.device.RemoveFile(last.path)
 	}
 	r.sealSegmentLocked()
 	return nil
@@ -120,63 +118,4 @@ func syncAndEvictFile(fs vfs.FS, path string) error {
 		err = pagecache.Evict(file, 0, 0)
 	}
 	return errors.Join(err, file.Close())
-}
-
-// findValidEnd returns the position of the first torn entry in the last group, or last.end.
-// Any other invalid entry is damage, which the replay reports.
-func (r *recovery) findValidEnd(last segment, start uint64) (uint64, error) {
-	var invalidEntries []entry
-	err := r.scanEntries(context.Background(), span{start, last.end}, Maintenance, func(e *entry) bool {
-		if e.startsGroup {
-			invalidEntries = invalidEntries[:0]
-		}
-		if !e.kind.isValid() || !e.isShardValid() {
-			invalidEntries = append(invalidEntries, newInvalidEntry(e.kind, e.location.position, e.location.getEnd()))
-		}
-		return true
-	})
-	if err != nil {
-		return 0, err
-	}
-	for _, invalid := range invalidEntries {
-		isTorn, err := r.isTorn(&invalid, last)
-		if isTorn || err != nil {
-			return invalid.location.position, err
-		}
-	}
-	return last.end, nil
-}
-
-// isTorn reports whether an incomplete write explains why invalid, an entry of source, is invalid.
-func (r *recovery) isTorn(invalid *entry, source segment) (bool, error) {
-	if invalid.kind == kindTruncated {
-		return true, nil
-	}
-	position := invalid.location.position
-	fileOffset := position - source.start
-	// An invalid prefix has no size. Only its own sectors count, not the zeros after the end of the log.
-	prefixSectorsEnd := (fileOffset + prefixSize + sectorSize - 1) / sectorSize * sectorSize
-	data := make([]byte, min(prefixSectorsEnd-fileOffset, uint64(invalid.location.size)))
-	if err := r.readLogAroundBadBlocks(context.Background(), data, position, Maintenance); err != nil {
-		return false, err
-	}
-	if _, _, hasValidPrefix := decodePrefix(data, position, r.label.salt); hasValidPrefix {
-		data = make([]byte, invalid.location.size)
-		if err := r.readLogAroundBadBlocks(context.Background(), data, position, Maintenance); err != nil {
-			return false, err
-		}
-	}
-	return hasUnwrittenSector(data, fileOffset), nil
-}
-
-// hasUnwrittenSector reports whether the part of data within some sector is all zeros.
-func hasUnwrittenSector(data []byte, fileOffset uint64) bool {
-	for size := int(sectorSize - fileOffset%sectorSize); len(data) > 0; size = sectorSize {
-		size = min(size, len(data))
-		if slices.Max(data[:size]) == 0 {
-			return true
-		}
-		data = data[size:]
-	}
-	return false
 }

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
 )
 
 // A metafile is a small file that is replaced atomically. It holds two identical copies of
@@ -87,20 +87,5 @@ func replaceFile(fs vfs.FS, path, temporaryPath string, content []byte) error {
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(fs, fs.PathDir(path))
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-func ignoreNotExist(err error) error {
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
+	return device.SyncDirectory(fs, fs.PathDir(path))
 }

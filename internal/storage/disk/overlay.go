@@ -4,29 +4,31 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"skerry/internal/storage/log"
 )
 
 func findVersion(records []Record, version Version) (index int, found bool) {
 	return slices.BinarySearchFunc(records, version, func(r Record, v Version) int { return r.Version.Compare(v) })
 }
 
-// apply returns the effect of o on a key's records, which it modifies. Records are sorted by
+// applyOperation returns the effect of o on a key's records, which it modifies. Records are sorted by
 // version, and only the first can be marked.
-func (o *operation) apply(records []Record) []Record {
+func applyOperation(records []Record, o *log.Operation) []Record {
 	index, found := findVersion(records, o.Version)
 	switch {
-	case o.kind == kindRemove && found:
+	case o.Kind == log.KindRemove && found:
 		return records[index+1:]
-	case o.kind == kindRemove:
+	case o.Kind == log.KindRemove:
 		return records[index:]
-	case o.kind == kindMark && found:
+	case o.Kind == log.KindMark && found:
 		records[index].Flags |= Marked
-	case o.kind == kindMark:
+	case o.Kind == log.KindMark:
 		return records
 	case found:
 		held := &records[index]
 		mark := (held.Flags | o.Flags) & Marked
-		if o.Flags&NoShard == 0 || o.kind == kindRelocate {
+		if o.Flags&NoShard == 0 || o.Kind == log.KindRelocate {
 			*held = o.Record
 		}
 		held.Flags |= mark
@@ -41,9 +43,9 @@ func (o *operation) apply(records []Record) []Record {
 	return records
 }
 
-func applyOperations(records []Record, operations []operation) []Record {
+func applyOperations(records []Record, operations []log.Operation) []Record {
 	for index := range operations {
-		records = operations[index].apply(records)
+		records = applyOperation(records, &operations[index])
 	}
 	return records
 }
@@ -51,26 +53,26 @@ func applyOperations(records []Record, operations []operation) []Record {
 // delta holds the operations on one key that the index lacks. It holds operations, not their
 // result, because mutations must not read the index.
 type delta struct {
-	operations []operation
-	inline     [1]operation // backs operations in the common case
+	operations []log.Operation
+	inline     [1]log.Operation // backs operations in the common case
 }
 
 // add appends next and drops the operations that cannot affect the result, whatever the index
 // holds. A Put and its Mark become one operation, and so does any number of overwrites.
-func (d *delta) add(next operation) {
+func (d *delta) add(next log.Operation) {
 	merged := false
-	if next.kind == kindMark {
+	if next.Kind == log.KindMark {
 		for index := range d.operations {
-			if put := &d.operations[index]; put.kind.hasRecord() && put.Version == next.Version {
+			if put := &d.operations[index]; put.Kind.HasRecord() && put.Version == next.Version {
 				put.Flags |= Marked
 				merged = true
 			}
 		}
 	}
-	if merged || next.kind == kindRemove || next.Flags&Marked != 0 {
-		d.operations = slices.DeleteFunc(d.operations, func(earlier operation) bool {
+	if merged || next.Kind == log.KindRemove || next.Flags&Marked != 0 {
+		d.operations = slices.DeleteFunc(d.operations, func(earlier log.Operation) bool {
 			order := earlier.Version.Compare(next.Version)
-			return order < 0 || order == 0 && next.kind == kindRemove
+			return order < 0 || order == 0 && next.Kind == log.KindRemove
 		})
 	}
 	if !merged {
@@ -81,28 +83,28 @@ func (d *delta) add(next operation) {
 // overlay holds the changes of one checkpoint interval. Store.mutex protects it until a
 // checkpoint freezes it.
 type overlay struct {
-	tables [tableCount]struct {
+	tables [log.TableCount]struct {
 		byKey  map[string]*delta
 		sorted btree.Map[string, *delta]
 	}
 	keyCount int
-	// removals locates the kindRemove entries, for space accounting.
-	removals []location
+	// removals locates the KindRemove entries, for space accounting.
+	removals []log.Location
 	// archivedChanges are the change log entries of segments under compaction.
 	archivedChanges []loggedChange
 }
 
 // add applies e, whose Header must not alias a reusable buffer.
-func (o *overlay) add(e *entry) {
-	o.addOperation(e.table, e.key, e.operation)
-	if e.kind == kindRemove {
-		o.removals = append(o.removals, e.location)
-	} else if e.table == extentTable {
+func (o *overlay) add(e *log.Entry) {
+	o.addOperation(e.Table, e.Key, e.Operation)
+	if e.Kind == log.KindRemove {
+		o.removals = append(o.removals, e.Location)
+	} else if e.Table == log.ExtentTable {
 		o.addDerivedRows(e)
 	}
 }
 
-func (o *overlay) addOperation(t table, key string, next operation) {
+func (o *overlay) addOperation(t log.Table, key string, next log.Operation) {
 	deltas := &o.tables[t]
 	target := deltas.byKey[key]
 	if target == nil {
@@ -118,7 +120,7 @@ func (o *overlay) addOperation(t table, key string, next operation) {
 	target.add(next)
 }
 
-func (o *overlay) getOperations(t table, key string) []operation {
+func (o *overlay) getOperations(t log.Table, key string) []log.Operation {
 	if found := o.tables[t].byKey[key]; found != nil {
 		return found.operations
 	}
@@ -126,7 +128,7 @@ func (o *overlay) getOperations(t table, key string) []operation {
 }
 
 // seekKey returns the first key that is not below start.
-func (o *overlay) seekKey(t table, start string) (first string, found bool) {
+func (o *overlay) seekKey(t log.Table, start string) (first string, found bool) {
 	o.tables[t].sorted.Ascend(start, func(key string, _ *delta) bool {
 		first, found = key, true
 		return false
@@ -137,6 +139,6 @@ func (o *overlay) seekKey(t table, start string) (first string, found bool) {
 // withoutRecords returns an overlay that shares the other tables with o. Neither may be modified.
 func (o *overlay) withoutRecords() *overlay {
 	result := &overlay{removals: o.removals, archivedChanges: o.archivedChanges}
-	copy(result.tables[:recordTable], o.tables[:])
+	copy(result.tables[:log.RecordTable], o.tables[:])
 	return result
 }

@@ -3,9 +3,11 @@ package disk
 import (
 	"errors"
 	"strings"
+
+	"skerry/internal/storage/log"
 )
 
-// ownerTable holds secondary indexes of extentTable, and is never logged. Each value is one empty
+// OwnerTable holds secondary indexes of ExtentTable, and is never logged. Each value is one empty
 // Record. The key of a row that orders extents by owner is the escaped owner, ownerTerminator and
 // the extent ID. extentorder.go describes the other rows.
 const (
@@ -16,9 +18,9 @@ const (
 // derivedKeys holds the keys of an extent's owner row and order row. An absent row has the key "".
 type derivedKeys [2]string
 
-// deriveKeys returns the ownerTable keys for the records of extentKey.
-func deriveKeys(t table, extentKey string, records []Record) derivedKeys {
-	if t != extentTable {
+// deriveKeys returns the OwnerTable keys for the records of extentKey.
+func deriveKeys(t log.Table, extentKey string, records []Record) derivedKeys {
+	if t != log.ExtentTable {
 		return derivedKeys{}
 	}
 	stored, err := decodeExtent(records)
@@ -37,7 +39,7 @@ func escapeOwner(owner string) string { return strings.ReplaceAll(owner, "\x00",
 // ScanExtentOwners visits the extents whose owner is not below start, ordered by owner and ID.
 func (s *Store) ScanExtentOwners(start string, visit func(owner string, id ExtentID) (more bool)) error {
 	var lookupErr error
-	scanErr := s.scanTable(ownerTable, escapeOwner(start), "", func(key string, _ []Record) (string, bool) {
+	scanErr := s.scanTable(log.OwnerTable, escapeOwner(start), "", func(key string, _ []Record) (string, bool) {
 		if strings.HasPrefix(key, orderPrefix) {
 			return orderEnd, true
 		}
@@ -53,10 +55,10 @@ func (s *Store) ScanExtentOwners(start string, visit func(owner string, id Exten
 	return errors.Join(scanErr, lookupErr)
 }
 
-func (o *overlay) addDerivedRows(e *entry) {
-	for _, key := range deriveKeys(e.table, e.key, []Record{e.Record}) {
+func (o *overlay) addDerivedRows(e *log.Entry) {
+	for _, key := range deriveKeys(e.Table, e.Key, []Record{e.Record}) {
 		if key != "" {
-			o.addOperation(ownerTable, key, operation{kind: kindPut})
+			o.addOperation(log.OwnerTable, key, log.Operation{Kind: log.KindPut})
 		}
 	}
 }
@@ -72,12 +74,12 @@ func (w *indexWriter) replaceDerivedRows(previous, current derivedKeys) error {
 
 func (w *indexWriter) replaceDerivedRow(previousKey, currentKey string) error {
 	if previousKey != "" && previousKey != currentKey {
-		if err := w.batch.Delete(appendIndexKey(nil, ownerTable, previousKey), nil); err != nil {
+		if err := w.batch.Delete(appendIndexKey(nil, log.OwnerTable, previousKey), nil); err != nil {
 			return err
 		}
 	}
 	if currentKey == "" || currentKey == previousKey {
 		return nil
 	}
-	return w.batch.Set(appendIndexKey(nil, ownerTable, currentKey), appendIndexValue(nil, []Record{{}}), nil)
+	return w.batch.Set(appendIndexKey(nil, log.OwnerTable, currentKey), appendIndexValue(nil, []Record{{}}), nil)
 }

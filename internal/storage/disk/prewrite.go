@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/pagecache"
 )
@@ -68,7 +69,7 @@ func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
 	// write zeros at a time.
 	const phaseCount = 16
 	active := s.log.getActiveSegment()
-	if active.size() < active.fileSize/2*int64(s.label.Position%phaseCount)/phaseCount {
+	if active.Size() < active.fileSize/2*int64(s.label.Position%phaseCount)/phaseCount {
 		return
 	}
 	size := min(max(2*next.size, s.options.SegmentSize/firstSpareDivisor), s.computeSegmentSizeLocked())
@@ -80,7 +81,7 @@ func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
 // assignSpareLocked makes the active segment pre-written if it is empty and a spare file is ready.
 func (s *Store) assignSpareLocked() {
 	active := s.log.getActiveSegment()
-	if active.size() == 0 && s.log.spare.state == spareReady {
+	if active.Size() == 0 && s.log.spare.state == spareReady {
 		s.log.spare.state = spareAssigned
 		active.fileSize = s.log.spare.size
 	}
@@ -89,7 +90,7 @@ func (s *Store) assignSpareLocked() {
 func (s *Store) runPrewriter() {
 	for {
 		select {
-		case <-s.device.stopped:
+		case <-s.device.Stopped:
 			return
 		case <-s.prewriteSignal:
 		}
@@ -102,7 +103,7 @@ func (s *Store) runPrewriter() {
 		}
 		if err != nil {
 			// Without space or descriptors, commits continue as appends.
-			_ = s.removeFile(s.resolvePath(spareFile)) // an error takes the disk offline
+			_ = s.device.RemoveFile(s.resolvePath(spareFile)) // an error takes the disk offline
 			s.sleepWhileOnline(healthCheckInterval)
 		}
 		s.finishSpare(err == nil)
@@ -121,15 +122,15 @@ func (s *Store) finishSpare(isReady bool) {
 // writeSpare durably fills the spare file with size zeros.
 func (s *Store) writeSpare(size int64) (err error) {
 	// Direct writes reach the device within their scheduled call, and need no sync of their own.
-	file, err := s.device.maintenanceFS.OpenReadWrite(s.resolvePath(spareFile), vfs.WriteCategoryUnspecified, pagecache.Direct)
+	file, err := s.device.MaintenanceFS.OpenReadWrite(s.resolvePath(spareFile), vfs.WriteCategoryUnspecified, pagecache.Direct)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	_ = hookfs.Allocate(file, 0, size) // only makes the file contiguous
-	for offset := int64(0); offset < size; offset += maintenanceWriteSize {
-		err := s.device.runQueued(context.Background(), Maintenance, func() error {
-			return pagecache.WriteZeros(file, offset, int(min(size-offset, maintenanceWriteSize)))
+	for offset := int64(0); offset < size; offset += device.MaintenanceWriteSize {
+		err := s.device.RunQueued(context.Background(), Maintenance, func() error {
+			return pagecache.WriteZeros(file, offset, int(min(size-offset, device.MaintenanceWriteSize)))
 		})
 		if err != nil {
 			return err
@@ -139,18 +140,18 @@ func (s *Store) writeSpare(size int64) (err error) {
 }
 
 // removeSpare deletes the spare file of an earlier run, which may be incomplete.
-func (r *recovery) removeSpare() error { return r.removeFile(r.resolvePath(spareFile)) }
+func (r *recovery) removeSpare() error { return r.device.RemoveFile(r.resolvePath(spareFile)) }
 
 // trimSegments frees the unused ends of segments that were sealed early. Only the checkpoint
 // goroutine calls it, so no segment is deleted meanwhile.
 func (s *Store) trimSegments() error {
 	for _, oversized := range s.takeOversizedSegments() {
-		err := s.device.runCritical("trim segment", func() error {
-			file, err := s.device.fs.OpenReadWrite(oversized.path, vfs.WriteCategoryUnspecified)
+		err := s.device.RunCritical("trim segment", func() error {
+			file, err := s.device.FS.OpenReadWrite(oversized.path, vfs.WriteCategoryUnspecified)
 			if err != nil {
 				return err
 			}
-			return errors.Join(hookfs.Truncate(file, oversized.size()), file.Close())
+			return errors.Join(hookfs.Truncate(file, oversized.Size()), file.Close())
 		})
 		if err != nil {
 			return err
@@ -164,9 +165,9 @@ func (s *Store) takeOversizedSegments() (oversized []segment) {
 	defer s.mutex.Unlock()
 	for index := range len(s.log.segments) - 1 {
 		sealed := &s.log.segments[index]
-		unusedSize := sealed.fileSize - sealed.size()
-		if sealed.end <= s.log.durableEnd && unusedSize > sealed.fileSize/segmentSlackDivisor {
-			sealed.fileSize = sealed.size()
+		unusedSize := sealed.fileSize - sealed.Size()
+		if sealed.End <= s.log.durableEnd && unusedSize > sealed.fileSize/segmentSlackDivisor {
+			sealed.fileSize = sealed.Size()
 			oversized = append(oversized, *sealed)
 		}
 	}

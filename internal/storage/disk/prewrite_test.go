@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"skerry/internal/format"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/virtualtime"
@@ -100,12 +102,12 @@ func TestLastGroupOfPrewrittenSegment(t *testing.T) {
 		isDamage    bool
 	}{
 		"complete":               {modify: func([]byte) {}, recordCount: 4},
-		"first sector unwritten": {modify: func(b []byte) { clear(b[:sectorSize]) }, recordCount: 3},
-		"shard sector unwritten": {modify: func(b []byte) { clear(b[sectorSize : 2*sectorSize]) }, recordCount: 3},
-		"padding unwritten":      {modify: func(b []byte) { clear(b[3*sectorSize:]) }, recordCount: 4},
+		"first sector unwritten": {modify: func(b []byte) { clear(b[:log.SectorSize]) }, recordCount: 3},
+		"shard sector unwritten": {modify: func(b []byte) { clear(b[log.SectorSize : 2*log.SectorSize]) }, recordCount: 3},
+		"padding unwritten":      {modify: func(b []byte) { clear(b[3*log.SectorSize:]) }, recordCount: 4},
 		"flipped bit in prefix":  {modify: func(b []byte) { b[1] ^= 1 }, recordCount: 3, isDamage: true},
-		"flipped bit in header":  {modify: func(b []byte) { b[prefixSize+3] ^= 1 }, recordCount: 3, isDamage: true},
-		"overwritten block":      {modify: func(b []byte) { copy(b, paddingBytes) }, recordCount: 3, isDamage: true},
+		"flipped bit in header":  {modify: func(b []byte) { b[log.PrefixSize+3] ^= 1 }, recordCount: 3, isDamage: true},
+		"overwritten block":      {modify: func(b []byte) { copy(b, bytes.Repeat([]byte{unreadableFillByte}, len(b))) }, recordCount: 3, isDamage: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -117,12 +119,12 @@ func TestLastGroupOfPrewrittenSegment(t *testing.T) {
 					require.NoError(t, f.Sync(t.Context()))
 					time.Sleep(time.Millisecond)
 				}
-				position := f.getRecord(3).location.position
+				position := f.getRecord(3).Location.Position
 				image, last := f.cloneDurableFiles(), f.findSegment(position)
-				require.Greater(t, last.fileSize, last.size())
+				require.Greater(t, last.fileSize, last.Size())
 				data, err := readFile(image, last.path)
 				require.NoError(t, err)
-				test.modify(data[position-last.start:][:pagecache.BlockSize])
+				test.modify(data[position-last.Start:][:pagecache.BlockSize])
 				writeTestFile(t, image, last.path, data)
 				f.openImage(image)
 				require.Equal(t, test.recordCount, f.Stats().RecordCount)
@@ -160,7 +162,7 @@ func TestExt4FreesUnusedEndOfPrewrittenSegment(t *testing.T) {
 	f, _ := newLoopFixture(t)
 	f.startPrewriting()
 	f.putKeys(10, 2)
-	last := f.findSegment(f.getRecord(9).location.position)
+	last := f.findSegment(f.getRecord(9).Location.Position)
 	require.True(t, last.isPrewritten())
 	f.reopen()
 	f.requireKeys(10, 2)

@@ -7,6 +7,10 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/index"
+	"skerry/internal/storage/log"
 )
 
 const maxRetainedRuns = 64
@@ -48,19 +52,19 @@ func (r *recovery) reportMissingLog(cause error) error {
 
 func (r *recovery) loadCatalog() error {
 	path := r.resolvePath(catalogFile)
-	body, err := readMetafile(r.device.fs, path)
+	body, err := readMetafile(r.device.FS, path)
 	if errors.Is(err, syscall.EIO) {
 		// As in readOrFillBlock, an error counts as damage only while other blocks are readable.
-		if err := r.device.probe(); err != nil {
+		if err := r.device.Probe(); err != nil {
 			return err
 		}
-		body, err = readMetafile(r.device.fs, path)
+		body, err = readMetafile(r.device.FS, path)
 	}
 	if err == nil {
 		r.catalog, err = decodeCatalog(body)
 	}
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) {
-		r.catalog = catalog{spans: []span{{}}}
+		r.catalog = catalog{spans: []log.Span{{}}}
 		return r.reportMissingLog(fmt.Errorf("read catalog: %w", err))
 	}
 	r.history = r.catalog.history
@@ -73,7 +77,7 @@ func (r *recovery) loadIndex() error {
 	if cause == nil || r.Err() != nil {
 		return r.Err()
 	}
-	if isResourceExhausted(cause) {
+	if device.IsResourceExhausted(cause) {
 		return cause
 	}
 	r.options.Logger.Warn("rebuilding the index from the log", "cause", cause)
@@ -88,10 +92,10 @@ func (r *recovery) loadIndex() error {
 		}
 	}
 	path := r.resolvePath(indexDirectory)
-	if err := r.device.fs.RemoveAll(path); err != nil {
+	if err := r.device.FS.RemoveAll(path); err != nil {
 		return err
 	}
-	if err := createDirectories(r.device.fs, path); err != nil {
+	if err := createDirectories(r.device.FS, path); err != nil {
 		return err
 	}
 	var err error
@@ -101,17 +105,28 @@ func (r *recovery) loadIndex() error {
 	return err
 }
 
+func (r *recovery) openIndex() (*index.Index, error) {
+	return index.Open(index.Options{
+		Device:       r.device,
+		Directory:    r.resolvePath(indexDirectory),
+		DamagedPath:  r.resolvePath(indexDamagedFile),
+		Cache:        r.options.Cache,
+		MaxOpenFiles: r.options.MaxOpenFiles - r.options.getHandleCapacity(),
+		Logger:       r.options.Logger,
+	})
+}
+
 var errLogTruncated = errors.New("log is truncated")
 
 func (r *recovery) openVerifiedIndex() error {
-	_, err := r.device.fs.Stat(r.resolvePath(indexDamagedFile))
+	_, err := r.device.FS.Stat(r.resolvePath(indexDamagedFile))
 	if err == nil || r.catalog.rebuildingIndex {
 		return ErrDamaged
 	}
 	if r.index, err = r.openIndex(); err != nil {
 		return err
 	}
-	value, err := getValue(r.index.db, []byte{summaryPrefix})
+	value, err := index.GetValue(r.index.DB, []byte{summaryPrefix})
 	if err != nil {
 		return err
 	}
@@ -134,7 +149,7 @@ func (r *recovery) replayLog() error {
 	start := r.summary.position
 	for _, source := range r.log.segments {
 		var replayErr error
-		scanErr := r.scanEntries(context.Background(), span{max(start, source.start), source.end}, Maintenance, func(e *entry) bool {
+		scanErr := r.newLogReader(context.Background(), Maintenance).Scan(log.Span{Start: max(start, source.Start), End: source.End}, func(e *log.Entry) bool {
 			replayErr = r.replayEntry(e)
 			return replayErr == nil
 		})
@@ -150,17 +165,17 @@ func (r *recovery) replayLog() error {
 	return r.indexFrozenOverlay()
 }
 
-func (r *recovery) replayEntry(e *entry) error {
-	if !e.kind.isValid() {
-		r.reportDamagedSegment(e.location.position)
+func (r *recovery) replayEntry(e *log.Entry) error {
+	if !e.Kind.IsValid() {
+		r.reportDamagedSegment(e.Location.Position)
 		if r.catalog.lossDetected {
 			return nil
 		}
-		return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.location.position, e.location.size))
+		return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.Location.Position, e.Location.Size))
 	}
 	// A state value after a lost entry may assert that the disk holds that entry.
-	followsLoss := r.catalog.lossDetected && e.table == stateTable
-	if e.kind == kindPadding || followsLoss || r.history.isDiscarded(e) {
+	followsLoss := r.catalog.lossDetected && e.Table == log.StateTable
+	if e.Kind == log.KindPadding || followsLoss || r.history.isDiscarded(e) {
 		return nil
 	}
 	e.Header = bytes.Clone(e.Header)
@@ -168,7 +183,7 @@ func (r *recovery) replayEntry(e *entry) error {
 	if r.active.keyCount < 2*maxCheckpointBacklog*r.options.CheckpointKeyCount {
 		return nil
 	}
-	r.freezeOverlayLocked(e.location.getEnd())
+	r.freezeOverlayLocked(e.Location.GetEnd())
 	return r.indexFrozenOverlay()
 }
 
@@ -185,6 +200,6 @@ func (r *recovery) startRun() error {
 		r.history.runs = nil
 	}
 	r.history.runs = append(r.history.runs[max(0, len(r.history.runs)+1-maxRetainedRuns):], run{id: r.runID, start: end})
-	r.changes = recentChanges{span: span{end, end}, capacity: r.options.CheckpointKeyCount}
+	r.changes = recentChanges{Span: log.Span{Start: end, End: end}, capacity: r.options.CheckpointKeyCount}
 	return r.writeCatalog(&catalog{history: r.history, spans: r.log.listSpans(end)})
 }

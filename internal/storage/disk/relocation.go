@@ -6,12 +6,14 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+
+	"skerry/internal/storage/log"
 )
 
 // segmentCompaction makes one sealed segment obsolete.
 type segmentCompaction struct {
 	*compactor
-	source span
+	source log.Span
 	// isOldest is set if no earlier segment outlives source.
 	isOldest bool
 	// damageEnd is the end of the last bytes of the source that are no valid entry, or 0.
@@ -25,12 +27,12 @@ type segmentCompaction struct {
 // copyEntries returns ErrCorrupt if the source has live shards that could not be copied.
 func (c *segmentCompaction) copyEntries() error {
 	var copyErr error
-	scanErr := c.store.scanEntries(context.Background(), c.source, Maintenance, func(e *entry) bool {
-		switch e.kind {
-		case kindDamaged, kindTruncated:
-			c.damageEnd = e.location.getEnd()
-		case kindPadding:
-		case kindRemove:
+	scanErr := c.store.newLogReader(context.Background(), Maintenance).Scan(c.source, func(e *log.Entry) bool {
+		switch e.Kind {
+		case log.KindDamaged, log.KindTruncated:
+			c.damageEnd = e.Location.GetEnd()
+		case log.KindPadding:
+		case log.KindRemove:
 			copyErr = c.copyRemoval(e)
 		default:
 			copyErr = c.copyVersion(e)
@@ -40,13 +42,13 @@ func (c *segmentCompaction) copyEntries() error {
 	if err := errors.Join(scanErr, copyErr); err != nil {
 		return err
 	}
-	for t := table(0); t < tableCount && c.damageEnd > 0; t++ {
+	for t := log.Table(0); t < log.TableCount && c.damageEnd > 0; t++ {
 		if err := c.restoreRecords(t); err != nil {
 			return err
 		}
 	}
 	if c.lostShardCount > 0 {
-		return c.store.device.reportCorruption(fmt.Errorf("lostShardCount=%d", c.lostShardCount))
+		return c.store.device.ReportCorruption(fmt.Errorf("lostShardCount=%d", c.lostShardCount))
 	}
 	if c.damageEnd > 0 {
 		c.reportDroppedEntries()
@@ -56,11 +58,11 @@ func (c *segmentCompaction) copyEntries() error {
 
 // restoreRecords calls restoreRecord for the records of t that are left in the source after its valid
 // entries were copied. Only the index knows their keys, and it is not ordered by position.
-func (c *segmentCompaction) restoreRecords(t table) error {
+func (c *segmentCompaction) restoreRecords(t log.Table) error {
 	var restoreErr error
 	scanErr := c.store.scanTable(t, "", "", func(key string, records []Record) (string, bool) {
 		for _, record := range records {
-			if restoreErr == nil && record.location.size > 0 && c.source.contains(record.location.position) {
+			if restoreErr == nil && record.Location.Size > 0 && c.source.Contains(record.Location.Position) {
 				restoreErr = c.restoreRecord(t, key, record)
 			}
 		}
@@ -71,23 +73,23 @@ func (c *segmentCompaction) restoreRecords(t table) error {
 
 // restoreRecord replaces the damaged entry of record from the index and from memory, or else reports
 // its shard as lost.
-func (c *segmentCompaction) restoreRecord(t table, key string, record Record) error {
+func (c *segmentCompaction) restoreRecord(t log.Table, key string, record Record) error {
 	s := c.store
 	var shard []byte
-	if t == stateTable {
+	if t == log.StateTable {
 		shard = s.State(key)
 	} else if record.ShardSize > 0 && record.Flags&NoShard == 0 {
 		c.reportLostShard(t, key)
 		return nil
 	}
-	_, err := c.appendCopy(entry{table: t, key: key, shard: shard, shardChecksum: xxh3.Hash(shard)}, record)
+	_, err := c.appendCopy(log.Entry{Table: t, Key: key, Shard: shard, ShardChecksum: xxh3.Hash(shard)}, record)
 	return err
 }
 
 // reportLostShard leaves the shard of an extent to the scrub, which reads all of them.
-func (c *segmentCompaction) reportLostShard(t table, key string) {
+func (c *segmentCompaction) reportLostShard(t log.Table, key string) {
 	c.lostShardCount++
-	if t == recordTable {
+	if t == log.RecordTable {
 		c.store.mutex.Lock()
 		defer c.store.mutex.Unlock()
 		c.store.damage.addLostKey(key)
@@ -98,21 +100,21 @@ func (c *segmentCompaction) reportLostShard(t table, key string) {
 // mark or removal whose effect only the index retains.
 func (c *segmentCompaction) reportDroppedEntries() {
 	s := c.store
-	s.device.corruptCount.Add(1)
-	s.options.Logger.Warn("compaction dropped damaged log entries", "position", c.source.start)
+	s.device.CorruptCount.Add(1)
+	s.options.Logger.Warn("compaction dropped damaged log entries", "position", c.source.Start)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.history.logIncomplete = true
-	s.history.changeFloor = max(s.history.changeFloor, min(c.damageEnd, s.changes.end))
+	s.history.changeFloor = max(s.history.changeFloor, min(c.damageEnd, s.changes.End))
 }
 
 // copyRemoval keeps a removal while an earlier segment may hold a version that it dropped.
-func (c *segmentCompaction) copyRemoval(e *entry) error {
+func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
 	if c.isOldest {
 		return nil
 	}
-	s, removal := c.store, newVersionEntry(kindRemove, e.table, e.key, e.Version)
-	err := s.updateKey(e.table, e.key, func(records []Record) error {
+	s, removal := c.store, log.NewVersionEntry(log.KindRemove, e.Table, e.Key, e.Version)
+	err := s.updateKey(e.Table, e.Key, func(records []Record) error {
 		switch {
 		case s.history.isDiscarded(e):
 			return nil
@@ -124,30 +126,30 @@ func (c *segmentCompaction) copyRemoval(e *entry) error {
 			return s.appendLocked(&removal)
 		}
 	})
-	return errors.Join(err, c.limitUnsyncedSize(removal.location))
+	return errors.Join(err, c.limitUnsyncedSize(removal.Location))
 }
 
 // copyVersion handles a put or a mark of a version that the Store may still hold.
-func (c *segmentCompaction) copyVersion(e *entry) error {
+func (c *segmentCompaction) copyVersion(e *log.Entry) error {
 	s := c.store
-	records, isCached := c.lookups[e.key]
-	if !isCached || e.table != recordTable {
+	records, isCached := c.lookups[e.Key]
+	if !isCached || e.Table != log.RecordTable {
 		var err error
-		if records, err = s.getRecords(e.table, e.key); err != nil {
+		if records, err = s.getRecords(e.Table, e.Key); err != nil {
 			return err
 		}
 		if len(c.lookups) >= maxCachedLookups {
 			clear(c.lookups)
 		}
-		if e.table == recordTable {
-			c.lookups[e.key] = records
+		if e.Table == log.RecordTable {
+			c.lookups[e.Key] = records
 		}
 	}
 	index, found := findVersion(records, e.Version)
 	if !found {
 		return nil
 	}
-	if e.isChange() {
+	if e.IsChange() {
 		s.mutex.Lock()
 		s.active.archivedChanges = append(s.active.archivedChanges, newLoggedChange(e))
 		s.mutex.Unlock()
@@ -164,47 +166,47 @@ func (c *segmentCompaction) copyVersion(e *entry) error {
 
 // dependsOnSource reports whether the source holds record, or may hold its only mark.
 func (c *segmentCompaction) dependsOnSource(record *Record) bool {
-	return record.location.size > 0 &&
-		(c.source.contains(record.location.position) || record.Flags&Marked != 0 && !record.location.hasMark)
+	return record.Location.Size > 0 &&
+		(c.source.Contains(record.Location.Position) || record.Flags&Marked != 0 && !record.Location.HasMark)
 }
 
 // relocateRecord copies held, a version of e's key. It returns the current record of that version, or
 // the zero Record if nothing is left to copy.
-func (c *segmentCompaction) relocateRecord(e *entry, held Record) (Record, error) {
+func (c *segmentCompaction) relocateRecord(e *log.Entry, held Record) (Record, error) {
 	s := c.store
 	stored := *e
 	isValid := true
-	if held.location != e.location {
-		data := make([]byte, held.location.size)
-		err := s.readLog(context.Background(), data, held.location.position, Maintenance)
+	if held.Location != e.Location {
+		data := make([]byte, held.Location.Size)
+		err := s.readLog(context.Background(), data, held.Location.Position, Maintenance)
 		if ignoreNotFound(err) != nil && !errors.Is(err, ErrCorrupt) {
 			return Record{}, err
 		}
-		stored, isValid = decodeEntry(data, held.location.position, s.label.salt)
+		stored, isValid = log.DecodeEntry(data, held.Location.Position, s.label.salt)
 	}
 	switch {
-	case isValid && stored.isShardValid():
+	case isValid && stored.IsShardValid():
 		return c.appendCopy(stored, held)
-	case c.source.contains(held.location.position):
-		return Record{}, c.restoreRecord(e.table, e.key, held)
+	case c.source.Contains(held.Location.Position):
+		return Record{}, c.restoreRecord(e.Table, e.Key, held)
 	default:
-		s.reportDamagedSegment(held.location.position)
-		mark := newVersionEntry(kindMark, e.table, e.key, held.Version)
-		return Record{}, s.updateKey(e.table, e.key, func([]Record) error { return s.appendLocked(&mark) })
+		s.reportDamagedSegment(held.Location.Position)
+		mark := log.NewVersionEntry(log.KindMark, e.Table, e.Key, held.Version)
+		return Record{}, s.updateKey(e.Table, e.Key, func([]Record) error { return s.appendLocked(&mark) })
 	}
 }
 
 // appendCopy appends copied as the new entry of expected, unless that record has moved. It returns
 // the current record of the version, or the zero Record if the Store no longer holds it.
-func (c *segmentCompaction) appendCopy(copied entry, expected Record) (current Record, err error) {
+func (c *segmentCompaction) appendCopy(copied log.Entry, expected Record) (current Record, err error) {
 	s := c.store
-	err = s.updateKey(copied.table, copied.key, func(records []Record) error {
+	err = s.updateKey(copied.Table, copied.Key, func(records []Record) error {
 		index, found := findVersion(records, expected.Version)
 		if !found {
 			return nil
 		}
-		copied.operation = operation{Record: records[index], kind: kindRelocate}
-		if copied.location == expected.location {
+		copied.Operation = log.Operation{Record: records[index], Kind: log.KindRelocate}
+		if copied.Location == expected.Location {
 			if err := s.appendLocked(&copied); err != nil {
 				return err
 			}
@@ -212,5 +214,5 @@ func (c *segmentCompaction) appendCopy(copied entry, expected Record) (current R
 		current = copied.Record
 		return nil
 	})
-	return current, errors.Join(err, c.limitUnsyncedSize(current.location))
+	return current, errors.Join(err, c.limitUnsyncedSize(current.Location))
 }

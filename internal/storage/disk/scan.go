@@ -4,16 +4,18 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"skerry/internal/storage/log"
 )
 
 // Scan visits the keys in [start, end) in order; an empty end is unbounded. It reflects every
 // mutation that returned before the call. records is valid only during visit. The scan continues
 // at seekTo if that is above key, and otherwise at the next key. visit may call the Store.
 func (s *Store) Scan(start, end string, visit func(key string, records []Record) (seekTo string, more bool)) error {
-	return s.scanTable(recordTable, start, end, visit)
+	return s.scanTable(log.RecordTable, start, end, visit)
 }
 
-func (s *Store) scanTable(t table, start, end string, visit func(string, []Record) (string, bool)) error {
+func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []Record) (string, bool)) error {
 	if end != "" && start >= end {
 		return s.Err()
 	}
@@ -21,14 +23,14 @@ func (s *Store) scanTable(t table, start, end string, visit func(string, []Recor
 	if err != nil {
 		return err
 	}
-	defer v.release()
+	defer v.Release()
 	upperBound := appendIndexKey(nil, t+1, "")
 	if end != "" {
 		upperBound = appendIndexKey(upperBound[:0], t, end)
 	}
-	iterator, err := v.reader.NewIter(&pebble.IterOptions{UpperBound: upperBound})
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{UpperBound: upperBound})
 	if err != nil {
-		return v.index.checkError(err)
+		return v.Index.CheckError(err)
 	}
 	merger := mergingIterator{store: s, view: v, table: t, indexed: iterator, hasOverlayKey: true}
 	merger.seek(start)
@@ -48,14 +50,14 @@ func (s *Store) scanTable(t table, start, end string, visit func(string, []Recor
 			merger.seek(seekTo)
 		}
 	}
-	return v.index.checkError(errors.Join(merger.err, iterator.Close()))
+	return v.Index.CheckError(errors.Join(merger.err, iterator.Close()))
 }
 
 // mergingIterator merges one table of a view's snapshot and overlays.
 type mergingIterator struct {
 	store *Store
 	view  view
-	table table
+	table log.Table
 
 	indexed *pebble.Iterator
 	// isIndexedConsumed defers indexed.Next, because records aliases the current value.

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/storage/log"
 )
 
 // The first byte of an index key. Table t uses firstTablePrefix + t.
@@ -15,15 +16,15 @@ const (
 	firstTablePrefix
 )
 
-func appendIndexKey(b []byte, t table, key string) []byte {
+func appendIndexKey(b []byte, t log.Table, key string) []byte {
 	return append(append(b, firstTablePrefix+byte(t)), key...)
 }
 
 func appendIndexValue(b []byte, records []Record) []byte {
 	for index := range records {
 		record := &records[index]
-		b = wire.AppendUvarint(appendRecord(b, record), record.location.position)
-		b = wire.AppendBool(wire.AppendInt(b, int(record.location.size)), record.location.hasMark)
+		b = wire.AppendUvarint(log.AppendRecord(b, record), record.Location.Position)
+		b = wire.AppendBool(wire.AppendInt(b, int(record.Location.Size)), record.Location.HasMark)
 	}
 	return b
 }
@@ -32,8 +33,8 @@ func appendIndexValue(b []byte, records []Record) []byte {
 func decodeIndexValue(records []Record, value []byte) ([]Record, error) {
 	decoder := wire.NewDecoder(value)
 	for decoder.Len() > 0 {
-		record := decodeRecord(decoder)
-		record.location = location{position: decoder.Uvarint(), size: uint32(decoder.Int(math.MaxUint32)), hasMark: decoder.Bool()}
+		record := log.DecodeRecord(decoder)
+		record.Location = log.Location{Position: decoder.Uvarint(), Size: uint32(decoder.Int(math.MaxUint32)), HasMark: decoder.Bool()}
 		records = append(records, record)
 	}
 	return records, decoder.Err()
@@ -45,28 +46,28 @@ func encodeChangeKey(end uint64) []byte {
 
 func appendChange(b []byte, change loggedChange) []byte {
 	b = wire.AppendString(wire.AppendUvarint(b, change.end), change.Key)
-	return append(appendVersion(b, change.Version), byte(change.Flags))
+	return append(log.AppendVersion(b, change.Version), byte(change.Flags))
 }
 
 func decodeChange(value []byte) (loggedChange, error) {
 	decoder := wire.NewDecoder(value)
 	change := loggedChange{end: decoder.Uvarint()}
-	change.Change = Change{Key: decoder.Text(), Version: decodeVersion(decoder), Flags: Flags(decoder.Byte())}
+	change.Change = Change{Key: decoder.Text(), Version: log.DecodeVersion(decoder), Flags: Flags(decoder.Byte())}
 	return change, decoder.Err()
 }
 
 // segmentUsage counts the bytes of a segment that compaction would have to copy.
 type segmentUsage struct {
-	span
-	liveBytes    [tableCount]int64
+	log.Span
+	liveBytes    [log.TableCount]int64
 	removalBytes int64
 }
 
 func (u *segmentUsage) getRetainedBytes() int64 {
-	return u.liveBytes[stateTable] + u.liveBytes[extentTable] + u.liveBytes[recordTable] + u.removalBytes
+	return u.liveBytes[log.StateTable] + u.liveBytes[log.ExtentTable] + u.liveBytes[log.RecordTable] + u.removalBytes
 }
 
-func (u *segmentUsage) getGarbageBytes() int64 { return u.size() - u.getRetainedBytes() }
+func (u *segmentUsage) getGarbageBytes() int64 { return u.Size() - u.getRetainedBytes() }
 
 // summary is the index's description of itself, written atomically with each checkpoint.
 type summary struct {
@@ -81,26 +82,26 @@ type summary struct {
 
 // findUsage returns the usage of the segment that contains position, or nil.
 func (m *summary) findUsage(position uint64) *segmentUsage {
-	index := sort.Search(len(m.usage), func(index int) bool { return m.usage[index].end > position })
-	if index == len(m.usage) || !m.usage[index].contains(position) {
+	index := sort.Search(len(m.usage), func(index int) bool { return m.usage[index].End > position })
+	if index == len(m.usage) || !m.usage[index].Contains(position) {
 		return nil
 	}
 	return &m.usage[index]
 }
 
 // accountRecords adds (sign = 1) or subtracts (sign = -1) the records of one key.
-func (m *summary) accountRecords(t table, records []Record, sign int64) {
-	if t == recordTable && len(records) > 0 {
+func (m *summary) accountRecords(t log.Table, records []Record, sign int64) {
+	if t == log.RecordTable && len(records) > 0 {
 		m.recordCount += sign
 	}
-	if t == extentTable {
+	if t == log.ExtentTable {
 		if stored, err := decodeExtent(records); err == nil && !stored.isLogged() {
 			m.extentFileBytes += sign * stored.Size
 		}
 	}
 	for index := range records {
-		if usage := m.findUsage(records[index].location.position); usage != nil {
-			usage.liveBytes[t] += sign * int64(records[index].location.size)
+		if usage := m.findUsage(records[index].Location.Position); usage != nil {
+			usage.liveBytes[t] += sign * int64(records[index].Location.Size)
 		}
 	}
 }
@@ -122,7 +123,7 @@ func (m *summary) encode() []byte {
 	b := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(nil, m.position), m.recordFloor), m.changeFloor)
 	b = wire.AppendInt(appendCounts(b, m.recordCount, m.archivedChangeCount, m.extentFileBytes), len(m.usage))
 	for _, usage := range m.usage {
-		b = appendCounts(appendCounts(appendSpan(b, usage.span), usage.liveBytes[:]...), usage.removalBytes)
+		b = appendCounts(appendCounts(appendSpan(b, usage.Span), usage.liveBytes[:]...), usage.removalBytes)
 	}
 	return b
 }
@@ -136,7 +137,7 @@ func decodeSummary(value []byte) (summary, error) {
 	m := summary{position: decoder.Uvarint(), recordFloor: decoder.Uvarint(), changeFloor: decoder.Uvarint()}
 	decodeCounts(decoder, &m.recordCount, &m.archivedChangeCount, &m.extentFileBytes)
 	for range decoder.Count() {
-		usage := segmentUsage{span: decodeSpan(decoder)}
+		usage := segmentUsage{Span: decodeSpan(decoder)}
 		for t := range usage.liveBytes {
 			decodeCounts(decoder, &usage.liveBytes[t])
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/log"
 )
 
 const (
@@ -18,28 +19,28 @@ const (
 	maxCoalescedSize = 8 << 20
 	// maxLogScanSize bounds the bytes that one call of ScanLog or ReadChanges reads, so that a
 	// busy hard disk answers well within a peer's timeout.
-	maxLogScanSize = 2 * scanWindowSize
+	maxLogScanSize = 2 * log.ScanWindowSize
 )
 
 // ReadShard returns the verified shard of a record from Get or Scan. It returns ErrNotFound for
 // a NoShard record, and for a superseded record whose space was reclaimed.
 func (s *Store) ReadShard(ctx context.Context, key string, record Record, priority Priority) ([]byte, error) {
-	return s.readShard(ctx, recordTable, key, record, priority)
+	return s.readShard(ctx, log.RecordTable, key, record, priority)
 }
 
-func (s *Store) readShard(ctx context.Context, t table, key string, record Record, priority Priority) (shard []byte, err error) {
+func (s *Store) readShard(ctx context.Context, t log.Table, key string, record Record, priority Priority) (shard []byte, err error) {
 	if record.Flags&NoShard != 0 {
 		return nil, ErrNotFound
 	}
 	if record.ShardSize == 0 {
 		return nil, s.Err()
 	}
-	err = s.followRelocation(t, key, record, func(current location) error {
-		data := make([]byte, current.size)
-		if err := s.readLog(ctx, data, current.position, priority); err != nil {
+	err = s.followRelocation(t, key, record, func(current log.Location) error {
+		data := make([]byte, current.Size)
+		if err := s.readLog(ctx, data, current.Position, priority); err != nil {
 			return err
 		}
-		shard, err = s.verifyShard(data, current.position, key, record.Version)
+		shard, err = s.verifyShard(data, current.Position, key, record.Version)
 		return err
 	})
 	return shard, err
@@ -47,8 +48,8 @@ func (s *Store) readShard(ctx context.Context, t table, key string, record Recor
 
 // followRelocation calls read with the location of record, and again with its new location while
 // read returns ErrNotFound.
-func (s *Store) followRelocation(t table, key string, record Record, read func(location) error) error {
-	for current := record.location; ; {
+func (s *Store) followRelocation(t log.Table, key string, record Record, read func(log.Location) error) error {
+	for current := record.Location; ; {
 		if err := read(current); !errors.Is(err, ErrNotFound) {
 			return err
 		}
@@ -60,19 +61,19 @@ func (s *Store) followRelocation(t table, key string, record Record, read func(l
 		if !found || records[index].Flags&NoShard != 0 {
 			return ErrNotFound
 		}
-		if records[index].location == current {
-			return s.device.reportCorruption(fmt.Errorf("entry of key=%q was unreadable during compaction", key))
+		if records[index].Location == current {
+			return s.device.ReportCorruption(fmt.Errorf("entry of key=%q was unreadable during compaction", key))
 		}
-		current = records[index].location
+		current = records[index].Location
 	}
 }
 
 func (s *Store) verifyShard(data []byte, position uint64, key string, version Version) ([]byte, error) {
-	decoded, valid := decodeEntry(data, position, s.label.salt)
-	if !valid || decoded.key != key || decoded.Version != version || !decoded.isShardValid() {
-		return nil, s.device.reportCorruption(fmt.Errorf("checksum mismatch for key=%q at position=%d", key, position))
+	decoded, valid := log.DecodeEntry(data, position, s.label.salt)
+	if !valid || decoded.Key != key || decoded.Version != version || !decoded.IsShardValid() {
+		return nil, s.device.ReportCorruption(fmt.Errorf("checksum mismatch for key=%q at position=%d", key, position))
 	}
-	return decoded.shard, nil
+	return decoded.Shard, nil
 }
 
 // ReadShards is ReadShard for many records, in log order, with one read for neighbouring shards.
@@ -87,21 +88,21 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority Priori
 		if record := &refs[index].Record; record.Flags&NoShard != 0 || record.ShardSize == 0 {
 			readSingle(index)
 		} else {
-			reads = append(reads, shardRead{record.location, index})
+			reads = append(reads, shardRead{record.Location, index})
 		}
 	}
-	slices.SortFunc(reads, func(a, b shardRead) int { return cmp.Compare(a.position, b.position) })
+	slices.SortFunc(reads, func(a, b shardRead) int { return cmp.Compare(a.Position, b.Position) })
 	for len(reads) > 0 {
-		bounds, count := coalesceReads(reads, s.findSegment(reads[0].position).end)
-		data := buffer.Get(int(bounds.size()))
-		readErr := s.readLog(ctx, data, bounds.start, priority)
+		bounds, count := coalesceReads(reads, s.findSegment(reads[0].Position).End)
+		data := buffer.Get(int(bounds.Size()))
+		readErr := s.readLog(ctx, data, bounds.Start, priority)
 		for _, read := range reads[:count] {
 			if readErr != nil {
 				readSingle(read.index)
 				continue
 			}
 			ref := &refs[read.index]
-			shard, err := s.verifyShard(data[read.position-bounds.start:], read.position, ref.Key, ref.Record.Version)
+			shard, err := s.verifyShard(data[read.Position-bounds.Start:], read.Position, ref.Key, ref.Record.Version)
 			visit(read.index, shard, err)
 		}
 		buffer.Put(data)
@@ -110,19 +111,19 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority Priori
 }
 
 type shardRead struct {
-	location
+	log.Location
 	index int
 }
 
 // coalesceReads returns the range that covers the first count of the sorted reads.
-func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds span, count int) {
-	bounds = span{reads[0].position, reads[0].getEnd()}
+func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds log.Span, count int) {
+	bounds = log.Span{Start: reads[0].Position, End: reads[0].GetEnd()}
 	for count = 1; count < len(reads); count++ {
 		next := reads[count]
-		if next.position > bounds.end+maxCoalescedGap || next.getEnd() > min(segmentEnd, bounds.start+maxCoalescedSize) {
+		if next.Position > bounds.End+maxCoalescedGap || next.GetEnd() > min(segmentEnd, bounds.Start+maxCoalescedSize) {
 			break
 		}
-		bounds.end = next.getEnd()
+		bounds.End = next.GetEnd()
 	}
 	return bounds, count
 }
@@ -131,19 +132,19 @@ func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds span, count int
 // an earlier call). Keys may repeat or be obsolete, and a page may be empty before done.
 // It skips damaged entries, whose keys TakeLostKeys returns later.
 func (s *Store) ScanLog(ctx context.Context, from uint64, limit int, priority Priority) (keys []string, next uint64, done bool, err error) {
-	logEnd := s.findSegment(math.MaxUint64).end
+	logEnd := s.findSegment(math.MaxUint64).End
 	scannedSize, hasCapacity := 0, limit > 0
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.findSegment(next)
-		next = max(next, source.start)
-		err = s.scanEntries(ctx, span{next, source.end}, priority, func(e *entry) bool {
-			if !e.kind.isValid() {
-				s.reportDamagedSegment(e.location.position)
-			} else if e.table == recordTable && len(e.shard) > 0 {
-				keys = append(keys, e.key)
+		next = max(next, source.Start)
+		err = s.newLogReader(ctx, priority).Scan(log.Span{Start: next, End: source.End}, func(e *log.Entry) bool {
+			if !e.Kind.IsValid() {
+				s.reportDamagedSegment(e.Location.Position)
+			} else if e.Table == log.RecordTable && len(e.Shard) > 0 {
+				keys = append(keys, e.Key)
 			}
-			next = e.location.getEnd()
-			scannedSize += int(e.location.size)
+			next = e.Location.GetEnd()
+			scannedSize += int(e.Location.Size)
 			hasCapacity = len(keys) < limit && scannedSize < maxLogScanSize
 			return hasCapacity
 		})

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/device"
 )
 
 const (
@@ -44,7 +46,7 @@ func isOutOfSpace(err error) bool {
 
 // measureSpace refreshes s.space. A filesystem that reports no usage has no limit.
 func (s *Store) measureSpace() error {
-	usage, err := s.device.fs.GetDiskUsage(s.options.Directory)
+	usage, err := s.device.FS.GetDiskUsage(s.options.Directory)
 	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
 		s.space.free.Store(math.MaxInt64)
 		s.space.reserve.Store(maxReserveBytes)
@@ -69,11 +71,11 @@ func (s *Store) manageSpace() error {
 	if err := s.measureSpace(); err != nil {
 		return err
 	}
-	fs, path := s.device.fs, s.resolvePath(ballastFile)
+	fs, path := s.device.FS, s.resolvePath(ballastFile)
 	size := min(s.space.reserve.Load()/2, maxBallastSize)
 	if s.space.free.Load() < size {
 		s.isBallastSettled = false
-		return errors.Join(ignoreNotExist(fs.Remove(path)), s.measureSpace())
+		return errors.Join(device.IgnoreNotExist(fs.Remove(path)), s.measureSpace())
 	}
 	if s.isBallastSettled || s.space.isLow() {
 		return nil

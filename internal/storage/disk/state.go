@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+
+	"skerry/internal/storage/log"
 )
 
 // SetState stores a named value, in order with other mutations. It shares a later fsync.
@@ -31,7 +33,7 @@ func (s *Store) SetRetainedState(name string, value []byte) error {
 }
 
 func (s *Store) putState(name string, record Record, value []byte) error {
-	put := newPutEntry(stateTable, name, record, value)
+	put := log.NewPutEntry(log.StateTable, name, record, value)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	put.Version = s.getNextVersionLocked()
@@ -56,7 +58,7 @@ func (r *recovery) recoverState() error {
 	}
 	retained := map[string][]byte{}
 	var readErr error
-	err := r.scanTable(stateTable, "", "", func(name string, records []Record) (string, bool) {
+	err := r.scanTable(log.StateTable, "", "", func(name string, records []Record) (string, bool) {
 		record := records[0]
 		isRetained := len(record.Header) > 0
 		switch {
@@ -78,10 +80,10 @@ func (r *recovery) recoverState() error {
 }
 
 func (r *recovery) readStateValue(name string, record Record) ([]byte, error) {
-	data := make([]byte, record.location.size)
+	data := make([]byte, record.Location.Size)
 	// The segment is absent if compaction could not read the entry, which verifyShard then reports.
-	if err := r.readLogAroundBadBlocks(context.Background(), data, record.location.position, Maintenance); ignoreNotFound(err) != nil {
+	if err := r.readLogAroundBadBlocks(context.Background(), data, record.Location.Position, Maintenance); ignoreNotFound(err) != nil {
 		return nil, err
 	}
-	return r.verifyShard(data, record.location.position, name, record.Version)
+	return r.verifyShard(data, record.Location.Position, name, record.Version)
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"skerry/internal/storage/container"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/index"
 )
 
 // healthCheckInterval is the period of checking the identity file and the free space.
@@ -21,9 +23,8 @@ type Store struct {
 	label    label
 	versions storedVersions
 	runID    uint64
-	device   *device
-	index    *index
-	handles  handleCache
+	device   *device.Device
+	index    *index.Index
 	space    space
 	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
@@ -47,7 +48,7 @@ type Store struct {
 	state     map[string][]byte
 	// The current records are snapshot, then frozen (which a checkpoint is moving into the index),
 	// then active (the entries from activeStart on).
-	snapshot       *snapshot
+	snapshot       *index.Snapshot
 	frozen, active *overlay
 	activeStart    uint64
 	summary        summary
@@ -58,12 +59,11 @@ type Store struct {
 // the log. If any record may have been lost, it durably deletes the values of SetState.
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
-	d := newDevice(options.FS, options.FS.PathJoin(options.Directory, identityFile))
+	d := device.New(options.FS, options.FS.PathJoin(options.Directory, identityFile), options.getHandleCapacity())
 	s := &Store{
 		options:            options,
 		runID:              rand.Uint64() | 1,
 		device:             d,
-		handles:            handleCache{fs: d.fs, capacity: options.getHandleCapacity()},
 		commitSignal:       make(chan struct{}, 1),
 		checkpointSignal:   make(chan struct{}, 1),
 		compactionSignal:   make(chan struct{}, 1),
@@ -75,15 +75,15 @@ func Open(options Options) (*Store, error) {
 	}
 	s.containers.writer = container.NewWriter(containerDevice{store: s})
 	ready := make(chan struct{})
-	go d.runWatchdog(options.IOTimeout, s.released)
+	go d.RunWatchdog(options.IOTimeout, s.released)
 	go func() {
 		defer close(s.released)
-		_ = d.stop(s.run(ready))
+		_ = d.Stop(s.run(ready))
 	}()
 	select {
 	case <-ready:
 		return s, nil
-	case <-d.stopped:
+	case <-d.Stopped:
 		return nil, errors.Join(s.Err(), s.waitUntilReleased())
 	}
 }
@@ -91,7 +91,7 @@ func Open(options Options) (*Store, error) {
 // run owns the Store's files and goroutines. It has a goroutine of its own, so that neither Open
 // nor Close waits for a hung system call.
 func (s *Store) run(ready chan<- struct{}) error {
-	fs := s.device.fs
+	fs := s.device.FS
 	if err := s.loadIdentity(); err != nil {
 		return err
 	}
@@ -103,8 +103,8 @@ func (s *Store) run(ready chan<- struct{}) error {
 		return fmt.Errorf("lock directory=%q: %w", s.options.Directory, err)
 	}
 	var workers sync.WaitGroup
-	if s.device.runCritical("recover", s.recoverDirectory) == nil {
-		s.device.isServing.Store(true)
+	if s.device.RunCritical("recover", s.recoverDirectory) == nil {
+		s.device.IsServing.Store(true)
 		s.openRecentSegments()
 		for _, worker := range []func(){
 			s.runCommitter, s.runPrewriter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.runReclaimer, s.runConverter,
@@ -113,11 +113,11 @@ func (s *Store) run(ready chan<- struct{}) error {
 		}
 		close(ready)
 	}
-	<-s.device.stopped
+	<-s.device.Stopped
 	s.failWaiters()
 	workers.Wait()
 	s.closeIndex()
-	s.handles.close()
+	s.device.Handles.Close()
 	return errors.Join(s.Err(), lock.Close())
 }
 
@@ -136,8 +136,8 @@ func (s *Store) failWaiters() {
 
 func (s *Store) closeIndex() {
 	if s.index != nil {
-		s.snapshot.release()
-		s.index.close()
+		s.snapshot.Release()
+		s.index.Close()
 		s.index, s.snapshot = nil, nil
 	}
 }
@@ -145,13 +145,13 @@ func (s *Store) closeIndex() {
 // Close makes earlier mutations durable, unless the disk is offline, and releases the directory.
 // It does not wait for a hung system call; the directory then stays locked until the call returns.
 func (s *Store) Close() error {
-	s.device.isServing.Store(false)
+	s.device.IsServing.Store(false)
 	var err error
 	if s.Err() == nil {
 		s.sealSegment() // the next Open then need not search its unused end
 		err = s.Checkpoint()
 	}
-	_ = s.device.stop(errClosed)
+	_ = s.device.Stop(device.ErrClosed)
 	return errors.Join(err, s.waitUntilReleased())
 }
 
@@ -164,7 +164,7 @@ func (s *Store) sealSegment() {
 func (s *Store) waitUntilReleased() error {
 	select {
 	case <-s.released:
-	case <-s.device.hung:
+	case <-s.device.Hung:
 	case <-time.After(s.options.IOTimeout):
 	}
 	select {
@@ -180,13 +180,13 @@ func (s *Store) Identity() Identity { return s.label.Identity }
 
 // Failed is closed when a fault takes the disk offline. The owner then closes the Store and may
 // open it again. Close alone does not close the channel.
-func (s *Store) Failed() <-chan struct{} { return s.device.failed }
+func (s *Store) Failed() <-chan struct{} { return s.device.Failed }
 
 // Err returns nil while the Store is online, and afterwards ErrOffline with its cause.
-func (s *Store) Err() error { return s.device.getError() }
+func (s *Store) Err() error { return s.device.GetError() }
 
 func (s *Store) resolvePath(relativePath string) string {
-	return s.device.fs.PathJoin(s.options.Directory, relativePath)
+	return s.device.FS.PathJoin(s.options.Directory, relativePath)
 }
 
 func (s *Store) runHealthChecks() {
@@ -194,10 +194,10 @@ func (s *Store) runHealthChecks() {
 	defer ticker.Stop()
 	for {
 		select {
-		case <-s.device.stopped:
+		case <-s.device.Stopped:
 			return
 		case <-ticker.C:
-			_ = s.device.runCritical("health check", s.checkHealth)
+			_ = s.device.RunCritical("health check", s.checkHealth)
 		}
 	}
 }
@@ -211,12 +211,12 @@ func (s *Store) checkHealth() error {
 		return err
 	}
 	for _, relativePath := range []string{lockFile, indexDirectory} {
-		if _, err := s.device.fs.Stat(s.resolvePath(relativePath)); err != nil {
+		if _, err := s.device.FS.Stat(s.resolvePath(relativePath)); err != nil {
 			return err
 		}
 	}
-	s.handles.expire()
-	if err := s.index.openNewTables(); err != nil {
+	s.device.Handles.Expire()
+	if err := s.index.OpenNewTables(); err != nil {
 		return err
 	}
 	return s.manageSpace()

@@ -165,7 +165,7 @@ func TestDiscardRecords(t *testing.T) {
 func TestResolveCursor(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.putKeys(3, 1)
-		image, imageEnd, earlyCursor := f.cloneDurableFiles(), f.findSegment(0).end, f.Head()
+		image, imageEnd, earlyCursor := f.cloneDurableFiles(), f.findSegment(0).End, f.Head()
 		f.putKeys(10, 2)
 		lostCursor := f.Head()
 		f.reopen()

@@ -6,20 +6,21 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 )
 
 // Size limits of the Store's arguments, in bytes.
 const (
-	MaxKeySize    = 16 << 10
-	MaxHeaderSize = 64 << 10
+	MaxKeySize    = log.MaxKeySize
+	MaxHeaderSize = log.MaxHeaderSize
 	MaxShardSize  = 4 << 20
-	MaxStateSize  = 16 << 20
+	MaxStateSize  = log.MaxShardSize
 	MaxOwnerSize  = 4 << 10
 	MaxExtentSize = 1 << 30
 )
@@ -30,7 +31,7 @@ var (
 	// ErrOffline is wrapped, together with the cause, by every error of a failed or closed Store.
 	ErrOffline error = errcode.DiskOffline
 	// ErrDamaged reports a checksum failure in record headers, the index or the identity.
-	ErrDamaged = errors.New("disk metadata is damaged")
+	ErrDamaged = device.ErrDamaged
 	// ErrCorrupt reports a checksum failure that affects one shard only.
 	ErrCorrupt error = errcode.ShardCorrupt
 	// ErrBusy reports a full queue, or a lack of descriptors or kernel memory. The operation had no effect.
@@ -49,50 +50,21 @@ type Identity struct {
 	Set, Position int
 }
 
-// Version orders the writes of one key.
-type Version struct{ Token, Sequence uint64 }
-
-// Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
-func (v Version) Compare(other Version) int {
-	if v.Token != other.Token {
-		return cmp.Compare(v.Token, other.Token)
-	}
-	return cmp.Compare(v.Sequence, other.Sequence)
-}
-
-// IsZero reports whether v is the zero Version.
-func (v Version) IsZero() bool { return v == Version{} }
-
-// Flags is a bit set of record properties.
-type Flags uint8
-
-const (
-	// Tombstone denotes a deletion.
-	Tombstone Flags = 1 << iota
-	// Marked denotes a version that is known to be committed.
-	Marked
-	// HasExtents denotes a record that references extents.
-	HasExtents
-	// NoShard denotes a version whose shard this disk does not hold.
-	NoShard
-	// Essential lets a Put use the reserve, for a copy that reads or votes depend on. It is not stored.
-	Essential
-	// HasBody denotes a version whose stored bytes are all its data shards, not one shard. It needs format.Version2.
-	HasBody
+// Package log describes these types and flags.
+type (
+	Version = log.Version
+	Flags   = log.Flags
+	Record  = log.Record
 )
 
-// Record is one version of a key.
-type Record struct {
-	Version    Version
-	Flags      Flags
-	DataShards uint8
-	// ShardSize is set by Put to the length of the shard, unless Flags has NoShard.
-	ShardSize uint32
-	// Header is opaque to the Store. Callers must not modify a returned Header.
-	Header []byte
-
-	location location
-}
+const (
+	Tombstone  = log.Tombstone
+	Marked     = log.Marked
+	HasExtents = log.HasExtents
+	NoShard    = log.NoShard
+	Essential  = log.Essential
+	HasBody    = log.HasBody
+)
 
 // ShardRef names a shard for ReadShards.
 type ShardRef struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
 )
 
 // storedVersions mirrors the format versions in the identity file of an open Store.
@@ -45,7 +46,7 @@ func (s *Store) RaiseVersions(minimum format.Versions) error {
 	go func() {
 		s.versions.mutex.Lock()
 		defer s.versions.mutex.Unlock()
-		result <- s.device.runCritical("raise format version", func() error { return s.writeVersions(minimum) })
+		result <- s.device.RunCritical("raise format version", func() error { return s.writeVersions(minimum) })
 	}()
 	select {
 	case err := <-result:
@@ -73,11 +74,11 @@ func (s *Store) writeVersions(minimum format.Versions) error {
 
 func (s *Store) writeIdentity(versions format.Versions) error {
 	content := identityContent{label: s.label, versions: versions}
-	return replaceFile(s.device.fs, s.resolvePath(identityFile), s.resolvePath(nextIdentityFile), content.encode())
+	return replaceFile(s.device.FS, s.resolvePath(identityFile), s.resolvePath(nextIdentityFile), content.encode())
 }
 
 func (s *Store) loadIdentity() error {
-	content, err := readIdentityContent(s.device.fs, s.options.Directory)
+	content, err := readIdentityContent(s.device.FS, s.options.Directory)
 	if err != nil {
 		return err
 	}
@@ -89,19 +90,19 @@ func (s *Store) loadIdentity() error {
 // repairIdentity rewrites the identity file if one of its two copies is damaged. It also makes the
 // file durable: the previous process may have ended between its rename and the directory's sync.
 func (s *Store) repairIdentity() error {
-	data, err := readFile(s.device.fs, s.resolvePath(identityFile))
+	data, err := readFile(s.device.FS, s.resolvePath(identityFile))
 	if err != nil {
 		return err
 	}
 	if !bytes.Equal(data, identityContent{label: s.label, versions: s.Versions()}.encode()) {
 		return s.writeIdentity(s.Versions())
 	}
-	return syncDirectory(s.device.fs, s.options.Directory)
+	return device.SyncDirectory(s.device.FS, s.options.Directory)
 }
 
 // verifyIdentity returns an error unless the directory still holds the disk that was opened.
 func (s *Store) verifyIdentity() error {
-	current, err := readIdentityContent(s.device.fs, s.options.Directory)
+	current, err := readIdentityContent(s.device.FS, s.options.Directory)
 	if errors.Is(err, ErrUnformatted) {
 		return fmt.Errorf("directory was emptied or unmounted: %w", err)
 	}

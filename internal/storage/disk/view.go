@@ -1,35 +1,13 @@
 package disk
 
 import (
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
+	"skerry/internal/storage/index"
+	"skerry/internal/storage/log"
 )
-
-// snapshot is the reference-counted state of the index after one checkpoint.
-type snapshot struct {
-	index          *index
-	reader         *pebble.Snapshot
-	referenceCount atomic.Int32
-}
-
-func (x *index) newSnapshot() *snapshot {
-	x.openSnapshots.Add(1)
-	created := &snapshot{index: x, reader: x.db.NewSnapshot()}
-	created.referenceCount.Store(1)
-	return created
-}
-
-func (n *snapshot) release() {
-	if n != nil && n.referenceCount.Add(-1) == 0 {
-		_ = n.reader.Close() // always nil
-		n.index.openSnapshots.Done()
-	}
-}
 
 // view is a snapshot together with exactly the overlays that it lacks.
 type view struct {
-	*snapshot
+	*index.Snapshot
 	frozen, active *overlay
 	// hidesRecords is set while DiscardRecords has not yet reached the index.
 	hidesRecords bool
@@ -45,38 +23,38 @@ func (s *Store) acquireViewLocked() (view, error) {
 	if err := s.Err(); err != nil {
 		return view{}, err
 	}
-	s.snapshot.referenceCount.Add(1)
+	s.snapshot.Acquire()
 	return view{s.snapshot, s.frozen, s.active, s.history.recordFloor > s.summary.recordFloor}, nil
 }
 
-func (v *view) isHidden(t table) bool { return v.hidesRecords && t == recordTable }
+func (v *view) isHidden(t log.Table) bool { return v.hidesRecords && t == log.RecordTable }
 
-func (v *view) getIndexed(t table, key string) ([]Record, error) {
+func (v *view) getIndexed(t log.Table, key string) ([]Record, error) {
 	if v.isHidden(t) {
 		return nil, nil
 	}
-	value, err := getValue(v.reader, appendIndexKey(make([]byte, 0, 1+len(key)), t, key))
+	value, err := index.GetValue(v.Reader, appendIndexKey(make([]byte, 0, 1+len(key)), t, key))
 	if err != nil {
-		return nil, v.index.checkError(err)
+		return nil, v.Index.CheckError(err)
 	}
 	records, err := decodeIndexValue(nil, value)
-	return records, v.index.checkError(err)
+	return records, v.Index.CheckError(err)
 }
 
-func (v *view) applyOverlaysLocked(t table, key string, records []Record) []Record {
+func (v *view) applyOverlaysLocked(t log.Table, key string, records []Record) []Record {
 	records = applyOperations(records, v.frozen.getOperations(t, key))
 	return applyOperations(records, v.active.getOperations(t, key))
 }
 
 // Get returns the versions of key, oldest first. It may block on the index.
-func (s *Store) Get(key string) ([]Record, error) { return s.getRecords(recordTable, key) }
+func (s *Store) Get(key string) ([]Record, error) { return s.getRecords(log.RecordTable, key) }
 
-func (s *Store) getRecords(t table, key string) ([]Record, error) {
+func (s *Store) getRecords(t log.Table, key string) ([]Record, error) {
 	v, err := s.acquireView()
 	if err != nil {
 		return nil, err
 	}
-	defer v.release()
+	defer v.Release()
 	records, err := v.getIndexed(t, key)
 	if err != nil {
 		return nil, err

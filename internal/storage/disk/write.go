@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"skerry/internal/storage/log"
 )
 
 const (
@@ -29,11 +31,11 @@ func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (
 		return 0, newSizeError("headerSize", len(record.Header), MaxHeaderSize)
 	}
 	record.Header = bytes.Clone(record.Header)
-	put := newPutEntry(recordTable, key, record, shard)
+	put := log.NewPutEntry(log.RecordTable, key, record, shard)
 
 	s.mutex.Lock()
 	if err = s.appendLocked(&put); err == nil {
-		position = put.location.getEnd()
+		position = put.Location.GetEnd()
 		s.changes.add(newLoggedChange(&put))
 		if done != nil {
 			s.waiters = append(s.waiters, waiter{position, done})
@@ -49,12 +51,12 @@ func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (
 // Mark sets the Marked flag of version and drops older versions. It has no effect unless the
 // Store holds version. It shares a later fsync.
 func (s *Store) Mark(key string, version Version) error {
-	return s.appendLazily(newVersionEntry(kindMark, recordTable, key, version))
+	return s.appendLazily(log.NewVersionEntry(log.KindMark, log.RecordTable, key, version))
 }
 
 // Remove drops the versions of key up to and including upTo. It shares a later fsync.
 func (s *Store) Remove(key string, upTo Version) error {
-	return s.appendLazily(newVersionEntry(kindRemove, recordTable, key, upTo))
+	return s.appendLazily(log.NewVersionEntry(log.KindRemove, log.RecordTable, key, upTo))
 }
 
 // DiscardRecords durably drops every record. It keeps state values and extents.
@@ -62,14 +64,14 @@ func (s *Store) DiscardRecords() error {
 	return s.requestCheckpoint(checkpointRequest{discardsRecords: true})
 }
 
-func (s *Store) appendLazily(e entry) error {
+func (s *Store) appendLazily(e log.Entry) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.appendLocked(&e)
 }
 
 // appendLocked adds e to the log and the overlay, which retains e.Header.
-func (s *Store) appendLocked(e *entry) error {
+func (s *Store) appendLocked(e *log.Entry) error {
 	if err := s.admitLocked(e); err != nil {
 		return err
 	}
@@ -82,16 +84,16 @@ func (s *Store) appendLocked(e *entry) error {
 	return nil
 }
 
-func (s *Store) admitLocked(e *entry) error {
+func (s *Store) admitLocked(e *log.Entry) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if len(e.key) > MaxKeySize {
-		return newSizeError("keySize", len(e.key), MaxKeySize)
+	if len(e.Key) > MaxKeySize {
+		return newSizeError("keySize", len(e.Key), MaxKeySize)
 	}
 	// Entries that free space or keep the replica voting may use the reserve and longer queues.
 	// That includes records with extents, which garbage collection rewrites before it frees any.
-	isEssential := e.kind != kindPut || e.table == stateTable || e.Flags&(Tombstone|HasExtents|Essential) != 0
+	isEssential := e.Kind != log.KindPut || e.Table == log.StateTable || e.Flags&(Tombstone|HasExtents|Essential) != 0
 	e.Flags &^= Essential
 	scale := 1
 	if isEssential {
@@ -101,7 +103,7 @@ func (s *Store) admitLocked(e *entry) error {
 		notify(s.commitSignal)
 		return ErrBusy
 	}
-	return s.space.allocate(e.getMaxSize(), isEssential)
+	return s.space.allocate(e.GetMaxSize(), isEssential)
 }
 
 // hasBacklogLocked reports whether the active overlay has reached factor checkpoint thresholds.
@@ -115,7 +117,7 @@ func (s *Store) getNextVersionLocked() Version { return Version{Token: s.log.get
 
 // updateKey calls update with s.mutex held and with the current records of key. It repeats the
 // call while update returns ErrBusy.
-func (s *Store) updateKey(t table, key string, update func(records []Record) error) error {
+func (s *Store) updateKey(t log.Table, key string, update func(records []Record) error) error {
 	for {
 		err := s.tryUpdateKey(t, key, update)
 		if !errors.Is(err, ErrBusy) {
@@ -125,12 +127,12 @@ func (s *Store) updateKey(t table, key string, update func(records []Record) err
 	}
 }
 
-func (s *Store) tryUpdateKey(t table, key string, update func(records []Record) error) error {
+func (s *Store) tryUpdateKey(t log.Table, key string, update func(records []Record) error) error {
 	v, err := s.acquireView()
 	if err != nil {
 		return err
 	}
-	defer v.release()
+	defer v.Release()
 	records, err := v.getIndexed(t, key)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package disk
+package device
 
 import (
 	"sync"
@@ -9,14 +9,14 @@ import (
 	"skerry/internal/storage/pagecache"
 )
 
-// handleKey names a file and the mode in which it is open.
-type handleKey struct {
-	path     string
-	isDirect bool
+// HandleKey names a file and the mode in which it is open.
+type HandleKey struct {
+	Path     string
+	IsDirect bool
 }
 
-func (k handleKey) getOpenOption() vfs.OpenOption {
-	if k.isDirect {
+func (k HandleKey) getOpenOption() vfs.OpenOption {
+	if k.IsDirect {
 		return pagecache.Direct
 	}
 	return vfs.RandomReadsOption // the kernel's readahead would bypass the scheduler
@@ -24,24 +24,24 @@ func (k handleKey) getOpenOption() vfs.OpenOption {
 
 // handle is a reference-counted read-only file.
 type handle struct {
-	file           vfs.File
+	File           vfs.File
 	generation     uint64
 	referenceCount atomic.Int32
 }
 
-func (h *handle) release() {
+func (h *handle) Release() {
 	if h != nil && h.referenceCount.Add(-1) == 0 {
-		_ = h.file.Close() // read-only: a close error loses nothing
+		_ = h.File.Close() // read-only: a close error loses nothing
 	}
 }
 
-// handleCache keeps files open for reading, with random eviction.
-type handleCache struct {
+// HandleCache keeps files open for reading, with random eviction.
+type HandleCache struct {
 	fs       vfs.FS
 	capacity int
 
 	mutex   sync.Mutex
-	handles map[handleKey]*handle
+	handles map[HandleKey]*handle
 	closed  bool
 	// generation is the number of calls of expire.
 	generation uint64
@@ -56,7 +56,7 @@ type handleLookup struct {
 	generation, evictionCount uint64
 }
 
-func (c *handleCache) lookUp(key handleKey) handleLookup {
+func (c *HandleCache) lookUp(key HandleKey) handleLookup {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.handles[key]
@@ -66,41 +66,41 @@ func (c *handleCache) lookUp(key handleKey) handleLookup {
 	return handleLookup{cached: cached, generation: c.generation, evictionCount: c.evictionCount}
 }
 
-func (c *handleCache) acquire(key handleKey) (*handle, error) {
+func (c *HandleCache) Acquire(key HandleKey) (*handle, error) {
 	lookup := c.lookUp(key)
 	cached := lookup.cached
 	if cached != nil && cached.generation == lookup.generation {
 		return cached, nil
 	}
-	file, err := c.fs.Open(key.path, key.getOpenOption())
-	if cached != nil && isResourceExhausted(err) {
+	file, err := c.fs.Open(key.Path, key.getOpenOption())
+	if cached != nil && IsResourceExhausted(err) {
 		return cached, nil
 	}
-	cached.release()
+	cached.Release()
 	if err != nil {
 		return nil, err
 	}
-	opened := &handle{file: file, generation: lookup.generation}
+	opened := &handle{File: file, generation: lookup.generation}
 	opened.referenceCount.Store(2)
-	c.insert(key, opened, lookup.evictionCount).release()
+	c.insert(key, opened, lookup.evictionCount).Release()
 	return opened, nil
 }
 
-// preload opens path ahead of its first read, which then needs no new descriptor.
-func (c *handleCache) preload(path string) {
-	opened, _ := c.acquire(handleKey{path: path}) // that read reports an error
-	opened.release()
+// Preload opens path ahead of its first read, which then needs no new descriptor.
+func (c *HandleCache) Preload(path string) {
+	opened, _ := c.Acquire(HandleKey{Path: path}) // that read reports an error
+	opened.Release()
 }
 
 // insert returns the handle, if any, whose reference the cache gives up.
-func (c *handleCache) insert(key handleKey, opened *handle, evictionCount uint64) *handle {
+func (c *HandleCache) insert(key HandleKey, opened *handle, evictionCount uint64) *handle {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closed || c.evictionCount != evictionCount {
 		return opened
 	}
 	if c.handles == nil {
-		c.handles = map[handleKey]*handle{}
+		c.handles = map[HandleKey]*handle{}
 	}
 	replaced := c.handles[key]
 	c.handles[key] = opened
@@ -113,20 +113,20 @@ func (c *handleCache) insert(key handleKey, opened *handle, evictionCount uint64
 	return replaced
 }
 
-// expire makes the next read of each file open it again, because an open handle conceals the
+// Expire makes the next read of each file open it again, because an open handle conceals the
 // deletion of its file.
-func (c *handleCache) expire() {
+func (c *HandleCache) Expire() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.generation++
 }
 
-func (c *handleCache) evict(path string) {
-	c.remove(handleKey{path: path}).release()
-	c.remove(handleKey{path: path, isDirect: true}).release()
+func (c *HandleCache) Evict(path string) {
+	c.remove(HandleKey{Path: path}).Release()
+	c.remove(HandleKey{Path: path, IsDirect: true}).Release()
 }
 
-func (c *handleCache) remove(key handleKey) *handle {
+func (c *HandleCache) remove(key HandleKey) *handle {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	removed := c.handles[key]
@@ -135,28 +135,13 @@ func (c *handleCache) remove(key handleKey) *handle {
 	return removed
 }
 
-func (c *handleCache) close() {
+func (c *HandleCache) Close() {
 	c.mutex.Lock()
 	evicted := c.handles
 	c.handles = nil
 	c.closed = true
 	c.mutex.Unlock()
 	for _, cached := range evicted {
-		cached.release()
+		cached.Release()
 	}
-}
-
-// openRecentSegments preloads the newest segments of earlier runs. It requires that no other
-// goroutine uses the Store.
-func (s *Store) openRecentSegments() {
-	const maxCount = 64 // each may cost a seek
-	sealed := s.log.segments[:len(s.log.segments)-1]
-	for _, recent := range sealed[max(0, len(sealed)-maxCount):] {
-		s.handles.preload(recent.path)
-	}
-}
-
-func (s *Store) removeFile(path string) error {
-	defer s.handles.evict(path)
-	return s.device.runCritical("remove file", func() error { return ignoreNotExist(s.device.fs.Remove(path)) })
 }

@@ -1,0 +1,72 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/storage/pagecache"
+	"skerry/internal/storage/scheduler"
+)
+
+// ReadFileAt fills b from a file. It returns errcode.ShardNotFound if the file is absent, errcode.ShardCorrupt if the
+// range is unreadable, and the error of ctx if that ends while the read is queued.
+func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset int64, priority scheduler.Class) error {
+	if err := d.GetError(); err != nil {
+		return err
+	}
+	// Scrub verifies the medium. Every other read of cached bytes need not wait for the device.
+	isRotating := d.Scheduler.IsRotating()
+	if isRotating && priority != scheduler.Scrub && d.IsCached(path, offset, len(b)) {
+		return d.ReadRange(HandleKey{Path: path}, b, offset)
+	}
+	// Where a miss costs a seek, large reads must not displace the index from the page cache.
+	key := HandleKey{Path: path, IsDirect: priority == scheduler.Scrub || isRotating && priority != scheduler.Client}
+	// Two ranges that shared a block would move the head backwards, which costs a rotation.
+	alignBoundary := func(index int) int {
+		if index == 0 || index == len(b) {
+			return index
+		}
+		return index - int((offset+int64(index))%pagecache.BlockSize)
+	}
+	err := d.Scheduler.Read(ctx, priority, len(b), func(start, end int) error {
+		start = alignBoundary(start)
+		end = alignBoundary(end)
+		return d.ReadRange(key, b[start:end], offset+int64(start))
+	})
+	return convertSchedulerError(err)
+}
+
+func convertSchedulerError(err error) error {
+	if errors.Is(err, scheduler.ErrQueueFull) {
+		return errcode.DiskBusy
+	}
+	return err
+}
+
+func (d *Device) IsCached(path string, offset int64, size int) bool {
+	opened, err := d.Handles.Acquire(HandleKey{Path: path})
+	if err != nil {
+		return false // the read reports the error
+	}
+	defer opened.Release()
+	return pagecache.Contains(opened.File, offset, size)
+}
+
+func (d *Device) ReadRange(key HandleKey, b []byte, offset int64) error {
+	defer d.ReadLatency.observeSince(time.Now())
+	d.Reads.Add(1)
+	d.ReadBytes.Add(uint64(len(b)))
+	opened, err := d.Handles.Acquire(key)
+	if err != nil {
+		return d.ClassifyReadError(key.Path, err)
+	}
+	defer opened.Release()
+	if key.IsDirect {
+		err = pagecache.ReadDirect(opened.File, b, offset)
+	} else {
+		_, err = opened.File.ReadAt(b, offset)
+	}
+	return d.ClassifyReadError(key.Path, err)
+}

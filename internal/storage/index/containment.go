@@ -1,0 +1,129 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/pagecache"
+	"skerry/internal/storage/scheduler"
+)
+
+const retryDelay = 5 * time.Millisecond
+
+// containCall conceals write errors, on which Pebble would end the process. The first one takes
+// the device offline, and every later modification is discarded.
+func (x *Index) containCall(call hookfs.Call) (int, error) {
+	size, err := x.runCall(call)
+	if device.IsResourceExhausted(err) {
+		time.Sleep(retryDelay) // Pebble repeats failed background work at once
+	}
+	return size, err
+}
+
+func (x *Index) runCall(call hookfs.Call) (int, error) {
+	switch call.Operation {
+	case hookfs.Read:
+		x.device.IndexReads.Add(1)
+		size, err := x.scheduleRead(call)
+		if err != nil && !errors.Is(err, io.EOF) && !device.IsResourceExhausted(err) {
+			x.ReportDamage(err)
+		}
+		return size, err
+	case hookfs.Lookup:
+		_, err := call.Run()
+		if !errors.Is(err, vfs.ErrUnsupported) {
+			_ = x.CheckError(device.IgnoreNotExist(err))
+		}
+		return 0, err
+	default:
+		err := x.device.RunCritical("write index", func() error {
+			size, err := call.Run()
+			if err != nil && size > 0 {
+				return x.device.Stop(fmt.Errorf("write index partially: %w", err)) // it cannot be repeated
+			}
+			if call.Operation == hookfs.Remove && errors.Is(err, os.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+		if call.Operation == hookfs.Create {
+			return 0, err
+		}
+		return len(call.Data), nil
+	}
+}
+
+// scheduleRead queues a read that needs a seek. Most index reads are served by the page cache.
+func (x *Index) scheduleRead(call hookfs.Call) (size int, err error) {
+	needsSeek := x.device.Scheduler.IsRotating() && call.File.Fd() != vfs.InvalidFd &&
+		!pagecache.Contains(call.File, call.Offset, len(call.Data))
+	if !needsSeek {
+		return call.Run()
+	}
+	for {
+		err = x.device.RunQueued(context.Background(), scheduler.Client, func() (err error) {
+			size, err = call.Run()
+			return err
+		})
+		if !errors.Is(err, errcode.DiskBusy) {
+			return size, err
+		}
+		time.Sleep(retryDelay)
+	}
+}
+
+// indexFile is a file that Pebble writes.
+type indexFile struct {
+	vfs.File
+	device *device.Device
+}
+
+// SyncTo is called after every maintenanceWriteSize bytes. On a rotating disk it syncs them,
+// because commits would otherwise wait for the transfer of a whole table.
+func (f indexFile) SyncTo(int64) (fullSync bool, err error) {
+	if !f.device.Scheduler.IsRotating() {
+		return false, nil
+	}
+	return true, f.SyncData()
+}
+
+// indexFS creates Pebble's files in memory once the device is offline.
+type indexFS struct {
+	vfs.FS
+	device *device.Device
+	memory *vfs.MemFS
+}
+
+func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	if err != nil {
+		return fs.memory.Create(fs.PathBase(path), category)
+	}
+	// Pebble does not order this directory entry before the marker file that refers to it. If a
+	// power loss kept only the marker, the index would have to be rebuilt.
+	if strings.HasPrefix(fs.PathBase(path), "MANIFEST") {
+		// An error takes the device offline.
+		_ = fs.device.RunCritical("sync index directory", func() error { return device.SyncDirectory(fs.FS, fs.PathDir(path)) })
+	}
+	return indexFile{File: file, device: fs.device}, nil
+}
+
+func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if file, err := fs.memory.Open(fs.PathBase(path)); err == nil {
+		return file, nil
+	}
+	return fs.FS.Open(path, options...)
+}
+
+// Lock needs no file: the Store has locked the whole directory.
+func (fs *indexFS) Lock(path string) (io.Closer, error) { return fs.memory.Lock(fs.PathBase(path)) }
