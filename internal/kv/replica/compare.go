@@ -38,7 +38,7 @@ func readComparison(d *wire.Decoder) comparison {
 
 func (f *follower) startComparison() {
 	if !f.comparison.isActive {
-		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.progress.isBlank, logPeer: f.set.Position}
+		f.comparison = comparison{isActive: true, gaps: f.gaps, isInLogOrder: f.catchUpState.isBlank, logPeer: f.set.Position}
 		f.comparedBeforePass = f.counters.comparedCount.Load()
 	}
 }

@@ -12,43 +12,13 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica/replicapb"
-	"skerry/internal/storage/disk"
 )
 
 const (
-	pollInterval      = time.Second
-	minRetryDelay     = 10 * time.Millisecond
-	maxRetryDelay     = pollInterval / 4
-	progressStateName = "replica/progress"
-	// A peer may read a whole page of its log and find no change. That work is paced too. A cursor
-	// that moves by more than maxPageBytes has skipped compacted segments, which cost nothing.
-	logBytesPerComparison = 2 << 10
-	maxPageBytes          = 4 << 20
+	pollInterval  = time.Second
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = pollInterval / 4
 )
-
-// progress says how far this disk has copied from its peers. It is stored in the
-// disk's log behind the copies, so it rolls back together with them.
-type progress struct {
-	cursors [quorum.MaxDiskCount]disk.Cursor
-	// gaps are the peers whose cursor has skipped changes.
-	gaps       quorum.Mask
-	isBlank    bool
-	comparison comparison
-}
-
-func (p *progress) encode() (b []byte) {
-	for _, cursor := range p.cursors {
-		b = appendCursor(b, cursor)
-	}
-	return p.comparison.append(wire.AppendBool(p.gaps.Append(b), p.isBlank))
-}
-
-func (p *progress) decode(d *wire.Decoder) {
-	for position := range p.cursors {
-		p.cursors[position] = readCursor(d)
-	}
-	p.gaps, p.isBlank, p.comparison = quorum.ReadMask(d), d.Bool(), readComparison(d)
-}
 
 // catchUpTarget is one sufficient poll after joining. The disk may vote once it
 // has copied what enough of those sources had then.
@@ -63,8 +33,8 @@ type catchUpTarget struct {
 // and then keeps it up to date.
 type follower struct {
 	*replica
-	progress
-	saved    progress
+	catchUpState
+	saved    catchUpState
 	target   *catchUpTarget
 	nextPoll time.Time
 	// votingPeers are the voting sources of the latest poll.
@@ -81,14 +51,14 @@ func (r *replica) run(ctx context.Context) error {
 	f := &follower{replica: r, wakeup: worker.NewWakeup()}
 	f.late.results = make(chan latePollResult, quorum.MaxDiskCount)
 	f.initialRecordCount = r.store.Stats().RecordCount
-	found, err := r.loadState(progressStateName, f.decode)
+	found, err := r.loadState(catchUpStateName, f.decode)
 	if err != nil {
 		return err
 	}
-	f.saved = f.progress
-	f.progress.isBlank = f.progress.isBlank || !found && !r.hasRecords.Load()
-	r.isBlank.Store(f.progress.isBlank)
-	r.counters.startedBlank.Store(f.progress.isBlank)
+	f.saved = f.catchUpState
+	f.catchUpState.isBlank = f.catchUpState.isBlank || !found && !r.hasRecords.Load()
+	r.isBlank.Store(f.catchUpState.isBlank)
+	r.counters.startedBlank.Store(f.catchUpState.isBlank)
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -96,7 +66,7 @@ func (r *replica) run(ctx context.Context) error {
 		Name: "catch-up", Logger: r.logger, Wakeup: f.wakeup,
 		Backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
 		Step: func(ctx context.Context) (time.Duration, error) {
-			err := errors.Join(f.runStep(ctx), f.saveProgress())
+			err := errors.Join(f.runStep(ctx), f.saveCatchUpState())
 			if errors.Is(err, errSuperseded) || errors.Is(err, errMissedPurge) || err != nil && r.store.Err() != nil {
 				stop(err)
 			}
@@ -107,19 +77,6 @@ func (r *replica) run(ctx context.Context) error {
 		},
 	}.Run(ctx)
 	return context.Cause(ctx)
-}
-
-// saveProgress stores the repair queue first: it holds the unrepaired keys before the cursors.
-func (f *follower) saveProgress() error {
-	f.counters.isComparing.Store(f.comparison.isActive || f.gaps != 0 && !f.isVoting.Load())
-	if err := f.queue.Save(); err != nil || f.progress == f.saved {
-		return err
-	}
-	if err := f.saveState(progressStateName, f.encode()); err != nil {
-		return err
-	}
-	f.saved = f.progress
-	return nil
 }
 
 // runStep polls if that is due. It also advances a comparison, which a backlog of changes must not hold up.
@@ -174,18 +131,22 @@ func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 		f.recordedBy[position] = replies.Epochs[position].Incarnation
 	}
 	f.mutex.Unlock()
-	if staleErr := f.checkCurrent(); errors.Is(staleErr, errMissedPurge) && !hasJoined && err == nil {
+	staleErr := f.checkCurrent()
+	switch {
+	case errors.Is(staleErr, errMissedPurge) && !hasJoined && err == nil:
 		return false, errors.Join(staleErr, f.discardRecords(ctx))
-	} else if errors.Is(staleErr, errSuperseded) || staleErr != nil && hasJoined {
+	case errors.Is(staleErr, errSuperseded), staleErr != nil && hasJoined:
 		return false, staleErr
-	} else if err != nil {
+	case err != nil:
 		return false, err
 	}
 
 	f.votingPeers = found.voting & f.getPeers()
-	polled, tokenCeiling := map[int]pollReply{}, uint64(0)
+	polled := map[int]pollReply{}
+	var tokenCeiling uint64
 	for position := range (found.present & replies.Accepted).Positions() {
-		if polled[position], err = decodePollReply(replies.Bodies[position]); err != nil {
+		polled[position], err = decodePollReply(replies.Bodies[position])
+		if err != nil {
 			return false, fmt.Errorf("poll reply of position=%d: %w", position, err)
 		}
 		tokenCeiling = max(tokenCeiling, polled[position].tokenCeiling)
@@ -220,69 +181,11 @@ func (f *follower) compareIfIncomplete(found sources) error {
 		return nil
 	}
 	f.startComparison()
-	if err := f.saveProgress(); err != nil {
+	if err := f.saveCatchUpState(); err != nil {
 		return err
 	}
 	f.queue.ClearOverflow(repairqueue.Record)
 	return nil
-}
-
-// applyChanges copies the reported versions that this disk lacks, then advances the cursors.
-func (f *follower) applyChanges(ctx context.Context, polled map[int]pollReply) error {
-	versionsByKey := map[string]map[disk.Version]disk.Flags{}
-	var changedKeys, lackingKeys []string
-	for position := range f.set.DiskCount {
-		for _, change := range polled[position].changes {
-			if versionsByKey[change.Key] == nil {
-				versionsByKey[change.Key] = map[disk.Version]disk.Flags{}
-				changedKeys = append(changedKeys, change.Key)
-			}
-			versionsByKey[change.Key][change.Version] |= change.Flags
-		}
-	}
-	for _, key := range changedKeys {
-		records, err := f.store.Get(key)
-		if err != nil {
-			return err
-		}
-		for version, flags := range versionsByKey[key] {
-			if !coversVersion(records, version, flags&disk.Marked) {
-				lackingKeys = append(lackingKeys, key)
-				break
-			}
-		}
-	}
-	f.sampleLogs(polled, len(lackingKeys))
-	if err := f.copyChangedKeys(ctx, polled, lackingKeys, len(changedKeys)-len(lackingKeys)); err != nil {
-		return err
-	}
-	for position, reply := range polled {
-		f.cursors[position] = reply.next
-		if reply.isReset {
-			f.gaps |= quorum.MaskOf(position)
-			f.comparison.gaps &^= quorum.MaskOf(position)
-		}
-	}
-	return nil
-}
-
-// copyChangedKeys paces only a backlog. The few writes that a disk misses in normal operation must
-// not wait behind the rebuild of another disk of the server.
-func (f *follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply, keys []string, skippedCount int) error {
-	hasBacklog := false
-	for position, page := range pages {
-		if page.hasMore && !page.isReset {
-			hasBacklog = true
-			scannedBytes := subtractOrZero(page.next.Position, f.cursors[position].Position)
-			skippedCount = max(skippedCount, int(min(scannedBytes, maxPageBytes)/logBytesPerComparison))
-		}
-	}
-	if !hasBacklog {
-		return f.repairKeys(ctx, keys, copyMissing)
-	}
-	copier := f.newPacedCopier()
-	copier.startCopies(ctx, keys, skippedCount)
-	return copier.wait()
 }
 
 // advanceCatchUp starts voting once a target is reached, and chooses a new target
@@ -295,7 +198,8 @@ func (f *follower) advanceCatchUp(ctx context.Context, found sources, epochs *[q
 		}
 	}
 	if f.target == nil || !f.target.isSufficient(f.target.reached|running) {
-		f.target, running = &catchUpTarget{sources: found, epochs: *epochs}, found.present
+		f.target = &catchUpTarget{sources: found, epochs: *epochs}
+		running = found.present
 		for position, reply := range polled {
 			f.target.positions[position] = reply.headPosition
 		}
@@ -332,8 +236,8 @@ func (f *follower) startVoting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.progress.isBlank = false
-	if err := errors.Join(f.saveProgress(), f.store.Sync(ctx)); err != nil {
+	f.catchUpState.isBlank = false
+	if err := errors.Join(f.saveCatchUpState(), f.store.Sync(ctx)); err != nil {
 		return err
 	}
 	f.target = nil
@@ -346,9 +250,9 @@ func (f *follower) startVoting(ctx context.Context) error {
 // discardRecords empties a disk that may hold versions whose tombstones are purged.
 // Its caller has a sufficient round of peers that are not in that state.
 func (f *follower) discardRecords(ctx context.Context) error {
-	f.progress = progress{isBlank: true}
+	f.catchUpState = catchUpState{isBlank: true}
 	// The durable floor above the epoch repeats this step after a crash.
-	if err := errors.Join(f.saveProgress(), f.syncMembership(ctx)); err != nil {
+	if err := errors.Join(f.saveCatchUpState(), f.syncMembership(ctx)); err != nil {
 		return err
 	}
 	if err := f.store.DiscardRecords(); err != nil {

@@ -154,24 +154,32 @@ func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found s
 	}
 	var group errgroup.Group
 	group.SetLimit(fetchConcurrency)
-	var batch []*repairJob
-	batchBytes := 0
-	for index, job := range jobs {
-		for _, version := range job.missing {
-			batchBytes += int(version.ShardSize)
-		}
-		if len(job.missing) > 0 {
-			batch = append(batch, job)
-		}
-		if full := batch; batchBytes >= fetchBatchBytes || index == len(jobs)-1 && len(full) > 0 {
-			group.Go(func() error { return r.copyBatch(ctx, full, &found) })
-			batch, batchBytes = nil, 0
-		}
+	for _, batch := range splitJobs(jobs) {
+		group.Go(func() error { return r.copyBatch(ctx, batch, &found) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return r.queueFailures(jobs, mode)
+}
+
+// splitJobs returns the jobs with missing versions, in batches of about fetchBatchBytes.
+func splitJobs(jobs []*repairJob) (batches [][]*repairJob) {
+	batchBytes := fetchBatchBytes
+	for _, job := range jobs {
+		if len(job.missing) == 0 {
+			continue
+		}
+		if batchBytes >= fetchBatchBytes {
+			batches = append(batches, nil)
+			batchBytes = 0
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], job)
+		for _, version := range job.missing {
+			batchBytes += int(version.ShardSize)
+		}
+	}
+	return batches
 }
 
 // queueFailures lets the caller move past the keys that are still unrepaired. A disk must not

@@ -30,7 +30,7 @@ func TestCursorIsNotStoredPastUnstoredRepair(t *testing.T) {
 	}
 	f.cursors[1].Position = 1
 	for range 2 {
-		require.ErrorIs(t, f.saveProgress(), disk.ErrFull)
-		require.Empty(t, store.State(progressStateName))
+		require.ErrorIs(t, f.saveCatchUpState(), disk.ErrFull)
+		require.Empty(t, store.State(catchUpStateName))
 	}
 }
