@@ -3,6 +3,7 @@ package operations_test
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
@@ -23,10 +24,11 @@ import (
 func (f *fixture) startOverwrites(key string, clientCount int) (stop func()) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var clients sync.WaitGroup
-	for range clientCount {
+	for index := range clientCount {
+		sdk := f.NewS3Client(index%len(f.Endpoints), f.AccessKey, f.SecretKey)
 		clients.Go(func() {
-			for clock.Sleep(ctx, 5*time.Millisecond) {
-				assert.NoError(f.t, putObject(f.t.Context(), f.sdk, key, 4096))
+			for clock.Sleep(ctx, rand.N(20*time.Millisecond)) {
+				assert.NoError(f.t, putObject(f.t.Context(), sdk, key, 4096))
 			}
 		})
 	}
@@ -38,7 +40,7 @@ func (f *fixture) startOverwrites(key string, clientCount int) (stop func()) {
 
 func TestStatusStaysHealthyUnderOverwrites(t *testing.T) {
 	f := newFixture(t, cluster.New(t, cluster.Options{ServerCount: 8}))
-	defer f.startOverwrites("manifest", 4)()
+	defer f.startOverwrites("manifest", 16)()
 	for start := time.Now(); time.Since(start) < 5*time.Second; {
 		require.Regexp(t, `^State: +healthy`, f.requireCommand("status"))
 	}

@@ -37,8 +37,8 @@ func (d *document) addSummary(status *health.ClusterStatus) {
 	}
 	d.addRow("State:", string(status.State))
 	d.addRow("Redundancy:", fmt.Sprintf("%s (parity %d of %d)", describeRedundancy(status), status.ParityCount, status.SetSize))
-	d.addRow("Raw capacity:", fmt.Sprintf("%s full; %s used, %s free of %s", formatPercent(status.ComputeFullness()),
-		formatBytes(status.UsedBytes), formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes)))
+	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s (%s free)", formatBytes(status.UsedBytes),
+		formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes), formatPercent(1-status.ComputeFullness())))
 	d.addRow("Healing:", describeHealing(status))
 }
 
