@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 // newOperation returns an operation that runs between two times, in seconds.
 func newOperation(kind operationKind, etag string, result outcome, call, response int64) operation {
 	return operation{
-		kind: kind, etag: etag, outcome: result,
+		kind: kind, etag: etag, outcome: result, ending: answered, sendTime: time.Duration(call) * time.Second,
 		call: instant{call, time.Duration(call) * time.Second}, response: instant{response, time.Duration(response) * time.Second},
 	}
 }
@@ -27,28 +28,42 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		op.ifAbsent = true
 		return op
 	}
+	proxiedWrite := write("a", unknown, 0)
+	proxiedWrite.ending = leftOpen
+	slowWrite := newOperation(writeObject, "a", succeeded, 0, 20)
+	disconnectedWrite := newOperation(writeObject, "a", unknown, 0, 0)
+	disconnectedWrite.ending = disconnected
+	recreation := []operation{newOperation(deleteBucket, absent, succeeded, 2, 3), newOperation(createBucket, absent, succeeded, 4, 5)}
 	deletion := newOperation(deleteBucket, absent, succeeded, 0, 1)
 	for name, test := range map[string]struct {
-		isValid    bool
-		operations []operation
+		expectedViolation string
+		operations        []operation
 	}{
-		"unanswered write applies":         {true, []operation{write("a", unknown, 0), read(absent, 2), read("a", 20)}},
-		"unanswered write overtakes":       {true, []operation{write("a", unknown, 0), write("b", succeeded, 2), read("a", 4)}},
-		"old unanswered write overtakes":   {false, []operation{write("a", unknown, 0), write("b", succeeded, 6), read("a", 8)}},
-		"write applies twice":              {false, []operation{newOperation(writeObject, "a", unknown, 0, 9), read("a", 1), write("b", succeeded, 3), read("a", 5)}},
-		"refused write appears":            {false, []operation{write("a", notApplied, 0), read("a", 2)}},
-		"stale read":                       {false, []operation{write("a", succeeded, 0), read(absent, 2)}},
-		"one of two creations succeeds":    {true, []operation{create("a", succeeded), create("b", preconditionFailed)}},
-		"both creations succeed":           {false, []operation{create("a", succeeded), create("b", succeeded)}},
-		"condition fails without a reason": {false, []operation{create("a", preconditionFailed)}},
-		"deleted bucket refuses a write":   {true, []operation{deletion, write("a", noSuchBucket, 0)}},
-		"deleted bucket accepts a write":   {false, []operation{deletion, write("a", succeeded, 0)}},
-		"empty prefix is listed":           {false, []operation{newOperation(listPrefix, absent, succeeded, 0, 1)}},
+		"unanswered write applies":          {"", []operation{write("a", unknown, 0), read(absent, 2), read("a", 20)}},
+		"unanswered write overtakes":        {"", []operation{write("a", unknown, 0), write("b", succeeded, 2), read("a", 4)}},
+		"old unanswered write overtakes":    {"reordering", []operation{write("a", unknown, 0), write("b", succeeded, 6), read("a", 8)}},
+		"proxied write overtakes":           {"", []operation{proxiedWrite, write("b", succeeded, 5), read("a", 8)}},
+		"old proxied write overtakes":       {"reordering", []operation{proxiedWrite, write("b", succeeded, 6), read("a", 8)}},
+		"disconnected write overtakes":      {"reordering", []operation{disconnectedWrite, write("b", succeeded, 5), read("a", 8)}},
+		"slow write applies":                {"", []operation{slowWrite, read(absent, 15), read("a", 21)}},
+		"slow write overtakes":              {"reordering", []operation{slowWrite, write("b", succeeded, 6), read("a", 21)}},
+		"running write enters a new bucket": {"", append([]operation{proxiedWrite, read("a", 6)}, recreation...)},
+		"failed write enters a new bucket":  {"reordering", append([]operation{write("a", unknown, 0), read("a", 6)}, recreation...)},
+		"write applies twice":               {"linearizability", []operation{newOperation(writeObject, "a", unknown, 0, 9), read("a", 1), write("b", succeeded, 3), read("a", 5)}},
+		"refused write appears":             {"linearizability", []operation{write("a", notApplied, 0), read("a", 2)}},
+		"stale read":                        {"linearizability", []operation{write("a", succeeded, 0), read(absent, 2)}},
+		"one of two creations succeeds":     {"", []operation{create("a", succeeded), create("b", preconditionFailed)}},
+		"both creations succeed":            {"linearizability", []operation{create("a", succeeded), create("b", succeeded)}},
+		"condition fails without a reason":  {"linearizability", []operation{create("a", preconditionFailed)}},
+		"deleted bucket refuses a write":    {"", []operation{deletion, write("a", noSuchBucket, 0)}},
+		"deleted bucket accepts a write":    {"linearizability", []operation{deletion, write("a", succeeded, 0)}},
+		"empty prefix is listed":            {"linearizability", []operation{newOperation(listPrefix, absent, succeeded, 0, 1)}},
 	} {
 		var h history
 		for _, op := range test.operations {
 			h.addOperation(op)
 		}
-		assert.Equal(t, test.isValid, len(h.checkLinearizability()) == 0, name)
+		actual, _, _ := strings.Cut(strings.Join(h.checkConsistency(), ""), ":")
+		assert.Equal(t, test.expectedViolation, actual, name)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/extent"
+	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 )
@@ -24,8 +25,6 @@ const (
 	// maxBurstClientCount bounds the checker's search, which is exponential in the concurrency.
 	maxBurstClientCount = 8
 )
-
-var errNoServer = errors.New("no server is running")
 
 // workload is the state that the clients share.
 type workload struct {
@@ -82,9 +81,14 @@ func (w *workload) listKeys(firstGroup int) (keys []objectKey) {
 	return keys
 }
 
-func (w *workload) newClient() *client { return &client{workload: w, random: w.random.forkGenerator()} }
+func (w *workload) newClient() *client {
+	return &client{workload: w, random: w.random.forkGenerator(), usesProxy: w.random.drawBool(w.plan.proxyProbability)}
+}
 
 func (w *workload) startClients() {
+	if w.plan.formatVersion != format.Newest {
+		w.clients.Go(w.newClient().finalizeDuringFaults)
+	}
 	for range w.plan.clientCount {
 		w.clients.Go(w.newClient().sendRequests)
 	}
@@ -134,6 +138,13 @@ type client struct {
 	random generator
 	// mustSucceed makes an unanswered request a violation.
 	mustSucceed bool
+	// usesProxy keeps the connection to the server open after a timeout.
+	usesProxy bool
+	// gateway and timeout replace the random choices, if they are set.
+	gateway *process
+	timeout time.Duration
+	// bodyDelay makes a PUT as slow inside its gateway as a long copy.
+	bodyDelay time.Duration
 }
 
 func (c *client) sendRequests() {
@@ -150,6 +161,8 @@ func (c *client) sendRequests() {
 
 func (c *client) drawTimeout() time.Duration {
 	switch {
+	case c.timeout > 0:
+		return c.timeout
 	case c.mustSucceed:
 		return requestTimeout
 	case c.random.drawBool(0.05): // a disconnect in the middle of the request
@@ -168,45 +181,6 @@ func (c *client) drawContent(size int) (content []byte, etag string) {
 	return content, etag
 }
 
-// callServer runs request on a random server. The client disconnects, which cancels
-// the request's context, after a random timeout or when that server crashes.
-func callServer[T any](c *client, name string, request func(context.Context, *process) (T, error)) (result T, err error) {
-	processes := c.listProcesses()
-	if len(processes) == 0 {
-		return result, errNoServer
-	}
-	gateway := drawElement(c.random, processes...)
-	ctx, disconnect := context.WithCancel(gateway.lifetime)
-	defer disconnect()
-	defer time.AfterFunc(c.drawTimeout(), disconnect).Stop()
-	type response struct {
-		result T
-		err    error
-	}
-	responses, startTime := make(chan response, 1), c.getElapsed()
-	c.runInBackground(gateway, func() {
-		if result, err := request(ctx, gateway); ctx.Err() == nil {
-			responses <- response{result, err}
-		}
-	})
-	select {
-	case received := <-responses:
-		result, err = received.result, received.err
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	c.logEvent("request %s gateway=%d start=%.6f error=%v", name, gateway.host.index, startTime.Seconds(), err)
-	if err == nil {
-		c.addCount("succeeded."+name, 1)
-	}
-	classified := classifyError(err)
-	c.addCount("outcome."+string(classified), 1)
-	if c.mustSucceed && (classified == unknown || classified == notApplied) {
-		c.reportViolation("availability: %s on server=%d failed: %v", name, gateway.host.index, err)
-	}
-	return result, err
-}
-
 func classifyError(err error) outcome {
 	switch {
 	case err == nil:
@@ -218,7 +192,7 @@ func classifyError(err error) outcome {
 	case errors.Is(err, object.ErrNoSuchBucket):
 		return noSuchBucket
 	case errors.Is(err, errNoServer), errors.Is(err, object.ErrBucketNotEmpty), errors.Is(err, object.ErrInvalidPart),
-		errors.Is(err, record.ErrOverloaded), errors.Is(err, extent.ErrNotDurable):
+		errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):
 		return notApplied
 	default:
 		return unknown
@@ -227,7 +201,9 @@ func classifyError(err error) outcome {
 
 // recordOperation adds an operation that has just ended with err to the history.
 func (c *client) recordOperation(op operation, err error) {
-	op.outcome, op.response = classifyError(err), c.takeInstant()
+	op.outcome = classifyError(err)
+	op.ending = classifyEnding(err)
+	op.response = c.takeInstant()
 	c.history.addOperation(op)
 	c.logEvent("  %v", op)
 	if op.outcome == succeeded && op.etag != absent {
@@ -262,6 +238,7 @@ func (c *client) sendMutation(name string, op operation, request func(context.Co
 	if op.call == (instant{}) {
 		op.call = c.takeInstant()
 	}
+	op.sendTime = c.getElapsed()
 	targetsHolder := c.random.drawBool(0.75)
 	_, err := callServer(c, name, func(ctx context.Context, gateway *process) (struct{}, error) {
 		target := gateway.host.index

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"context"
-	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,21 +40,25 @@ type cluster struct {
 
 // host is the part of a server that outlives a crash.
 type host struct {
-	index   int
-	address string
-	fs      *vfs.MemFS
-	process atomic.Pointer[process] // nil while the host is down
+	index      int
+	address    string
+	fs         *vfs.MemFS
+	badSectors *faultfs.BadSectors
+	process    atomic.Pointer[process] // nil while the host is down
 }
 
 // process is one run of a server.
 type process struct {
 	scheduler
 	*server.Node
-	host      *host
-	listener  net.Listener
-	faults    *faultfs.FS
-	closeNode func()
-	isPaused  bool // used only by the injector
+	host        *host
+	listener    *processListener
+	faults      *faultfs.FS
+	closeNode   func()
+	isPaused    bool // used only by the injector
+	latestPause atomic.Pointer[pause]
+	// dialFaultCount is the number of active faults that keep the process from opening connections.
+	dialFaultCount atomic.Int32
 	// lifetime ends with the crash, after which nothing that the process does is visible.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -89,23 +93,29 @@ func offerEvent(events chan<- int, server int) {
 
 func (c *cluster) formatHost(h *host) {
 	h.fs = vfs.NewCrashableMem()
+	h.badSectors = &faultfs.BadSectors{}
 	_, err := server.DescribeDisks(c.config, h.index).FormatDisks(h.fs)
 	require.NoError(c.t, err)
 }
 
 func (c *cluster) startHost(h *host) {
-	listener, err := c.network.Listen(h.address)
-	require.NoError(c.t, err)
-	p := &process{host: h, listener: listener, faults: faultfs.New(c.addDiskLatency(h))}
+	p := &process{
+		host: h, listener: newProcessListener(c.openListener(h)),
+		faults: faultfs.NewWithBadSectors(c.addDiskLatency(h), h.badSectors),
+	}
 	p.lifetime, p.endLifetime = context.WithCancel(context.Background())
-	skew := time.Duration((2*c.random.Float64() - 1) * float64(c.plan.maxClockSkew))
+	skew := c.drawClockSkew(h)
 	c.logEvent("start server=%d clockSkew=%v", h.index, skew)
 	c.resetConnections(h)
 	p.setClockSkew(skew)
+	var err error
 	p.runInProcess(func() {
 		p.Node, err = server.NewNode(server.NodeOptions{
-			Config: c.config, Self: h.index, Logger: c.newLogger(h.index), Listener: globalClockListener{listener}, Dial: c.newDialer(p),
-			Store: disk.Options{FS: p.faults, SegmentSize: testnode.SegmentSize, CheckpointKeyCount: c.plan.checkpointKeyCount},
+			Config: c.config, Self: h.index, Logger: c.newLogger(h.index), Listener: p.listener, Dial: c.newDialer(p),
+			Store: disk.Options{
+				FS: p.faults, SegmentSize: testnode.SegmentSize,
+				CheckpointKeyCount: c.plan.checkpointKeyCount, CheckpointInterval: c.plan.checkpointInterval,
+			},
 		})
 	})
 	require.NoError(c.t, err)
@@ -119,12 +129,20 @@ func (c *cluster) startHost(h *host) {
 	h.process.Store(p)
 }
 
+func (c *cluster) drawClockSkew(h *host) time.Duration {
+	if h.index < c.plan.wrongClockCount {
+		skew := c.random.drawDuration(day, 30*day)
+		return drawElement(c.random, skew, -skew)
+	}
+	return time.Duration((2*c.random.Float64() - 1) * float64(c.plan.maxClockSkew))
+}
+
 // addDiskLatency leaves out fsyncs of the index, because Pebble holds mutexes across
 // them, and a goroutine that waits for a mutex stops the standard virtual clock.
 func (c *cluster) addDiskLatency(h *host) vfs.FS {
 	random := c.random.forkGenerator()
 	return hookfs.Wrap(h.fs, func(call hookfs.Call) (int, error) {
-		if call.Operation == hookfs.Sync && (strings.HasSuffix(call.Path, ".log") || strings.Contains(call.Path, "/extents/")) {
+		if call.Operation == hookfs.Sync && isDataFile(call.Path) {
 			offerEvent(c.fsyncStarts, h.index)
 			time.Sleep(random.drawDuration(c.plan.maxFsyncLatency/10, c.plan.maxFsyncLatency))
 		}
@@ -134,6 +152,22 @@ func (c *cluster) addDiskLatency(h *host) vfs.FS {
 		}
 		return call.Run()
 	})
+}
+
+// dataDirectories hold the records and shards of a disk.
+var dataDirectories = []string{"/log", "/extents", "/containers"}
+
+func isDataFile(path string) bool {
+	return slices.ContainsFunc(dataDirectories, func(directory string) bool { return strings.Contains(path, directory+"/") })
+}
+
+// copyBadSectors returns a set that the remaining I/O of a crashed process does not change.
+func copyBadSectors(original *faultfs.BadSectors) *faultfs.BadSectors {
+	copied := &faultfs.BadSectors{}
+	for _, sector := range original.List() {
+		copied.Add(sector.Path, sector.Offset)
+	}
+	return copied
 }
 
 // crashHost cuts the power of a host, if it is running, and keeps each unsynced block
@@ -149,6 +183,7 @@ func (c *cluster) crashHost(h *host, survivalPercent int) {
 	p.listener.Close()
 	p.resumeGoroutines()
 	h.fs = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survivalPercent, RNG: c.random.forkGenerator().Rand})
+	h.badSectors = copyBadSectors(h.badSectors)
 	c.runInBackground(p, p.closeNode)
 }
 
@@ -171,7 +206,11 @@ func (c *cluster) collectCounters(p *process) {
 	c.addCount("recoveries", int(stats.RecoveryCount))
 	c.addCount("settlements", int(stats.SettlementCount))
 	c.addCount("revocations", int(stats.RevocationCount))
+	c.addCount("failedSectorReads", p.faults.BadSectors.GetFailedReadCount())
 	for set := range c.config.Topology.Sets {
+		if store := p.Replicas.Store(set); store != nil {
+			c.addCount("compactedKiB", int(store.Stats().ReclaimedBytes>>10))
+		}
 		status := p.Healer.Status(set)
 		c.addCount("repairedObjects", int(status.RepairedObjects))
 		c.addCount("removedExtents", int(status.Space.RemovedExtents))

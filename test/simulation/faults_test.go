@@ -1,20 +1,17 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
+	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/require"
 
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/memnet"
-	"skerry/internal/testutil/testnode"
 )
 
 type faultKind struct {
@@ -39,8 +36,11 @@ func listFaultKinds() []faultKind {
 		{"rollback", 3, (*injector).rollBackServers},
 		{"lagThenDataLoss", 3, (*injector).loseDataAfterLag},
 		{"declaredLoss", 1, (*injector).declareLoss},
-		{"bitRot", 1, (*injector).corruptRandomBytes},
-		{"shardBitRot", 2, (*injector).corruptLiveShards},
+		{"resourceExhaustion", 2, (*injector).exhaustResources},
+		{"bitRot", 1, func(in *injector, h *host) { in.damageRandomBytes(h, in.invertByte) }},
+		{"shardBitRot", 2, func(in *injector, h *host) { in.damageLiveShards(h, in.invertByte) }},
+		{"badSector", 1, func(in *injector, h *host) { in.damageRandomBytes(h, in.addBadSector) }},
+		{"shardBadSector", 1, func(in *injector, h *host) { in.damageLiveShards(h, in.addBadSector) }},
 	}
 }
 
@@ -89,15 +89,23 @@ func (in *injector) drainServer(target *host) {
 	}
 }
 
-// pauseServer stops a process like SIGSTOP, or together with its clock like a suspended virtual machine.
-func (in *injector) pauseServer(target *host) {
+func (in *injector) pauseServer(target *host) { in.pauseFor(target, in.drawFaultDuration()) }
+
+// pauseFor stops a process like SIGSTOP, or together with its clock like a suspended virtual machine.
+func (in *injector) pauseFor(target *host, duration time.Duration) {
 	p := target.process.Load()
 	if p == nil || p.isPaused {
 		return
 	}
+	started := &pause{isClockFrozen: in.random.drawBool(0.5)}
+	started.endTime.Store(math.MaxInt64)
+	p.runInProcess(func() { started.lastClockReading = p.Transport.Stalls().Now() })
+	p.latestPause.Store(started)
 	p.isPaused = true
-	duration := in.drawFaultDuration()
-	frozenTime := drawElement(in.random, 0, duration)
+	var frozenTime time.Duration
+	if started.isClockFrozen {
+		frozenTime = duration
+	}
 	in.logEvent("pause server=%d duration=%v frozenTime=%v", target.index, duration, frozenTime)
 	in.network.Pause(target.address)
 	p.pauseGoroutines(frozenTime)
@@ -187,6 +195,23 @@ func (in *injector) failDisk(target *host) {
 	in.undoAfter(duration, p.faults.Inject(fault))
 }
 
+// exhaustResources keeps a process from opening files and connections.
+func (in *injector) exhaustResources(target *host) {
+	p := target.process.Load()
+	if p == nil {
+		return
+	}
+	errno := drawElement(in.random, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM)
+	duration := in.drawFaultDuration()
+	in.logEvent("exhaust resources errno=%q duration=%v", errno, duration)
+	clearFault := p.faults.Inject(faultfs.NewResourceExhaustion(errno))
+	p.dialFaultCount.Add(1)
+	in.undoAfter(duration, func() {
+		p.dialFaultCount.Add(-1)
+		clearFault()
+	})
+}
+
 // loseData crashes as many as ParityCount servers and calls replaceDisks for each.
 func (in *injector) loseData(target *host, replaceDisks func(*host, *hostFaults)) {
 	for _, h := range in.drawGroup(target, 1+in.random.IntN(in.plan.ParityCount)) {
@@ -197,15 +222,16 @@ func (in *injector) loseData(target *host, replaceDisks func(*host, *hostFaults)
 	}
 }
 
-func (in *injector) wipeServers(target *host) {
-	in.loseData(target, func(h *host, state *hostFaults) {
-		in.logEvent("wipe server=%d", h.index)
-		in.formatHost(h)
-		if state.hasBitRot {
-			state.hasBitRot, state.snapshots = false, nil
-			in.takeSnapshot(h)
-		}
-	})
+func (in *injector) wipeServers(target *host) { in.loseData(target, in.wipeHost) }
+
+func (in *injector) wipeHost(h *host, state *hostFaults) {
+	in.logEvent("wipe server=%d", h.index)
+	in.formatHost(h)
+	if state.hasBitRot {
+		state.hasBitRot = false
+		state.snapshots = nil
+		in.takeSnapshot(h)
+	}
 }
 
 func (in *injector) rollBackServers(target *host) {
@@ -213,6 +239,7 @@ func (in *injector) rollBackServers(target *host) {
 		index := in.random.IntN(len(state.snapshots))
 		in.logEvent("roll back server=%d snapshot=%d", h.index, index)
 		h.fs = state.snapshots[index].CrashClone(vfs.CrashCloneCfg{})
+		h.badSectors = &faultfs.BadSectors{}
 	})
 }
 
@@ -243,69 +270,4 @@ func (in *injector) declareLoss(target *host) {
 			}
 		}
 	})
-}
-
-// corruptFiles inverts the bytes that selectOffsets chooses in each file under directory.
-func (in *injector) corruptFiles(target *host, directory string, selectOffsets func(data []byte) []int) {
-	target = in.selectDamageTarget(target)
-	if p := target.process.Load(); p != nil && p.isPaused {
-		return // The paused process may hold a mutex of the filesystem.
-	}
-	in.faults[target.index].hasBitRot = true
-	for _, path := range listFiles(target.fs, directory) {
-		file, err := target.fs.Open(path)
-		if err != nil {
-			continue // The server has removed it.
-		}
-		data, err := io.ReadAll(file)
-		require.NoError(in.t, errors.Join(err, file.Close()))
-		for _, offset := range selectOffsets(data) {
-			err = faultfs.FlipByte(target.fs, path, int64(offset))
-			in.logEvent("corrupt server=%d path=%s offset=%d error=%v", target.index, path, offset, err)
-		}
-	}
-}
-
-func (in *injector) corruptRandomBytes(target *host) {
-	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + drawElement(in.random, "/log", "/log", "/extents", "/index")
-	in.corruptFiles(target, directory, func(data []byte) (offsets []int) {
-		for range min(in.random.IntN(4), len(data)) {
-			offsets = append(offsets, in.random.IntN(len(data)))
-		}
-		return offsets
-	})
-}
-
-// corruptLiveShards finds data shards by samples of their content, because most random bytes are garbage.
-func (in *injector) corruptLiveShards(target *host) {
-	const sampleSize = 8
-	contents := in.load.listLatestContents()
-	in.corruptFiles(target, "/", func(data []byte) (offsets []int) {
-		for _, content := range contents {
-			for piece := range slices.Chunk(content, max(sampleSize, len(content)/4+1)) {
-				if len(piece) < sampleSize {
-					break
-				}
-				if offset := bytes.LastIndex(data, piece[:sampleSize]); offset >= 0 {
-					offsets = append(offsets, offset)
-				}
-			}
-		}
-		return offsets
-	})
-}
-
-// listFiles ignores errors, because the server removes files concurrently.
-func listFiles(fs vfs.FS, directory string) (paths []string) {
-	names, _ := fs.List(directory)
-	slices.Sort(names)
-	for _, name := range names {
-		path := fs.PathJoin(directory, name)
-		if info, err := fs.Stat(path); err == nil && info.IsDir() {
-			paths = append(paths, listFiles(fs, path)...)
-		} else {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }

@@ -56,6 +56,15 @@ const (
 	appliedUnanswered  outcome = "appliedUnanswered" // inferred by the checker
 )
 
+// ending is how a client's wait for a response ended.
+type ending string
+
+const (
+	answered     ending = "answered"
+	disconnected ending = "disconnected"
+	leftOpen     ending = "leftOpen" // the server cannot tell that the client has left
+)
+
 // instant orders events, many of which share one virtual time.
 type instant struct {
 	sequence int64
@@ -70,12 +79,15 @@ type operation struct {
 	ifMatch        string
 	ifAbsent       bool
 	outcome        outcome
+	ending         ending
 	call, response instant
+	// sendTime is when a write was sent. It is later than call for a repeated completion.
+	sendTime time.Duration
 }
 
 func (op operation) String() string {
-	return fmt.Sprintf("%s %v etag=%.8q ifMatch=%.8q ifAbsent=%t: %s [%.6f, %.6f]",
-		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.call.elapsed.Seconds(), op.response.elapsed.Seconds())
+	return fmt.Sprintf("%s %v etag=%.8q ifMatch=%.8q ifAbsent=%t: %s, %s [%.6f, %.6f]",
+		op.kind, op.key, op.etag, op.ifMatch, op.ifAbsent, op.outcome, op.ending, op.call.elapsed.Seconds(), op.response.elapsed.Seconds())
 }
 
 type history struct {
@@ -97,18 +109,27 @@ func (h *history) addOperation(op operation) {
 	h.operations[op.key.group] = append(h.operations[op.key.group], op)
 }
 
-// checkLinearizability returns one violation per group whose history Porcupine does not accept in time.
-func (h *history) checkLinearizability() (violations []string) {
+// checkConsistency returns one violation per group whose history Porcupine does not accept in time.
+func (h *history) checkConsistency() (violations []string) {
 	for _, group := range slices.Sorted(maps.Keys(h.operations)) {
-		model, events := newModel(group), convertOperations(h.operations[group])
-		switch porcupine.CheckOperationsTimeout(model, events, checkerTimeout) {
+		events := convertOperations(h.operations[group])
+		switch porcupine.CheckOperationsTimeout(newModel(group, true), events, checkerTimeout) {
 		case porcupine.Illegal:
-			violations = append(violations, fmt.Sprintf("linearizability: no order explains %v", findUnexplained(model, events)))
+			violations = append(violations, describeIllegalHistory(group, events))
 		case porcupine.Unknown:
 			violations = append(violations, fmt.Sprintf("checker: group=%d is unverified after timeout=%v", group, checkerTimeout))
 		}
 	}
 	return violations
+}
+
+// describeIllegalHistory tells a late write, which is linearizable, from other violations.
+func describeIllegalHistory(group int, events []porcupine.Operation) string {
+	unlimited := newModel(group, false)
+	if porcupine.CheckOperationsTimeout(unlimited, events, checkerTimeout) == porcupine.Ok {
+		return fmt.Sprintf("reordering: only a write that applied too late explains %v", findUnexplained(newModel(group, true), events))
+	}
+	return fmt.Sprintf("linearizability: no order explains %v", findUnexplained(unlimited, events))
 }
 
 // convertOperations shortens the search with what the whole history says about unanswered

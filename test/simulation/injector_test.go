@@ -18,7 +18,9 @@ type hostFaults struct {
 	snapshots               []*vfs.MemFS
 	// hasLostData lasts from a wipe, rollback or declaration of loss until the disks have caught up.
 	hasLostData bool
-	// hasBitRot lasts until a wipe, because the damage may be found at any later time.
+	// restoredProcess was restored with its memory, and still reports the state from before the loss.
+	restoredProcess *process
+	// hasBitRot also covers bad sectors. It lasts until a wipe, because the damage may be found at any later time.
 	hasBitRot bool
 }
 
@@ -30,6 +32,8 @@ type injector struct {
 	*cluster
 	load   *workload
 	faults []hostFaults // by host
+	// hasAuditedExtent is set once a schedule has written an extent, which the workload may never do.
+	hasAuditedExtent bool
 	// activeFaults ends when all faults stop.
 	activeFaults context.Context
 	// newestFaultEnd is when the newest fault ends, and lastFaultEnd when all have ended.
@@ -44,8 +48,24 @@ func (in *injector) injectFaults() {
 	for _, h := range in.hosts {
 		in.takeSnapshot(h)
 	}
+	firstDuration := time.Duration(in.random.Float64() * float64(in.plan.faultDuration))
+	in.injectRandomFaults(firstDuration)
+	in.runSchedule()
+	in.injectRandomFaults(in.plan.faultDuration - firstDuration)
+	stopFaults()
+	for index := range in.faults {
+		in.faults[index].restartTime = time.Time{}
+	}
+	// Ending a pause early would move a frozen clock backwards.
+	for _, state := range in.faults {
+		in.superviseHosts(time.Until(state.resumeTime), nil)
+	}
+	in.superviseHosts(supervisionInterval, nil)
+}
+
+func (in *injector) injectRandomFaults(duration time.Duration) {
 	kinds := listFaultKinds()
-	for deadline := time.Now().Add(in.plan.faultDuration); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && !in.hasViolation(); {
 		in.superviseHosts(in.random.drawDuration(20*time.Millisecond, in.plan.maxFaultInterval), nil)
 		in.takeSnapshot(drawElement(in.random, in.hosts...))
 		kind, target := kinds[in.random.drawIndex(in.plan.faultWeights)], in.waitForTrigger()
@@ -60,21 +80,15 @@ func (in *injector) injectFaults() {
 			in.load.startBurst(key, time.Until(in.newestFaultEnd), in.random.drawBool(0.3))
 		}
 		if in.random.drawBool(0.05) {
-			in.superviseHosts(time.Until(in.lastFaultEnd)+2*supervisionInterval, nil)
-			if !in.checkHealthy() {
-				break
-			}
+			in.waitForRecovery()
 		}
 	}
-	stopFaults()
-	for index := range in.faults {
-		in.faults[index].restartTime = time.Time{}
-	}
-	// Ending a pause early would move a frozen clock backwards.
-	for _, state := range in.faults {
-		in.superviseHosts(time.Until(state.resumeTime), nil)
-	}
-	in.superviseHosts(supervisionInterval, nil)
+}
+
+// waitForRecovery lets the active faults end, and reports whether the cluster becomes healthy.
+func (in *injector) waitForRecovery() bool {
+	in.superviseHosts(max(0, time.Until(in.lastFaultEnd))+2*supervisionInterval, nil)
+	return in.checkHealthy()
 }
 
 // waitForTrigger waits for a moment at which a fault is likely to matter, and returns the host concerned.
@@ -118,13 +132,37 @@ func (in *injector) superviseHost(h *host, state *hostFaults) {
 		if !time.Now().Before(state.resumeTime) {
 			in.logEvent("resume server=%d", h.index)
 			p.isPaused = false
+			p.latestPause.Load().endTime.Store(int64(in.getElapsed()))
 			p.resumeGoroutines()
 			in.network.Resume(h.address)
+		}
+	case p == state.restoredProcess:
+		if !in.isVoting(p) {
+			state.restoredProcess = nil
 		}
 	case state.hasLostData && in.hasCaughtUp(p):
 		in.logEvent("caught up server=%d", h.index)
 		state.hasLostData = false
 	}
+}
+
+// superviseUntil reports whether isReached became true within timeout.
+func (in *injector) superviseUntil(timeout time.Duration, isReached func() bool) bool {
+	for deadline := time.Now().Add(timeout); !isReached(); in.superviseHosts(supervisionInterval, nil) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+func (in *injector) isVoting(p *process) bool {
+	for set := range in.config.Topology.Sets {
+		if !p.Replicas.Status(set).Voting {
+			return false
+		}
+	}
+	return true
 }
 
 // hasCaughtUp trusts the server's own report, as an operator would before replacing the next disk.
@@ -136,7 +174,7 @@ func (in *injector) hasCaughtUp(p *process) bool {
 		}
 		var phase heal.Phase
 		p.runInProcess(func() { phase = p.Healer.Status(set).Phase })
-		if in.plan.hasExtents && phase != heal.PhaseIdle {
+		if (in.plan.hasExtents || in.hasAuditedExtent) && phase != heal.PhaseIdle {
 			return false
 		}
 	}

@@ -46,12 +46,15 @@ func (in *injector) checkHealthy() bool {
 	if !in.waitForStatus(isHealthy) {
 		return false
 	}
-	in.checkShards(versions, func(dataShards int, lacking []int) bool {
-		// No server can know of bit rot before it reads the damaged bytes.
-		lacking = slices.DeleteFunc(slices.Clone(lacking), func(index int) bool { return in.faults[index].hasBitRot })
-		return in.plan.DiskCount-len(lacking) >= max(dataShards+in.plan.ParityCount, in.plan.WriteQuorum())
-	})
+	in.checkShards(versions, in.isDurable)
 	return true
+}
+
+// isDurable reports whether a stripe survives the loss of any ParityCount disks besides those lacking it.
+func (in *injector) isDurable(dataShards int, lacking []int) bool {
+	// No server can know of bit rot before it reads the damaged bytes.
+	lacking = slices.DeleteFunc(slices.Clone(lacking), func(index int) bool { return in.faults[index].hasBitRot })
+	return in.plan.DiskCount-len(lacking) >= max(dataShards+in.plan.ParityCount, in.plan.WriteQuorum())
 }
 
 // checkFullRedundancy sweeps an idle cluster, after which every disk must hold an intact shard of everything.
@@ -94,9 +97,9 @@ func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
 	return versions
 }
 
-// checkShards reads the inline and extent shards of the live versions directly from
+// auditShards reads the inline and extent shards of the live versions directly from
 // the disks. isSufficient receives the servers that lack an intact shard.
-func (c *cluster) checkShards(versions map[record.Key]disk.Record, isSufficient func(dataShards int, lacking []int) bool) {
+func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient func(dataShards int, lacking []int) bool) map[record.Key]string {
 	findings := map[record.Key]string{}
 	for key, version := range versions {
 		if version.Flags&disk.Tombstone != 0 {
@@ -130,6 +133,12 @@ func (c *cluster) checkShards(versions map[record.Key]disk.Record, isSufficient 
 			})
 		}
 	}
+	return findings
+}
+
+// checkShards reports the findings of auditShards in a cluster whose state is healthy.
+func (c *cluster) checkShards(versions map[record.Key]disk.Record, isSufficient func(dataShards int, lacking []int) bool) {
+	findings := c.auditShards(versions, isSufficient)
 	if len(findings) == 0 {
 		return
 	}

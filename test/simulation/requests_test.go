@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"skerry/internal/api/admin"
+	"skerry/internal/base/clock"
+	"skerry/internal/format"
 	"skerry/internal/object"
 )
 
@@ -33,6 +38,14 @@ func newBody(content []byte) object.Body {
 	return object.Body{Reader: bytes.NewReader(content), Size: int64(len(content))}
 }
 
+// delayReader is an empty stream whose end takes that long to read.
+type delayReader time.Duration
+
+func (r delayReader) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(r))
+	return 0, io.EOF
+}
+
 // drawSize covers empty and inline objects, and extent shards in the log and in files.
 func (c *client) drawSize() int {
 	switch percentile := c.random.IntN(100); {
@@ -51,8 +64,10 @@ func (c *client) putObject(key objectKey) {
 	content, etag := c.drawContent(c.drawSize())
 	op := c.newWrite(key, etag)
 	_ = c.sendMutation("PutObject", op, func(ctx context.Context, objects *object.Service) error {
+		body := newBody(content)
+		body.Reader = io.MultiReader(delayReader(c.bodyDelay), body.Reader)
 		_, err := objects.PutObject(ctx, object.PutRequest{
-			Bucket: key.getBucket(), Key: key.String(), Body: newBody(content), Condition: op.getCondition(),
+			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(),
 		})
 		return err
 	})
@@ -221,6 +236,7 @@ func (c *client) uploadParts(key objectKey) {
 		if _, err := callServer(c, "PutPart", func(ctx context.Context, gateway *process) (object.Part, error) {
 			return gateway.Objects.PutPart(ctx, upload.UploadRef, number, newBody(part))
 		}); err != nil {
+			c.checkUploadExists(err)
 			return
 		}
 		if c.random.drawBool(0.7) {
@@ -246,13 +262,38 @@ func (c *client) uploadParts(key objectKey) {
 // may report the effect of an earlier attempt, so all attempts share one call time.
 func (c *client) completeUpload(op operation, request object.CompleteRequest) {
 	op.call, request.Condition = c.takeInstant(), op.getCondition()
-	for range 2 {
+	for attempt := range 2 {
 		err := c.sendMutation("CompleteUpload", op, func(ctx context.Context, objects *object.Service) error {
 			_, err := objects.CompleteUpload(ctx, request)
 			return err
 		})
+		if attempt == 0 {
+			c.checkUploadExists(err)
+		}
 		if classifyError(err) != unknown {
 			return
 		}
+	}
+}
+
+// checkUploadExists takes the error of a request for an upload that was neither completed nor aborted.
+func (c *client) checkUploadExists(err error) {
+	if errors.Is(err, object.ErrNoSuchUpload) && c.plan.keepsUploads() {
+		c.reportViolation("expiry: an upload ended before uploadExpiry=%v: %v", c.plan.heal.UploadExpiry, err)
+	}
+}
+
+func (c *client) finalizeUpgrade() error {
+	_, err := callServer(c, "FinalizeUpgrade", func(ctx context.Context, gateway *process) (admin.UpgradeStatus, error) {
+		return gateway.Admin.FinalizeUpgrade(ctx, admin.FinalizeRequest{FormatVersion: format.Newest})
+	})
+	return err
+}
+
+// finalizeDuringFaults starts at a random time, and retries until it succeeds or the workload ends.
+func (c *client) finalizeDuringFaults() {
+	delay := c.random.drawDuration(time.Second, c.plan.faultDuration)
+	for clock.Sleep(c.lifetime, delay) && c.finalizeUpgrade() != nil {
+		delay = 200 * time.Millisecond
 	}
 }

@@ -23,3 +23,5 @@ func (s *scheduler) resumeGoroutines()                        { s.Resume() }
 
 // runOnGlobalClock calls function outside of the caller's process.
 func runOnGlobalClock(function func()) { (*runtime.SimulatedProcess)(nil).Run(function) }
+
+const hasProcessClocks = true

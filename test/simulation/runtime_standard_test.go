@@ -17,3 +17,5 @@ func (*scheduler) pauseGoroutines(time.Duration) {}
 func (*scheduler) resumeGoroutines()             {}
 
 func runOnGlobalClock(function func()) { function() }
+
+const hasProcessClocks = false

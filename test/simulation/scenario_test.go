@@ -4,9 +4,12 @@ import (
 	"time"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/memnet"
 )
+
+const day = 24 * time.Hour
 
 // scenario holds the parameters that a seed selects. Each seed disables or emphasizes
 // some faults and requests, which reaches rare states more often than one uniform mix.
@@ -16,31 +19,54 @@ type scenario struct {
 	disksPerServer int
 	link           memnet.Link
 	heal           heal.Settings
+	// A cluster that starts at format.Version1 is finalized during the faults.
+	formatVersion format.Version
 
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
+	checkpointInterval time.Duration
 	cacheBytes         int64
 	maxClockSkew       time.Duration
 	preemptionPeriod   uint64
+	// wrongClockCount servers, a minority, have clocks that are days off, whatever maxClockSkew is.
+	wrongClockCount int
 
 	faultDuration, maxFaultInterval time.Duration
 	faultWeights                    []int // parallel to listFaultKinds
+	scheduleIndex                   int   // in listSchedules; a larger value selects none
 
 	clientCount, groupCount int
 	maxThinkTime            time.Duration
 	hasExtents              bool
 	ifMatchProbability      float64
+	proxyProbability        float64
 	requestWeights          []int // parallel to listRequestKinds
 }
 
-// newScenario takes the geometry from seed modulo 20. Small sets
-// are more frequent because they are cheaper and reach quorum boundaries sooner.
+// selectGeometry depends on seed modulo 20, and the first 8 seeds cover every geometry.
+// Small sets are the most frequent because they are cheaper and reach quorum boundaries sooner.
+func selectGeometry(seed uint64) topology.Geometry {
+	switch seed % 20 {
+	case 1, 10, 18:
+		return topology.Geometry{DiskCount: 6, ParityCount: 2}
+	case 2, 12:
+		return topology.Geometry{DiskCount: 8, ParityCount: 2}
+	case 4, 14:
+		return topology.Geometry{DiskCount: 8, ParityCount: 3}
+	case 6:
+		return topology.Geometry{DiskCount: 12, ParityCount: 4}
+	case 3, 9, 13, 19:
+		return topology.Geometry{DiskCount: 16, ParityCount: 4}
+	default:
+		return topology.Geometry{DiskCount: 4, ParityCount: 1}
+	}
+}
+
 func newScenario(seed uint64, random generator) *scenario {
-	diskCount := [...]int{4, 6, 8, 16, 4, 4, 6, 4, 4, 4, 6, 4, 8, 4, 4, 6, 4, 4, 6, 4}[seed%20]
 	delay := random.drawDuration(50*time.Microsecond, 3*time.Millisecond)
 	plan := &scenario{
 		seed:           seed,
-		Geometry:       topology.Geometry{DiskCount: diskCount, ParityCount: (diskCount + 2) / 4},
+		Geometry:       selectGeometry(seed),
 		disksPerServer: 1,
 		link:           memnet.Link{Delay: delay, Jitter: drawElement(random, 0, delay, 4*delay)},
 		heal: heal.Settings{
@@ -51,8 +77,12 @@ func newScenario(seed uint64, random generator) *scenario {
 		},
 		maxFsyncLatency:    random.drawDuration(time.Millisecond, 40*time.Millisecond),
 		checkpointKeyCount: drawElement(random, 8, 0, 0),
+		checkpointInterval: drawElement(random, 300*time.Millisecond, 0),
+		formatVersion:      drawElement(random, format.Version1, format.Newest, format.Newest, format.Newest),
+		scheduleIndex:      random.IntN(2 * len(listSchedules())),
+		proxyProbability:   drawElement(random, 0, 0.5, 1),
 		cacheBytes:         drawElement[int64](random, 64<<10, 0, 0),
-		maxClockSkew:       drawElement(random, 0, time.Second, time.Minute, 24*time.Hour),
+		maxClockSkew:       drawElement(random, 0, time.Second, time.Minute, 10*day),
 		preemptionPeriod:   drawElement[uint64](random, 200, 2000, 2000),
 		faultDuration:      random.drawDuration(5*time.Second, 10*time.Second),
 		maxFaultInterval:   random.drawDuration(500*time.Millisecond, 4*time.Second),
@@ -64,9 +94,14 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	if plan.hasExtents && random.drawBool(0.5) {
 		// Garbage collection ignores extents that are younger than 10 s.
-		plan.faultDuration, plan.maxFaultInterval, plan.maxThinkTime = 4*plan.faultDuration, 4*plan.maxFaultInterval, 2*plan.maxThinkTime
+		plan.faultDuration *= 4
+		plan.maxFaultInterval *= 4
+		plan.maxThinkTime *= 2
 	}
-	if diskCount <= 8 && random.drawBool(0.2) {
+	if random.drawBool(0.3) {
+		plan.wrongClockCount = 1 + random.IntN((plan.DiskCount-1)/2)
+	}
+	if plan.DiskCount <= 8 && random.drawBool(0.2) {
 		plan.disksPerServer = 2
 	}
 	for _, kind := range listFaultKinds() {
@@ -77,4 +112,9 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	plan.faultWeights[0]++ // The total must be positive.
 	return plan
+}
+
+// keepsUploads reports whether no upload is old enough to expire, by the clocks of a majority.
+func (s *scenario) keepsUploads() bool {
+	return s.heal.UploadExpiry >= time.Hour && s.maxClockSkew <= time.Minute
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -52,7 +53,7 @@ func checkSeed(t *testing.T, seed uint64) {
 		summary += fmt.Sprintf(" %s=%d", name, events.counters[name])
 	}
 	t.Log(summary)
-	for _, violation := range append(events.violations, operations.checkLinearizability()...) {
+	for _, violation := range append(events.violations, operations.checkConsistency()...) {
 		t.Errorf("VIOLATION %s", violation)
 	}
 	if t.Failed() {
@@ -75,8 +76,11 @@ func runScenario(c *cluster, operations *history) {
 	load.startClients()
 	faults.injectFaults()
 	load.stopClients()
-	if !faults.checkHealthy() {
+	if c.hasViolation() || !faults.checkHealthy() {
 		return
+	}
+	if c.plan.formatVersion != format.Newest && c.random.drawBool(0.5) {
+		_ = verifier.finalizeUpgrade() // The verifier reports its failures.
 	}
 	for _, key := range load.listKeys(temporaryGroup) {
 		verifier.getObject(key)

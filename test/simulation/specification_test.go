@@ -8,24 +8,35 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// abandonedWriteLifetime is how long after its client has disconnected a write may
-// still overtake newer ones: the lifetime of a write ticket, plus one second.
-const abandonedWriteLifetime = 4 * time.Second
+const (
+	// reorderingLimit is the documented bound: a write never replaces one that began more than
+	// this long after it was sent. It is repeated here so that a change of the product fails the test.
+	reorderingLimit = 5 * time.Second
+	// abandonedWriteLifetime is how long after its response or the end of its connection a
+	// write may still overtake newer ones: the lifetime of a write ticket, plus one second.
+	abandonedWriteLifetime = 4 * time.Second
+)
 
 // groupState is the sequential specification of a group of keys and its bucket.
 type groupState struct {
 	hasBucket bool
 	etags     [keysPerGroup]string
-	// latestCalls holds the latest call time among each key's acknowledged writes.
+	// limitsLateWrites adds the documented bounds to linearizability, which lets an unanswered write apply at any time.
+	limitsLateWrites bool
+	// latestCalls holds the latest call time among each key's acknowledged or observed writes.
 	latestCalls [keysPerGroup]time.Duration
+	// latestBucketDeletion is the latest call time among the acknowledged deletions of the bucket.
+	latestBucketDeletion time.Duration
 	// pending holds the operations with an unknown outcome. Each may still take effect, once.
 	// As concurrent operations of the history, they would make the search exponential.
 	pending []*operation
 }
 
-func newModel(group int) porcupine.Model {
+func newModel(group int, limitsLateWrites bool) porcupine.Model {
 	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{groupState{hasBucket: group != temporaryGroup}} },
+		Init: func() []any {
+			return []any{groupState{hasBucket: group != temporaryGroup, limitsLateWrites: limitsLateWrites}}
+		},
 		Step: func(state, input, _ any) []any { return state.(groupState).listSuccessors(input.(*operation)) },
 		Equal: func(first, second any) bool {
 			a, b := first.(groupState), second.(groupState)
@@ -55,20 +66,36 @@ func (s groupState) applyOperation(op *operation) (next groupState, isAllowed bo
 		return next, !isEmpty
 	case writeObject:
 		next.etags[op.key.index], isAllowed = op.etag, s.meetsCondition(op) && (s.hasBucket || op.etag == absent) && !s.isExpired(op)
-		if op.outcome == succeeded {
+		if op.outcome != unknown {
 			next.latestCalls[op.key.index] = max(s.latestCalls[op.key.index], op.call.elapsed)
 		}
 	default:
 		next.hasBucket = op.kind == createBucket
 		isAllowed = next.hasBucket || s.hasBucket && isEmpty
+		if op.kind == deleteBucket && op.outcome == succeeded {
+			next.latestBucketDeletion = max(s.latestBucketDeletion, op.call.elapsed)
+		}
 	}
 	next.pending = slices.DeleteFunc(slices.Clone(s.pending), func(older *operation) bool { return older == op || next.isExpired(older) })
 	return next, isAllowed
 }
 
-// isExpired reports whether op is a write that ended long before an acknowledged one began.
+// getDeadline returns the latest call time of a write that op may replace.
+func (op *operation) getDeadline() time.Duration {
+	deadline := op.sendTime + reorderingLimit
+	if op.ending == leftOpen {
+		return deadline
+	}
+	return min(deadline, op.response.elapsed+abandonedWriteLifetime)
+}
+
+// isExpired reports whether op is a write that may no longer take effect.
 func (s groupState) isExpired(op *operation) bool {
-	return op.kind == writeObject && s.latestCalls[op.key.index] > op.response.elapsed+abandonedWriteLifetime
+	if !s.limitsLateWrites || op.kind != writeObject {
+		return false
+	}
+	precedesBucketDeletion := op.ending == answered && s.latestBucketDeletion > op.response.elapsed
+	return precedesBucketDeletion || s.latestCalls[op.key.index] > op.getDeadline()
 }
 
 // explainOutcome returns the state after op, and whether its known outcome is correct in s.
@@ -127,5 +154,5 @@ func applyOnePending(states []groupState) (successors []groupState) {
 
 // comparePending puts writes with If-Match first, which no later state admits, and then those that expire sooner.
 func comparePending(a, b *operation) int {
-	return cmp.Or(cmp.Compare(b.ifMatch, a.ifMatch), cmp.Compare(a.response.sequence, b.response.sequence))
+	return cmp.Or(cmp.Compare(b.ifMatch, a.ifMatch), cmp.Compare(a.getDeadline(), b.getDeadline()), cmp.Compare(a.response.sequence, b.response.sequence))
 }

@@ -56,3 +56,9 @@ func (t *trace) reportViolation(format string, arguments ...any) {
 	defer t.mutex.Unlock()
 	t.violations = append(t.violations, fmt.Sprintf(format, arguments...))
 }
+
+func (t *trace) hasViolation() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.violations) > 0
+}

@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testnode"
+)
+
+// fileDamage damages the byte at offset of a file.
+type fileDamage func(h *host, path string, offset int64)
+
+func (in *injector) invertByte(h *host, path string, offset int64) {
+	err := faultfs.FlipByte(h.fs, path, offset)
+	in.logEvent("corrupt server=%d path=%s offset=%d error=%v", h.index, path, offset, err)
+}
+
+func (in *injector) addBadSector(h *host, path string, offset int64) {
+	h.badSectors.Add(path, offset)
+	in.logEvent("bad sector server=%d path=%s offset=%d", h.index, path, offset)
+}
+
+// damageFiles damages the bytes that selectOffsets chooses in each file under directory.
+func (in *injector) damageFiles(target *host, directory string, damage fileDamage, selectOffsets func(data []byte) []int) {
+	target = in.selectDamageTarget(target)
+	if p := target.process.Load(); p != nil && p.isPaused {
+		return // The paused process may hold a mutex of the filesystem.
+	}
+	in.faults[target.index].hasBitRot = true
+	for _, path := range listFiles(target.fs, directory) {
+		file, err := target.fs.Open(path)
+		if err != nil {
+			continue // The server has removed it.
+		}
+		data, err := io.ReadAll(file)
+		require.NoError(in.t, errors.Join(err, file.Close()))
+		for _, offset := range selectOffsets(data) {
+			damage(target, path, int64(offset))
+		}
+	}
+}
+
+func (in *injector) damageRandomBytes(target *host, damage fileDamage) {
+	name := drawElement(in.random, append([]string{"/log", "/index"}, dataDirectories...)...)
+	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + name
+	in.damageFiles(target, directory, damage, func(data []byte) (offsets []int) {
+		if in.random.drawBool(0.8) {
+			data = bytes.TrimRight(data, "\x00") // Most of a zero-filled file may be unused.
+		}
+		for range min(in.random.IntN(4), len(data)) {
+			offsets = append(offsets, in.random.IntN(len(data)))
+		}
+		return offsets
+	})
+}
+
+// damageLiveShards finds data shards by samples of their content, because most random bytes are garbage.
+func (in *injector) damageLiveShards(target *host, damage fileDamage) {
+	const sampleSize = 8
+	contents := in.load.listLatestContents()
+	in.damageFiles(target, "/", damage, func(data []byte) (offsets []int) {
+		for _, content := range contents {
+			for piece := range slices.Chunk(content, max(sampleSize, len(content)/4+1)) {
+				if len(piece) < sampleSize {
+					break
+				}
+				if offset := bytes.LastIndex(data, piece[:sampleSize]); offset >= 0 {
+					offsets = append(offsets, offset)
+				}
+			}
+		}
+		return offsets
+	})
+}
+
+// listFiles ignores errors, because the server removes files concurrently.
+func listFiles(fs vfs.FS, directory string) (paths []string) {
+	names, _ := fs.List(directory)
+	slices.Sort(names)
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			paths = append(paths, listFiles(fs, path)...)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,191 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/disk"
+)
+
+// schedule is a sequence of faults and requests that random choices reach too rarely.
+// It starts on a healthy cluster, and the workload continues beside it.
+type schedule struct {
+	name string
+	run  func(*injector)
+}
+
+func listSchedules() []schedule {
+	return []schedule{
+		{name: "stalledGateway", run: (*injector).stallGateway},
+		{name: "stalledHolder", run: (*injector).stallHolder},
+		{name: "slowWrite", run: (*injector).overtakeSlowWrite},
+		{name: "replacementAfterPurge", run: (*injector).replaceDisksAfterPurge},
+		{name: "replacementDuringCommit", run: (*injector).replaceDiskDuringCommit},
+		{name: "replacementDuringUpload", run: (*injector).replaceDiskDuringUpload},
+		{name: "memoryRestore", run: (*injector).restoreWithMemory},
+	}
+}
+
+func (in *injector) runSchedule() {
+	schedules := listSchedules()
+	if in.plan.scheduleIndex >= len(schedules) || in.hasViolation() || !in.waitForRecovery() {
+		return
+	}
+	selected := schedules[in.plan.scheduleIndex]
+	in.superviseHosts(0, nil) // notices the hosts that have caught up
+	in.logEvent("schedule %s", selected.name)
+	in.addCount("schedule."+selected.name, 1)
+	selected.run(in)
+}
+
+func (in *injector) findHolder(bucket, key string) (holder *host) {
+	p := in.listProcesses()[0]
+	p.runInProcess(func() { holder = in.hosts[p.Records.FindHolder(p.Objects.LocateObject(bucket, key))] })
+	return holder
+}
+
+// drawLongDelay returns a delay after which a write must not replace what was written meanwhile.
+func (in *injector) drawLongDelay() time.Duration {
+	return reorderingLimit + in.random.drawDuration(500*time.Millisecond, 4*time.Second)
+}
+
+// stallGateway pauses a gateway, whose proxy keeps the connection open, before or during a write.
+func (in *injector) stallGateway() {
+	key := drawElement(in.random, in.load.listKeys(0)...)
+	delay := in.drawLongDelay()
+	writer := in.load.newClient()
+	writer.usesProxy = true
+	writer.gateway = drawElement(in.random, in.listProcesses()...)
+	if in.random.drawBool(0.5) {
+		in.pauseFor(writer.gateway.host, delay)
+	}
+	writer.startWrites(key)
+	time.Sleep(in.random.drawDuration(time.Microsecond, 8*in.plan.link.Delay+in.plan.maxFsyncLatency))
+	in.pauseFor(writer.gateway.host, delay)
+	in.overwriteAndRead(key, delay)
+}
+
+// stallHolder leaves writes in the socket buffer of a paused holder. Their clients
+// disconnect before the gateway fails over, so nothing fences them.
+func (in *injector) stallHolder() {
+	key := drawElement(in.random, in.load.listKeys(0)...)
+	delay := in.drawLongDelay()
+	hosts := in.drawGroup(in.findHolder(key.getBucket(), key.String()), 2)
+	in.pauseFor(hosts[0], delay)
+	writer := in.load.newClient()
+	writer.usesProxy = false
+	writer.gateway = hosts[1].process.Load()
+	writer.timeout = 20 * time.Millisecond
+	writer.startWrites(key)
+	in.overwriteAndRead(key, delay)
+}
+
+func (in *injector) overtakeSlowWrite() {
+	key := drawElement(in.random, in.load.listKeys(0)...)
+	writer := in.load.newClient()
+	writer.usesProxy = true
+	writer.bodyDelay = in.drawLongDelay()
+	writer.startWrites(key)
+	in.overwriteAndRead(key, writer.bodyDelay)
+}
+
+// startWrites sends several writes, because some have a condition.
+func (c *client) startWrites(key objectKey) {
+	for range 3 {
+		send := drawElement(c.random, c.putObject, c.putObject, c.deleteObject)
+		c.clients.Go(func() { send(key) })
+	}
+}
+
+// overwriteAndRead writes key just after reorderingLimit, and reads it after the delay of an older write.
+func (in *injector) overwriteAndRead(key objectKey, delay time.Duration) {
+	endTime := time.Now().Add(delay)
+	in.superviseHosts(reorderingLimit+time.Millisecond, nil)
+	writer := in.load.newClient()
+	writer.gateway = drawElement(in.random, slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused })...)
+	writer.startWrites(key)
+	in.superviseHosts(time.Until(endTime), nil)
+	for range 2 {
+		in.load.startBurst(key, 100*time.Millisecond, false)
+		in.superviseHosts(500*time.Millisecond, nil)
+	}
+}
+
+// replaceDisksAfterPurge restarts the whole cluster with empty disks, after a purge and a compaction.
+func (in *injector) replaceDisksAfterPurge() {
+	operator := in.load.newClient()
+	operator.timeout = requestTimeout
+	for _, key := range in.load.listKeys(0)[:keysPerGroup] {
+		operator.putObject(key)
+		operator.deleteObject(key)
+	}
+	in.superviseHosts(100*time.Millisecond, nil)
+	for set := range in.config.Topology.Sets {
+		// A concurrent purge may make this one fail.
+		purgedCount, _ := callServer(operator, "Purge", func(ctx context.Context, gateway *process) (int, error) {
+			return gateway.Replicas.Purge(ctx, set, func(disk.Record) bool { return true })
+		})
+		in.addCount("purgedTombstones", purgedCount)
+	}
+	in.superviseHosts(3*in.plan.checkpointInterval, nil)
+	hosts := in.drawGroup(drawElement(in.random, in.hosts...), len(in.hosts))
+	in.cutPower(nil)
+	in.wipeServers(hosts[0])
+	if in.plan.DiskCount < 4*in.plan.ParityCount {
+		in.waitForRecovery()
+		return
+	}
+	// Any write quorum of such a set must recover without the other servers.
+	stopped := hosts[in.plan.WriteQuorum():]
+	for _, h := range stopped {
+		in.faults[h.index].restartTime = time.Now().Add(2 * recoveryTimeout)
+	}
+	isNotVoting := func(h *host) bool { return h.process.Load() == nil || !in.isVoting(h.process.Load()) }
+	if !in.superviseUntil(recoveryTimeout, func() bool { return !slices.ContainsFunc(hosts[:in.plan.WriteQuorum()], isNotVoting) }) {
+		in.reportViolation("recovery: a write quorum does not vote after timeout=%v without the other servers", recoveryTimeout)
+	}
+	for _, h := range stopped {
+		in.faults[h.index].restartTime = in.recordFaultEnd(0)
+	}
+}
+
+// restoreWithMemory takes a snapshot of a running virtual machine, reboots the machine,
+// and later restores the snapshot. The old process continues, with its old disks.
+func (in *injector) restoreWithMemory() {
+	key := *in.load.latestKey.Load()
+	holder := in.findHolder(key.getBucket(), key.String())
+	h := in.selectDamageTarget(drawElement(in.random, in.drawGroup(holder, 2)...))
+	state := &in.faults[h.index]
+	saved := h.process.Load()
+	savedFS := h.fs
+	savedSectors := h.badSectors
+	h.fs = savedFS.CrashClone(vfs.CrashCloneCfg{})
+	h.badSectors = copyBadSectors(savedSectors)
+	state.hasLostData = true // The saved process may acknowledge a write before it stops.
+	in.pauseFor(h, in.random.drawDuration(500*time.Millisecond, 8*time.Second))
+	saved.dialFaultCount.Add(1)
+	saved.listener.replaceInner(nil)
+	in.startHost(h)
+
+	in.load.startBurst(key, time.Until(state.resumeTime)/2, true)
+	in.superviseHosts(time.Until(state.resumeTime), nil)
+
+	in.crashHost(h, 0)
+	in.resetConnections(h)
+	in.logEvent("restore server=%d with its memory", h.index)
+	h.fs = savedFS
+	h.badSectors = savedSectors
+	saved.listener.replaceInner(in.openListener(h))
+	saved.dialFaultCount.Add(-1)
+	h.process.Store(saved)
+	state.hasLostData = true
+	state.restoredProcess = saved
+	user := in.load.newClient()
+	user.gateway = saved
+	in.load.clients.Go(func() { drawElement(user.random, user.getObject, user.listOneKey, user.putObject)(key) })
+	in.load.startBurst(key, 0, in.random.drawBool(0.3))
+	in.superviseHosts(time.Second, nil)
+}
