@@ -4,6 +4,7 @@
 #   simulate.sh run [COUNT=1000] [FIRST=0]    run seeds; keep the trace of each that fails
 #   simulate.sh replay SEED                   run one seed and keep its trace
 #   simulate.sh verify [COUNT=100] [FIRST=0]  run each seed twice and compare the trace hashes
+#   simulate.sh mutate [NAME...]              remove each safety rule, and require a seed to fail
 #
 # Environment:
 #   JOBS              number of parallel processes (the number of cores)
@@ -11,13 +12,15 @@
 set -euo pipefail
 
 export SEED_TIMEOUT_SECONDS=600
+# A mutation is tried with the seeds that are multiples of 20, whose sets of 4 disks are the cheapest.
+export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=1500
 
 exit_with_usage() {
   sed -n '2,/^set /s/^# \?//p' "$0" >&2
   exit 2
 }
 
-# The overlay replaces files of the standard library for this build only.
+# The overlay replaces files of the standard library for this build only. Argument: an optional mutation.
 build_binary() {
   local sources=test/simulation/testdata/runtime overlay=$OUTPUT_DIRECTORY/overlay library file replacements
   library=$(go env GOROOT)/src
@@ -27,6 +30,10 @@ build_binary() {
     replacements+=", \"$library/$file\": \"$overlay/$file\""
   done < <(sed -n 's|^+++ b/||p' "$sources/hooks.patch")
   patch --silent --strip=1 --fuzz=0 --directory="$overlay" <"$sources/hooks.patch"
+  if [[ $# -eq 1 ]]; then
+    file=$(go run ./test/simulation/cmd/mutate "$1" "$overlay/mutation.go")
+    replacements+=", \"$PWD/$file\": \"$overlay/mutation.go\""
+  fi
   echo "{\"Replace\": {$replacements}}" >"$overlay/overlay.json"
   CGO_ENABLED=0 go test -c -vet=off -tags runtimeoverlay -overlay "$overlay/overlay.json" \
     -o "$OUTPUT_DIRECTORY/simulation.test" ./test/simulation
@@ -54,18 +61,57 @@ check_seed() {
 run_seeds() {
   local results=$OUTPUT_DIRECTORY/$3
   export -f execute_seed check_seed
-  seq "$2" $(($2 + $1 - 1)) | xargs -P "${JOBS:-$(nproc)}" -I {} bash -c 'check_seed {}' >"$results"
+  seq "$2" $(($2 + $1 - 1)) | xargs -P "$JOBS" -I {} bash -c 'check_seed {}' >"$results"
   awk '{ for (i = 5; i <= NF; i++) { split($i, pair, "="); totals[pair[1]] += pair[2] } }
     END { for (name in totals) printf "%12d %s\n", totals[name], name }' "$results" | sort -k 2
   echo "$(wc -l <"$results") of $1 seeds passed; output is in $OUTPUT_DIRECTORY"
   [[ $(wc -l <"$results") -eq $1 ]]
 }
 
-[[ ${1:-} == run || ${1:-} == verify || ${1:-} == replay && $# -eq 2 ]] || exit_with_usage
+# Arguments: seed, pattern of the expected violations. The exit status 255 stops xargs.
+search_violation() {
+  local prefix=$OUTPUT_DIRECTORY/$1 violation
+  if execute_seed "$1"; then
+    rm "$prefix.log" "$prefix.trace"
+  elif violation=$(grep -m 1 -oE "VIOLATION ($2)" "$prefix.log"); then
+    echo "$(($1 / MUTATION_SEED_STEP + 1)) seeds: $violation" >>"$OUTPUT_DIRECTORY/detections"
+    return 255
+  fi
+}
+
+# Arguments: name of a mutation, pattern of the violations that detect it.
+check_mutation() {
+  local -x OUTPUT_DIRECTORY=$OUTPUT_DIRECTORY/$1
+  build_binary "$1"
+  : >"$OUTPUT_DIRECTORY/detections"
+  export -f execute_seed search_violation
+  seq 0 "$MUTATION_SEED_STEP" $((MUTATION_SEED_STEP * MAX_MUTATION_SEED_COUNT - 1)) |
+    xargs -P "$JOBS" -I {} bash -c "search_violation {} '$2'" 2>"$OUTPUT_DIRECTORY/errors" || true
+  rm "$OUTPUT_DIRECTORY/simulation.test"
+  if [[ -s $OUTPUT_DIRECTORY/detections ]]; then
+    echo "detected $1 after $(sort -n "$OUTPUT_DIRECTORY/detections" | head -n 1)"
+  else
+    echo "MISSED $1 in $MAX_MUTATION_SEED_COUNT seeds" >&2
+    missed_count=$((missed_count + 1))
+  fi
+}
+
+# Arguments: names of mutations, or none for all.
+check_mutations() {
+  local table name missed_count=0
+  table=$(go run ./test/simulation/cmd/mutate)
+  for name in ${*:-$(cut -d ' ' -f 1 <<<"$table")}; do
+    check_mutation "$name" "$(awk -v name="$name" '$1 == name { print $2 }' <<<"$table")"
+  done
+  [[ $missed_count -eq 0 ]]
+}
+
+[[ ${1:-} == mutate || ${1:-} == run || ${1:-} == verify || ${1:-} == replay && $# -eq 2 ]] || exit_with_usage
 OUTPUT_DIRECTORY=$(realpath -m "${OUTPUT_DIRECTORY:-$(mktemp -d)}")
 export OUTPUT_DIRECTORY
+JOBS=${JOBS:-$(nproc)}
 cd "$(dirname "$0")/.."
-build_binary
+[[ $1 == mutate ]] || build_binary
 
 case $1 in
 run)
@@ -74,6 +120,9 @@ run)
 replay)
   trap 'cat "$OUTPUT_DIRECTORY/$2.log"; echo "the trace is in $OUTPUT_DIRECTORY/$2.trace"' EXIT
   execute_seed "$2" || exit
+  ;;
+mutate)
+  check_mutations "${@:2}"
   ;;
 verify)
   run_seeds "${2:-100}" "${3:-0}" results >/dev/null

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"go/format"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A refactoring that moves a rule must also move its mutation.
+func TestEveryMutationApplies(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			_, source, err := m.mutateSource("../../../..")
+			require.NoError(t, err, "update mutations.go")
+			_, err = format.Source([]byte(source))
+			require.NoError(t, err)
+		})
+	}
+}

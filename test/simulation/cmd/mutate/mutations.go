@@ -1,0 +1,81 @@
+package main
+
+// mutation removes one rule from a function.
+type mutation struct {
+	name string
+	// directory is the function's package, relative to internal/.
+	directory, function string
+	// replacement takes the place of original, or of the function's whole body if original is empty.
+	original, replacement string
+	// violations is a regular expression for the kinds of violation that count as detecting the mutation.
+	violations string
+}
+
+var mutations = []mutation{
+	{
+		name: "fencing", directory: "kv/lock", function: "AcceptWrite",
+		original: "version.Token < e.Token", replacement: "false", violations: "linearizability",
+	},
+	{
+		name: "read-validation", directory: "kv/protocol", function: "IsCachedVersionValid",
+		replacement: "return true", violations: "linearizability",
+	},
+	{
+		name: "recovery-rewrite", directory: "kv/protocol", function: "RecoverVersion",
+		original: "case report.IsDecodable:", replacement: "case report.IsDecodable: return Choice{Action: Use, Index: index}",
+		violations: "linearizability",
+	},
+	{
+		name: "fsync-before-acknowledgment", directory: "kv/replica", function: "putRecord",
+		original: "shard, done)", replacement: "shard, func() func(error) { if done != nil { go done(nil) }; return func(error) {} }())",
+		violations: "linearizability",
+	},
+	{
+		name: "catch-up-before-voting", directory: "kv/replica", function: "getTable",
+		original: "mustVote &&", replacement: "false &&", violations: "linearizability",
+	},
+	{
+		name: "inline-checksum", directory: "storage/disk", function: "isShardValid",
+		replacement: "return true", violations: "content",
+	},
+	{
+		name: "extent-checksum", directory: "extent", function: "computeChecksum",
+		replacement: "return 0", violations: "content",
+	},
+	{
+		name: "write-authorization", directory: "kv/protocol", function: "Authorizes",
+		replacement: "return token != 0", violations: "linearizability",
+	},
+	{
+		name: "extent-confirmation", directory: "extent", function: "Confirm",
+		replacement: "return nil", violations: "durability|redundancy",
+	},
+	{
+		name: "incarnation-check", directory: "cluster/quorum", function: "IsSuperseded",
+		replacement: "return false", violations: "durability|linearizability",
+	},
+	{
+		name: "ticket-lifetime", directory: "kv/protocol", function: "IsTicketExpired",
+		replacement: "return false", violations: "reordering",
+	},
+	{
+		name: "request-age", directory: "kv/client", function: "findWriteWindow",
+		replacement: "return nil", violations: "reordering",
+	},
+	{
+		name: "stall-before-arrival", directory: "base/stall", function: "computeStallDelay",
+		replacement: "return 0", violations: "reordering",
+	},
+	{
+		name: "frozen-clock", directory: "base/stall", function: "AdvanceTo",
+		replacement: "return", violations: "reordering",
+	},
+	{
+		name: "late-write-predecessor", directory: "kv/protocol", function: "MayReplace",
+		replacement: "return true", violations: "reordering",
+	},
+	{
+		name: "outcome-resolution", directory: "kv/protocol", function: "ResolveOutcome",
+		replacement: "return NotApplied", violations: "linearizability",
+	},
+}
