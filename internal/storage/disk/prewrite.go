@@ -121,8 +121,7 @@ func (s *Store) finishSpare(isReady bool) {
 
 // writeSpare durably fills the spare file with size zeros.
 func (s *Store) writeSpare(size int64) (err error) {
-	// Direct writes reach the device within their scheduled call, and need no sync of their own.
-	file, err := s.device.MaintenanceFS.OpenReadWrite(s.resolvePath(spareFile), vfs.WriteCategoryUnspecified, pagecache.Direct)
+	file, err := s.device.FS.OpenReadWrite(s.resolvePath(spareFile), vfs.WriteCategoryUnspecified, pagecache.Direct)
 	if err != nil {
 		return err
 	}
@@ -130,13 +129,17 @@ func (s *Store) writeSpare(size int64) (err error) {
 	_ = hookfs.Allocate(file, 0, size) // only makes the file contiguous
 	for offset := int64(0); offset < size; offset += device.MaintenanceWriteSize {
 		err := s.device.RunQueued(context.Background(), Maintenance, func() error {
-			return pagecache.WriteZeros(file, offset, int(min(size-offset, device.MaintenanceWriteSize)))
+			if err := pagecache.WriteZeros(file, offset, int(min(size-offset, device.MaintenanceWriteSize))); err != nil {
+				return err
+			}
+			// Unsynced writes would collect in the drive's cache, and one commit would wait for all of them.
+			return file.SyncData()
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return file.SyncData()
+	return nil
 }
 
 // removeSpare deletes the spare file of an earlier run, which may be incomplete.
