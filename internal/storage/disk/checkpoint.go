@@ -38,7 +38,7 @@ func (s *Store) requestCheckpoint(request checkpointRequest) error {
 
 // runCheckpointer is the only writer of the index and the catalog after Open.
 func (s *Store) runCheckpointer() {
-	timer := time.NewTimer(s.options.CheckpointInterval)
+	timer := time.NewTimer(s.drawCheckpointInterval())
 	defer timer.Stop()
 	for {
 		request := checkpointRequest{result: make(chan error, 1)}
@@ -55,12 +55,12 @@ func (s *Store) runCheckpointer() {
 	}
 }
 
-// drawCheckpointInterval is longer on a rotating disk, where a checkpoint costs about ten seeks, and
-// random there, so that the disks of a set do not delay the same commits.
+// drawCheckpointInterval is longer on a rotating disk, where a checkpoint costs about ten seeks. It is
+// random, so that the disks of a set do not delay the same commits.
 func (s *Store) drawCheckpointInterval() time.Duration {
 	interval := s.options.CheckpointInterval
 	if !s.IsRotating() || s.space.isLow() {
-		return interval
+		return interval - rand.N(interval/4+1)
 	}
 	return 2*interval + rand.N(2*interval)
 }
