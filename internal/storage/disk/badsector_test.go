@@ -158,6 +158,21 @@ func TestReadOutageDuringOpenLosesNothing(t *testing.T) {
 	})
 }
 
+func TestReadOutageKeepsTheIndex(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		cursor := f.Head()
+		f.putKeys(3000, 1)
+		f.reopen()
+		clearFault := f.faults.Inject(faultfs.NewIOError(hookfs.Read))
+		_, err := f.Get(formatKey(1500))
+		require.ErrorIs(t, err, ErrOffline)
+		clearFault()
+		f.reopen()
+		_, isRetained := f.Resolve(cursor)
+		require.True(t, isRetained, "a rebuild of the index trims the change log")
+	})
+}
+
 func TestRetainedStatePrecedesTheFirstLostEntry(t *testing.T) {
 	for name, test := range map[string]struct {
 		damagedKeyIndex int

@@ -1,29 +1,72 @@
 package disk
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"skerry/internal/storage/device"
-	"skerry/internal/storage/pagecache"
 )
 
 func TestScrubReadsTheMediumAndCachesNothing(t *testing.T) {
 	f, filesystem := newLoopFixture(t)
 	record, path := f.getRecord(1), f.findSegment(0).path
 	offset, size := int64(record.Location.Position), int(record.Location.Size)
-	opened, err := f.device.Handles.Acquire(device.HandleKey{Path: path})
-	require.NoError(t, err)
-	defer opened.Release()
-	require.NoError(t, pagecache.Evict(opened.File, 0, 0))
+	require.NoError(t, syncAndEvictFile(vfs.Default, path))
 	for _, priority := range []Priority{Scrub, Client} {
-		_, err = f.ReadShard(t.Context(), formatKey(1), record, priority)
+		_, err := f.ReadShard(t.Context(), formatKey(1), record, priority)
 		require.NoError(t, err)
 		require.Equal(t, priority == Client, f.device.IsCached(path, offset, size))
 	}
 
 	filesystem.CorruptMedium(generateShard(1, 1)[:64])
-	_, err = f.ReadShard(t.Context(), formatKey(1), record, Scrub)
+	_, err := f.ReadShard(t.Context(), formatKey(1), record, Scrub)
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+// makeRotating delays all reads of the log by a seek, and reads until the scheduler has noticed.
+func (f *fixture) makeRotating(seekTime time.Duration) {
+	f.faults.Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: ".log", Delay: seekTime})
+	for !f.IsRotating() {
+		_, err := f.ReadShard(f.t.Context(), formatKey(0), f.getRecord(0), Scrub)
+		require.NoError(f.t, err)
+	}
+}
+
+func TestRotatingDiskCachesOnlySmallClientReads(t *testing.T) {
+	f, _ := newLoopFixture(t)
+	f.faults = faultfs.New(vfs.Default)
+	f.options.FS = f.faults
+	f.reopen()
+	f.makeRotating(5 * time.Millisecond)
+	record, path := f.getRecord(1), f.findSegment(0).path
+	require.NoError(t, syncAndEvictFile(vfs.Default, path))
+	for _, priority := range []Priority{Bulk, Heal, Maintenance, Client} {
+		shard, err := f.ReadShard(t.Context(), formatKey(1), record, priority)
+		require.NoError(t, err)
+		require.Equal(t, generateShard(1, 1), shard)
+		require.Equal(t, priority == Client, f.device.IsCached(path, int64(record.Location.Position), 1))
+	}
+}
+
+func TestCancelledReadsCostNoSeek(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const seekTime = 8 * time.Millisecond
+		f.putKeys(1, 1)
+		f.makeRotating(seekTime)
+		before, record := f.Stats().Reads, f.getRecord(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*seekTime/2)
+		defer cancel()
+		var readers sync.WaitGroup
+		for range 100 {
+			readers.Go(func() { _, _ = f.ReadShard(ctx, formatKey(0), record, Client) })
+		}
+		readers.Wait()
+		require.Equal(t, before+3, f.Stats().Reads)
+	})
 }

@@ -24,7 +24,8 @@ const retryDelay = 5 * time.Millisecond
 // the device offline, and every later modification is discarded.
 func (x *Index) containCall(call hookfs.Call) (int, error) {
 	size, err := x.runCall(call)
-	if device.IsResourceExhausted(err) {
+	accessesTable := call.Operation&(hookfs.Read|hookfs.Lookup|hookfs.Create) != 0 && strings.HasSuffix(call.Path, ".sst")
+	if device.IsResourceExhausted(err) || accessesTable && x.device.GetError() != nil {
 		time.Sleep(retryDelay) // Pebble repeats failed background work at once
 	}
 	return size, err
@@ -33,12 +34,7 @@ func (x *Index) containCall(call hookfs.Call) (int, error) {
 func (x *Index) runCall(call hookfs.Call) (int, error) {
 	switch call.Operation {
 	case hookfs.Read:
-		x.device.IndexReads.Add(1)
-		size, err := x.scheduleRead(call)
-		if err != nil && !errors.Is(err, io.EOF) && !device.IsResourceExhausted(err) {
-			x.ReportDamage(err)
-		}
-		return size, err
+		return x.runRead(call)
 	case hookfs.Lookup:
 		_, err := call.Run()
 		if !errors.Is(err, vfs.ErrUnsupported) {
@@ -61,6 +57,27 @@ func (x *Index) runCall(call hookfs.Call) (int, error) {
 		}
 		return len(call.Data), nil
 	}
+}
+
+// runRead reports damage only for an error that persists while the device can read other blocks. An
+// outage would otherwise cost every affected disk a rebuild of its index.
+func (x *Index) runRead(call hookfs.Call) (int, error) {
+	x.device.IndexReads.Add(1)
+	size, err := x.scheduleRead(call)
+	if !isMediumError(err) || x.device.RunCritical("read after a read error", x.device.Probe) != nil {
+		return size, err
+	}
+	if size == 0 { // a partial read has moved the file's offset
+		size, err = x.scheduleRead(call)
+	}
+	if isMediumError(err) {
+		x.ReportDamage(err)
+	}
+	return size, err
+}
+
+func isMediumError(err error) bool {
+	return err != nil && !errors.Is(err, io.EOF) && !device.IsResourceExhausted(err)
 }
 
 // scheduleRead queues a read that needs a seek. Most index reads are served by the page cache.
