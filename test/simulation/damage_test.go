@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
@@ -92,4 +94,39 @@ func listFiles(fs vfs.FS, directory string) (paths []string) {
 		}
 	}
 	return paths
+}
+
+// replaceUnreadableDisks acts as the operator for a disk whose whole log is unreadable, which
+// its server cannot tell from a dead device. Lesser damage must heal without an operator.
+func (in *injector) replaceUnreadableDisks(status *health.ClusterStatus) {
+	for member := range status.AllDisks() {
+		index, err := in.config.FindServer(member.Server)
+		require.NoError(in.t, err)
+		h := in.hosts[index]
+		if member.State != health.DiskOnline && h.isLogUnreadable(member.Path) {
+			in.addCount("replacedUnreadableDisks", 1)
+			in.crashHost(h, 0)
+			in.faults[index].hasLostData = true
+			in.wipeHost(h, &in.faults[index])
+			in.startHost(h)
+		}
+	}
+}
+
+func (h *host) isLogUnreadable(diskPath string) bool {
+	badSectors := h.badSectors.List()
+	hasSector := false
+	for _, path := range listFiles(h.fs, diskPath+"/log") {
+		info, err := h.fs.Stat(path)
+		if err != nil || !strings.HasSuffix(path, ".log") {
+			continue
+		}
+		for offset := int64(0); offset < info.Size(); offset += faultfs.SectorSize {
+			if !slices.Contains(badSectors, faultfs.Sector{Path: path, Offset: offset}) {
+				return false
+			}
+			hasSector = true
+		}
+	}
+	return hasSector
 }

@@ -43,7 +43,11 @@ func isHealthy(status *health.ClusterStatus) bool { return status.State == healt
 // committed before the wait would survive the loss of any ParityCount disks.
 func (in *injector) checkHealthy() bool {
 	versions := in.listCommittedVersions()
-	if !in.waitForStatus(isHealthy) {
+	isRecovered := func(status *health.ClusterStatus) bool {
+		in.replaceUnreadableDisks(status)
+		return isHealthy(status)
+	}
+	if !in.waitForStatus(isRecovered) {
 		return false
 	}
 	in.checkShards(versions, in.isDurable)

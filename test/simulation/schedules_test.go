@@ -134,7 +134,8 @@ func (in *injector) replaceDisksAfterPurge() {
 	hosts := in.drawGroup(drawElement(in.random, in.hosts...), len(in.hosts))
 	in.cutPower(nil)
 	in.wipeServers(hosts[0])
-	if in.plan.DiskCount < 4*in.plan.ParityCount {
+	hasBadSectors := func(h *host) bool { return len(h.badSectors.List()) > 0 }
+	if in.plan.DiskCount < 4*in.plan.ParityCount || slices.ContainsFunc(hosts, hasBadSectors) {
 		in.waitForRecovery()
 		return
 	}
