@@ -27,10 +27,11 @@ type bucketIdentity struct {
 // Neither is ever deleted, so the epochs of a name only increase.
 type bucketRecord struct {
 	bucketIdentity
-	state       bucketState
-	epoch       uint64 // incremented by every change of state
-	encodedTags []byte // Data of the main record
-	revision    string
+	state         bucketState
+	epoch         uint64 // incremented by every change of state
+	encodedTags   []byte // Data of the main record
+	revision      string
+	unknownFields []byte
 }
 
 // encodeMeta starts with the byte that makes a scope record open or closed.
@@ -39,7 +40,10 @@ func (b *bucketRecord) encodeMeta() []byte {
 	if b.state == bucketActive {
 		meta[0] = record.ScopeOpen
 	}
-	return appendTime(wire.AppendUvarint(wire.AppendUvarint(meta, b.epoch), b.generation), b.created)
+	meta = wire.AppendUvarint(meta, b.epoch)
+	meta = wire.AppendUvarint(meta, b.generation)
+	meta = appendTime(meta, b.created)
+	return append(meta, b.unknownFields...)
 }
 
 func decodeBucket(value record.Value) (bucketRecord, error) {
@@ -48,6 +52,7 @@ func decodeBucket(value record.Value) (bucketRecord, error) {
 	checkFormatVersion(d)
 	b := bucketRecord{state: bucketState(d.Int(int(bucketDeleting))), epoch: d.Uvarint(), encodedTags: value.Data, revision: value.ETag}
 	b.generation, b.created = d.Uvarint(), readTime(d)
+	b.unknownFields = readTaggedFields(d, nil)
 	return b, checkDecoded(d, KindBucket)
 }
 
@@ -111,8 +116,8 @@ func (s *Service) CreateBucket(ctx context.Context, name string) error {
 		if !errors.Is(err, ErrNoSuchBucket) {
 			return err
 		}
-		bucket.bucketIdentity, bucket.encodedTags = bucketIdentity{bucket.epoch + 1, time.Now()}, nil
-		return s.activateBucket(ctx, name, bucket)
+		identity := bucketIdentity{generation: bucket.epoch + 1, created: time.Now()}
+		return s.activateBucket(ctx, name, bucketRecord{bucketIdentity: identity, epoch: bucket.epoch, revision: bucket.revision})
 	})
 }
 

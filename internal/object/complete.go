@@ -44,7 +44,7 @@ func (s *Service) CompleteUpload(ctx context.Context, request CompleteRequest) (
 func (s *Service) attemptCompletion(ctx context.Context, upload uploadRecord, request *CompleteRequest, etag string) (Info, error) {
 	release := s.extents.Protect(upload.key.Set, upload.dataID)
 	defer release()
-	if err := s.beginCompletion(ctx, &upload); err != nil {
+	if err := s.changeUploadState(ctx, &upload, uploadCompleting); err != nil {
 		return Info{}, err
 	}
 	info, mayBeApplied, err := s.commitParts(ctx, &upload, request, etag)
@@ -57,6 +57,8 @@ func (s *Service) attemptCompletion(ctx context.Context, upload uploadRecord, re
 		return info, err
 	}
 	if mayBeApplied {
+		// The outcome can be determined only until the key is written again.
+		_ = s.recoverCompletion(cleanupContext, &upload)
 		return Info{}, err
 	}
 	_ = s.changeUploadState(cleanupContext, &upload, uploadOpen) // If this fails, recoverCompletion reopens the upload.
@@ -66,19 +68,6 @@ func (s *Service) attemptCompletion(ctx context.Context, upload uploadRecord, re
 	}
 	return Info{}, s.translateError(ctx, upload.Bucket, upload.key.Set, err)
 }
-
-func (s *Service) beginCompletion(ctx context.Context, upload *uploadRecord) error {
-	predecessor, err := s.readObject(ctx, upload.Bucket, upload.Key, false)
-	if err != nil && !errors.Is(err, record.ErrNotFound) {
-		return err
-	}
-	upload.predecessor = identifyWrite(&predecessor.Info)
-	return s.changeUploadState(ctx, upload, uploadCompleting)
-}
-
-// identifyWrite returns a value that distinguishes an object from the other
-// writes of its key. Rewrites and changes of tags preserve it.
-func identifyWrite(info *Info) string { return string(appendTime([]byte(info.ETag), info.ModTime)) }
 
 // commitParts writes the object record, unless another request has taken over the upload.
 func (s *Service) commitParts(ctx context.Context, upload *uploadRecord, request *CompleteRequest, etag string) (info Info, mayBeApplied bool, err error) {
@@ -95,7 +84,11 @@ func (s *Service) commitParts(ctx context.Context, upload *uploadRecord, request
 		return info, false, err
 	}
 	stored.ETag = etag
-	target := destination{bucket: upload.Bucket, key: s.LocateObject(upload.Bucket, upload.Key), condition: request.Condition.convert()}
+	condition, err := combineConditions(upload.condition.convert(), request.Condition.convert())
+	if err != nil {
+		return info, false, err
+	}
+	target := destination{bucket: upload.Bucket, key: s.LocateObject(upload.Bucket, upload.Key), condition: condition}
 	key, revision := upload.key, upload.revision
 	stored.ModTime, err = s.writeObject(ctx, target, &stored, func(ctx context.Context) error {
 		if err := s.checkRevision(ctx, key, revision); err != nil {
@@ -104,6 +97,29 @@ func (s *Service) commitParts(ctx context.Context, upload *uploadRecord, request
 		return s.extents.Confirm(ctx, key.Set, extents)
 	})
 	return stored.Info, !isRefused(err) && !errors.Is(err, errConflict), err
+}
+
+// combineConditions returns the condition that holds if both do.
+func combineConditions(first, second record.Condition) (record.Condition, error) {
+	ifMatch, isMatchValid := selectStricterPattern(first.IfMatch, second.IfMatch, "", "*")
+	ifNoneMatch, isNoneMatchValid := selectStricterPattern(first.IfNoneMatch, second.IfNoneMatch, "")
+	if !isMatchValid || !isNoneMatchValid {
+		return record.Condition{}, fmt.Errorf("%w: the conditions of the upload's creation and of its completion differ", ErrInvalidRequest)
+	}
+	return record.Condition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch}, nil
+}
+
+// selectStricterPattern fails for two different patterns that are not in weakPatterns, which every other pattern implies.
+func selectStricterPattern(first, second string, weakPatterns ...string) (pattern string, isValid bool) {
+	for _, weak := range weakPatterns {
+		switch weak {
+		case first:
+			return second, true
+		case second:
+			return first, true
+		}
+	}
+	return first, first == second
 }
 
 // checkRevision returns errConflict unless the upload record at key still has revision.
@@ -120,7 +136,8 @@ func (s *Service) markCompleted(ctx context.Context, key record.Key, info Info) 
 	return retryOnConflict(ctx, func() error {
 		upload, err := s.readUpload(ctx, key)
 		if errors.Is(err, ErrNoSuchUpload) {
-			return nil // recoverCompletion found the object already replaced.
+			// The object was replaced, and the upload then reopened and aborted. Both must not report success.
+			return fmt.Errorf("%w: the upload was aborted during its completion", record.ErrUnavailable)
 		}
 		if err != nil || upload.state == uploadCompleted {
 			return err
@@ -132,7 +149,7 @@ func (s *Service) markCompleted(ctx context.Context, key record.Key, info Info) 
 
 // recoverCompletion determines the outcome of a stalled completion. Its Confirm
 // step either follows the change of revision and fails, or precedes the rewrite of
-// the object record, which fences its write. The object record is then conclusive.
+// the object record, which fences its write.
 func (s *Service) recoverCompletion(ctx context.Context, upload *uploadRecord) error {
 	upload.takeoverCount = min(upload.takeoverCount+1, maxTakeoverCount)
 	if err := s.changeUploadState(ctx, upload, uploadCompleting); err != nil {
@@ -147,11 +164,10 @@ func (s *Service) recoverCompletion(ctx context.Context, upload *uploadRecord) e
 	case current.PartCount > 0 && current.uploadDataID == upload.dataID:
 		upload.object = current.Info
 		return s.changeUploadState(ctx, upload, uploadCompleted)
-	case identifyWrite(&current.Info) == upload.predecessor:
-		return s.changeUploadState(ctx, upload, uploadOpen)
 	default:
-		// The object may have been written and then replaced. Writing it again would restore an old version.
-		return cmp.Or(s.deleteUploadRecord(ctx, upload), ErrNoSuchUpload)
+		// The object may also have been written and then replaced. No client has been told so, and the parts
+		// were acknowledged, so they must stay. Another completion is then a new write, as a retried PUT is.
+		return s.changeUploadState(ctx, upload, uploadOpen)
 	}
 }
 

@@ -108,8 +108,14 @@ func TestStalledCompletionIsRecovered(t *testing.T) {
 		request, commit = beginCompletion("replaced after the write")
 		require.NoError(f, commit())
 		f.putObject(request.Key, []byte("predecessor"))
-		require.ErrorIs(f, getError(f.reader.CompleteUpload(f.ctx, request)), object.ErrNoSuchUpload)
+		require.NoError(f, getError(f.reader.ListParts(f.ctx, request.UploadRef, 0, 1)))
 		f.requireContent(request.Key, []byte("predecessor"))
+
+		request, commit = beginCompletion("replaced before the write")
+		f.putObject(request.Key, []byte("other"))
+		require.NoError(f, getError(f.reader.CompleteUpload(f.ctx, request)))
+		f.requireContent(request.Key, []byte("upload"))
+		require.Error(f, commit())
 	})
 }
 

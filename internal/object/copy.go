@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"skerry/internal/kv/record"
 )
 
 // errChecksumChanges reports that a copy onto the source cannot keep the stored checksum.
@@ -18,12 +20,29 @@ var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (Info, error) {
 	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(request.Bucket, request.Key))
 	defer endWrite()
-	if request.Bucket == request.Source.Bucket && request.Key == request.Source.Key {
-		info, err := s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
-		if !errors.Is(err, errChecksumChanges) {
-			return info, err
-		}
+	if !request.isOntoSource() {
+		return s.copyData(ctx, request)
 	}
+	var info Info
+	err := retryOnConflict(ctx, func() (err error) {
+		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
+		if !errors.Is(err, errChecksumChanges) {
+			return err
+		}
+		info, err = s.copyData(ctx, request)
+		if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrNoSuchKey) {
+			return errConflict // The next attempt evaluates the request against the new version.
+		}
+		return err
+	})
+	return info, err
+}
+
+func (r *CopyRequest) isOntoSource() bool {
+	return r.Bucket == r.Source.Bucket && r.Key == r.Source.Key
+}
+
+func (s *Service) copyData(ctx context.Context, request CopyRequest) (Info, error) {
 	source, err := s.getCopySource(ctx, request.Source, nil)
 	if err != nil {
 		return Info{}, err
@@ -31,10 +50,15 @@ func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (Info, er
 	body, closeBody := source.openBody(ctx)
 	defer closeBody()
 	body.Algorithm = cmp.Or(request.Algorithm, source.Checksum.Algorithm)
-	return s.PutObject(ctx, PutRequest{
+	put := PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Body: body,
 		Metadata: request.mergeMetadata(source.Metadata), Condition: request.Condition,
-	})
+	}
+	if request.isOntoSource() {
+		// Reading and writing one key must be atomic, or the copy would undo a concurrent write.
+		put.Condition.ifVersion = source.version
+	}
+	return s.PutObject(ctx, put)
 }
 
 // CopyPart stores a part with the bytes of source in sourceRange, or all of them if it is nil.
@@ -42,6 +66,8 @@ func (s *Service) CopyPart(ctx context.Context, ref UploadRef, partNumber int, s
 	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {
 		return Part{}, fmt.Errorf("%w: a copy range needs a first and a last offset in ascending order", ErrInvalidArgument)
 	}
+	ctx, endWrite := s.records.BeginClientWrite(ctx, record.Key{Set: s.locateUpload(ref).Set, Name: ref.formatPartName(partNumber)})
+	defer endWrite()
 	o, err := s.getCopySource(ctx, source, sourceRange)
 	if err != nil {
 		return Part{}, err

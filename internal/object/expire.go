@@ -19,7 +19,7 @@ type UploadStats struct {
 	OpenBytes               int64 // size of the parts of open uploads
 }
 
-// ExpireUploads aborts the uploads of set that have received no part for maxIdle.
+// ExpireUploads aborts the uploads of set that have received no part for maxIdle, by the clocks of a majority.
 // It also deletes the uploads of deleted buckets, old completed uploads, and
 // orphaned parts. It continues after a failed upload and returns the first error.
 func (s *Service) ExpireUploads(ctx context.Context, set int, maxIdle time.Duration) (stats UploadStats, firstErr error) {
@@ -36,7 +36,11 @@ func (s *Service) ExpireUploads(ctx context.Context, set int, maxIdle time.Durat
 }
 
 func (s *Service) expireUpload(ctx context.Context, upload *uploadRecord, maxIdle time.Duration, stats *UploadStats) error {
-	idle := time.Since(upload.modTime)
+	now, err := s.records.MajorityTime(upload.key.Set)
+	if err != nil {
+		return err
+	}
+	idle := now.Sub(upload.modTime)
 	if upload.state == uploadCompleted {
 		if idle < completionRetention {
 			return nil
@@ -56,7 +60,7 @@ func (s *Service) expireUpload(ctx context.Context, upload *uploadRecord, maxIdl
 	}
 	var size int64
 	for _, part := range parts {
-		idle = min(idle, time.Since(part.ModTime))
+		idle = min(idle, now.Sub(part.ModTime))
 		size += part.Size
 	}
 	if idle < maxIdle {

@@ -28,7 +28,7 @@ func (s *Service) BeginCompletion(ctx context.Context, request CompleteRequest) 
 	return func() error {
 		_, _, err := s.commitParts(ctx, &upload, &request, etag)
 		return err
-	}, s.beginCompletion(ctx, &upload)
+	}, s.changeUploadState(ctx, &upload, uploadCompleting)
 }
 
 // BeginDeletion runs a bucket's deletion until its scopes are closed, as on a

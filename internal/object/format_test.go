@@ -187,7 +187,7 @@ func FuzzDecodeObject(f *testing.F) {
 
 func FuzzDecodeBucketAndUpload(f *testing.F) {
 	f.Add((&bucketRecord{state: bucketActive, epoch: 3}).encodeMeta())
-	f.Add((&uploadRecord{state: uploadCompleting, predecessor: "predecessor"}).encodeMeta())
+	f.Add((&uploadRecord{state: uploadCompleting, condition: Condition{IfMatch: "etag", IfNoneMatch: "*"}, unknownFields: appendTextField(nil, 100, "optional")}).encodeMeta())
 	f.Add((&uploadRecord{state: uploadCompleted, object: Info{ETag: "etag-1"}}).encodeMeta())
 	key := record.Key{Name: UploadRef{"bucket", "key", newUploadID(time.Unix(1, 0))}.formatName(KindUpload)}
 	f.Fuzz(func(t *testing.T, meta []byte) {
@@ -221,4 +221,14 @@ func BenchmarkLayoutOf10000Parts(b *testing.B) {
 			}
 		}
 	})
+}
+
+func TestUnknownFieldsAreKeptUnlessRequired(t *testing.T) {
+	meta := new(storedObject).encode(KindObject).Meta
+	withOptional := appendTextField(slices.Clone(meta), 100, "optional")
+	decoded, err := decodeObject(record.Value{Meta: withOptional})
+	require.NoError(t, err)
+	require.Equal(t, withOptional, decoded.encode(KindObject).Meta)
+	_, err = decodeObject(record.Value{Meta: appendTextField(meta, 101, "required")})
+	require.ErrorIs(t, err, wire.ErrMalformed)
 }

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
 )
 
 // Object is one version of an object and the bytes of it that a request selected.
@@ -19,6 +20,7 @@ type Object struct {
 	Partial        bool     // the answer is 206 with Content-Range
 	BodyChecksum   Checksum // checksum of exactly the selected bytes, if one is stored
 
+	version    disk.Version
 	prefetched []byte // the selected bytes of an object with extents, if they were read already
 	body       []byte
 	layout     layout
@@ -163,7 +165,7 @@ func (r *GetRequest) validate() error {
 
 // selectBytes evaluates the condition, range and part number of request.
 func selectBytes(stored *storedObject, request *GetRequest) (Object, error) {
-	o := Object{Info: stored.Info, Length: stored.Size}
+	o := Object{Info: stored.Info, Length: stored.Size, version: stored.version}
 	if err := request.Condition.evaluate(&stored.Info); err != nil {
 		return o, err
 	}

@@ -51,7 +51,7 @@ type destination struct {
 func (d *destination) getKind() Kind { return Kind(d.key.Name[0]) }
 
 func (c Condition) convert() record.Condition {
-	return record.Condition{IfMatch: unquoteETag(c.IfMatch), IfNoneMatch: unquoteETag(c.IfNoneMatch)}
+	return record.Condition{IfMatch: unquoteETag(c.IfMatch), IfNoneMatch: unquoteETag(c.IfNoneMatch), IfVersion: c.ifVersion}
 }
 
 // unquoteETag leaves an empty pair of quotes intact, so that it remains a condition that matches nothing.

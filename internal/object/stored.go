@@ -19,7 +19,8 @@ type storedObject struct {
 	hasLayout    bool
 	// content is the layout if hasLayout, otherwise the body. It is empty if it
 	// is stored in Data and the record was read without Data.
-	content []byte
+	content       []byte
+	unknownFields []byte
 }
 
 // encode returns the write that stores o. A part's layout always stays in Meta,
@@ -39,7 +40,7 @@ func (o *storedObject) encode(kind Kind) record.Write {
 		}
 		meta = wire.AppendBytes(meta, metaLayout)
 	}
-	write.Meta = appendMetadata(meta, o.Metadata)
+	write.Meta = append(appendMetadata(meta, o.Metadata), o.unknownFields...)
 	return write
 }
 
@@ -64,6 +65,7 @@ func decodeObject(value record.Value) (storedObject, error) {
 		d.Fail()
 	}
 	o.Metadata = readMetadata(d)
+	o.unknownFields = readTaggedFields(d, nil)
 	return o, checkDecoded(d, KindObject)
 }
 

@@ -3,6 +3,8 @@ package object
 import (
 	"io"
 	"time"
+
+	"skerry/internal/storage/disk"
 )
 
 // Limits of the S3 API.
@@ -58,7 +60,10 @@ type Body struct {
 }
 
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
-type Condition struct{ IfMatch, IfNoneMatch string }
+type Condition struct {
+	IfMatch, IfNoneMatch string
+	ifVersion            disk.Version
+}
 
 // ReadCondition guards a read or the source of a copy. IfMatch and IfNoneMatch
 // are HTTP header values: empty, "*", or comma-separated ETags.
@@ -149,6 +154,7 @@ type CreateUploadRequest struct {
 	Metadata     Metadata
 	Algorithm    ChecksumAlgorithm
 	ChecksumType ChecksumType // empty for the default of Algorithm
+	Condition    Condition    // applies at the completion, together with that of CompleteRequest
 }
 
 // Upload describes an open multipart upload.

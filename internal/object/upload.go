@@ -7,6 +7,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
@@ -35,19 +37,29 @@ type uploadRecord struct {
 	generation uint64 // of the bucket
 	// object has the Metadata of the future object; in uploadCompleted, all other fields instead.
 	object Info
-	// predecessor identifies the object that the completion replaces, in uploadCompleting.
-	predecessor string
+	// condition is from the creation, and must hold at the completion.
+	condition     Condition
+	unknownFields []byte
 	// Each takeover doubles the next timeout, so that two slow completions do not cancel each other forever.
 	takeoverCount int
 }
 
-const maxTakeoverCount = 4
+const (
+	maxTakeoverCount = 4
+	// maxConditionBytes is far above the size of two ETags.
+	maxConditionBytes = 1024
+)
 
 func (u *uploadRecord) encodeMeta() []byte {
 	meta := wire.AppendUvarint([]byte{formatVersion, byte(u.state), byte(u.Algorithm)}, u.generation)
 	meta = wire.AppendBool(meta, u.ChecksumType == ChecksumComposite)
 	if u.state != uploadCompleted {
-		return appendMetadata(wire.AppendInt(wire.AppendString(meta, u.predecessor), u.takeoverCount), u.object.Metadata)
+		meta = wire.AppendString(meta, "") // unused
+		meta = wire.AppendInt(meta, u.takeoverCount)
+		meta = appendMetadata(meta, u.object.Metadata)
+		meta = appendTextField(meta, uploadIfMatchField, u.condition.IfMatch)
+		meta = appendTextField(meta, uploadIfNoneMatchField, u.condition.IfNoneMatch)
+		return append(meta, u.unknownFields...)
 	}
 	meta = appendChecksum(wire.AppendUvarint(meta, uint64(u.object.Size)), u.object.Checksum)
 	return wire.AppendInt(appendTime(wire.AppendString(meta, u.object.ETag), u.object.ModTime), u.object.PartCount)
@@ -67,7 +79,12 @@ func decodeUpload(key record.Key, value record.Value) (u uploadRecord, err error
 		u.ChecksumType = ChecksumFullObject
 	}
 	if u.state != uploadCompleted {
-		u.predecessor, u.takeoverCount, u.object.Metadata = d.Text(), d.Int(maxTakeoverCount), readMetadata(d)
+		d.Bytes() // unused
+		u.takeoverCount = d.Int(maxTakeoverCount)
+		u.object.Metadata = readMetadata(d)
+		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{
+			uploadIfMatchField: &u.condition.IfMatch, uploadIfNoneMatchField: &u.condition.IfNoneMatch,
+		})
 	} else {
 		u.object.Size, u.object.Checksum = readSummary(d)
 		u.object.ETag, u.object.ModTime, u.object.PartCount = d.Text(), readTime(d), d.Int(MaxPartCount)
@@ -97,6 +114,9 @@ func (s *Service) CreateUpload(ctx context.Context, request CreateUploadRequest)
 	if err := request.Metadata.validate(); err != nil {
 		return Upload{}, err
 	}
+	if size := len(request.Condition.IfMatch) + len(request.Condition.IfNoneMatch); size > maxConditionBytes {
+		return Upload{}, fmt.Errorf("%w: conditions have size=%d, maximum %d", ErrInvalidArgument, size, maxConditionBytes)
+	}
 	checksumType, err := resolveChecksumType(request.Algorithm, request.ChecksumType)
 	if err != nil {
 		return Upload{}, err
@@ -108,7 +128,9 @@ func (s *Service) CreateUpload(ctx context.Context, request CreateUploadRequest)
 	if err != nil {
 		return Upload{}, err
 	}
-	upload.generation, upload.object.Metadata = identity.generation, request.Metadata
+	upload.generation = identity.generation
+	upload.object.Metadata = request.Metadata
+	upload.condition = request.Condition
 	err = s.changeUploadState(ctx, &upload, uploadOpen)
 	return upload.Upload, err
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,9 +42,10 @@ type NodeOptions struct {
 	Version string
 	Logger  *slog.Logger
 
-	// Listener and Dial are as in transport.Options.
-	Listener net.Listener
-	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	// Listener, Dial and ReadWallClock are as in transport.Options.
+	Listener      net.Listener
+	Dial          func(ctx context.Context, address string) (net.Conn, error)
+	ReadWallClock func() time.Time
 
 	// Store and IsMountRoot are as in localdisk.Options.
 	Store       disk.Options
@@ -91,7 +93,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	var err error
 	n.Transport, err = transport.New(transport.Options{
-		Self: options.Self, Addresses: addresses, Listener: options.Listener, Dial: options.Dial,
+		Self: options.Self, Addresses: addresses, Listener: options.Listener, Dial: options.Dial, ReadWallClock: options.ReadWallClock,
 		ClusterID: cluster.ClusterID, Secret: cluster.ClusterSecret, TopologyDigest: cluster.Topology.Digest(),
 		PreviousSecret: cluster.PreviousClusterSecret, Formats: n.Upgrade, Logger: options.Logger,
 	})

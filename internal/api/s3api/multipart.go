@@ -60,11 +60,13 @@ func (r *request) createUpload() error {
 	metadata, metadataErr := parseMetadata(r.header)
 	algorithm, algorithmErr := parseAlgorithm(r.header.Get(checksumAlgorithmHeader))
 	checksumType, typeErr := r.parseChecksumType()
-	if err := cmp.Or(metadataErr, algorithmErr, typeErr); err != nil {
+	// minio-go sends its conditions only here, not with the completion.
+	condition, conditionErr := parseWriteCondition(r.header)
+	if err := cmp.Or(metadataErr, algorithmErr, typeErr, conditionErr); err != nil {
 		return err
 	}
 	upload, err := r.objects.CreateUpload(r.ctx, object.CreateUploadRequest{
-		Bucket: r.bucket, Key: r.key, Metadata: metadata, Algorithm: algorithm, ChecksumType: checksumType,
+		Bucket: r.bucket, Key: r.key, Metadata: metadata, Algorithm: algorithm, ChecksumType: checksumType, Condition: condition,
 	})
 	if err != nil {
 		return err

@@ -29,8 +29,9 @@ type Set struct {
 	// so that disks share the load.
 	preference []int
 
-	fastPositions  atomic.Uint32 // a Mask
-	selectionCount atomic.Uint32
+	clockCorrection atomic.Pointer[clockCorrection]
+	fastPositions   atomic.Uint32 // a Mask
+	selectionCount  atomic.Uint32
 }
 
 // NewSets returns a Set for every erasure set of layout.

@@ -125,7 +125,7 @@ func (c *peerClock) getLatest() (processID uint64, sample clockSample) {
 func (s *sender) encodeClockFrameLocked(now time.Duration) []byte {
 	payload := clockSample{
 		monotonic:     now,
-		wall:          time.Now(),
+		wall:          s.session.transport.options.ReadWallClock(),
 		timestamp:     max(s.session.transport.stalls.Now(), 1),
 		echo:          s.peerTimestamp,
 		receivedCount: s.session.peer.clock.getReceivedCount(),
@@ -174,7 +174,7 @@ func (t *Transport) Stalls() *stall.Monitor { return t.stalls }
 // WallTime returns a time that the wall clock of peer has shown recently, or false if it is not connected.
 func (t *Transport) WallTime(peer int) (wall time.Time, isKnown bool) {
 	if peer == t.Self() {
-		return time.Now().Round(0), true
+		return t.options.ReadWallClock().Round(0), true
 	}
 	_, sample := t.peers[peer].clock.getLatest()
 	return sample.wall, !sample.wall.IsZero() && t.peers[peer].session.Load() != nil

@@ -70,6 +70,8 @@ type Options struct {
 	// Listener accepts peer connections and is closed by Transport.Close. The
 	// default listens on Addresses[Self] with TCP.
 	Listener net.Listener
+	// ReadWallClock defaults to time.Now.
+	ReadWallClock func() time.Time
 	// Dial opens a connection to a peer. The default uses TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// LookupHost, if set, resolves host names for a custom Dial. The default Dial uses DNS.
@@ -124,6 +126,9 @@ func New(options Options) (*Transport, error) {
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.ReadWallClock == nil {
+		options.ReadWallClock = time.Now
 	}
 	if options.Dial == nil {
 		options.Dial = resolver.DialTCP

@@ -5,6 +5,7 @@ package client
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
@@ -81,6 +82,9 @@ func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, err
 	}
 	return reply.Value, nil
 }
+
+// MajorityTime is quorum.Set.MajorityTime of set.
+func (c *Client) MajorityTime(set int) (time.Time, error) { return c.sets[set].MajorityTime() }
 
 // ForwardStats holds counts since the start of the process.
 type ForwardStats struct {

@@ -3,7 +3,6 @@ package holder
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
@@ -128,7 +127,7 @@ func (k *keyState) applyWrite(state *record.State, op *operation) {
 	write := op.Write
 	modTime := state.ModTime
 	if !write.KeepModTime || !state.Exists {
-		modTime = time.Now()
+		modTime = k.set.Now()
 	}
 	state.Requests.IDs = append(state.Requests.IDs, op.Identity.RequestID)
 	state.Exists = !write.Delete

@@ -52,7 +52,7 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	held.sequence++
 	next.Version = disk.Version{Token: held.token, Sequence: held.sequence}
 	if next.ModTime.IsZero() {
-		next.ModTime = time.Now()
+		next.ModTime = k.set.Now()
 	}
 	held.latest = next
 	held.needsRewrite = false
