@@ -231,9 +231,13 @@ func (b *Rebuilder) advanceRepair(ctx context.Context) error {
 		b.physical.advance(ctx)
 		return ctx.Err()
 	}
-	page, err := b.repair.readPage(ctx, b.Store)
+	startTime := time.Now()
+	page, err := b.repair.shorten(b.Store).readPage(ctx, b.Store)
 	if err != nil {
 		return err
+	}
+	if !page.isLast {
+		b.ThrottleSince(ctx, startTime)
 	}
 	for names := range slices.Chunk(page.names, recordBatchSize) {
 		if err := b.repairJobs(ctx, b.inspectRecords(ctx, newJobs(names))); err != nil {

@@ -31,6 +31,16 @@ func decodeTraversal(d *wire.Decoder) traversal {
 	return traversal{cursor: disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}, isScanning: d.Bool(), nextName: d.Text()}
 }
 
+// shorten returns a new scan if the index is much smaller than the rest of the log, which also holds the inline shards.
+func (t traversal) shorten(store *disk.Store) traversal {
+	const maxIndexBytesPerRecord, minScanSaving = 1 << 10, 16 << 20
+	logBytes := store.Head().Position - min(store.Head().Position, t.cursor.Position)
+	if !t.isScanning && logBytes > minScanSaving+maxIndexBytesPerRecord*store.Stats().RecordCount {
+		return traversal{}
+	}
+	return t
+}
+
 // traversalPage is the result of one step of a traversal.
 type traversalPage struct {
 	names   []string      // of records with extents
