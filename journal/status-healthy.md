@@ -40,7 +40,7 @@ That wait must follow the confirmation of all records, so a status has two round
 ## Wrong guesses
 
 - A slow link in virtual time did not reproduce the false `healing`. The likely reason is that a mark must overtake the next write, which
-  needs a real send queue. `TestStatusStaysHealthyUnderOverwrites` therefore uses processes.
+  needs a real send queue. Processes on a slower filesystem than tmpfs did not reproduce it either. `TestMarkThatOmitsASlowerDiskIsNoMissedWrite` sends such a mark itself.
 - The first version gave up on every *unresponsive* peer, which includes slow ones. With the machine overloaded (client p99 of 1 to 2 s), 6 of 20
   polls of 48 x 12 said `healing` or `degraded`. Status now gives up only on *silent* peers. A peer that needs over 1 s to confirm still counts as lagging:
   unknown is not `healthy`.

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
@@ -75,5 +76,25 @@ func TestClusterWithoutFaultsStaysHealthyUnderOverwrites(t *testing.T) {
 			}
 			require.Equal(t, health.Healthy, status.State, "elapsed=%v", time.Since(start))
 		}
+	})
+}
+
+// A holder sends such a mark when the next version commits, and it can overtake that version in a send queue.
+func TestMarkThatOmitsASlowerDiskIsNoMissedWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+		time.Sleep(3 * time.Second) // The marks of the bucket's creation arrive.
+		key := record.Key{Name: "Manifest"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		slow := (holder + 1) % len(c.Nodes)
+		c.Network.SetLink(c.Address(slow), c.Address(holder), memnet.Link{Delay: 40 * time.Millisecond})
+		_, err := c.Nodes[holder].Records.Write(t.Context(), key, record.Write{Data: []byte("text")})
+		require.NoError(t, err)
+		records, err := c.Nodes[holder].Replicas.Store(0).Get(key.Name)
+		require.NoError(t, err)
+
+		set := c.Nodes[holder].Replicas.Sets()[0]
+		mark := replica.MarkRequest{Key: key.Name, Version: records[0].Version, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
+		set.Notify(set.AllPositions(), replica.MethodMark, mark.Append(set.AppendPrefix(nil)), true)
+		assert.Equal(t, health.Healthy, service.GetStatus(t.Context()).State)
 	})
 }
