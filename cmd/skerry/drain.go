@@ -37,6 +37,8 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		progress, err := s.DrainServer(requestContext, admin.DrainRequest{Server: c.Server, Cancel: c.Cancel})
 		cancel()
 		switch {
+		case ctx.Err() != nil:
+			return fmt.Errorf("interrupted; %s keeps draining until a restart or `skerry drain --cancel`", c.Server)
 		case err != nil:
 			return err
 		case progress.Drained || c.Cancel:

@@ -110,6 +110,9 @@ func (r *replica) confirmWrites(changes []disk.Change) (holdsAll bool, err error
 	defer cancel()
 	deadline := time.Now().Add(arrivalTimeout)
 	for len(changes) > 0 {
+		if err := ctx.Err(); err != nil {
+			return false, err
+		}
 		records, err := r.store.Get(changes[0].Key)
 		switch {
 		case err != nil:
