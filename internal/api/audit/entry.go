@@ -1,0 +1,83 @@
+// Package audit records who sent each request, and its result. docs/audit.md describes the format.
+package audit
+
+import (
+	"net/http"
+	"time"
+)
+
+const (
+	// maxTextBytes holds any valid bucket and key, and bounds what a client can add to a line.
+	maxTextBytes = 1100
+	// maxUnverifiedKeyBytes holds a generated access key, but not a secret key that was typed in its place.
+	maxUnverifiedKeyBytes = 20
+)
+
+// Entry describes one request. Log.Record sets the first five fields.
+type Entry struct {
+	Time     time.Time     `json:"time"`
+	Duration time.Duration `json:"duration_ns"`
+	Server   string        `json:"server"`
+	Client   string        `json:"client"`
+	Proxy    string        `json:"proxy,omitempty"`
+
+	RequestID string `json:"request_id,omitempty"`
+	// AccessKey is only a claim unless IsAuthenticated.
+	AccessKey       string `json:"access_key,omitempty"`
+	IsAuthenticated bool   `json:"authenticated"`
+	IsPresigned     bool   `json:"presigned,omitempty"`
+
+	Operation string `json:"operation"`
+	Bucket    string `json:"bucket,omitempty"`
+	Key       string `json:"key,omitempty"`
+	Prefix    string `json:"prefix,omitempty"`
+	Source    string `json:"source,omitempty"`
+	Range     string `json:"range,omitempty"`
+	UploadID  string `json:"upload_id,omitempty"`
+	Part      string `json:"part,omitempty"`
+	// Parameters is the body of an admin command, or the query string of an admin query.
+	Parameters string `json:"parameters,omitempty"`
+
+	Status        int        `json:"status"`
+	Error         string     `json:"error,omitempty"`
+	BytesReceived int64      `json:"bytes_received,omitempty"`
+	BytesSent     int64      `json:"bytes_sent,omitempty"`
+	Deletions     []Deletion `json:"deletions,omitempty"`
+	CreatedKey    string     `json:"created_access_key,omitempty"`
+
+	isAdminAction bool
+}
+
+// Deletion is the result for one key of a DeleteObjects request.
+type Deletion struct {
+	Key   string `json:"key"`
+	Error string `json:"error,omitempty"`
+}
+
+// isFailedLogin excludes the requests whose key could not be looked up.
+func (e *Entry) isFailedLogin() bool {
+	return e.AccessKey != "" && !e.IsAuthenticated && e.Status <= http.StatusForbidden
+}
+
+// limitClientText shortens the fields whose length the client controls.
+func (e *Entry) limitClientText() {
+	if !e.IsAuthenticated && len(e.AccessKey) > maxUnverifiedKeyBytes {
+		e.AccessKey = "[redacted]"
+	}
+	for _, field := range [...]*string{&e.Operation, &e.Bucket, &e.Key, &e.Prefix, &e.Source, &e.Range, &e.UploadID, &e.Part} {
+		*field = truncateText(*field)
+	}
+	for index, deletion := range e.Deletions {
+		e.Deletions[index].Key = truncateText(deletion.Key)
+	}
+	if !e.isAdminAction {
+		e.Parameters = truncateText(e.Parameters)
+	}
+}
+
+func truncateText(text string) string {
+	if len(text) <= maxTextBytes {
+		return text
+	}
+	return text[:maxTextBytes] + "[truncated]"
+}

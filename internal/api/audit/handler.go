@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+type entryKey struct{}
+
+// GetEntry returns the entry of a request that passed through WrapHandler, for its handler to
+// complete. For any other context it returns an entry that is discarded.
+func GetEntry(ctx context.Context) *Entry {
+	if entry, found := ctx.Value(entryKey{}).(*Entry); found {
+		return entry
+	}
+	return &Entry{}
+}
+
+// WrapHandler records the requests to the admin API, the metrics and the console. It omits those
+// that need no credentials: health checks and static files.
+func (l *Log) WrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		started := time.Now()
+		entry := &Entry{Operation: r.Method + " " + r.URL.Path, Status: http.StatusOK}
+		next.ServeHTTP(responseRecorder{ResponseWriter: w, entry: entry}, r.WithContext(context.WithValue(r.Context(), entryKey{}, entry)))
+		isDenied := entry.Status == http.StatusUnauthorized || entry.Status == http.StatusForbidden
+		if entry.AccessKey == "" && !isDenied {
+			return
+		}
+		entry.isAdminAction = entry.IsAuthenticated && r.Method == http.MethodPost
+		if !entry.isAdminAction {
+			query := r.URL.Query()
+			// With its signature, a presigned request could be repeated by a reader of the log.
+			query.Del("X-Amz-Signature")
+			query.Del("Signature")
+			entry.Parameters = query.Encode()
+		}
+		l.Record(r, started, entry)
+	})
+}
+
+type responseRecorder struct {
+	http.ResponseWriter
+	entry *Entry
+}
+
+func (w responseRecorder) WriteHeader(status int) {
+	w.entry.Status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap supports http.ResponseController.
+func (w responseRecorder) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,164 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
+)
+
+var testRequest = &http.Request{RemoteAddr: "192.0.2.1:5000"}
+
+// faultyOutput is a file on a slow filesystem with limited space.
+type faultyOutput struct {
+	delay time.Duration
+
+	mutex     sync.Mutex
+	freeBytes int
+	content   bytes.Buffer
+}
+
+func (o *faultyOutput) Write(data []byte) (int, error) {
+	time.Sleep(o.delay)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	size := min(len(data), o.freeBytes)
+	o.freeBytes -= size
+	o.content.Write(data[:size])
+	if size < len(data) {
+		return size, syscall.ENOSPC
+	}
+	return size, nil
+}
+
+func (o *faultyOutput) Close() error { return nil }
+
+func (o *faultyOutput) freeSpace() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.freeBytes = 1 << 30
+}
+
+func (o *faultyOutput) countLines() (requestCount, droppedCount, invalidCount int) {
+	for line := range bytes.Lines(o.content.Bytes()) {
+		var fields struct{ Count int }
+		switch err := json.Unmarshal(line, &fields); {
+		case err != nil:
+			invalidCount++
+		case fields.Count > 0:
+			droppedCount += fields.Count
+		default:
+			requestCount++
+		}
+	}
+	return requestCount, droppedCount, invalidCount
+}
+
+func recordRequests(l *Log, count int) {
+	for range count {
+		l.Record(testRequest, time.Now(), &Entry{Operation: "GetObject", Key: strings.Repeat("k\n", 2000)})
+	}
+}
+
+func TestSlowOutputDelaysNoRequestAndEveryDropIsCounted(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const sentCount = 5000
+		output := &faultyOutput{delay: time.Second, freeBytes: 1 << 30}
+		l := NewLog(Options{Output: output, Logger: slog.New(slog.DiscardHandler)})
+		start := time.Now()
+		recordRequests(l, sentCount)
+		assert.Zero(t, time.Since(start))
+		l.Close()
+		requestCount, droppedCount, invalidCount := output.countLines()
+		assert.Positive(t, droppedCount)
+		assert.EqualValues(t, droppedCount, l.GetDroppedCount())
+		assert.Equal(t, sentCount, requestCount+droppedCount)
+		assert.Zero(t, invalidCount)
+	})
+}
+
+func TestLogResumesAfterAFullFilesystem(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		output := &faultyOutput{freeBytes: 2500} // one line and part of a second
+		l := NewLog(Options{Output: output, Logger: slog.New(slog.DiscardHandler)})
+		recordRequests(l, 10)
+		time.Sleep(time.Second)
+		output.freeSpace()
+		recordRequests(l, 5)
+		l.Close()
+		requestCount, droppedCount, invalidCount := output.countLines()
+		assert.Equal(t, []int{6, 9, 1}, []int{requestCount, droppedCount, invalidCount})
+	})
+}
+
+func TestFailedLoginsAreLoggedWithoutAnOutput(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		var serverLog strings.Builder
+		l := NewLog(Options{Logger: slog.New(slog.NewTextHandler(&serverLog, nil))})
+		mistypedSecret := strings.Repeat("S", 40)
+		for range failedLoginBurst + 7 {
+			l.Record(testRequest, time.Now(), &Entry{AccessKey: mistypedSecret})
+		}
+		assert.Equal(t, failedLoginBurst, strings.Count(serverLog.String(), "client=192.0.2.1"))
+		assert.NotContains(t, serverLog.String(), mistypedSecret)
+		assert.EqualValues(t, 7, l.GetDroppedCount())
+	})
+}
+
+func TestFilesStayWithinTheirLimit(t *testing.T) {
+	const maxBytes = 128 << 20
+	directory := t.TempDir()
+	files, err := OpenFiles(filepath.Join(directory, "server1.jsonl"), maxBytes)
+	require.NoError(t, err)
+	defer files.Close()
+	flush := make([]byte, maxBufferedBytes)
+	for range maxBytes/maxBufferedBytes + 1 {
+		_, err := files.Write(flush)
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool {
+		entries, err := os.ReadDir(directory)
+		return err == nil && len(entries) == fileCount
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
+	trusted := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}
+	for _, test := range []struct{ remote, headers, client, proxy string }{
+		{remote: "192.0.2.1:1", headers: "198.51.100.9", client: "192.0.2.1"},
+		{remote: "10.0.0.1:1", client: "10.0.0.1"},
+		{remote: "10.0.0.1:1", headers: "198.51.100.9, unknown", client: "10.0.0.1"},
+		{remote: "10.0.0.1:1", headers: "198.51.100.9\n192.0.2.1", client: "192.0.2.1", proxy: "10.0.0.1"},
+		{remote: "[::ffff:10.0.0.1]:1", headers: "10.0.0.7, [2001:db8::1]:80, 10.0.0.2", client: "2001:db8::1", proxy: "10.0.0.1"},
+	} {
+		request := &http.Request{RemoteAddr: test.remote, Header: http.Header{"X-Forwarded-For": strings.Split(test.headers, "\n")}}
+		client, proxy := findClientAddress(request, trusted)
+		assert.Equal(t, []string{test.client, test.proxy}, []string{client, proxy}, "headers=%q", test.headers)
+	}
+}
+
+func BenchmarkRecord(b *testing.B) {
+	files, err := OpenFiles(filepath.Join(b.TempDir(), "server0.jsonl"), 128<<20)
+	require.NoError(b, err)
+	l := NewLog(Options{Server: "server0", Output: files, Logger: slog.Default()})
+	defer l.Close()
+	for b.Loop() {
+		l.Record(testRequest, time.Now(), &Entry{
+			RequestID: "8f3a6c1d2e4b5a69", AccessKey: "SK4KVOPG6ELX5LWRHJIX", IsAuthenticated: true, Operation: "GetObject",
+			Bucket: "genomes", Key: "raw/2027/sample-000123.bam", Range: "bytes=1048576-1114111", Status: 206, BytesSent: 65536,
+		})
+	}
+}
