@@ -1,0 +1,50 @@
+package policy
+
+import "slices"
+
+// Action is the IAM name of a permission.
+type Action string
+
+// The actions that Skerry implements.
+const (
+	ListAllMyBuckets Action = "s3:ListAllMyBuckets"
+
+	ListBucket                 Action = "s3:ListBucket"
+	ListBucketVersions         Action = "s3:ListBucketVersions"
+	ListBucketMultipartUploads Action = "s3:ListBucketMultipartUploads"
+
+	CreateBucket                     Action = "s3:CreateBucket"
+	DeleteBucket                     Action = "s3:DeleteBucket"
+	GetBucketLocation                Action = "s3:GetBucketLocation"
+	GetBucketVersioning              Action = "s3:GetBucketVersioning"
+	GetBucketObjectLockConfiguration Action = "s3:GetBucketObjectLockConfiguration"
+	GetBucketTagging                 Action = "s3:GetBucketTagging"
+	PutBucketTagging                 Action = "s3:PutBucketTagging"
+	GetBucketACL                     Action = "s3:GetBucketAcl"
+	PutBucketACL                     Action = "s3:PutBucketAcl"
+
+	GetObject                Action = "s3:GetObject"
+	GetObjectAttributes      Action = "s3:GetObjectAttributes"
+	PutObject                Action = "s3:PutObject"
+	DeleteObject             Action = "s3:DeleteObject"
+	AbortMultipartUpload     Action = "s3:AbortMultipartUpload"
+	ListMultipartUploadParts Action = "s3:ListMultipartUploadParts"
+	GetObjectTagging         Action = "s3:GetObjectTagging"
+	PutObjectTagging         Action = "s3:PutObjectTagging"
+	DeleteObjectTagging      Action = "s3:DeleteObjectTagging"
+	GetObjectACL             Action = "s3:GetObjectAcl"
+	PutObjectACL             Action = "s3:PutObjectAcl"
+)
+
+var (
+	listingActions = []Action{ListBucket, ListBucketVersions, ListBucketMultipartUploads}
+	bucketActions  = slices.Concat(listingActions, []Action{
+		ListAllMyBuckets, CreateBucket, DeleteBucket, GetBucketLocation, GetBucketVersioning,
+		GetBucketObjectLockConfiguration, GetBucketTagging, PutBucketTagging, GetBucketACL, PutBucketACL,
+	})
+	objectActions = []Action{
+		GetObject, GetObjectAttributes, PutObject, DeleteObject, AbortMultipartUpload, ListMultipartUploadParts,
+		GetObjectTagging, PutObjectTagging, DeleteObjectTagging, GetObjectACL, PutObjectACL,
+	}
+	allActions = slices.Concat(bucketActions, objectActions)
+)
