@@ -153,3 +153,9 @@ groups:
         annotations:
           summary: 'Messages to {{ $labels.peer }} are queued for {{ $value | humanizeDuration }}.'
           description: 'Run `skerry peers --links`.'
+      - alert: SkerryAuditLinesDropped
+        expr: increase(skerry_audit_dropped_lines_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} is dropping audit log lines.'
+          description: 'Check the filesystem of audit.directory, and the server log for failed logins.'

@@ -2,9 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"time"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/cli/report"
+	"skerry/internal/object/access/policy"
 )
 
 type keyCommand struct {
@@ -16,14 +20,31 @@ type keyCommand struct {
 
 type keyCreateCommand struct {
 	adminFlags
-	Role        string   `default:"read-write" enum:"read-only,read-write,monitor,admin" help:"One of ${enum}."`
-	Bucket      []string `placeholder:"NAME" help:"Restrict the key to these buckets."`
-	Description string   `placeholder:"TEXT" help:"What the key is for."`
+	Role        string         `default:"read-write" enum:"read-only,read-write,monitor,admin" help:"One of ${enum}."`
+	Bucket      []string       `placeholder:"NAME" help:"Restrict the key to these buckets."`
+	Description string         `placeholder:"TEXT" help:"What the key is for."`
+	Policy      string         `placeholder:"FILE" help:"Restrict the key by this IAM policy document."`
+	ExpiresIn   *time.Duration `placeholder:"DURATION" help:"Lifetime of the key, such as 720h (default: unlimited)."`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context) error {
+	request := admin.KeyRequest{Role: c.Role, Buckets: c.Bucket, Description: c.Description}
+	if c.ExpiresIn != nil {
+		request.Expires = time.Now().Add(*c.ExpiresIn)
+	}
+	if c.Policy != "" {
+		document, err := os.ReadFile(c.Policy)
+		if err != nil {
+			return fmt.Errorf("--policy: %w", err)
+		}
+		parsed, err := policy.Parse(document)
+		if err != nil {
+			return fmt.Errorf("%s: %w", c.Policy, err)
+		}
+		request.Policy = parsed.Document()
+	}
 	return runRequest(ctx, c.adminFlags, report.FormatCreatedKey, func(ctx context.Context, s *session) (admin.Key, error) {
-		return s.CreateKey(ctx, admin.KeyRequest{Role: c.Role, Buckets: c.Bucket, Description: c.Description})
+		return s.CreateKey(ctx, request)
 	})
 }
 

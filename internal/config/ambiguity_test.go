@@ -11,14 +11,16 @@ import (
 func TestEmptyOrAmbiguousValuesAreRefused(t *testing.T) {
 	content := generateExample(t)
 	for addition, expected := range map[string]string{
-		"memory:\n  object_cache: 1,5GiB":   `memory.object_cache: expected a size`,
-		"memory:\n  index_cache: 1.500MiB":  `memory.index_cache: expected a size`,
-		"memory:\n  index_cache: 0x1000000": `memory.index_cache: expected a size`,
-		"memory:\n  object_cache:":          "memory.object_cache: the value is empty",
-		"heal:\n  upload_expiry: ~":         "heal.upload_expiry: the value is empty",
-		"heal:\n  min_duty_cycle: .nan":     "heal.min_duty_cycle: expected a non-negative number",
-		"heal:\n  min_duty_cycle: 0,5":      "heal.min_duty_cycle: expected a number",
-		`bind_address: ""`:                  "bind_address: the value is empty",
+		"memory:\n  object_cache: 1,5GiB":         `memory.object_cache: expected a size`,
+		"memory:\n  index_cache: 1.500MiB":        `memory.index_cache: expected a size`,
+		"memory:\n  index_cache: 0x1000000":       `memory.index_cache: expected a size`,
+		"memory:\n  object_cache:":                "memory.object_cache: the value is empty",
+		"heal:\n  upload_expiry: ~":               "heal.upload_expiry: the value is empty",
+		"heal:\n  min_duty_cycle: .nan":           "heal.min_duty_cycle: expected a non-negative number",
+		"heal:\n  min_duty_cycle: 0,5":            "heal.min_duty_cycle: expected a number",
+		"audit:\n  trusted_proxies: [10.0.0.5/8]": "audit.trusted_proxies: expected an IP address or a network",
+		"audit:\n  max_size: 1GiB":                "has no effect without audit.directory",
+		`bind_address: ""`:                        "bind_address: the value is empty",
 	} {
 		_, err := Parse([]byte(content+addition), examplePath)
 		assert.ErrorContains(t, err, expected)

@@ -29,6 +29,7 @@ type Config struct {
 	S3        S3
 	Memory    Memory
 	Heal      Heal
+	Audit     AuditSettings
 
 	// InitialFormatVersion is a lower bound of the cluster's active format version.
 	InitialFormatVersion format.Version
@@ -97,6 +98,9 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 	if c.Heal, err = f.Heal.resolve(); err != nil {
+		return nil, err
+	}
+	if c.Audit, err = f.Audit.resolve(baseDirectory); err != nil {
 		return nil, err
 	}
 	if err := f.resolveSecrets(c); err != nil {

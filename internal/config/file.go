@@ -32,6 +32,7 @@ type File struct {
 	S3          S3      `yaml:"s3,omitempty"`
 	Memory      Memory  `yaml:"memory,omitempty"`
 	Heal        Heal    `yaml:"heal,omitempty"`
+	Audit       Audit   `yaml:"audit,omitempty"`
 	Layout      Layout  `yaml:"layout"`
 	Secrets     Secrets `yaml:"secrets"`
 }

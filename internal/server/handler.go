@@ -18,11 +18,11 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	handler := s3api.NewHandler(s3api.Options{
 		Objects: n.Objects, Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains,
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
-		Internal: internalRoutes, Observe: n.observeRequest, Logger: logger,
+		Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
 	})
 	n.Admin.RegisterRoutes(internalRoutes)
 	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
-		Recorder: n.Metrics, Admin: n.Admin, S3: handler, Transport: n.Transport,
+		Recorder: n.Metrics, Admin: n.Admin, Audit: n.Audit, S3: handler, Transport: n.Transport,
 		Locks: n.Locks, Records: n.Records, Extents: n.Extents,
 	}, logger)))
 	internalRoutes.Handle(console.Path,

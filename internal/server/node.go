@@ -4,6 +4,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/audit"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/metrics/traffic"
 	"skerry/internal/cluster/transport"
@@ -51,6 +53,9 @@ type NodeOptions struct {
 	Store       disk.Options
 	IsMountRoot func(path string) bool
 
+	// AuditOutput is audit.Options.Output.
+	AuditOutput io.WriteCloser
+
 	// BeforeStart, if set, may register further transport handlers and observers.
 	BeforeStart func(*Node)
 }
@@ -68,6 +73,7 @@ type Node struct {
 	Healer    *heal.Service
 	Disks     *localdisk.Manager
 	Admin     *admin.Service
+	Audit     *audit.Log
 	Metrics   *metrics.Recorder
 	Traffic   *traffic.History
 
@@ -111,6 +117,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Logger: options.Logger,
 	})
+	n.Audit = newAuditLog(options)
 	if options.BeforeStart != nil {
 		options.BeforeStart(n)
 	}
@@ -191,6 +198,7 @@ func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 // waiting for their leases to expire, call Records.Drain first.
 func (n *Node) Close() {
 	n.Admin.Close()
+	n.Audit.Close()
 	n.Keys.Close()
 	n.Disks.Close()
 	n.Healer.Close()

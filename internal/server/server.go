@@ -52,6 +52,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	resources.applyDefaults(&nodeOptions)
+	if nodeOptions.AuditOutput, err = openAuditOutput(options.Config.Audit, self.Name); err != nil {
+		return err
+	}
 	node, err := NewNode(nodeOptions)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 
+	"skerry/internal/api/audit"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object/access"
 )
@@ -25,10 +26,12 @@ func (s *Service) CheckSecret(ctx context.Context, id, secret string) (*access.K
 	if err == nil && subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
 		return nil, ErrBadCredentials
 	}
+	audit.GetEntry(ctx).IsAuthenticated = err == nil
 	return key, err
 }
 
 func (s *Service) lookUpKey(ctx context.Context, id string) (*access.Key, error) {
+	audit.GetEntry(ctx).AccessKey = id
 	key, err := s.options.Keys.LookupKey(ctx, id)
 	if errors.Is(err, access.ErrUnknownKey) {
 		return nil, ErrBadCredentials
@@ -79,6 +82,7 @@ func (s *Service) authenticateRequest(verifier *sigv4.Verifier, r *http.Request)
 		return nil, err
 	}
 	body, err := io.ReadAll(payload)
+	audit.GetEntry(r.Context()).IsAuthenticated = err == nil
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return key, err
 }

@@ -11,7 +11,9 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strconv"
+	"strings"
 
+	"skerry/internal/api/audit"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
@@ -110,12 +112,14 @@ func handleQuery[Reply any](api *http.ServeMux, name string, execute func(contex
 func handleCommand[Request, Reply any](api *http.ServeMux, name string, execute func(context.Context, Request) (Reply, error)) {
 	api.HandleFunc("POST "+APIPrefix+name, func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		decoder := json.NewDecoder(r.Body)
+		var body strings.Builder
+		decoder := json.NewDecoder(io.TeeReader(r.Body, &body))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&request); err != nil && !errors.Is(err, io.EOF) {
 			writeError(w, http.StatusBadRequest, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 			return
 		}
+		audit.GetEntry(r.Context()).Parameters = body.String()
 		reply, err := execute(r.Context(), request)
 		WriteResult(w, reply, err)
 	})

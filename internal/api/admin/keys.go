@@ -2,18 +2,24 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
+	"skerry/internal/api/audit"
 	"skerry/internal/object/access"
+	"skerry/internal/object/access/policy"
 )
 
 // KeyRequest describes a new access key.
 type KeyRequest struct {
 	Role string `json:"role"`
 	// Buckets is empty for a key that may use all buckets.
-	Buckets     []string `json:"buckets,omitempty"`
-	Description string   `json:"description,omitempty"`
+	Buckets     []string  `json:"buckets,omitempty"`
+	Description string    `json:"description,omitempty"`
+	Expires     time.Time `json:"expires,omitzero"`
+	// Policy is an IAM policy document.
+	Policy json.RawMessage `json:"policy,omitempty"`
 }
 
 // KeyID names an access key.
@@ -32,9 +38,12 @@ type Key struct {
 
 func describeKey(key *access.Key) Key {
 	return Key{
-		KeyID:      KeyID{AccessKey: key.ID},
-		KeyRequest: KeyRequest{Role: key.Role.String(), Buckets: key.Buckets, Description: key.Description},
-		Created:    key.Created, Root: key.IsRoot,
+		KeyID: KeyID{AccessKey: key.ID},
+		KeyRequest: KeyRequest{
+			Role: key.Role.String(), Buckets: key.Buckets, Description: key.Description,
+			Expires: key.Expires, Policy: key.Policy.Document(),
+		},
+		Created: key.Created, Root: key.IsRoot,
 	}
 }
 
@@ -44,11 +53,17 @@ func (s *Service) CreateKey(ctx context.Context, request KeyRequest) (Key, error
 	if err != nil {
 		return Key{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	created, err := s.options.Keys.CreateKey(ctx,
-		access.CreateRequest{Role: role, Buckets: request.Buckets, Description: request.Description})
+	creation := access.CreateRequest{Role: role, Buckets: request.Buckets, Description: request.Description, Expires: request.Expires}
+	if request.Policy != nil {
+		if creation.Policy, err = policy.Parse(request.Policy); err != nil {
+			return Key{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		}
+	}
+	created, err := s.options.Keys.CreateKey(ctx, creation)
 	if err != nil {
 		return Key{}, err
 	}
+	audit.GetEntry(ctx).CreatedKey = created.ID
 	key := describeKey(created)
 	key.SecretKey = string(created.Secret)
 	return key, nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/audit"
 	"skerry/internal/config"
 	"skerry/internal/object/access"
 )
@@ -62,10 +63,13 @@ func (m *sessionManager) verifySession(r *http.Request) error {
 	if err != nil || time.Now().Unix() >= expiresAt {
 		return errNoSession
 	}
+	entry := audit.GetEntry(r.Context())
+	entry.AccessKey = fields.Get("key")
 	key, err := m.Keys.LookupKey(r.Context(), fields.Get("key"))
 	if errors.Is(err, access.ErrUnknownKey) || err == nil && !hmac.Equal([]byte(cookie.Value), []byte(m.encodeSession(key, expiresAt))) {
 		return errNoSession
 	}
+	entry.IsAuthenticated = err == nil
 	return err
 }
 

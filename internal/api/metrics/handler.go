@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/audit"
 	"skerry/internal/api/s3api"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
@@ -27,6 +28,7 @@ const maxActiveScrapes = 8
 type Sources struct {
 	Recorder  *Recorder
 	Admin     *admin.Service
+	Audit     *audit.Log
 	S3        *s3api.Handler
 	Transport *transport.Transport
 	Locks     *lock.Service
@@ -60,6 +62,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	self := c.Transport.Self()
 	collectCluster(e, status)
 	collectServer(e, &status.Servers[self])
+	e.emitCounter("skerry_audit_dropped_lines_total", c.Audit.GetDroppedCount(), "Audit log lines that could not be written.")
 	collectAdmission(e, c.S3.Stats())
 	collectRecords(e, c.Records.Stats())
 	collectLeases(e, c.Locks.Stats())

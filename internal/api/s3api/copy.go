@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/access/policy"
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"
@@ -31,10 +32,14 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	info, err := r.objects.CopyObject(r.ctx, object.CopyRequest{
+	copyRequest := object.CopyRequest{
 		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm,
 		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags,
-	})
+	}
+	if err := r.restrictCopiedTags(&copyRequest); err != nil {
+		return err
+	}
+	info, err := r.objects.CopyObject(r.ctx, copyRequest)
 	if err != nil {
 		return err
 	}
@@ -69,6 +74,9 @@ func (r *request) admitCopy() (object.CopySource, error) {
 		return source, err
 	}
 	source.Condition = parseReadCondition(r.header, copySourceHeader+"-")
+	if err := r.checkAction(policy.GetObject, source.Bucket, source.Key); err != nil {
+		return source, err
+	}
 	if err := r.authorize(access.ReadOnly, source.Bucket); err != nil {
 		return source, err
 	}

@@ -1,11 +1,14 @@
 package s3api
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/audit"
 	"skerry/internal/object"
+	"skerry/internal/object/access/policy"
 )
 
 type deleteDocument struct {
@@ -50,17 +53,20 @@ func (r *request) deleteObjects() error {
 	}
 	var result deleteResult
 	addOutcome := func(target deleteTarget, err error) {
+		deletion := audit.Deletion{Key: target.Key}
 		if err != nil {
 			failure := r.reportError(err)
+			deletion.Error = failure.code
 			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.code, failure.message})
 		} else if !document.Quiet {
 			result.Deleted = append(result.Deleted, deleteOutcome{Key: target.Key, VersionID: target.VersionID})
 		}
+		r.audit.deletions = append(r.audit.deletions, deletion)
 	}
 	var validTargets []deleteTarget
 	var entries []object.DeleteEntry
 	for _, target := range document.Objects {
-		if err := target.validate(); err != nil {
+		if err := cmp.Or(r.checkAction(policy.DeleteObject, r.bucket, target.Key), target.validate()); err != nil {
 			addOutcome(target, err)
 			continue
 		}

@@ -154,6 +154,7 @@ func (r *request) findFailedCondition(status int) (condition string) {
 // writeError avoids xml.Encoder, because refusing a request must stay cheap under overload.
 func (r *request) writeError(err error) {
 	failure := r.reportError(err)
+	r.audit.errorCode = failure.code
 	if r.observation.Status != 0 {
 		// The body is shorter than Content-Length, so net/http closes the
 		// connection. A download that its client abandons is not a failure.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/api/audit"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/clock"
 	"skerry/internal/object"
@@ -36,7 +37,9 @@ type Options struct {
 	Internal http.Handler
 	// Observe, if set, is called after every S3 request and must not block.
 	Observe func(Observation)
-	Logger  *slog.Logger
+	// Audit may be nil.
+	Audit  *audit.Log
+	Logger *slog.Logger
 }
 
 // Observation describes one finished request.
@@ -109,6 +112,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 		}
 		r.writeError(err)
 	}
+	r.recordAuditEntry()
 	if h.options.Observe != nil {
 		r.observation.Duration = time.Since(r.started)
 		r.observation.BytesReceived = r.body.receivedBytes

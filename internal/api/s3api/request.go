@@ -30,6 +30,7 @@ type request struct {
 
 	authorization sigv4.Authorization
 	accessKey     *access.Key
+	audit         auditDetails
 	permit        permit
 	body          bodyReader
 
@@ -89,6 +90,9 @@ func (r *request) serve(hostBucket string) error {
 	if routeErr != nil {
 		return routeErr
 	}
+	if err := r.checkPolicy(op.name); err != nil {
+		return err
+	}
 	if r.bucket != "" {
 		if err := r.authorize(op.role, r.bucket); err != nil {
 			return err
@@ -112,6 +116,7 @@ func (r *request) serve(hostBucket string) error {
 
 func (r *request) authenticate(hostBucket string) (err error) {
 	r.authorization, err = r.verifier.Verify(r.http, hostBucket, func(id string) (string, error) {
+		r.audit.claimedKey = id
 		key, err := r.options.Keys.LookupKey(r.ctx, id)
 		if err != nil {
 			return "", err
@@ -119,6 +124,7 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		r.accessKey = key
 		return string(key.Secret), nil
 	})
+	r.audit.isAuthenticated = err == nil
 	return err
 }
 

@@ -13,6 +13,9 @@ func describeBuckets(key admin.Key) string {
 	if key.Role == access.Monitor.String() {
 		return "none"
 	}
+	if key.Policy != nil {
+		return strings.TrimSpace(strings.Join(key.Buckets, ",") + " (policy)")
+	}
 	return cmp.Or(strings.Join(key.Buckets, ","), "*")
 }
 
@@ -23,6 +26,9 @@ func FormatCreatedKey(key admin.Key) string {
 	d.addRow("Secret key:", key.SecretKey)
 	d.addRow("Role:", key.Role)
 	d.addRow("Buckets:", describeBuckets(key))
+	if !key.Expires.IsZero() {
+		d.addRow("Expires:", formatTime(key.Expires))
+	}
 	d.startSection("Store the secret key now; it cannot be shown again.")
 	return d.String()
 }
@@ -30,12 +36,12 @@ func FormatCreatedKey(key admin.Key) string {
 // FormatKeys shows one row per access key.
 func FormatKeys(keys []admin.Key) string {
 	var d document
-	d.addRow("ACCESS KEY", "ROLE", "BUCKETS", "CREATED", "DESCRIPTION")
+	d.addRow("ACCESS KEY", "ROLE", "BUCKETS", "CREATED", "EXPIRES", "DESCRIPTION")
 	for _, key := range keys {
 		if key.Root {
 			key.Description = "root key, from the configuration"
 		}
-		d.addRow(key.AccessKey, key.Role, describeBuckets(key), formatTime(key.Created), cmp.Or(key.Description, "-"))
+		d.addRow(key.AccessKey, key.Role, describeBuckets(key), formatTime(key.Created), formatTime(key.Expires), cmp.Or(key.Description, "-"))
 	}
 	return d.String()
 }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"skerry/internal/object/access/policy"
 )
 
 // Errors of Service methods.
@@ -86,14 +88,16 @@ type Key struct {
 	Role        Role
 	Buckets     []string // empty for all buckets; always empty for Admin and Monitor
 	Description string
-	Created     time.Time // zero for the root key
-	IsRoot      bool      // defined in the configuration; cannot be revoked
+	Created     time.Time      // zero for the root key
+	Expires     time.Time      // zero for never
+	Policy      *policy.Policy // if not nil, further limits Role and Buckets
+	IsRoot      bool           // defined in the configuration; cannot be revoked
 
 	// unknownFields are the optional fields of a newer release, which a rewrite preserves.
 	unknownFields []byte
 }
 
-// Allows reports whether k has at least the required role on bucket.
+// Allows reports whether k has at least the required role on bucket. It ignores Policy.
 func (k *Key) Allows(required Role, bucket string) bool {
 	return k.Role.Includes(required) && (len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket))
 }
@@ -103,4 +107,6 @@ type CreateRequest struct {
 	Role        Role
 	Buckets     []string
 	Description string
+	Expires     time.Time
+	Policy      *policy.Policy
 }

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -42,6 +43,14 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 	if root, isRoot := s.roots[id]; isRoot {
 		return root, nil
 	}
+	key, err := s.lookUpStoredKey(ctx, id)
+	if err == nil && !key.Expires.IsZero() && !time.Now().Before(key.Expires) {
+		return nil, fmt.Errorf("%w: it has expired", ErrUnknownKey)
+	}
+	return key, err
+}
+
+func (s *Service) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
 	arrival, lastEarlierAttempt := time.Now(), s.attemptCount.Load()
 	for {
 		current := s.snapshot.Load()

@@ -91,8 +91,8 @@ func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, e
 	if err := request.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
 	}
-	if request.Role == Monitor {
-		if err := s.store.keyring.gate.Require(format.Version2, "role monitor"); err != nil {
+	if request.Role == Monitor || request.Policy != nil || !request.Expires.IsZero() {
+		if err := s.store.keyring.gate.Require(format.Version2, "a key with role monitor, a policy or an expiry"); err != nil {
 			return nil, err
 		}
 	}
@@ -103,6 +103,7 @@ func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, e
 	key := &Key{
 		Secret: generateSecret(), Role: request.Role, Buckets: slices.Compact(slices.Sorted(slices.Values(request.Buckets))),
 		Description: request.Description, Created: time.Now().Truncate(time.Second),
+		Policy: request.Policy, Expires: request.Expires.Truncate(time.Second),
 	}
 	for isUsed := true; isUsed; {
 		key.ID = s.store.keyring.generateID()
@@ -174,6 +175,10 @@ func (r *CreateRequest) validate() error {
 		return fmt.Errorf("role %v can create other keys, so it cannot be limited to buckets", r.Role)
 	case r.Role == Monitor && len(r.Buckets) > 0:
 		return fmt.Errorf("role %v has no access to buckets", r.Role)
+	case r.Policy != nil && r.Role != ReadOnly && r.Role != ReadWrite:
+		return fmt.Errorf("a policy cannot limit role %v", r.Role)
+	case !r.Expires.IsZero() && !r.Expires.After(time.Now()):
+		return fmt.Errorf("expiry %s is not in the future", r.Expires.Format(time.RFC3339))
 	case len(r.Buckets) > maxBucketsPerKey:
 		return fmt.Errorf("%d buckets, maximum %d", len(r.Buckets), maxBucketsPerKey)
 	case len(r.Description) > maxDescriptionBytes:

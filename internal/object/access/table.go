@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/object/access/accesspb"
+	"skerry/internal/object/access/policy"
 )
 
 // table maps the ID of each stored key to the key, or to nil once it is revoked.
@@ -41,6 +42,10 @@ func (t table) encode() ([]byte, error) {
 			Buckets:            key.Buckets,
 			Description:        []byte(key.Description),
 			CreatedUnixSeconds: key.Created.Unix(),
+			Policy:             key.Policy.Document(),
+		}
+		if !key.Expires.IsZero() {
+			stored.ExpiresUnixSeconds = key.Expires.Unix()
 		}
 		stored.ProtoReflect().SetUnknown(key.unknownFields)
 		message.Keys = append(message.Keys, stored)
@@ -62,7 +67,11 @@ func decodeTable(encoded []byte) (table, error) {
 			Buckets:       stored.Buckets,
 			Description:   string(stored.Description),
 			Created:       time.Unix(stored.CreatedUnixSeconds, 0),
+			Policy:        policy.Load(stored.Policy),
 			unknownFields: stored.ProtoReflect().GetUnknown(),
+		}
+		if stored.ExpiresUnixSeconds != 0 {
+			t[stored.Id].Expires = time.Unix(stored.ExpiresUnixSeconds, 0)
 		}
 	}
 	for _, id := range message.RevokedIds {

@@ -138,8 +138,12 @@ type Key struct {
 	// Format version 1 accepted any bytes, which a string field would not.
 	Description        []byte `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
 	CreatedUnixSeconds int64  `protobuf:"varint,6,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// 0 for a key that never expires.
+	ExpiresUnixSeconds int64 `protobuf:"varint,7,opt,name=expires_unix_seconds,json=expiresUnixSeconds,proto3" json:"expires_unix_seconds,omitempty"`
+	// An IAM policy document, or empty.
+	Policy        []byte `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
@@ -214,6 +218,20 @@ func (x *Key) GetCreatedUnixSeconds() int64 {
 	return 0
 }
 
+func (x *Key) GetExpiresUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiresUnixSeconds
+	}
+	return 0
+}
+
+func (x *Key) GetPolicy() []byte {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 var File_object_access_accesspb_table_proto protoreflect.FileDescriptor
 
 const file_object_access_accesspb_table_proto_rawDesc = "" +
@@ -227,14 +245,16 @@ const file_object_access_accesspb_table_proto_rawDesc = "" +
 	"\x05Table\x12&\n" +
 	"\x04keys\x18\x01 \x03(\v2\x12.skerry.access.KeyR\x04keys\x12\x1f\n" +
 	"\vrevoked_ids\x18\x02 \x03(\tR\n" +
-	"revokedIds\"\xaf\x01\n" +
+	"revokedIds\"\xf9\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\rR\x04role\x12\x18\n" +
 	"\abuckets\x18\x04 \x03(\tR\abuckets\x12 \n" +
 	"\vdescription\x18\x05 \x01(\fR\vdescription\x120\n" +
-	"\x14created_unix_seconds\x18\x06 \x01(\x03R\x12createdUnixSecondsB(Z&skerry/internal/object/access/accesspbb\x06proto3"
+	"\x14created_unix_seconds\x18\x06 \x01(\x03R\x12createdUnixSeconds\x120\n" +
+	"\x14expires_unix_seconds\x18\a \x01(\x03R\x12expiresUnixSeconds\x12\x16\n" +
+	"\x06policy\x18\b \x01(\fR\x06policyB(Z&skerry/internal/object/access/accesspbb\x06proto3"
 
 var (
 	file_object_access_accesspb_table_proto_rawDescOnce sync.Once

@@ -1,0 +1,64 @@
+package s3api
+
+import (
+	"cmp"
+	"strings"
+
+	"skerry/internal/api/audit"
+)
+
+// auditDetails are the facts about a request that only the audit log needs.
+type auditDetails struct {
+	claimedKey      string
+	isAuthenticated bool
+	errorCode       string
+	deletions       []audit.Deletion
+}
+
+func (r *request) recordAuditEntry() {
+	log := r.options.Audit
+	if log == nil || r.audit.isAuthenticated && !log.RecordsAllRequests() {
+		return
+	}
+	// An expired presigned URL is refused before its key is looked up.
+	presignedKey, _, _ := strings.Cut(cmp.Or(r.query.Get("X-Amz-Credential"), r.query.Get("AWSAccessKeyId")), "/")
+	log.Record(r.http, r.started, &audit.Entry{
+		RequestID:       r.id,
+		AccessKey:       cmp.Or(r.audit.claimedKey, presignedKey),
+		IsAuthenticated: r.audit.isAuthenticated,
+		IsPresigned:     presignedKey != "" && r.header.Get("Authorization") == "",
+		Operation:       r.observation.Operation,
+		Bucket:          r.bucket,
+		Key:             r.key,
+		Prefix:          r.query.Get("prefix"),
+		Source:          describeCopySource(r.header.Get(copySourceHeader)),
+		Range:           r.getRequestedRange(),
+		UploadID:        r.query.Get("uploadId"),
+		Part:            r.query.Get("partNumber"),
+		Status:          r.observation.Status,
+		Error:           r.audit.errorCode,
+		BytesReceived:   r.body.receivedBytes,
+		BytesSent:       r.observation.BytesSent,
+		Deletions:       r.audit.deletions,
+	})
+}
+
+// getRequestedRange selects the header by the operation, so that the other one cannot mislead the log.
+func (r *request) getRequestedRange() string {
+	if r.header[copySourceHeader] != nil {
+		return r.header.Get(copySourceHeader + "-Range")
+	}
+	return r.header.Get("Range")
+}
+
+// describeCopySource decodes the header, so that one search finds every copy of an object.
+func describeCopySource(header string) string {
+	if header == "" {
+		return ""
+	}
+	source, err := parseCopySource(header)
+	if err != nil {
+		return header
+	}
+	return source.Bucket + "/" + source.Key
+}

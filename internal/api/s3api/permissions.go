@@ -1,0 +1,105 @@
+package s3api
+
+import (
+	"cmp"
+	"net/http"
+
+	"skerry/internal/object"
+	"skerry/internal/object/access/policy"
+)
+
+// operationActions lists the policy actions that each operation needs on its bucket or object.
+// A key with a policy cannot use an operation that is missing here.
+var operationActions = map[string][]policy.Action{
+	"ListBuckets":          {policy.ListAllMyBuckets},
+	"ListObjects":          {policy.ListBucket},
+	"ListObjectsV2":        {policy.ListBucket},
+	"ListObjectVersions":   {policy.ListBucketVersions},
+	"ListMultipartUploads": {policy.ListBucketMultipartUploads},
+
+	"CreateBucket":               {policy.CreateBucket},
+	"HeadBucket":                 {policy.ListBucket},
+	"DeleteBucket":               {policy.DeleteBucket},
+	"GetBucketLocation":          {policy.GetBucketLocation},
+	"GetBucketVersioning":        {policy.GetBucketVersioning},
+	"GetObjectLockConfiguration": {policy.GetBucketObjectLockConfiguration},
+	"GetBucketTagging":           {policy.GetBucketTagging},
+	"PutBucketTagging":           {policy.PutBucketTagging},
+	"DeleteBucketTagging":        {policy.PutBucketTagging},
+	"GetBucketAcl":               {policy.GetBucketACL},
+	"PutBucketAcl":               {policy.PutBucketACL},
+
+	"GetObject":           {policy.GetObject},
+	"HeadObject":          {policy.GetObject},
+	"GetObjectAttributes": {policy.GetObject, policy.GetObjectAttributes},
+	"PutObject":           {policy.PutObject},
+	"DeleteObject":        {policy.DeleteObject},
+	"GetObjectTagging":    {policy.GetObjectTagging},
+	"PutObjectTagging":    {policy.PutObjectTagging},
+	"DeleteObjectTagging": {policy.DeleteObjectTagging},
+	"GetObjectAcl":        {policy.GetObjectACL},
+	"PutObjectAcl":        {policy.PutObjectACL},
+
+	"CreateMultipartUpload":   {policy.PutObject},
+	"UploadPart":              {policy.PutObject},
+	"CompleteMultipartUpload": {policy.PutObject},
+	"AbortMultipartUpload":    {policy.AbortMultipartUpload},
+	"ListParts":               {policy.ListMultipartUploadParts},
+
+	// These operations check their other objects once they have parsed the names.
+	"CopyObject":     {policy.PutObject},
+	"UploadPartCopy": {policy.PutObject},
+	"DeleteObjects":  {},
+}
+
+// checkPolicy applies the access key's policy, if it has one, to the resource in the request's URL.
+func (r *request) checkPolicy(operationName string) error {
+	if r.accessKey.Policy == nil {
+		return nil
+	}
+	actions, found := operationActions[operationName]
+	if !found {
+		return newError(http.StatusForbidden, "AccessDenied", "no policy can allow %s", operationName)
+	}
+	for _, action := range actions {
+		if err := r.checkAction(action, r.bucket, r.key); err != nil {
+			return err
+		}
+	}
+	if r.header.Get("X-Amz-Tagging") != "" {
+		return r.checkAction(policy.PutObjectTagging, r.bucket, r.key)
+	}
+	return nil
+}
+
+func (r *request) checkAction(action policy.Action, bucket, key string) error {
+	permission := policy.Request{Action: action, Bucket: bucket, Key: key, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter")}
+	if r.accessKey.Policy == nil || r.accessKey.Policy.Allows(permission) {
+		return nil
+	}
+	return newError(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on %q",
+		r.accessKey.ID, action, bucket+"/"+cmp.Or(key, permission.Prefix))
+}
+
+// restrictCopiedTags keeps a copy from reading or writing tags against the policy.
+func (r *request) restrictCopiedTags(copyRequest *object.CopyRequest) error {
+	source := copyRequest.Source
+	denial := cmp.Or(
+		r.checkAction(policy.GetObjectTagging, source.Bucket, source.Key),
+		r.checkAction(policy.PutObjectTagging, r.bucket, r.key))
+	if denial == nil || copyRequest.ReplaceTags {
+		return nil
+	}
+	// As in S3, a source without tags needs neither permission.
+	info, err := r.objects.StatObject(r.ctx, source.Bucket, source.Key)
+	if err != nil {
+		return err
+	}
+	if len(info.Tags) > 0 {
+		return denial
+	}
+	// Tags that are added from now on must not be copied either.
+	copyRequest.ReplaceTags = true
+	copyRequest.Metadata.Tags = nil
+	return nil
+}
