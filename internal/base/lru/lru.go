@@ -56,44 +56,52 @@ func (c *Cache[K, V]) Get(key K) (value V, found bool) {
 
 // Set stores value under key.
 func (c *Cache[K, V]) Set(key K, value V, cost int64) {
-	c.mutex.Lock()
-	cached := c.useItem(key)
-	if cached == nil {
-		cached = c.addItem(key, value)
-	}
-	cached.value = value
-	c.unlockAndSetCost(cached, cost)
+	c.update(func() {
+		cached := c.useItem(key)
+		if cached == nil {
+			cached = c.addItem(key, value)
+		}
+		cached.value = value
+		c.setItemCost(cached, cost)
+	})
 }
 
 // GetOrSet stores value unless key is present, and returns the value of key.
 func (c *Cache[K, V]) GetOrSet(key K, value V, cost int64) V {
-	c.mutex.Lock()
-	if cached := c.useItem(key); cached != nil {
-		defer c.mutex.Unlock()
-		return cached.value
-	}
-	c.unlockAndSetCost(c.addItem(key, value), cost)
+	c.update(func() {
+		if cached := c.useItem(key); cached != nil {
+			value = cached.value
+		} else {
+			c.setItemCost(c.addItem(key, value), cost)
+		}
+	})
 	return value
 }
 
 // SetCost changes the cost of key, if it is present.
 func (c *Cache[K, V]) SetCost(key K, cost int64) {
-	c.mutex.Lock()
-	if cached := c.useItem(key); cached != nil {
-		c.unlockAndSetCost(cached, cost)
-	} else {
-		c.mutex.Unlock()
-	}
+	c.update(func() {
+		if cached := c.useItem(key); cached != nil {
+			c.setItemCost(cached, cost)
+		}
+	})
 }
 
-func (c *Cache[K, V]) unlockAndSetCost(cached *item[K, V], cost int64) {
+func (c *Cache[K, V]) setItemCost(cached *item[K, V], cost int64) {
 	c.totalCost += cost - cached.cost
 	cached.cost = cost
+}
+
+// update calls change under the mutex, and then evicts what exceeds the limit.
+func (c *Cache[K, V]) update(change func()) {
 	var evicted []V
+	c.mutex.Lock()
+	change()
 	for c.totalCost > c.maxCost && c.order.Len() > 1 {
 		oldest := c.order.Remove(c.order.Front()).(*item[K, V])
 		delete(c.elements, oldest.key)
-		if c.totalCost -= oldest.cost; c.onEvict != nil {
+		c.totalCost -= oldest.cost
+		if c.onEvict != nil {
 			evicted = append(evicted, oldest.value)
 		}
 	}

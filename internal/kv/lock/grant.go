@@ -73,46 +73,54 @@ func (e *entry) grantLock(request Request, clock uint32) error {
 		return errcode.Fenced
 	}
 	e.holders |= quorum.MaskOf(request.Position)
-	e.mode, e.Token, e.grantTime = request.Mode(), max(e.Token, request.Token), clock
+	e.mode = request.Mode()
+	e.Token = max(e.Token, request.Token)
+	e.grantTime = clock
 	return nil
 }
 
 // Acquire calls done once the lock is granted or refused, possibly before it
 // returns. A request replaces its holder's earlier lock or request.
 func (t *Table) Acquire(key string, request Request, done func(error)) {
-	shard, hash := t.lockShard(key)
+	shard, hash := t.findShard(key)
+	var pending effects
+	shard.mutex.Lock()
+	isQueued, err := t.acquireLocked(shard, hash, key, waiter{Request: request, done: done}, &pending)
+	shard.mutex.Unlock()
+	pending.run()
+	if !isQueued {
+		done(err)
+	}
+}
+
+// acquireLocked returns the answer to a request that need not wait, and queues any other.
+func (t *Table) acquireLocked(shard *tableShard, hash keyHash, key string, w waiter, pending *effects) (isQueued bool, err error) {
 	if shard.entries == nil {
-		shard.mutex.Unlock()
-		done(errcode.NotVoting)
-		return
+		return false, errcode.NotVoting
 	}
 	e, queue := shard.getEntry(hash), shard.queues[hash]
-	if queue == nil && e.findConflicts(request) == 0 {
-		err := e.grantLock(request, shard.clock)
+	if queue == nil && e.findConflicts(w.Request) == 0 {
+		err := e.grantLock(w.Request, shard.clock)
 		shard.storeOrForget(hash, e)
-		shard.mutex.Unlock()
-		done(err)
-		return
+		return false, err
 	}
-	var pending effects
-	defer shard.unlockAndRun(&pending)
 	if queue == nil {
 		created := &waitQueue{key: key}
 		created.timer = time.AfterFunc(revocationCheckInterval, func() { t.checkRevocation(created) })
-		shard.queues[hash], queue = created, created
+		shard.queues[hash] = created
+		queue = created
 	}
-	shard.cancelWaiters(hash, quorum.MaskOf(request.Position), &pending)
-	index, _ := slices.BinarySearchFunc(queue.waiters, request.Priority, waiter.Compare)
-	queue.waiters = slices.Insert(queue.waiters, index, waiter{request, done})
-	t.advanceQueue(shard, hash, e, index == 0, &pending)
+	shard.cancelWaiters(hash, quorum.MaskOf(w.Position), pending)
+	index, _ := slices.BinarySearchFunc(queue.waiters, w.Priority, waiter.Compare)
+	queue.waiters = slices.Insert(queue.waiters, index, w)
+	t.advanceQueue(shard, hash, e, index == 0, pending)
+	return true, nil
 }
 
 // Release removes the lock and the waiting request of the holder at position.
 func (t *Table) Release(key string, position int) {
-	shard, hash := t.lockShard(key)
-	var pending effects
-	defer shard.unlockAndRun(&pending)
-	t.releaseLocked(shard, hash, quorum.MaskOf(position), &pending)
+	shard, hash := t.findShard(key)
+	shard.update(func(pending *effects) { t.releaseLocked(shard, hash, quorum.MaskOf(position), pending) })
 }
 
 func (t *Table) releaseLocked(shard *tableShard, hash keyHash, holders quorum.Mask, pending *effects) {
@@ -135,14 +143,14 @@ func (shard *tableShard) cancelWaiters(hash keyHash, holders quorum.Mask, pendin
 }
 
 func (t *Table) checkRevocation(queue *waitQueue) {
-	shard, hash := t.lockShard(queue.key)
-	var pending effects
-	defer shard.unlockAndRun(&pending)
-	if shard.queues[hash] == queue {
-		queue.checkCount++
-		queue.timer.Reset(revocationCheckInterval)
-		t.advanceQueue(shard, hash, shard.getEntry(hash), true, &pending)
-	}
+	shard, hash := t.findShard(queue.key)
+	shard.update(func(pending *effects) {
+		if shard.queues[hash] == queue {
+			queue.checkCount++
+			queue.timer.Reset(revocationCheckInterval)
+			t.advanceQueue(shard, hash, shard.getEntry(hash), true, pending)
+		}
+	})
 }
 
 // advanceQueue answers waiters in order until one conflicts with a holder, and stores e.
@@ -159,12 +167,14 @@ func (t *Table) advanceQueue(shard *tableShard, hash keyHash, e entry, mustRevok
 		if expired != 0 || conflicts != 0 && mustRevoke {
 			*pending = append(*pending, func() { t.sendRevoke(conflicts, queue.key, first.Priority) })
 		}
-		if e.holders &^= expired; conflicts != expired {
+		e.holders &^= expired
+		if conflicts != expired {
 			break
 		}
 		err := e.grantLock(first.Request, shard.clock)
 		*pending = append(*pending, func() { first.done(err) })
-		queue.waiters, mustRevoke = queue.waiters[1:], true
+		queue.waiters = queue.waiters[1:]
+		mustRevoke = true
 		if err == nil {
 			queue.checkCount = 0
 		}

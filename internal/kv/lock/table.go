@@ -92,31 +92,35 @@ func (t *Table) Close() {
 	t.service.tables = slices.DeleteFunc(slices.Clone(t.service.tables), func(other *Table) bool { return other == t })
 }
 
-// effects are callbacks that run after a shard's mutex is released.
+// effects are callbacks that run after a shard's mutex is released, because a reply to the
+// local holder can use the table again.
 type effects []func()
 
-func (shard *tableShard) unlockAndRun(pending *effects) {
-	shard.mutex.Unlock()
+func (pending *effects) run() {
 	for _, effect := range *pending {
 		effect()
 	}
 }
 
+// update calls change under the shard's mutex, and then its effects.
+func (shard *tableShard) update(change func(pending *effects)) {
+	var pending effects
+	defer pending.run()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	change(&pending)
+}
+
 func (t *Table) visitShards(visit func(*tableShard, *effects)) {
 	for index := range t.shards {
 		shard := &t.shards[index]
-		var pending effects
-		shard.mutex.Lock()
-		visit(shard, &pending)
-		shard.unlockAndRun(&pending)
+		shard.update(func(pending *effects) { visit(shard, pending) })
 	}
 }
 
-func (t *Table) lockShard(key string) (*tableShard, keyHash) {
+func (t *Table) findShard(key string) (*tableShard, keyHash) {
 	hash := keyHash{maphash.String(t.seeds[0], key), maphash.String(t.seeds[1], key)}
-	shard := &t.shards[hash[0]%tableShardCount]
-	shard.mutex.Lock()
-	return shard, hash
+	return &t.shards[hash[0]%tableShardCount], hash
 }
 
 func (shard *tableShard) getEntry(hash keyHash) entry {
@@ -140,7 +144,8 @@ func (shard *tableShard) storeOrForget(hash keyHash, e entry) {
 // AcceptWrite calls write unless the token of version is fenced. The check and
 // the write are one step: a later grant or validation sees the version.
 func (t *Table) AcceptWrite(key string, holder int, version disk.Version, write func() error) error {
-	shard, hash := t.lockShard(key)
+	shard, hash := t.findShard(key)
+	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if shard.entries == nil {
 		return errcode.NotVoting
@@ -153,8 +158,10 @@ func (t *Table) AcceptWrite(key string, holder int, version disk.Version, write 
 		return err
 	}
 	// The write proves that holder won a majority, which need not include this disk.
-	e.holders, e.mode = e.holders|quorum.MaskOf(holder), Write
-	e.Token, e.IsLoaded = version.Token, true
+	e.holders |= quorum.MaskOf(holder)
+	e.mode = Write
+	e.Token = version.Token
+	e.IsLoaded = true
 	e.raiseNewest(version)
 	shard.entries[hash] = e
 	return nil
@@ -168,7 +175,8 @@ func (f *Fence) raiseNewest(version disk.Version) {
 
 // AcceptCopy calls write, which stores version on behalf of healing and so needs no token.
 func (t *Table) AcceptCopy(key string, version disk.Version, write func() error) error {
-	shard, hash := t.lockShard(key)
+	shard, hash := t.findShard(key)
+	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if shard.entries == nil {
 		return errcode.NotVoting
@@ -185,7 +193,8 @@ func (t *Table) AcceptCopy(key string, version disk.Version, write func() error)
 
 // GetFence returns the state of key. It is not loaded if the table lacks the key or is closed.
 func (t *Table) GetFence(key string) Fence {
-	shard, hash := t.lockShard(key)
+	shard, hash := t.findShard(key)
+	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	return shard.getEntry(hash).Fence
 }
@@ -198,7 +207,8 @@ func (t *Table) LoadNewest(key string, read func() (disk.Version, error)) (disk.
 	if err != nil {
 		return newest, err
 	}
-	shard, hash := t.lockShard(key)
+	shard, hash := t.findShard(key)
+	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	// A write that was accepted and forgotten during read has changed the token.
 	if e := shard.getEntry(hash); shard.entries != nil && e.Token == before.Token {
@@ -211,7 +221,8 @@ func (t *Table) LoadNewest(key string, read func() (disk.Version, error)) (disk.
 
 // Unload forgets the cached newest version of key if it is purged, so that the key's absence validates.
 func (t *Table) Unload(key string, purged disk.Version) {
-	shard, hash := t.lockShard(key)
+	shard, hash := t.findShard(key)
+	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e, found := shard.entries[hash]; found && e.Newest == purged {
 		e.Newest, e.IsLoaded = disk.Version{}, false
