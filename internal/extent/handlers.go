@@ -72,11 +72,13 @@ func (s *Service) registerHandlers() {
 			}
 		})
 	}
-	s.transport.Handle(methodBatch, func(request *transport.Request) {
-		if err := s.dispatchRequest(request, s.serveBatch); err != nil {
-			request.Fail(err)
-		}
-	})
+	for method, handler := range map[transport.Method]diskHandler{methodBatch: s.serveBatch, methodPut: servePut} {
+		s.transport.Handle(method, func(request *transport.Request) {
+			if err := s.dispatchRequest(request, handler); err != nil {
+				request.Fail(err)
+			}
+		})
+	}
 }
 
 func appendStatus(b []byte, err error) []byte { return append(b, byte(classifyError(err))) }

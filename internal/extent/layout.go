@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/base/buffer"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/storage/disk"
@@ -133,6 +134,15 @@ func appendStoredParts(parts [][]byte, id disk.ExtentID, shardIndex, offset int,
 		checksums = checksums[checksumSize:]
 	}
 	return parts
+}
+
+// copyToStoredForm returns the parts of appendStoredParts in one buffer from buffer.Get.
+func copyToStoredForm(id disk.ExtentID, shardIndex, offset int, data []byte) []byte {
+	stored := buffer.Get(computeStoredSize(len(data)))[:0]
+	for _, part := range appendStoredParts(nil, id, shardIndex, offset, data) {
+		stored = append(stored, part...)
+	}
+	return stored
 }
 
 // locateStoredBlocks returns the stored offset and size of the blocks that cover r.

@@ -14,7 +14,7 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// Every request starts with the set's prefix. A reply to methodBatch starts with
+// Every request starts with the set's prefix. A reply to methodBatch or methodPut starts with
 // the disk's epochs. The other replies end with an errcode.Code, so that the data before
 // it starts at the beginning of a pooled buffer.
 const (
@@ -25,6 +25,7 @@ const (
 	methodRepair
 	methodGetOwner
 	methodList
+	methodPut
 )
 
 var errStalled = errors.New("disk did not answer in time")

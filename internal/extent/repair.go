@@ -226,10 +226,7 @@ func (r *shardRepairer) decodeSpans(ctx context.Context, spans []*span) ([][]byt
 			continue
 		}
 		decoded := target.ranges[0]
-		stored[index] = buffer.Get(computeStoredSize(decoded.length))[:0]
-		for _, part := range appendStoredParts(nil, target.extent.ID, decoded.index, decoded.offset, target.data[0]) {
-			stored[index] = append(stored[index], part...)
-		}
+		stored[index] = copyToStoredForm(target.extent.ID, decoded.index, decoded.offset, target.data[0])
 	}
 	return stored, nil
 }

@@ -34,6 +34,7 @@ type stripeWriter struct {
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
 	diskErrors    []error
+	isConfirmed   bool // by tryPutConfirmed
 }
 
 // shardStream is the sequence of writes to one disk.
@@ -69,6 +70,9 @@ func (s *Service) writeExtent(ctx context.Context, target destination, source *b
 		w.cancelStreams()
 		s.Discard(target.set, []Extent{w.extent})
 		return Extent{}, err
+	}
+	if w.isConfirmed {
+		return w.extent, nil
 	}
 	if !w.isDurable(w.active) {
 		s.logger.Debug("extent lost a required shard during its write", "set", w.set, "error", errors.Join(w.diskErrors...))
@@ -147,6 +151,10 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 			if data, err = w.receiveStripe(ctx, source); err != nil {
 				return err
 			}
+		}
+		if isFirst && w.tryPutConfirmed(ctx, data, source) {
+			data.release()
+			return nil
 		}
 		if isFirst {
 			w.openStreams()

@@ -21,7 +21,13 @@ type WriteRequest struct {
 	Body io.Reader
 	// Size is the exact size of Body, or -1 if it is unknown.
 	Size int64
+	// ConfirmEarly, if set, saves a small body the round of Service.Confirm. Write calls it at most once.
+	ConfirmEarly EarlyConfirmer
 }
+
+// EarlyConfirmer takes the token of the commit, and then calls confirm and returns its result. If that
+// is nil, the extents that Write returns are confirmed under that token.
+type EarlyConfirmer func(ctx context.Context, confirm func(context.Context) error) error
 
 // Write stores the body as extents, each durable on DataShards+ParityCount disks
 // and on a write quorum. An empty body yields no extents. On failure Write
@@ -31,7 +37,10 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) ([]Extent, er
 	if err != nil {
 		return nil, err
 	}
-	target := destination{set: request.Set, dataID: request.DataID, owner: request.Owner, isPart: request.PartNumber > 0, partNumber: request.PartNumber}
+	target := destination{
+		set: request.Set, dataID: request.DataID, owner: request.Owner,
+		isPart: request.PartNumber > 0, partNumber: request.PartNumber, confirmEarly: request.ConfirmEarly,
+	}
 	var extents []Extent
 	for !source.atEnd {
 		e, err := s.writeExtent(ctx, target, source)
@@ -53,17 +62,19 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) ([]Extent, er
 
 // destination is what the extents of one upload have in common.
 type destination struct {
-	set        int
-	dataID     DataID
-	owner      []byte
-	isPart     bool
-	partNumber int // 0 if it is unknown
+	set          int
+	dataID       DataID
+	owner        []byte
+	isPart       bool
+	partNumber   int // 0 if it is unknown
+	confirmEarly EarlyConfirmer
 }
 
 // reencodeExtent copies original to a new extent whose data shard count suits
 // the disks now available. Each failed attempt excludes at least one more disk.
 func (s *Service) reencodeExtent(ctx context.Context, target destination, original Extent) (Extent, error) {
 	s.counters.reencoded.Add(1)
+	target.confirmEarly = nil // The copy need not be the only extent of its body.
 	for attemptCount := 1; ; attemptCount++ {
 		e, err := s.copyExtent(ctx, target, original)
 		if !errors.Is(err, ErrNotDurable) {

@@ -46,6 +46,8 @@ type destination struct {
 	keepModTime bool
 	dataID      extent.DataID // for new extents
 	partNumber  int           // 0 for an object
+	// confirmedToken is as in record.Write.
+	confirmedToken uint64
 }
 
 func (d *destination) getKind() Kind { return Kind(d.key.Name[0]) }
@@ -113,6 +115,10 @@ func (s *Service) storeExtents(ctx context.Context, target destination, reader *
 	extents, err := s.extents.Write(ctx, extent.WriteRequest{
 		Set: target.key.Set, DataID: target.dataID, Owner: []byte(target.key.Name), PartNumber: target.partNumber,
 		Body: reader, Size: reader.body.Size,
+		ConfirmEarly: func(ctx context.Context, confirm func(context.Context) error) (err error) {
+			target.confirmedToken, err = s.records.ConfirmEarly(ctx, target.key, confirm)
+			return err
+		},
 	})
 	if err != nil {
 		return Info{}, err
@@ -144,6 +150,7 @@ func (s *Service) commitExtents(ctx context.Context, target destination, stored 
 		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == s.topology.Geometry.ParityCount {
 			return err
 		}
+		target.confirmedToken = 0
 		if extents, err = s.extents.Reencode(ctx, set, extents, []byte(target.key.Name)); err != nil {
 			return err
 		}
@@ -153,6 +160,7 @@ func (s *Service) commitExtents(ctx context.Context, target destination, stored 
 func (s *Service) writeObject(ctx context.Context, target destination, stored *storedObject, confirm func(context.Context) error) (modTime time.Time, err error) {
 	write := stored.encode(target.getKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.condition, target.keepModTime, confirm
+	write.ConfirmedToken = target.confirmedToken
 	write.OpenScope = s.newScopeOpener(target.bucket, target.key.Set)
 	err = s.runInScope(ctx, target.bucket, target.key.Set, func() (err error) {
 		modTime, err = s.records.Write(ctx, target.key, write)

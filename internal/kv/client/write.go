@@ -59,6 +59,9 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 		firstListedToken, _ := c.firstListedTokens.Get(request.Key)
 		minToken := max(firstListedToken, c.purgeEpochs[r.set.Index].Load(), r.set.View.State().PurgeFloor)
 		request.Ticket = protocol.NewOpenTicket(minToken, r.set.View.HighestToken())
+	} else if request.Write.ConfirmedToken != 0 && request.Ticket == (protocol.Ticket{}) {
+		r.selectHolder()
+		request.Ticket = protocol.NewExactTicket(request.Write.ConfirmedToken)
 	} else if err := r.confirmWrite(ctx, request); err != nil {
 		return err
 	}
@@ -67,6 +70,17 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	}
 	// The client is checked after the expiry is set, so that a stall in between cannot extend the expiry.
 	return ctx.Err()
+}
+
+// ConfirmEarly takes the key's write lock and runs confirm under its token, which it returns for
+// record.Write.ConfirmedToken. It returns 0 with any error.
+func (c *Client) ConfirmEarly(ctx context.Context, key record.Key, confirm func(context.Context) error) (token uint64, err error) {
+	route := c.newRoute(key)
+	request := forward.Request{Key: key, Write: &record.Write{Confirm: confirm}}
+	if err := route.confirmWrite(ctx, &request); err != nil {
+		return 0, err
+	}
+	return request.Ticket.MaxToken, nil
 }
 
 // confirmWrite takes the key's write lock, and runs the write's Confirm step under its token.

@@ -114,6 +114,8 @@ type Write struct {
 	// Confirm, if set, runs after the key's token is taken, and again whenever the
 	// token changes. The write is authorized under that token alone.
 	Confirm func(context.Context) error
+	// ConfirmedToken is 0, or a token under which the condition of Confirm is already established.
+	ConfirmedToken uint64
 	// OpenScope, if set, runs when a closed scope prevents resolving an unanswered
 	// write. Resolving is repeated until it returns an error.
 	OpenScope func(context.Context) error
