@@ -92,12 +92,12 @@ func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
 		data := testbytes.Generate(0, container.GroupLength*testPartSize)
 		extents := c.writeParts(data)
 		time.Sleep(time.Second)
-		c.gateway.isRotating[0].Store(true)
+		c.gateway.rotatingDisks[0].Store(1<<testDiskCount - 1)
 		readCount := c.countReads()
 		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, SumSizes(extents), io.Discard))
 		require.Equal(c, testDataShards, c.countReads()-readCount)
 
-		c.gateway.isRotating[0].Store(true)
+		c.gateway.rotatingDisks[0].Store(1<<testDiskCount - 1)
 		c.requireSurvivesLoss(extents, data)
 	})
 }

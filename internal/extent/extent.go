@@ -78,6 +78,8 @@ type Extent struct {
 	Size       int64 // object bytes, from 1 to MaxSize
 	DataShards int
 	Rotation   int // position in the set of shard index 0
+	// StartsGroup marks a part whose shards the disks did not place after those of the previous part.
+	StartsGroup bool
 	Coding
 }
 
@@ -137,7 +139,9 @@ const minEncodedSize = 10
 // The low bits of an extent's first varint. The size is above them.
 const (
 	repeatsDataID = 1 << iota
-	repeatsCoding // absent from a listWithoutCodings
+	// A listWithoutCodings lacks the following bits.
+	repeatsCoding
+	startsGroup
 )
 
 // listCodec encodes or decodes consecutive extents, omitting what repeats.
@@ -148,7 +152,7 @@ type listCodec struct {
 
 func (c *listCodec) countFlagBits() int {
 	if c.hasCodings {
-		return 2
+		return 3
 	}
 	return 1
 }
@@ -162,6 +166,9 @@ func (c *listCodec) appendExtent(b []byte, e Extent) []byte {
 	}
 	if c.hasCodings && e.Coding == c.previous.Coding {
 		sizeAndFlags |= repeatsCoding
+	}
+	if c.hasCodings && e.StartsGroup {
+		sizeAndFlags |= startsGroup
 	}
 	b = wire.AppendUvarint(b, sizeAndFlags)
 	b = append(b, byte((e.DataShards-1)*erasure.MaxShards+e.Rotation))
@@ -177,10 +184,11 @@ func (c *listCodec) readExtent(d *wire.Decoder) Extent {
 	sizeAndFlags := d.Uvarint()
 	shape := int(d.Byte())
 	e := Extent{
-		Size:       int64(sizeAndFlags >> c.countFlagBits()),
-		DataShards: shape/erasure.MaxShards + 1,
-		Rotation:   shape % erasure.MaxShards,
-		Coding:     c.previous.Coding,
+		Size:        int64(sizeAndFlags >> c.countFlagBits()),
+		DataShards:  shape/erasure.MaxShards + 1,
+		Rotation:    shape % erasure.MaxShards,
+		StartsGroup: c.hasCodings && sizeAndFlags&startsGroup != 0,
+		Coding:      c.previous.Coding,
 	}
 	id := e.ID[:]
 	if sizeAndFlags&repeatsDataID != 0 {

@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// minRotatingHedgeDelay is about the time that decoding a range takes on hard disks, where it
-	// waits in the queues of DataShards disks. An earlier hedge would cost their seeks and still lose.
-	minRotatingHedgeDelay = 60 * time.Millisecond
 	// readRetryInterval separates the attempts to read from servers that are not connected.
 	readRetryInterval = 200 * time.Millisecond
 )
@@ -96,7 +93,7 @@ func (g *gatherer) run(ctx context.Context) error {
 		next.data = make([][]byte, len(next.ranges))
 		g.addDirectReads(next)
 	}
-	hedgeDelay := g.policy.computeHedgeDelay()
+	hedgeDelay := g.policy.computeHedgeDelay(g.service.hasRotatingDisks(g.set.Index))
 	timer := time.NewTimer(min(hedgeDelay, pollInterval))
 	defer timer.Stop()
 	for ctx.Err() == nil && !g.resolveSpans() {
@@ -191,7 +188,7 @@ func (g *gatherer) finishCall(result callResult) {
 		}
 		return
 	}
-	g.service.isRotating[g.set.Index].CompareAndSwap(!isRotating, isRotating)
+	g.service.recordRotation(g.set.Index, call.position, isRotating)
 	g.policy.latency.AddSample(time.Since(call.startedAt))
 	g.set.Hedges.CreditRequests(1)
 }
@@ -208,9 +205,6 @@ func (g *gatherer) recordRaces() {
 
 // markLateCalls hedges within the budget, and regardless of it for a stalled disk.
 func (g *gatherer) markLateCalls(hedgeDelay time.Duration) {
-	if g.service.isRotating[g.set.Index].Load() {
-		hedgeDelay = max(hedgeDelay, minRotatingHedgeDelay)
-	}
 	// The other ranges of a span are already sources.
 	hedgeCost := max(1, g.spans[0].extent.DataShards+1-len(g.spans[0].ranges))
 	for _, call := range g.calls {

@@ -4,6 +4,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/storage/container"
 )
 
 // journal/extent-medium-objects.md has the seeks and the space of other values.
@@ -44,6 +45,7 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) Extent {
 		return e
 	}
 	geometry := w.service.geometry
+	e.StartsGroup = e.Code != CodeVersion1 && w.partNumber%container.GroupLength == 1
 	e.DataShards = w.maxDataShards
 	if endsBody {
 		isWide := e.Code == CodeVersion1 || w.isPart

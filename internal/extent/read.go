@@ -34,8 +34,9 @@ const (
 	// reconnectTimeout is how long a read waits for connections before its first byte, when its client
 	// can still get an error and retry. A download that has begun waits for quorumTimeout.
 	reconnectTimeout = time.Second
-	// minPinnedReadAhead identifies a download that will last, before pinDelay does.
-	minPinnedReadAhead = 4 << 20
+	// sustainedReadAhead is reached once the client has accepted more than its socket buffers hold.
+	// The download is then pinned at once, and reads whole groups of parts from hard disks.
+	sustainedReadAhead = 4 << 20
 )
 
 // Read writes length bytes at offset of the concatenated extents, whose record is in set, to output.
@@ -172,7 +173,7 @@ func (r *rangeReader) streamUntilIdle(ctx context.Context, pins *scheduledPins) 
 		delivered := r.dequeueWindow()
 		delivered.releaseBuffers()
 		r.adaptReadAhead(delivered, time.Since(startedAt))
-		if r.readAhead >= minPinnedReadAhead && r.unrequested.remaining > 0 {
+		if r.readAhead >= sustainedReadAhead && r.unrequested.remaining > 0 {
 			pins.takeNow()
 		}
 	}
@@ -219,7 +220,7 @@ func (r *rangeReader) deliverPiece(onIdle func()) (wasIdle bool, err error) {
 
 func (r *rangeReader) adaptReadAhead(delivered *window, duration time.Duration) {
 	limit := maxReadAhead
-	if r.service.isRotating[delivered.set.Index].Load() {
+	if r.service.hasRotatingDisks(delivered.set.Index) {
 		limit = maxRotatingReadAhead
 	}
 	grown := min(r.readAhead+delivered.size, limit)
@@ -254,9 +255,9 @@ func (r *rangeReader) requestWindows(ctx context.Context) {
 func (r *rangeReader) reserveWindow() *window {
 	next := r.newWindow()
 	rest := r.unrequested
-	isRotating := r.service.isRotating[next.set.Index].Load()
+	isRotating := r.service.hasRotatingDisks(next.set.Index)
 	switch {
-	case isRotating && r.readAhead >= maxEagerSize:
+	case isRotating && r.readAhead >= sustainedReadAhead:
 		rest.takeGroup(next, r.set)
 	case isRotating && len(r.queue) > 0:
 		return nil // a larger window will need fewer seeks

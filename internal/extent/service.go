@@ -71,8 +71,8 @@ type Service struct {
 
 	smallReads, bulkReads *readPolicy
 	healReads             *readPolicy
-	disks                 []*localDisk  // by set; nil where this server has no disk
-	isRotating            []atomic.Bool // by set, from the latest reply to a read
+	disks                 []*localDisk    // by set; nil where this server has no disk
+	rotatingDisks         []atomic.Uint32 // by set, a quorum.Mask from the latest replies to reads
 	damageHandler         atomic.Pointer[func(set int, e Extent)]
 	counters              counters
 
@@ -95,12 +95,12 @@ func NewService(options Options) *Service {
 		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		gate:           options.Gate,
 		uncopiedWrites: semaphore.NewWeighted(maxUncopiedWrites),
-		isRotating:     make([]atomic.Bool, len(options.Topology.Sets)),
+		rotatingDisks:  make([]atomic.Uint32, len(options.Topology.Sets)),
 		writeMemory:    newUploadMemory(memoryBytes / 2),
 		readMemory:     semaphore.NewWeighted(memoryBytes / 2),
 		repairMemory:   semaphore.NewWeighted(maxRepairBytes),
-		smallReads:     &readPolicy{class: transport.Small, minHedgeDelay: 10 * time.Millisecond},
-		bulkReads:      &readPolicy{class: transport.Bulk, minHedgeDelay: 100 * time.Millisecond},
+		smallReads:     &readPolicy{class: transport.Small, minHedgeDelay: 10 * time.Millisecond, minRotatingHedgeDelay: 50 * time.Millisecond},
+		bulkReads:      &readPolicy{class: transport.Bulk, minHedgeDelay: 100 * time.Millisecond, minRotatingHedgeDelay: 400 * time.Millisecond},
 		healReads:      &readPolicy{class: transport.Heal, minHedgeDelay: 2 * time.Second},
 		disks:          make([]*localDisk, len(options.Topology.Sets)),
 
@@ -129,6 +129,20 @@ func (s *Service) findServer(set, position int) int { return s.sets[set].Servers
 
 func (s *Service) getCodec(e Extent) *erasure.Codec {
 	return s.codecs[e.getMembers(s.geometry.DiskCount).Count()]
+}
+
+// hasRotatingDisks reports whether reads from set cost seeks. A disk finds that out only after several reads.
+func (s *Service) hasRotatingDisks(set int) bool {
+	return quorum.Mask(s.rotatingDisks[set].Load()).Count() > s.geometry.ParityCount
+}
+
+func (s *Service) recordRotation(set, position int, isRotating bool) {
+	bit := uint32(quorum.MaskOf(position))
+	if isRotating {
+		s.rotatingDisks[set].Or(bit)
+	} else {
+		s.rotatingDisks[set].And(^bit)
+	}
 }
 
 type counters struct {

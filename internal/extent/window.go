@@ -2,7 +2,7 @@ package extent
 
 import "skerry/internal/storage/container"
 
-// maxWindowSize is a group of 8 MiB parts. Each hard disk reads its 2.7 MiB of them with one seek.
+// maxWindowSize is a group of 8 MiB parts. Each hard disk reads its 2 MiB of them with one seek.
 const maxWindowSize = container.GroupLength * maxEagerSize
 
 // window is a run of consecutive object bytes that one gatherer obtains.
@@ -61,8 +61,9 @@ func (c *rangeCursor) takeGroup(w *window, recordSet int) {
 		if c.remaining == 0 || w.size >= maxWindowSize {
 			return
 		}
-		changesSet := c.seekExtent().resolveSet(recordSet) != set
-		startsGroup := c.offset == 0 && c.index%container.GroupLength == 0
+		next := c.seekExtent()
+		changesSet := next.resolveSet(recordSet) != set
+		startsGroup := c.offset == 0 && next.StartsGroup
 		if changesSet || startsGroup {
 			return
 		}

@@ -58,6 +58,10 @@ type LatencyEstimator struct {
 func (e *LatencyEstimator) AddSample(latency time.Duration) {
 	const windowSize = 16
 	mean := time.Duration(e.mean.Load())
+	if mean == 0 {
+		// Averages that rose from zero would hedge the first dozens of requests to a slow device.
+		mean = latency
+	}
 	deviation := time.Duration(e.deviation.Load())
 	difference := latency - mean
 	e.deviation.Store(int64(deviation + (difference.Abs()-deviation)/windowSize))

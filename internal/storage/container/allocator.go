@@ -9,8 +9,9 @@ import (
 
 const (
 	// GroupLength is the number of consecutive shards of a Sequence that are adjacent on the disk.
-	// Four shards of 8 MiB parts have 2.7 MiB, which a download reads with one seek.
-	GroupLength = 4
+	// Three shards of 8 MiB parts fit scheduler.MaxTransferSize, so even a busy disk reads them with
+	// one seek. See journal/extent-containers.md.
+	GroupLength = 3
 	// maxGroupedSize is the shard size above which a seek is cheaper than the transfer.
 	maxGroupedSize = 3 << 19
 	// GroupTimeout is how long the empty slots of a group wait for their shards.

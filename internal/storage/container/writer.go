@@ -5,11 +5,20 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/scheduler"
+)
+
+const (
+	// A flush of a rotating disk and its log commit cost three or four seeks besides the data. While
+	// writes overlap, a flush therefore waits for further ones: as long as one arrives in each
+	// batchingStep, and at most maxBatchingDelay from the arrival of the oldest.
+	batchingStep     = 25 * time.Millisecond
+	maxBatchingDelay = 150 * time.Millisecond
 )
 
 // ErrSyncFailed reports a failed fdatasync. The kernel may have dropped the unwritten pages of any
@@ -22,6 +31,8 @@ type Device interface {
 	OpenContainer(id ID) (vfs.File, error)
 	// CloseContainer closes a file after its sync.
 	CloseContainer(file vfs.File)
+	// IsRotating reports whether a flush costs seeks.
+	IsRotating() bool
 	// ScheduleFlush calls flush when the disk is available to class. maxSize is the number of bytes
 	// for which flush may occupy it. After ErrSyncFailed it must call no further flush.
 	ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error
@@ -37,11 +48,12 @@ type Chunk struct {
 
 // request is one call of Writer.Write.
 type request struct {
-	chunks []Chunk
-	class  scheduler.Class
-	size   int
-	err    error
-	done   chan struct{} // closed once err is final
+	chunks      []Chunk
+	class       scheduler.Class
+	size        int
+	arrivalTime time.Time
+	err         error
+	done        chan struct{} // closed once err is final
 }
 
 // Writer writes chunks durably. Calls that wait for the disk together share one fdatasync, which on
@@ -51,6 +63,8 @@ type Writer struct {
 	device Device
 	// flushing holds a value while a caller flushes on behalf of the others.
 	flushing chan struct{}
+	// wasShared is set if the latest flush served several requests. The holder of flushing owns it.
+	wasShared bool
 
 	mutex sync.Mutex
 	queue []*request
@@ -64,7 +78,7 @@ func NewWriter(device Device) *Writer {
 // Write returns when all chunks are durable, which one flush achieves. It cannot be cancelled,
 // because a reservation must not be released while a write to it is pending.
 func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
-	own := &request{chunks: chunks, class: class, done: make(chan struct{})}
+	own := &request{chunks: chunks, class: class, arrivalTime: time.Now(), done: make(chan struct{})}
 	for _, chunk := range chunks {
 		if chunk.Offset < 0 || chunk.Offset+int64(len(chunk.Data)) > chunk.Reservation.Size {
 			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
@@ -86,12 +100,15 @@ func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
 }
 
 func (w *Writer) flushOldestRequests() {
-	class, hasRequest := w.getOldestClass()
-	if !hasRequest {
+	oldest, _ := w.inspectQueue()
+	if oldest == nil {
 		return
 	}
+	if oldest.class == scheduler.Bulk && w.device.IsRotating() {
+		w.waitForFurtherRequests()
+	}
 	var batch []*request
-	err := w.device.ScheduleFlush(class, func(maxSize int) error {
+	err := w.device.ScheduleFlush(oldest.class, func(maxSize int) error {
 		// Taking the batch this late includes the requests that arrived while the disk was busy.
 		batch = w.takeBatch(maxSize)
 		return w.writeBatch(batch)
@@ -99,19 +116,32 @@ func (w *Writer) flushOldestRequests() {
 	if batch == nil {
 		batch = w.takeBatch(0)
 	}
+	w.wasShared = len(batch) > 1
 	for _, finished := range batch {
 		finished.err = errors.Join(finished.err, err)
 		close(finished.done)
 	}
 }
 
-func (w *Writer) getOldestClass() (class scheduler.Class, hasRequest bool) {
+func (w *Writer) waitForFurtherRequests() {
+	oldest, count := w.inspectQueue()
+	if count == 1 && !w.wasShared {
+		return
+	}
+	for previousCount := 0; count > previousCount && time.Since(oldest.arrivalTime) < maxBatchingDelay; {
+		previousCount = count
+		time.Sleep(batchingStep)
+		_, count = w.inspectQueue()
+	}
+}
+
+func (w *Writer) inspectQueue() (oldest *request, count int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.queue) == 0 {
-		return 0, false
+		return nil, 0
 	}
-	return w.queue[0].class, true
+	return w.queue[0], len(w.queue)
 }
 
 // takeBatch removes the oldest request, and the following ones that fit in maxSize bytes.

@@ -197,6 +197,8 @@ func (d containerDevice) CloseContainer(file vfs.File) {
 	_ = file.Close() // the sync has reported every write error
 }
 
+func (d containerDevice) IsRotating() bool { return d.store.IsRotating() }
+
 func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error {
 	s := d.store
 	maxSize := maxIdleFlushSize

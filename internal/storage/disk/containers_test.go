@@ -161,7 +161,7 @@ func TestConcurrentShardsShareFlushes(t *testing.T) {
 func TestInterleavedPartsAreReadWithOneCall(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var parts []WholeShard
-		for _, partNumber := range []int{3, 1, 4, 2} {
+		for _, partNumber := range []int{3, 1, 2} {
 			part := newTestShard(partNumber, largeShardSize)
 			part.PartNumber = partNumber
 			require.NoError(t, f.PutExtents(Bulk, part, newTestShard(100+partNumber, largeShardSize)))
@@ -174,7 +174,7 @@ func TestInterleavedPartsAreReadWithOneCall(t *testing.T) {
 		}
 		require.Equal(t, before.Reads+1, f.Stats().Reads)
 		require.Less(t, f.Stats().ReadBytes-before.ReadBytes, uint64(len(parts)*(largeShardSize+container.Alignment)))
-		require.Equal(t, []ExtentID{parts[1].ID, parts[3].ID, parts[0].ID, parts[2].ID}, f.listAllExtents()[:4])
+		require.Equal(t, []ExtentID{parts[1].ID, parts[2].ID, parts[0].ID}, f.listAllExtents()[:container.GroupLength])
 	})
 }
 
