@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -35,13 +36,19 @@ func TestStateIsUnavailableWhileLargeReadsFail(t *testing.T) {
 			f.putObject(fmt.Sprint(index), 4<<20)
 		}
 		c := f.cluster
-		for index := range c.Nodes {
-			c.Network.SetLink(c.Address(index), c.Address(1), memnet.Link{BytesPerSecond: 200 << 10})
+		setLinks := func(link memnet.Link) {
+			for index := range c.Nodes {
+				c.Network.SetLink(c.Address(index), c.Address(1), link)
+			}
 		}
+		setLinks(memnet.Link{BytesPerSecond: 200 << 10})
 		c.ReplaceDisk(1, 0)
 		f.waitForVotingDisks(8)
 		c.Stop(6)
 		c.Stop(7)
+		// The rebuild now lacks sources. On the slow links, server1 would count as unreachable.
+		setLinks(memnet.Link{})
+		time.Sleep(3 * time.Second)
 
 		failureCount := 0
 		for index := range objectCount {
@@ -52,6 +59,6 @@ func TestStateIsUnavailableWhileLargeReadsFail(t *testing.T) {
 		require.NotZero(f, failureCount)
 		status := c.GetStatus()
 		assert.Equal(f, health.Unavailable, status.State)
-		assert.Equal(f, health.TooFewShards, status.Sets[0].Outage)
+		assert.Equal(f, health.TooFewShards, status.Sets[0].Outage, "problems=%+v", status.Problems)
 	})
 }
