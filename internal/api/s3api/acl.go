@@ -51,6 +51,8 @@ func (r *request) putACL() error {
 		if grants := document.Grants; len(grants) != 1 || grants[0].Grantee.ID != ownerName || grants[0].Permission != fullControl {
 			return newUnsupportedError("an ACL other than the owner's %s", fullControl)
 		}
+	} else if err := r.checkEmptyBody(); err != nil {
+		return err
 	}
 	return r.writeEmpty(http.StatusOK, r.checkResourceExists())
 }

@@ -1,9 +1,6 @@
 package s3api
 
 import (
-	"bytes"
-	"crypto/md5"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -71,48 +68,4 @@ func (b *bodyReader) prefetch(size int) error {
 func (b *bodyReader) releaseBuffer() {
 	buffer.Put(b.prefetched)
 	b.prefetched = nil
-}
-
-// openPayload returns the authenticated and decoded body with its Content-MD5.
-// trailer is filled when the body reaches io.EOF, and is nil if there can be none.
-func (r *request) openPayload() (body object.Body, trailer http.Header, err error) {
-	var source io.Reader = &r.body
-	if r.body.prefetched != nil {
-		source = bytes.NewReader(r.body.prefetched)
-	}
-	if r.authorization.HasTrailer() {
-		trailer = make(http.Header, 1)
-	}
-	if body.Reader, err = r.authorization.OpenPayload(source, trailer); err != nil {
-		return body, nil, err
-	}
-	if body.Size, err = r.parsePayloadSize(); err != nil {
-		return body, nil, err
-	}
-	if values := r.header["Content-Md5"]; values != nil {
-		body.ContentMD5, err = base64.StdEncoding.DecodeString(values[0])
-		if err != nil || len(body.ContentMD5) != md5.Size {
-			return body, nil, newError(http.StatusBadRequest, "InvalidDigest", "Content-MD5 %q is not a base64 MD5 digest", values[0])
-		}
-	}
-	return body, trailer, nil
-}
-
-// parsePayloadSize returns the decoded size of the body, or -1 if it is unknown.
-func (r *request) parsePayloadSize() (int64, error) {
-	if !r.authorization.IsChunked() {
-		return r.http.ContentLength, nil
-	}
-	const name = "X-Amz-Decoded-Content-Length"
-	size, err := parseCount(name, r.header.Get(name), -1)
-	return int64(size), err
-}
-
-// openBody is openPayload plus the x-amz-checksum-* header or trailer.
-func (r *request) openBody() (object.Body, error) {
-	body, trailer, err := r.openPayload()
-	if err == nil {
-		err = r.attachChecksum(&body, trailer)
-	}
-	return body, err
 }

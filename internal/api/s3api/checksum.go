@@ -15,6 +15,7 @@ const (
 	checksumAlgorithmHeader = checksumHeaderPrefix + "Algorithm"
 	checksumTypeHeader      = checksumHeaderPrefix + "Type"
 	checksumModeHeader      = checksumHeaderPrefix + "Mode"
+	sdkAlgorithmHeader      = "X-Amz-Sdk-Checksum-Algorithm"
 	checksumElementPrefix   = "Checksum"
 )
 
@@ -24,6 +25,24 @@ func parseAlgorithm(name string) (object.ChecksumAlgorithm, error) {
 		return algorithm, newUnsupportedError("checksum algorithm %q", name)
 	}
 	return algorithm, nil
+}
+
+// listChecksumHeaders returns the canonical header name of each algorithm's value.
+func listChecksumHeaders() (names []string) {
+	for algorithm := object.ChecksumNone + 1; algorithm <= object.LastChecksumAlgorithm; algorithm++ {
+		names = append(names, http.CanonicalHeaderKey(checksumHeaderPrefix+algorithm.String()))
+	}
+	return names
+}
+
+// parseDeclaredAlgorithm reads the two headers that can name the checksum algorithm.
+func (r *request) parseDeclaredAlgorithm() (object.ChecksumAlgorithm, error) {
+	name := r.header.Get(checksumAlgorithmHeader)
+	sdkName := r.header.Get(sdkAlgorithmHeader)
+	if name != "" && sdkName != "" && !strings.EqualFold(name, sdkName) {
+		return object.ChecksumNone, fmt.Errorf("%w: declared both checksum algorithms %q and %q", object.ErrInvalidRequest, name, sdkName)
+	}
+	return parseAlgorithm(cmp.Or(name, sdkName))
 }
 
 // assignChecksum parses text into target, which must not hold a checksum yet.
@@ -63,7 +82,7 @@ func (r *request) parseChecksumType() (object.ChecksumType, error) {
 
 // attachChecksum sets the checksum algorithm of body and the source of its expected value.
 func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
-	declared, err := parseAlgorithm(cmp.Or(r.header.Get("X-Amz-Sdk-Checksum-Algorithm"), r.header.Get(checksumAlgorithmHeader)))
+	declared, err := r.parseDeclaredAlgorithm()
 	if err != nil {
 		return err
 	}
@@ -71,7 +90,7 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 	if err != nil {
 		return err
 	}
-	trailerName := http.CanonicalHeaderKey(r.header.Get("X-Amz-Trailer"))
+	trailerName := http.CanonicalHeaderKey(r.header.Get(trailerHeader))
 	switch {
 	case trailerName == "" && expected.Algorithm == object.ChecksumNone:
 		body.Algorithm = declared
@@ -80,6 +99,8 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 		body.GetExpectedChecksum = func() ([]byte, error) { return expected.Value, nil }
 	case trailer == nil || expected.Algorithm != object.ChecksumNone:
 		return fmt.Errorf("%w: x-amz-trailer requires a payload encoding with a trailer and no checksum header", object.ErrInvalidRequest)
+	case !checksumInputs.headers[trailerName]:
+		return newUnsupportedError("x-amz-trailer %q", trailerName)
 	default:
 		algorithmName := strings.TrimPrefix(trailerName, checksumHeaderPrefix)
 		if body.Algorithm, err = parseAlgorithm(algorithmName); err != nil {

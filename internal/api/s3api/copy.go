@@ -11,7 +11,11 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
-const copySourceHeader = "X-Amz-Copy-Source"
+const (
+	copySourceHeader        = "X-Amz-Copy-Source"
+	metadataDirectiveHeader = "X-Amz-Metadata-Directive"
+	taggingDirectiveHeader  = "X-Amz-Tagging-Directive"
+)
 
 type copyResult struct {
 	LastModified string
@@ -22,9 +26,9 @@ type copyResult struct {
 
 func (r *request) copyObject() error {
 	metadata, condition, destinationErr := r.parseDestination()
-	replaceMetadata, metadataErr := r.parseDirective("X-Amz-Metadata-Directive")
-	replaceTags, tagsErr := r.parseDirective("X-Amz-Tagging-Directive")
-	algorithm, algorithmErr := parseAlgorithm(r.header.Get(checksumAlgorithmHeader))
+	replaceMetadata, metadataErr := r.parseDirective(metadataDirectiveHeader)
+	replaceTags, tagsErr := r.parseDirective(taggingDirectiveHeader)
+	algorithm, algorithmErr := r.parseDeclaredAlgorithm()
 	if err := cmp.Or(destinationErr, metadataErr, tagsErr, algorithmErr); err != nil {
 		return err
 	}
@@ -85,13 +89,16 @@ func (r *request) admitCopy() (object.CopySource, error) {
 
 // parseCopySource decodes "+" as a space, as S3 does and s5cmd requires.
 func parseCopySource(text string) (source object.CopySource, err error) {
-	escapedPath, versionID, _ := strings.Cut(text, "?versionId=")
+	escapedPath, versionID, hasVersion := strings.Cut(text, "?versionId=")
 	path, err := url.QueryUnescape(escapedPath)
 	source.Bucket, source.Key = splitPath(path, "")
 	if err != nil || source.Bucket == "" || source.Key == "" {
 		return source, fmt.Errorf("%w: x-amz-copy-source %q is not a URL-encoded BUCKET/KEY", object.ErrInvalidArgument, text)
 	}
-	return source, checkVersionID(versionID)
+	if hasVersion {
+		return source, checkVersionID(versionID)
+	}
+	return source, nil
 }
 
 func (r *request) parseDirective(name string) (replace bool, err error) {

@@ -12,22 +12,25 @@ import (
 )
 
 type deleteDocument struct {
-	XMLName xml.Name `xml:"Delete"`
-	Quiet   bool
-	Objects []deleteTarget `xml:"Object"`
+	XMLName     xml.Name `xml:"Delete"`
+	Quiet       bool
+	Objects     []deleteTarget `xml:"Object"`
+	Unsupported *textElement   `xml:",any"`
 }
 
+// deleteTarget has pointers because an empty condition differs from an absent one.
 type deleteTarget struct {
-	Key, ETag              string
-	VersionID              string `xml:"VersionId"`
-	LastModifiedTime, Size string
+	Key         string
+	ETag        *string
+	VersionID   *string      `xml:"VersionId"`
+	Unsupported *textElement `xml:",any"`
 }
 
 type deleteOutcome struct {
 	Key       string
-	VersionID string `xml:"VersionId,omitempty"`
-	Code      string `xml:",omitempty"`
-	Message   string `xml:",omitempty"`
+	VersionID *string `xml:"VersionId"`
+	Code      string  `xml:",omitempty"`
+	Message   string  `xml:",omitempty"`
 }
 
 type deleteResult struct {
@@ -51,6 +54,9 @@ func (r *request) deleteObjects() error {
 	if count := len(document.Objects); count == 0 || count > object.MaxPageEntries {
 		return fmt.Errorf("%w: %d objects, expected 1 to %d", errMalformedXML, count, object.MaxPageEntries)
 	}
+	if document.Unsupported != nil {
+		return fmt.Errorf("%w: unknown element %s", errMalformedXML, document.Unsupported.XMLName.Local)
+	}
 	var result deleteResult
 	addOutcome := func(target deleteTarget, err error) {
 		deletion := audit.Deletion{Key: target.Key}
@@ -71,7 +77,7 @@ func (r *request) deleteObjects() error {
 			continue
 		}
 		validTargets = append(validTargets, target)
-		entries = append(entries, object.DeleteEntry{Key: target.Key, Condition: object.Condition{IfMatch: target.ETag}})
+		entries = append(entries, target.buildEntry())
 	}
 	entryErrors, err := r.objects.DeleteObjects(r.ctx, r.bucket, entries)
 	if err != nil {
@@ -84,8 +90,22 @@ func (r *request) deleteObjects() error {
 }
 
 func (t *deleteTarget) validate() error {
-	if t.LastModifiedTime != "" || t.Size != "" {
-		return newUnsupportedError("a delete condition on LastModifiedTime or Size")
+	switch {
+	case t.Unsupported != nil:
+		return newUnsupportedError("a delete condition on %s", t.Unsupported.XMLName.Local)
+	case t.ETag != nil && *t.ETag == "":
+		return fmt.Errorf("%w: the ETag element is empty", object.ErrInvalidArgument)
+	case t.VersionID != nil:
+		return checkVersionID(*t.VersionID)
+	default:
+		return nil
 	}
-	return checkVersionID(t.VersionID)
+}
+
+func (t *deleteTarget) buildEntry() object.DeleteEntry {
+	entry := object.DeleteEntry{Key: t.Key}
+	if t.ETag != nil {
+		entry.Condition.IfMatch = *t.ETag
+	}
+	return entry
 }

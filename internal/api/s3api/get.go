@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -13,15 +14,7 @@ import (
 )
 
 func (r *request) getObject() error {
-	read, err := r.parseGetRequest()
-	if err != nil {
-		return err
-	}
-	result, err := r.objects.GetObject(r.ctx, read)
-	if read.Range != nil && (err == nil || errors.Is(err, object.ErrInvalidRange)) && !r.matchesIfRange(&result.Info) {
-		read.Range = nil
-		result, err = r.objects.GetObject(r.ctx, read)
-	}
+	result, err := r.selectBytes(r.objects.GetObject)
 	if err != nil {
 		return r.handleReadError(&result.Info, err)
 	}
@@ -37,15 +30,26 @@ func (r *request) getObject() error {
 }
 
 func (r *request) headObject() error {
-	read, err := r.parseGetRequest()
-	if err != nil {
-		return err
-	}
-	result, err := r.objects.HeadObject(r.ctx, read)
+	result, err := r.selectBytes(r.objects.HeadObject)
 	if err != nil {
 		return r.handleReadError(&result.Info, err)
 	}
 	return r.writeEmpty(r.setObjectHeaders(&result))
+}
+
+// selectBytes calls readObject for the requested range, and again for the whole object if If-Range does not match.
+func (r *request) selectBytes(readObject func(context.Context, object.GetRequest) (object.Object, error)) (object.Object, error) {
+	read, err := r.parseGetRequest()
+	if err != nil {
+		return object.Object{}, err
+	}
+	result, err := readObject(r.ctx, read)
+	hasInfo := err == nil || errors.Is(err, object.ErrInvalidRange)
+	if read.Range != nil && hasInfo && !r.matchesIfRange(&result.Info) {
+		read.Range = nil
+		return readObject(r.ctx, read)
+	}
+	return result, err
 }
 
 func (r *request) parseGetRequest() (read object.GetRequest, err error) {

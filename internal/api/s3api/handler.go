@@ -62,7 +62,7 @@ type Stats struct {
 type Handler struct {
 	options  Options
 	objects  *object.Service
-	routes   map[route]operation
+	routes   *router
 	verifier sigv4.Verifier
 
 	requests, uploads, downloads *gate
@@ -79,7 +79,7 @@ func NewHandler(options Options) *Handler {
 	return &Handler{
 		options:   options,
 		objects:   options.Objects,
-		routes:    buildRoutes(),
+		routes:    buildRouter(),
 		requests:  newGate(int64(cmp.Or(options.MaxRequests, defaultMaxRequests)), 1),
 		uploads:   newGate(transferBytes, transferReservationBytes),
 		downloads: newGate(transferBytes, transferReservationBytes),

@@ -86,8 +86,12 @@ func (r *request) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
+	includesOwner, err := r.parseBoolean("fetch-owner")
+	if err != nil {
+		return err
+	}
 	var template objectEntry
-	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
+	if includesOwner {
 		template.Owner = newOwner()
 	}
 	page, entries, nextMarker, err := r.readObjectPage(cmp.Or(marker, startAfter), template)
@@ -109,7 +113,7 @@ func (r *request) listObjectsV2() error {
 
 func (r *request) listObjectVersions() error {
 	marker, versionMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
-	if err := checkVersionID(versionMarker); err != nil {
+	if err := checkVersionID(cmp.Or(versionMarker, nullVersionID)); err != nil {
 		return err
 	}
 	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner(), VersionID: nullVersionID, IsLatest: true})

@@ -8,10 +8,16 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"skerry/internal/object"
 )
 
-const defaultContentType = "binary/octet-stream"
+const (
+	defaultContentType = "binary/octet-stream"
+	userMetadataPrefix = "X-Amz-Meta-"
+	taggingHeader      = "X-Amz-Tagging"
+)
 
 // storedHeader binds a standard header to its field of an object.Metadata.
 type storedHeader struct {
@@ -31,13 +37,20 @@ func listStoredHeaders(metadata *object.Metadata) [6]storedHeader {
 	}
 }
 
+func listOverrideParameters() (names []string) {
+	for _, stored := range listStoredHeaders(new(object.Metadata)) {
+		names = append(names, stored.overrideParameter)
+	}
+	return names
+}
+
 func parseMetadata(header http.Header) (metadata object.Metadata, err error) {
 	for _, stored := range listStoredHeaders(&metadata) {
 		*stored.value = strings.Join(header[stored.name], ",")
 	}
 	metadata.ContentEncoding = removeChunkedEncoding(metadata.ContentEncoding)
 	for name, values := range header {
-		name, isUser := strings.CutPrefix(name, "X-Amz-Meta-")
+		name, isUser := strings.CutPrefix(name, userMetadataPrefix)
 		if !isUser {
 			continue
 		}
@@ -49,14 +62,12 @@ func parseMetadata(header http.Header) (metadata object.Metadata, err error) {
 		metadata.User = append(metadata.User, pair)
 	}
 	sortPairs(metadata.User)
-	metadata.Tags, err = parseTaggingHeader(header.Get("X-Amz-Tagging"))
+	metadata.Tags, err = parseTaggingHeader(header.Get(taggingHeader))
 	return metadata, err
 }
 
 func checkHeaderField(name, value string) error {
-	isInvalidInName := func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) }
-	isInvalidInValue := func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }
-	if strings.ContainsFunc(name, isInvalidInName) || strings.ContainsFunc(value, isInvalidInValue) {
+	if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
 		return fmt.Errorf("%w: %q has a character that is not valid in an HTTP header", object.ErrInvalidArgument, name)
 	}
 	return nil
@@ -67,10 +78,18 @@ func removeChunkedEncoding(encoding string) string {
 	if encoding == "" {
 		return ""
 	}
-	names := slices.DeleteFunc(strings.Split(encoding, ","), func(name string) bool {
-		return strings.EqualFold(strings.TrimSpace(name), "aws-chunked")
-	})
+	names := slices.DeleteFunc(strings.Split(encoding, ","), isChunkedEncoding)
 	return strings.TrimSpace(strings.Join(names, ","))
+}
+
+func isChunkedEncoding(name string) bool {
+	return strings.EqualFold(strings.TrimSpace(name), "aws-chunked")
+}
+
+func hasChunkedEncoding(header http.Header) bool {
+	return slices.ContainsFunc(header["Content-Encoding"], func(encoding string) bool {
+		return slices.ContainsFunc(strings.Split(encoding, ","), isChunkedEncoding)
+	})
 }
 
 func parseTaggingHeader(text string) (tags []object.Pair, err error) {
@@ -113,8 +132,8 @@ func parseReadCondition(header http.Header, prefix string) object.ReadCondition 
 
 func parseWriteCondition(header http.Header) (object.Condition, error) {
 	parsed := parseReadCondition(header, "")
-	if !parsed.IfUnmodifiedSince.IsZero() || strings.Contains(parsed.IfMatch, ",") || strings.Contains(parsed.IfNoneMatch, ",") {
-		return object.Condition{}, newUnsupportedError("a write with If-Unmodified-Since or with a list of ETags")
+	if strings.Contains(parsed.IfMatch, ",") || strings.Contains(parsed.IfNoneMatch, ",") {
+		return object.Condition{}, newUnsupportedError("a write with a list of ETags")
 	}
 	return object.Condition{IfMatch: parsed.IfMatch, IfNoneMatch: parsed.IfNoneMatch}, nil
 }

@@ -10,6 +10,8 @@ import (
 	"skerry/internal/object"
 )
 
+const objectSizeHeader = "X-Amz-Mp-Object-Size"
+
 type createUploadResult struct {
 	Bucket, Key string
 	UploadID    string `xml:"UploadId"`
@@ -58,7 +60,7 @@ func (r *request) getUploadRef() object.UploadRef {
 
 func (r *request) createUpload() error {
 	metadata, metadataErr := parseMetadata(r.header)
-	algorithm, algorithmErr := parseAlgorithm(r.header.Get(checksumAlgorithmHeader))
+	algorithm, algorithmErr := r.parseDeclaredAlgorithm()
 	checksumType, typeErr := r.parseChecksumType()
 	// minio-go sends its conditions only here, not with the completion.
 	condition, conditionErr := parseWriteCondition(r.header)
@@ -93,8 +95,7 @@ func (r *request) uploadPart() error {
 // completeUpload sends nothing before the commit. S3 may answer 200 with an
 // error body, but samtools takes that for success.
 func (r *request) completeUpload() error {
-	const sizeHeader = "X-Amz-Mp-Object-Size"
-	size, sizeErr := parseCount(sizeHeader, r.header.Get(sizeHeader), -1)
+	size, sizeErr := parseCount(objectSizeHeader, r.header.Get(objectSizeHeader), -1)
 	condition, conditionErr := parseWriteCondition(r.header)
 	checksum, checksumErr := parseChecksumHeader(r.header)
 	checksumType, typeErr := r.parseChecksumType()

@@ -9,6 +9,8 @@ import (
 	"skerry/internal/object"
 )
 
+const objectAttributesHeader = "X-Amz-Object-Attributes"
+
 type partEntry struct {
 	PartNumber   int
 	LastModified string `xml:",omitempty"`
@@ -90,7 +92,7 @@ func (r *request) getObjectAttributes() error {
 		return err
 	}
 	var result attributesResult
-	for name := range strings.SplitSeq(strings.Join(r.header["X-Amz-Object-Attributes"], ","), ",") {
+	for name := range strings.SplitSeq(strings.Join(r.header[objectAttributesHeader], ","), ",") {
 		switch strings.TrimSpace(name) {
 		case "ETag":
 			result.ETag = info.ETag

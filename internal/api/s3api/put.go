@@ -12,6 +12,13 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
+	checksumType, err := r.parseChecksumType()
+	if err != nil {
+		return err
+	}
+	if checksumType == object.ChecksumComposite {
+		return fmt.Errorf("%w: x-amz-checksum-type %s requires a multipart upload", object.ErrInvalidRequest, checksumType)
+	}
 	body, err := r.openBody()
 	if err != nil {
 		return err
@@ -26,9 +33,6 @@ func (r *request) putObject() error {
 
 // parseDestination parses the arguments that PutObject and CopyObject share.
 func (r *request) parseDestination() (metadata object.Metadata, condition object.Condition, err error) {
-	if r.query.Has("partNumber") {
-		return metadata, condition, fmt.Errorf("%w: partNumber requires uploadId", object.ErrInvalidArgument)
-	}
 	if metadata, err = parseMetadata(r.header); err == nil {
 		condition, err = parseWriteCondition(r.header)
 	}

@@ -98,7 +98,7 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
-	if err := checkHeaders(r.header); err != nil {
+	if err := r.checkInputs(op); err != nil {
 		return err
 	}
 	if op.role != access.ReadOnly && r.connection != nil {
@@ -107,6 +107,11 @@ func (r *request) serve(hostBucket string) error {
 	}
 	if err := r.admit(); err != nil {
 		return err
+	}
+	if !op.hasBody {
+		if err := r.checkEmptyBody(); err != nil {
+			return err
+		}
 	}
 	if err := client.CheckRequestAge(r.ctx); err != nil {
 		return err

@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"cmp"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 
 	"skerry/internal/object"
@@ -14,7 +16,11 @@ type tag struct {
 
 type taggingDocument struct {
 	XMLName xml.Name `xml:"Tagging"`
-	TagSet  struct{ Tag []tag }
+	TagSet  struct {
+		Tag         []tag
+		Unsupported *textElement `xml:",any"`
+	}
+	Unsupported *textElement `xml:",any"`
 }
 
 func (r *request) getTagging() error {
@@ -33,6 +39,10 @@ func (r *request) putTagging() error {
 	var document taggingDocument
 	if err := readXML(r, &document); err != nil {
 		return err
+	}
+	// A misspelled element would otherwise mean an empty set, which deletes the tags.
+	if unknown := cmp.Or(document.Unsupported, document.TagSet.Unsupported); unknown != nil {
+		return fmt.Errorf("%w: unknown element %s", errMalformedXML, unknown.XMLName.Local)
 	}
 	var tags []object.Pair
 	for _, element := range document.TagSet.Tag {

@@ -17,6 +17,10 @@ const (
 	maxXMLBytes    = 8 << 20
 	maxXMLDepth    = 8
 	maxXMLElements = 10 * object.MaxPartCount
+	// encoding/xml builds a whole token before returning it, at up to 30 bytes of memory
+	// for each byte of a tag, so the limit on a token must apply to its input.
+	maxXMLTokenBytes = 16 << 10
+	maxXMLAttributes = 8 // of one element
 
 	xmlNamespace         = "http://s3.amazonaws.com/doc/2006-03-01/"
 	standardStorageClass = "STANDARD"
@@ -62,23 +66,46 @@ func readXMLFrom[Document any](r *request, body object.Body, document *Document)
 }
 
 func decodeXML[Document any](data []byte, document *Document) error {
-	tokens := &limitedTokenReader{source: xml.NewDecoder(bytes.NewReader(data))}
-	if err := xml.NewTokenDecoder(tokens).Decode(document); err != nil {
+	input := &limitedXMLInput{Reader: bytes.NewReader(data)}
+	decoder := xml.NewTokenDecoder(&limitedTokenReader{input: input, source: xml.NewDecoder(input)})
+	if err := decoder.Decode(document); err != nil {
 		return fmt.Errorf("%w: %.200v", errMalformedXML, err)
+	}
+	if err := decoder.Decode(new(struct{})); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: markup follows the root element", errMalformedXML)
 	}
 	return nil
 }
 
-// limitedTokenReader enforces maxXMLDepth and maxXMLElements.
+// limitedXMLInput enforces maxXMLTokenBytes. xml.Decoder reads an io.ByteReader only through ReadByte.
+type limitedXMLInput struct {
+	*bytes.Reader
+	tokenBytes int
+}
+
+func (l *limitedXMLInput) ReadByte() (byte, error) {
+	l.tokenBytes++
+	if l.tokenBytes > maxXMLTokenBytes {
+		return 0, fmt.Errorf("a tag or text exceeds %d bytes", maxXMLTokenBytes)
+	}
+	return l.Reader.ReadByte()
+}
+
+// limitedTokenReader enforces maxXMLDepth, maxXMLElements and maxXMLAttributes.
 type limitedTokenReader struct {
+	input               *limitedXMLInput
 	source              *xml.Decoder
 	depth, elementCount int
 }
 
 func (l *limitedTokenReader) Token() (xml.Token, error) {
+	l.input.tokenBytes = 0
 	token, err := l.source.RawToken()
-	switch token.(type) {
+	switch token := token.(type) {
 	case xml.StartElement:
+		if len(token.Attr) > maxXMLAttributes {
+			return nil, fmt.Errorf("an element has more than %d attributes", maxXMLAttributes)
+		}
 		l.depth++
 		l.elementCount++
 	case xml.EndElement:

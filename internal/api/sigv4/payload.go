@@ -20,6 +20,11 @@ func (a *Authorization) HasTrailer() bool {
 	return a.payloadHash == streamingSignedTrailer || a.payloadHash == streamingUnsignedTrailer
 }
 
+// AllowsEmptyBody reports whether a body of no bytes matches the signature.
+func (a *Authorization) AllowsEmptyBody() bool {
+	return a.payloadHash == EmptyPayloadHash || a.payloadHash == UnsignedPayload
+}
+
 // OpenPayload returns a reader of the decoded body. It streams, so its bytes
 // are authentic only once it has returned io.EOF. By then it has added the
 // trailing headers to trailer, unless that is nil.

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 const (
@@ -56,7 +59,7 @@ type claim struct {
 
 // Verify checks the signature of r, made for any region. hostBucket is the
 // bucket named by a virtual-host Host header, otherwise "". An error of
-// getSecret is returned unchanged. The x-amz-* parameters of a presigned URL
+// getSecret is returned unchanged. The x-amz-* query parameters
 // are copied into r.Header, because S3 treats them as headers.
 func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(accessKey string) (string, error)) (Authorization, error) {
 	var (
@@ -71,6 +74,8 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 	}
 	header := r.Header.Get("Authorization")
 	switch {
+	case header != "" && hasSignatureParameter(query):
+		err = fmt.Errorf("%w: the request has both an Authorization header and signature parameters", ErrMalformedQuery)
 	case header != "":
 		err = claimed.parseHeader(header, r.Header)
 	case query.Has("X-Amz-Algorithm"):
@@ -97,8 +102,10 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 	for _, canonical.useRawPath = range [...]bool{false, true} {
 		digest := canonical.computeDigest()
 		if expected := key.signDigest(algorithm, claimed.timestamp, digest[:]); expected.matches(claimed.signature) {
+			if err := copyParametersToHeader(query, r.Header); err != nil {
+				return Authorization{}, err
+			}
 			if header == "" {
-				copyParametersToHeader(query, r.Header)
 				claimed.payloadHash = cmp.Or(r.Header.Get(payloadHashHeader), UnsignedPayload)
 			}
 			return Authorization{
@@ -203,14 +210,38 @@ func isListed(signedHeaders, name string) bool {
 	return false
 }
 
-func copyParametersToHeader(query url.Values, header http.Header) {
-	for name, values := range query {
-		switch name = http.CanonicalHeaderKey(name); name {
-		case "X-Amz-Algorithm", "X-Amz-Credential", dateHeader, "X-Amz-Expires", "X-Amz-Signedheaders":
-		default:
-			if strings.HasPrefix(name, "X-Amz-") {
-				header[name] = values
-			}
+// IsSignatureParameter reports whether a query parameter is part of the signature of a presigned URL.
+func IsSignatureParameter(name string) bool {
+	switch name {
+	case "X-Amz-Algorithm", "X-Amz-Credential", dateHeader, "X-Amz-Expires", "X-Amz-SignedHeaders", "X-Amz-Signature",
+		"AWSAccessKeyId", "Expires", "Signature":
+		return true
+	}
+	return false
+}
+
+func hasSignatureParameter(query url.Values) bool {
+	for name := range query {
+		if IsSignatureParameter(name) {
+			return true
 		}
 	}
+	return false
+}
+
+func copyParametersToHeader(query url.Values, header http.Header) error {
+	for parameter, values := range query {
+		name := http.CanonicalHeaderKey(parameter)
+		hasPrefix := strings.HasPrefix(strings.ToLower(parameter), "x-amz-")
+		switch {
+		case !hasPrefix || IsSignatureParameter(parameter):
+		case !httpguts.ValidHeaderFieldName(name):
+			return fmt.Errorf("%w: %q is not a valid header name", ErrMalformedQuery, parameter)
+		case header[name] != nil && !slices.Equal(header[name], values):
+			return fmt.Errorf("%w: %s differs from the header of the same name", ErrMalformedQuery, parameter)
+		default:
+			header[name] = values
+		}
+	}
+	return nil
 }

@@ -33,7 +33,9 @@ func verifyVersion2(r *http.Request, query url.Values, hostBucket string, getSec
 		return Authorization{}, err
 	}
 	// Version 2 signs x-amz-* parameters as headers, so they are copied before verification.
-	copyParametersToHeader(query, r.Header)
+	if err := copyParametersToHeader(query, r.Header); err != nil {
+		return Authorization{}, err
+	}
 	mac := hmac.New(sha1.New, []byte(secret))
 	mac.Write(buildVersion2Message(r, query, hostBucket))
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(query.Get("Signature"))) {

@@ -1,0 +1,186 @@
+package s3api
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"skerry/internal/api/sigv4"
+	"skerry/internal/object"
+)
+
+const (
+	storageClassHeader      = "X-Amz-Storage-Class"
+	objectLockEnabledHeader = "X-Amz-Bucket-Object-Lock-Enabled"
+	securityTokenHeader     = "X-Amz-Security-Token"
+)
+
+// inputs names the parts of a request that an operation honours. A request with any other is
+// refused: to ignore a condition, a range or a checksum would change data against the client's intent.
+type inputs struct {
+	headers    map[string]bool // by canonical name; userMetadataPrefix stands for all user metadata
+	parameters map[string]bool
+	hasBody    bool
+}
+
+// commonHeaders describe the signature, the payload or the client, and apply to every operation.
+var commonHeaders = newNameSet("X-Amz-Date", "X-Amz-Content-Sha256", securityTokenHeader, "Content-Md5", decodedLengthHeader,
+	"X-Amz-User-Agent",    // JavaScript SDK
+	"X-Amz-Api-Version",   // C++ SDK
+	"X-Amz-Te",            // Java SDK: offers a response encoding, which the server may decline
+	"X-Amz-Request-Payer", // consents to charges, of which there are none
+)
+
+func newNameSet(names ...string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}
+
+func acceptHeaders(names ...string) inputs { return inputs{headers: newNameSet(names...)} }
+
+func acceptParameters(names ...string) inputs { return inputs{parameters: newNameSet(names...)} }
+
+func mergeInputs(groups ...inputs) inputs {
+	merged := inputs{headers: newNameSet(), parameters: newNameSet()}
+	for _, group := range groups {
+		maps.Copy(merged.headers, group.headers)
+		maps.Copy(merged.parameters, group.parameters)
+		merged.hasBody = merged.hasBody || group.hasBody
+	}
+	return merged
+}
+
+// checkInputs refuses the headers and query parameters that op would ignore. It must follow
+// authentication, which turns x-amz-* parameters into headers.
+func (r *request) checkInputs(op *operation) error {
+	for name, values := range r.header {
+		if !isS3Header(name) {
+			continue
+		}
+		if err := op.checkHeader(name, values); err != nil {
+			return err
+		}
+	}
+	for name, values := range r.query {
+		if err := op.checkParameter(name, values, r.header); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isS3Header reports whether a header asks for a behaviour of the operation. The others describe
+// the message or its route, and proxies add them freely.
+func isS3Header(name string) bool {
+	switch name {
+	case "Range", "Content-Range", "Content-Md5", "Content-Digest", "Repr-Digest", "Digest":
+		return true
+	}
+	return strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-")
+}
+
+func (op *operation) checkHeader(name string, values []string) error {
+	if strings.HasPrefix(name, userMetadataPrefix) && op.headers[userMetadataPrefix] {
+		return nil
+	}
+	if !commonHeaders[name] && !op.headers[name] {
+		return newUnsupportedError("header %s in %s", strings.ToLower(name), op.name)
+	}
+	isList := strings.HasSuffix(name, "-Match") || name == objectAttributesHeader
+	if !isList && hasDifferentValues(values) {
+		return fmt.Errorf("%w: header %s has several values", object.ErrInvalidArgument, strings.ToLower(name))
+	}
+	for _, value := range values {
+		if err := checkHeaderValue(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasDifferentValues(values []string) bool {
+	return slices.ContainsFunc(values, func(value string) bool { return value != values[0] })
+}
+
+// checkHeaderValue refuses empty values, and validates the headers that no operation parses.
+func checkHeaderValue(name, value string) error {
+	if value == "" {
+		switch name {
+		case cannedACLHeader, storageClassHeader, securityTokenHeader, taggingHeader, "Range":
+			return nil // clients send these for an unset option, and the default is what they mean
+		}
+		return fmt.Errorf("%w: header %s is empty", object.ErrInvalidArgument, strings.ToLower(name))
+	}
+	isSupported := true
+	switch name {
+	case cannedACLHeader:
+		return checkCannedACL(value)
+	case copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since":
+		if _, err := http.ParseTime(value); err != nil {
+			return fmt.Errorf("%w: %s %q is not an HTTP date", object.ErrInvalidArgument, strings.ToLower(name), value)
+		}
+	case securityTokenHeader:
+		return newUnsupportedError("a session token")
+	case storageClassHeader:
+		isSupported = value == standardStorageClass
+	case objectLockEnabledHeader:
+		isSupported = strings.EqualFold(value, "false")
+	case checksumModeHeader:
+		isSupported = strings.EqualFold(value, "ENABLED")
+	}
+	if !isSupported {
+		return newUnsupportedError("%s %q", strings.ToLower(name), value)
+	}
+	return nil
+}
+
+func (op *operation) checkParameter(name string, values []string, header http.Header) error {
+	switch {
+	case hasDifferentValues(values):
+		return fmt.Errorf("%w: parameter %s has several values", object.ErrInvalidArgument, name)
+	case isHeaderParameter(name) && header.Get(name) != values[0]:
+		return fmt.Errorf("%w: parameter %s requires a header with the same value", object.ErrInvalidArgument, name)
+	case name == op.subresource && name != "", isCommonParameter(name):
+		return nil
+	case !op.parameters[name]:
+		return fmt.Errorf("%w: %s has no parameter %q", object.ErrInvalidArgument, op.name, name)
+	case name == "versionId":
+		return checkVersionID(values[0])
+	default:
+		return nil
+	}
+}
+
+// isCommonParameter reports whether a query parameter applies to every operation. An x-amz-*
+// parameter is checked as a header. S3 reserves the other x-* names for labels in access logs.
+func isCommonParameter(name string) bool {
+	return strings.HasPrefix(name, "x-") || strings.HasPrefix(name, "X-") || sigv4.IsSignatureParameter(name) || isHeaderParameter(name)
+}
+
+// isHeaderParameter reports whether boto3 repeats the signed header of this name in a Version 2 URL.
+func isHeaderParameter(name string) bool { return name == "content-type" || name == "content-md5" }
+
+// checkVersionID accepts the only version that an unversioned bucket has.
+func checkVersionID(versionID string) error {
+	if versionID == nullVersionID {
+		return nil
+	}
+	return fmt.Errorf("%w: version ID %q; buckets are unversioned, so only %q is valid", object.ErrInvalidArgument, versionID, nullVersionID)
+}
+
+// parseBoolean parses the query parameter name, which is false by default.
+func (r *request) parseBoolean(name string) (bool, error) {
+	switch text := r.query.Get(name); strings.ToLower(text) {
+	case "true":
+		return true, nil
+	case "", "false":
+		return false, nil
+	default:
+		return false, fmt.Errorf("%w: %s=%q, expected true or false", object.ErrInvalidArgument, name, text)
+	}
+}
