@@ -32,7 +32,8 @@ func TestClients(t *testing.T) {
 				run  func(*session)
 			}{
 				{"aws-cli", testAWSCLI}, {"boto3", testBoto3}, {"go-sdk", testGoSDK}, {"s5cmd", testS5cmd},
-				{"rclone", testRclone}, {"samtools", testSamtools}, {"deltalake", testDeltaLake},
+				{"rclone", testRclone}, {"samtools", testSamtools}, {"deltalake", testDeltaLake}, {"minio-client", testMinIOClient},
+				{"pyarrow", testPyArrow},
 			} {
 				t.Run(client.name, func(t *testing.T) {
 					t.Parallel()
@@ -65,7 +66,7 @@ func newSession(t *testing.T, c *cluster.Cluster, bucket string) *session {
 
 // buildCommand inherits only PATH, so that no client finds the user's credentials or another endpoint.
 func (s *session) buildCommand(program string, arguments ...string) *exec.Cmd {
-	_, host, _ := strings.Cut(s.endpoint, "://")
+	scheme, host, _ := strings.Cut(s.endpoint, "://")
 	command := exec.CommandContext(s.t.Context(), program, arguments...)
 	command.Dir = s.directory
 	command.Env = []string{
@@ -75,6 +76,7 @@ func (s *session) buildCommand(program string, arguments ...string) *exec.Cmd {
 		"AWS_ENDPOINT_URL=" + s.endpoint, "S3_ENDPOINT_URL=" + s.endpoint,
 		"RCLONE_S3_ENDPOINT=" + s.endpoint, "RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENV_AUTH=true",
 		"HTS_S3_HOST=" + host, "HTS_S3_ADDRESS_STYLE=path", "REF_PATH=" + s.directory + "/%s",
+		fmt.Sprintf("MC_HOST_skerry=%s://%s:%s@%s", scheme, s.cluster.AccessKey, s.cluster.SecretKey, host),
 	}
 	if s.usesHTTPS() {
 		names := []string{"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"}

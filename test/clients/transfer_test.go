@@ -62,6 +62,9 @@ func testBoto3(s *session) { s.runScript("boto3_operations.py", "boto3") }
 
 func testDeltaLake(s *session) { s.runScript("deltalake_appends.py", "deltalake, pyarrow") }
 
+// testPyArrow covers the AWS SDK for C++.
+func testPyArrow(s *session) { s.runScript("pyarrow_files.py", "pyarrow.fs") }
+
 // runScript passes the bucket and every server's endpoint to a script in testdata.
 func (s *session) runScript(name, requiredModules string) {
 	s.requireClient("python3", "-c", "import "+requiredModules)

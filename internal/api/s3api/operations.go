@@ -88,7 +88,7 @@ func addObjectOperations(routes *router) {
 
 func addMultipartOperations(routes *router) {
 	routes.addOperation(newObjectRoute(http.MethodPost, "uploads"), "CreateMultipartUpload", (*request).createUpload,
-		metadataInputs, algorithmInputs, acceptHeaders(checksumTypeHeader))
+		metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(checksumTypeHeader))
 	routes.addOperation(newObjectRoute(http.MethodPut, "uploadId"), "UploadPart", (*request).uploadPart,
 		bodyInputs, acceptParameters("partNumber"))
 	routes.addOperation(newCopyRoute("uploadId"), "UploadPartCopy", (*request).copyPart,

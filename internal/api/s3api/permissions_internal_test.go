@@ -7,7 +7,7 @@ import (
 )
 
 func TestEveryOperationHasPolicyActions(t *testing.T) {
-	for _, op := range buildRoutes() {
+	for _, op := range buildRouter().operations {
 		_, found := operationActions[op.name]
 		assert.True(t, found, "add %s to operationActions", op.name)
 	}
