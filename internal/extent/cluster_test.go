@@ -155,8 +155,8 @@ func (c *testCluster) requireRange(extents []Extent, data []byte, offset, length
 func (c *testCluster) requireSurvivesLoss(extents []Extent, data []byte) {
 	c.Helper()
 	for _, e := range extents {
-		require.NoError(c, c.servers[1].store.RemoveExtent(e.ID))
-		require.NoError(c, c.servers[2].store.RemoveExtent(e.ID))
+		require.NoError(c, c.servers[1].store.RemoveExtents(e.ID))
+		require.NoError(c, c.servers[2].store.RemoveExtents(e.ID))
 	}
 	c.requireRange(extents, data, 0, len(data))
 }

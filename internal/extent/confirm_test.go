@@ -20,7 +20,7 @@ func TestRepairRestoresDataAndParityShards(t *testing.T) {
 			lastIndex := e.getMembers(testDiskCount).Count() - 1
 			missing, corrupt := c.findHolder(e, 0), c.findHolder(e, lastIndex)
 			expected := map[*testServer][]byte{missing: c.loadShard(missing, e), corrupt: c.loadShard(corrupt, e)}
-			require.NoError(c, missing.store.RemoveExtent(e.ID))
+			require.NoError(c, missing.store.RemoveExtents(e.ID))
 			c.corruptShard(corrupt, e)
 
 			expectedErrors := map[int]error{0: disk.ErrNotFound, lastIndex: disk.ErrCorrupt}
@@ -43,8 +43,8 @@ func TestConfirmRepairsMissingShards(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		data := testbytes.Generate(0, 2*testStripeSize)
 		extents := c.writeData(data)
-		require.NoError(c, c.servers[5].store.RemoveExtent(extents[0].ID))
-		require.NoError(c, c.servers[6].store.RemoveExtent(extents[0].ID))
+		require.NoError(c, c.servers[5].store.RemoveExtents(extents[0].ID))
+		require.NoError(c, c.servers[6].store.RemoveExtents(extents[0].ID))
 		require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
 		c.requireSurvivesLoss(extents, data)
 	})
@@ -64,7 +64,7 @@ func TestReencodeRestoresDurabilityAfterDiskFault(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, func(c *testCluster) {
 				original := slices.Concat(c.writeData(data[:1000]), c.writeData(data[1000:]))
-				require.NoError(c, c.servers[5].store.RemoveExtent(original[1].ID))
+				require.NoError(c, c.servers[5].store.RemoveExtents(original[1].ID))
 				injectFault(c, 5)
 				require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, original), ErrNotDurable)
 

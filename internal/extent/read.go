@@ -29,7 +29,7 @@ const (
 	// A blocked write keeps its whole buffer in memory. Beyond maxUncopiedWrites concurrent ones, a
 	// download therefore writes copies of copiedWriteSize bytes.
 	maxUncopiedWrites = 64
-	copiedWriteSize   = 128 << 10
+	copiedWriteSize   = 64 << 10
 
 	// reconnectTimeout is how long a read waits for connections before its first byte, when its client
 	// can still get an error and retry. A download that has begun waits for quorumTimeout.

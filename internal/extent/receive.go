@@ -143,7 +143,7 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 func receivePrefix(source *bodySource, size int) ([]byte, error) {
 	var prefix []byte
 	for len(prefix) < size && !source.atEnd {
-		grown := buffer.Get(min(size, max(initialPrefixSize, 4*len(prefix))))
+		grown := buffer.Get(min(size, max(initialPrefixSize, 2*len(prefix))))
 		receivedSize := copy(grown, prefix)
 		buffer.Put(prefix)
 		readSize, err := source.fill(grown[receivedSize:])

@@ -136,7 +136,7 @@ func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
 		otherServers := []int{0, 1, 2, 4, 5}
 		require.Equal(f, 2, f.readLayout("extent/0000")[0].DataShards)
 		for _, index := range otherServers {
-			require.NoError(f, f.getStore(index).RemoveExtent(last.ID))
+			require.NoError(f, f.getStore(index).RemoveExtents(last.ID))
 		}
 		var totalBytes uint64
 		for _, shard := range f.listExtents(damagedServer) {

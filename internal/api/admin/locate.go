@@ -79,6 +79,8 @@ type ExtentLocation struct {
 	Size       int64        `json:"size"`
 	DataShards int          `json:"data_shards"`
 	Shards     []ShardState `json:"shards"`
+	// PlaceholderPositions lists the disks whose element of Shards describes an empty placeholder.
+	PlaceholderPositions []int `json:"placeholder_positions,omitempty"`
 }
 
 // LocateObject reports where an object's shards are. It takes no lock and needs no quorum.
@@ -171,8 +173,11 @@ func (s *Service) inspectExtents(ctx context.Context, key record.Key, value reco
 	for index, e := range extents {
 		inspections.Go(func() error {
 			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards}
-			for _, shard := range s.options.Extents.Inspect(ctx, key.Set, e, verify) {
+			for position, shard := range s.options.Extents.Inspect(ctx, key.Set, e, verify) {
 				location.Shards = append(location.Shards, classifyExtentShard(shard))
+				if !e.HasShardAt(position) {
+					location.PlaceholderPositions = append(location.PlaceholderPositions, position)
+				}
 			}
 			locations[index] = location
 			return ctx.Err()

@@ -67,7 +67,9 @@ func describeData(location admin.ObjectLocation) string {
 func countShardStates(extents []admin.ExtentLocation, position int) string {
 	counts := map[admin.ShardState]int{}
 	for _, extent := range extents {
-		counts[extent.Shards[position]]++
+		if !slices.Contains(extent.PlaceholderPositions, position) {
+			counts[extent.Shards[position]]++
+		}
 	}
 	var terms []string
 	for _, state := range slices.Sorted(maps.Keys(counts)) {

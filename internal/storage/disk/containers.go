@@ -34,10 +34,13 @@ const (
 
 // containerState is what a Store keeps in memory about its containers.
 type containerState struct {
-	// Store.mutex protects allocator.
+	// Store.mutex protects allocator and smallWriteCount.
 	allocator container.Allocator
-	writer    *container.Writer
-	creation  singleflight.Group
+	// smallWriteCount counts the awaited writes of records without extents since the last isServingClients.
+	smallWriteCount int
+
+	writer   *container.Writer
+	creation singleflight.Group
 	// reclaimCount rises before the reclaimer punches holes, so that a read can detect the race.
 	reclaimCount atomic.Uint64
 	// version1WriterCount counts the open writers that will publish a shard of format version 1.
@@ -174,7 +177,11 @@ func (s *Store) classifyWriteError(err error) error {
 
 // isServingClients reports whether long transfers would delay small requests.
 func (s *Store) isServingClients() bool {
-	return s.IsRotating() && s.GetLoad().Utilization[Client] >= minServingUtilization
+	s.mutex.Lock()
+	hasSmallWrites := s.containers.smallWriteCount > 0
+	s.containers.smallWriteCount = 0
+	s.mutex.Unlock()
+	return s.IsRotating() && (hasSmallWrites || s.GetLoad().Utilization[Client] >= minServingUtilization)
 }
 
 // containerDevice implements container.Device.

@@ -189,12 +189,6 @@ func (s *Store) SetExtentFences(fenced bool, ids ...ExtentID) error {
 	})
 }
 
-// SetExtentFence is SetExtentFences for one shard.
-func (s *Store) SetExtentFence(id ExtentID, fenced bool) error { return s.SetExtentFences(fenced, id) }
-
-// RemoveExtent is RemoveExtents for one shard.
-func (s *Store) RemoveExtent(id ExtentID) error { return s.RemoveExtents(id) }
-
 // RemoveExtents durably removes the shards of ids and their fences, with one flush. An absent shard
 // is not an error. The space returns to the filesystem within seconds.
 func (s *Store) RemoveExtents(ids ...ExtentID) error {

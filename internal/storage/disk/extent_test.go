@@ -29,7 +29,7 @@ func TestExtentLifecycle(t *testing.T) {
 				id := ExtentID{7}
 				require.NoError(t, f.SetExtentFences(true, id))
 				require.NoError(t, f.PutExtent(id, []byte("first"), testbytes.Generate(1, size), Client))
-				require.NoError(t, f.SetExtentFence(id, true))
+				require.NoError(t, f.SetExtentFences(true, id))
 				require.NoError(t, f.PutExtent(id, []byte("second"), testbytes.Generate(2, size), Heal))
 				require.Len(t, f.listPaths("extents"), fileCount)
 				for range 2 {
@@ -41,7 +41,7 @@ func TestExtentLifecycle(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, ExtentInfo{ID: id, Size: int64(size), Owner: []byte("second"), Created: info.Created, Fenced: true}, info)
 
-				require.NoError(t, f.SetExtentFence(id, false))
+				require.NoError(t, f.SetExtentFences(false, id))
 				info.Fenced = false
 				for after, expected := range map[ExtentID][]ExtentInfo{{}: {info}, id: nil} {
 					infos, err := f.ScanExtents(after, 10)
@@ -49,8 +49,8 @@ func TestExtentLifecycle(t *testing.T) {
 					require.Equal(t, expected, infos)
 				}
 
-				require.NoError(t, f.RemoveExtent(id))
-				require.NoError(t, f.RemoveExtent(id))
+				require.NoError(t, f.RemoveExtents(id))
+				require.NoError(t, f.RemoveExtents(id))
 				f.openImage(f.cloneDurableFiles())
 				waitForMaintenance()
 				_, err = f.StatExtent(id)
@@ -109,8 +109,8 @@ func TestScanExtentOwners(t *testing.T) {
 			require.NoError(t, f.PutExtent(ExtentID{byte(250 + index)}, []byte(owner), nil, Client))
 		}
 		f.reopen()
-		require.NoError(t, f.SetExtentFence(ExtentID{252}, true))
-		require.NoError(t, f.RemoveExtent(ExtentID{253}))
+		require.NoError(t, f.SetExtentFences(true, ExtentID{252}))
+		require.NoError(t, f.RemoveExtents(ExtentID{253}))
 		require.NoError(t, f.PutExtent(ExtentID{254}, []byte("a"), nil, Client))
 		for range 2 {
 			var actual []string

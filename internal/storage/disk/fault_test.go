@@ -116,8 +116,8 @@ func TestReserveAdmitsDeletes(t *testing.T) {
 		require.ErrorIs(t, f.putKey(0, 2), ErrFull)
 		require.ErrorIs(t, f.PutExtent(ExtentID{2}, nil, make([]byte, 1<<20), Client), ErrFull)
 		f.requireKeys(100, 1)
-		require.NoError(t, f.SetExtentFence(ExtentID{1}, true))
-		require.NoError(t, f.RemoveExtent(ExtentID{1}))
+		require.NoError(t, f.SetExtentFences(true, ExtentID{1}))
+		require.NoError(t, f.RemoveExtents(ExtentID{1}))
 		for index := range 100 {
 			require.NoError(t, f.putTombstone(index, 2))
 		}

@@ -40,6 +40,9 @@ func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (
 		if done != nil {
 			s.waiters = append(s.waiters, waiter{position, done})
 		}
+		if done != nil && record.Flags&HasExtents == 0 {
+			s.containers.smallWriteCount++
+		}
 	}
 	s.mutex.Unlock()
 	if done != nil {
