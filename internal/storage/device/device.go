@@ -107,10 +107,23 @@ func (d *Device) GetError() error {
 	return nil
 }
 
+// offlineError is errcode.DiskOffline. It matches the errors that cause wraps, except for other codes:
+// a caller that found errcode.DiskBusy in it would retry forever.
+type offlineError struct{ cause error }
+
+func (e offlineError) Error() string { return fmt.Sprintf("%v: %v", errcode.DiskOffline, e.cause) }
+
+func (e offlineError) Unwrap() error { return errcode.DiskOffline }
+
+func (e offlineError) Is(target error) bool {
+	_, isCode := target.(errcode.Code)
+	return !isCode && errors.Is(e.cause, target)
+}
+
 // Stop takes the device offline and returns the error for its first cause.
 func (d *Device) Stop(cause error) error {
 	d.stopOnce.Do(func() {
-		d.err.Store(new(fmt.Errorf("%w: %w", errcode.DiskOffline, cause)))
+		d.err.Store(new(error(offlineError{cause: cause})))
 		if !errors.Is(cause, ErrClosed) {
 			close(d.Failed)
 		}

@@ -258,3 +258,14 @@ func TestReadChangesReadsBoundedBytes(t *testing.T) {
 		require.Len(t, changes, 1)
 	})
 }
+
+func TestOpenWithBadSectorsAtBothEndsOfTheOnlySegment(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putKeys(20, 1)
+		only := f.findSegment(0)
+		f.badSectors.Add(only.path, 0)
+		f.badSectors.Add(only.path, only.Size()-1)
+		f.openImage(f.cloneDurableFiles())
+		require.GreaterOrEqual(t, f.Stats().RecordCount, uint64(12))
+	})
+}

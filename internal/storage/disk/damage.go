@@ -168,7 +168,7 @@ func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
 // probeLog returns an error if the log has other blocks than that at offset of path, and a sample
 // of them is unreadable too.
 func (s *Store) probeLog(path string, offset int64) (err error) {
-	const maxSampledSegments = 4
+	const maxSampledSegments, samplesPerSegment = 4, 16
 	s.mutex.Lock()
 	segments := slices.Clone(s.log.segments[:min(len(s.log.segments), maxSampledSegments)])
 	durableEnd := s.log.durableEnd
@@ -177,8 +177,9 @@ func (s *Store) probeLog(path string, offset int64) (err error) {
 		if sampled.Start >= durableEnd {
 			break
 		}
-		lastOffset := int64(min(sampled.End, durableEnd)-sampled.Start) - 1
-		for _, sampledOffset := range []int64{0, lastOffset} {
+		size := int64(min(sampled.End, durableEnd) - sampled.Start)
+		stride := pagecache.RoundUp(size/samplesPerSegment + 1)
+		for sampledOffset := int64(0); sampledOffset < size; sampledOffset += stride {
 			if sampled.path == path && sampledOffset/pagecache.BlockSize == offset/pagecache.BlockSize {
 				continue
 			}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -80,5 +81,14 @@ func TestCloseDoesNotWaitForDescriptors(t *testing.T) {
 		clearFault()
 		f.open()
 		f.requireKeys(1, 1)
+	})
+}
+
+func TestStoreThatStoppedWhileBusyIsNotBusy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_ = f.device.Stop(fmt.Errorf("%w: %w", ErrBusy, syscall.EMFILE))
+		require.ErrorIs(t, f.Err(), ErrOffline)
+		require.ErrorIs(t, f.Err(), syscall.EMFILE)
+		require.NotErrorIs(t, f.Err(), ErrBusy)
 	})
 }
