@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,14 +36,23 @@ func runWithBinary(m *testing.M) (exitCode int, err error) {
 		return 1, err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
-	binary := filepath.Join(directory, "skerry")
-	if output, err := exec.Command("go", "build", "-o", binary, "skerry/cmd/skerry").CombinedOutput(); err != nil {
-		return 1, fmt.Errorf("build skerry: %w\n%s", err, output)
+	binary, err := buildBinary(directory)
+	if err != nil {
+		return 1, err
 	}
 	if err := os.Setenv(binaryVariable, binary); err != nil {
 		return 1, err
 	}
 	return m.Run(), nil
+}
+
+func buildBinary(outputDirectory string, flags ...string) (path string, err error) {
+	path = filepath.Join(outputDirectory, "skerry")
+	arguments := slices.Concat([]string{"build", "-o", path}, flags, []string{"skerry/cmd/skerry"})
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build skerry: %w\n%s", err, output)
+	}
+	return path, nil
 }
 
 // FindBinary returns the path of the binary that Main built.
@@ -68,7 +78,12 @@ func registerSourceFiles(t testing.TB) {
 
 func findModuleDirectory(t testing.TB) string {
 	t.Helper()
-	output, err := exec.Command("go", "env", "GOMOD").Output()
+	return filepath.Dir(readGoVariable(t, "GOMOD"))
+}
+
+func readGoVariable(t testing.TB, name string) string {
+	t.Helper()
+	output, err := exec.Command("go", "env", name).Output()
 	require.NoError(t, err)
-	return filepath.Dir(strings.TrimSpace(string(output)))
+	return strings.TrimSpace(string(output))
 }

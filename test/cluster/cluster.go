@@ -53,6 +53,8 @@ type Options struct {
 	ExtraConfig string
 	// Environment holds NAME=value entries for every process.
 	Environment []string
+	// InjectsFaults selects a binary that supports AddBadSectors, SetClockOffset and Freeze.
+	InjectsFaults bool
 }
 
 // Cluster is a set of server processes that end with the test. Its data is
@@ -103,6 +105,9 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	c.ConfigFile = filepath.Join(c.Directory, "cluster.yaml")
 	c.environment = append(os.Environ(), "SKERRY_ACCESS_KEY="+c.AccessKey, "SKERRY_SECRET_KEY="+c.SecretKey)
 	c.environment = append(c.environment, options.Environment...)
+	if options.InjectsFaults {
+		c.Binary = buildFaultBinary(t)
+	}
 
 	arguments := []string{
 		"init", "--dir", c.Directory, "--servers", strconv.Itoa(serverCount),

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -14,35 +15,45 @@ import (
 	"skerry/internal/testutil/prerequisite"
 )
 
-// StartHAProxy runs packaging/haproxy.cfg in front of a cluster with Options.HTTPS, and returns its URL.
-// It changes only the addresses and the paths of the certificates.
-func (c *Cluster) StartHAProxy() (endpoint string) {
+var tlsOptions = regexp.MustCompile(` ssl| (crt|alpn|verify|ca-file|verifyhost) \S+`)
+
+// StartHAProxy runs packaging/haproxy.cfg in front of the cluster, and returns its URL. Without Options.HTTPS it omits TLS.
+// Otherwise it changes only the addresses and the paths of the certificates, and the pairs of old and new text in replacements.
+func (c *Cluster) StartHAProxy(replacements ...string) (endpoint string) {
 	c.t.Helper()
 	binary, err := exec.LookPath("haproxy")
 	prerequisite.RequireClient(c.t, "haproxy", err)
 	address := formatAddress(ReservePorts(c.t, 1))
-	// HAProxy finds the key by the name of the certificate.
-	require.NoError(c.t, os.Symlink("key.pem", c.CertificateFile+".key"))
+	scheme := "https://"
+	template := "global\n  maxconn 400\n" + readProjectFile(c.t, "packaging/haproxy.cfg")
+	if c.CertificateFile == "" {
+		scheme = "http://"
+		template = tlsOptions.ReplaceAllString(template, "")
+	} else {
+		// HAProxy finds the key by the name of the certificate.
+		require.NoError(c.t, os.Symlink("key.pem", c.CertificateFile+".key"))
+	}
 
-	common, serverLine, found := strings.Cut(readProjectFile(c.t, "packaging/haproxy.cfg"), "# One line per server:")
+	common, serverLine, found := strings.Cut(template, "# One line per server:")
 	require.True(c.t, found)
 	content := strings.NewReplacer(
 		":443", address, "/etc/haproxy/s3.pem", c.CertificateFile, "/etc/haproxy/skerry-ca.pem", c.CertificateFile,
 	).Replace(common)
 	for server, url := range c.Endpoints {
 		content += strings.NewReplacer(
-			"node01.example.org:9000", strings.TrimPrefix(url, "https://"), "node01.example.org", "localhost", "node01", formatServerName(server),
+			"node01.example.org:9000", strings.TrimPrefix(url, scheme), "node01.example.org", "localhost", "node01", formatServerName(server),
 		).Replace(serverLine)
 	}
-	path := filepath.Join(c.Directory, "haproxy.cfg")
+	content = strings.NewReplacer(replacements...).Replace(content)
+	path := filepath.Join(c.t.TempDir(), "haproxy.cfg")
 	require.NoError(c.t, os.WriteFile(path, []byte(content), 0o600))
 
-	command := exec.CommandContext(c.t.Context(), binary, "-db", "-n", "400", "-f", path)
+	command := exec.CommandContext(c.t.Context(), binary, "-db", "-f", path)
 	command.Stderr = c.t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(c.t, command.Start())
 	c.t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
-	endpoint = "https://" + address
+	endpoint = scheme + address
 	c.WaitUntil(commandTimeout, func() error {
 		response, err := c.HTTPClient.Head(endpoint + "/-/health/ready")
 		if err == nil && response.StatusCode != http.StatusOK {

@@ -5,9 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"skerry/test/cluster/injection"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -29,7 +32,7 @@ func (c *Cluster) Start(servers ...int) {
 		logFile, err := os.OpenFile(c.LogPath(server), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		require.NoError(c.t, err)
 		command := exec.Command(c.Binary, "server", "--config", c.ConfigFile, "--name", formatServerName(server))
-		command.Env = c.environment
+		command.Env = append(slices.Clip(c.environment), injection.PathVariable+"="+c.getInjectionPath(server))
 		command.Stdout, command.Stderr = logFile, logFile
 		// A test that panics or times out runs no cleanup.
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/api/adminclient"
@@ -220,9 +219,7 @@ func (f *fixture) listServersExcept(excluded ...int) []int {
 func (f *fixture) pauseAndWait(server int) {
 	f.Helper()
 	f.Pause(server)
-	f.WaitUntil(recoveryTimeout, func() error {
-		return unix.Waitid(unix.P_PID, f.ProcessID(server), nil, unix.WSTOPPED|unix.WNOWAIT, nil)
-	})
+	f.WaitUntilStopped(server)
 }
 
 func formatKeys(prefix string, keyCount int) (keys []string) {

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/testutil/faultfs"
 	"skerry/test/cluster"
 	"skerry/test/history"
 )
@@ -22,15 +24,18 @@ import (
 var (
 	faultSeed     = flag.Uint64("faults.seed", 1, "seed of the faults and the workload in TestRandomFaults")
 	faultDuration = flag.Duration("faults.duration", 0, "minimum length of TestRandomFaults, which always injects each kind of fault")
+	faultParity   = flag.Int("faults.parity", 0, "parity count in TestRandomFaults; 0 selects the default")
 	requestRate   = flag.Float64("faults.rate", 150, "requests per second in TestRandomFaults")
 )
 
 // rapidReclamation makes sweeps, garbage collection and purges run during the faults.
-const rapidReclamation = "heal: {sweep_cycle: 2m, garbage_grace: 2s, tombstone_age: 10s, upload_expiry: 2m}\n"
+const rapidReclamation = "heal: {sweep_cycle: 2m, garbage_grace: 2s, tombstone_age: 2s, upload_expiry: 2m}\n"
 
 // The seed determines the faults and the requests, but not their interleaving.
 func TestRandomFaults(t *testing.T) {
-	f := startFixture(t, cluster.Options{ServerCount: *serverCount, DisksPerServer: 2, ExtraConfig: rapidReclamation}, 2*time.Second)
+	f := startFixture(t, cluster.Options{
+		ServerCount: *serverCount, DisksPerServer: 2, ParityCount: *faultParity, ExtraConfig: rapidReclamation, InjectsFaults: true,
+	}, 2*time.Second)
 	in := &injector{fixture: f, random: rand.New(rand.NewPCG(*faultSeed, 0)), parityCount: f.config.Topology.Geometry.ParityCount}
 	in.startClients()
 	hotKey := history.FormatSharedKey(0)
@@ -47,6 +52,11 @@ func TestRandomFaults(t *testing.T) {
 	}
 	in.restoreRedundancy()
 	f.readBack()
+	f.purgeTombstone()
+	in.logEvent("restart with empty disks")
+	f.restartWithEmptyDisks(in.random.Perm(*serverCount)[:in.parityCount], nil)
+	f.waitUntilHealthy()
+	f.Logf("%d reads met a bad sector", f.CountFailedReads())
 	f.Kill(f.ListServers()...)
 	f.Start(in.random.Perm(*serverCount)[in.parityCount:]...)
 	f.readBack()
@@ -88,6 +98,10 @@ func (in *injector) listFaults() []fault {
 		{"stutter", in.parityCount, false, in.stutterServers},
 		{"replace disks", 1, true, in.replaceDisks},
 		{"corrupt", 1, true, in.corruptDisks},
+		{"bad sectors", 1, true, in.addBadSectors},
+		{"freeze behind a proxy", 1, false, in.freezeBehindProxy},
+		{"step clock", 1, false, in.stepClock},
+		{"exhaust descriptors", 1, false, func(servers []int) func() { return in.ExhaustDescriptors(servers[0]) }},
 		{rollbackName, 1, true, in.restoreSnapshot},
 	}
 }
@@ -194,9 +208,7 @@ func (in *injector) stutterServers(servers []int) (end func()) {
 }
 
 func (in *injector) replaceDisks(servers []int) (end func()) {
-	for disk := range in.config.Topology.DisksPerServer {
-		in.ReplaceDisk(servers[0], disk)
-	}
+	in.visitDisks(servers, in.ReplaceDisk)
 	return func() {}
 }
 
@@ -232,4 +244,49 @@ func (in *injector) corruptDisks(servers []int) (end func()) {
 		}
 	}
 	return func() { in.killServers(servers)() }
+}
+
+// addBadSectors makes a sector unreadable in a third of a server's files. It often
+// ends with a restart, which reads files that the running server has cached.
+func (in *injector) addBadSectors(servers []int) (end func()) {
+	in.needsSweep = true
+	random := rand.New(rand.NewPCG(in.random.Uint64(), 0))
+	var sectors []faultfs.Sector
+	for path, size := range in.listFileSizes(servers[0]) {
+		// A disk that starts without a readable identity has to be replaced.
+		if random.IntN(3) == 0 && filepath.Base(path) != "identity" {
+			sectors = append(sectors, faultfs.Sector{Path: path, Offset: random.Int64N(size)})
+		}
+	}
+	in.AddBadSectors(servers[0], sectors...)
+	if in.random.IntN(2) == 0 {
+		return func() {}
+	}
+	return func() { in.killServers(servers)() }
+}
+
+// stepClock moves a wall clock past the expiry of every upload and tombstone, and back again.
+func (in *injector) stepClock(servers []int) (end func()) {
+	in.SetClockOffset(servers[0], 8*24*time.Hour)
+	return func() { in.SetClockOffset(servers[0], 0) }
+}
+
+// freezeBehindProxy freezes a server for longer than ReorderingLimit, with writes whose connections stay
+// open. Their keys are overwritten meanwhile and not afterwards, so the final reads show a late write.
+func (in *injector) freezeBehindProxy(servers []int) (end func()) {
+	in.Freeze(servers[0])
+	overwriteTime := time.Now().Add(history.ReorderingLimit + 500*time.Millisecond)
+	keys := formatKeys(fmt.Sprintf("proxied/%d/", in.random.Uint32()), *serverCount)
+	waitForWrites := startTasks(in.T, len(keys), func(_ context.Context, index int) {
+		in.recorder.Put(servers[0], history.Write{Key: keys[index], Interruption: history.Interruption{KeepsConnection: true}})
+	})
+	return func() {
+		time.Sleep(time.Until(overwriteTime))
+		others := in.listServersExcept(servers...)
+		sendConcurrently(len(others), func(index int) *history.Operation {
+			return in.recorder.Put(others[index], history.Write{Key: keys[index]})
+		})
+		in.Resume(servers...)
+		waitForWrites()
+	}
 }

@@ -43,7 +43,7 @@ func (r *Recorder) Check() error {
 	return fmt.Errorf("%d violations:\n%w", len(violations), errors.Join(violations[:min(len(violations), maxReportedViolations)]...))
 }
 
-// CheckKey checks that operations on one initially absent key are linearizable.
+// CheckKey checks that operations on one initially absent key are linearizable, and that no write applied too late.
 func CheckKey(operations []*Operation) error {
 	var events []porcupine.Operation
 	for _, op := range selectConstraints(operations) {
@@ -53,11 +53,17 @@ func CheckKey(operations []*Operation) error {
 		}
 		events = append(events, event)
 	}
-	switch porcupine.CheckOperationsTimeout(newModel(), events, checkTimeout) {
+	switch porcupine.CheckOperationsTimeout(newModel(true), events, checkTimeout) {
 	case porcupine.Ok:
 		return nil
 	case porcupine.Illegal:
-		return fmt.Errorf("key=%q is not linearizable:%s", operations[0].Key, formatContext(operations, findUnexplained(events)))
+		problem := "is not linearizable"
+		isLinearizable := porcupine.CheckOperationsTimeout(newModel(false), events, checkTimeout) == porcupine.Ok
+		if isLinearizable {
+			problem = "has a write that applied too late"
+		}
+		unexplained := findUnexplained(newModel(isLinearizable), events)
+		return fmt.Errorf("key=%q %s:%s", operations[0].Key, problem, formatContext(operations, unexplained))
 	default:
 		return fmt.Errorf("key=%q: no linearization of %d operations within timeout=%v", operations[0].Key, len(events), checkTimeout)
 	}
@@ -98,8 +104,8 @@ func sortByReturn(operations []*Operation) []*Operation {
 }
 
 // findUnexplained returns the first of events that is not in the longest partial linearization.
-func findUnexplained(events []porcupine.Operation) *Operation {
-	_, info := porcupine.CheckOperationsVerbose(newModel(), events, checkTimeout)
+func findUnexplained(model porcupine.Model, events []porcupine.Operation) *Operation {
+	_, info := porcupine.CheckOperationsVerbose(model, events, checkTimeout)
 	var longest []int
 	for _, partial := range info.PartialLinearizations()[0] {
 		if len(partial) > len(longest) {

@@ -47,7 +47,6 @@ func TestCheckKeyClassifiesHistories(t *testing.T) {
 		"failed write applied": {false, []*Operation{put(10, "b", Failed), get(20, "b")}},
 		"read goes back":       {false, []*Operation{put(10, "b", Unknown), get(20, "b"), get(30, "a")}},
 		"write applied twice":  {false, []*Operation{put(10, "b", Unknown), get(20, "b"), put(30, "c", Succeeded), get(40, "b")}},
-		"expired write":        {false, []*Operation{put(10, "b", Unknown), put(9000, "c", Succeeded), get(9010, "b")}},
 		"lost update":          {false, []*Operation{put(10, "b", Succeeded).withCondition(ifA), put(11, "c", Succeeded).withCondition(ifA)}},
 		"second creation":      {false, []*Operation{put(10, "b", Succeeded).withCondition(ifAbsent)}},
 		"false refusal": {false, []*Operation{
@@ -59,6 +58,33 @@ func TestCheckKeyClassifiesHistories(t *testing.T) {
 				assert.NoError(t, err)
 			} else {
 				assert.ErrorContains(t, err, "is not linearizable")
+			}
+		})
+	}
+}
+
+func TestCheckKeyLimitsLateWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		outcome                      Outcome
+		delivery, end, overwriteCall int // in milliseconds
+		isTooLate                    bool
+	}{
+		"soon after the disconnection": {outcome: Unknown, end: 10, overwriteCall: 3900},
+		"long after the disconnection": {outcome: Unknown, end: 10, overwriteCall: 4100, isTooLate: true},
+		"soon after the delivery":      {outcome: Succeeded, delivery: 10, end: 20_000, overwriteCall: 4900},
+		"long after the delivery":      {outcome: Succeeded, delivery: 10, end: 20_000, overwriteCall: 5100, isTooLate: true},
+		"open and unanswered":          {outcome: Unknown, delivery: 10, end: 20_000, overwriteCall: 5100, isTooLate: true},
+		"slow upload":                  {outcome: Succeeded, end: 20_000, overwriteCall: 15_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			late := newOperation(0, test.end, Put, "late", test.outcome)
+			late.Delivery = time.Duration(test.delivery) * time.Millisecond
+			overwrite := newOperation(test.overwriteCall, test.overwriteCall+5, Put, "newer", Succeeded)
+			err := CheckKey([]*Operation{late, overwrite, newOperation(30_000, 30_005, Get, "late", Succeeded)})
+			if test.isTooLate {
+				assert.ErrorContains(t, err, "applied too late")
+			} else {
+				assert.NoError(t, err)
 			}
 		})
 	}

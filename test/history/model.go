@@ -7,21 +7,30 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// MaxWriteDelay is how long after its client has disconnected a write may still
-// overtake a newer one: the lifetime of a write authorization, plus one second.
-const MaxWriteDelay = 4 * time.Second
+const (
+	// MaxWriteDelay is how long after its client has disconnected a write may still
+	// overtake a newer one: the lifetime of a write authorization, plus one second.
+	MaxWriteDelay = 4 * time.Second
+	// ReorderingLimit is the documented bound: a write never replaces one that began more
+	// than this long after its own Delivery, whether or not its connection stays open.
+	ReorderingLimit = 5 * time.Second
+)
 
 // register is the sequential specification of one key.
 type register struct {
 	etag string
+	// limitsLateWrites adds MaxWriteDelay and ReorderingLimit to linearizability.
+	limitsLateWrites bool
+	// latestCall is the latest Call among the acknowledged writes that have taken effect.
+	latestCall time.Duration
 	// pending holds the Unknown writes that may still take effect. They are applied
 	// only when an observation requires it, which keeps the search polynomial in their number.
 	pending []*Operation
 }
 
-func newModel() porcupine.Model {
+func newModel(limitsLateWrites bool) porcupine.Model {
 	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{register{}} },
+		Init: func() []any { return []any{register{limitsLateWrites: limitsLateWrites}} },
 		Step: func(state, input, _ any) (successors []any) {
 			for _, next := range state.(register).listSuccessors(input.(*Operation)) {
 				successors = append(successors, next)
@@ -77,7 +86,7 @@ func (r register) permitsOutcome(op *Operation) bool {
 	case op.Outcome == PreconditionFailed:
 		return !op.isMetBy(r.etag)
 	case op.IsWrite():
-		return op.isMetBy(r.etag)
+		return op.isMetBy(r.etag) && !r.isExpired(op)
 	default:
 		return op.ETag == r.etag
 	}
@@ -86,8 +95,19 @@ func (r register) permitsOutcome(op *Operation) bool {
 // applyWrite also drops the pending writes that can no longer take effect. An
 // ETag never recurs, so that includes those that are conditional on the current one.
 func (r register) applyWrite(write *Operation) register {
-	return register{etag: write.ETag, pending: slices.DeleteFunc(slices.Clone(r.pending), func(older *Operation) bool {
-		isExpired := write.Outcome == Succeeded && write.Call > older.Return+MaxWriteDelay
-		return older == write || isExpired || older.IfMatch != "" && older.IfMatch != write.ETag
-	})}
+	r.etag = write.ETag
+	if write.Outcome == Succeeded {
+		r.latestCall = max(r.latestCall, write.Call)
+	}
+	r.pending = slices.DeleteFunc(slices.Clone(r.pending), func(older *Operation) bool {
+		return older == write || r.isExpired(older) || older.IfMatch != "" && older.IfMatch != write.ETag
+	})
+	return r
+}
+
+// isExpired reports whether write would replace one that began too much later.
+func (r register) isExpired(write *Operation) bool {
+	isPastDisconnection := r.latestCall > write.Return+MaxWriteDelay
+	isPastDelivery := write.Delivery != 0 && r.latestCall > write.Delivery+ReorderingLimit
+	return r.limitsLateWrites && (isPastDisconnection || isPastDelivery)
 }

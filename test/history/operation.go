@@ -66,6 +66,8 @@ type Operation struct {
 	Err error
 	// Call and Return are offsets from the creation of the Recorder.
 	Call, Return time.Duration
+	// Delivery is when the last byte reached the server's socket. It is 0 if the client cannot know that.
+	Delivery time.Duration
 }
 
 // IsWrite reports whether op can change its key.

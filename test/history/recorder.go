@@ -60,10 +60,13 @@ type Recorder struct {
 func NewRecorder(options Options) *Recorder {
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	return &Recorder{
-		StartTime:  time.Now(),
-		options:    options,
-		signer:     sigv4.NewSigner(options.AccessKey, options.SecretKey, cmp.Or(options.Region, sigv4.DefaultRegion)),
-		transport:  &http.Transport{DialContext: options.Dial, MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true},
+		StartTime: time.Now(),
+		options:   options,
+		signer:    sigv4.NewSigner(options.AccessKey, options.SecretKey, cmp.Or(options.Region, sigv4.DefaultRegion)),
+		transport: &http.Transport{
+			DialContext:         options.Dial,
+			MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+		},
 		contents:   map[string]content{},
 		operations: map[string][]*Operation{},
 	}
@@ -80,6 +83,7 @@ func (r *Recorder) beginOperation(kind Kind, server int, key string) *Operation 
 
 func (r *Recorder) endOperation(op *Operation, answer response) *Operation {
 	op.Outcome, op.Status, op.Err, op.Return = answer.outcome, answer.status, answer.err, answer.endTime.Sub(r.StartTime)
+	op.Delivery = answer.delivery
 	if op.Outcome == Unknown && !op.IsWrite() {
 		op.Outcome = Failed
 	}

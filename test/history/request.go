@@ -19,14 +19,23 @@ import (
 	"skerry/internal/api/sigv4"
 )
 
+const (
+	// proxyTimeout is how long a request with KeepsConnection waits for its response.
+	proxyTimeout = 2 * time.Minute
+	// maxBufferedBodySize fits the receive buffer of a server that does not read.
+	maxBufferedBodySize = 32 << 10
+)
+
 var errTruncatedUpload = errors.New("the client disconnected during the upload")
 
-// Interruption makes a client disconnect early. The zero value does not.
+// Interruption changes when a client disconnects. With the zero value it does so after Options.Timeout.
 type Interruption struct {
 	// TruncatesBody disconnects after half of the body.
 	TruncatesBody bool
 	// ResponseTimeout, if positive, disconnects that long after the request was sent.
 	ResponseTimeout time.Duration
+	// KeepsConnection ignores Options.Timeout, like a proxy whose own client has left.
+	KeepsConnection bool
 }
 
 type request struct {
@@ -47,6 +56,7 @@ type response struct {
 	body          []byte
 	err           error
 	endTime       time.Time
+	delivery      time.Duration // as in Operation
 }
 
 func quoteETag(etag string) string   { return `"` + etag + `"` }
@@ -54,16 +64,26 @@ func unquoteETag(etag string) string { return strings.Trim(etag, `"`) }
 
 // sendRequest makes one attempt. It reports a response that no fault justifies as a violation.
 func (r *Recorder) sendRequest(q request) response {
-	ctx, cancel := context.WithTimeout(context.Background(), r.options.Timeout)
+	timeout := r.options.Timeout
+	if q.KeepsConnection {
+		timeout = max(timeout, proxyTimeout)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var wasConnected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
-	if q.ResponseTimeout > 0 {
-		trace.WroteRequest = func(httptrace.WroteRequestInfo) { time.AfterFunc(q.ResponseTimeout, cancel) }
+	var delivery atomic.Int64
+	trace.WroteRequest = func(httptrace.WroteRequestInfo) {
+		if len(q.body) <= maxBufferedBodySize {
+			delivery.Store(int64(time.Since(r.StartTime)))
+		}
+		if q.ResponseTimeout > 0 {
+			time.AfterFunc(q.ResponseTimeout, cancel)
+		}
 	}
 	reply, err := r.exchangeHeaders(httptrace.WithClientTrace(ctx, trace), q)
 	if err != nil {
-		answer := response{outcome: Unknown, err: err, endTime: time.Now()}
+		answer := response{outcome: Unknown, err: err, endTime: time.Now(), delivery: time.Duration(delivery.Load())}
 		if q.TruncatesBody || !wasConnected.Load() {
 			answer.outcome = Failed
 		}
@@ -71,12 +91,24 @@ func (r *Recorder) sendRequest(q request) response {
 	}
 	defer reply.Body.Close()
 	answer := response{status: reply.StatusCode, header: reply.Header, contentLength: int(reply.ContentLength), endTime: time.Now()}
+	answer.delivery = time.Duration(delivery.Load())
 	answer.body, answer.err = io.ReadAll(reply.Body)
+	if isRefusedForClockSkew(reply) {
+		answer.outcome = Failed
+		answer.err = fmt.Errorf("status=%d from a server with date=%q", answer.status, reply.Header.Get("Date"))
+		return answer
+	}
 	if !answer.classifyOutcome() {
 		r.reportViolation("unexpected response at %.6f: server=%d %s key=%q query=%q: %v",
 			answer.endTime.Sub(r.StartTime).Seconds(), q.server, q.method, q.key, q.query.Encode(), answer.err)
 	}
 	return answer
+}
+
+// isRefusedForClockSkew reports whether the server's clock is too far off for it to accept any signature.
+func isRefusedForClockSkew(reply *http.Response) bool {
+	date, err := http.ParseTime(reply.Header.Get("Date"))
+	return reply.StatusCode == http.StatusForbidden && err == nil && time.Since(date).Abs() > 15*time.Minute
 }
 
 func (r *Recorder) exchangeHeaders(ctx context.Context, q request) (*http.Response, error) {

@@ -32,7 +32,8 @@ type Workload struct {
 }
 
 // RunWorkload sends a random mix of all kinds of requests until ctx ends and
-// the requests in flight have completed. One write in eight is interrupted.
+// the requests in flight have completed. One write in eight is interrupted, and
+// one upload in four keeps its connection open beyond the timeout.
 func (r *Recorder) RunWorkload(ctx context.Context, workload Workload) {
 	clientCount, keyCount := cmp.Or(workload.ClientCount, 16), cmp.Or(workload.KeyCount, 256)
 	var meanInterval float64
@@ -171,6 +172,8 @@ func (c *client) chooseInterruption() Interruption {
 		return Interruption{TruncatesBody: true}
 	case 1, 2:
 		return Interruption{ResponseTimeout: time.Duration(c.chooseLogUniform(50, 20_000)) * time.Microsecond}
+	case 3, 4, 5, 6, 7, 8:
+		return Interruption{KeepsConnection: true}
 	default:
 		return Interruption{}
 	}

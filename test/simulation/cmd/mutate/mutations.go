@@ -35,7 +35,7 @@ var mutations = []mutation{
 		original: "mustVote &&", replacement: "false &&", violations: "linearizability",
 	},
 	{
-		name: "inline-checksum", directory: "storage/disk", function: "isShardValid",
+		name: "inline-checksum", directory: "storage/log", function: "IsShardValid",
 		replacement: "return true", violations: "content",
 	},
 	{

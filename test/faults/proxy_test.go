@@ -1,0 +1,156 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/test/cluster"
+	"skerry/test/history"
+)
+
+const (
+	staleContent   = "stale"
+	currentContent = "acknowledged"
+	staleSourceKey = "stale-source"
+)
+
+// HAProxy keeps its connection to a stalled server open after its client has timed out and written
+// newer data elsewhere. The server finds the request, and no sign that it is abandoned.
+func TestResumedGatewayAppliesNoWriteThatAProxyKeptOpen(t *testing.T) {
+	for name, stall := range map[string]func(*fixture, int){"paused": (*fixture).pauseAndWait, "frozen": (*fixture).Freeze} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, cluster.Options{InjectsFaults: name == "frozen"}, recoveryTimeout)
+			writes := f.prepareStaleWrites(f.startProxyForServer(0), 1)
+			stall(f, 0)
+			writes.sendAndOverwrite()
+			f.Resume(0)
+			f.putObject(0, "later", inlineSize)
+			writes.requireNoEffect()
+		})
+	}
+}
+
+// startProxyForServer starts an HAProxy that sends every request to server, and does not report a client's disconnection.
+func (f *fixture) startProxyForServer(server int) (endpoint string) {
+	return f.StartHAProxy("option abortonclose", "", "balance leastconn", fmt.Sprintf("use-server server%d if TRUE", server), " check inter", " inter")
+}
+
+// staleWrites holds one write of each kind, on a new connection and on one that was used before.
+type staleWrites struct {
+	*fixture
+	direct   *s3.Client
+	requests map[string]func(context.Context) error // by key
+}
+
+// prepareStaleWrites creates the keys through directServer. The writes will go to endpoint.
+func (f *fixture) prepareStaleWrites(endpoint string, directServer int) *staleWrites {
+	w := &staleWrites{fixture: f, direct: f.NewS3Client(directServer, f.AccessKey, f.SecretKey), requests: map[string]func(context.Context) error{}}
+	require.NoError(f, putText(f.Context(), w.direct, staleSourceKey, staleContent))
+	for _, connection := range []string{"new", "reused"} {
+		for _, kind := range []string{"put", "delete", "bulk-delete", "copy", "completion"} {
+			key := "stale/" + connection + "/" + kind
+			require.NoError(f, putText(f.Context(), w.direct, key, "initial"))
+			transport := f.HTTPClient.Transport.(*http.Transport).Clone()
+			client := s3.New(w.direct.Options(), func(options *s3.Options) {
+				options.BaseEndpoint = &endpoint
+				options.HTTPClient = &http.Client{Transport: transport}
+			})
+			if connection == "reused" {
+				require.Equal(f, "initial", f.getText(client, key))
+			}
+			w.requests[key] = w.prepareRequest(client, kind, key)
+		}
+	}
+	return w
+}
+
+func (w *staleWrites) prepareRequest(client *s3.Client, kind, key string) func(context.Context) error {
+	var completion *s3.CompleteMultipartUploadInput
+	if kind == "completion" {
+		completion = w.uploadStalePart(key)
+	}
+	return func(ctx context.Context) (err error) {
+		switch kind {
+		case "put":
+			err = putText(ctx, client, key, staleContent)
+		case "delete":
+			_, err = client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: &key})
+		case "bulk-delete":
+			objects := &types.Delete{Objects: []types.ObjectIdentifier{{Key: &key}}}
+			_, err = client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: new(bucket), Delete: objects})
+		case "copy":
+			_, err = client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: &key, CopySource: new(bucket + "/" + staleSourceKey)})
+		default:
+			_, err = client.CompleteMultipartUpload(ctx, completion)
+		}
+		return err
+	}
+}
+
+func (w *staleWrites) uploadStalePart(key string) *s3.CompleteMultipartUploadInput {
+	upload, err := w.direct.CreateMultipartUpload(w.Context(), &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: &key})
+	require.NoError(w, err)
+	partNumber := new(int32(1))
+	part, err := w.direct.UploadPart(w.Context(), &s3.UploadPartInput{
+		Bucket: new(bucket), Key: &key, UploadId: upload.UploadId, PartNumber: partNumber, Body: strings.NewReader(staleContent),
+	})
+	require.NoError(w, err)
+	return &s3.CompleteMultipartUploadInput{
+		Bucket: new(bucket), Key: &key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: partNumber, ETag: part.ETag}}},
+	}
+}
+
+// sendAndOverwrite sends the writes to the stalled server. Each client times out, and writes its key through another server.
+func (w *staleWrites) sendAndOverwrite() {
+	ctx, cancel := context.WithTimeout(w.Context(), history.ReorderingLimit+time.Second)
+	defer cancel()
+	var clients sync.WaitGroup
+	for key, send := range w.requests {
+		clients.Go(func() {
+			assert.ErrorIs(w, send(ctx), context.DeadlineExceeded, "key=%q", key)
+			assert.NoError(w, putText(w.Context(), w.direct, key, currentContent))
+		})
+	}
+	clients.Wait()
+}
+
+// requireNoEffect leaves the resumed server the time to apply the writes, and then reads their keys.
+func (w *staleWrites) requireNoEffect() {
+	time.Sleep(2 * time.Second)
+	w.waitUntilHealthy()
+	for key := range w.requests {
+		assert.Equal(w, currentContent, w.getText(w.direct, key), "key=%q", key)
+	}
+}
+
+func putText(ctx context.Context, client *s3.Client, key, text string) error {
+	_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: strings.NewReader(text)})
+	return err
+}
+
+// getText returns "" for an absent key.
+func (f *fixture) getText(client *s3.Client, key string) string {
+	f.Helper()
+	output, err := client.GetObject(f.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: &key})
+	if _, isAbsent := errors.AsType[*types.NoSuchKey](err); isAbsent {
+		return ""
+	}
+	require.NoError(f, err)
+	defer output.Body.Close()
+	body, err := io.ReadAll(output.Body)
+	require.NoError(f, err)
+	return string(body)
+}
