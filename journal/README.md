@@ -6,11 +6,15 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 ## Locks and records
 
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
+- [Writes that arrive late](late-writes.md)
+- [Listing after many deletions](listing-tombstones.md)
 - [Per-key locks or range locks](lock-granularity.md)
+- [Majority locks instead of a consensus log](locks-not-consensus.md)
 - [The lock and record protocol](record-protocol.md)
 
 ## Disk storage
 
+- [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
@@ -26,6 +30,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
+- [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
 - [Pacing background work](heal-pacing.md)
 - [Pacing a rebuild by rate](heal-rebuild-rate.md)
 
@@ -38,6 +43,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 ## Objects and the S3 API
 
+- [The audit log and key policies](audit-and-policies.md)
 - [Storing and caching access keys](object-access-keys.md)
 - [A PUT that races with DeleteBucket](object-bucket-deletion.md)
 - [Long layouts, and the cost of the object layer](object-layout.md)
@@ -49,15 +55,15 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 - [Cluster-wide views without a collector](console-and-metrics.md)
 - [Draining, and testing the manual](drain-and-procedures.md)
-- [What `healthy` means](status-healthy.md)
 - [Where the cluster's format version lives](format-versions.md)
 - [Operator and user trial](operator-trial.md)
+- [Go runtime defaults](runtime-defaults.md)
 - [Rotating the root key and the cluster secret](secret-rotation.md)
+- [What `healthy` means](status-healthy.md)
 
 ## Fault tests
 
 - [Independent promise check](promise-check.md)
-- [Go runtime defaults](runtime-defaults.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)
 
