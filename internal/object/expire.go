@@ -23,9 +23,13 @@ type UploadStats struct {
 // It also deletes the uploads of deleted buckets, old completed uploads, and
 // orphaned parts. It continues after a failed upload and returns the first error.
 func (s *Service) ExpireUploads(ctx context.Context, set int, maxIdle time.Duration) (stats UploadStats, firstErr error) {
+	now, err := s.records.MajorityTime(set)
+	if err != nil {
+		return stats, err
+	}
 	for upload, err := range s.scanUploads(ctx, record.ScanRequest{Sets: []int{set}, Prefix: string(KindUpload), Limit: MaxPageEntries}) {
 		if err == nil {
-			err = s.expireUpload(ctx, &upload, maxIdle, &stats)
+			err = s.expireUpload(ctx, &upload, now, maxIdle, &stats)
 		}
 		// These two errors mean that the upload has changed since the scan.
 		if !errors.Is(err, errConflict) && !errors.Is(err, ErrNoSuchUpload) {
@@ -35,14 +39,9 @@ func (s *Service) ExpireUploads(ctx context.Context, set int, maxIdle time.Durat
 	return stats, cmp.Or(firstErr, s.deleteOrphanedParts(ctx, set))
 }
 
-func (s *Service) expireUpload(ctx context.Context, upload *uploadRecord, maxIdle time.Duration, stats *UploadStats) error {
-	now, err := s.records.MajorityTime(upload.key.Set)
-	if err != nil {
-		return err
-	}
-	idle := now.Sub(upload.modTime)
+func (s *Service) expireUpload(ctx context.Context, upload *uploadRecord, now time.Time, maxIdle time.Duration, stats *UploadStats) error {
 	if upload.state == uploadCompleted {
-		if idle < completionRetention {
+		if now.Sub(upload.modTime) < completionRetention {
 			return nil
 		}
 		return s.deleteUploadRecord(ctx, upload)
@@ -54,16 +53,12 @@ func (s *Service) expireUpload(ctx context.Context, upload *uploadRecord, maxIdl
 	if err != nil {
 		return err
 	}
-	parts, err := s.readParts(ctx, upload.UploadRef, 0, MaxPartCount)
+	size, lastPartTime, err := s.summarizeParts(ctx, upload.UploadRef)
 	if err != nil {
 		return err
 	}
-	var size int64
-	for _, part := range parts {
-		idle = min(idle, now.Sub(part.ModTime))
-		size += part.Size
-	}
-	if idle < maxIdle {
+	cutoff := now.Add(-maxIdle)
+	if upload.modTime.After(cutoff) || lastPartTime.After(cutoff) {
 		stats.OpenCount++
 		stats.OpenBytes += size
 		return nil
@@ -73,12 +68,40 @@ func (s *Service) expireUpload(ctx context.Context, upload *uploadRecord, maxIdl
 			return err
 		}
 	}
-	if err := s.deleteUploadRecord(ctx, upload); err != nil {
+	if err := s.deleteIdleUpload(ctx, upload, cutoff); err != nil {
 		return err
 	}
 	stats.ExpiredCount++
 	s.logger.Info("multipart upload expired", "bucket", upload.Bucket, "key", upload.Key, "uploadID", upload.UploadID, "bytes", size)
 	return nil
+}
+
+// deleteIdleUpload deletes an open upload, or returns errConflict if it has a part newer than
+// cutoff. A new part does not change the upload's revision, so the compare-and-swap alone would
+// overlook it. No part is acknowledged in uploadCompleting, which makes a scan in that state final.
+func (s *Service) deleteIdleUpload(ctx context.Context, upload *uploadRecord, cutoff time.Time) error {
+	if err := s.changeUploadState(ctx, upload, uploadCompleting); err != nil {
+		return err
+	}
+	_, lastPartTime, err := s.summarizeParts(ctx, upload.UploadRef)
+	if err != nil {
+		return err
+	}
+	if lastPartTime.After(cutoff) {
+		return cmp.Or(s.changeUploadState(ctx, upload, uploadOpen), errConflict)
+	}
+	return s.deleteUploadRecord(ctx, upload)
+}
+
+func (s *Service) summarizeParts(ctx context.Context, ref UploadRef) (size int64, lastPartTime time.Time, err error) {
+	parts, err := s.readParts(ctx, ref, 0, MaxPartCount)
+	for _, part := range parts {
+		size += part.Size
+		if part.ModTime.After(lastPartTime) {
+			lastPartTime = part.ModTime
+		}
+	}
+	return size, lastPartTime, err
 }
 
 // deleteOrphanedParts deletes the parts of uploads that are completed or absent.
