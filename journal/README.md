@@ -48,6 +48,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [A PUT that races with DeleteBucket](object-bucket-deletion.md)
 - [Long layouts, and the cost of the object layer](object-layout.md)
 - [Atomic multipart completion](object-multipart.md)
+- [CORS and lifecycle rules](bucket-rules.md)
 - [Admission control](s3-admission.md)
 - [One system call per response](s3-response-writes.md)
 

@@ -23,6 +23,9 @@ const (
 	KindObject Kind = 'o'
 	KindUpload Kind = 'U'
 	KindPart   Kind = 'P'
+
+	KindCORS      Kind = 'C'
+	KindLifecycle Kind = 'L'
 )
 
 // In upload and part names the key is followed by further fields. Escaping its
@@ -53,7 +56,7 @@ func ParseName(recordName string) (Name, bool) {
 	bucket, rest, hasKey := strings.Cut(recordName[1:], "\x00")
 	name := Name{Kind: Kind(recordName[0]), UploadRef: UploadRef{Bucket: bucket}}
 	switch name.Kind {
-	case KindBucket, KindScope:
+	case KindBucket, KindScope, KindCORS, KindLifecycle:
 		return name, !hasKey
 	case KindObject:
 		name.Key = rest
@@ -80,6 +83,10 @@ func (n Name) String() string {
 		return fmt.Sprintf("bucket %q", n.Bucket)
 	case KindScope:
 		return fmt.Sprintf("scope of bucket %q", n.Bucket)
+	case KindCORS:
+		return fmt.Sprintf("CORS rules of bucket %q", n.Bucket)
+	case KindLifecycle:
+		return fmt.Sprintf("lifecycle rules of bucket %q", n.Bucket)
 	case KindUpload:
 		return fmt.Sprintf("upload %q of %q", n.UploadID, path)
 	case KindPart:

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
+	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
@@ -46,6 +47,7 @@ type Options struct {
 	Topology *topology.Topology
 	Records  *kv.Service
 	Extents  *extent.Service
+	Gate     *format.Gate
 	Logger   *slog.Logger
 }
 
@@ -54,12 +56,13 @@ type Service struct {
 	topology *topology.Topology
 	records  *kv.Service
 	extents  *extent.Service
+	gate     *format.Gate
 	logger   *slog.Logger
 }
 
 // NewService returns a Service that is safe for concurrent use.
 func NewService(options Options) *Service {
-	return &Service{options.Topology, options.Records, options.Extents, options.Logger}
+	return &Service{topology: options.Topology, records: options.Records, extents: options.Extents, gate: options.Gate, logger: options.Logger}
 }
 
 // retryOnConflict repeats attempt, with randomized backoff, while it returns errConflict.

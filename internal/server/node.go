@@ -23,6 +23,7 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/expiry"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/pace"
@@ -71,6 +72,7 @@ type Node struct {
 	Keys      *access.Service
 	Pacer     *pace.Pacer
 	Healer    *heal.Service
+	Expiry    *expiry.Scheduler
 	Disks     *localdisk.Manager
 	Admin     *admin.Service
 	Audit     *audit.Log
@@ -124,6 +126,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Transport.Start()
 	n.Locks.Start()
 	n.Disks.Start()
+	n.Expiry = expiry.StartScheduler(expiry.Options{
+		Sets: n.Replicas.Sets(), Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
+	})
 	return n, nil
 }
 
@@ -153,7 +158,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
 		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
 	})
-	n.Objects = object.NewService(object.Options{Topology: layout, Records: n.Records, Extents: n.Extents, Logger: logger})
+	n.Objects = object.NewService(object.Options{Topology: layout, Records: n.Records, Extents: n.Extents, Gate: n.Gate, Logger: logger})
 	n.Healer = heal.NewService(local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
 	}, heal.Settings{
@@ -198,6 +203,7 @@ func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 // waiting for their leases to expire, call Records.Drain first.
 func (n *Node) Close() {
 	n.Admin.Close()
+	n.Expiry.Close()
 	n.Audit.Close()
 	n.Keys.Close()
 	n.Disks.Close()

@@ -75,6 +75,17 @@ func (l *Log) Record(r *http.Request, started time.Time, entry *Entry) {
 	case entry.isFailedLogin() && l.writer == nil:
 		l.droppedCount.Add(1)
 	}
+	l.writeEntry(entry)
+}
+
+// RecordServerAction logs a change that the server has made without a request.
+func (l *Log) RecordServerAction(entry *Entry) {
+	entry.Time = time.Now().UTC()
+	entry.Server = l.options.Server
+	l.writeEntry(entry)
+}
+
+func (l *Log) writeEntry(entry *Entry) {
 	if l.writer == nil {
 		return
 	}

@@ -19,6 +19,7 @@ type Recorder struct {
 	requests, receivedBytes, sentBytes *prometheus.CounterVec
 	duration, firstByte                *prometheus.HistogramVec
 	refreshDelay                       prometheus.Observer
+	lifecycleDeletions                 prometheus.Counter
 	// series maps requestLabels to *requestSeries, which avoids five label lookups per request.
 	series sync.Map
 }
@@ -55,6 +56,8 @@ func NewRecorder() *Recorder {
 		duration: newHistogram("skerry_s3_request_duration_seconds",
 			"Time until the response is complete.", "operation", "bulk"),
 		firstByte: newHistogram("skerry_s3_first_byte_seconds", "Time until the response starts.", "operation"),
+		lifecycleDeletions: newCounter("skerry_lifecycle_deletions_total",
+			"Objects and uploads deleted by lifecycle rules.").WithLabelValues(),
 		refreshDelay: newHistogram("skerry_lock_refresh_delay_seconds",
 			"Round trip of a lease refresh.").WithLabelValues(),
 	}
@@ -74,6 +77,9 @@ func (r *Recorder) ObserveRequest(observation s3api.Observation) {
 func (r *Recorder) ObserveRefresh(roundTrip time.Duration) {
 	r.refreshDelay.Observe(roundTrip.Seconds())
 }
+
+// ObserveLifecycleDeletion counts an object or upload that a lifecycle rule has deleted.
+func (r *Recorder) ObserveLifecycleDeletion() { r.lifecycleDeletions.Inc() }
 
 func (r *Recorder) findSeries(labels requestLabels) *requestSeries {
 	if series, found := r.series.Load(labels); found {

@@ -10,11 +10,15 @@ import (
 	"strings"
 	"time"
 
+	"skerry/internal/api/cors"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/base/strictxml"
 	"skerry/internal/extent"
+	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/lifecycle"
 	"skerry/internal/storage/disk"
 )
 
@@ -69,6 +73,10 @@ var errorCodes = [...]struct {
 	{object.ErrMetadataTooLarge, http.StatusBadRequest, "MetadataTooLarge"},
 	{object.ErrNoParts, http.StatusBadRequest, "MalformedXML"},
 	{errMalformedXML, http.StatusBadRequest, "MalformedXML"},
+	{strictxml.ErrMalformed, http.StatusBadRequest, "MalformedXML"},
+	{cors.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
+	{lifecycle.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
+	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},
 
 	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
 	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},

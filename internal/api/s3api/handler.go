@@ -66,6 +66,7 @@ type Handler struct {
 	verifier sigv4.Verifier
 
 	requests, uploads, downloads *gate
+	corsLookups                  *gate
 	refusals                     refusalSchedule
 
 	lastErrorLogSecond atomic.Int64
@@ -77,13 +78,14 @@ func NewHandler(options Options) *Handler {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	transferBytes := cmp.Or(options.MaxBufferedBytes, defaultMaxBufferedBytes) / 2
 	return &Handler{
-		options:   options,
-		objects:   options.Objects,
-		routes:    buildRouter(),
-		requests:  newGate(int64(cmp.Or(options.MaxRequests, defaultMaxRequests)), 1),
-		uploads:   newGate(transferBytes, transferReservationBytes),
-		downloads: newGate(transferBytes, transferReservationBytes),
-		refusals:  refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*runtime.GOMAXPROCS(0))},
+		options:     options,
+		objects:     options.Objects,
+		routes:      buildRouter(),
+		requests:    newGate(int64(cmp.Or(options.MaxRequests, defaultMaxRequests)), 1),
+		uploads:     newGate(transferBytes, transferReservationBytes),
+		downloads:   newGate(transferBytes, transferReservationBytes),
+		corsLookups: newGate(maxCORSLookups, 1),
+		refusals:    refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*runtime.GOMAXPROCS(0))},
 	}
 }
 

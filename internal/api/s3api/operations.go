@@ -7,6 +7,7 @@ import "net/http"
 func buildRouter() *router {
 	routes := newRouter()
 	addBucketOperations(routes)
+	addRuleOperations(routes)
 	addObjectOperations(routes)
 	addMultipartOperations(routes)
 	return routes
@@ -62,6 +63,20 @@ func addBucketOperations(routes *router) {
 	addOperation(http.MethodGet, "uploads", "ListMultipartUploads", (*request).listUploads,
 		listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker"))
 	addOperation(http.MethodPost, "delete", "DeleteObjects", (*request).deleteObjects, bodyInputs, deleteInputs)
+}
+
+func addRuleOperations(routes *router) {
+	newRoute := func(method, subresource string) route {
+		return route{method: method, kind: bucketResource, subresource: subresource}
+	}
+	routes.addOperation(newRoute(http.MethodGet, "cors"), "GetBucketCors", corsConfiguration.serveGet)
+	routes.addOperation(newRoute(http.MethodPut, "cors"), "PutBucketCors", corsConfiguration.servePut, bodyInputs)
+	routes.addOperation(newRoute(http.MethodDelete, "cors"), "DeleteBucketCors", corsConfiguration.serveDelete)
+	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", lifecycleConfiguration.serveGet)
+	// The minimum size concerns transitions, which no stored rule has.
+	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", (*request).putLifecycleRules,
+		bodyInputs, acceptHeaders("X-Amz-Transition-Default-Minimum-Object-Size"))
+	routes.addOperation(newRoute(http.MethodDelete, "lifecycle"), "DeleteBucketLifecycle", lifecycleConfiguration.serveDelete)
 }
 
 func addObjectOperations(routes *router) {

@@ -29,6 +29,13 @@ var operationActions = map[string][]policy.Action{
 	"GetBucketAcl":               {policy.GetBucketACL},
 	"PutBucketAcl":               {policy.PutBucketACL},
 
+	"GetBucketCors":                   {policy.GetBucketCORS},
+	"PutBucketCors":                   {policy.PutBucketCORS},
+	"DeleteBucketCors":                {policy.PutBucketCORS},
+	"GetBucketLifecycleConfiguration": {policy.GetLifecycleConfiguration},
+	"PutBucketLifecycleConfiguration": {policy.PutLifecycleConfiguration},
+	"DeleteBucketLifecycle":           {policy.PutLifecycleConfiguration},
+
 	"GetObject":           {policy.GetObject},
 	"HeadObject":          {policy.GetObject},
 	"GetObjectAttributes": {policy.GetObject, policy.GetObjectAttributes},

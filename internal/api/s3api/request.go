@@ -37,6 +37,7 @@ type request struct {
 	writer       http.ResponseWriter
 	connection   *connection // nil unless a Server accepted the request
 	headerValues []string    // backs the response header's value slices
+	corsHeaders  http.Header // sent with any response
 	bodyStatus   int         // sent with the first body bytes
 	observation  Observation // Status is 0 until the response header is sent
 }
@@ -69,10 +70,11 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 }
 
 func (r *request) serve(hostBucket string) error {
-	if r.http.Method == http.MethodOptions {
-		return newError(http.StatusBadRequest, "BadRequest", "CORS is not supported")
-	}
 	r.bucket, r.key = splitPath(r.http.URL.Path, hostBucket)
+	if r.http.Method == http.MethodOptions {
+		return r.servePreflight()
+	}
+	r.prepareCORSHeaders()
 	if r.http.URL.RawQuery != "" {
 		r.query = r.http.URL.Query() // authenticate rejects a malformed query
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,6 +31,7 @@ func (r *request) writeHeader(status int) {
 	r.observation.Status = status
 	r.observation.FirstByte = time.Since(r.started)
 	r.setHeader("X-Amz-Request-Id", r.id)
+	maps.Copy(r.writer.Header(), r.corsHeaders)
 	r.writer.WriteHeader(status)
 }
 

@@ -22,6 +22,10 @@ const (
 	PutBucketTagging                 Action = "s3:PutBucketTagging"
 	GetBucketACL                     Action = "s3:GetBucketAcl"
 	PutBucketACL                     Action = "s3:PutBucketAcl"
+	GetBucketCORS                    Action = "s3:GetBucketCORS"
+	PutBucketCORS                    Action = "s3:PutBucketCORS"
+	GetLifecycleConfiguration        Action = "s3:GetLifecycleConfiguration"
+	PutLifecycleConfiguration        Action = "s3:PutLifecycleConfiguration"
 
 	GetObject                Action = "s3:GetObject"
 	GetObjectAttributes      Action = "s3:GetObjectAttributes"
@@ -41,6 +45,7 @@ var (
 	bucketActions  = slices.Concat(listingActions, []Action{
 		ListAllMyBuckets, CreateBucket, DeleteBucket, GetBucketLocation, GetBucketVersioning,
 		GetBucketObjectLockConfiguration, GetBucketTagging, PutBucketTagging, GetBucketACL, PutBucketACL,
+		GetBucketCORS, PutBucketCORS, GetLifecycleConfiguration, PutLifecycleConfiguration,
 	})
 	objectActions = []Action{
 		GetObject, GetObjectAttributes, PutObject, DeleteObject, AbortMultipartUpload, ListMultipartUploadParts,

@@ -1,0 +1,94 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"skerry/internal/api/cors"
+	"skerry/internal/base/strictxml"
+	"skerry/internal/object"
+	"skerry/internal/object/access/policy"
+	"skerry/internal/object/lifecycle"
+)
+
+// bucketConfiguration is a kind of XML document that a bucket stores as the client sent it.
+type bucketConfiguration[Document any] struct {
+	kind       object.Kind
+	rootName   string
+	absentCode string // the S3 error code for a bucket without the document
+	maxBytes   int64
+	parse      func([]byte) (*Document, error)
+}
+
+var (
+	corsConfiguration = bucketConfiguration[cors.Configuration]{
+		kind: object.KindCORS, rootName: "CORSConfiguration", absentCode: "NoSuchCORSConfiguration",
+		maxBytes: cors.MaxDocumentBytes, parse: cors.Parse,
+	}
+	lifecycleConfiguration = bucketConfiguration[lifecycle.Configuration]{
+		kind: object.KindLifecycle, rootName: "LifecycleConfiguration", absentCode: "NoSuchLifecycleConfiguration",
+		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse,
+	}
+)
+
+// loadDocument returns nil if bucket has no document.
+func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, objects *object.Service, bucket string) (*Document, error) {
+	data, err := objects.GetBucketConfiguration(ctx, bucket, c.kind)
+	if err != nil || data == nil {
+		return nil, err
+	}
+	document, err := c.parse(data)
+	if err != nil {
+		// The cause is not wrapped, because it is no error of this client.
+		return nil, fmt.Errorf("parse the stored %s: %s", c.rootName, err.Error())
+	}
+	return document, nil
+}
+
+func (c bucketConfiguration[Document]) serveGet(r *request) error {
+	document, err := c.loadDocument(r.ctx, r.objects, r.bucket)
+	if document == nil {
+		return cmp.Or(err, newError(http.StatusNotFound, c.absentCode, "the bucket has no %s", c.rootName))
+	}
+	return writeXML(r, c.rootName, document)
+}
+
+func (c bucketConfiguration[Document]) servePut(r *request) error {
+	body, err := r.openBody()
+	if err != nil {
+		return err
+	}
+	body.Reader = http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), c.maxBytes)
+	data, err := body.ReadAll()
+	if err != nil {
+		return err
+	}
+	// decodeXML applies the limits that bound the memory of parse.
+	if err := decodeXML(data, new(struct{})); err != nil {
+		return err
+	}
+	_, err = c.parse(data)
+	if errors.Is(err, strictxml.ErrUnknownElement) {
+		return newUnsupportedError("%v", err)
+	}
+	if err != nil {
+		return err
+	}
+	return r.writeEmpty(http.StatusOK, r.objects.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data))
+}
+
+func (c bucketConfiguration[Document]) serveDelete(r *request) error {
+	return r.writeEmpty(http.StatusNoContent, r.objects.SetBucketConfiguration(r.ctx, r.bucket, c.kind, nil))
+}
+
+// putLifecycleRules keeps a key that may not delete the bucket's objects from deleting them through a rule.
+func (r *request) putLifecycleRules() error {
+	if err := r.checkAction(policy.DeleteObject, r.bucket, "*"); err != nil {
+		return err
+	}
+	return lifecycleConfiguration.servePut(r)
+}

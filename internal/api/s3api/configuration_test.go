@@ -1,0 +1,111 @@
+package s3api_test
+
+import (
+	"strings"
+	"testing"
+
+	"skerry/internal/api/s3api"
+	"skerry/internal/object/access"
+)
+
+const (
+	viewerOrigin = "Origin: https://igv.example.org"
+	corsDocument = `<CORSConfiguration>
+		<CORSRule>
+			<AllowedOrigin>https://*.example.org</AllowedOrigin>
+			<AllowedMethod>GET</AllowedMethod><AllowedMethod>PUT</AllowedMethod>
+			<AllowedHeader>Range</AllowedHeader><AllowedHeader>x-amz-*</AllowedHeader>
+			<ExposeHeader>Content-Range</ExposeHeader><MaxAgeSeconds>600</MaxAgeSeconds>
+		</CORSRule>
+		<CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>HEAD</AllowedMethod></CORSRule>
+	</CORSConfiguration>`
+	lifecycleDocument = `<LifecycleConfiguration><Rule>
+		<Filter><Prefix>tmp/</Prefix></Filter><Status>Enabled</Status><Expiration><Days>7</Days></Expiration>
+	</Rule></LifecycleConfiguration>`
+)
+
+func TestBucketConfigurationsAreStoredOrRefusedWhole(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	reader := f.withKey(access.ReadOnly)
+	for target, kind := range map[string]struct{ document, absent, element, value, invalidValue string }{
+		"/bucket?cors":      {document: corsDocument, absent: "404 NoSuchCORSConfiguration", element: "ExposeHeader", value: "Content-Range", invalidValue: "a&#10;b: c"},
+		"/bucket?lifecycle": {document: lifecycleDocument, absent: "404 NoSuchLifecycleConfiguration", element: "Days", value: "7", invalidValue: "0"},
+	} {
+		f.sendRequest("GET "+target, "").expectStatus(kind.absent)
+		reader.sendRequest("PUT "+target, kind.document).expectStatus("403 AccessDenied")
+		f.sendRequest("PUT "+target, kind.document).expectStatus("200")
+		reader.sendRequest("DELETE "+target, "").expectStatus("403 AccessDenied")
+		for expected, document := range map[string]string{
+			"400 InvalidArgument":          strings.Replace(kind.document, kind.value, kind.invalidValue, 1),
+			"501 NotImplemented":           strings.ReplaceAll(kind.document, kind.element, "Other"),
+			"400 MalformedXML":             kind.document + kind.document,
+			"400 MaxMessageLengthExceeded": kind.document + strings.Repeat(" ", 512<<10),
+		} {
+			f.sendRequest("PUT "+target, document).expectStatus(expected)
+		}
+		reader.sendRequest("GET "+target, "").expectStatus("200").expectTexts(kind.element, kind.value)
+
+		f.sendRequest("DELETE "+target, "").expectStatus("204")
+		f.sendRequest("GET "+target, "").expectStatus(kind.absent)
+		f.sendRequest("PUT "+target, kind.document).expectStatus("200")
+		f.sendRequest("DELETE /bucket", "").expectStatus("204")
+		f.sendRequest("PUT "+target, kind.document).expectStatus("404 NoSuchBucket")
+		f.sendRequest("PUT /bucket", "").expectStatus("200")
+		f.sendRequest("GET "+target, "").expectStatus(kind.absent)
+	}
+}
+
+func TestPreflightFollowsTheRules(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	sendPreflight := func(path, origin, method, headerNames string) *response {
+		return f.withSigner(nil).sendRequest("OPTIONS "+path, "", origin,
+			"Access-Control-Request-Method: "+method, "Access-Control-Request-Headers: "+headerNames)
+	}
+	const forbidden = "403 AccessForbidden"
+	sendPreflight("/bucket/key", viewerOrigin, "GET", "").expectStatus(forbidden)
+	sendPreflight("/absent/key", viewerOrigin, "GET", "").expectStatus(forbidden)
+
+	f.sendRequest("PUT /bucket?cors", corsDocument).expectStatus("200")
+	sendPreflight("/bucket/key?uploadId=1", viewerOrigin, "PUT", "range, X-Amz-Date").expectStatus("200").expectHeaders(
+		"Access-Control-Allow-Origin: https://igv.example.org", "Access-Control-Allow-Methods: GET, PUT",
+		"Access-Control-Allow-Headers: range, X-Amz-Date", "Access-Control-Max-Age: 600")
+	sendPreflight("/bucket", "Origin: http://other", "HEAD", "").expectStatus("200").expectHeaders(
+		"Access-Control-Allow-Origin: *", "Access-Control-Allow-Credentials: ")
+	sendPreflight("/bucket/key", viewerOrigin, "DELETE", "").expectStatus(forbidden)
+	sendPreflight("/bucket/key", viewerOrigin, "GET", "range,authorization").expectStatus(forbidden)
+	sendPreflight("/bucket/key", viewerOrigin+".invalid", "GET", "").expectStatus(forbidden).expectHeaders("Access-Control-Allow-Origin: ")
+}
+
+func TestCORSRulesExposeResponsesAndGrantNoAccess(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	f.putObject("key", "data")
+	f.sendRequest("PUT /bucket?cors", corsDocument).expectStatus("200")
+	const allowed = "Access-Control-Allow-Origin: https://igv.example.org"
+	f.sendRequest("GET /bucket/key", "", viewerOrigin).expectBody("data").expectHeaders(allowed, "Access-Control-Expose-Headers: Content-Range")
+	f.withSigner(nil).sendRequest("GET /bucket/key", "", viewerOrigin).expectStatus("403 AccessDenied").expectHeaders(allowed)
+	f.sendRequest("GET /bucket/key", "", "Origin: https://other").expectBody("data").expectHeaders("Access-Control-Allow-Origin: ")
+}
+
+func BenchmarkCrossOriginGet(b *testing.B) {
+	f := newFixture(b, s3api.Options{})
+	f.putObject("key", generateData(4096))
+	f.sendRequest("PUT /bucket?cors", corsDocument).expectStatus("200")
+	for name, headers := range map[string][]string{"without_origin": nil, "with_origin": {viewerOrigin}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				f.sendRequest("GET /bucket/key", "", headers...).expectStatus("200")
+			}
+		})
+	}
+}
+
+func TestKeyThatCannotDeleteCannotStoreLifecycleRules(t *testing.T) {
+	const allowAll = `{"Effect": "Allow", "Action": "s3:*", "Resource": "*"}`
+	f := newFixture(t, s3api.Options{})
+	for _, action := range []string{"s3:DeleteObject", "s3:PutLifecycleConfiguration"} {
+		restricted := f.withPolicy(allowAll + `, {"Effect": "Deny", "Action": "` + action + `", "Resource": "*"}`)
+		restricted.sendRequest("PUT /bucket?lifecycle", lifecycleDocument).expectStatus("403 AccessDenied")
+		restricted.sendRequest("PUT /bucket?cors", corsDocument).expectStatus("200")
+	}
+	f.withPolicy(allowAll).sendRequest("PUT /bucket?lifecycle", lifecycleDocument).expectStatus("200")
+}

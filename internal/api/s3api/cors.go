@@ -1,0 +1,68 @@
+package s3api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"skerry/internal/api/cors"
+	"skerry/internal/object"
+)
+
+const (
+	// maxCORSLookups bounds the concurrent reads of CORS rules. They precede authentication, so they
+	// have their own gate, and anonymous clients cannot take the capacity of signed requests.
+	maxCORSLookups = 32
+	// corsLookupTimeout bounds the delay of a request while the set of its bucket's rules has no quorum.
+	corsLookupTimeout = 3 * time.Second
+)
+
+// servePreflight answers the unsigned OPTIONS request with which a browser asks for permission.
+func (r *request) servePreflight() error {
+	r.observation.Operation = "Preflight"
+	announced := cors.Request{
+		Origin:      r.header.Get("Origin"),
+		Method:      r.header.Get("Access-Control-Request-Method"),
+		HeaderNames: strings.Join(r.header["Access-Control-Request-Headers"], ","),
+	}
+	if announced.Origin == "" || announced.Method == "" {
+		return newError(http.StatusBadRequest, "BadRequest", "OPTIONS requires the headers Origin and Access-Control-Request-Method")
+	}
+	if err := r.applyCORSRules(announced); err != nil {
+		return err
+	}
+	if r.corsHeaders == nil {
+		return newError(http.StatusForbidden, "AccessForbidden", "no CORS rule of the bucket allows this origin, method and headers")
+	}
+	return r.writeEmpty(http.StatusOK, nil)
+}
+
+// prepareCORSHeaders lets an allowed origin read the response, even if that is an authentication error.
+func (r *request) prepareCORSHeaders() {
+	if origins := r.header["Origin"]; origins != nil {
+		// The rules grant no access, so the request proceeds without them. A browser then withholds the response.
+		_ = r.applyCORSRules(cors.Request{Origin: origins[0], Method: r.http.Method})
+	}
+}
+
+// applyCORSRules sets r.corsHeaders if a rule of the bucket allows crossOrigin.
+func (r *request) applyCORSRules(crossOrigin cors.Request) error {
+	ctx, cancel := context.WithTimeout(r.ctx, corsLookupTimeout)
+	defer cancel()
+	lookup, err := r.corsLookups.acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer lookup.release()
+	rules, err := corsConfiguration.loadDocument(ctx, r.objects, r.bucket)
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		return nil // An anonymous client must not learn which buckets exist.
+	}
+	if rules == nil {
+		return err
+	}
+	r.corsHeaders = rules.BuildHeaders(crossOrigin)
+	return nil
+}

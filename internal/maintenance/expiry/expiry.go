@@ -1,0 +1,193 @@
+// Package expiry schedules the passes that apply the buckets' lifecycle rules.
+//
+// Each set is served by one of its servers. The choice needs no agreement and the progress no
+// storage: every deletion is conditional, so a duplicate or restarted pass only repeats reads.
+package expiry
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/object"
+)
+
+const (
+	// pollInterval is how soon new rules apply, a failed page is retried, and a failed server's sets are taken over.
+	pollInterval = 20 * time.Second
+	// The delay between two passes is idleFactor times the work of the first, within these limits.
+	// A small bucket is therefore checked often, and a large one costs the disks little.
+	idleFactor      = 1000
+	minPassInterval = time.Minute
+	maxPassInterval = 24 * time.Hour
+	// warningInterval limits the log during an outage, in which every job fails.
+	warningInterval = 10 * time.Minute
+)
+
+// Options are the dependencies of a Scheduler.
+type Options struct {
+	Sets    []*quorum.Set
+	Objects *object.Service
+	Gate    *format.Gate
+	Pacer   *pace.Pacer
+	// ObserveDeletion is called for each object or upload that this server deletes.
+	ObserveDeletion func(object.Name)
+	Logger          *slog.Logger
+}
+
+// Scheduler runs one server's lifecycle passes.
+type Scheduler struct {
+	options Options
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	// Only the goroutine of run uses the remaining fields.
+	jobs     []*job
+	warnings rate.Sometimes
+}
+
+// jobKey includes the revision of the rules, so that a change starts a new pass.
+type jobKey struct {
+	set              int
+	bucket, revision string
+}
+
+type job struct {
+	jobKey
+	dueAt  time.Time
+	pass   *object.LifecyclePass // nil between passes
+	worked time.Duration         // in the current pass
+}
+
+// StartScheduler returns a running Scheduler.
+func StartScheduler(options Options) *Scheduler {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Scheduler{options: options, cancel: cancel, warnings: rate.Sometimes{Interval: warningInterval}}
+	s.running.Go(func() { s.run(ctx) })
+	return s
+}
+
+// Close stops the Scheduler and waits for it.
+func (s *Scheduler) Close() {
+	s.cancel()
+	s.running.Wait()
+}
+
+func (s *Scheduler) run(ctx context.Context) {
+	nextPoll := time.Now().Add(pollInterval)
+	for clock.Sleep(ctx, time.Until(nextPoll)) {
+		// Listing the rules needs every set. Without it, the known jobs continue.
+		s.reportFailure(ctx, s.refreshJobs(ctx))
+		nextPoll = time.Now().Add(pollInterval)
+		for ctx.Err() == nil && time.Now().Before(nextPoll) {
+			next := s.findDueJob()
+			if next == nil {
+				break
+			}
+			s.advanceJob(ctx, next)
+		}
+	}
+}
+
+func (s *Scheduler) reportFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.warnings.Do(func() { s.options.Logger.Warn("lifecycle expiry failed and will be retried", "cause", err) })
+	}
+}
+
+// refreshJobs keeps one job for each bucket with rules and each set that this server is assigned.
+func (s *Scheduler) refreshJobs(ctx context.Context) error {
+	sets := slices.DeleteFunc(slices.Clone(s.options.Sets), func(set *quorum.Set) bool { return !isAssigned(set) })
+	if len(sets) == 0 || s.options.Gate.Version() < format.Version2 {
+		s.jobs = nil
+		return nil
+	}
+	revisions, err := s.options.Objects.ListConfigurations(ctx, object.KindLifecycle)
+	if err != nil {
+		return fmt.Errorf("list the buckets with rules: %w", err)
+	}
+	previous := map[jobKey]*job{}
+	for _, known := range s.jobs {
+		previous[known.jobKey] = known
+	}
+	s.jobs = nil
+	for _, bucket := range slices.Sorted(maps.Keys(revisions)) {
+		for _, set := range sets {
+			key := jobKey{set: set.Index, bucket: bucket, revision: revisions[bucket]}
+			s.jobs = append(s.jobs, cmp.Or(previous[key], &job{jobKey: key}))
+		}
+	}
+	return nil
+}
+
+// isAssigned reports whether this server is the first responsive one of set. The
+// order starts at the set's index, which spreads the sets of one server group.
+func isAssigned(set *quorum.Set) bool {
+	responsive := set.ResponsivePositions()
+	for offset := range set.DiskCount {
+		if position := (set.Index + offset) % set.DiskCount; responsive.Has(position) {
+			return position == set.Position
+		}
+	}
+	return false
+}
+
+// findDueJob returns the job that has been due longest, or nil. Jobs thus alternate by
+// pages, and a large bucket does not delay the others.
+func (s *Scheduler) findDueJob() *job {
+	if len(s.jobs) == 0 {
+		return nil
+	}
+	earliest := slices.MinFunc(s.jobs, func(a, b *job) int { return a.dueAt.Compare(b.dueAt) })
+	if earliest.dueAt.After(time.Now()) {
+		return nil
+	}
+	return earliest
+}
+
+// advanceJob processes one page and schedules the next.
+func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
+	started := time.Now()
+	err := s.expirePage(ctx, j)
+	worked := time.Since(started)
+	var delay time.Duration
+	if err == nil {
+		j.worked += worked
+		s.options.Pacer.Throttle(ctx, j.set, worked)
+	} else {
+		s.reportFailure(ctx, fmt.Errorf("bucket %q in set=%d: %w", j.bucket, j.set, err))
+		delay = pollInterval
+	}
+	if j.pass != nil && j.pass.IsDone() {
+		delay = min(max(idleFactor*j.worked, minPassInterval), maxPassInterval)
+		j.pass = nil
+		j.worked = 0
+	}
+	j.dueAt = time.Now().Add(delay)
+}
+
+func (s *Scheduler) expirePage(ctx context.Context, j *job) error {
+	if j.pass == nil {
+		pass, err := s.options.Objects.BeginLifecyclePass(ctx, j.set, j.bucket)
+		if err != nil {
+			return err
+		}
+		j.pass = pass
+	}
+	deleted, err := j.pass.ExpirePage(ctx)
+	for _, name := range deleted {
+		s.options.ObserveDeletion(name)
+	}
+	return err
+}

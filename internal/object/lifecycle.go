@@ -1,0 +1,162 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"skerry/internal/kv/record"
+	"skerry/internal/object/lifecycle"
+)
+
+var errRulesChanged = errors.New("the lifecycle configuration has changed")
+
+// LifecyclePass applies one version of a bucket's lifecycle rules to the keys of one set, a page at a time.
+// Any number of passes may run at once. One pass is not safe for concurrent use.
+type LifecyclePass struct {
+	service  *Service
+	set      int
+	bucket   string
+	document []byte
+	rules    *lifecycle.Configuration
+	// scans holds the remaining name ranges. The first one is in progress.
+	scans []record.ScanRequest
+}
+
+// BeginLifecyclePass reads the rules of bucket. Without rules or without the bucket, the pass is done at once.
+func (s *Service) BeginLifecyclePass(ctx context.Context, set int, bucket string) (*LifecyclePass, error) {
+	pass := &LifecyclePass{service: s, set: set, bucket: bucket}
+	document, err := pass.readDocument(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if document == nil {
+		return pass, nil
+	}
+	pass.document = document
+	pass.rules, err = lifecycle.Parse(document)
+	if err != nil {
+		return nil, fmt.Errorf("stored rules of bucket %q: %w", bucket, err)
+	}
+	addScan := func(namePrefix string) {
+		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: MaxPageEntries})
+	}
+	for _, prefix := range pass.rules.ListUploadPrefixes() {
+		addScan(formatEscapedPrefix(KindUpload, bucket, prefix))
+	}
+	for _, prefix := range pass.rules.ListObjectPrefixes() {
+		addScan(formatObjectName(bucket, prefix))
+	}
+	return pass, nil
+}
+
+func (p *LifecyclePass) readDocument(ctx context.Context) ([]byte, error) {
+	document, err := p.service.GetBucketConfiguration(ctx, p.bucket, KindLifecycle)
+	if errors.Is(err, ErrNoSuchBucket) {
+		return nil, nil
+	}
+	return document, err
+}
+
+// IsDone reports whether the pass has visited every key, or has found that the rules have changed.
+func (p *LifecyclePass) IsDone() bool { return len(p.scans) == 0 }
+
+// ExpirePage deletes the expired objects or uploads of the next page, and returns their names, also
+// together with an error. A page that cannot be read is repeated by the next call. A key that
+// cannot be decoded or deleted is left to the next pass, so that it does not block the later keys.
+func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []Name, firstErr error) {
+	if p.IsDone() {
+		return nil, nil
+	}
+	now, err := p.service.records.MajorityTime(p.set)
+	if err != nil {
+		return nil, err
+	}
+	entries, isTruncated, err := p.service.records.Scan(ctx, p.scans[0])
+	if err != nil {
+		return nil, err
+	}
+	if isTruncated {
+		p.scans[0].StartAt = entries[len(entries)-1].Key.Name + "\x00"
+	} else {
+		p.scans = p.scans[1:]
+	}
+	expired, firstErr := p.selectExpired(entries, now)
+	for batch := range slices.Chunk(expired, maxConcurrency) {
+		names, err := p.deleteBatch(ctx, batch)
+		if errors.Is(err, errRulesChanged) {
+			p.scans = nil
+			break
+		}
+		deleted = append(deleted, names...)
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return deleted, firstErr
+}
+
+func (p *LifecyclePass) selectExpired(entries []record.ScanEntry, now time.Time) (expired []record.ScanEntry, firstErr error) {
+	for _, entry := range entries {
+		isExpired, err := p.isExpired(entry, now)
+		if err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("record %q: %w", entry.Key.Name, err))
+		} else if isExpired {
+			expired = append(expired, entry)
+		}
+	}
+	return expired, firstErr
+}
+
+func (p *LifecyclePass) isExpired(entry record.ScanEntry, now time.Time) (bool, error) {
+	name, _ := ParseName(entry.Key.Name)
+	if name.Kind == KindUpload {
+		// Upload.Initiated comes from one gateway's clock. The record's time was checked against the set's.
+		upload, err := decodeUpload(entry.Key, entry.Value)
+		return upload.state == uploadOpen && p.rules.IsUploadExpired(name.Key, upload.modTime, now), err
+	}
+	stored, err := decodeObject(entry.Value)
+	candidate := lifecycle.Object{Key: name.Key, Size: stored.Size, ModTime: stored.ModTime}
+	for _, tag := range stored.Tags {
+		candidate.Tags = append(candidate.Tags, lifecycle.Tag(tag))
+	}
+	return p.rules.IsObjectExpired(candidate, now), err
+}
+
+// deleteBatch deletes the scanned versions of entries, or returns errRulesChanged.
+func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEntry) (deleted []Name, err error) {
+	// The age limit of a client's write starts before the rules are read. A server
+	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
+	contexts := make([]context.Context, len(entries))
+	for index, entry := range entries {
+		var endWrite func()
+		contexts[index], endWrite = p.service.records.BeginClientWrite(ctx, entry.Key)
+		// A running request would also be allowed to replace an unchanged key after the limit.
+		endWrite()
+	}
+	document, err := p.readDocument(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(document, p.document) {
+		return nil, errRulesChanged
+	}
+	results := runConcurrently(len(entries), func(index int) error {
+		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
+		// ExpireUploads deletes the parts of a deleted upload.
+		write := record.Write{Delete: true, Condition: record.Condition{IfVersion: entries[index].Value.Version}}
+		_, err := p.service.records.Write(contexts[index], entries[index].Key, write)
+		return err
+	})
+	for index, result := range results {
+		if result == nil {
+			name, _ := ParseName(entries[index].Key.Name)
+			deleted = append(deleted, name)
+		} else if !isConditionFailure(result) {
+			err = cmp.Or(err, result)
+		}
+	}
+	return deleted, err
+}
