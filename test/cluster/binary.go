@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -27,16 +28,19 @@ func Main(m *testing.M) {
 	os.Exit(exitCode)
 }
 
+// buildDirectory holds the binaries for as long as Main runs.
+var buildDirectory string
+
 func runWithBinary(m *testing.M) (exitCode int, err error) {
-	if os.Getenv(binaryVariable) != "" {
-		return m.Run(), nil
-	}
-	directory, err := os.MkdirTemp("", "skerry-binary-")
+	buildDirectory, err = os.MkdirTemp("", "skerry-binary-")
 	if err != nil {
 		return 1, err
 	}
-	defer func() { _ = os.RemoveAll(directory) }()
-	binary, err := buildBinary(directory)
+	defer func() { _ = os.RemoveAll(buildDirectory) }()
+	if os.Getenv(binaryVariable) != "" {
+		return m.Run(), nil
+	}
+	binary, err := buildBinary(buildDirectory)
 	if err != nil {
 		return 1, err
 	}
@@ -53,6 +57,26 @@ func buildBinary(outputDirectory string, flags ...string) (path string, err erro
 		return "", fmt.Errorf("build skerry: %w\n%s", err, output)
 	}
 	return path, nil
+}
+
+// BuildWithOverlay builds skerry as if the files at the absolute paths in sources had the given contents.
+func BuildWithOverlay(t testing.TB, sources map[string]string) (binary string) {
+	t.Helper()
+	outputDirectory, err := os.MkdirTemp(buildDirectory, "overlay")
+	require.NoError(t, err)
+	replacements := map[string]string{}
+	for path, source := range sources {
+		replacement := filepath.Join(outputDirectory, fmt.Sprint(len(replacements), ".go"))
+		require.NoError(t, os.WriteFile(replacement, []byte(source), 0o600))
+		replacements[path] = replacement
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(outputDirectory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	binary, err = buildBinary(outputDirectory, "-overlay", overlayPath)
+	require.NoError(t, err)
+	return binary
 }
 
 // FindBinary returns the path of the binary that Main built.

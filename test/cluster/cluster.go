@@ -106,7 +106,7 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	c.environment = append(os.Environ(), "SKERRY_ACCESS_KEY="+c.AccessKey, "SKERRY_SECRET_KEY="+c.SecretKey)
 	c.environment = append(c.environment, options.Environment...)
 	if options.InjectsFaults {
-		c.Binary = buildFaultBinary(t)
+		c.Binary = findFaultBinary(t)
 	}
 
 	arguments := []string{

@@ -1,11 +1,11 @@
 package cluster
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,14 +16,22 @@ import (
 	"skerry/test/cluster/injection"
 )
 
+var faultBinary struct {
+	once sync.Once
+	path string
+}
+
+func findFaultBinary(t testing.TB) string {
+	t.Helper()
+	faultBinary.once.Do(func() { faultBinary.path = buildFaultBinary(t) })
+	require.NotEmpty(t, faultBinary.path, "the build failed in an earlier test")
+	return faultBinary.path
+}
+
 // buildFaultBinary builds skerry with the files in testdata, which wrap its filesystem and its clocks.
 func buildFaultBinary(t testing.TB) string {
 	t.Helper()
-	moduleDirectory := findModuleDirectory(t)
-	sourceDirectory := filepath.Join(moduleDirectory, "test/cluster/testdata")
 	timeDirectory := filepath.Join(readGoVariable(t, "GOROOT"), "src/time")
-	outputDirectory := t.TempDir()
-
 	original, err := os.ReadFile(filepath.Join(timeDirectory, "time.go"))
 	require.NoError(t, err)
 	source := string(original)
@@ -33,19 +41,12 @@ func buildFaultBinary(t testing.TB) string {
 		require.True(t, strings.Contains(source, call), "time.go of this Go version does not contain %q", call)
 		source = strings.ReplaceAll(source, call, replacement)
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, "time.go"), []byte(source), 0o600))
-
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {
-		filepath.Join(timeDirectory, "time.go"):                        filepath.Join(outputDirectory, "time.go"),
-		filepath.Join(timeDirectory, "clock.go"):                       filepath.Join(sourceDirectory, "clock.go"),
-		filepath.Join(moduleDirectory, "cmd/skerry/faultinjection.go"): filepath.Join(sourceDirectory, "main.go"),
-	}})
-	require.NoError(t, err)
-	overlayPath := filepath.Join(outputDirectory, "overlay.json")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	binary, err := buildBinary(outputDirectory, "-overlay", overlayPath)
-	require.NoError(t, err)
-	return binary
+	mainPath := filepath.Join(findModuleDirectory(t), "cmd/skerry/faultinjection.go")
+	return BuildWithOverlay(t, map[string]string{
+		filepath.Join(timeDirectory, "time.go"):  source,
+		filepath.Join(timeDirectory, "clock.go"): readProjectFile(t, "test/cluster/testdata/clock.go"),
+		mainPath:                                 readProjectFile(t, "test/cluster/testdata/main.go"),
+	})
 }
 
 func (c *Cluster) getInjectionPath(server int) string {

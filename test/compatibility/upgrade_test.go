@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -20,8 +19,7 @@ import (
 
 // buildOlderBinary builds this tree with support for only its oldest protocol and format version.
 func buildOlderBinary(t *testing.T) string {
-	directory := t.TempDir()
-	replacements := map[string]string{}
+	sources := map[string]string{}
 	newestConstant := regexp.MustCompile(`(?m)^\tNewest(\w*) += .*$`)
 	for _, name := range []string{"version.go", "protocol.go"} {
 		path, err := filepath.Abs(filepath.Join("..", "..", "internal", "format", name))
@@ -29,17 +27,9 @@ func buildOlderBinary(t *testing.T) string {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Regexp(t, newestConstant, string(source))
-		replacements[path] = filepath.Join(directory, name)
-		require.NoError(t, os.WriteFile(replacements[path], newestConstant.ReplaceAll(source, []byte("Newest$1 = Oldest$1")), 0o600))
+		sources[path] = newestConstant.ReplaceAllString(string(source), "Newest$1 = Oldest$1")
 	}
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath := filepath.Join(directory, "overlay.json")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	binary := filepath.Join(directory, "skerry")
-	output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", binary, "skerry/cmd/skerry").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return binary
+	return cluster.BuildWithOverlay(t, sources)
 }
 
 func TestRollingUpgradeAndRollback(t *testing.T) {
