@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
@@ -18,10 +19,17 @@ const (
 	indexCacheDivisor  = 32
 	minDefaultCache    = 32 << 20
 
-	// The disks keep at most 1/diskDescriptorDivisor of the descriptors open for reads. Clients may
-	// take three quarters, which leaves the rest to peers and to files that are being written.
+	// The disks keep at most 1/diskDescriptorDivisor of the descriptors open for reads, and as many
+	// are left for files that are being written.
 	diskDescriptorDivisor = 8
 	minDescriptorsPerDisk = 12
+	// fixedDescriptorsPerDisk covers a disk's lock, directories, log segments and index compactions.
+	fixedDescriptorsPerDisk = 16
+	// descriptorsPerPeer covers the connections to one peer, and their replacements during a reconnection.
+	descriptorsPerPeer = 4
+	// processDescriptors covers listeners, logs, name resolution and the Go runtime.
+	processDescriptors   = 32
+	minClientConnections = 16
 )
 
 // hostResources is what the operating system grants a process.
@@ -51,9 +59,25 @@ func (r hostResources) applyDefaults(options *NodeOptions) {
 	cluster.Memory = r.completeCacheSizes(cluster.Memory, cluster.CountColocatedServers(options.Self))
 	options.Config = &cluster
 
-	diskCount := uint64(len(cluster.Servers[options.Self].Disks))
-	descriptorsPerDisk := r.descriptorLimit / diskDescriptorDivisor / diskCount
-	options.Store.MaxOpenFiles = int(min(max(descriptorsPerDisk, minDescriptorsPerDisk), disk.DefaultMaxOpenFiles))
+	options.Store.MaxOpenFiles = r.computeMaxOpenFiles(len(cluster.Servers[options.Self].Disks))
+}
+
+// computeMaxOpenFiles returns the number of descriptors that one disk keeps open for reads.
+func (r hostResources) computeMaxOpenFiles(diskCount int) int {
+	share := r.descriptorLimit / diskDescriptorDivisor / uint64(diskCount)
+	return int(min(max(share, minDescriptorsPerDisk), disk.DefaultMaxOpenFiles))
+}
+
+// countClientDescriptors returns the number of descriptors that neither disks nor peers need.
+func (r hostResources) countClientDescriptors(diskCount, peerCount int) (int, error) {
+	limit := int(min(r.descriptorLimit, math.MaxInt32))
+	descriptorsPerDisk := 2*r.computeMaxOpenFiles(diskCount) + fixedDescriptorsPerDisk
+	reservedCount := diskCount*descriptorsPerDisk + peerCount*descriptorsPerPeer + processDescriptors
+	if limit < reservedCount+minClientConnections {
+		return 0, fmt.Errorf("the limit of %d open files leaves too few for clients: %d disks and %d peers need %d; raise LimitNOFILE or ulimit -n",
+			limit, diskCount, peerCount, reservedCount)
+	}
+	return limit - reservedCount, nil
 }
 
 // completeCacheSizes assumes that colocated servers also share their cgroup, as those of

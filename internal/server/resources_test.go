@@ -1,6 +1,7 @@
 package server
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,4 +17,16 @@ func TestDefaultCachesFollowMemory(t *testing.T) {
 	host.cgroupMemoryBytes = 2 << 30
 	assert.Equal(t, config.Memory{ObjectCache: 8 << 20, IndexCache: 64 << 20}, host.completeCacheSizes(config.Memory{ObjectCache: 8 << 20}, 1))
 	assert.Equal(t, config.Memory{ObjectCache: 32 << 20, IndexCache: 32 << 20}, host.completeCacheSizes(config.Memory{}, 8))
+}
+
+func TestClientsGetOnlyTheDescriptorsThatDisksAndPeersLeave(t *testing.T) {
+	cluster := &config.Config{Servers: make([]config.Server, 48)}
+	cluster.Servers[0].Disks = make([]string, 12)
+	cluster.S3.MaxConnections = 100_000
+	options := Options{Config: cluster, Logger: slog.New(slog.DiscardHandler)}
+	for descriptorLimit, expected := range map[uint64]int{512: 0, 1024: 324, 524288: 100_000} {
+		actual, err := chooseConnectionLimit(hostResources{descriptorLimit: descriptorLimit}, options)
+		assert.Equal(t, expected, actual)
+		assert.Equal(t, expected == 0, err != nil, "descriptorLimit=%d: error=%v", descriptorLimit, err)
+	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,10 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	maxConnections, err := chooseConnectionLimit(resources, options)
+	if err != nil {
+		return err
+	}
 	resources.applyDefaults(&nodeOptions)
 	if nodeOptions.AuditOutput, err = openAuditOutput(options.Config.Audit, self.Name); err != nil {
 		return err
@@ -60,7 +65,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer node.Close()
-	httpServer, err := newHTTPServer(node, options)
+	httpServer, err := newHTTPServer(node, options, maxConnections)
 	if err != nil {
 		return err
 	}
@@ -81,12 +86,26 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
-func newHTTPServer(node *Node, options Options) (*s3api.Server, error) {
+// chooseConnectionLimit lowers s3.max_connections to the descriptors that are left for clients.
+func chooseConnectionLimit(resources hostResources, options Options) (int, error) {
+	servers := options.Config.Servers
+	availableCount, err := resources.countClientDescriptors(len(servers[options.Self].Disks), len(servers)-1)
+	if err != nil {
+		return 0, err
+	}
+	configuredCount := options.Config.S3.MaxConnections
+	if configuredCount > availableCount {
+		options.Logger.Warn("the limit of open files is too low for s3.max_connections", "configured", configuredCount, "effective", availableCount)
+	}
+	return min(cmp.Or(configuredCount, s3api.DefaultMaxConnections), availableCount), nil
+}
+
+func newHTTPServer(node *Node, options Options, maxConnections int) (*s3api.Server, error) {
 	settings := options.Config.S3
 	return s3api.NewServer(s3api.ServerOptions{
 		Handler:         node.NewHTTPHandler(options.Config, options.Logger),
 		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
-		MaxConnections: settings.MaxConnections, Stalls: node.Transport.Stalls(), Logger: options.Logger,
+		MaxConnections: maxConnections, Stalls: node.Transport.Stalls(), Logger: options.Logger,
 	})
 }
 

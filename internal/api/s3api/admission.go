@@ -12,11 +12,11 @@ import (
 	"skerry/internal/object"
 )
 
-// Admission control has three independent gates. A small request holds a slot
-// of the request gate only while the cluster works on it: its body is read
-// before, and its response is written after. A streamed transfer holds bytes of
-// the upload or download gate instead. Slow clients therefore cannot starve
-// small requests.
+// Admission control has independent gates. A small request holds a slot of the
+// request gate only while the cluster works on it: its body is read before, and
+// its response is written after. A streamed transfer holds bytes of the upload or
+// download gate instead, unless its client is slow. A large XML body holds bytes
+// of the document gate. Slow clients therefore cannot starve the others.
 const (
 	defaultMaxRequests      = 1024
 	defaultMaxBufferedBytes = 2 << 30
@@ -125,9 +125,12 @@ func (s *refusalSchedule) reserveDelay() time.Duration {
 
 // admit waits until the request may execute.
 func (r *request) admit() error {
+	if err := r.activateConnection(); err != nil {
+		return err
+	}
 	size := r.http.ContentLength
 	if size < 0 || size > maxSmallBytes {
-		return r.enterGate(r.uploads, transferReservationBytes)
+		return r.startTransfer(r.uploads, transferReservationBytes)
 	}
 	if err := r.body.prefetch(int(size)); err != nil {
 		return err
@@ -137,8 +140,16 @@ func (r *request) admit() error {
 
 // enterGate replaces the request's permit. Holding one permit at a time rules out deadlock.
 func (r *request) enterGate(g *gate, weight int64) (err error) {
-	r.permit.release()
+	r.releasePermit()
 	r.observation.Bulk = g != r.requests
 	r.permit, err = g.acquire(r.ctx, weight)
 	return err
+}
+
+func (r *request) releasePermit() {
+	r.permit.release()
+	if r.transfer != nil {
+		r.transfer.finish()
+		r.transfer = nil
+	}
 }

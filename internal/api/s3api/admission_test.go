@@ -82,3 +82,25 @@ func TestGateQueueTimesOut(t *testing.T) {
 		assert.Zero(t, g.used.Load())
 	})
 }
+
+func TestTransferKeepsItsPermitUnlessTheClientIsSlow(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		r := &request{Handler: NewHandler(Options{}), ctx: t.Context()}
+		require.NoError(t, r.startTransfer(r.uploads, transferReservationBytes))
+		defer r.releaseResources()
+		receiveBlocks := func(blockSize int) {
+			for range 100 {
+				_, _ = r.transfer.trackClientIO(func([]byte) (int, error) {
+					time.Sleep(30 * time.Millisecond)
+					return blockSize, nil
+				}, nil)
+			}
+		}
+		receiveBlocks(1 << 20)
+		assert.EqualValues(t, transferReservationBytes, r.Stats().BufferedBytes, "fast client")
+		time.Sleep(time.Minute)
+		assert.EqualValues(t, transferReservationBytes, r.Stats().BufferedBytes, "slow cluster")
+		receiveBlocks(4 << 10)
+		assert.Zero(t, r.Stats().BufferedBytes, "slow client")
+	})
+}

@@ -18,7 +18,8 @@ import (
 type bodyReader struct {
 	source        io.Reader
 	connection    *connection
-	prefetched    []byte // the whole body, if it is small
+	transfer      *transfer // nil for a small body
+	prefetched    []byte    // the whole body, if it is small
 	receivedBytes int64
 	waited        time.Duration // since receivedBytes last passed a multiple of uploadProgressBytes
 	err           error
@@ -36,7 +37,7 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	if b.connection != nil && b.source != http.NoBody {
 		_ = b.connection.SetReadDeadline(started.Add(uploadStallTimeout - b.waited)) // a closed socket fails the read
 	}
-	n, err := b.source.Read(p)
+	n, err := b.transfer.trackClientIO(b.source.Read, p)
 	b.waited += time.Since(started)
 	if b.receivedBytes%uploadProgressBytes+int64(n) >= uploadProgressBytes {
 		b.waited = 0

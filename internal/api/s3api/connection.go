@@ -5,11 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/stall"
@@ -19,46 +20,24 @@ const (
 	batchBufferBytes = 128 << 10
 	// maxBatchedWriteBytes admits a full TLS record. Larger writes go to writev without a copy.
 	maxBatchedWriteBytes = 17 << 10
+	// batchOverheadBytes is room for a response header and the framing of TLS records.
+	batchOverheadBytes = 8 << 10
+	// maxUnsentBytes bounds the kernel's queue for a client that does not read, which is otherwise
+	// the whole send buffer of several megabytes. Bytes in flight do not count.
+	maxUnsentBytes = 256 << 10
+	// writeRetryInterval is how often a blocked write tests for progress. The kernel wakes a
+	// writer only when much of its queue has drained, which takes a slow client minutes.
+	writeRetryInterval = 30 * time.Second
 )
-
-// limitedListener bounds the number of open connections. Unlike
-// netutil.LimitListener, it keeps writev and CloseWrite of the socket reachable.
-type limitedListener struct {
-	net.Listener
-	slots  *semaphore.Weighted
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
-func newLimitedListener(listener net.Listener, maxConnections int) *limitedListener {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &limitedListener{listener, semaphore.NewWeighted(int64(maxConnections)), ctx, cancel}
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	if l.slots.Acquire(l.ctx, 1) != nil {
-		return nil, net.ErrClosed
-	}
-	release := sync.OnceFunc(func() { l.slots.Release(1) })
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		release()
-		return nil, err
-	}
-	return &connection{Conn: socket, releaseSlot: release}, nil
-}
-
-func (l *limitedListener) Close() error {
-	l.cancel()
-	return l.Listener.Close()
-}
 
 // connection is a client socket below TLS. It applies downloadStallTimeout and
 // merges the writes between beginBatch and endBatch into one system call:
 // net/http splits a response at 4 KiB, and TLS writes each record separately.
 type connection struct {
 	net.Conn
-	releaseSlot   func()
+	listener *limitedListener
+	// idleSince is a duration since the listener started, connectionActive or connectionEvicted.
+	idleSince     atomic.Int64
 	cancelContext context.CancelFunc // cancels the requests on this connection
 	// hasExplicitDeadline is true while a caller's write deadline overrides downloadStallTimeout.
 	hasExplicitDeadline atomic.Bool
@@ -87,10 +66,21 @@ func findConnection(ctx context.Context) *connection {
 	return conn
 }
 
-func (c *connection) beginBatch() {
+func (c *connection) limitUnsentBytes() {
+	// Both calls fail only for a closed socket, which fails its first read too.
+	_ = c.controlSocket(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
+
+// beginBatch prepares for bodySize bytes. The buffer is no larger than needed, since a blocked write keeps it.
+func (c *connection) beginBatch(bodySize int, isTLS bool) {
+	if !isTLS {
+		bodySize = min(bodySize, maxBatchedWriteBytes)
+	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.batch = buffer.Get(batchBufferBytes)[:0]
+	c.batch = buffer.Get(min(bodySize+batchOverheadBytes, batchBufferBytes))[:0]
 }
 
 func (c *connection) endBatch() (err error) {
@@ -121,19 +111,38 @@ func (c *connection) Write(p []byte) (int, error) {
 
 // writeSocket sends the batched bytes and then p. It returns the count written from p.
 func (c *connection) writeSocket(p []byte) (int, error) {
-	if !c.hasExplicitDeadline.Load() {
-		if err := c.Conn.SetWriteDeadline(time.Now().Add(downloadStallTimeout)); err != nil {
-			return 0, err
+	batched := c.batch
+	c.batch = c.batch[:0]
+	writtenCount := 0
+	// The stall is counted in attempts, so that a pause of this process is not charged to the client.
+	var stallDuration time.Duration
+	for {
+		hasExplicitDeadline := c.hasExplicitDeadline.Load()
+		if !hasExplicitDeadline {
+			if err := c.Conn.SetWriteDeadline(time.Now().Add(writeRetryInterval)); err != nil {
+				return writtenCount, err
+			}
+		}
+		n, err := c.writeVector(batched, p[writtenCount:])
+		writtenCount += max(0, n-len(batched))
+		batched = batched[min(n, len(batched)):]
+		if n > 0 {
+			stallDuration = 0
+		}
+		stallDuration += writeRetryInterval
+		if !errors.Is(err, os.ErrDeadlineExceeded) || hasExplicitDeadline || stallDuration >= downloadStallTimeout {
+			return writtenCount, err
 		}
 	}
-	batchedCount := len(c.batch)
-	if batchedCount == 0 {
-		return c.Conn.Write(p)
+}
+
+func (c *connection) writeVector(first, second []byte) (int, error) {
+	if len(first) == 0 {
+		return c.Conn.Write(second)
 	}
-	vector := net.Buffers{c.batch, p}
-	c.batch = c.batch[:0]
+	vector := net.Buffers{first, second}
 	n, err := vector.WriteTo(c.Conn)
-	return max(0, int(n)-batchedCount), err
+	return int(n), err
 }
 
 func (c *connection) SetWriteDeadline(deadline time.Time) error {
@@ -150,6 +159,6 @@ func (c *connection) CloseWrite() error {
 }
 
 func (c *connection) Close() error {
-	defer c.releaseSlot()
+	defer c.listener.removeConnection(c)
 	return c.Conn.Close()
 }

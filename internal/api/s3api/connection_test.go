@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/stall"
+	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -50,6 +52,29 @@ func TestStalledDownloadTimesOut(t *testing.T) {
 		_, err := (&connection{Conn: server}).Write([]byte("unread"))
 		assert.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		assert.Equal(t, downloadStallTimeout, time.Since(started))
+	})
+}
+
+func TestSlowDownloadOutlastsTheStallTimeout(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		client, server := net.Pipe()
+		data := testbytes.Generate(8<<20, 8<<20)
+		go func() {
+			defer server.Close()
+			conn := &connection{Conn: server}
+			conn.beginBatch(len(data), true)
+			for _, piece := range [][]byte{data[:1000], data[1000:]} {
+				n, err := conn.Write(piece)
+				assert.NoError(t, err)
+				assert.Equal(t, len(piece), n)
+			}
+			assert.NoError(t, conn.endBatch())
+		}()
+		var received bytes.Buffer
+		for err := error(nil); err == nil; time.Sleep(time.Second) {
+			_, err = io.CopyN(&received, client, 4<<10)
+		}
+		assert.True(t, bytes.Equal(data, received.Bytes()), "received %d of %d bytes", received.Len(), len(data))
 	})
 }
 

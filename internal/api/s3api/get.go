@@ -19,7 +19,7 @@ func (r *request) getObject() error {
 		return r.handleReadError(&result.Info, err)
 	}
 	if result.Length > maxSmallBytes {
-		if err := r.enterGate(r.downloads, min(result.Length, transferReservationBytes)); err != nil {
+		if err := r.startTransfer(r.downloads, min(result.Length, transferReservationBytes)); err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ type Options struct {
 	// MaxRequests bounds the small requests that execute at once. 0 means 1,024.
 	MaxRequests int
 	// MaxBufferedBytes bounds the buffers that streamed transfers reserve, half
-	// for uploads and half for downloads. 0 means 2 GiB.
+	// for uploads and half for downloads. Large XML bodies get a further quarter. 0 means 2 GiB.
 	MaxBufferedBytes int64
 	// Internal, if set, receives path-style requests under /-/, which is no valid bucket name.
 	Internal http.Handler
@@ -65,9 +65,9 @@ type Handler struct {
 	routes   *router
 	verifier sigv4.Verifier
 
-	requests, uploads, downloads *gate
-	corsLookups                  *gate
-	refusals                     refusalSchedule
+	requests, uploads, downloads, documents *gate
+	corsLookups                             *gate
+	refusals                                refusalSchedule
 
 	lastErrorLogSecond atomic.Int64
 }
@@ -84,6 +84,7 @@ func NewHandler(options Options) *Handler {
 		requests:    newGate(int64(cmp.Or(options.MaxRequests, defaultMaxRequests)), 1),
 		uploads:     newGate(transferBytes, transferReservationBytes),
 		downloads:   newGate(transferBytes, transferReservationBytes),
+		documents:   newGate(transferBytes/2, transferReservationBytes),
 		corsLookups: newGate(maxCORSLookups, 1),
 		refusals:    refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*runtime.GOMAXPROCS(0))},
 	}
@@ -93,8 +94,8 @@ func NewHandler(options Options) *Handler {
 func (h *Handler) Stats() Stats {
 	return Stats{
 		ActiveRequests: h.requests.used.Load(),
-		QueuedRequests: h.requests.queued.Load() + h.uploads.queued.Load() + h.downloads.queued.Load(),
-		BufferedBytes:  h.uploads.used.Load() + h.downloads.used.Load(),
+		QueuedRequests: h.requests.queued.Load() + h.uploads.queued.Load() + h.downloads.queued.Load() + h.documents.queued.Load(),
+		BufferedBytes:  h.uploads.used.Load() + h.downloads.used.Load() + h.documents.used.Load(),
 	}
 }
 

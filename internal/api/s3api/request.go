@@ -32,14 +32,16 @@ type request struct {
 	accessKey     *access.Key
 	audit         auditDetails
 	permit        permit
+	transfer      *transfer // holds the permit of a streamed upload or download instead
 	body          bodyReader
 
-	writer       http.ResponseWriter
-	connection   *connection // nil unless a Server accepted the request
-	headerValues []string    // backs the response header's value slices
-	corsHeaders  http.Header // sent with any response
-	bodyStatus   int         // sent with the first body bytes
-	observation  Observation // Status is 0 until the response header is sent
+	writer             http.ResponseWriter
+	connection         *connection // nil unless a Server accepted the request
+	isConnectionActive bool
+	headerValues       []string    // backs the response header's value slices
+	corsHeaders        http.Header // sent with any response
+	bodyStatus         int         // sent with the first body bytes
+	observation        Observation // Status is 0 until the response header is sent
 }
 
 func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *request {
@@ -143,7 +145,8 @@ func (r *request) authorize(role access.Role, bucket string) error {
 }
 
 func (r *request) releaseResources() {
-	r.permit.release()
+	r.releasePermit()
+	r.deactivateConnection()
 	r.body.releaseBuffer()
 }
 

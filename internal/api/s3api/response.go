@@ -32,6 +32,9 @@ func (r *request) writeHeader(status int) {
 	r.observation.FirstByte = time.Since(r.started)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	maps.Copy(r.writer.Header(), r.corsHeaders)
+	if r.connection != nil && r.connection.listener.isFull.Load() {
+		r.setHeader("Connection", "close")
+	}
 	r.writer.WriteHeader(status)
 }
 
@@ -57,16 +60,19 @@ func (r *request) Write(p []byte) (n int, err error) {
 	if r.observation.Status == 0 {
 		r.writeHeader(r.bodyStatus)
 	}
-	if r.connection == nil {
-		n, err = r.writer.Write(p)
-	} else {
-		r.connection.beginBatch()
-		n, err = r.writer.Write(p)
-		err = cmp.Or(err, http.NewResponseController(r.writer).Flush(), r.connection.endBatch())
-	}
+	n, err = r.transfer.trackClientIO(r.writeBatch, p)
 	r.observation.BytesSent += int64(n)
 	if err != nil {
 		return n, fmt.Errorf("%w: %v", errClientDisconnected, err)
 	}
 	return n, nil
+}
+
+func (r *request) writeBatch(p []byte) (int, error) {
+	if r.connection == nil {
+		return r.writer.Write(p)
+	}
+	r.connection.beginBatch(len(p), r.http.TLS != nil)
+	n, err := r.writer.Write(p)
+	return n, cmp.Or(err, http.NewResponseController(r.writer).Flush(), r.connection.endBatch())
 }

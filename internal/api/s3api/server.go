@@ -5,19 +5,17 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
 	"skerry/internal/base/stall"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	defaultMaxConnections = 16384
+	// DefaultMaxConnections is the default of ServerOptions.MaxConnections.
+	DefaultMaxConnections = 16384
 	// maxHeaderBytes leaves room for a percent-encoded 1,024-byte prefix, marker and delimiter.
 	maxHeaderBytes = 32 << 10
 	// headerTimeout also limits the TLS handshake.
@@ -27,9 +25,9 @@ const (
 	// uploadStallTimeout is the time a client has to send each uploadProgressBytes of a body.
 	uploadStallTimeout  = time.Minute
 	uploadProgressBytes = 64 << 10
-	// downloadStallTimeout limits one socket write. It is long because a
-	// download piped into a slow program stalls legitimately.
-	downloadStallTimeout = 5 * time.Minute
+	// downloadStallTimeout limits the time in which a client accepts no byte. It is long because a
+	// client's kernel accepts more only after a slow program has read up to 2 MiB.
+	downloadStallTimeout = 15 * time.Minute
 )
 
 // ServerOptions configures NewServer.
@@ -38,8 +36,7 @@ type ServerOptions struct {
 	Handler http.Handler
 	// CertificateFile and KeyFile enable HTTPS. Changes to them apply without a restart.
 	CertificateFile, KeyFile string
-	// MaxConnections bounds open connections; further ones wait in the listen backlog.
-	// 0 means 16,384, or three quarters of the process's descriptor limit if that is lower.
+	// MaxConnections bounds open connections. At the limit, a new one replaces the longest idle one.
 	MaxConnections int
 	// Stalls dates the requests. It is required.
 	Stalls *stall.Monitor
@@ -57,13 +54,8 @@ type Server struct {
 // NewServer returns a Server, or an error if the certificate cannot be loaded.
 func NewServer(options ServerOptions) (*Server, error) {
 	logger := cmp.Or(options.Logger, slog.Default())
-	// Clients must not take the descriptors that the disks need.
-	var descriptorLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
-		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
-	}
 	s := &Server{
-		maxConnections: cmp.Or(options.MaxConnections, int(min(defaultMaxConnections, descriptorLimit.Cur/4*3))),
+		maxConnections: cmp.Or(options.MaxConnections, DefaultMaxConnections),
 		server: &http.Server{
 			Handler:           options.Handler,
 			MaxHeaderBytes:    maxHeaderBytes,

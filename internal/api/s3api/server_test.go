@@ -49,18 +49,11 @@ func TestCertificateReload(t *testing.T) {
 	assert.Eventually(t, func() bool { return isTrustedBy(second) }, waitTimeout, pollInterval)
 }
 
-func TestConnectionAndHeaderLimits(t *testing.T) {
-	address := startServer(t, s3api.ServerOptions{Handler: http.NotFoundHandler(), MaxConnections: 1})
-	first, second := dialServer(t, address), dialServer(t, address)
-	_, err := io.WriteString(second, "GET / HTTP/1.1\r\nHost: "+strings.Repeat("a", 40<<10)+"\r\n\r\n")
+func TestHeaderLimit(t *testing.T) {
+	conn := dialServer(t, startServer(t, s3api.ServerOptions{Handler: http.NotFoundHandler()}))
+	_, err := io.WriteString(conn, "GET / HTTP/1.1\r\nHost: "+strings.Repeat("a", 40<<10)+"\r\n\r\n")
 	require.NoError(t, err)
-	require.NoError(t, second.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
-	_, err = second.Read(make([]byte, 1))
-	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-
-	require.NoError(t, first.Close())
-	require.NoError(t, second.SetReadDeadline(time.Now().Add(waitTimeout)))
-	statusLine, err := bufio.NewReader(second).ReadString('\n')
+	statusLine, err := bufio.NewReader(conn).ReadString('\n')
 	require.NoError(t, err)
 	assert.Contains(t, statusLine, " 431 ")
 }
@@ -78,11 +71,13 @@ func TestStalledClientsDoNotBlockSmallRequests(t *testing.T) {
 	waitForStats := func(expected s3api.Stats) {
 		require.Eventually(t, func() bool { return f.handler.Stats() == expected }, waitTimeout, pollInterval)
 	}
-	waitForStats(s3api.Stats{BufferedBytes: 3 << 20})
+	download, err := http.ReadResponse(bufio.NewReader(stalled[0]), nil)
+	require.NoError(t, err)
+	waitForStats(s3api.Stats{})
 
 	f.putObject("large", "overwritten")
 	f.sendRequest("GET /bucket/large", "").expectBody("overwritten")
-	f.readResponse(http.ReadResponse(bufio.NewReader(stalled[0]), nil)).expectBody(large)
+	f.readResponse(download, nil).expectBody(large)
 
 	for _, conn := range stalled {
 		require.NoError(t, conn.Close())

@@ -45,24 +45,35 @@ func readXML[Document any](r *request, document *Document) error {
 }
 
 func readXMLFrom[Document any](r *request, body object.Body, document *Document) error {
-	size := body.Size
-	if size < 0 {
-		size = maxXMLBytes
-		body.Reader = http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), maxXMLBytes)
-	}
-	if size > maxXMLBytes {
+	if body.Size > maxXMLBytes {
 		return &http.MaxBytesError{Limit: maxXMLBytes}
 	}
-	if size > transferReservationBytes {
-		if err := r.enterGate(r.uploads, size); err != nil {
-			return err
-		}
-	}
+	limited := http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), maxXMLBytes)
+	body.Reader = &documentReader{source: limited, request: r, reservedBytes: maxSmallBytes}
 	data, err := body.ReadAll()
 	if err != nil {
 		return err
 	}
 	return decodeXML(data, document)
+}
+
+// documentReader reserves the memory of a buffered body as its bytes arrive, not when they are announced.
+type documentReader struct {
+	source                   io.Reader
+	request                  *request
+	readBytes, reservedBytes int64
+}
+
+func (d *documentReader) Read(p []byte) (int, error) {
+	if d.readBytes > d.reservedBytes {
+		d.reservedBytes = 2 * d.readBytes
+		if err := d.request.enterGate(d.request.documents, d.reservedBytes); err != nil {
+			return 0, err
+		}
+	}
+	n, err := d.source.Read(p)
+	d.readBytes += int64(n)
+	return n, err
 }
 
 func decodeXML[Document any](data []byte, document *Document) error {
@@ -125,7 +136,7 @@ func writeXML[Document any](r *request, rootName string, document Document) erro
 		return fmt.Errorf("encode %s: %w", rootName, err)
 	}
 	if encoded.Len() > transferReservationBytes {
-		if err := r.enterGate(r.downloads, int64(encoded.Len())); err != nil {
+		if err := r.enterGate(r.documents, int64(encoded.Len())); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,85 @@
+package s3api_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/api/s3api"
+)
+
+// newLimitedFixture has gates for one transfer in each direction, and opens a connection for each request.
+func newLimitedFixture(t *testing.T, maxConnections int) *fixture {
+	healthCheck := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	f := newFixture(t, s3api.Options{Internal: healthCheck, MaxBufferedBytes: 2 << 20})
+	f.address = startServer(t, s3api.ServerOptions{Handler: f.handler, MaxConnections: maxConnections, Stalls: f.cluster.Nodes[0].Transport.Stalls()})
+	f.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	return f
+}
+
+// startStalledUpload sends no byte of the body. It returns 100 once the server reads it, or the status of a refusal.
+func (f *fixture) startStalledUpload(size int) (status int) {
+	conn := f.sendPartially(f.buildRequest("PUT /bucket/stalled", generateData(size), "Expect: 100-continue"), size)
+	require.NoError(f.t, conn.SetReadDeadline(time.Now().Add(waitTimeout)))
+	return f.readResponse(http.ReadResponse(bufio.NewReader(conn), nil)).status
+}
+
+func TestIdleConnectionsDoNotLockOutClients(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 8
+	f := newLimitedFixture(t, maxConnections)
+	large := generateData(16 << 20)
+	f.putObject("large", large)
+	download, err := http.ReadResponse(bufio.NewReader(f.sendPartially(f.buildRequest("GET /bucket/large", ""), 0)), nil)
+	require.NoError(t, err)
+	for _, sent := range []string{
+		"", "GET / HTTP/1.1\r\nHo", "GET / HTTP/1.1\r\nHost: a\r\n\r\n", "PUT /bucket/key HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n",
+	} {
+		for range 2 * maxConnections {
+			_, err := io.WriteString(dialServer(t, f.address), sent)
+			require.NoError(t, err)
+		}
+		f.putObject("key", "data")
+	}
+	f.readResponse(download, nil).expectBody(large)
+}
+
+func TestStalledRequestsLeaveRoomForOthers(t *testing.T) {
+	t.Parallel()
+	const largeSize, smallSize = 200 << 10, 1000
+	f := newLimitedFixture(t, 8) // of which 7 can be active, and 6 can be transfers
+	for range 4 {
+		require.Equal(t, http.StatusContinue, f.startStalledUpload(largeSize))
+	}
+	f.putObject("large", generateData(largeSize))
+	for range 2 {
+		require.Equal(t, http.StatusContinue, f.startStalledUpload(largeSize))
+	}
+	assert.Equal(t, http.StatusServiceUnavailable, f.startStalledUpload(largeSize))
+	assert.Equal(t, http.StatusContinue, f.startStalledUpload(smallSize))
+	assert.Equal(t, http.StatusServiceUnavailable, f.startStalledUpload(smallSize))
+	f.withSigner(nil).sendRequest("GET /-/health", "").expectStatus("200")
+}
+
+func TestBusyConnectionYieldsToAWaitingClient(t *testing.T) {
+	t.Parallel()
+	f := newLimitedFixture(t, 1)
+	busy := dialServer(t, f.address)
+	sendOnBusyConnection := func() (isClosed bool) {
+		r := f.buildRequest("HEAD /bucket", "")
+		if r.Write(busy) != nil {
+			return true
+		}
+		received, err := http.ReadResponse(bufio.NewReader(busy), r)
+		return err != nil || received.Body.Close() != nil || received.Close
+	}
+	require.False(t, sendOnBusyConnection())
+	waiting := f.sendPartially(f.buildRequest("GET /bucket", ""), 0)
+	require.Eventually(t, sendOnBusyConnection, waitTimeout, pollInterval)
+	f.readResponse(http.ReadResponse(bufio.NewReader(waiting), nil)).expectStatus("200")
+}
