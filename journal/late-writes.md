@@ -32,6 +32,8 @@ a read found before that age. The read starts at 1.5 s, so ordinary writes cost 
 
 - The first version passed for PUT and failed for DELETE and copy: without a body the arrival was completed, and cleared, before
   it was put into the context. Only the black-box scenario with all five operations showed it.
+- A key without a record at first counted as unchanged. The simulation found a slow PUT that replaced a later DELETE whose
+  tombstone was already purged. The early read now takes the write lock, and its token is compared with the purge epoch.
 
 ## Restored memory
 

@@ -8,8 +8,8 @@ import (
 
 	"skerry/internal/base/stall"
 	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 type writeWindow struct {
 	key         record.Key
 	arrival     *stall.Arrival
-	predecessor atomic.Pointer[disk.Version]
+	predecessor atomic.Pointer[protocol.Predecessor]
 }
 
 type writeWindowKey struct{}
@@ -67,10 +67,10 @@ func findWriteWindow(ctx context.Context, key record.Key) *writeWindow {
 
 func (c *Client) readPredecessor(ctx context.Context, window *writeWindow) {
 	route := c.newRoute(window.key)
-	reply := route.call(ctx, &forward.Request{Kind: forward.Read, Key: window.key})
+	reply := route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor, Key: window.key})
 	hasVersion := reply.Err == nil || errors.Is(reply.Err, record.ErrNotFound)
 	if hasVersion && window.arrival.Age() <= maxWriteAge {
-		window.predecessor.Store(&reply.Value.Version)
+		window.predecessor.Store(&protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token})
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 func FuzzDecodeRequest(f *testing.F) {
 	for kind := range Rewrite + 1 {
-		example := Request{Kind: kind, Key: record.Key{Name: "name"}, Ticket: protocol.NewOpenTicket(1, 8), Predecessor: &disk.Version{Token: 2}}
+		example := Request{Kind: kind, Key: record.Key{Name: "name"}, Ticket: protocol.NewOpenTicket(1, 8), Predecessor: &protocol.Predecessor{Token: 2}}
 		example.Write = &record.Write{ETag: "etag", Meta: []byte("meta"), Data: []byte("data"), Condition: record.Condition{IfMatch: "*"}}
 		head, data := example.encode(nil, transport.PeerTime{})
 		f.Add(append(head, data...))

@@ -25,6 +25,8 @@ type Kind uint8
 const (
 	// Read returns the newest version.
 	Read Kind = iota
+	// ReadPredecessor is Read under the write lock.
+	ReadPredecessor
 	// Prepare takes the write lock and returns its token.
 	Prepare
 	// Write applies Request.Write.
@@ -65,7 +67,7 @@ type Request struct {
 	// ExpiresAt is a time of the stall.Monitor of the server that has this value.
 	ExpiresAt time.Duration
 	// Predecessor, if set, is the only version that the write may replace.
-	Predecessor *disk.Version
+	Predecessor *protocol.Predecessor
 }
 
 // encode appends the request to b, except for the Data of a write, which follows it.
@@ -89,7 +91,8 @@ func (r *Request) encode(b []byte, expiry transport.PeerTime) (head, data []byte
 	b = expiry.Append(b)
 	b = wire.AppendBool(b, r.Predecessor != nil)
 	if r.Predecessor != nil {
-		b = replica.AppendVersion(b, *r.Predecessor)
+		b = replica.AppendVersion(b, r.Predecessor.Version)
+		b = wire.AppendUvarint(b, r.Predecessor.Token)
 	}
 	return appendWriteHead(b, r.Write), r.Write.Data
 }
@@ -156,7 +159,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry transport.PeerTime) {
 	}
 	expiry = transport.ReadPeerTime(d)
 	if d.Bool() {
-		r.Predecessor = new(replica.ReadVersion(d))
+		r.Predecessor = &protocol.Predecessor{Version: replica.ReadVersion(d), Token: d.Uvarint()}
 	}
 	r.Write = readWrite(d)
 	return r, expiry

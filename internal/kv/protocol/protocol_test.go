@@ -108,10 +108,13 @@ func TestTicketAuthorizesOnlyItsTokens(t *testing.T) {
 
 func TestMayReplace(t *testing.T) {
 	first, second := disk.Version{Token: 2, Sequence: 1}, disk.Version{Token: 2, Sequence: 2}
-	require.True(t, MayReplace(first, first))
-	require.True(t, MayReplace(first, disk.Version{}))
-	require.False(t, MayReplace(first, second))
-	require.False(t, MayReplace(disk.Version{}, first))
+	present, absent := Predecessor{Version: first, Token: 4}, Predecessor{Token: 4}
+	require.True(t, MayReplace(present, first, 9))
+	require.True(t, MayReplace(present, disk.Version{}, 3), "the predecessor was a tombstone, which is purged")
+	require.True(t, MayReplace(absent, disk.Version{}, 3))
+	require.False(t, MayReplace(absent, disk.Version{}, 5), "a later tombstone may be purged")
+	require.False(t, MayReplace(present, second, 0))
+	require.False(t, MayReplace(absent, first, 0))
 }
 
 func TestResolveOutcome(t *testing.T) {

@@ -40,10 +40,21 @@ func (t Ticket) Authorizes(token uint64) bool {
 // any time. It bounds how late that is if the client or the gateway has left without resolving the write.
 func IsTicketExpired(expiresAt, now time.Duration) bool { return now > expiresAt }
 
-// MayReplace reports whether a write that is limited to its predecessor may replace current.
-// A key without a record has not been written since, or was deleted so long ago that it is purged.
-func MayReplace(predecessor, current disk.Version) bool {
-	return current == predecessor || current.IsZero()
+// Predecessor is the version that a key had under a write lock. Every later write of the key has at least that Token.
+type Predecessor struct {
+	Version disk.Version
+	Token   uint64
+}
+
+// MayReplace reports whether a write that is limited to predecessor may replace current.
+//
+// A key without a record may have been written, deleted and purged since. Purged tombstones
+// have tokens below purgeEpoch, so that is excluded unless the epoch has passed the predecessor's token.
+func MayReplace(predecessor Predecessor, current disk.Version, purgeEpoch uint64) bool {
+	if current.IsZero() {
+		return purgeEpoch <= predecessor.Token
+	}
+	return current == predecessor.Version
 }
 
 // RequestID identifies one write of a client.
