@@ -39,7 +39,8 @@ func encodeLayout(parts []Part, algorithm ChecksumAlgorithm, extents []extent.Ex
 	}
 	groupCount := 0
 	for group := range slices.Chunk(extents, extentsPerGroup) {
-		if groupCount++; groupCount > 1 {
+		groupCount++
+		if groupCount > 1 {
 			index = binary.LittleEndian.AppendUint32(wire.AppendUint64(index, uint64(groupStart)), uint32(len(groups)))
 		}
 		groups = extent.AppendExtents(groups, group)

@@ -58,7 +58,8 @@ func (s *Service) openScope(ctx context.Context, name string, set int) error {
 func (s *Service) newScopeOpener(name string, set int) func(context.Context) error {
 	attemptCount := 0
 	return func(ctx context.Context) error {
-		if attemptCount++; attemptCount > maxAttemptCount {
+		attemptCount++
+		if attemptCount > maxAttemptCount {
 			return ErrOperationAborted
 		}
 		return s.openScope(ctx, name, set)

@@ -55,7 +55,8 @@ func decodeObject(value record.Value) (storedObject, error) {
 	d := newDecoder(value.Meta)
 	o.Size, o.Checksum = readSummary(d)
 	if o.hasLayout {
-		if o.PartCount = d.Int(MaxPartCount); o.PartCount > 0 {
+		o.PartCount = d.Int(MaxPartCount)
+		if o.PartCount > 0 {
 			copy(o.uploadDataID[:], d.Fixed(len(o.uploadDataID)))
 		}
 		if metaLayout := d.Bytes(); len(metaLayout) > 0 {

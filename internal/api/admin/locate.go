@@ -109,12 +109,14 @@ func (s *Service) LocateObject(ctx context.Context, request LocateRequest) (Obje
 	for _, diskCopy := range copies {
 		location.Disks[diskCopy.Position].State = classifyCopy(diskCopy, newest.Version)
 	}
-	if location.Found = !newest.Version.IsZero(); !location.Found {
+	location.Found = !newest.Version.IsZero()
+	if !location.Found {
 		return location, nil
 	}
 	location.Version = fmt.Sprintf("%d.%d", newest.Version.Token, newest.Version.Sequence)
 	location.Committed = newest.Flags&disk.Marked != 0
-	if location.Deleted = newest.Flags&disk.Tombstone != 0; location.Deleted {
+	location.Deleted = newest.Flags&disk.Tombstone != 0
+	if location.Deleted {
 		return location, nil
 	}
 	value, err := record.ParseValue(newest)

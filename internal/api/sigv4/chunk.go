@@ -74,7 +74,8 @@ func (c *chunkReader) startChunk() error {
 	if err != nil {
 		return fmt.Errorf("%w: the chunk size is not a hexadecimal number", ErrMalformedChunk)
 	}
-	if c.remaining = int64(size); size > 0 {
+	c.remaining = int64(size)
+	if size > 0 {
 		return nil
 	}
 	if err := c.verifyChunk(); err != nil {

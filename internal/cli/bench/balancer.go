@@ -65,7 +65,8 @@ func (b *balancer) selectEndpoint(random *rand.Rand, previous *endpoint) *endpoi
 	candidateCount := 0
 	for _, e := range b.endpoints { // reservoir sampling
 		if e != previous && !e.isEjected() {
-			if candidateCount++; random.IntN(candidateCount) == 0 {
+			candidateCount++
+			if random.IntN(candidateCount) == 0 {
 				selected = e
 			}
 		}

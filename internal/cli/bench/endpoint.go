@@ -161,7 +161,8 @@ func (c *connection) setDeadline(deadline time.Time) {
 }
 
 func (c *connection) addProgress(byteCount int64) {
-	if c.progressBytes += byteCount; c.progressBytes >= deadlineRenewalBytes {
+	c.progressBytes += byteCount
+	if c.progressBytes >= deadlineRenewalBytes {
 		c.setDeadline(time.Now().Add(c.timeout))
 	}
 }

@@ -23,7 +23,8 @@ func (d *delaySampler) observeDequeue(sentBytes, queueSize int, now time.Duratio
 	if d.remainingBytes == 0 {
 		return
 	}
-	if d.remainingBytes = max(0, min(d.remainingBytes-sentBytes, queueSize)); d.remainingBytes == 0 {
+	d.remainingBytes = max(0, min(d.remainingBytes-sentBytes, queueSize))
+	if d.remainingBytes == 0 {
 		d.average += (now - d.enqueuedAt - d.average) / sampleCount
 	}
 }

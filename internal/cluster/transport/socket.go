@@ -142,7 +142,8 @@ func (s *socket) takeUnsent() []byte {
 }
 
 func (s *socket) markSent(size int) {
-	if s.flushedCount += size; s.flushedCount == len(s.flushing) {
+	s.flushedCount += size
+	if s.flushedCount == len(s.flushing) {
 		buffer.Put(s.flushing)
 		s.flushing, s.flushedCount = nil, 0
 	}

@@ -93,7 +93,8 @@ func (w *sendWindow) release(byteCount int, roundTrip time.Duration, wallTime ti
 	w.observeRoundTrip(roundTrip, wallTime)
 	w.active = true
 	// The first samples of a round were requested under the previous window size.
-	if w.sampleCount++; w.sampleCount > creditsPerWindow {
+	w.sampleCount++
+	if w.sampleCount > creditsPerWindow {
 		w.roundMinimum = min(w.roundMinimum, roundTrip)
 	}
 	if w.sampleCount < creditsPerWindow+samplesPerRound {

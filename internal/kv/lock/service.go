@@ -183,7 +183,8 @@ func (s *Service) expireLeases() {
 	s.mutex.Lock()
 	for server := range s.granted {
 		lease := &s.granted[server]
-		if lease.missedTicks++; lease.missedTicks == leaseIntervalCount+1 {
+		lease.missedTicks++
+		if lease.missedTicks == leaseIntervalCount+1 {
 			if lease.bootID != 0 {
 				s.expiryCount.Add(1)
 				s.logger.Warn("lease expired", "holder", server)

@@ -124,7 +124,8 @@ func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy 
 	copies := make([]Copy, set.DiskCount)
 	for position := range copies {
 		result := &copies[position]
-		if result.Position = position; !replies.Accepted.Has(position) {
+		result.Position = position
+		if !replies.Accepted.Has(position) {
 			result.Err = quorum.FindCause(err, position)
 			continue
 		}

@@ -87,7 +87,8 @@ func (p *pipe) popArrived(b []byte) int {
 		head := &p.segments[0]
 		size := copy(b[total:], head.data)
 		total += size
-		if head.data = head.data[size:]; len(head.data) == 0 {
+		head.data = head.data[size:]
+		if len(head.data) == 0 {
 			head.data = nil
 			p.segments = p.segments[1:]
 		}
