@@ -11,6 +11,8 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Per-key locks or range locks](lock-granularity.md)
 - [Majority locks instead of a consensus log](locks-not-consensus.md)
 - [The lock and record protocol](record-protocol.md)
+- [One seek for a cold small GET](small-object-bodies.md)
+- [Tickets as token ranges](write-tickets.md)
 
 ## Disk storage
 
@@ -44,11 +46,11 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 ## Objects and the S3 API
 
 - [The audit log and key policies](audit-and-policies.md)
+- [CORS and lifecycle rules](bucket-rules.md)
 - [Storing and caching access keys](object-access-keys.md)
 - [A PUT that races with DeleteBucket](object-bucket-deletion.md)
 - [Long layouts, and the cost of the object layer](object-layout.md)
 - [Atomic multipart completion](object-multipart.md)
-- [CORS and lifecycle rules](bucket-rules.md)
 - [Admission control](s3-admission.md)
 - [One system call per response](s3-response-writes.md)
 

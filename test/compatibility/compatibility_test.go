@@ -27,7 +27,7 @@ const (
 	// indexedBucket is written before a clean shutdown, and tailBucket before a crash.
 	indexedBucket = "indexed"
 	tailBucket    = "tail"
-	// degradedBucket is written without offlineServer, and during the rebuild of rebuildingServer.
+	// degradedBucket is written without offlineServer. The rebuild of rebuildingServer is unfinished.
 	degradedBucket   = "degraded"
 	rebuildingServer = serverCount - 2
 	offlineServer    = serverCount - 1
@@ -136,8 +136,8 @@ func TestCreateArchive(t *testing.T) {
 // interruptRebuild kills all servers while one disk lacks shards and another has missed writes.
 func interruptRebuild(t *testing.T, c *cluster.Cluster) {
 	c.Kill(offlineServer)
-	c.ReplaceDisk(rebuildingServer, 0)
 	openBucket(t, c, degradedBucket).writeContents()
+	c.ReplaceDisk(rebuildingServer, 0)
 	c.WaitUntil(10*time.Second, func() error {
 		var status health.ClusterStatus
 		require.NoError(t, json.Unmarshal([]byte(runCommand(t, c, "status", "--json")), &status))
