@@ -41,7 +41,8 @@ over 50 million records has been timed; if one approaches a week, store the curs
 
 A cache would make changes visible at different times on different servers, and only browsers would gain. Each request
 with `Origin` therefore reads the rules and the bucket record. These reads precede authentication, and have their own
-admission gate.
+admission gate. `BenchmarkCrossOriginGet` (4 KiB, four servers in one process, three runs on a busy 32-core machine) took
+0.29-0.33 ms without `Origin` and 0.65-0.67 ms with it.
 
 ## A race in the expiry of idle uploads
 

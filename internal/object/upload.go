@@ -62,7 +62,10 @@ func (u *uploadRecord) encodeMeta() []byte {
 		return append(meta, u.unknownFields...)
 	}
 	meta = appendChecksum(wire.AppendUvarint(meta, uint64(u.object.Size)), u.object.Checksum)
-	return wire.AppendInt(appendTime(wire.AppendString(meta, u.object.ETag), u.object.ModTime), u.object.PartCount)
+	meta = wire.AppendString(meta, u.object.ETag)
+	meta = appendTime(meta, u.object.ModTime)
+	meta = wire.AppendInt(meta, u.object.PartCount)
+	return append(meta, u.unknownFields...)
 }
 
 func decodeUpload(key record.Key, value record.Value) (u uploadRecord, err error) {
@@ -87,7 +90,10 @@ func decodeUpload(key record.Key, value record.Value) (u uploadRecord, err error
 		})
 	} else {
 		u.object.Size, u.object.Checksum = readSummary(d)
-		u.object.ETag, u.object.ModTime, u.object.PartCount = d.Text(), readTime(d), d.Int(MaxPartCount)
+		u.object.ETag = d.Text()
+		u.object.ModTime = readTime(d)
+		u.object.PartCount = d.Int(MaxPartCount)
+		u.unknownFields = readTaggedFields(d, nil)
 	}
 	return u, checkDecoded(d, KindUpload)
 }
