@@ -67,3 +67,12 @@ func TestLifecycleRulesApplyWithAServerDown(t *testing.T) {
 	}
 	assert.Contains(t, summarizeAuditLog(t, auditLog), "LifecycleDeleteObject scratch raw/tagged 204")
 }
+
+func TestMinIOClientAddsLifecycleRules(t *testing.T) {
+	t.Parallel()
+	s := newSession(t, cluster.New(t, cluster.Options{}), "scratch")
+	s.requireClient("mc", "alias", "list", "skerry")
+	s.runClient("mc", "ilm", "rule", "add", "--expire-days=3", "skerry/scratch")
+	s.runClient("mc", "ilm", "rule", "add", "--expire-days=1", "--prefix=tmp/", "--tags=a=1&b=2", "skerry/scratch")
+	assert.Regexp(t, `"Days":3.*"Days":1.*"Prefix":"tmp/"`, s.runClient("mc", "ilm", "rule", "export", "skerry/scratch"))
+}

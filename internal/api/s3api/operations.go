@@ -72,7 +72,9 @@ func addRuleOperations(routes *router) {
 	routes.addOperation(newRoute(http.MethodGet, "cors"), "GetBucketCors", corsConfiguration.serveGet)
 	routes.addOperation(newRoute(http.MethodPut, "cors"), "PutBucketCors", corsConfiguration.servePut, bodyInputs)
 	routes.addOperation(newRoute(http.MethodDelete, "cors"), "DeleteBucketCors", corsConfiguration.serveDelete)
-	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", lifecycleConfiguration.serveGet)
+	// mc always asks for the time of the last change, and accepts a response without it.
+	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", lifecycleConfiguration.serveGet,
+		acceptParameters("withUpdatedAt"))
 	// The minimum size concerns transitions, which no stored rule has.
 	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", (*request).putLifecycleRules,
 		bodyInputs, acceptHeaders("X-Amz-Transition-Default-Minimum-Object-Size"))
