@@ -17,8 +17,8 @@ import (
 func TestPersonalKeysNeedNoConfigurationFile(t *testing.T) {
 	c := cluster.New(t, cluster.Options{ExtraConfig: "s3: {region: eu-north-1}\n"})
 	target := loadConfig(t, c.ConfigFile)
-	sendS3Request(t, target, http.MethodPut, "/genomes", "")
-	sendS3Request(t, target, http.MethodPut, "/genomes/sample", "content")
+	newS3Client(target).RequireOK(t, http.MethodPut, "/genomes", "")
+	newS3Client(target).RequireOK(t, http.MethodPut, "/genomes/sample", "content")
 	keys := map[string]admin.Key{}
 	for _, role := range []string{"admin", "monitor", "read-write"} {
 		output, err := c.RunCommand("key", "create", "--config", c.ConfigFile, "--json", "--role", role)

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
-	"skerry/internal/api/sigv4"
 	"skerry/internal/config"
+	"skerry/internal/testutil/testclient"
 	"skerry/test/cluster"
 )
 
@@ -41,23 +41,9 @@ func loadConfig(t *testing.T, path string) *config.Config {
 	return loaded
 }
 
-func newS3Request(t *testing.T, target *config.Config, method, path string, body io.Reader) *http.Request {
-	request, err := http.NewRequestWithContext(t.Context(), method, target.Servers[0].S3URL+path, body)
-	require.NoError(t, err)
-	request.Close = true
-	sigv4.NewSigner(target.AccessKey, target.SecretKey, target.S3.Region).Sign(request, sigv4.UnsignedPayload)
-	return request
-}
-
-func sendS3Request(t *testing.T, target *config.Config, method, path, body string) string {
-	t.Helper()
-	response, err := http.DefaultClient.Do(newS3Request(t, target, method, path, strings.NewReader(body)))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Equal(t, http.StatusOK, response.StatusCode, "%s", content)
-	return string(content)
+// newS3Client keeps no connections, because the tests restart their servers.
+func newS3Client(target *config.Config) *testclient.Client {
+	return testclient.New(target.Servers[0].S3URL, &http.Transport{DisableKeepAlives: true}, target.AccessKey, target.SecretKey)
 }
 
 func TestInitRefusals(t *testing.T) {
@@ -109,14 +95,14 @@ func TestDevKeepsDataAndLeavesNoProcess(t *testing.T) {
 	target := loadConfig(t, filepath.Join(directory, "skerry-data", config.FileName))
 	assert.Contains(t, banner, target.SecretKey)
 	assert.Contains(t, banner, target.Servers[0].S3URL+"/-/console/")
-	sendS3Request(t, target, http.MethodPut, "/bucket", "")
-	sendS3Request(t, target, http.MethodPut, "/bucket/key", "content")
+	newS3Client(target).RequireOK(t, http.MethodPut, "/bucket", "")
+	newS3Client(target).RequireOK(t, http.MethodPut, "/bucket/key", "content")
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
 	require.NoError(t, dev.Wait())
 	require.True(t, areServersStopped(target))
 
 	dev, _ = startDev(t, directory)
-	assert.Equal(t, "content", sendS3Request(t, target, http.MethodGet, "/bucket/key", ""))
+	assert.Equal(t, "content", newS3Client(target).RequireOK(t, http.MethodGet, "/bucket/key", ""))
 	require.NoError(t, dev.Process.Kill())
 	require.Error(t, dev.Wait())
 	require.Eventually(t, func() bool { return areServersStopped(target) }, waitTimeout, 50*time.Millisecond)
@@ -136,9 +122,9 @@ func TestDevCreatesNoClusterIfAPortIsInUse(t *testing.T) {
 func TestRequestToAStartingServerWaitsForItsPeers(t *testing.T) {
 	c := cluster.New(t, cluster.Options{ServerCount: 12, DisksPerServer: 1})
 	target := loadConfig(t, c.ConfigFile)
-	sendS3Request(t, target, http.MethodPut, "/bucket", "")
+	newS3Client(target).RequireOK(t, http.MethodPut, "/bucket", "")
 	content := strings.Repeat("x", 2<<20)
-	sendS3Request(t, target, http.MethodPut, "/bucket/key", content)
+	newS3Client(target).RequireOK(t, http.MethodPut, "/bucket/key", content)
 	// The other servers can read the record, but have too few shards.
 	lateServers := []int{8, 9, 10, 11}
 	c.Stop(0)
@@ -150,7 +136,7 @@ func TestRequestToAStartingServerWaitsForItsPeers(t *testing.T) {
 		return err
 	})
 	defer connection.Close()
-	request := newS3Request(t, target, http.MethodGet, "/bucket/key", nil)
+	request := newS3Client(target).NewRequest(t, http.MethodGet, "/bucket/key", nil)
 	require.NoError(t, request.Write(connection))
 	time.Sleep(300 * time.Millisecond)
 	c.Resume(lateServers...)
@@ -166,10 +152,10 @@ func TestRequestToAStartingServerWaitsForItsPeers(t *testing.T) {
 func TestDrainCompletesAnActiveUpload(t *testing.T) {
 	c := cluster.New(t, cluster.Options{ServerCount: 4, DisksPerServer: 1})
 	target := loadConfig(t, c.ConfigFile)
-	sendS3Request(t, target, http.MethodPut, "/bucket", "")
+	newS3Client(target).RequireOK(t, http.MethodPut, "/bucket", "")
 
 	body, bodyWriter := io.Pipe()
-	request := newS3Request(t, target, http.MethodPut, "/bucket/key", body)
+	request := newS3Client(target).NewRequest(t, http.MethodPut, "/bucket/key", body)
 	request.Header.Set("Expect", "100-continue")
 	uploaded := make(chan int, 1)
 	go func() {
@@ -195,7 +181,7 @@ func TestDrainCompletesAnActiveUpload(t *testing.T) {
 	require.Equal(t, http.StatusOK, <-uploaded)
 
 	target.Servers = target.Servers[1:]
-	assert.Equal(t, "before after", sendS3Request(t, target, http.MethodGet, "/bucket/key", ""))
+	assert.Equal(t, "before after", newS3Client(target).RequireOK(t, http.MethodGet, "/bucket/key", ""))
 }
 
 func TestOperatorCommandsOverTLS(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"testing"
@@ -13,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/sigv4"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/loopfs"
+	"skerry/internal/testutil/testclient"
 	"skerry/test/cluster"
 )
 
@@ -51,17 +50,10 @@ func startProcesses(t *testing.T, options cluster.Options, loopServers ...int) (
 // sendRequest retries 503 responses, as S3 clients do.
 func (f *processFixture) sendRequest(method, key string, body []byte, expectedCodes ...int) (statusCode int, responseBody []byte) {
 	f.Helper()
-	f.WaitUntil(stateTimeout, func() error {
-		request, err := http.NewRequestWithContext(f.Context(), method, f.Endpoints[0]+"/"+bucket+"/"+key, bytes.NewReader(body))
-		require.NoError(f, err)
-		sigv4.NewSigner(f.AccessKey, f.SecretKey, sigv4.DefaultRegion).Sign(request, sigv4.UnsignedPayload)
-		response, err := f.HTTPClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		responseBody, err = io.ReadAll(response.Body)
-		if statusCode = response.StatusCode; statusCode == http.StatusServiceUnavailable {
+	client := testclient.New(f.Endpoints[0], f.HTTPClient.Transport, f.AccessKey, f.SecretKey)
+	f.WaitUntil(stateTimeout, func() (err error) {
+		statusCode, responseBody, err = client.SendRequest(f, method, "/"+bucket+"/"+key, body)
+		if statusCode == http.StatusServiceUnavailable {
 			return fmt.Errorf("%s key=%q: %s", method, key, responseBody)
 		}
 		return err

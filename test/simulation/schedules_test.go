@@ -58,7 +58,8 @@ func (in *injector) stallGateway() {
 	delay := in.drawLongDelay()
 	writer := in.load.newClient()
 	writer.usesProxy = true
-	writer.gateway = drawElement(in.random, in.listProcesses()...)
+	holder := in.findHolder(key.getBucket(), key.String())
+	writer.gateway = drawElement(in.random, in.drawGroup(holder, 2)...).process.Load()
 	if in.random.drawBool(0.5) {
 		in.pauseFor(writer.gateway.host, delay)
 	}
@@ -68,18 +69,22 @@ func (in *injector) stallGateway() {
 	in.overwriteAndRead(key, delay)
 }
 
-// stallHolder leaves writes in the socket buffer of a paused holder. Their clients
-// disconnect before the gateway fails over, so nothing fences them.
+// stallHolder leaves writes in the queue or the socket buffer of a paused holder. Their clients
+// disconnect or their gateway crashes before a failover, so nothing fences them.
 func (in *injector) stallHolder() {
 	key := drawElement(in.random, in.load.listKeys(0)...)
 	delay := in.drawLongDelay()
 	hosts := in.drawGroup(in.findHolder(key.getBucket(), key.String()), 2)
-	in.pauseFor(hosts[0], delay)
 	writer := in.load.newClient()
 	writer.usesProxy = false
 	writer.gateway = hosts[1].process.Load()
-	writer.timeout = 20 * time.Millisecond
+	writer.timeout = 50 * time.Millisecond
 	writer.startWrites(key)
+	time.Sleep(in.random.drawDuration(in.plan.link.Delay/2, 3*in.plan.link.Delay+in.plan.link.Jitter))
+	in.pauseFor(hosts[0], delay)
+	if in.random.drawBool(0.5) {
+		in.crashFor(hosts[1], 0)
+	}
 	in.overwriteAndRead(key, delay)
 }
 

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/console"
-	"skerry/internal/api/sigv4"
 	"skerry/internal/testutil/prerequisite"
+	"skerry/internal/testutil/testclient"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -94,10 +94,9 @@ func (b browser) submitLogin(accessKey, secret string) {
 }
 
 func (e endpoint) putResource(t *testing.T, path string) {
-	request := httptest.NewRequest(http.MethodPut, path, nil)
-	sigv4.NewSigner(testnode.AccessKey, testnode.SecretKey, sigv4.DefaultRegion).Sign(request, sigv4.UnsignedPayload)
-	response := e.sendRequest(request)
-	assert.Equal(t, http.StatusOK, response.Code, response.Body.String())
+	status, body, err := testclient.NewForHandler(e, testnode.AccessKey, testnode.SecretKey).SendRequest(t, http.MethodPut, path, nil)
+	assert.NoError(t, err)
+	assert.Equal(t, http.StatusOK, status, "%s", body)
 }
 
 func (e endpoint) createContention(t *testing.T, keys []string) {

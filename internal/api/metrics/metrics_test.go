@@ -11,11 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/s3api"
-	"skerry/internal/api/sigv4"
+	"skerry/internal/testutil/testclient"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -37,11 +36,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, fixture)) {
 }
 
 func (f fixture) sendRequest(method, target, body string, expectedStatus int) string {
-	request, response := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
-	sigv4.NewSigner(testnode.AccessKey, testnode.SecretKey, sigv4.DefaultRegion).Sign(request, sigv4.UnsignedPayload)
-	f.handler.ServeHTTP(response, request)
-	require.Equal(f.t, expectedStatus, response.Code, response.Body.String())
-	return response.Body.String()
+	return testclient.NewForHandler(f.handler, testnode.AccessKey, testnode.SecretKey).RequireStatus(f.t, method, target, body, expectedStatus)
 }
 
 func (f fixture) scrapeMetrics() string {
