@@ -44,6 +44,8 @@ type Chunk struct {
 	// Offset is relative to the start of the Reservation.
 	Offset int64
 	Data   []byte
+	// IsLast means that no other Chunk lies behind this one.
+	IsLast bool
 }
 
 // request is one call of Writer.Write.
@@ -202,5 +204,10 @@ func (c Chunk) writeTo(file vfs.File) error {
 		_ = hookfs.Allocate(file, space.Offset, space.Size) // a failure costs only seeks
 	}
 	_, err := file.WriteAt(c.Data, c.Reservation.Offset+c.Offset)
+	// If the file ended within a block, the next append would read that block to zero its rest.
+	end := c.Offset + int64(len(c.Data))
+	if err == nil && c.IsLast && end < alignUp(end) {
+		_, err = file.WriteAt(make([]byte, alignUp(end)-end), c.Reservation.Offset+end)
+	}
 	return err
 }

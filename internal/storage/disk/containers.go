@@ -28,6 +28,8 @@ const (
 	// maxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends three
 	// quarters of its time transferring.
 	maxIdleFlushSize = 32 << 20
+	// maxHealFlushSize lets a disk that serves clients receive a rebuild at its floor rate.
+	maxHealFlushSize = 4 * scheduler.MaxTransferSize
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
 	minServingUtilization = 0.02
 )
@@ -211,6 +213,9 @@ func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize
 	maxSize := maxIdleFlushSize
 	if s.isServingClients() {
 		maxSize = scheduler.MaxTransferSize
+		if class == scheduler.Heal {
+			maxSize = maxHealFlushSize
+		}
 	}
 	return s.device.RunQueued(context.Background(), class, func() error {
 		if err := flush(maxSize); err != nil {

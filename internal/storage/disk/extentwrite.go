@@ -150,7 +150,7 @@ func (w *ExtentWriter) beginWrite(b []byte, offset int64) (container.Chunk, erro
 	w.stored.Size = max(w.stored.Size, offset+int64(len(b)))
 	reservation := container.Reservation{Range: w.reserved, Preallocation: w.preallocation}
 	w.preallocation = container.Range{}
-	return container.Chunk{Reservation: reservation, Offset: offset, Data: b}, nil
+	return container.Chunk{Reservation: reservation, Offset: offset, Data: b, IsLast: offset+int64(len(b)) == w.maxSize}, nil
 }
 
 func (w *ExtentWriter) endWrite(err error) {
@@ -271,7 +271,7 @@ func (s *Store) PutExtents(priority Priority, shards ...WholeShard) error {
 			w.writeErr = w.file.writeAt(shard.Data, 0)
 		case w.reserved.Size > 0:
 			reservation := container.Reservation{Range: w.reserved, Preallocation: w.preallocation}
-			chunks = append(chunks, container.Chunk{Reservation: reservation, Data: shard.Data})
+			chunks = append(chunks, container.Chunk{Reservation: reservation, Data: shard.Data, IsLast: true})
 		default:
 			w.loggedData = shard.Data
 		}
