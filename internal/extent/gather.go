@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,9 +71,8 @@ type gatherer struct {
 
 	// buffers holds the memory of the spans' data.
 	buffers [][]byte
-	// firstSource is where the search for sources starts. It is random to spread the load, and the
-	// same for all spans so that their reads share calls.
-	firstSource int
+	// sourceOrder lists the positions by preference. It is the same for all spans, so that their reads share calls.
+	sourceOrder [quorum.MaxDiskCount]int
 	readable    quorum.Mask
 	unsent      [quorum.MaxDiskCount]*diskCall
 	calls       []*diskCall
@@ -86,7 +86,7 @@ type gatherer struct {
 func (g *gatherer) run(ctx context.Context) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel() // removes the reads that nobody awaits from the disks' queues
-	g.firstSource = rand.IntN(g.set.DiskCount)
+	g.orderSources()
 	g.readable = g.set.ReadablePositions()
 	g.results = make(chan callResult, len(g.spans[0].ranges))
 	for _, next := range g.spans {
@@ -128,6 +128,30 @@ func (g *gatherer) releaseBuffers() {
 
 func (g *gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
+// orderSources starts at a random position, to spread the load. A rebuild advances at the rate of its
+// busiest source, so it prefers the disks on which it has the fewest calls outstanding.
+func (g *gatherer) orderSources() {
+	order := g.sourceOrder[:g.set.DiskCount]
+	first := rand.IntN(len(order))
+	for step := range order {
+		order[step] = (first + step) % len(order)
+	}
+	if !g.isHealing() {
+		return
+	}
+	var callCounts [quorum.MaxDiskCount]int32
+	for position := range callCounts {
+		callCounts[position] = g.service.disks[g.set.Index].healCallCounts[position].Load()
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(callCounts[a], callCounts[b]) })
+}
+
+func (g *gatherer) countHealCall(position int, delta int32) {
+	if g.isHealing() {
+		g.service.disks[g.set.Index].healCallCounts[position].Add(delta)
+	}
+}
+
 func (g *gatherer) addDirectReads(target *span) {
 	if g.isHealing() {
 		return
@@ -162,8 +186,10 @@ func (g *gatherer) sendCalls(ctx context.Context) {
 		g.calls = append(g.calls, call)
 		call.startedAt = time.Now()
 		request := appendReadRequest(g.service.newRequest(g.set.Index), call.reads)
+		g.countHealCall(call.position, 1)
 		g.service.workers.Go(func() {
 			reply, err := g.service.callDisk(ctx, g.set.Index, call.position, g.policy.class, methodRead, request)
+			g.countHealCall(call.position, -1)
 			select {
 			case g.results <- callResult{call: call, reply: reply, err: err}:
 			case <-ctx.Done():
@@ -322,7 +348,7 @@ func (g *gatherer) addSources(target *span, r shardRange, sources *rangeSources)
 	missingCount := e.DataShards - sources.expected.Count()
 	for _, tier := range [...]quorum.Mask{candidates & g.readable, candidates &^ g.readable} {
 		for step := 0; step < diskCount && addedCount < missingCount; step++ {
-			position := (g.firstSource + step) % diskCount
+			position := g.sourceOrder[step]
 			if tier.Has(position) {
 				r.index = e.findShardIndex(position, diskCount)
 				g.addRead(target, r, position)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,6 +30,8 @@ const (
 // localDisk is the protocol state of one of this server's disks.
 type localDisk struct {
 	queuedBytes, bulkReads *semaphore.Weighted
+	// healCallCounts has the outstanding reads of this disk's repairs, by the position of their source.
+	healCallCounts [quorum.MaxDiskCount]atomic.Int32
 
 	mutex   sync.Mutex
 	uploads map[disk.ExtentID]*shardUpload

@@ -17,8 +17,9 @@ const (
 	// repairStepSize is the maximum size of one read. A hard disk transfers it
 	// in about 20 ms, so seeks take less than a third of a rebuild.
 	repairStepSize = 4 << 20
-	// maxRepairBytes bounds the source buffers of a server's repairs.
-	maxRepairBytes = 256 << 20
+	// maxRepairBytes bounds the source buffers of a server's repairs. Busy hard disks take half a
+	// second for a batch, so the rebuild's floor rate needs about eight batches of 48 MiB.
+	maxRepairBytes = 512 << 20
 )
 
 // Admit is called before each I/O step of a repair, and returns the step's size:
