@@ -73,7 +73,8 @@ func TestScheduledSweepRepairsWithoutReadsOrRequests(t *testing.T) {
 	const cycle = time.Minute
 	runSimulation(t, testnode.Options{Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
 		f.putAllSizes("a")
-		time.Sleep(2 * time.Second)
+		// The deleted object causes a compaction, which would find the damage before the sweep does.
+		time.Sleep(2 * cycle)
 		f.corruptInlineShard("a/10000")
 		files := f.listFiles(0, "extents")
 		f.corruptFiles(0, files)

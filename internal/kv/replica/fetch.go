@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/storage/disk"
 )
 
 const (
@@ -41,6 +42,31 @@ func (s *slowSources) list() (peers quorum.Mask) {
 		}
 	}
 	return peers
+}
+
+// FetchBodies returns the body of each of versions, with its padding, or nil if the peers cannot
+// supply it. It takes no lock. Neighbouring versions share their reads, and this server's disk does none.
+func (s *Service) FetchBodies(ctx context.Context, set int, versions []disk.ShardRef) [][]byte {
+	bodies := make([][]byte, len(versions))
+	r := s.findReplica(set)
+	if r == nil {
+		return bodies
+	}
+	jobs := make([]*repairJob, len(versions))
+	for index, version := range versions {
+		missing := &Candidate{Record: version.Record, ShardHolders: r.getPeers() & r.set.ResponsivePositions()}
+		jobs[index] = &repairJob{ScannedKey: &ScannedKey{Key: version.Key, Candidates: Candidates{missing}}, missing: Candidates{missing}}
+	}
+	for _, batch := range splitJobs(jobs) {
+		if r.fetchShards(ctx, batch) != nil {
+			break
+		}
+	}
+	for index, job := range jobs {
+		bodies[index], _ = r.reconstructShard(job.missing[0], true)
+		job.ReleaseShards()
+	}
+	return bodies
 }
 
 // shardRequests holds the keys to read from each peer in one round.

@@ -174,8 +174,12 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 // this disk, of all that hold the extent, collects.
 func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) (garbage []*candidate) {
 	var unreferenced []*candidate
+	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.LayoutBatchSize) {
+		for index, layout := range f.ReadLayouts(ctx, objectNames) {
+			f.removeReferenced(ctx, objectNames[index], layout, shards[objectNames[index]])
+		}
+	}
 	for objectName, owners := range shards {
-		f.removeReferenced(ctx, objectName, owners)
 		for id := range owners {
 			if f.collector.isPending(id) {
 				continue
@@ -197,17 +201,22 @@ func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) (garbage [
 
 // removeReferenced deletes from owners the extents that the local records of the
 // object or of their owners reference, and all of them if a record is unreadable.
-func (f *Finder) removeReferenced(ctx context.Context, objectName string, owners map[disk.ExtentID]string) {
-	names := local.RemoveDuplicates(slices.AppendSeq([]string{objectName}, maps.Values(owners)))
-	for ; len(names) > 0 && len(owners) > 0; names = names[1:] {
-		extents, err := f.ListExtents(ctx, names[0])
-		if err != nil {
+func (f *Finder) removeReferenced(ctx context.Context, objectName string, objectLayout local.Layout, owners map[disk.ExtentID]string) {
+	if objectLayout.Err != nil {
+		clear(owners)
+	}
+	for _, e := range objectLayout.Extents {
+		delete(owners, e.ID)
+	}
+	partNames := slices.DeleteFunc(slices.Collect(maps.Values(owners)), func(owner string) bool { return owner == objectName })
+	for _, layout := range f.ReadLayouts(ctx, local.RemoveDuplicates(partNames)) {
+		if layout.Err != nil {
 			clear(owners)
 		}
-		for _, e := range extents {
+		for _, e := range layout.Extents {
 			// A collector that crashed may have left a fence, which fails the completion
 			// of an upload. The next collector finds the reference and removes the fence.
-			if names[0] == objectName || !f.isFenced(e.ID) {
+			if !f.isFenced(e.ID) {
 				delete(owners, e.ID)
 			}
 		}

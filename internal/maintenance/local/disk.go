@@ -3,7 +3,6 @@ package local
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -83,35 +82,6 @@ func (d *Disk) SaveState(name string, value []byte) error {
 		return err
 	}
 	return d.Store.SetState(name, append([]byte{stateFormatVersion}, value...))
-}
-
-// ListExtents returns the extents that any local version of a record references.
-// With an error, the result lacks those of the unreadable versions.
-func (d *Disk) ListExtents(ctx context.Context, name string) (extents []extent.Extent, err error) {
-	versions, err := d.Store.Get(name)
-	for _, version := range versions {
-		if version.Flags&disk.HasExtents == 0 {
-			continue
-		}
-		listed, versionErr := d.listVersionExtents(ctx, name, version)
-		extents = append(extents, listed...)
-		err = errors.Join(err, versionErr)
-	}
-	if len(versions) > 1 {
-		extents = RemoveDuplicates(extents)
-	}
-	return extents, err
-}
-
-func (d *Disk) listVersionExtents(ctx context.Context, name string, version disk.Record) ([]extent.Extent, error) {
-	value, err := record.ParseValue(version)
-	if err == nil && object.NeedsData(value) {
-		value, err = d.Records.ReadVersion(ctx, d.MakeKey(name), version)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return object.ListExtents(name, value)
 }
 
 // FindObjectName returns the name of the object record that a part record or an

@@ -11,8 +11,8 @@ const (
 	// recordRate is the limit in records per second at a duty cycle of 0.5.
 	recordRate = 30_000
 	// byteRate is the limit in rebuilt extent bytes per second at a duty cycle of 0.5.
-	// At the default floor it gives 72 MB/s, or 7 TB in 27 h.
-	byteRate = 650_000_000
+	// At the default floor it gives 62 MB/s, or 7 TB in 31 h.
+	byteRate = 560_000_000
 	// RecordCost is the number of extent bytes that are rebuilt in the time of one record.
 	RecordCost = byteRate / recordRate
 
@@ -24,8 +24,10 @@ const (
 	rotatingRecordBatchSize = 512
 	rotatingByteBatchSize   = 4 << 20
 
-	// burstMicroseconds bounds the budget that accumulates while no worker takes any.
-	burstMicroseconds = 200_000
+	// These bound the budget that accumulates while no worker takes any. That of bytes makes up
+	// for the pauses in which a rebuild drains its batches, so that the rate holds on average.
+	recordBurst = 200 * time.Millisecond
+	byteBurst   = time.Second
 )
 
 // rateLimit limits one kind of work to baseRate * dutyCycle / (1 - dutyCycle).
@@ -38,10 +40,10 @@ type rateLimit struct {
 	microseconds                    *rate.Limiter
 }
 
-func newRateLimit(baseRate float64, minBatchSize, rotatingBatchSize int) rateLimit {
+func newRateLimit(baseRate float64, burst time.Duration, minBatchSize, rotatingBatchSize int) rateLimit {
 	return rateLimit{
 		baseRate: baseRate, minBatchSize: minBatchSize, rotatingBatchSize: rotatingBatchSize,
-		microseconds: rate.NewLimiter(rate.Every(time.Microsecond), burstMicroseconds),
+		microseconds: rate.NewLimiter(rate.Every(time.Microsecond), int(burst.Microseconds())),
 	}
 }
 
@@ -79,8 +81,8 @@ func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCou
 }
 
 func (l rateLimit) waitForBudget(ctx context.Context, microseconds int) {
-	for ; microseconds > 0; microseconds -= burstMicroseconds {
-		if l.microseconds.WaitN(ctx, min(microseconds, burstMicroseconds)) != nil {
+	for ; microseconds > 0; microseconds -= l.microseconds.Burst() {
+		if l.microseconds.WaitN(ctx, min(microseconds, l.microseconds.Burst())) != nil {
 			return // ctx has ended, or will before the budget suffices.
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // floorByteRate is the rate that docs/healing.md states for the default floor.
-const floorByteRate = 72.2e6
+const floorByteRate = 62.2e6
 
 func newPacerAtFloor(t *testing.T) *pace.Pacer {
 	pacer, floor := pace.New(), pace.DefaultLimits().MinDutyCycle
@@ -24,7 +24,7 @@ func newPacerAtFloor(t *testing.T) *pace.Pacer {
 // measureAdmission runs one worker whose batches take latency, whatever their size.
 func measureAdmission(latency time.Duration, admit func() int) (rate float64, lastBatchSize int) {
 	startTime, total := time.Now(), 0
-	for ; time.Since(startTime) < 30*time.Second; time.Sleep(latency) {
+	for ; time.Since(startTime) < 5*time.Minute; time.Sleep(latency) {
 		lastBatchSize = admit()
 		total += lastBatchSize
 	}

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 
-	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
@@ -46,13 +45,10 @@ func (c *layoutCache) loadRecords(ctx context.Context, shards []disk.ExtentInfo)
 			}
 		}
 	}
-	layouts := make([][]extent.Extent, len(names))
-	worker.RunConcurrently(names, inspectConcurrency, func(index int, name string) {
-		layouts[index], _ = c.disk.ListExtents(ctx, name) // A pass in record order reports the error.
-	})
-	for _, layout := range layouts {
-		for index, e := range layout {
-			c.extents[e.ID] = referencedExtent{Extent: e, isLastOfRecord: index == len(layout)-1}
+	// A pass in record order reports the errors.
+	for _, layout := range c.disk.ReadLayouts(ctx, names) {
+		for index, e := range layout.Extents {
+			c.extents[e.ID] = referencedExtent{Extent: e, isLastOfRecord: index == len(layout.Extents)-1}
 		}
 	}
 }

@@ -44,9 +44,10 @@ func newPhysicalPass(r *Repairer) *physicalPass {
 	return &physicalPass{Repairer: r, peer: r.Set.Position, layouts: newLayoutCache(r.Disk)}
 }
 
-// advance repairs shards for about physicalStepDuration. It prepares each page during the repair of the previous one.
+// advance repairs shards for about physicalStepDuration. It prepares pages ahead, because their
+// requests wait behind the batches on the peers.
 func (p *physicalPass) advance(ctx context.Context) {
-	pages := make(chan []*missingShard)
+	pages := make(chan []*missingShard, 1)
 	var lister sync.WaitGroup
 	defer lister.Wait()
 	lister.Go(func() {

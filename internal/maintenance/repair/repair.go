@@ -16,10 +16,7 @@ import (
 )
 
 const (
-	// recordBatchSize is the number of records whose layouts are in memory at once.
-	recordBatchSize = 128
-	// inspectConcurrency is low because the layout of a multipart object costs a seek on
-	// several peers.
+	recordBatchSize    = local.LayoutBatchSize
 	inspectConcurrency = 8
 )
 
@@ -77,7 +74,12 @@ func NewRepairer(d *local.Disk) *Repairer {
 // inspectRecords fills in the missing shards of jobs, and returns those that need repair.
 func (r *Repairer) inspectRecords(ctx context.Context, jobs []*job) []*job {
 	r.admitRecords(ctx, len(jobs))
-	worker.RunConcurrently(jobs, inspectConcurrency, func(_ int, job *job) { r.findMissingShards(ctx, job) })
+	names := make([]string, len(jobs))
+	for index, job := range jobs {
+		names[index] = job.name
+	}
+	layouts := r.ReadLayouts(ctx, names)
+	worker.RunConcurrently(jobs, inspectConcurrency, func(index int, job *job) { r.findMissingShards(ctx, job, layouts[index]) })
 	return slices.DeleteFunc(slices.Clone(jobs), func(job *job) bool { return len(job.shards) == 0 && job.err == nil })
 }
 
@@ -87,10 +89,9 @@ func (r *Repairer) admitRecords(ctx context.Context, count int) {
 	}
 }
 
-func (r *Repairer) findMissingShards(ctx context.Context, job *job) {
-	var extents []extent.Extent
-	extents, job.err = r.ListExtents(ctx, job.name)
-	for _, e := range extents {
+func (r *Repairer) findMissingShards(ctx context.Context, job *job, layout local.Layout) {
+	job.err = layout.Err
+	for _, e := range layout.Extents {
 		shard, err := r.inspectShard(ctx, e, job.verify.Contains(e.ID))
 		job.err = cmp.Or(job.err, err)
 		if shard != nil {

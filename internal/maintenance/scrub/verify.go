@@ -3,6 +3,7 @@ package scrub
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -182,14 +183,15 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 	if err != nil {
 		return err
 	}
-	costLimit := p.cost + stepBytes
-	for _, name := range names {
-		p.nextName = name
-		if p.cost >= costLimit {
-			return nil
-		}
-		if err := v.verifyExtents(ctx, p, name); err != nil {
-			return err
+	for batch := range slices.Chunk(names, local.LayoutBatchSize) {
+		startTime := time.Now()
+		layouts := v.ReadLayouts(ctx, batch)
+		v.ThrottleSince(ctx, startTime)
+		for index, name := range batch {
+			p.nextName = name
+			if err := v.verifyExtents(ctx, p, name, layouts[index]); err != nil {
+				return err
+			}
 		}
 	}
 	p.nextName = p.pageEnd
@@ -205,12 +207,9 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 }
 
 // verifyExtents reports the shards of one record that are damaged or cannot be checked.
-func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string) error {
-	startTime := time.Now()
-	extents, err := v.ListExtents(ctx, name)
-	v.ThrottleSince(ctx, startTime)
-	failed := repairqueue.Selection{IncludesAll: err != nil}
-	for _, e := range extents {
+func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string, layout local.Layout) error {
+	failed := repairqueue.Selection{IncludesAll: layout.Err != nil}
+	for _, e := range layout.Extents {
 		err := v.checkShard(ctx, p, e)
 		if extent.IsDamage(err) {
 			v.damagedShards.Add(1)

@@ -1,0 +1,99 @@
+package local
+
+import (
+	"context"
+	"errors"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/extent"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+	"skerry/internal/storage/disk"
+)
+
+// LayoutBatchSize is a number of records for ReadLayouts whose layouts fit in memory at once.
+const LayoutBatchSize = 128
+
+// layoutConcurrency overlaps index lookups, and the reads that a batch has left over.
+const layoutConcurrency = 8
+
+// Layout lists the extents that any local version of a record references.
+type Layout struct {
+	Extents []extent.Extent
+	// Err means that Extents lacks those of unreadable versions.
+	Err error
+}
+
+// layoutVersion is a version that references extents.
+type layoutVersion struct {
+	disk.ShardRef
+	value record.Value
+}
+
+// ReadLayouts returns the Layout of each record. That of a multipart object is stored like
+// an inline object, and would cost a seek on several disks if it were read by itself.
+func (d *Disk) ReadLayouts(ctx context.Context, names []string) []Layout {
+	layouts := make([]Layout, len(names))
+	versions := make([][]*layoutVersion, len(names))
+	worker.RunConcurrently(names, layoutConcurrency, func(index int, name string) {
+		versions[index], layouts[index].Err = d.listLayoutVersions(name)
+	})
+	d.prefetchData(ctx, versions)
+	worker.RunConcurrently(versions, layoutConcurrency, func(index int, recordVersions []*layoutVersion) {
+		layout := &layouts[index]
+		for _, version := range recordVersions {
+			extents, err := d.listExtents(ctx, version)
+			layout.Extents = append(layout.Extents, extents...)
+			layout.Err = errors.Join(layout.Err, err)
+		}
+		if len(recordVersions) > 1 {
+			layout.Extents = RemoveDuplicates(layout.Extents)
+		}
+	})
+	return layouts
+}
+
+func (d *Disk) listLayoutVersions(name string) (versions []*layoutVersion, err error) {
+	records, err := d.Store.Get(name)
+	for _, stored := range records {
+		if stored.Flags&disk.HasExtents == 0 {
+			continue
+		}
+		value, parseErr := record.ParseValue(stored)
+		if parseErr == nil {
+			versions = append(versions, &layoutVersion{ShardRef: disk.ShardRef{Key: name, Record: stored}, value: value})
+		}
+		err = errors.Join(err, parseErr)
+	}
+	return versions, err
+}
+
+func (d *Disk) prefetchData(ctx context.Context, versions [][]*layoutVersion) {
+	var refs []disk.ShardRef
+	var values []*record.Value
+	for _, recordVersions := range versions {
+		for _, version := range recordVersions {
+			if object.NeedsData(version.value) {
+				refs = append(refs, version.ShardRef)
+				values = append(values, &version.value)
+			}
+		}
+	}
+	for index, body := range d.Replicas.FetchBodies(ctx, d.Set.Index, refs) {
+		if value := values[index]; len(body) >= value.DataSize {
+			value.Data = body[:value.DataSize]
+		}
+	}
+}
+
+func (d *Disk) listExtents(ctx context.Context, version *layoutVersion) (extents []extent.Extent, err error) {
+	value := version.value
+	if object.NeedsData(value) && value.Data == nil {
+		// This read also uses the local shard, and reports why it fails.
+		value, err = d.Records.ReadVersion(ctx, d.MakeKey(version.Key), version.Record)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return object.ListExtents(version.Key, value)
+}
