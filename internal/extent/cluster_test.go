@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
@@ -29,8 +30,11 @@ import (
 const (
 	testDiskCount  = 8
 	testDataShards = 6
-	testStripeSize = testDataShards * defaultUnitSize
-	testOwner      = "obucket\x00key"
+	testUnitSize   = 4 * blockSize // keeps the tests quick under the race detector
+	testStripeSize = testDataShards * testUnitSize
+	// testMinMemoryBytes leaves writes the memory for one encoded stripe.
+	testMinMemoryBytes = 2 * testDiskCount * testUnitSize
+	testOwner          = "obucket\x00key"
 )
 
 type testServer struct {
@@ -88,7 +92,12 @@ func (c *testCluster) startServer(layout *topology.Topology, position int, memor
 	replicas := replica.NewService(replica.Options{
 		Transport: peers, Topology: layout, Locks: locks, Pacer: pace.New(), Logger: logger,
 	})
-	server.Service = NewService(Options{Transport: peers, Topology: layout, Locks: locks, Replicas: replicas, Gate: format.NewGate(format.Newest), MemoryBytes: memoryBytes})
+	server.Service = NewService(Options{Transport: peers, Topology: layout, Locks: locks, Replicas: replicas, Gate: format.NewGate(format.Newest)})
+	server.unitSize = testUnitSize
+	if memoryBytes > 0 {
+		server.writeMemory = newUploadMemory(memoryBytes / 2)
+		server.readMemory = semaphore.NewWeighted(memoryBytes / 2)
+	}
 	peers.Start()
 	locks.Start()
 	replicas.Attach(server.store)

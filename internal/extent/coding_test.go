@@ -25,7 +25,7 @@ func (c *testCluster) writePart(dataID DataID, partNumber int, data []byte) []Ex
 
 func listExtentsWithCodings() []Extent {
 	extents := slices.Concat(listSampleExtents(), listSampleExtents())
-	extents[0].Coding = Coding{Code: CodeReedSolomon, Set: 300, UnitSize: defaultUnitSize, Receipt: "receipt."}
+	extents[0].Coding = Coding{Code: CodeReedSolomon, Set: 300, UnitSize: testUnitSize, Receipt: "receipt."}
 	extents[1].Coding = extents[0].Coding
 	extents[2].Coding = Coding{Code: CodeReedSolomon, UnitSize: blockSize, Members: 0b1011_0000_0000_0011}
 	return extents
@@ -60,7 +60,7 @@ func TestObjectMixesExtentsOfBothFormats(t *testing.T) {
 
 func TestNarrowExtentSurvivesLossOfAnyDisks(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := testbytes.Generate(0, 600_000)
+		data := testbytes.Generate(0, 2*testUnitSize)
 		for first := range testDiskCount {
 			for second := range first {
 				extents := c.writeData(data)

@@ -26,12 +26,14 @@ func newSlowReader(data []byte, fastSize int) io.Reader {
 }
 
 func TestSlowUploadsDoNotDelayFastOnes(t *testing.T) {
-	data := testbytes.Generate(0, testStripeSize+(1<<20))
+	data := testbytes.Generate(0, testDataShards*version1UnitSize+1000)
 	for version := format.Oldest; version <= format.Newest; version++ {
-		for _, fastSize := range []int{0, 1 << 20} {
+		for _, fastSize := range []int{0, 400 << 10} {
 			t.Run(fmt.Sprintf("version=%d/fastSize=%d", version, fastSize), func(t *testing.T) {
-				runCluster(t, minMemoryBytes, func(c *testCluster) {
+				runCluster(t, 0, func(c *testCluster) {
 					c.gateway.gate = format.NewGate(version)
+					stripeBytes := testDiskCount * Extent{Coding: c.gateway.newCoding(0)}.getUnitSize()
+					c.gateway.writeMemory = newUploadMemory(int64(2 * stripeBytes))
 					uploads := make([][]Extent, 3)
 					var group errgroup.Group
 					for index := range uploads {

@@ -25,7 +25,7 @@ func (s *Service) newCoding(set int) Coding {
 	if s.gate.Version() == format.Version1 {
 		return Coding{}
 	}
-	return Coding{Code: CodeReedSolomon, Set: set, UnitSize: defaultUnitSize}
+	return Coding{Code: CodeReedSolomon, Set: set, UnitSize: s.unitSize}
 }
 
 // chooseDataShards returns the data shard count, before its upper limit, of an extent that is one
@@ -49,7 +49,8 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) Extent {
 	e.DataShards = w.maxDataShards
 	if endsBody {
 		isWide := e.Code == CodeVersion1 || w.isPart
-		e.DataShards = min(e.DataShards, chooseDataShards(geometry, size, isWide))
+		unitCount := divideRoundingUp(size, e.getUnitSize())
+		e.DataShards = min(e.DataShards, max(unitCount, chooseDataShards(geometry, size, isWide)))
 	}
 	// A random rotation spreads reads over all disks. The extents of one upload share it, so that
 	// the shards that are adjacent on a disk are all data or all parity.

@@ -41,7 +41,7 @@ func TestRangeReadsOnlyCoveringBlocks(t *testing.T) {
 		data := testbytes.Generate(0, 2*testStripeSize)
 		extents := c.writeData(data)
 		c.requireRange(extents, data, 0, len(data))
-		for offset, blockCount := range map[int]int{blockSize: 1, blockSize + 1: 2, defaultUnitSize - 1: 2, testStripeSize - 1: 2} {
+		for offset, blockCount := range map[int]int{blockSize: 1, blockSize + 1: 2, testUnitSize - 1: 2, testStripeSize - 1: 2} {
 			before := c.countReadBytes()
 			c.requireRange(extents, data, offset, blockSize)
 			require.Equal(c, blockCount*storedBlockSize, c.countReadBytes()-before, "offset=%d", offset)
@@ -78,7 +78,7 @@ func TestSmallRangeIsHedgedAndThenAvoidsPausedServer(t *testing.T) {
 		data := testbytes.Generate(0, testStripeSize)
 		extents := c.writeData(data)
 		position := max(1, extents[0].findPosition(0, testDiskCount))
-		offset := extents[0].findShardIndex(position, testDiskCount) * defaultUnitSize
+		offset := extents[0].findShardIndex(position, testDiskCount) * testUnitSize
 		c.network.Pause(c.servers[position].address)
 
 		startedAt := time.Now()
@@ -157,7 +157,7 @@ func TestAbandonedDownloadIsPinnedThenStopsReading(t *testing.T) {
 		require.ErrorIs(c, err, context.Canceled)
 
 		time.Sleep(time.Second)
-		require.Less(c, c.countReadBytes()-before, 2*defaultUnitSize)
+		require.Less(c, c.countReadBytes()-before, 2*testUnitSize)
 		release, err := c.servers[3].LockData(c.Context(), 0, dataID)
 		require.NoError(c, err)
 		release()

@@ -77,6 +77,7 @@ type Service struct {
 	counters              counters
 
 	uploadIdleTimeout time.Duration
+	unitSize          int // of new extents
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -105,6 +106,7 @@ func NewService(options Options) *Service {
 		disks:          make([]*localDisk, len(options.Topology.Sets)),
 
 		uploadIdleTimeout: defaultUploadIdleTimeout,
+		unitSize:          defaultUnitSize,
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	for _, set := range s.sets {

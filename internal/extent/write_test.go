@@ -96,7 +96,7 @@ func TestWriteWithoutQuorumFailsAndLeavesNothing(t *testing.T) {
 }
 
 func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
-	runCluster(t, minMemoryBytes, func(c *testCluster) {
+	runCluster(t, testMinMemoryBytes, func(c *testCluster) {
 		data, errChecksum := testbytes.Generate(0, 2*testStripeSize), errors.New("checksum mismatch")
 
 		_, err := c.writeBody(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(errChecksum)), len(data))
@@ -111,7 +111,7 @@ func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(c, c.countShards())
 		require.Zero(c, c.countOpenWriters())
-		require.True(c, c.gateway.writeMemory.fullStripes.TryAcquire(minMemoryBytes/2))
+		require.True(c, c.gateway.writeMemory.fullStripes.TryAcquire(testMinMemoryBytes/2))
 	})
 }
 
@@ -133,7 +133,7 @@ func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
 }
 
 func TestConcurrentCopiesCompleteWithMinimalMemory(t *testing.T) {
-	runCluster(t, minMemoryBytes, func(c *testCluster) {
+	runCluster(t, testMinMemoryBytes, func(c *testCluster) {
 		data := testbytes.Generate(0, 2*testStripeSize+1)
 		source, copies := c.writeData(data), make([][]Extent, 4)
 		var group errgroup.Group
@@ -151,7 +151,7 @@ func TestConcurrentCopiesCompleteWithMinimalMemory(t *testing.T) {
 		for _, extents := range copies {
 			c.requireRange(extents, data, 0, len(data))
 		}
-		require.True(c, c.gateway.writeMemory.fullStripes.TryAcquire(minMemoryBytes/2))
-		require.True(c, c.gateway.readMemory.TryAcquire(minMemoryBytes/2))
+		require.True(c, c.gateway.writeMemory.fullStripes.TryAcquire(testMinMemoryBytes/2))
+		require.True(c, c.gateway.readMemory.TryAcquire(testMinMemoryBytes/2))
 	})
 }

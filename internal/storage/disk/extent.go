@@ -16,9 +16,6 @@ const (
 	// maxLoggedExtentSize is the largest shard that is stored in the log, where it shares the seek
 	// of a commit. A hard disk transfers it in a sixth of a seek.
 	maxLoggedExtentSize = 256 << 10
-	// sharedCommitDelay is how long the entries of extents wait for another request's log commit on a
-	// rotating disk, before they spend a seek on their own.
-	sharedCommitDelay = 25 * time.Millisecond
 	// An extent is a marked record in ExtentTable. Its fence is a second version with this token,
 	// which is never marked and therefore outlives a replacement of the shard.
 	fenceToken = math.MaxUint64
@@ -141,14 +138,7 @@ func (b *extentBatch) supersedeLocked(previous *storedExtent, e *log.Entry) erro
 }
 
 func (b *extentBatch) commit() error {
-	s := b.store
-	s.mutex.Lock()
-	end := s.log.getEnd()
-	s.mutex.Unlock()
-	if s.IsRotating() {
-		time.Sleep(sharedCommitDelay)
-	}
-	if err := s.syncTo(context.Background(), end); err != nil {
+	if err := b.store.Sync(context.Background()); err != nil {
 		return err
 	}
 	for _, path := range b.obsoletePaths {
