@@ -22,7 +22,7 @@ type loggedChange struct {
 }
 
 func newLoggedChange(put *log.Entry) loggedChange {
-	return loggedChange{Change{Key: put.Key, Version: put.Version, Flags: put.Flags}, put.Location.GetEnd()}
+	return loggedChange{Change: Change{Key: put.Key, Version: put.Version, Flags: put.Flags}, end: put.Location.GetEnd()}
 }
 
 // recentChanges holds every change in its span, which ends at the head of the change log.

@@ -46,7 +46,7 @@ func (s *Store) syncTo(ctx context.Context, position uint64) error {
 		return err
 	}
 	result := make(chan error, 1)
-	s.waiters = append(s.waiters, waiter{s.log.getEnd(), func(err error) { result <- err }})
+	s.waiters = append(s.waiters, waiter{position: s.log.getEnd(), done: func(err error) { result <- err }})
 	s.mutex.Unlock()
 	notify(s.commitSignal)
 	select {

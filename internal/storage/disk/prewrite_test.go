@@ -175,3 +175,18 @@ func TestExt4FreesUnusedEndOfPrewrittenSegment(t *testing.T) {
 	}
 	require.InDelta(t, f.log.size, fileBytes, 64<<10)
 }
+
+func TestExt4KeepsPrewrittenCommitsThroughPowerLoss(t *testing.T) {
+	f, filesystem := newLoopFixture(t)
+	f.options.CheckpointInterval = time.Hour
+	f.isPrewriting = true
+	f.reopen()
+	f.putKeys(20, 2)
+	last := f.findSegment(f.getRecord(19).Location.Position)
+	require.True(t, last.isPrewritten())
+	waitUntil(t, func() bool { return f.getSpareState() != spareRequested })
+
+	filesystem.CutPower(func() { require.NoError(t, f.Close()) })
+	f.open()
+	f.requireKeys(20, 2)
+}

@@ -88,7 +88,8 @@ func (m *mergingIterator) seek(start string) {
 func (m *mergingIterator) seekOverlaysLocked(start string) {
 	m.overlayKey, m.hasOverlayKey = m.view.active.seekKey(m.table, start)
 	if key, found := m.view.frozen.seekKey(m.table, start); found && (!m.hasOverlayKey || key < m.overlayKey) {
-		m.overlayKey, m.hasOverlayKey = key, true
+		m.overlayKey = key
+		m.hasOverlayKey = true
 	}
 }
 
@@ -103,7 +104,8 @@ func (m *mergingIterator) next() (key string, found bool) {
 		key = string(m.indexed.Key()[1:])
 		m.decoded, m.err = decodeIndexValue(m.decoded[:0], m.indexed.Value())
 	case m.hasOverlayKey:
-		key, m.decoded = m.overlayKey, m.decoded[:0]
+		key = m.overlayKey
+		m.decoded = m.decoded[:0]
 	default:
 		return "", false
 	}

@@ -88,7 +88,7 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority Priori
 		if record := &refs[index].Record; record.Flags&NoShard != 0 || record.ShardSize == 0 {
 			readSingle(index)
 		} else {
-			reads = append(reads, shardRead{record.Location, index})
+			reads = append(reads, shardRead{Location: record.Location, index: index})
 		}
 	}
 	slices.SortFunc(reads, func(a, b shardRead) int { return cmp.Compare(a.Position, b.Position) })

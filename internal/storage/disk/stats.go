@@ -5,7 +5,7 @@ import (
 	"skerry/internal/storage/scheduler"
 )
 
-// Stats does no I/O. RecordCount and UsedBytes lag by up to Options.CheckpointInterval.
+// Stats does no I/O. RecordCount and UsedBytes lag until the next checkpoint.
 func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -138,7 +138,8 @@ func (s *Store) closeIndex() {
 	if s.index != nil {
 		s.snapshot.Release()
 		s.index.Close()
-		s.index, s.snapshot = nil, nil
+		s.index = nil
+		s.snapshot = nil
 	}
 }
 

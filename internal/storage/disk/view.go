@@ -24,7 +24,8 @@ func (s *Store) acquireViewLocked() (view, error) {
 		return view{}, err
 	}
 	s.snapshot.Acquire()
-	return view{s.snapshot, s.frozen, s.active, s.history.recordFloor > s.summary.recordFloor}, nil
+	hidesRecords := s.history.recordFloor > s.summary.recordFloor
+	return view{Snapshot: s.snapshot, frozen: s.frozen, active: s.active, hidesRecords: hidesRecords}, nil
 }
 
 func (v *view) isHidden(t log.Table) bool { return v.hidesRecords && t == log.RecordTable }

@@ -38,7 +38,7 @@ func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (
 		position = put.Location.GetEnd()
 		s.changes.add(newLoggedChange(&put))
 		if done != nil {
-			s.waiters = append(s.waiters, waiter{position, done})
+			s.waiters = append(s.waiters, waiter{position: position, done: done})
 		}
 		if done != nil && record.Flags&HasExtents == 0 {
 			s.containers.smallWriteCount++

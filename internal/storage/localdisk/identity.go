@@ -113,7 +113,8 @@ func (m *Manager) claimSet(claimant *supervisor, set int) (int, error) {
 			other.lastSet = unknownSet
 		}
 	}
-	claimant.lastSet, claimant.hasClaim = set, true
+	claimant.lastSet = set
+	claimant.hasClaim = true
 	return set, nil
 }
 

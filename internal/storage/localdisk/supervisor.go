@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/storage/disk"
 )
 
@@ -42,7 +43,7 @@ type supervisor struct {
 	hasClaim bool
 
 	// Owned by run.
-	reopenDelay      time.Duration
+	reopenBackoff    clock.Backoff
 	failureCount     uint64
 	storeFailure     error // why the last open store was closed
 	wasAutoFormatted bool
@@ -50,6 +51,7 @@ type supervisor struct {
 
 func (s *supervisor) run(ctx context.Context) {
 	defer close(s.stopped)
+	s.reopenBackoff = clock.Backoff{Min: minReopenDelay, Max: maxReopenDelay}
 	s.probeDisk(ctx)
 	for {
 		var failed <-chan struct{}
@@ -58,8 +60,7 @@ func (s *supervisor) run(ctx context.Context) {
 		case Open:
 			failed = s.status.Store.Failed()
 		case Failed:
-			s.reopenDelay = min(max(2*s.reopenDelay, minReopenDelay), maxReopenDelay)
-			retry = time.After(s.reopenDelay)
+			retry = time.After(s.reopenBackoff.NextDelay())
 		default:
 			retry = time.After(probeInterval)
 		}
@@ -158,7 +159,8 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err := disk.Format(m.options.Store.FS, s.path, m.options.makeIdentity(set), m.options.Gate.Version()); err != nil {
 		return err
 	}
-	s.reopenDelay, s.failureCount = 0, 0
+	s.reopenBackoff.Reset()
+	s.failureCount = 0
 	s.logger.Info("disk formatted", "set", set)
 	return nil
 }
@@ -183,7 +185,7 @@ func (s *supervisor) closeStore(cause error) {
 		return
 	}
 	if time.Since(s.status.Since) >= stableDuration {
-		s.reopenDelay = 0
+		s.reopenBackoff.Reset()
 	}
 	s.storeFailure = cause
 	s.publishStatus(classifyCause(cause), nil, cause)
@@ -233,7 +235,9 @@ func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) 
 	if state == Open {
 		status.Device = findDevice(s.manager.options.Store.FS, s.path)
 	}
-	status.State, status.Store, status.Cause = state, store, cause
+	status.State = state
+	status.Store = store
+	status.Cause = cause
 	s.manager.mutex.Lock()
 	defer s.manager.mutex.Unlock()
 	s.status = status

@@ -104,3 +104,15 @@ func (f *Filesystem) CorruptMedium(content []byte) {
 	require.GreaterOrEqual(f.t, offset, 0, "content is not on the device")
 	require.NoError(f.t, faultfs.FlipByte(vfs.Default, f.imagePath, int64(offset)))
 }
+
+// CutPower discards everything that has not reached the device, and mounts the filesystem again.
+// It calls closeFiles in between, whose writes are discarded too. No write may be running.
+func (f *Filesystem) CutPower(closeFiles func()) {
+	image, err := os.ReadFile(f.imagePath)
+	require.NoError(f.t, err)
+	closeFiles()
+	f.Unmount()
+	f.imagePath += ".next"
+	require.NoError(f.t, os.WriteFile(f.imagePath, image, 0o600))
+	f.Mount()
+}
