@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"iter"
 	"strings"
 
 	"skerry/internal/kv/record"
@@ -43,14 +44,25 @@ func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing
 			listing.Prefixes = append(listing.Prefixes, key)
 			continue
 		}
-		d := newDecoder(entry.Value.Meta)
-		size, checksum := readSummary(d)
-		if err := checkDecoded(d, KindObject); err != nil {
+		summary, err := decodeSummary(key, &entry.Value, request.IncludesMetadata)
+		if err != nil {
 			return Listing{}, err
 		}
-		listing.Objects = append(listing.Objects, Summary{key, size, entry.Value.ETag, entry.Value.ModTime, checksum})
+		listing.Objects = append(listing.Objects, summary)
 	}
 	return listing, nil
+}
+
+func decodeSummary(key string, value *record.Value, includesMetadata bool) (Summary, error) {
+	summary := Summary{Key: key, ETag: value.ETag, ModTime: value.ModTime}
+	d := newDecoder(value.Meta)
+	summary.Size, summary.Checksum = readSummary(d)
+	if !includesMetadata {
+		return summary, checkDecoded(d, KindObject)
+	}
+	stored, err := decodeObject(*value)
+	summary.Metadata = new(stored.Metadata)
+	return summary, err
 }
 
 func findCommonPrefix(key, prefix, delimiter string) (commonPrefix string, found bool) {
@@ -105,12 +117,7 @@ func (r *ListUploadsRequest) computeStartName() string {
 
 // ListBuckets returns, in order, up to limit buckets whose names start with prefix and sort after after.
 func (s *Service) ListBuckets(ctx context.Context, prefix, after string, limit int) (buckets []Bucket, truncated bool, err error) {
-	const namePrefix = string(KindBucket)
-	for entry, err := range s.scanRecords(ctx, record.ScanRequest{Prefix: namePrefix + prefix, StartAt: namePrefix + after + "\x00", Limit: MaxPageEntries}) {
-		if err != nil {
-			return nil, false, err
-		}
-		bucket, err := decodeBucket(entry.Value)
+	for bucket, err := range s.scanBuckets(ctx, prefix, after) {
 		if err != nil {
 			return nil, false, err
 		}
@@ -120,7 +127,22 @@ func (s *Service) ListBuckets(ctx context.Context, prefix, after string, limit i
 		if len(buckets) >= limit {
 			return buckets, true, nil
 		}
-		buckets = append(buckets, Bucket{strings.TrimPrefix(entry.Key.Name, namePrefix), bucket.created})
+		buckets = append(buckets, Bucket{Name: bucket.name, Created: bucket.created})
 	}
 	return buckets, false, nil
+}
+
+type namedBucket struct {
+	name string
+	bucketRecord
+}
+
+// scanBuckets yields the records, also of deleted buckets, whose names start with prefix and sort after after.
+func (s *Service) scanBuckets(ctx context.Context, prefix, after string) iter.Seq2[namedBucket, error] {
+	const namePrefix = string(KindBucket)
+	entries := s.scanRecords(ctx, record.ScanRequest{Prefix: namePrefix + prefix, StartAt: namePrefix + after + "\x00", Limit: MaxPageEntries})
+	return decodeEntries(entries, func(key record.Key, value record.Value) (namedBucket, error) {
+		bucket, err := decodeBucket(value)
+		return namedBucket{name: strings.TrimPrefix(key.Name, namePrefix), bucketRecord: bucket}, err
+	})
 }

@@ -126,6 +126,7 @@ type ListRequest struct {
 	Bucket, Prefix, Delimiter string
 	After                     string // exclusive: a marker, start-after, or Listing.NextMarker
 	Limit                     int    // clamped to MaxPageEntries; 0 returns an empty page
+	IncludesMetadata          bool
 }
 
 // Summary is one object of a Listing.
@@ -135,6 +136,7 @@ type Summary struct {
 	ETag     string
 	ModTime  time.Time
 	Checksum Checksum
+	Metadata *Metadata // nil unless ListRequest.IncludesMetadata
 }
 
 // Listing is one page of objects and common prefixes in key order.

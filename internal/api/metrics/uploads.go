@@ -12,8 +12,10 @@ import (
 
 const (
 	uploadRefreshInterval = 5 * time.Minute
-	// uploadTimeout keeps a scrape within the default timeout of Prometheus, 10 s.
-	uploadTimeout = 5 * time.Second
+	// uploadTimeout ends a measurement before the next one starts.
+	uploadTimeout = uploadRefreshInterval / 2
+	// maxUploadWait is how long a scrape waits for a measurement. It then reports the previous one.
+	maxUploadWait = 250 * time.Millisecond
 )
 
 // uploadCache limits how often scrapes list every open multipart upload.
@@ -31,7 +33,15 @@ func isFirstOnlineServer(status *health.ClusterStatus, index int) bool {
 func (c *uploadCache) collectUploads(e emitter, service *admin.Service) {
 	now, refreshAt := time.Now(), c.refreshAt.Load()
 	if now.Unix() >= refreshAt && c.refreshAt.CompareAndSwap(refreshAt, now.Add(uploadRefreshInterval).Unix()) {
-		c.report.Store(measureUploads(service))
+		measured := make(chan struct{})
+		go func() {
+			defer close(measured)
+			c.report.Store(measureUploads(service))
+		}()
+		select {
+		case <-measured:
+		case <-time.After(maxUploadWait):
+		}
 	}
 	if report := c.report.Load(); report != nil {
 		e.emitGauge("skerry_multipart_open_uploads", float64(report.UploadCount), "Open multipart uploads in the cluster.")
