@@ -4,9 +4,13 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
+// requireMinIOClient uses a probe that fails in Midnight Commander, whose program has the same name.
+func (s *session) requireMinIOClient() { s.requireClient("mc", "--json", "alias", "list") }
+
 func testMinIOClient(s *session) {
-	s.requireClient("mc", "alias", "list", "skerry") // Midnight Commander has the same name
+	s.requireMinIOClient()
 	remote := "skerry/" + s.bucket
+	assert.Contains(s.t, s.runClient("mc", "stat", remote), "Anonymous: Disabled")
 	s.writeSourceTree()
 	s.runClient("mc", "mirror", "source", remote+"/tree")
 	s.runClient("mc", "cp", "--recursive", remote+"/tree/", remote+"/copy")

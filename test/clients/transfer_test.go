@@ -1,11 +1,13 @@
 package clients_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -20,6 +22,11 @@ func testAWSCLI(s *session) {
 	assert.Equal(s.t, s.hashTree("source"), s.hashTree("downloaded"))
 	presigned := s.runClient("aws", "s3", "presign", "s3://aws-cli-moved/a b/plus+sign")
 	assert.Equal(s.t, generateData(1), s.downloadURL(strings.TrimSpace(presigned)))
+	_, err := s.sdk.PutObject(s.t.Context(), &s3.PutObjectInput{
+		Bucket: &s.bucket, Key: new("annotated"), Body: bytes.NewReader(generateData(9 << 20)), Metadata: map[string]string{"site": "Tromsø"},
+	})
+	require.NoError(s.t, err)
+	s.runClient("aws", "s3", "mv", "s3://aws-cli/annotated", "s3://aws-cli-moved")
 	s.runClient("aws", "s3", "rb", "--force", "s3://aws-cli-moved")
 	s.runClient("aws", "s3", "rb", "s3://aws-cli")
 	assert.NotContains(s.t, s.runClient("aws", "s3", "ls"), "aws-cli")

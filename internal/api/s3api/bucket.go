@@ -106,15 +106,6 @@ func (r *request) getBucketLocation() error {
 	return writeFixedXML(r, "LocationConstraint", location)
 }
 
-func (r *request) getBucketVersioning() error {
-	return writeFixedXML(r, "VersioningConfiguration", "")
-}
-
-func (r *request) getObjectLockConfiguration() error {
-	return cmp.Or(r.checkResourceExists(),
-		newError(http.StatusNotFound, "ObjectLockConfigurationNotFoundError", "the bucket has no object lock configuration"))
-}
-
 // writeFixedXML answers with a document that is the same for every existing resource.
 func writeFixedXML[Document any](r *request, rootName string, document Document) error {
 	if err := r.checkResourceExists(); err != nil {

@@ -43,7 +43,7 @@ func (r *request) copyObject() error {
 	if err := r.restrictCopiedTags(&copyRequest); err != nil {
 		return err
 	}
-	info, err := r.objects.CopyObject(r.ctx, copyRequest)
+	info, err := runWithKeepAlive(r, func() (object.Info, error) { return r.objects.CopyObject(r.ctx, copyRequest) })
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,9 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
-	part, err := r.objects.CopyPart(r.ctx, r.getUploadRef(), partNumber, source, sourceRange)
+	part, err := runWithKeepAlive(r, func() (object.Part, error) {
+		return r.objects.CopyPart(r.ctx, r.getUploadRef(), partNumber, source, sourceRange)
+	})
 	if err != nil {
 		return err
 	}

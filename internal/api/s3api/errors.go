@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -163,7 +164,7 @@ func (r *request) findFailedCondition(status int) (condition string) {
 func (r *request) writeError(err error) {
 	failure := r.reportError(err)
 	r.audit.errorCode = failure.code
-	if r.observation.Status != 0 {
+	if r.observation.Status != 0 && !r.isKeptAlive {
 		// The body is shorter than Content-Length, so net/http closes the
 		// connection. A download that its client abandons is not a failure.
 		if failure.status != statusClientClosed {
@@ -172,7 +173,8 @@ func (r *request) writeError(err error) {
 		return
 	}
 	if failure.status != http.StatusRequestedRangeNotSatisfiable {
-		clear(r.writer.Header())
+		// The headers describe the result that was expected, except the one with which a draining server ends the connection.
+		maps.DeleteFunc(r.writer.Header(), func(name string, _ []string) bool { return name != "Connection" })
 	}
 	encoded := bytes.NewBuffer(make([]byte, 0, 384))
 	encoded.WriteString(xml.Header + "<Error>")

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"skerry/internal/object"
+	"skerry/internal/object/access/policy"
 )
 
 func (r *request) getObject() error {
@@ -151,10 +152,27 @@ func (r *request) setMetadataHeaders(metadata object.Metadata) error {
 	}
 	for _, pair := range metadata.User {
 		// boto3 reports names as the header spells them, and an empty value is significant.
-		r.writer.Header()["x-amz-meta-"+pair.Name] = []string{pair.Value}
+		r.writer.Header()["x-amz-meta-"+pair.Name] = []string{encodeMetadataValue(pair.Value)}
 	}
-	if len(metadata.Tags) > 0 {
-		r.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(metadata.Tags)))
+	return r.setTagHeaders(metadata.Tags)
+}
+
+// setTagHeaders includes the tags themselves for x-amz-tagging-directive: ACCESS, MinIO's extension by which mc copies them.
+func (r *request) setTagHeaders(tags []object.Pair) error {
+	directive := r.header.Get(taggingDirectiveHeader)
+	if directive != "" && directive != "ACCESS" {
+		return fmt.Errorf("%w: x-amz-tagging-directive %q, expected ACCESS", object.ErrInvalidArgument, directive)
 	}
+	if len(tags) == 0 {
+		return nil
+	}
+	r.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(tags)))
+	if directive == "" {
+		return nil
+	}
+	if err := r.checkAction(policy.GetObjectTagging, r.bucket, r.key); err != nil {
+		return err
+	}
+	r.setHeader(taggingHeader, formatTaggingHeader(tags))
 	return nil
 }

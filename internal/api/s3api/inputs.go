@@ -30,6 +30,7 @@ var commonHeaders = newNameSet("X-Amz-Date", "X-Amz-Content-Sha256", securityTok
 	"X-Amz-User-Agent",    // JavaScript SDK
 	"X-Amz-Api-Version",   // C++ SDK
 	"X-Amz-Te",            // Java SDK: offers a response encoding, which the server may decline
+	sdkAlgorithmHeader,    // the AWS Common Runtime repeats it in the requests of an upload that have no data
 	"X-Amz-Request-Payer", // consents to charges, of which there are none
 )
 

@@ -76,4 +76,6 @@ func TestParametersAndHeadersOfClientsAreHonoured(t *testing.T) {
 	f.sendRequest("GET /bucket/key", "", "x-amz-te: append-md5", "x-amz-api-version: 2006-03-01", "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==").
 		expectBody("data").expectHeaders("x-amz-meta-sample: 42")
 	f.sendRequest("HEAD /bucket/key", "", "Range: bytes=1-", `If-Range: "other"`).expectStatus("200")
+	uploadID := f.sendRequest("POST /bucket/key?uploads", "").findText("UploadId")
+	f.sendRequest("DELETE /bucket/key?uploadId="+uploadID, "", "x-amz-sdk-checksum-algorithm: CRC32").expectStatus("204")
 }

@@ -41,6 +41,8 @@ type objectEntry struct {
 	Size              int64
 	Owner             *owner
 	StorageClass      string
+	UserMetadata      *listedMetadata
+	UserTags          string `xml:",omitempty"`
 }
 
 type listV1Result struct {
@@ -133,8 +135,13 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 	if page.listPage, page.MaxKeys, err = r.parseListArguments("max-keys"); err != nil {
 		return page, nil, "", err
 	}
+	includesMetadata, err := r.parseBoolean(metadataParameter)
+	if err != nil {
+		return page, nil, "", err
+	}
 	listing, err := r.objects.ListObjects(r.ctx, object.ListRequest{
 		Bucket: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), After: marker, Limit: page.MaxKeys,
+		IncludesMetadata: includesMetadata,
 	})
 	if err != nil {
 		return page, nil, "", err
@@ -146,6 +153,9 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 		entry.Key, entry.Size, entry.StorageClass = page.encodeKey(summary.Key), summary.Size, standardStorageClass
 		entry.LastModified, entry.ETag = formatXMLTime(summary.ModTime), newXMLETag(summary.ETag)
 		entry.ChecksumAlgorithm, entry.ChecksumType = summary.Checksum.Algorithm.String(), summary.Checksum.Type()
+		if summary.Metadata != nil {
+			r.addListedMetadata(&entry, &summary)
+		}
 		entries[i] = entry
 	}
 	return page, entries, listing.NextMarker, nil

@@ -2,11 +2,13 @@ package s3api
 
 import (
 	"fmt"
+	"mime"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -59,11 +61,35 @@ func parseMetadata(header http.Header) (metadata object.Metadata, err error) {
 		if err := checkHeaderField("x-amz-meta-"+pair.Name, pair.Value); err != nil {
 			return metadata, err
 		}
+		pair.Value = decodeMetadataValue(pair.Value)
 		metadata.User = append(metadata.User, pair)
 	}
 	sortPairs(metadata.User)
 	metadata.Tags, err = parseTaggingHeader(header.Get(taggingHeader))
 	return metadata, err
+}
+
+// encodeMetadataValue returns a value that is not ASCII in RFC 2047 form, as S3 does.
+// botocore refuses to send any other form back, which a multipart copy must do.
+func encodeMetadataValue(value string) string {
+	if !utf8.ValidString(value) {
+		return mime.BEncoding.Encode("ISO-8859-1", value) // the charset of HTTP/1.1 headers
+	}
+	return mime.BEncoding.Encode("UTF-8", value)
+}
+
+// decodeMetadataValue reverses encodeMetadataValue, so that a value does not outgrow the size limit
+// when a client copies it. Any other text is stored as it is, so a client reads back what it sent.
+func decodeMetadataValue(text string) string {
+	if !strings.HasPrefix(text, "=?") {
+		return text
+	}
+	// The decoder leaves only UTF-8 unconverted.
+	value, err := new(mime.WordDecoder).DecodeHeader(strings.ReplaceAll(text, "=?ISO-8859-1?", "=?UTF-8?"))
+	if err != nil || encodeMetadataValue(value) != text || !httpguts.ValidHeaderFieldValue(value) {
+		return text
+	}
+	return value
 }
 
 func checkHeaderField(name, value string) error {
@@ -107,6 +133,14 @@ func parseTaggingHeader(text string) (tags []object.Pair, err error) {
 	}
 	sortPairs(tags)
 	return tags, nil
+}
+
+func formatTaggingHeader(tags []object.Pair) string {
+	query := url.Values{}
+	for _, pair := range tags {
+		query.Add(pair.Name, pair.Value)
+	}
+	return query.Encode()
 }
 
 func sortPairs(pairs []object.Pair) {

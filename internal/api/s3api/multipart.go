@@ -92,8 +92,6 @@ func (r *request) uploadPart() error {
 	return nil
 }
 
-// completeUpload sends nothing before the commit. S3 may answer 200 with an
-// error body, but samtools takes that for success.
 func (r *request) completeUpload() error {
 	size, sizeErr := parseCount(objectSizeHeader, r.header.Get(objectSizeHeader), -1)
 	condition, conditionErr := parseWriteCondition(r.header)
@@ -109,7 +107,7 @@ func (r *request) completeUpload() error {
 	if size >= 0 {
 		completion.Size = new(int64(size))
 	}
-	info, err := r.objects.CompleteUpload(r.ctx, completion)
+	info, err := runWithKeepAlive(r, func() (object.Info, error) { return r.objects.CompleteUpload(r.ctx, completion) })
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ func buildRouter() *router {
 	routes := newRouter()
 	addBucketOperations(routes)
 	addRuleOperations(routes)
+	addFixedConfigurations(routes)
 	addObjectOperations(routes)
 	addMultipartOperations(routes)
 	return routes
@@ -28,7 +29,7 @@ var (
 	// No object has a retention period to bypass.
 	deleteInputs = acceptHeaders("X-Amz-Bypass-Governance-Retention")
 
-	algorithmInputs = acceptHeaders(checksumAlgorithmHeader, sdkAlgorithmHeader)
+	algorithmInputs = acceptHeaders(checksumAlgorithmHeader)
 	checksumInputs  = acceptHeaders(listChecksumHeaders()...)
 	// bodyInputs are those of request.openBody.
 	bodyInputs = mergeInputs(inputs{hasBody: true}, algorithmInputs, checksumInputs, acceptHeaders(trailerHeader))
@@ -47,8 +48,6 @@ func addBucketOperations(routes *router) {
 	addOperation(http.MethodHead, "", "HeadBucket", (*request).headBucket)
 	addOperation(http.MethodDelete, "", "DeleteBucket", (*request).deleteBucket)
 	addOperation(http.MethodGet, "location", "GetBucketLocation", (*request).getBucketLocation)
-	addOperation(http.MethodGet, "versioning", "GetBucketVersioning", (*request).getBucketVersioning)
-	addOperation(http.MethodGet, "object-lock", "GetObjectLockConfiguration", (*request).getObjectLockConfiguration)
 	addOperation(http.MethodGet, "tagging", "GetBucketTagging", (*request).getTagging)
 	addOperation(http.MethodPut, "tagging", "PutBucketTagging", (*request).putTagging, bodyInputs)
 	addOperation(http.MethodDelete, "tagging", "DeleteBucketTagging", (*request).deleteTagging)
@@ -57,9 +56,9 @@ func addBucketOperations(routes *router) {
 
 	addOperation(http.MethodGet, "", "ListObjects", (*request).listObjectsV1, objectListInputs, acceptParameters("marker"))
 	addOperation(http.MethodGet, "list-type", "ListObjectsV2", (*request).listObjectsV2,
-		objectListInputs, acceptParameters("continuation-token", "start-after", "fetch-owner"))
+		objectListInputs, acceptParameters("continuation-token", "start-after", "fetch-owner", metadataParameter))
 	addOperation(http.MethodGet, "versions", "ListObjectVersions", (*request).listObjectVersions,
-		objectListInputs, acceptParameters("key-marker", "version-id-marker"))
+		objectListInputs, acceptParameters("key-marker", "version-id-marker", metadataParameter))
 	addOperation(http.MethodGet, "uploads", "ListMultipartUploads", (*request).listUploads,
 		listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker"))
 	addOperation(http.MethodPost, "delete", "DeleteObjects", (*request).deleteObjects, bodyInputs, deleteInputs)
@@ -83,7 +82,8 @@ func addRuleOperations(routes *router) {
 
 func addObjectOperations(routes *router) {
 	readInputs := mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(listOverrideParameters()...),
-		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", checksumModeHeader))
+		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
+		acceptHeaders(checksumModeHeader, taggingDirectiveHeader))
 	routes.addOperation(newObjectRoute(http.MethodGet, ""), "GetObject", (*request).getObject, readInputs)
 	routes.addOperation(newObjectRoute(http.MethodHead, ""), "HeadObject", (*request).headObject, readInputs)
 	routes.addOperation(newObjectRoute(http.MethodPut, ""), "PutObject", (*request).putObject,

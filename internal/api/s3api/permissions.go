@@ -36,6 +36,18 @@ var operationActions = map[string][]policy.Action{
 	"PutBucketLifecycleConfiguration": {policy.PutLifecycleConfiguration},
 	"DeleteBucketLifecycle":           {policy.PutLifecycleConfiguration},
 
+	"GetBucketPolicy":                    {policy.GetBucketPolicy},
+	"GetBucketPolicyStatus":              {policy.GetBucketPolicyStatus},
+	"GetBucketEncryption":                {policy.GetEncryptionConfiguration},
+	"GetBucketReplication":               {policy.GetReplicationConfiguration},
+	"GetBucketWebsite":                   {policy.GetBucketWebsite},
+	"GetBucketOwnershipControls":         {policy.GetBucketOwnershipControls},
+	"GetPublicAccessBlock":               {policy.GetBucketPublicAccessBlock},
+	"GetBucketNotificationConfiguration": {policy.GetBucketNotification},
+	"GetBucketLogging":                   {policy.GetBucketLogging},
+	"GetBucketAccelerateConfiguration":   {policy.GetAccelerateConfiguration},
+	"GetBucketRequestPayment":            {policy.GetBucketRequestPayment},
+
 	"GetObject":           {policy.GetObject},
 	"HeadObject":          {policy.GetObject},
 	"GetObjectAttributes": {policy.GetObject, policy.GetObjectAttributes},

@@ -40,6 +40,7 @@ type request struct {
 	isConnectionActive bool
 	headerValues       []string    // backs the response header's value slices
 	corsHeaders        http.Header // sent with any response
+	isKeptAlive        bool        // sendKeepAlive has sent the response header
 	bodyStatus         int         // sent with the first body bytes
 	observation        Observation // Status is 0 until the response header is sent
 }

@@ -47,7 +47,10 @@ func (r *request) writeEmpty(status int, err error) error {
 }
 
 func (r *request) writeEncodedXML(status int, encoded []byte) error {
-	r.setHeader("Content-Type", "application/xml")
+	if r.isKeptAlive {
+		return r.finishKeepAlive(status, encoded)
+	}
+	r.setHeader("Content-Type", xmlContentType)
 	r.setHeader("Content-Length", strconv.Itoa(len(encoded)))
 	r.bodyStatus = status
 	_, err := r.Write(encoded)

@@ -22,6 +22,8 @@ const (
 	maxXMLTokenBytes = 16 << 10
 	maxXMLAttributes = 8 // of one element
 
+	xmlContentType       = "application/xml"
+	xmlTimeFormat        = "2006-01-02T15:04:05.000Z"
 	xmlNamespace         = "http://s3.amazonaws.com/doc/2006-03-01/"
 	standardStorageClass = "STANDARD"
 	nullVersionID        = "null"
@@ -143,7 +145,10 @@ func writeXML[Document any](r *request, rootName string, document Document) erro
 	return r.writeEncodedXML(http.StatusOK, encoded.Bytes())
 }
 
-func formatXMLTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+// formatXMLTime has whole seconds, as in S3, so that a listing agrees with the Last-Modified header.
+func formatXMLTime(t time.Time) string {
+	return t.UTC().Truncate(time.Second).Format(xmlTimeFormat)
+}
 
 func quoteETag(etag string) string { return `"` + etag + `"` }
 

@@ -27,6 +27,18 @@ const (
 	GetLifecycleConfiguration        Action = "s3:GetLifecycleConfiguration"
 	PutLifecycleConfiguration        Action = "s3:PutLifecycleConfiguration"
 
+	GetBucketPolicy             Action = "s3:GetBucketPolicy"
+	GetBucketPolicyStatus       Action = "s3:GetBucketPolicyStatus"
+	GetEncryptionConfiguration  Action = "s3:GetEncryptionConfiguration"
+	GetReplicationConfiguration Action = "s3:GetReplicationConfiguration"
+	GetBucketWebsite            Action = "s3:GetBucketWebsite"
+	GetBucketOwnershipControls  Action = "s3:GetBucketOwnershipControls"
+	GetBucketPublicAccessBlock  Action = "s3:GetBucketPublicAccessBlock"
+	GetBucketNotification       Action = "s3:GetBucketNotification"
+	GetBucketLogging            Action = "s3:GetBucketLogging"
+	GetAccelerateConfiguration  Action = "s3:GetAccelerateConfiguration"
+	GetBucketRequestPayment     Action = "s3:GetBucketRequestPayment"
+
 	GetObject                Action = "s3:GetObject"
 	GetObjectAttributes      Action = "s3:GetObjectAttributes"
 	PutObject                Action = "s3:PutObject"
@@ -46,6 +58,9 @@ var (
 		ListAllMyBuckets, CreateBucket, DeleteBucket, GetBucketLocation, GetBucketVersioning,
 		GetBucketObjectLockConfiguration, GetBucketTagging, PutBucketTagging, GetBucketACL, PutBucketACL,
 		GetBucketCORS, PutBucketCORS, GetLifecycleConfiguration, PutLifecycleConfiguration,
+		GetBucketPolicy, GetBucketPolicyStatus, GetEncryptionConfiguration, GetReplicationConfiguration, GetBucketWebsite,
+		GetBucketOwnershipControls, GetBucketPublicAccessBlock, GetBucketNotification, GetBucketLogging,
+		GetAccelerateConfiguration, GetBucketRequestPayment,
 	})
 	objectActions = []Action{
 		GetObject, GetObjectAttributes, PutObject, DeleteObject, AbortMultipartUpload, ListMultipartUploadParts,

@@ -1,0 +1,55 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"skerry/internal/object"
+	"skerry/internal/object/access/policy"
+)
+
+// metadataParameter is MinIO's extension of ListObjectsV2 and ListObjectVersions.
+// "mc mirror -a" compares the metadata of source and destination by it.
+const metadataParameter = "metadata"
+
+// elementNamePattern matches the header names that are valid XML element names.
+var elementNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]*$`)
+
+type listedMetadata struct {
+	Headers []textElement
+}
+
+// addListedMetadata adds to entry the metadata that the access key could also read with other operations.
+func (r *request) addListedMetadata(entry *objectEntry, summary *object.Summary) {
+	// This listing has milliseconds, as in MinIO. With whole seconds, mc takes a fresh copy for older than its source.
+	entry.LastModified = summary.ModTime.UTC().Format(xmlTimeFormat)
+	if r.checkAction(policy.GetObject, r.bucket, summary.Key) == nil {
+		entry.UserMetadata = newListedMetadata(*summary.Metadata)
+	}
+	if r.checkAction(policy.GetObjectTagging, r.bucket, summary.Key) == nil {
+		entry.UserTags = formatTaggingHeader(summary.Metadata.Tags)
+	}
+}
+
+func newListedMetadata(metadata object.Metadata) *listedMetadata {
+	var listed listedMetadata
+	addHeader := func(name, value string) {
+		listed.Headers = append(listed.Headers, textElement{XMLName: xml.Name{Local: name}, Text: value})
+	}
+	metadata.ContentType = cmp.Or(metadata.ContentType, defaultContentType)
+	for _, stored := range listStoredHeaders(&metadata) {
+		if *stored.value != "" {
+			addHeader(strings.ToLower(stored.name), *stored.value)
+		}
+	}
+	for _, pair := range metadata.User {
+		// The encoder does not escape names. GetObject returns the omitted ones.
+		if name := http.CanonicalHeaderKey(userMetadataPrefix + pair.Name); elementNamePattern.MatchString(name) {
+			addHeader(name, pair.Value)
+		}
+	}
+	return &listed
+}
