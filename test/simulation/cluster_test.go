@@ -155,7 +155,7 @@ func (c *cluster) addDiskLatency(h *host) vfs.FS {
 }
 
 // dataDirectories hold the records and shards of a disk.
-var dataDirectories = []string{"/log", "/extents", "/containers"}
+var dataDirectories = []string{"/log", "/extents"}
 
 func isDataFile(path string) bool {
 	return slices.ContainsFunc(dataDirectories, func(directory string) bool { return strings.Contains(path, directory+"/") })

@@ -1,0 +1,64 @@
+# Faults that the generators lacked
+
+## Problem
+
+24,000 simulation seeds and `TestRandomFaults` passed on 586ee3e, where directed tests then found an old write replacing a newer
+one behind a proxy, a rebuild stopped by one sector, and a set that never recovered after a purge. The generators could not
+produce these states: every client timeout canceled its request, `faultfs` failed whole files, the geometries 8/3 and 12/4
+did not occur, and every server was back before liveness was checked.
+
+## The bound on late writes
+
+Linearizability lets an unanswered write apply at any later time, so both checkers have the bound as a rule of the model.
+An illegal history is checked again without the rule, which tells `reordering` from `linearizability`. The limit of 5 s is
+repeated in the tests, so that raising the product's constant fails them.
+
+A real client knows when its last byte reached the server only if the body fits the socket's receive buffer. `test/history`
+therefore applies the 5 s rule to bodies up to 32 KiB, and the older rule (4 s after the disconnection) to all.
+
+## Disk and clock faults in real processes
+
+| Option | Result |
+|---|---|
+| A switch in the product | Rejected without a trial: fault injection would ship to users. |
+| FUSE or device-mapper | Not tried: they need privileges, and do nothing for clocks. |
+| Time namespaces, libfaketime | Not tried: the first has no wall clock offset, and Go does not call libc. |
+| A build overlay that wraps `vfs.Default` and patches `time.Now` | Chosen. Its first build recompiles most of the standard library, about 55 s on a busy machine. |
+
+Timers keep the system's clock during a freeze, so they fire early. The simulation models that exactly.
+
+## A server restored with its memory
+
+Go cannot copy a process. The simulation pauses one, runs a second on a copy of its disks, crashes that, and resumes the first
+with the old disks. This covers a snapshot that is restored after a reboot. It does not cover one process that runs twice from
+the same state.
+
+## Defects found
+
+| Defect | Found by |
+|---|---|
+| A slow PUT replaced a DELETE that began 7 s after it: the tombstone was purged, and a late write could replace "no version". | `slowWrite`; seed 1081 on 3f673f1 |
+| After a shortage of descriptors, an offline store's error matched `ErrBusy`. A retry loop never ended, and the server could not stop. | Seeds 239 and 1041, of the first 960 |
+| Two unreadable sectors kept a disk with one log segment out of service, because the test for a dead device read only the first and last block. | Reading the cause of seed 220 |
+
+On real processes, 586ee3e applies 10 of 10 abandoned writes behind HAProxy (five kinds, on new and reused connections), and
+fails the restart after a purge with 16/4, 12/4 and 8/3.
+
+## Wrong guesses
+
+- **Every disk with bad sectors heals by itself.** In a young cluster a few sectors are the whole log, which no server can tell
+  from a dead device. The simulation now replaces a disk if every sector of its log is unreadable, and no other.
+- **HAProxy with TLS to the servers shows the late write.** It does so only on reused connections: the handshake with a paused
+  server times out, and the request goes elsewhere. The test uses plain HTTP.
+- **The build cache misses when an overlay file moves.** It is keyed by content; the slow builds followed rebases.
+
+## The main job
+
+`TestPipelineBehindProxyDuringPauseAndRebuild` on 87c9b07, with 48 x 12 processes on tmpfs, 100,000 indexes, 5,000 operations/s,
+a pause of 30 s, and bad sectors on 3 sources. The machine had 32 cores and was busy with other tests, so the latency is only indicative.
+
+| Operations | Failed | Wrong | Abandoned writes applied | Reads of a bad sector | Worst p99 | Longest time unwritable |
+|--:|--:|--:|--:|--:|--:|--:|
+| 189,958 | 0 | 0 | 0 of 10 | 439 | 31 ms | 0.31 s |
+
+The cluster was healthy at the first check, 7 s after the resume.
