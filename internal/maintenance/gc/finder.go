@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/object"
 	"skerry/internal/storage/disk"
@@ -157,6 +158,7 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	maps.DeleteFunc(shards, f.matchesPartCount)
 	garbage := f.findGarbage(ctx, shards)
 	delay := min(scanPauseFactor*time.Since(startTime), scanInterval)
 	f.collector.addCandidates(ctx, garbage)
@@ -197,6 +199,17 @@ func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) (garbage [
 		}
 	}
 	return garbage
+}
+
+// matchesPartCount spares a multipart object without garbage the read of its layout, which would cost
+// each disk of the set several seeks on other disks in every scan. owners must cover all its parts.
+func (f *Finder) matchesPartCount(objectName string, owners map[disk.ExtentID]string) bool {
+	versions, err := f.Store.Get(objectName)
+	if err != nil || len(versions) != 1 {
+		return false
+	}
+	value, err := record.ParseValue(versions[0])
+	return err == nil && object.MatchesPartCount(value, maps.Keys(owners))
 }
 
 // removeReferenced deletes from owners the extents that the local records of the

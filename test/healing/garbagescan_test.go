@@ -1,0 +1,24 @@
+package healing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/object"
+	"skerry/internal/testutil/testnode"
+)
+
+// The garbage finder skips the layout of an object whose shards are as many as its parts.
+func TestUnselectedPartOfACompletedUploadIsCollected(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		upload := f.uploadParts("key", 1)
+		_, err := f.getGateway().PutPart(f.Context(), upload.UploadRef, 2, newBody(f.generateData(object.MaxInlineBytes+1)))
+		require.NoError(f, err)
+		f.completeUpload(upload)
+		require.True(f, f.hasExtentCount(2))
+		f.waitUntil(2*time.Minute, "the unselected part is collected", func() bool { return f.hasExtentCount(1) })
+		f.requireFullRedundancy()
+	})
+}
