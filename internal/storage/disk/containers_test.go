@@ -139,6 +139,22 @@ func TestExhaustedDescriptorsFailOnlyTheExtentWrite(t *testing.T) {
 	})
 }
 
+func TestExtentWriteFailsWhileCheckpointsAreImpossible(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putShards(1, 1)
+		exhaustion := faultfs.NewResourceExhaustion(syscall.EMFILE)
+		exhaustion.PathContains = "/index/"
+		clearFault := f.faults.Inject(exhaustion)
+		var err error
+		for index := 0; err == nil && index < 1000; index++ {
+			err = f.PutExtent(ExtentID{byte(index), byte(index >> 8)}, nil, []byte{1}, Bulk)
+		}
+		require.ErrorIs(t, err, ErrBusy)
+		clearFault()
+		f.putShards(1, 1)
+	})
+}
+
 func TestConcurrentShardsShareFlushes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var syncCount atomic.Int64

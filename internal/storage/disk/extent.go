@@ -16,6 +16,9 @@ const (
 	// maxLoggedExtentSize is the largest shard that is stored in the log, where it shares the seek
 	// of a commit. A hard disk transfers it in a sixth of a seek.
 	maxLoggedExtentSize = 256 << 10
+	// maxBusyRetries makes a change of an extent fail after about 5 s of ErrBusy. Checkpoints can be
+	// impossible for longer, such as without descriptors, and a request must not wait for ever.
+	maxBusyRetries = 1000
 	// An extent is a marked record in ExtentTable. Its fence is a second version with this token,
 	// which is never marked and therefore outlives a replacement of the shard.
 	fenceToken = math.MaxUint64
@@ -109,14 +112,21 @@ type extentBatch struct {
 // update calls change with s.mutex held and with the current shard of id, which may be nil.
 func (b *extentBatch) update(id ExtentID, change func(key string, current *storedExtent) error) error {
 	key := string(id[:])
-	return b.store.updateKey(log.ExtentTable, key, func(records []Record) error {
+	apply := func(records []Record) error {
 		current, err := decodeExtent(records)
 		if err != nil {
 			return change(key, nil)
 		}
 		current.ID = id
 		return change(key, &current)
-	})
+	}
+	for retryCount := 0; ; retryCount++ {
+		err := b.store.tryUpdateKey(log.ExtentTable, key, apply)
+		if !errors.Is(err, ErrBusy) || retryCount == maxBusyRetries {
+			return err
+		}
+		time.Sleep(busyRetryDelay)
+	}
 }
 
 // supersedeLocked appends an entry that drops previous, if any, and schedules the release of its space.
