@@ -27,6 +27,9 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
+- [Containers instead of a file per shard](extent-containers.md)
+- [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
+- [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 
 ## Healing
 

@@ -21,7 +21,7 @@ const (
 	storedBlockSize = blockSize + checksumSize
 
 	// defaultUnitSize makes a part of 8 MiB one stripe. An unaligned 64 KiB range then touches
-	// 1.09 disks on average. See journal/extent-layout.md.
+	// 1.09 disks on average. See journal/extent-containers.md.
 	defaultUnitSize  = 16 * blockSize
 	version1UnitSize = 8 * blockSize
 )

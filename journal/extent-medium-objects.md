@@ -1,0 +1,62 @@
+# Objects of 128 KiB to 8 MiB
+
+## Problem
+
+At commit 586ee3e such an object cost 9 seeks to read and 24 to write, against targets of 4 and 12. PUT/s halved from 128 to 129 KiB.
+These objects are about 13% of the bytes.
+
+## Options
+
+Computed for log-uniform sizes and sets of 16 with parity 4. The last column adds 87% of the bytes at 1.33x.
+
+| Design | Read seeks | Disks written | Space | Whole cluster |
+|---|--:|--:|--:|--:|
+| A data shard for each 128 KiB, at least 4, on all disks (586ee3e) | 8.2 | 16 | 1.55x | 1.36x |
+| One for each 704 KiB, at least 2, on all disks | 3.7 | 16 | 3.47x | 1.61x |
+| **The same on k + m + 1 disks** | **3.7** | **8.7** | **2.08x** | **1.43x** |
+| On k + m disks | 3.7 | 7.7 | 1.87x | 1.40x |
+| At least 1 | 3.3 | 8.3 | 2.26x | 1.45x |
+| One for each 512 KiB | 4.5 | 9.4 | 1.87x | 1.40x |
+| 586ee3e, and a whole copy on the holder's disk | 1 | 16 | 2.55x | 1.49x |
+| Packed whole into wide stripes in the background | 1 once packed, else 8.2 | 16, and again | 1.33x and garbage | 1.33x |
+
+Only the chosen row was built. It measures 3.4-3.6 read seeks.
+
+- The whole copy costs more space, and one disk needs 50 ms for 8 MiB, during which its small requests wait.
+- Packing is the best on paper, by 2.7 seeks and 7% of the raw space. It needs extents with many owners, a rewrite of each object's record, and
+  a compactor, and a degraded read of a packed object transfers 12 times its size. It remains the next step if that space matters.
+- Without the spare shard, a server that has just paused delays half of these PUTs by 100 ms or more and a re-encoding. The spare costs 2%.
+
+A disk without a shard stores an empty placeholder. Otherwise the disk that collects a key's garbage would not see half of its extents, and a
+rebuild could not take its order from one peer.
+
+## Write seeks: missed
+
+Ten closed-loop clients on emulated hard disks, on a busy machine:
+
+| Variant | Write seeks a PUT | PUT/s |
+|---|--:|--:|
+| Narrow extents, appended log | 24 | |
+| Pre-written log | 20 | 71 |
+| **Overlapping container writes wait for each other** | 19-20 | 65-71 |
+| Shard entries wait 25 ms for a commit (2e99254) | 23 | 59 |
+| Records with extents too | 18.5 | 63 |
+| Both wait 60 ms | 26 | 58 |
+
+We expected half the disks to give half the seeks. But the disks stay saturated: commits expand to fill the time, and each record goes to all
+16 disks. Container flushes alone cost up to 14 seeks, since two thirds of the objects have shards too large for the log, on ten disks, at
+two seeks each, and few coincide. On a disk that commits continuously for small requests, only those 14 are extra.
+
+## PUT at 129 KiB
+
+Server CPU for one PUT, 16 x 4 on tmpfs, confined to six shared cores:
+
+| Variant | 128 KiB | 129 KiB | Ratio |
+|---|--:|--:|--:|
+| 586ee3e, 64 clients | 5.0 ms | 8.2 | 0.61 |
+| Narrow extents, 64 clients | 5.1 | 8.6 | 0.59 |
+| Narrow extents, 128 clients | 3.9-4.4 | 6.5-8.0 | 0.49-0.67 |
+| The token first, and the write's replies as the confirmation (50b3863), 128 clients | 3.9-4.1 | 6.0-6.4 | 0.65 |
+
+The cost is in system calls for messages, and placeholders keep their number. Two rounds to all disks remain, against one for an inline object.
+Raising the inline limit would only move the step.
