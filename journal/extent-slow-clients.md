@@ -11,7 +11,7 @@ An upload reserved its whole stripe before reading it, so 130 uploads at 64 KiB/
 | Spool to a local disk | Seeks, and a gateway that depends on its own disks |
 | **Receive 768 KiB first, then decide** | |
 
-The time for that prefix gives the rate. Slow uploads may ask for a quarter of the budget. Beyond that an extent gets units of 64 KiB, for which the
+The time for that prefix gives the rate. Slow uploads may ask for a quarter of the budget. Beyond that, or below 100 KiB/s, an extent gets units of 64 KiB, for which the
 prefix is a whole stripe. Its 64 KiB ranges then cost two seeks for good, so fast uploads wait instead, unless slow ones hold half of the budget.
 Format version 1 cannot store a unit size, and ends the extent. An upload that stops still holds its prefix until its connection times out.
 

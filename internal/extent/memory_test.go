@@ -59,6 +59,17 @@ func TestSlowUploadsDoNotDelayFastOnes(t *testing.T) {
 	}
 }
 
+func TestVerySlowUploadUsesSmallUnits(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := testbytes.Generate(0, 2*testStripeSize)
+		extents, err := c.writeBody(newInterruptedReader(data, 1000, func() { time.Sleep(maxStripeDuration / 3) }), len(data))
+		require.NoError(c, err)
+		require.Len(c, extents, 1)
+		require.Equal(c, blockSize, extents[0].UnitSize)
+		c.requireSurvivesLoss(extents, data)
+	})
+}
+
 func measureHeapBytes() int {
 	runtime.GC()
 	runtime.GC() // The second collection empties the buffer pools.

@@ -14,6 +14,8 @@ import (
 const (
 	// slowStripeDuration separates slow uploads from fast ones by the time to receive one stripe.
 	slowStripeDuration = 3 * time.Second
+	// maxStripeDuration keeps the writes of a shard well within defaultUploadIdleTimeout of each other.
+	maxStripeDuration = defaultUploadIdleTimeout / 5
 	// receivedStripeBytes bounds the short stripes that are on their way to the disks.
 	receivedStripeBytes = 128 << 20
 	// initialPrefixSize is the buffer of an upload that has sent nothing of its next stripe.
@@ -112,10 +114,14 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 		endsBody := source.readSize+int64(sizeLimit-len(prefix)) == source.expectedSize
 		encodedSize = w.planExtent(sizeLimit, endsBody).computeEncodedSize(sizeLimit, w.service.geometry.DiskCount)
 	}
-	isSlow := time.Since(startedAt)*time.Duration(sizeLimit/len(prefix)) > slowStripeDuration
-	isAcquired, err := w.acquireFullStripe(ctx, int64(encodedSize), isSlow)
-	if err != nil {
-		return stripeData{}, err
+	expectedDuration := time.Since(startedAt) * time.Duration(sizeLimit/len(prefix))
+	isSlow := expectedDuration > slowStripeDuration
+	isAcquired := false
+	if expectedDuration <= maxStripeDuration || w.extent.Code == CodeVersion1 {
+		isAcquired, err = w.acquireFullStripe(ctx, int64(encodedSize), isSlow)
+		if err != nil {
+			return stripeData{}, err
+		}
 	}
 	if !isAcquired {
 		if w.extent.Size == 0 && w.extent.Code != CodeVersion1 {

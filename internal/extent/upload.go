@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"skerry/internal/format"
 	"skerry/internal/storage/disk"
 )
 
@@ -13,7 +14,9 @@ const (
 	// that sends less than one stripe in this time loses its upload too.
 	defaultUploadIdleTimeout = 10 * time.Minute
 	// maxUploadCount bounds one disk's uncommitted shards and the space that they reserve.
-	maxUploadCount = 2048
+	maxUploadCount = 16 << 10
+	// maxVersion1UploadCount is lower, because each shard then holds a file descriptor.
+	maxVersion1UploadCount = 2048
 )
 
 // shardUpload is a shard that arrives in several writes. One goroutine owns its file.
@@ -59,7 +62,11 @@ func (s *Service) openUpload(local *localDisk, id disk.ExtentID, file *shardFile
 	if upload, found := local.uploads[id]; found {
 		return upload, nil
 	}
-	if len(local.uploads) >= maxUploadCount {
+	limit := maxUploadCount
+	if file.store.FormatVersion() == format.Version1 {
+		limit = maxVersion1UploadCount
+	}
+	if len(local.uploads) >= limit {
 		return nil, disk.ErrBusy
 	}
 	if local.abortedIDs.contains(id) {
