@@ -10,10 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"skerry/internal/base/clock"
 	"skerry/test/cluster"
 )
 
@@ -39,6 +41,14 @@ func (s *session) streamBAM(expectedSize int, duration time.Duration) error {
 		return fmt.Errorf("samtools wrote %d bytes, expected %d: %v: %s", consumer.byteCount, expectedSize, err, &standardError)
 	}
 	return nil
+}
+
+func (s *session) overwriteWithoutRetries(ctx context.Context) (err error) {
+	client := s3.New(s.sdk.Options(), func(options *s3.Options) { options.BaseEndpoint = &s.endpoint })
+	for err == nil && clock.Sleep(ctx, 5*time.Millisecond) {
+		_, err = client.PutObject(s.t.Context(), &s3.PutObjectInput{Bucket: &s.bucket, Key: new("manifest"), Body: strings.NewReader("text")})
+	}
+	return err
 }
 
 func TestRollingRestartInterruptsNoSamtoolsStream(t *testing.T) {
@@ -68,6 +78,7 @@ func TestRollingRestartInterruptsNoSamtoolsStream(t *testing.T) {
 			return err
 		})
 	}
+	streams.Go(func() error { return s.overwriteWithoutRetries(ctx) })
 	output := c.RunProcedure(cluster.Procedure{
 		Page: "docs/operations.md", Heading: "Restart servers", Replacements: []string{"node{01..48}", "server{0..3}"},
 	})
