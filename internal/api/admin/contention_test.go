@@ -18,7 +18,7 @@ func TestContendedKeysAreRankedByRecentWaits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
 		c.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond})
 		createContention := func(name string, duration time.Duration) {
-			defer startOverwrites(t, c.Nodes[0].Records, time.Millisecond, slices.Repeat([]record.Key{{Name: name}}, 8)...)()
+			defer startOverwrites(t, c.Nodes[0].Records, time.Millisecond, slices.Repeat([]record.Key{c.Nodes[0].Objects.LocateObject(bucket, name)}, 8)...)()
 			time.Sleep(duration)
 		}
 		createContention("Earlier", time.Second)
@@ -27,7 +27,7 @@ func TestContendedKeysAreRankedByRecentWaits(t *testing.T) {
 		report, err := service.ListLocks(t.Context(), admin.LockRequest{Limit: 2, Contended: true})
 		require.NoError(t, err)
 		require.Len(t, report.Locks, 2)
-		assert.Contains(t, report.Locks[0].Resource, "Current")
+		assert.Equal(t, "Current", report.Locks[0].Key)
 		assert.Greater(t, report.Locks[1].TotalWaits, report.Locks[0].TotalWaits)
 	})
 }
