@@ -9,10 +9,14 @@ import (
 	"sync"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
+
+// partCheckConcurrency lets the rewrites of many parts share a commit, which costs a seek on every disk.
+const partCheckConcurrency = 256
 
 // NeedsData reports whether ListExtents needs value to be read with its Data.
 func NeedsData(value record.Value) bool { return value.HasExtents && value.DataSize > 0 }
@@ -70,7 +74,9 @@ func (s *Service) CheckReferences(ctx context.Context, set int, shards []disk.Ex
 	}
 	// A completion writes the object before it deletes the parts. Reading the parts
 	// first therefore finds the reference in at least one of them.
-	if err := cmp.Or(runConcurrently(len(partNames), func(index int) error { return addReferences(partNames[index]) })...); err != nil {
+	partErrors := make([]error, len(partNames))
+	worker.RunConcurrently(partNames, partCheckConcurrency, func(index int, name string) { partErrors[index] = addReferences(name) })
+	if err := cmp.Or(partErrors...); err != nil {
 		return nil, err
 	}
 	if err := addReferences(objectKey.Name); err != nil {
