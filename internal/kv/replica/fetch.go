@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/storage/disk"
@@ -15,6 +17,9 @@ const (
 	// is then only a last resort for slowSourceDuration.
 	slowSourceTimeout  = 2 * time.Second
 	slowSourceDuration = 30 * time.Second
+	// bodyBatchSize is small because the reads of one request are sequential, and on a source
+	// of a rebuild each waits behind several batches.
+	bodyBatchSize = 12
 )
 
 // slowSources lists the peers that recently failed to deliver shards in time. It is apart from
@@ -57,11 +62,9 @@ func (s *Service) FetchBodies(ctx context.Context, set int, versions []disk.Shar
 		missing := &Candidate{Record: version.Record, ShardHolders: r.getPeers() & r.set.ResponsivePositions()}
 		jobs[index] = &repairJob{ScannedKey: &ScannedKey{Key: version.Key, Candidates: Candidates{missing}}, missing: Candidates{missing}}
 	}
-	for _, batch := range splitJobs(jobs) {
-		if r.fetchShards(ctx, batch) != nil {
-			break
-		}
-	}
+	worker.RunConcurrently(slices.Collect(slices.Chunk(jobs, bodyBatchSize)), fetchConcurrency, func(_ int, batch []*repairJob) {
+		_ = r.fetchShards(ctx, batch) // The bodies stay nil.
+	})
 	for index, job := range jobs {
 		bodies[index], _ = r.reconstructShard(job.missing[0], true)
 		job.ReleaseShards()

@@ -18,7 +18,7 @@ const (
 	smallBatchBytes = 1 << 20
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
 	// batches share its flushes. Package extent bounds their memory.
-	batchConcurrency = 20
+	batchConcurrency = 32
 )
 
 // Amount measures extent shards.
