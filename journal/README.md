@@ -50,6 +50,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 - [The audit log and key policies](audit-and-policies.md)
 - [CORS and lifecycle rules](bucket-rules.md)
+- [Bucket usage and quotas](bucket-usage.md)
 - [Storing and caching access keys](object-access-keys.md)
 - [A PUT that races with DeleteBucket](object-bucket-deletion.md)
 - [Long layouts, and the cost of the object layer](object-layout.md)

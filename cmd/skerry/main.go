@@ -24,6 +24,7 @@ type commandLine struct {
 	Peers   peersCommand   `cmd:"" group:"Inspect:" help:"Show round trips and queues between servers."`
 	Uploads uploadsCommand `cmd:"" group:"Inspect:" help:"Show the space held by open multipart uploads."`
 
+	Bucket  bucketCommand  `cmd:"" group:"Maintain:" help:"Show the usage of buckets, or set a quota."`
 	CanStop canStopCommand `cmd:"" group:"Maintain:" help:"Check whether servers can be stopped safely."`
 	Drain   drainCommand   `cmd:"" group:"Maintain:" help:"Withdraw a server from load balancers and wait for its transfers."`
 	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace or format a disk, or declare it lost."`

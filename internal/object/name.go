@@ -26,6 +26,7 @@ const (
 
 	KindCORS      Kind = 'C'
 	KindLifecycle Kind = 'L'
+	KindQuota     Kind = 'Q'
 )
 
 // In upload and part names the key is followed by further fields. Escaping its
@@ -56,7 +57,7 @@ func ParseName(recordName string) (Name, bool) {
 	bucket, rest, hasKey := strings.Cut(recordName[1:], "\x00")
 	name := Name{Kind: Kind(recordName[0]), UploadRef: UploadRef{Bucket: bucket}}
 	switch name.Kind {
-	case KindBucket, KindScope, KindCORS, KindLifecycle:
+	case KindBucket, KindScope, KindCORS, KindLifecycle, KindQuota:
 		return name, !hasKey
 	case KindObject:
 		name.Key = rest
@@ -87,6 +88,8 @@ func (n Name) String() string {
 		return fmt.Sprintf("CORS rules of bucket %q", n.Bucket)
 	case KindLifecycle:
 		return fmt.Sprintf("lifecycle rules of bucket %q", n.Bucket)
+	case KindQuota:
+		return fmt.Sprintf("quota of bucket %q", n.Bucket)
 	case KindUpload:
 		return fmt.Sprintf("upload %q of %q", n.UploadID, path)
 	case KindPart:

@@ -84,6 +84,9 @@ func (s *Service) storeBody(ctx context.Context, target destination, body Body, 
 	if body.Size > MaxPutBytes {
 		return Info{}, fmt.Errorf("%w: size=%d, maximum %d", ErrEntityTooLarge, body.Size, MaxPutBytes)
 	}
+	if err := s.applyQuota(ctx, target.bucket, &body); err != nil {
+		return Info{}, err
+	}
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
 		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata)

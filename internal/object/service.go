@@ -48,21 +48,27 @@ type Options struct {
 	Records  *kv.Service
 	Extents  *extent.Service
 	Gate     *format.Gate
-	Logger   *slog.Logger
+	// AdmitWrite returns ErrQuotaExceeded if bucket has no room for size more bytes.
+	AdmitWrite func(ctx context.Context, bucket string, size int64) error
+	Logger     *slog.Logger
 }
 
 // Service executes S3 operations. It has no state and no background goroutines.
 type Service struct {
-	topology *topology.Topology
-	records  *kv.Service
-	extents  *extent.Service
-	gate     *format.Gate
-	logger   *slog.Logger
+	topology   *topology.Topology
+	records    *kv.Service
+	extents    *extent.Service
+	gate       *format.Gate
+	admitWrite func(ctx context.Context, bucket string, size int64) error
+	logger     *slog.Logger
 }
 
 // NewService returns a Service that is safe for concurrent use.
 func NewService(options Options) *Service {
-	return &Service{topology: options.Topology, records: options.Records, extents: options.Extents, gate: options.Gate, logger: options.Logger}
+	return &Service{
+		topology: options.Topology, records: options.Records, extents: options.Extents,
+		gate: options.Gate, admitWrite: options.AdmitWrite, logger: options.Logger,
+	}
 }
 
 // retryOnConflict repeats attempt, with randomized backoff, while it returns errConflict.

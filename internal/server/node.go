@@ -27,6 +27,7 @@ import (
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
@@ -73,6 +74,7 @@ type Node struct {
 	Pacer     *pace.Pacer
 	Healer    *heal.Service
 	Expiry    *expiry.Scheduler
+	Quotas    *quota.Enforcer
 	Disks     *localdisk.Manager
 	Admin     *admin.Service
 	Audit     *audit.Log
@@ -117,7 +119,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admin = admin.NewService(admin.Options{
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Traffic: n.Traffic, Upgrade: n.Upgrade, Logger: options.Logger,
+		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
 	if options.BeforeStart != nil {
@@ -126,6 +128,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Transport.Start()
 	n.Locks.Start()
 	n.Disks.Start()
+	n.Quotas.Start(quota.Options{ListQuotas: n.Objects.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
 	n.Expiry = expiry.StartScheduler(expiry.Options{
 		Sets: n.Replicas.Sets(), Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
 	})
@@ -158,7 +161,10 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
 		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
 	})
-	n.Objects = object.NewService(object.Options{Topology: layout, Records: n.Records, Extents: n.Extents, Gate: n.Gate, Logger: logger})
+	n.Quotas = quota.NewEnforcer()
+	n.Objects = object.NewService(object.Options{
+		Topology: layout, Records: n.Records, Extents: n.Extents, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
+	})
 	n.Healer = heal.NewService(local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
 	}, heal.Settings{
@@ -175,6 +181,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
 	options.Store.Cache, options.Store.Logger = n.indexCache, options.Logger
+	options.Store.MeasureRecord = object.MeasureRecord
 	n.Disks = localdisk.NewManager(localdisk.Options{
 		Server: owner, Store: options.Store, IsMountRoot: options.IsMountRoot,
 		Logger: options.Logger,
@@ -203,6 +210,7 @@ func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 // waiting for their leases to expire, call Records.Drain first.
 func (n *Node) Close() {
 	n.Admin.Close()
+	n.Quotas.Close()
 	n.Expiry.Close()
 	n.Audit.Close()
 	n.Keys.Close()

@@ -72,6 +72,7 @@ func Run(ctx context.Context, options Options) error {
 	node.Admin.SetCertificateSource(httpServer.DescribeCertificate)
 	// Early clients wait in the listen backlog. Without peers, a transfer would fail with 503.
 	node.Admin.WaitForQuorum(ctx)
+	node.Quotas.WaitUntilLoaded(ctx)
 	served := make(chan error, 1)
 	go func() { served <- httpServer.Serve(s3Listener) }()
 	options.Logger.Info("server started", "version", options.Version, "s3", self.S3URL, "peer", self.PeerAddress)

@@ -33,7 +33,7 @@ type ErrorResponse struct {
 }
 
 // monitorQueries are the routes that a key with role monitor may use.
-var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "upgrade"}
+var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "usage", "upgrade"}
 
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
@@ -54,6 +54,7 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	handleQuery(api, "upgrade", func(ctx context.Context, _ url.Values) (UpgradeStatus, error) { return s.GetUpgradeStatus(ctx), nil })
 	handleQuery(api, "keys", func(ctx context.Context, _ url.Values) ([]Key, error) { return s.ListKeys(ctx) })
 	handleQuery(api, "uploads", func(ctx context.Context, _ url.Values) (UploadReport, error) { return s.MeasureUploads(ctx) })
+	handleQuery(api, "usage", func(ctx context.Context, _ url.Values) (UsageReport, error) { return s.ReportUsage(ctx) })
 	handleQuery(api, "locks", func(ctx context.Context, query url.Values) (LockReport, error) {
 		limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), "100"))
 		if err != nil {
@@ -72,6 +73,7 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 		}
 		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
 	})
+	handleCommand(api, "bucket/quota", s.SetQuota)
 	handleCommand(api, "drain", s.DrainServer)
 	handleCommand(api, "disk/replace", s.ReplaceDisk)
 	handleCommand(api, "disk/declare-lost", s.DeclareLost)

@@ -24,6 +24,8 @@ const (
 	methodListTraffic
 	methodFindLaggingPeers
 	methodDrain
+	methodReadUsage
+	methodRefreshQuotas
 )
 
 const (

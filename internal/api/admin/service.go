@@ -17,11 +17,13 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	"skerry/internal/extent"
+	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
@@ -46,6 +48,8 @@ type Options struct {
 	Pacer     *pace.Pacer
 	Traffic   *traffic.History
 	Upgrade   *upgrade.Service
+	Gate      *format.Gate
+	Quotas    *quota.Enforcer
 	Logger    *slog.Logger
 }
 
@@ -91,6 +95,8 @@ func NewService(options Options) *Service {
 	handleMethod(s, methodListTraffic, s.listLocalTraffic)
 	handleMethod(s, methodFindLaggingPeers, s.findLaggingPeers)
 	handleMethod(s, methodDrain, s.drainLocalServer)
+	handleMethod(s, methodReadUsage, s.readLocalUsage)
+	handleMethod(s, methodRefreshQuotas, s.refreshLocalQuotas)
 	return s
 }
 

@@ -60,6 +60,7 @@ var errorCodes = [...]struct {
 	{object.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
 	{object.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{object.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{object.ErrQuotaExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{object.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
 	{object.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
 	{object.ErrEntityTooSmall, http.StatusBadRequest, "EntityTooSmall"},

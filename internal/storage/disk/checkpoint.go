@@ -71,7 +71,8 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 	s.mutex.Lock()
 	s.sealGroupLocked() // later padding would need another checkpoint
 	position := s.log.getEnd()
-	if position == s.summary.position && !request.discardsRecords && len(request.obsolete) == 0 {
+	isCounting := s.getMeasureFunc() != nil && s.summary.hasUncountedRecords()
+	if position == s.summary.position && !isCounting && !request.discardsRecords && len(request.obsolete) == 0 {
 		s.mutex.Unlock()
 		return nil
 	}

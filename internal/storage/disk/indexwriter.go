@@ -21,6 +21,9 @@ type indexWriter struct {
 	minArchivedChanges int64
 	batch              *pebble.Batch
 	summary            summary
+	measure            MeasureFunc
+	// maxCountedKeys bounds the work of countIndexedKeys.
+	maxCountedKeys int
 	// key, value and records are reused between rows.
 	key, value []byte
 	records    []Record
@@ -32,6 +35,7 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 	w := indexWriter{
 		db: s.index.DB, minArchivedChanges: s.options.MinArchivedChanges,
 		batch: s.index.DB.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous,
+		measure: s.getMeasureFunc(), maxCountedKeys: s.options.CheckpointKeyCount,
 	}
 	w.summary.position = spans[len(spans)-1].End
 	w.summary.recordFloor = recordFloor
@@ -56,6 +60,9 @@ func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error 
 	if err := w.archiveChanges(changes.archivedChanges); err != nil {
 		return err
 	}
+	if err := w.countIndexedKeys(); err != nil {
+		return err
+	}
 	if discardsRecords {
 		if err := w.discardRecords(); err != nil {
 			return err
@@ -76,6 +83,7 @@ func (w *indexWriter) commitBatch(changes *overlay, discardsRecords bool) error 
 // discardRecords requires that the overlay has no records.
 func (w *indexWriter) discardRecords() error {
 	w.summary.recordCount = 0
+	clear(w.summary.accounts.byName)
 	for index := range w.summary.usage {
 		w.summary.usage[index].liveBytes[log.RecordTable] = 0
 	}
@@ -113,8 +121,10 @@ func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t log.Table, key strin
 	}
 	previousKeys := deriveKeys(t, key, w.records)
 	w.summary.accountRecords(t, w.records, -1)
+	w.updateAccounts(t, key, -1)
 	w.records = applyOperations(w.records, operations)
 	w.summary.accountRecords(t, w.records, 1)
+	w.updateAccounts(t, key, 1)
 	if err := w.replaceDerivedRows(previousKeys, deriveKeys(t, key, w.records)); err != nil {
 		return err
 	}

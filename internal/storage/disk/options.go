@@ -36,6 +36,8 @@ type Options struct {
 	MaxOpenFiles int
 	// IOTimeout is the duration of one system call that takes the disk offline. Default: 20 s.
 	IOTimeout time.Duration
+	// MeasureRecord enables ReadAccounts, from format version 2.
+	MeasureRecord MeasureFunc
 }
 
 func (o Options) withDefaults() Options {

@@ -77,7 +77,8 @@ type summary struct {
 	recordFloor, changeFloor                          uint64
 	recordCount, archivedChangeCount, extentFileBytes int64
 	// usage is sorted, and immutable once the summary is published.
-	usage []segmentUsage
+	usage    []segmentUsage
+	accounts accounts
 }
 
 // findUsage returns the usage of the segment that contains position, or nil.
@@ -125,7 +126,7 @@ func (m *summary) encode() []byte {
 	for _, usage := range m.usage {
 		b = appendCounts(appendCounts(appendSpan(b, usage.Span), usage.liveBytes[:]...), usage.removalBytes)
 	}
-	return b
+	return appendAccounts(b, m.accounts)
 }
 
 // decodeSummary maps an absent value to the summary of an empty index.
@@ -144,5 +145,6 @@ func decodeSummary(value []byte) (summary, error) {
 		decodeCounts(decoder, &usage.removalBytes)
 		m.usage = append(m.usage, usage)
 	}
+	m.accounts = decodeAccounts(decoder)
 	return m, decoder.Err()
 }

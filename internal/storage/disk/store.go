@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/index"
@@ -29,7 +31,8 @@ type Store struct {
 	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
 
-	containers containerState
+	containers   containerState
+	accountCache accountCache
 
 	commitSignal, checkpointSignal, compactionSignal chan struct{}
 	prewriteSignal                                   chan struct{}
@@ -72,6 +75,7 @@ func Open(options Options) (*Store, error) {
 		released:           make(chan struct{}),
 		state:              map[string][]byte{},
 		active:             &overlay{},
+		accountCache:       accountCache{lock: semaphore.NewWeighted(1)},
 	}
 	s.containers.writer = container.NewWriter(containerDevice{store: s})
 	ready := make(chan struct{})

@@ -1,0 +1,150 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format"
+	"skerry/internal/object"
+)
+
+// UsageReport describes what each bucket stores.
+type UsageReport struct {
+	Buckets []BucketUsage `json:"buckets"`
+}
+
+// BucketUsage describes one bucket.
+type BucketUsage struct {
+	Bucket string `json:"bucket"`
+	object.Usage
+	// QuotaBytes is nil without a quota.
+	QuotaBytes *int64 `json:"quota_bytes"`
+}
+
+// QuotaRequest sets the quota of a bucket, or removes it if QuotaBytes is nil.
+type QuotaRequest struct {
+	Bucket     string `json:"bucket"`
+	QuotaBytes *int64 `json:"quota_bytes"`
+}
+
+// setUsageRequest selects all buckets if Buckets is nil.
+type setUsageRequest struct {
+	Set     int      `json:"set"`
+	Buckets []string `json:"buckets"`
+}
+
+// ReportUsage returns the usage and quota of every bucket.
+func (s *Service) ReportUsage(ctx context.Context) (UsageReport, error) {
+	report := UsageReport{Buckets: []BucketUsage{}}
+	usage, err := s.MeasureUsage(ctx, nil)
+	if err != nil {
+		return report, err
+	}
+	limits, err := s.options.Objects.ListQuotas(ctx)
+	if err != nil {
+		return report, err
+	}
+	buckets, _, err := s.options.Objects.ListBuckets(ctx, "", "", math.MaxInt)
+	for _, bucket := range buckets {
+		entry := BucketUsage{Bucket: bucket.Name, Usage: usage[bucket.Name]}
+		if maxBytes, isLimited := limits[bucket.Name]; isLimited {
+			entry.QuotaBytes = &maxBytes
+		}
+		report.Buckets = append(report.Buckets, entry)
+	}
+	return report, err
+}
+
+// SetQuota stores a quota and returns the bucket's usage.
+func (s *Service) SetQuota(ctx context.Context, request QuotaRequest) (BucketUsage, error) {
+	if request.QuotaBytes != nil && *request.QuotaBytes <= 0 {
+		return BucketUsage{}, fmt.Errorf("%w: a quota of %d bytes is not positive", ErrInvalidRequest, *request.QuotaBytes)
+	}
+	// Measuring first refuses a quota that could not be enforced yet.
+	usage, err := s.MeasureUsage(ctx, []string{request.Bucket})
+	if err != nil {
+		return BucketUsage{}, err
+	}
+	if err := s.options.Objects.SetQuota(ctx, request.Bucket, request.QuotaBytes); err != nil {
+		return BucketUsage{}, err
+	}
+	// A server that misses this call reads the quota at its next measurement.
+	callAllServers[noArguments](ctx, s, methodRefreshQuotas, noArguments{})
+	return BucketUsage{Bucket: request.Bucket, Usage: usage[request.Bucket], QuotaBytes: request.QuotaBytes}, nil
+}
+
+func (s *Service) refreshLocalQuotas(ctx context.Context, _ noArguments) (noArguments, error) {
+	s.options.Quotas.Refresh(ctx)
+	return noArguments{}, nil
+}
+
+// MeasureUsage adds up the counters of one disk of each set, for buckets or, if that is nil, for all.
+func (s *Service) MeasureUsage(ctx context.Context, buckets []string) (map[string]object.Usage, error) {
+	if err := s.options.Gate.Require(format.Version2, "bucket usage"); err != nil {
+		return nil, err
+	}
+	sets := s.options.Replicas.Sets()
+	usageBySet := make([]map[string]object.Usage, len(sets))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, set := range sets {
+		group.Go(func() (err error) {
+			usageBySet[index], err = s.measureSet(ctx, set, buckets)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	total := map[string]object.Usage{}
+	for _, byBucket := range usageBySet {
+		for bucket, usage := range byBucket {
+			total[bucket] = total[bucket].Add(usage)
+		}
+	}
+	return total, nil
+}
+
+// measureSet asks the disks in an order that all servers share, so that they share one disk's cached result.
+func (s *Service) measureSet(ctx context.Context, set *quorum.Set, buckets []string) (map[string]object.Usage, error) {
+	lastErr := errors.New("no server is responsive")
+	for offset := range set.DiskCount {
+		position := (set.Index + offset) % set.DiskCount
+		if !set.ResponsivePositions().Has(position) {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		usage, err := callServer[map[string]object.Usage](callContext, s, set.Servers[position], methodReadUsage, setUsageRequest{Set: set.Index, Buckets: buckets})
+		cancel()
+		if err == nil {
+			return usage, nil
+		}
+		lastErr = fmt.Errorf("%s: %w", s.getServerName(set.Servers[position]), err)
+	}
+	return nil, fmt.Errorf("no disk of set %d can report its usage: %w", set.Index, lastErr)
+}
+
+func (s *Service) readLocalUsage(ctx context.Context, request setUsageRequest) (map[string]object.Usage, error) {
+	replicas := s.options.Replicas
+	if request.Set < 0 || request.Set >= len(replicas.Sets()) {
+		return nil, fmt.Errorf("%w: unknown set %d", ErrInvalidRequest, request.Set)
+	}
+	store := replicas.Store(request.Set)
+	if store == nil || !replicas.Status(request.Set).Voting {
+		return nil, errors.New("the disk is offline or catching up")
+	}
+	accounts, err := store.ReadAccounts(ctx)
+	all := object.SumAccounts(accounts)
+	if request.Buckets == nil {
+		return all, err
+	}
+	selected := map[string]object.Usage{}
+	for _, bucket := range request.Buckets {
+		selected[bucket] = all[bucket]
+	}
+	return selected, err
+}
