@@ -80,7 +80,7 @@ func (s *Set) Gather(ctx context.Context, plan GatherPlan) (*Replies, error) {
 	g := &gathering{buildRequest: plan.BuildRequest, arrivals: make(chan struct{}, MaxDiskCount)}
 	g.round.Start(s, Plan{
 		Class: plan.Class, Method: plan.Method, Excluded: ^plan.Targets, Initial: s.DiskCount, Timeout: gatherTimeout,
-		AcceptsMissedPurge: plan.AcceptsMissedPurge, keepsPayloads: true,
+		AcceptsMissedPurge: plan.AcceptsMissedPurge, isGather: true,
 		OnReply: func(int, error) { g.arrivals <- struct{}{} },
 	}, g, func(Result) {})
 	defer g.round.cancelOutstanding()

@@ -64,8 +64,8 @@ type Plan struct {
 	// OnReply, if set, runs after every reply, also after the round has finished.
 	OnReply func(position int, err error)
 
-	// keepsPayloads lets ReadReply keep the bytes of its reply.
-	keepsPayloads bool
+	// isGather lets ReadReply keep the bytes of its reply, and makes the requests cancelable.
+	isGather bool
 }
 
 // Result is the outcome of a Round.
@@ -100,8 +100,8 @@ type Round struct {
 	initial    Mask // disks that Start asked
 	asked      Mask
 	replied    Mask
-	calls      [MaxDiskCount]transport.CallHandle
-	failure    *Error // nil until a disk fails
+	calls      []transport.CallHandle // only if the plan cancels them
+	failure    *Error                 // nil until a disk fails
 	payloads   [][]byte
 }
 
@@ -144,6 +144,9 @@ func (r *Round) begin() step {
 	if r.plan.Latency != nil {
 		r.startTime = time.Now()
 		r.hedgeDelay = min(r.plan.Latency.ComputeHedgeDelay(minHedgeDelay), stallDelay)
+		if r.plan.HedgeCount == 0 {
+			r.hedgeDelay = stallDelay
+		}
 		r.timer = time.AfterFunc(min(r.hedgeDelay, maxCheckInterval), func() { r.performStep(r.checkDelay()) })
 	}
 	next := r.selectTargetsLocked(r.plan.Initial)
@@ -231,7 +234,7 @@ func (r *Round) recordReply(position int, payload transport.Payload, err error) 
 
 func (r *Round) decodeReplyLocked(position int, payload transport.Payload) (err error) {
 	body := payload.Bytes
-	if r.plan.keepsPayloads && r.isRunning {
+	if r.plan.isGather && r.isRunning {
 		body = payload.Keep()
 		r.payloads = append(r.payloads, body)
 	}
@@ -349,29 +352,38 @@ func (r *Round) sendRequests(targets Mask, rank int) {
 	defer buffer.Put(scratch)
 	prefix := r.set.AppendPrefix(scratch[:0])
 	timeout := cmp.Or(r.plan.Timeout, defaultReplyTimeout)
-	var calls [MaxDiskCount]transport.CallHandle
 	for _, position := range r.set.preference {
 		if !targets.Has(position) {
 			continue
 		}
 		head, tail := r.exchange.AppendRequest(prefix, position, rank)
 		rank++
-		calls[position] = r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout,
+		call := r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout,
 			func(payload transport.Payload, err error) { r.handleReply(position, payload, err) }, head, tail)
+		if r.plan.HedgeCount > 0 || r.plan.isGather {
+			r.addCall(call)
+		}
 	}
+}
+
+func (r *Round) addCall(call transport.CallHandle) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for position := range targets.Positions() {
-		r.calls[position] = calls[position]
+	if r.calls == nil {
+		r.calls = make([]transport.CallHandle, 0, r.plan.Initial)
 	}
+	r.calls = append(r.calls, call)
 }
 
 func (r *Round) cancelOutstanding() {
 	r.mutex.Lock()
-	outstanding := r.asked &^ r.replied
+	hasOutstanding := r.asked != r.replied
 	calls := r.calls
 	r.mutex.Unlock()
-	for position := range outstanding.Positions() {
-		calls[position].Cancel()
+	if !hasOutstanding {
+		return
+	}
+	for _, call := range calls {
+		call.Cancel()
 	}
 }
