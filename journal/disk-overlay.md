@@ -27,3 +27,10 @@ and separate segments for frequently overwritten keys.
 
 With 50,000 records, Get costs 5 µs (absent key: 3 µs) and a 20-key scan 19 µs. 576 idle stores use 0.19 cores in all and
 0.33 MiB of heap each, with Pebble's 100 ms scheduler tick off and one file cache shard.
+
+## Batched insertion into the tree
+
+Under 4 KiB PUTs, the overlay took 9% of a server's CPU, most of it cache misses in the tree's key comparisons. New keys now wait
+in a list until a scan, a checkpoint or the 512th key. Three alternating 15 s runs, 16 x 4 on tmpfs, while the host's noise fell from
+run to run: 13,339, 16,099 and 18,541 PUT/s before, and 14,998, 18,496 and 19,432 after. The last pair, +5%, is the only quiet one.
+It includes a smaller `Round`, which we did not measure separately.

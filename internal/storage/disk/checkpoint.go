@@ -114,6 +114,9 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 
 // freezeOverlayLocked starts a new overlay for the entries from position on.
 func (s *Store) freezeOverlayLocked(position uint64) {
+	for table := range s.active.tables {
+		s.active.tables[table].sortKeys()
+	}
 	s.frozen = s.active
 	s.active = &overlay{}
 	s.activeStart = position

@@ -80,13 +80,38 @@ func (d *delta) add(next log.Operation) {
 	}
 }
 
+// maxUnsortedKeys bounds the time for which sortKeys holds Store.mutex.
+const maxUnsortedKeys = 512
+
+// deltaTable holds the deltas of one table.
+type deltaTable struct {
+	byKey  map[string]*delta
+	sorted btree.Map[string, *delta]
+	// unsorted waits for sortKeys. A single insertion into the tree misses
+	// the CPU cache at every comparison, and a batch of them does not.
+	unsorted []keyedDelta
+}
+
+type keyedDelta struct {
+	key   string
+	delta *delta
+}
+
+// sortKeys makes sorted complete.
+func (t *deltaTable) sortKeys() {
+	if len(t.unsorted) == 0 {
+		return // A frozen overlay is read without the mutex, and must not be written.
+	}
+	for _, added := range t.unsorted {
+		t.sorted.Set(added.key, added.delta)
+	}
+	t.unsorted = t.unsorted[:0]
+}
+
 // overlay holds the changes of one checkpoint interval. Store.mutex protects it until a
 // checkpoint freezes it.
 type overlay struct {
-	tables [log.TableCount]struct {
-		byKey  map[string]*delta
-		sorted btree.Map[string, *delta]
-	}
+	tables   [log.TableCount]deltaTable
 	keyCount int
 	// removals locates the KindRemove entries, for space accounting.
 	removals []log.Location
@@ -114,7 +139,10 @@ func (o *overlay) addOperation(t log.Table, key string, next log.Operation) {
 		target = &delta{}
 		target.operations = target.inline[:0]
 		deltas.byKey[key] = target
-		deltas.sorted.Set(key, target)
+		deltas.unsorted = append(deltas.unsorted, keyedDelta{key: key, delta: target})
+		if len(deltas.unsorted) == maxUnsortedKeys {
+			deltas.sortKeys()
+		}
 		o.keyCount++
 	}
 	target.add(next)
@@ -129,6 +157,7 @@ func (o *overlay) getOperations(t log.Table, key string) []log.Operation {
 
 // seekKey returns the first key that is not below start.
 func (o *overlay) seekKey(t log.Table, start string) (first string, found bool) {
+	o.tables[t].sortKeys()
 	o.tables[t].sorted.Ascend(start, func(key string, _ *delta) bool {
 		first, found = key, true
 		return false
