@@ -1,6 +1,8 @@
 package extent
 
 import (
+	"math"
+
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
@@ -9,9 +11,11 @@ import (
 
 // journal/extent-medium-objects.md has the seeks and the space of other values.
 const (
-	// objectShardSize is the data that justifies one more seek when a whole object is read. An
-	// object of 8 MiB gets 12 data shards.
+	// objectShardSize bounds the shards of an object, so that one of 8 MiB gets 12 data shards.
 	objectShardSize = 11 * blockSize
+	// A seek is a fixed cost, and parity is inversely proportional to the data shard count, so the best
+	// count for small objects is the square root of their size in units of objectSizeScale.
+	objectSizeScale = 3 * blockSize
 	// minObjectDataShards avoids replication, which would take ParityCount+2 times the space.
 	minObjectDataShards = 2
 	// wideShardSize applies where space counts more than seeks: to parts, which are most of the
@@ -34,7 +38,8 @@ func chooseDataShards(geometry topology.Geometry, size int, isWide bool) int {
 	if isWide {
 		return max(geometry.InlineDataShards(), divideRoundingUp(size, wideShardSize))
 	}
-	return max(minObjectDataShards, divideRoundingUp(size, objectShardSize))
+	balancedCount := int(math.Ceil(math.Sqrt(float64(size) / objectSizeScale)))
+	return max(minObjectDataShards, balancedCount, divideRoundingUp(size, objectShardSize))
 }
 
 // planExtent returns the writer's extent with the shape that a next stripe of size bytes gives it.
