@@ -17,6 +17,9 @@ import (
 )
 
 const (
+	// A small range that is decoded waits for the slowest of its sources. One spare read for
+	// each sourcesPerSpare of them removes most of that tail.
+	sourcesPerSpare = 6
 	// readRetryInterval separates the attempts to read from servers that are not connected.
 	readRetryInterval = 200 * time.Millisecond
 )
@@ -346,6 +349,10 @@ func (g *gatherer) addSources(target *span, r shardRange, sources *rangeSources)
 		candidates &^= quorum.MaskOf(g.set.Position)
 	}
 	missingCount := e.DataShards - sources.expected.Count()
+	if g.policy.class == transport.Small {
+		spareCount := min(missingCount/sourcesPerSpare, (candidates&g.readable).Count()-missingCount)
+		missingCount += max(0, spareCount)
+	}
 	for _, tier := range [...]quorum.Mask{candidates & g.readable, candidates &^ g.readable} {
 		for step := 0; step < diskCount && addedCount < missingCount; step++ {
 			position := g.sourceOrder[step]

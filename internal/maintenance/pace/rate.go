@@ -22,7 +22,11 @@ const (
 	ByteBatchUnit = 256 << 10
 	// A batch costs a seek on each source, so on hard disks it transfers for at least as long.
 	rotatingRecordBatchSize = 512
-	rotatingByteBatchSize   = 4 << 20
+	// Clients wait behind each batch. rotatingByteBatchSize holds four shards of 8 MiB parts, and
+	// MaxBatchBytes six. On flash a batch saves no seek, and its burst of decoding delays requests.
+	rotatingByteBatchSize = 11 * ByteBatchUnit
+	MaxBatchBytes         = 4<<20 + 64<<10
+	flashBatchBytes       = 1 << 20
 
 	// These bound the budget that accumulates while no worker takes any. That of bytes makes up
 	// for the pauses in which a rebuild drains its batches, so that the rate holds on average.
@@ -59,9 +63,17 @@ func (p *Pacer) AdmitBytes(ctx context.Context, set, maxCount int) int {
 	return p.admitBatch(ctx, set, p.bytes, maxCount)
 }
 
-// PrefersLargeBatches is false for flash under client load, where a large batch saves
-// no seek, and its burst of decoding delays requests.
-func (p *Pacer) PrefersLargeBatches(set int) bool { return p.isRotating(set) || p.DutyCycle(set) == 1 }
+// SelectBatchBytes returns the shard bytes that a rebuild of set should read from a source at once.
+func (p *Pacer) SelectBatchBytes(set int) int64 {
+	switch {
+	case p.DutyCycle(set) == 1:
+		return MaxBatchBytes
+	case p.isRotating(set):
+		return rotatingByteBatchSize
+	default:
+		return flashBatchBytes
+	}
+}
 
 func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCount int) (count int) {
 	count = maxCount

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
 )
 
@@ -13,7 +14,7 @@ const (
 	// A pass in physical order lists all shards of a peer. That pays once the backlog
 	// is 1/physicalPassDivisor of them, and a few batches.
 	physicalPassDivisor  = 64
-	minPhysicalPassBytes = 4 * maxBatchBytes
+	minPhysicalPassBytes = 4 * pace.MaxBatchBytes
 
 	shardPageSize = 256
 	// lookupsPerRecord is the number of listed shards that are paced like one copied record.

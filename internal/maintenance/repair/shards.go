@@ -8,14 +8,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
+	"skerry/internal/maintenance/pace"
 )
 
 const (
 	// A batch is one request to each source, and one read there if its shards are adjacent.
-	// It has room for six shards of 8 MiB parts, which exceed 4 MiB by two bytes.
-	maxBatchBytes   = 4<<20 + 64<<10
-	maxBatchShards  = 256
-	smallBatchBytes = 1 << 20
+	maxBatchShards = 256
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
 	// batches share its flushes. Package extent bounds their memory.
 	batchConcurrency = 32
@@ -69,7 +67,7 @@ func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingSha
 	for batch, batchBytes := range r.splitIntoBatches(shards) {
 		// Batches that waited for the pacer at the same time would all start at the same time.
 		var admit extent.Admit
-		if batchBytes <= maxBatchBytes {
+		if batchBytes <= pace.MaxBatchBytes {
 			r.admitBatch(ctx, int(batchBytes))
 		} else {
 			admit = r.admitBytes // one large shard, in several steps
@@ -92,20 +90,13 @@ func (r *Repairer) admitBatch(ctx context.Context, size int) {
 	}
 }
 
-func (r *Repairer) selectBatchBytes() int64 {
-	if r.Pacer.PrefersLargeBatches(r.Set.Index) {
-		return maxBatchBytes
-	}
-	return smallBatchBytes
-}
-
 // splitIntoBatches yields each batch with its size in bytes.
 func (r *Repairer) splitIntoBatches(shards iter.Seq[*missingShard]) iter.Seq2[[]*missingShard, int64] {
 	return func(yield func([]*missingShard, int64) bool) {
 		var batch []*missingShard
 		var batchBytes int64
 		for shard := range shards {
-			if len(batch) == maxBatchShards || len(batch) > 0 && batchBytes+shard.size > r.selectBatchBytes() {
+			if len(batch) == maxBatchShards || len(batch) > 0 && batchBytes+shard.size > r.Pacer.SelectBatchBytes(r.Set.Index) {
 				if !yield(batch, batchBytes) {
 					return
 				}

@@ -28,8 +28,9 @@ const (
 	// maxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends three
 	// quarters of its time transferring.
 	maxIdleFlushSize = 32 << 20
-	// maxHealFlushSize lets a disk that serves clients receive a rebuild at its floor rate.
-	maxHealFlushSize = 4 * scheduler.MaxTransferSize
+	// maxHealFlushSize lets a disk that serves clients receive a rebuild at its floor rate. A larger
+	// flush puts the reads that wait behind it into the p99.
+	maxHealFlushSize = 6 << 20
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
 	minServingUtilization = 0.02
 )
