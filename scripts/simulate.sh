@@ -12,7 +12,7 @@
 set -euo pipefail
 
 export SEED_TIMEOUT_SECONDS=600
-# A mutation is tried with the seeds that are multiples of 20, whose sets of 4 disks are the cheapest.
+# A mutation is tried with every 20th seed, and so with one geometry.
 export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=1500
 
 exit_with_usage() {
@@ -79,13 +79,13 @@ search_violation() {
   fi
 }
 
-# Arguments: name of a mutation, pattern of the violations that detect it.
+# Arguments: name of a mutation, pattern of the violations that detect it, first seed.
 check_mutation() {
   local -x OUTPUT_DIRECTORY=$OUTPUT_DIRECTORY/$1
   build_binary "$1"
   : >"$OUTPUT_DIRECTORY/detections"
   export -f execute_seed search_violation
-  seq 0 "$MUTATION_SEED_STEP" $((MUTATION_SEED_STEP * MAX_MUTATION_SEED_COUNT - 1)) |
+  seq "$3" "$MUTATION_SEED_STEP" $((MUTATION_SEED_STEP * MAX_MUTATION_SEED_COUNT - 1)) |
     xargs -P "$JOBS" -I {} bash -c "search_violation {} '$2'" 2>"$OUTPUT_DIRECTORY/errors" || true
   rm "$OUTPUT_DIRECTORY/simulation.test"
   if [[ -s $OUTPUT_DIRECTORY/detections ]]; then
@@ -98,10 +98,11 @@ check_mutation() {
 
 # Arguments: names of mutations, or none for all.
 check_mutations() {
-  local table name missed_count=0
+  local table name violations first_seed missed_count=0
   table=$(go run ./test/simulation/cmd/mutate)
   for name in ${*:-$(cut -d ' ' -f 1 <<<"$table")}; do
-    check_mutation "$name" "$(awk -v name="$name" '$1 == name { print $2 }' <<<"$table")"
+    read -r _ violations first_seed <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
+    check_mutation "$name" "$violations" "$first_seed"
   done
   [[ $missed_count -eq 0 ]]
 }

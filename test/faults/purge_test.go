@@ -25,10 +25,14 @@ func TestSetRecoversWithEmptyDisksAfterPurge(t *testing.T) {
 			f.purgeTombstone()
 			stopped := f.ListServers()[test.serverCount-test.stoppedCount:]
 			f.restartWithEmptyDisks(f.ListServers()[:test.replacedCount], stopped)
-			f.readBack()
+			// The extent has too few shards while more than parityCount disks are empty or stopped.
+			for _, key := range []string{"inline", "purged"} {
+				f.WaitUntil(recoveryTimeout, func() error { return f.recorder.Get(0, key).Err })
+			}
 			f.putObject(0, "new", inlineSize)
 			f.Start(stopped...)
 			f.waitUntilHealthy()
+			f.readBack()
 			require.NoError(t, f.checkShards("inline"))
 			require.NoError(t, f.checkShards("extent"))
 		})

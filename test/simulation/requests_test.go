@@ -247,6 +247,9 @@ func (c *client) uploadParts(key objectKey) {
 	}
 	// Garbage collection and upload expiry get a chance to examine the parts.
 	time.Sleep(c.random.drawDuration(time.Microsecond, 15*time.Second))
+	if c.plan.keepsUploads() {
+		c.expireUploads(key)
+	}
 	if c.random.drawBool(0.1) {
 		_, _ = callServer(c, "AbortUpload", func(ctx context.Context, gateway *process) (struct{}, error) {
 			return struct{}{}, gateway.Objects.AbortUpload(ctx, upload.UploadRef)
@@ -274,6 +277,15 @@ func (c *client) completeUpload(op operation, request object.CompleteRequest) {
 			return
 		}
 	}
+}
+
+// expireUploads runs the expiry in the set of key now, because a run ends long before its turn.
+func (c *client) expireUploads(key objectKey) {
+	_, _ = callServer(c, "ExpireUploads", func(ctx context.Context, gateway *process) (struct{}, error) {
+		set := gateway.Objects.LocateObject(key.getBucket(), key.String()).Set
+		_, err := gateway.Objects.ExpireUploads(ctx, set, c.plan.heal.UploadExpiry)
+		return struct{}{}, err
+	})
 }
 
 // checkUploadExists takes the error of a request for an upload that was neither completed nor aborted.

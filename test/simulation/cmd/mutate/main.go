@@ -1,7 +1,7 @@
 // Command mutate removes one safety rule from a copy of a source file, for `scripts/simulate.sh mutate`.
 // Run it in the module's root directory.
 //
-//	mutate                   prints each mutation's name and the violations that detect it
+//	mutate                   prints each mutation's name, the violations that detect it, and its first seed
 //	mutate NAME OUTPUT_FILE  writes the changed copy, and prints the path of the original
 package main
 
@@ -28,7 +28,7 @@ func main() {
 func runCommand(arguments []string) error {
 	if len(arguments) == 0 {
 		for _, m := range mutations {
-			fmt.Println(m.name, m.violations)
+			fmt.Println(m.name, m.violations, m.firstSeed)
 		}
 		return nil
 	}

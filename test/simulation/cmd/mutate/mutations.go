@@ -9,6 +9,8 @@ type mutation struct {
 	original, replacement string
 	// violations is a regular expression for the kinds of violation that count as detecting the mutation.
 	violations string
+	// firstSeed selects the geometry, because every 20th seed is tried. 0 is the cheapest, with 4 disks.
+	firstSeed int
 }
 
 var mutations = []mutation{
@@ -77,5 +79,21 @@ var mutations = []mutation{
 	{
 		name: "outcome-resolution", directory: "kv/protocol", function: "ResolveOutcome",
 		replacement: "return NotApplied", violations: "linearizability",
+	},
+	{
+		name: "closed-scope", directory: "kv/protocol", function: "CheckScope",
+		original: "case !scope.IsOpen:", replacement: "case !scope.IsKnown:", violations: "linearizability",
+	},
+	{
+		name: "listing-of-unmarked-versions", directory: "kv/client", function: "resolveKeys",
+		original: "!newest.IsMarked()", replacement: "false", violations: "linearizability",
+	},
+	{
+		name: "empty-disks-after-purge", directory: "cluster/quorum", function: "dropSuperseded",
+		original: "acceptsMissedPurge ||", replacement: "", violations: "recovery", firstSeed: 4,
+	},
+	{
+		name: "majority-clock", directory: "cluster/quorum", function: "MajorityTime",
+		replacement: "return time.Now(), nil", violations: "expiry",
 	},
 }
