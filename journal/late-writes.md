@@ -34,6 +34,8 @@ a read found before that age. The read starts at 1.5 s, so ordinary writes cost 
   it was put into the context. Only the black-box scenario with all five operations showed it.
 - A key without a record at first counted as unchanged. The simulation found a slow PUT that replaced a later DELETE whose
   tombstone was already purged. The early read now takes the write lock, and its token is compared with the purge epoch.
+- Peers can reveal one freeze in steps that are seconds apart. Recorded as two short stalls, it allowed for too short a TCP backoff,
+  and the simulation replayed a write in 1 of 1,000 seeds. A later step now also extends the recent stalls.
 
 ## Restored memory
 

@@ -85,7 +85,7 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 	if earliest <= now {
 		return
 	}
-	m.recordStall(interval{start: now, end: earliest})
+	m.recordStall(interval{start: now, end: earliest}, true)
 	m.frozenTotal.Add(int64(earliest - now))
 	m.lastReading.Store(int64(earliest))
 }
@@ -108,21 +108,28 @@ func (m *Monitor) readClock() time.Duration {
 func (m *Monitor) recordReading(now time.Duration) {
 	previous := time.Duration(m.lastReading.Load())
 	if now-previous >= MinDuration {
-		m.recordStall(interval{start: previous, end: now})
+		m.recordStall(interval{start: previous, end: now}, false)
 	}
 	m.lastReading.Store(int64(max(now, previous)))
 }
 
-// recordStall requires the mutex.
-func (m *Monitor) recordStall(latest interval) {
-	stalls := append([]interval(nil), *m.stalls.Load()...)
+// recordStall requires the mutex. isFreeze means that a peer has revealed the stall.
+func (m *Monitor) recordStall(latest interval, isFreeze bool) {
+	stalls := slices.Clone(*m.stalls.Load())
+	duration := latest.end - latest.start
 	// Buffered messages from peers reveal one freeze in several steps.
-	continuesPrevious := len(stalls) > 0 && latest.start-stalls[len(stalls)-1].end < MinDuration/16
-	if continuesPrevious {
-		stalls[len(stalls)-1].end = latest.end
-	} else {
-		stalls = append(stalls, latest)
+	if last := len(stalls) - 1; last >= 0 && latest.start-stalls[last].end < MinDuration/16 {
+		latest.start = stalls[last].start
+		stalls = stalls[:last]
 	}
+	// A step that comes later may belong to a recent stall or be a new one, so it counts as both.
+	for index := range stalls {
+		recent := &stalls[index]
+		if isFreeze && latest.start < recent.end+recent.getRetransmissionDelay()+duration {
+			recent.end += duration
+		}
+	}
+	stalls = append(stalls, latest)
 	if len(stalls) > maxRecordedStalls {
 		stalls[1].start -= stalls[0].end - stalls[0].start
 		stalls = stalls[1:]

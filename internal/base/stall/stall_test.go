@@ -70,3 +70,14 @@ func TestOldStallsAreMergedAndStillCount(t *testing.T) {
 		require.GreaterOrEqual(t, uploading.Age(), 2*maxRecordedStalls*time.Second)
 	})
 }
+
+func TestFreezeThatIsRevealedInDistantStepsCountsAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMonitor()
+		m.AdvanceTo(m.Now() + 3*time.Second)
+		runFor(m, time.Second)
+		m.AdvanceTo(m.Now() + 3*time.Second)
+		runFor(m, 4*time.Second)
+		require.GreaterOrEqual(t, m.BeginArrival(0).Age(), 11*time.Second)
+	})
+}
