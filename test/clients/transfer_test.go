@@ -27,6 +27,12 @@ func testAWSCLI(s *session) {
 	})
 	require.NoError(s.t, err)
 	s.runClient("aws", "s3", "mv", "s3://aws-cli/annotated", "s3://aws-cli-moved")
+	// The AWS Common Runtime derives its requests from the headers of one PutObject. It takes the scheme only from the flag.
+	if !s.usesHTTPS() {
+		s.runClient("aws", "configure", "set", "s3.preferred_transfer_client", "crt")
+		s.runClient("aws", "--endpoint-url", s.endpoint, "s3", "cp", "--metadata", "a=b", "--acl", "private", "source/large", "s3://aws-cli-moved/crt")
+		s.runClient("aws", "configure", "set", "s3.preferred_transfer_client", "classic")
+	}
 	s.runClient("aws", "s3", "rb", "--force", "s3://aws-cli-moved")
 	s.runClient("aws", "s3", "rb", "s3://aws-cli")
 	assert.NotContains(s.t, s.runClient("aws", "s3", "ls"), "aws-cli")

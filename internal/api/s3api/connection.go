@@ -22,9 +22,12 @@ const (
 	maxBatchedWriteBytes = 17 << 10
 	// batchOverheadBytes is room for a response header and the framing of TLS records.
 	batchOverheadBytes = 8 << 10
-	// maxUnsentBytes bounds the kernel's queue for a client that does not read, which is otherwise
-	// the whole send buffer of several megabytes. Bytes in flight do not count.
-	maxUnsentBytes = 256 << 10
+	// initialUnsentBytes bounds the kernel's queue for a client that does not read, which is otherwise
+	// the whole send buffer of several megabytes. That costs a fast download a tenth of its rate, so a
+	// connection that has taken sustainedAfterBytes gets sustainedUnsentBytes. See journal/s3-connections.md.
+	initialUnsentBytes   = 256 << 10
+	sustainedUnsentBytes = 1 << 20
+	sustainedAfterBytes  = 8 << 20
 	// writeRetryInterval is how often a blocked write tests for progress. The kernel wakes a
 	// writer only when much of its queue has drained, which takes a slow client minutes.
 	writeRetryInterval = 30 * time.Second
@@ -45,8 +48,9 @@ type connection struct {
 	stalls           *stall.Monitor
 	nextRequestAfter time.Duration // by stalls; the next request is sent after this time
 
-	writeMutex sync.Mutex // protects batch; TLS can write alerts from the reading goroutine
-	batch      []byte     // nil outside a batch
+	writeMutex   sync.Mutex // protects batch and writtenBytes; TLS can write alerts from the reading goroutine
+	batch        []byte     // nil outside a batch
+	writtenBytes int64
 }
 
 type connectionKey struct{}
@@ -66,10 +70,10 @@ func findConnection(ctx context.Context) *connection {
 	return conn
 }
 
-func (c *connection) limitUnsentBytes() {
+func (c *connection) limitUnsentBytes(limit int) {
 	// Both calls fail only for a closed socket, which fails its first read too.
 	_ = c.controlSocket(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
 	})
 }
 
@@ -111,6 +115,11 @@ func (c *connection) Write(p []byte) (int, error) {
 
 // writeSocket sends the batched bytes and then p. It returns the count written from p.
 func (c *connection) writeSocket(p []byte) (int, error) {
+	wasSustained := c.writtenBytes >= sustainedAfterBytes
+	c.writtenBytes += int64(len(c.batch) + len(p))
+	if !wasSustained && c.writtenBytes >= sustainedAfterBytes {
+		c.limitUnsentBytes(sustainedUnsentBytes)
+	}
 	batched := c.batch
 	c.batch = c.batch[:0]
 	writtenCount := 0

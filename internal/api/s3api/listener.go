@@ -82,7 +82,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := &connection{Conn: socket, listener: l}
-	conn.limitUnsentBytes()
+	conn.limitUnsentBytes(initialUnsentBytes)
 	defer l.isFull.Store(false)
 	for !l.tryAddConnection(conn) {
 		if l.evictIdleConnections() > 0 {

@@ -1,0 +1,40 @@
+# Inputs that are honoured or refused, and what real clients send
+
+## Problem
+
+The server refused a list of known headers and ignored the rest. An empty `If-Match`, `partNumber` on DELETE, `Content-Range` on PUT and an
+undeclared checksum trailer all changed data against the request. A longer list would miss the next header that S3 adds.
+
+## Decision
+
+Each operation lists its inputs in `s3api/operations.go`, and anything else in S3's namespace is refused. Refusing every unknown header was
+rejected, because proxies and browsers add their own. The cost is that a harmless header can break a client, so the table was run against
+the AWS CLI with both transfer clients, boto3, the Go and C++ SDKs, s5cmd, rclone, mc, samtools and deltalake.
+
+| Finding | Result |
+|---|---|
+| `mc mirror -a` sends `x-amz-tagging-directive: ACCESS` on GET, and takes the tags from the response. The table refused it. | Implemented. Ignoring it would have hidden that tags need it. |
+| The source of the AWS Common Runtime repeats `x-amz-sdk-checksum-algorithm` on an abort. | Accepted everywhere |
+| MinIO stores `Content-Encoding: aws-chunked`, so a migration can send it with unframed data. | Refused only if the body starts like a chunk, or the decoded length differs |
+| Whole seconds in listings, as in S3, made a second `mc mirror` copy fresh objects again. | `metadata=true` listings keep milliseconds. `mc diff` still reports a copy made within its source's second. |
+| A 2 KiB metadata value exceeds the limit once it is in RFC 2047 form. | The server decodes exactly its own encoding, so a client can copy the value. |
+
+The headers of the Java and JavaScript SDKs are accepted from prior knowledge. Those SDKs were not run.
+
+## XML
+
+Limits on depth and element count applied after `encoding/xml` had built a token, and one tag with 1.6 million attributes took about 30 times
+its size. The input of each token is now limited to 16 KiB.
+
+## Long copies
+
+A copy that sends nothing for 60 s is abandoned by botocore, again on every retry. After 25 s the server now sends 200 and whitespace. A copy
+throttled to 110 s then succeeded through the AWS CLI with a read timeout of 35 s, and through s5cmd, both without retries.
+
+The wrong guess was that samtools needs the status of a failed completion. Against a mock, samtools 1.16 exits 0 after 200 with an error, 412, 500,
+a truncated body and a dropped connection alike. No response can help it. A late failure still omits the final chunk, for clients that check only the status.
+
+## Measuring uploads
+
+`skerry uploads` listed each bucket and each upload. With 5,000 buckets and 35,000 uploads on four servers of a busy host, that took 14.6 s.
+One scan of each kind of record takes 0.6 s.
