@@ -9,6 +9,7 @@ import (
 	"skerry/internal/cli/report"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
+	"skerry/internal/format"
 )
 
 const (
@@ -23,6 +24,8 @@ type clusterFlags struct {
 	Disks    *int   `placeholder:"4" help:"Number of disks per local server."`
 	BasePort *int   `placeholder:"9000" help:"S3 port of server0. Each server also uses the next port for its peers."`
 	Parity   *int   `placeholder:"M" help:"Disks that each set can lose (default: a quarter of the set)."`
+
+	Encryption bool `default:"true" negatable:"" env:"SKERRY_ENCRYPTION" help:"Encrypt the disks of a new cluster (default: yes)."`
 }
 
 func getOrDefault[Value int | float64](flag *Value, defaultValue Value) Value {
@@ -39,6 +42,7 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 	if f.Parity != nil && *f.Parity < 1 {
 		return nil, fmt.Errorf("--parity %d is invalid: the nearest valid parity is 1", *f.Parity)
 	}
+	file.RequireEncryption = f.Encryption && format.Newest >= format.Version2
 	file.Layout.Parity = getOrDefault(f.Parity, 0)
 	if getOrDefault(f.BasePort, config.DefaultS3Port) == 0 {
 		return nil, errors.New("--base-port 0 is invalid: every server needs a fixed port")

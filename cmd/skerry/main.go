@@ -30,7 +30,7 @@ type commandLine struct {
 	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace or format a disk, or declare it lost."`
 	Heal    healCommand    `cmd:"" group:"Maintain:" help:"Watch, throttle or start healing."`
 	Key     keyCommand     `cmd:"" group:"Maintain:" help:"Create, list and revoke access keys."`
-	Secret  secretCommand  `cmd:"" group:"Maintain:" help:"Rotate the root key or the cluster secret."`
+	Secret  secretCommand  `cmd:"" group:"Maintain:" help:"Rotate the root key, the cluster secret or the encryption key."`
 	Upgrade upgradeCommand `cmd:"" group:"Maintain:" help:"Show the versions of all servers, or finalize an upgrade."`
 
 	Bench benchCommand `cmd:"" group:"Measure:" help:"Generate load against S3 endpoints and verify every answer."`

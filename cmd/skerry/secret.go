@@ -42,7 +42,7 @@ func (f secretFlags) printEdit(lastStep string) error {
 
 type secretRotateCommand struct {
 	secretFlags
-	Secret string `arg:"" enum:"root-key,cluster-secret" help:"One of ${enum}."`
+	Secret string `arg:"" enum:"root-key,cluster-secret,encryption-key" help:"One of ${enum}."`
 }
 
 func (c *secretRotateCommand) Run(ctx context.Context) error {
@@ -57,12 +57,29 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if status.FormatVersion < format.Version2 {
-		return fmt.Errorf("format version %d cannot rotate the cluster secret: %w", status.FormatVersion, format.ErrNotFinalized)
+		return fmt.Errorf("format version %d cannot rotate the %s: %w", status.FormatVersion, c.Secret, format.ErrNotFinalized)
+	}
+	if c.Secret == "encryption-key" {
+		return c.rotateEncryptionKey()
 	}
 	if err := config.EditSecrets(c.Config, (*config.Secrets).RotateClusterSecret); err != nil {
 		return err
 	}
 	return c.printEdit("Then run `skerry secret retire`.")
+}
+
+func (c *secretRotateCommand) rotateEncryptionKey() error {
+	lastStep := "Then run `skerry secret retire`."
+	err := config.EditSecrets(c.Config, func(secrets *config.Secrets) error {
+		if secrets.EncryptionKey == "" {
+			lastStep = "Disks that are replaced from then on are encrypted."
+		}
+		return secrets.RotateEncryptionKey()
+	})
+	if err != nil {
+		return err
+	}
+	return c.printEdit("Back it up first: the disks will be unreadable without the new key. " + lastStep)
 }
 
 type secretRetireCommand struct {

@@ -40,6 +40,10 @@ type Config struct {
 	PreviousClusterSecret []byte
 	PreviousRootKey       *Credentials
 
+	// EncryptionKey is nil if new disks are not encrypted.
+	EncryptionKey, PreviousEncryptionKey []byte
+	RequireEncryption                    bool
+
 	placementKey string
 }
 

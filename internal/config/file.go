@@ -27,6 +27,8 @@ type File struct {
 	// `skerry disk format` work before any server runs. The disks record later upgrades.
 	InitialFormatVersion int           `yaml:"initial_format_version,omitempty"`
 	Servers              []ServerGroup `yaml:"servers"`
+	// RequireEncryption refuses disks that are not encrypted, and so makes SSE-S3 true.
+	RequireEncryption bool `yaml:"require_encryption,omitempty"`
 	// BindAddress overrides the IP address on which both ports listen.
 	BindAddress string  `yaml:"bind_address,omitempty"`
 	S3          S3      `yaml:"s3,omitempty"`

@@ -15,6 +15,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/storage/encryption"
 )
 
 // FileName is the name under which `skerry init` writes the configuration.
@@ -49,6 +50,9 @@ func (f *File) Generate(baseDirectory string) (*Config, error) {
 		AccessKey:     cmp.Or(f.Secrets.AccessKey, generated.AccessKey),
 		SecretKey:     cmp.Or(f.Secrets.SecretKey, generated.SecretKey),
 	}
+	if f.RequireEncryption {
+		f.Secrets.EncryptionKey = generateHex(encryption.KeySize)
+	}
 	servers, err := f.resolveServers(baseDirectory)
 	if err != nil {
 		return nil, err
@@ -73,6 +77,7 @@ func (f *File) Encode() ([]byte, error) {
 		"version":                "Skerry cluster configuration. Every server needs the same copy, with mode 0600.",
 		"initial_format_version": "Do not edit. `skerry upgrade finalize` records later versions on the disks.",
 		"servers":                "Servers are named server0, server1, ... in this order. Keep the order and the counts.",
+		"secrets":                "Keep a backup. Without encryption_key, if there is one, all data is lost.",
 		"layout":                 "Determines where objects are stored. Do not edit.",
 	}
 	for pair := range slices.Chunk(root.Content, 2) {

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"go.yaml.in/yaml/v3"
+
+	"skerry/internal/storage/encryption"
 )
 
 var errRotationInProgress = errors.New("its previous rotation is unfinished; run `skerry secret retire` first")
@@ -33,6 +35,16 @@ func (s *Secrets) RotateClusterSecret() error {
 	}
 	s.Previous.ClusterSecret = s.ClusterSecret
 	s.ClusterSecret = generateHex(clusterSecretBytes)
+	return nil
+}
+
+// RotateEncryptionKey generates an encryption key and keeps any current one as the previous one.
+func (s *Secrets) RotateEncryptionKey() error {
+	if s.Previous.EncryptionKey != "" {
+		return fmt.Errorf("encryption key: %w", errRotationInProgress)
+	}
+	s.Previous.EncryptionKey = s.EncryptionKey
+	s.EncryptionKey = generateHex(encryption.KeySize)
 	return nil
 }
 

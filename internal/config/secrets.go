@@ -7,18 +7,22 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+
+	"skerry/internal/storage/encryption"
 )
 
 const clusterSecretBytes = 32
 
 var secretKeyPattern = regexp.MustCompile(`^[ -~]{8,128}$`)
 
-// Secrets holds the peer secret and the root access key.
+// Secrets holds the peer secret, the root access key and the master key of the disks.
 type Secrets struct {
 	ClusterSecret string          `yaml:"cluster_secret"`
 	AccessKey     string          `yaml:"access_key"`
 	SecretKey     string          `yaml:"secret_key"`
+	EncryptionKey string          `yaml:"encryption_key,omitempty"`
 	Previous      PreviousSecrets `yaml:"previous,omitempty"`
 }
 
@@ -27,6 +31,7 @@ type PreviousSecrets struct {
 	ClusterSecret string `yaml:"cluster_secret,omitempty"`
 	AccessKey     string `yaml:"access_key,omitempty"`
 	SecretKey     string `yaml:"secret_key,omitempty"`
+	EncryptionKey string `yaml:"encryption_key,omitempty"`
 }
 
 // Credentials are an access key and its secret key.
@@ -56,10 +61,21 @@ func (c *Config) GetSigningKey() Credentials {
 
 // ListClusterSecrets returns the cluster secret, followed during a rotation by the previous one.
 func (c *Config) ListClusterSecrets() [][]byte {
-	if c.PreviousClusterSecret == nil {
-		return [][]byte{c.ClusterSecret}
-	}
-	return [][]byte{c.ClusterSecret, c.PreviousClusterSecret}
+	return omitAbsentKeys(c.ClusterSecret, c.PreviousClusterSecret)
+}
+
+// ListEncryptionKeys returns any encryption key, followed during a rotation by the previous one.
+func (c *Config) ListEncryptionKeys() [][]byte {
+	return omitAbsentKeys(c.EncryptionKey, c.PreviousEncryptionKey)
+}
+
+func omitAbsentKeys(keys ...[]byte) [][]byte {
+	return slices.DeleteFunc(keys, func(key []byte) bool { return key == nil })
+}
+
+// IsRotatingSecrets reports whether any previous secret is still accepted.
+func (c *Config) IsRotatingSecrets() bool {
+	return c.PreviousRootKey != nil || c.PreviousClusterSecret != nil || c.PreviousEncryptionKey != nil
 }
 
 // DeriveStableKey returns a key for purpose that is equal on all servers and is never rotated.
@@ -70,10 +86,10 @@ func (c *Config) DeriveStableKey(purpose string) []byte {
 	return mac.Sum(nil)
 }
 
-// FingerprintSecrets identifies the current cluster secret and root key without revealing them.
+// FingerprintSecrets identifies the current secrets without revealing them.
 func (c *Config) FingerprintSecrets() string {
 	mac := hmac.New(sha256.New, c.ClusterSecret)
-	fmt.Fprintf(mac, "skerry secrets fingerprint %q %q", c.AccessKey, c.SecretKey)
+	fmt.Fprintf(mac, "skerry secrets fingerprint %q %q %x", c.AccessKey, c.SecretKey, c.EncryptionKey)
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
@@ -90,7 +106,22 @@ func (f *File) resolveSecrets(c *Config) error {
 	if c.ClusterSecret, err = decodeHex("secrets.cluster_secret", f.Secrets.ClusterSecret, clusterSecretBytes); err != nil {
 		return err
 	}
+	if err := f.resolveEncryption(c); err != nil {
+		return err
+	}
 	return f.Secrets.Previous.resolve(c)
+}
+
+func (f *File) resolveEncryption(c *Config) (err error) {
+	c.RequireEncryption = f.RequireEncryption
+	previous := f.Secrets.Previous.EncryptionKey
+	if f.Secrets.EncryptionKey != "" || previous != "" || f.RequireEncryption {
+		c.EncryptionKey, err = decodeHex("secrets.encryption_key", f.Secrets.EncryptionKey, encryption.KeySize)
+	}
+	if err == nil && previous != "" {
+		c.PreviousEncryptionKey, err = decodeHex("secrets.previous.encryption_key", previous, encryption.KeySize)
+	}
+	return err
 }
 
 func (p PreviousSecrets) resolve(c *Config) (err error) {

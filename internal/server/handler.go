@@ -16,7 +16,7 @@ import (
 func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.Handler {
 	internalRoutes := http.NewServeMux()
 	handler := s3api.NewHandler(s3api.Options{
-		Objects: n.Objects, Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains,
+		Objects: n.Objects, Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, IsEncrypted: cluster.RequireEncryption,
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
 		Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
 	})

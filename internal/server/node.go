@@ -177,6 +177,8 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 func (n *Node) createDiskManager(options NodeOptions) {
 	owner := DescribeDisks(options.Config, options.Self)
 	owner.Gate = n.Gate
+	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
+	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))
 	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
@@ -202,7 +204,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 	return localdisk.Server{
 		ClusterID: cluster.ClusterID, Topology: cluster.Topology, Index: index, Paths: cluster.Servers[index].Disks,
-		Gate: format.NewGate(cluster.InitialFormatVersion),
+		Gate: format.NewGate(cluster.InitialFormatVersion), MasterKey: cluster.EncryptionKey,
 	}
 }
 

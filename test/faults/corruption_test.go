@@ -8,7 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/teststore"
 )
 
 func TestReadRepairsCorruptShard(t *testing.T) {
@@ -31,7 +34,7 @@ func TestReadRepairsCorruptShard(t *testing.T) {
 func (f *fixture) corruptOccurrences(pattern []byte) (fileCount int) {
 	for _, server := range f.ListServers() {
 		for path := range f.listFileSizes(server) {
-			content, err := os.ReadFile(path)
+			content, err := teststore.ReadPlaintext(vfs.Default, f.DiskPath(server, 0), f.config.ListEncryptionKeys(), path)
 			if !errors.Is(err, fs.ErrNotExist) {
 				require.NoError(f, err)
 			}

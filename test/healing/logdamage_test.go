@@ -2,7 +2,6 @@ package healing
 
 import (
 	"bytes"
-	"io"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,17 +12,15 @@ import (
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/teststore"
 )
 
 // corruptFirstLogOccurrence flips a byte of the first occurrence of text in the log of a stopped server.
 func (f *fixture) corruptFirstLogOccurrence(index int, text string) {
 	fs := f.cluster.FS(index)
 	for _, segment := range f.listFiles(index, "log") {
-		file, err := fs.Open(segment.path)
+		content, err := teststore.ReadPlaintext(fs, testnode.DiskPath(0), f.cluster.Config.ListEncryptionKeys(), segment.path)
 		require.NoError(f, err)
-		content, err := io.ReadAll(file)
-		require.NoError(f, err)
-		require.NoError(f, file.Close())
 		if offset := bytes.Index(content, []byte(text)); offset >= 0 && strings.HasSuffix(segment.path, ".log") {
 			require.NoError(f, faultfs.FlipByte(fs, segment.path, int64(offset)))
 			return

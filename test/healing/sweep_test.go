@@ -2,7 +2,6 @@ package healing
 
 import (
 	"bytes"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/teststore"
 )
 
 func listDamages() map[string]func(*fixture, int, []storedFile) {
@@ -56,11 +56,8 @@ func TestSweepRepairsDamageToAnyFile(t *testing.T) {
 // corruptInlineShard damages the first data shard of an object, which server 0 holds.
 func (f *fixture) corruptInlineShard(key string) {
 	for _, segment := range f.listFiles(0, "log") {
-		file, err := f.cluster.FS(0).Open(segment.path)
+		content, err := teststore.ReadPlaintext(f.cluster.FS(0), testnode.DiskPath(0), f.cluster.Config.ListEncryptionKeys(), segment.path)
 		require.NoError(f, err)
-		content, err := io.ReadAll(file)
-		require.NoError(f, err)
-		require.NoError(f, file.Close())
 		if offset := bytes.Index(content, f.expected[key][:32]); offset >= 0 {
 			require.NoError(f, faultfs.FlipByte(f.cluster.FS(0), segment.path, int64(offset)))
 			return

@@ -20,7 +20,7 @@ type RetirementReport struct {
 	ServerCount int `json:"server_count"`
 }
 
-// PrepareRetirement succeeds once neither a server nor the stored access keys need a previous secret.
+// PrepareRetirement succeeds once no server, disk or stored access key needs a previous secret.
 func (s *Service) PrepareRetirement(ctx context.Context, request RetirementRequest) (RetirementReport, error) {
 	var report RetirementReport
 	isStopped := map[int]bool{}
@@ -48,6 +48,15 @@ func (s *Service) PrepareRetirement(ctx context.Context, request RetirementReque
 	}
 	if len(outdated) > 0 {
 		return report, fmt.Errorf("restart these servers with the new configuration first: %s", strings.Join(outdated, ", "))
+	}
+	if s.options.Config.PreviousEncryptionKey != nil {
+		// A disk changes to the new key when it opens. Any other might become unreadable.
+		for disk := range s.GetStatus(ctx).AllDisks() {
+			if !disk.State.IsInService() {
+				return report, fmt.Errorf("%s on %s is %s, and may still need the previous encryption key; bring it back or replace it first",
+					disk.Path, disk.Server, disk.State)
+			}
+		}
 	}
 	if s.options.Config.PreviousClusterSecret == nil {
 		return report, nil

@@ -65,7 +65,7 @@ func (s *Service) GetLocalStatus() health.ServerStatus {
 		Version: s.options.Version, Started: s.started, Throttle: s.options.Pacer.Status(),
 		URL: server.S3URL, Time: time.Now(),
 		FormatVersion: versions.Cluster, NewestFormatVersion: format.Newest, FinalizingUpgrade: versions.Disk > versions.Cluster,
-		RotatingSecrets:     cluster.PreviousRootKey != nil || cluster.PreviousClusterSecret != nil,
+		RotatingSecrets:     cluster.IsRotatingSecrets(),
 		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),
 	}
 	if describe := s.describeCertificate.Load(); describe != nil {
@@ -141,6 +141,7 @@ func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
 	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes
 	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs
 	status.ReadLatency, status.FsyncLatency = stats.ReadLatency, stats.FsyncLatency
+	status.Encrypted = local.Store.IsEncrypted()
 	status.Classify(time.Now(), s.options.Healer.Settings().SweepCycle)
 	return status
 }

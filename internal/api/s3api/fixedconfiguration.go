@@ -21,7 +21,6 @@ func addFixedConfigurations(routes *router) {
 	addAbsent("policy", "GetBucketPolicy", "NoSuchBucketPolicy")
 	addAbsent("policyStatus", "GetBucketPolicyStatus", "NoSuchBucketPolicy")
 	addAbsent("object-lock", "GetObjectLockConfiguration", "ObjectLockConfigurationNotFoundError")
-	addAbsent("encryption", "GetBucketEncryption", "ServerSideEncryptionConfigurationNotFoundError")
 	addAbsent("replication", "GetBucketReplication", "ReplicationConfigurationNotFoundError")
 	addAbsent("website", "GetBucketWebsite", "NoSuchWebsiteConfiguration")
 	addAbsent("ownershipControls", "GetBucketOwnershipControls", "OwnershipControlsNotFoundError")
@@ -34,6 +33,7 @@ func addFixedConfigurations(routes *router) {
 	addEmpty("notification", "GetBucketNotificationConfiguration", "NotificationConfiguration")
 	addEmpty("logging", "GetBucketLogging", "BucketLoggingStatus")
 	addEmpty("accelerate", "GetBucketAccelerateConfiguration", "AccelerateConfiguration")
+	addQuery("encryption", "GetBucketEncryption", (*request).getBucketEncryption)
 	addQuery("requestPayment", "GetBucketRequestPayment", func(r *request) error {
 		return writeFixedXML(r, "RequestPaymentConfiguration", requestPaymentResult{Payer: "BucketOwner"})
 	})

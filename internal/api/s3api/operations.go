@@ -22,7 +22,7 @@ var (
 	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"), acceptHeaders("X-Amz-Optional-Object-Attributes"))
 
 	aclInputs            = acceptHeaders(cannedACLHeader)
-	metadataInputs       = acceptHeaders(userMetadataPrefix, taggingHeader, storageClassHeader, cannedACLHeader)
+	metadataInputs       = acceptHeaders(userMetadataPrefix, taggingHeader, storageClassHeader, cannedACLHeader, encryptionHeader)
 	writeConditionInputs = acceptHeaders("If-Match", "If-None-Match")
 	copySourceInputs     = acceptHeaders(copySourceHeader, copySourceHeader+"-If-Match", copySourceHeader+"-If-None-Match",
 		copySourceHeader+"-If-Modified-Since", copySourceHeader+"-If-Unmodified-Since")
@@ -111,7 +111,7 @@ func addMultipartOperations(routes *router) {
 	routes.addOperation(newCopyRoute("uploadId"), "UploadPartCopy", (*request).copyPart,
 		copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copySourceHeader+"-Range"))
 	routes.addOperation(newObjectRoute(http.MethodPost, "uploadId"), "CompleteMultipartUpload", (*request).completeUpload,
-		inputs{hasBody: true}, checksumInputs, writeConditionInputs, acceptHeaders(checksumTypeHeader, objectSizeHeader))
+		inputs{hasBody: true}, checksumInputs, writeConditionInputs, acceptHeaders(checksumTypeHeader, objectSizeHeader, encryptionHeader))
 	routes.addOperation(newObjectRoute(http.MethodDelete, "uploadId"), "AbortMultipartUpload", (*request).abortUpload)
 	routes.addOperation(newObjectRoute(http.MethodGet, "uploadId"), "ListParts", (*request).listParts,
 		acceptParameters("max-parts", "part-number-marker"))

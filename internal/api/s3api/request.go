@@ -106,6 +106,9 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.checkInputs(op); err != nil {
 		return err
 	}
+	if err := r.confirmEncryption(); err != nil {
+		return err
+	}
 	if op.role != access.ReadOnly && r.connection != nil {
 		r.ctx = &disconnectContext{r.ctx, r.connection}
 		r.trackArrival()

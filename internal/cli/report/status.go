@@ -124,6 +124,9 @@ func FormatDisks(status *health.ClusterStatus) string {
 		if disk.Slow {
 			state += ", slow"
 		}
+		if disk.State.IsInService() && !disk.Encrypted {
+			state += ", not encrypted"
+		}
 		if !disk.State.IsInService() {
 			d.addRow(append([]string{disk.Server, disk.Path, strconv.Itoa(disk.Set), state}, slices.Repeat([]string{"-"}, diskMeasurementCount)...)...)
 			continue

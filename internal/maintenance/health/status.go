@@ -141,6 +141,7 @@ type DiskStatus struct {
 	Voting       bool      `json:"voting"`
 	Slow         bool      `json:"slow"`
 	Full         bool      `json:"full"`
+	Encrypted    bool      `json:"encrypted"`
 	AlmostFull   bool      `json:"almost_full"`
 	SweepOverdue bool      `json:"sweep_overdue"`
 	FailureCount uint64    `json:"failure_count"`

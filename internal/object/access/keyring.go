@@ -1,10 +1,8 @@
 package access
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,9 +11,8 @@ import (
 
 	"skerry/internal/format"
 	"skerry/internal/object/access/accesspb"
+	"skerry/internal/storage/encryption"
 )
-
-const keyBytes = 32
 
 // keyring holds the cryptographic keys of the key table and of key IDs.
 type keyring struct {
@@ -39,25 +36,17 @@ func newKeyring(gate *format.Gate, clusterSecrets [][]byte, idKey []byte) (keyri
 	}
 	k := keyring{gate: gate, idSigner: idKey}
 	for _, secret := range clusterSecrets {
-		derived, err := hkdf.Key(sha256.New, secret, nil, "skerry access keys", 2*keyBytes)
+		derived, err := hkdf.Key(sha256.New, secret, nil, "skerry access keys", 2*encryption.KeySize)
 		if err != nil {
 			return keyring{}, err
 		}
-		secretCipher, err := newCipher(derived[:keyBytes])
+		secretCipher, err := encryption.NewAEAD(derived[:encryption.KeySize])
 		if err != nil {
 			return keyring{}, err
 		}
-		k.secrets = append(k.secrets, secretKeys{cipher: secretCipher, idSigner: derived[keyBytes:]})
+		k.secrets = append(k.secrets, secretKeys{cipher: secretCipher, idSigner: derived[encryption.KeySize:]})
 	}
 	return k, nil
-}
-
-func newCipher(key []byte) (cipher.AEAD, error) {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
 }
 
 // getOldestSecret returns the secret that servers have even if they have not begun a rotation.
@@ -74,9 +63,8 @@ func (k keyring) encryptTable(t table) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	dataKey := make([]byte, keyBytes)
-	rand.Read(dataKey)
-	dataCipher, err := newCipher(dataKey)
+	dataKey := encryption.GenerateDataKey()
+	dataCipher, err := encryption.NewAEAD(dataKey)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +108,7 @@ func (k keyring) openEnvelope(encoded, header []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	dataCipher, err := newCipher(dataKey)
+	dataCipher, err := encryption.NewAEAD(dataKey)
 	if err != nil {
 		return nil, err
 	}

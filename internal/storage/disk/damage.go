@@ -121,12 +121,16 @@ func (s *Store) TakeLostKeys() []string {
 // readLogAroundBadBlocks is readLog, except that it fills unreadable blocks with unreadableFillByte.
 func (s *Store) readLogAroundBadBlocks(ctx context.Context, b []byte, position uint64, priority Priority) error {
 	return s.readLogWith(b, position, func(path string, b []byte, offset int64) error {
-		if err := s.device.ReadFileAt(ctx, path, b, offset, priority); !errors.Is(err, ErrCorrupt) {
-			return err
-		}
-		// One queued call keeps the reads sequential.
-		return s.device.RunQueued(ctx, priority, func() error { return s.readEachBlock(path, b, offset) })
+		return s.readFileAroundBadBlocks(ctx, path, b, offset, priority)
 	})
+}
+
+func (s *Store) readFileAroundBadBlocks(ctx context.Context, path string, b []byte, offset int64, priority Priority) error {
+	if err := s.device.ReadFileAt(ctx, path, b, offset, priority); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	// One queued call keeps the reads sequential.
+	return s.device.RunQueued(ctx, priority, func() error { return s.readEachBlock(path, b, offset) })
 }
 
 func (s *Store) readEachBlock(path string, b []byte, offset int64) error {

@@ -41,7 +41,11 @@ func newFixtureWithFormat(t testing.TB, version format.Version, configure ...fun
 	for _, apply := range configure {
 		apply(&f.options)
 	}
-	require.NoError(t, Format(f.options.FS, f.options.Directory, Identity{ClusterID: "test", Set: 2, Position: 3}, version))
+	var masterKey []byte
+	if len(f.options.MasterKeys) > 0 {
+		masterKey = f.options.MasterKeys[0]
+	}
+	require.NoError(t, FormatEncrypted(f.options.FS, f.options.Directory, Identity{ClusterID: "test", Set: 2, Position: 3}, version, masterKey))
 	f.open()
 	t.Cleanup(func() { _ = f.Close() })
 	return f

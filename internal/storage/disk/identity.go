@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/log"
 )
 
@@ -44,6 +45,8 @@ type label struct {
 type identityContent struct {
 	label
 	versions format.Versions
+	// wrappedKey is the data key under a master key, or empty if the disk is not encrypted.
+	wrappedKey string
 }
 
 func (c identityContent) encode() []byte {
@@ -53,6 +56,7 @@ func (c identityContent) encode() []byte {
 	body = wire.AppendUint64(body, c.salt)
 	if c.versions.Disk >= format.Version2 {
 		body = wire.AppendInt(body, int(c.versions.Cluster))
+		body = wire.AppendString(body, c.wrappedKey)
 	}
 	return encodeVersionedMetafile(c.versions.Disk, body)
 }
@@ -70,6 +74,7 @@ func decodeIdentityContent(data []byte) (identityContent, error) {
 	content.salt = decoder.Uint64()
 	if version >= format.Version2 {
 		content.versions.Cluster = format.Version(decoder.Int(int(version)))
+		content.wrappedKey = decoder.Text()
 	}
 	if err := decoder.Err(); err != nil {
 		return identityContent{}, err
@@ -101,14 +106,32 @@ func ReadIdentity(fs vfs.FS, directory string) (Identity, error) {
 // directory must hold neither an identity nor foreign files. Format deletes the log, index and
 // extents of a previous store.
 func Format(fs vfs.FS, directory string, identity Identity, version format.Version) error {
-	if err := formatDirectory(fs, directory, identity, version); err != nil {
+	return FormatEncrypted(fs, directory, identity, version, nil)
+}
+
+// FormatEncrypted is Format for a disk that is encrypted under masterKey, unless that is nil. Such a
+// disk has at least format.Version2, even if its server has not learned the cluster's version yet.
+func FormatEncrypted(fs vfs.FS, directory string, identity Identity, version format.Version, masterKey []byte) error {
+	content := identityContent{
+		label:    label{Identity: identity, salt: rand.Uint64()},
+		versions: format.Versions{Disk: version, Cluster: version},
+	}
+	if masterKey != nil {
+		wrappedKey, err := encryption.WrapKey(masterKey, encryption.GenerateDataKey())
+		if err != nil {
+			return err
+		}
+		content.wrappedKey = string(wrappedKey)
+		content.versions.Disk = max(version, format.Version2)
+	}
+	if err := formatDirectory(fs, directory, content); err != nil {
 		return fmt.Errorf("format directory=%q: %w", directory, err)
 	}
 	return nil
 }
 
-func formatDirectory(fs vfs.FS, directory string, identity Identity, version format.Version) error {
-	if err := version.CheckSupported(); err != nil {
+func formatDirectory(fs vfs.FS, directory string, content identityContent) error {
+	if err := content.versions.Validate(); err != nil {
 		return err
 	}
 	names, err := fs.List(directory)
@@ -134,10 +157,6 @@ func formatDirectory(fs vfs.FS, directory string, identity Identity, version for
 	empty := catalog{spans: []log.Span{{}}}
 	if err := writeMetafile(fs, fs.PathJoin(directory, catalogFile), empty.encode()); err != nil {
 		return err
-	}
-	content := identityContent{
-		label:    label{Identity: identity, salt: rand.Uint64()},
-		versions: format.Versions{Disk: version, Cluster: version},
 	}
 	path := fs.PathJoin(directory, identityFile)
 	return replaceFile(fs, path, path+temporarySuffix, content.encode())

@@ -91,7 +91,15 @@ func (r *recovery) discardTornTail() error {
 	if err := syncAndEvictFile(r.device.FS, last.path); err != nil {
 		return err
 	}
-	end, err := r.newLogReader(context.Background(), Maintenance).FindValidEnd(last.Span, max(last.Start, checkpointEnd))
+	storedPath, err := r.encryption.FindStoredPath(last.path)
+	if err != nil {
+		return err
+	}
+	defer r.device.Handles.Evict(storedPath)
+	readStored := func(data []byte, offset int64) error {
+		return r.readFileAroundBadBlocks(context.Background(), storedPath, data, offset, Maintenance)
+	}
+	end, err := r.newLogReader(context.Background(), Maintenance).FindValidEnd(last.Span, max(last.Start, checkpointEnd), readStored)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
@@ -251,7 +252,11 @@ func (m *modelRun) runUntilCrash() {
 	require.NoError(m.t, m.verifyChanges())
 }
 
-func TestModel(t *testing.T) {
+func TestModel(t *testing.T) { runModel(t, nil) }
+
+func TestModelWithEncryption(t *testing.T) { runModel(t, [][]byte{make([]byte, encryption.KeySize)}) }
+
+func runModel(t *testing.T, masterKeys [][]byte) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runInEachLogLayout(t, func(t *testing.T, f *fixture) {
@@ -264,7 +269,10 @@ func TestModel(t *testing.T) {
 				for range 8 {
 					m.runUntilCrash()
 				}
-			}, func(options *Options) { options.CheckpointKeyCount = 16 })
+			}, func(options *Options) {
+				options.CheckpointKeyCount = 16
+				options.MasterKeys = masterKeys
+			})
 		})
 	}
 }

@@ -16,6 +16,10 @@ const DefaultMaxOpenFiles = 3072
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// MasterKeys has the encryption key, followed during a rotation by the previous one.
+	MasterKeys [][]byte
+	// RequireEncryption refuses a disk that was formatted without a master key.
+	RequireEncryption bool
 	// Cache is the index block cache, shared by a server's disks. Default: 8 MiB, private.
 	Cache  *pebble.Cache
 	Logger *slog.Logger

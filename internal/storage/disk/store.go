@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/index"
 )
 
@@ -21,6 +22,10 @@ const healthCheckInterval = time.Second
 
 // Store is the storage engine of one disk. It is safe for concurrent use.
 type Store struct {
+	// encryption lies below device.FS. wrappedKey is its data key as in the identity file.
+	encryption *encryption.FS
+	wrappedKey string
+
 	options  Options
 	label    label
 	versions storedVersions
@@ -62,10 +67,12 @@ type Store struct {
 // the log. If any record may have been lost, it durably deletes the values of SetState.
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
-	d := device.New(options.FS, options.FS.PathJoin(options.Directory, identityFile), options.getHandleCapacity())
+	encrypted := encryption.NewFS(options.FS)
+	d := device.New(encrypted, options.FS.PathJoin(options.Directory, identityFile), options.getHandleCapacity())
 	s := &Store{
 		options:            options,
 		runID:              rand.Uint64() | 1,
+		encryption:         encrypted,
 		device:             d,
 		commitSignal:       make(chan struct{}, 1),
 		checkpointSignal:   make(chan struct{}, 1),

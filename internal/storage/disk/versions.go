@@ -73,7 +73,7 @@ func (s *Store) writeVersions(minimum format.Versions) error {
 }
 
 func (s *Store) writeIdentity(versions format.Versions) error {
-	content := identityContent{label: s.label, versions: versions}
+	content := identityContent{label: s.label, versions: versions, wrappedKey: s.wrappedKey}
 	return replaceFile(s.device.FS, s.resolvePath(identityFile), s.resolvePath(nextIdentityFile), content.encode())
 }
 
@@ -84,17 +84,17 @@ func (s *Store) loadIdentity() error {
 	}
 	s.label = content.label
 	s.versions.current.Store(&content.versions)
-	return nil
+	return s.enableEncryption(content.wrappedKey)
 }
 
-// repairIdentity rewrites the identity file if one of its two copies is damaged. It also makes the
-// file durable: the previous process may have ended between its rename and the directory's sync.
+// repairIdentity rewrites the identity file if a copy is damaged or the key was rewrapped. It also makes
+// the file durable: the previous process may have ended between its rename and the directory's sync.
 func (s *Store) repairIdentity() error {
 	data, err := readFile(s.device.FS, s.resolvePath(identityFile))
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(data, identityContent{label: s.label, versions: s.Versions()}.encode()) {
+	if !bytes.Equal(data, identityContent{label: s.label, versions: s.Versions(), wrappedKey: s.wrappedKey}.encode()) {
 		return s.writeIdentity(s.Versions())
 	}
 	return device.SyncDirectory(s.device.FS, s.options.Directory)

@@ -17,8 +17,14 @@ func PunchHole(file vfs.File, offset, size int64) error {
 	return callFallocate(file, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
 }
 
+// transparentFile is a wrapper whose offsets are those of the file that it wraps.
+type transparentFile interface{ UnwrapFile() vfs.File }
+
 // callFallocate supplies the modes that vfs.File lacks. A hook sees the call as Modify.
 func callFallocate(file vfs.File, mode uint32, offset, size int64) error {
+	if wrapper, isWrapper := file.(transparentFile); isWrapper {
+		return callFallocate(wrapper.UnwrapFile(), mode, offset, size)
+	}
 	if hooked, isHooked := file.(*hookedFile); isHooked {
 		call := Call{Operation: Modify, Path: hooked.path}
 		return hooked.hook.intercept(call, func() error { return callFallocate(hooked.File, mode, offset, size) })
@@ -43,6 +49,9 @@ func callFallocate(file vfs.File, mode uint32, offset, size int64) error {
 // Truncate frees the bytes from size on. An in-memory file, which cannot shrink, keeps them.
 // A hook sees the call as Modify.
 func Truncate(file vfs.File, size int64) error {
+	if wrapper, isWrapper := file.(transparentFile); isWrapper {
+		return Truncate(wrapper.UnwrapFile(), size)
+	}
 	if hooked, isHooked := file.(*hookedFile); isHooked {
 		call := Call{Operation: Modify, Path: hooked.path}
 		return hooked.hook.intercept(call, func() error { return Truncate(hooked.File, size) })

@@ -75,7 +75,7 @@ func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
 	}
 	for index, set := range s.completeSets(slices.Clone(sets)) {
 		if sets[index] == unknownSet {
-			if err := disk.Format(fs, s.Paths[index], s.makeIdentity(set), s.Gate.Version()); err != nil {
+			if err := disk.FormatEncrypted(fs, s.Paths[index], s.makeIdentity(set), s.Gate.Version(), s.MasterKey); err != nil {
 				return formatted, err
 			}
 			formatted = append(formatted, s.Paths[index])

@@ -57,6 +57,8 @@ type Server struct {
 	Paths     []string
 	// Gate selects the format version of a new disk.
 	Gate *format.Gate
+	// MasterKey, if not nil, encrypts a new disk.
+	MasterKey []byte
 }
 
 // Options configures a Manager.

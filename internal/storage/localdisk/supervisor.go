@@ -156,7 +156,7 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.Format(m.options.Store.FS, s.path, m.options.makeIdentity(set), m.options.Gate.Version()); err != nil {
+	if err := disk.FormatEncrypted(m.options.Store.FS, s.path, m.options.makeIdentity(set), m.options.Gate.Version(), m.options.MasterKey); err != nil {
 		return err
 	}
 	s.reopenBackoff.Reset()

@@ -5,9 +5,13 @@ import "slices"
 // SectorSize is the smallest unit that a power loss leaves unwritten.
 const SectorSize = 512
 
+// ReadAtFunc fills data from an offset in a segment's file.
+type ReadAtFunc func(data []byte, offset int64) error
+
 // FindValidEnd returns the position of the first torn entry in the last group, or last.end.
 // Any other invalid entry is damage, which the replay reports.
-func (r Reader) FindValidEnd(last Span, start uint64) (uint64, error) {
+// readStored returns the bytes on the medium: decryption can make a few unwritten ones nonzero.
+func (r Reader) FindValidEnd(last Span, start uint64, readStored ReadAtFunc) (uint64, error) {
 	var invalidEntries []Entry
 	err := r.Scan(Span{Start: start, End: last.End}, func(e *Entry) bool {
 		if e.StartsGroup {
@@ -22,7 +26,7 @@ func (r Reader) FindValidEnd(last Span, start uint64) (uint64, error) {
 		return 0, err
 	}
 	for _, invalid := range invalidEntries {
-		isTorn, err := r.isTorn(&invalid, last)
+		isTorn, err := r.isTorn(&invalid, last, readStored)
 		if isTorn || err != nil {
 			return invalid.Location.Position, err
 		}
@@ -31,7 +35,7 @@ func (r Reader) FindValidEnd(last Span, start uint64) (uint64, error) {
 }
 
 // isTorn reports whether an incomplete write explains why invalid, an entry of source, is invalid.
-func (r Reader) isTorn(invalid *Entry, source Span) (bool, error) {
+func (r Reader) isTorn(invalid *Entry, source Span, readStored ReadAtFunc) (bool, error) {
 	if invalid.Kind == KindTruncated {
 		return true, nil
 	}
@@ -45,9 +49,9 @@ func (r Reader) isTorn(invalid *Entry, source Span) (bool, error) {
 	}
 	if _, _, hasValidPrefix := decodePrefix(data, position, r.Salt); hasValidPrefix {
 		data = make([]byte, invalid.Location.Size)
-		if err := r.Read(data, position); err != nil {
-			return false, err
-		}
+	}
+	if err := readStored(data, int64(fileOffset)); err != nil {
+		return false, err
 	}
 	return hasUnwrittenSector(data, fileOffset), nil
 }

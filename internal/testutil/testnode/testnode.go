@@ -73,6 +73,7 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 	serverCount, diskCount := cmp.Or(options.ServerCount, 8), cmp.Or(options.DisksPerServer, 1)
 	file := config.File{
 		InitialFormatVersion: int(options.FormatVersion),
+		RequireEncryption:    options.FormatVersion != format.Version1,
 		Servers: []config.ServerGroup{{
 			Hosts: config.Patterns{fmt.Sprintf("server{0...%d}.invalid", serverCount-1)},
 			Disks: config.Patterns{fmt.Sprintf("/disk{0...%d}", diskCount-1)},
