@@ -17,8 +17,9 @@ type policy struct {
 }
 
 var policies = [ClassCount]policy{
-	Commit: {flashConcurrency: 16, maxReadSize: MaxTransferSize},
 	Client: {flashConcurrency: 32, maxReadSize: MaxTransferSize},
+	// A read waits for one particular disk, and a write only for the fastest disks of its set.
+	Commit: {flashConcurrency: 16, delay: 10 * time.Millisecond, maxReadSize: MaxTransferSize},
 	Bulk:   {flashConcurrency: 16, delay: 20 * time.Millisecond, maxReadSize: MaxTransferSize},
 	// The healer paces itself by Load. With smaller reads, a busy disk cannot supply its target rate.
 	Heal:        {flashConcurrency: 2, delay: 5 * time.Millisecond, maxReadSize: 2 * MaxTransferSize},

@@ -103,7 +103,7 @@ func TestRotatingDiskRunsOneCallAtATimeInClassOrder(t *testing.T) {
 			f.startCall(class, seekTime, completions)
 			time.Sleep(time.Microsecond)
 		}
-		for _, expected := range []Class{Heal, Commit, Client, Bulk, Maintenance, Scrub} {
+		for _, expected := range []Class{Heal, Client, Commit, Bulk, Maintenance, Scrub} {
 			require.Equal(t, expected, <-completions)
 		}
 		require.Equal(t, 6*seekTime, time.Since(startTime))
