@@ -25,11 +25,11 @@ per commit and per small read, 100 s per row, one run each. *Hot* is a key whose
 |---|---|--:|--:|--:|--:|
 | Cold | Arrival order at the device | 26 | 45 | 34 | |
 | | Reads yield to commits for 10 ms | 22 | 36 | 38 | |
-| | **Reads and commits in arrival order** | 23 | 36 | 30 | |
-| | Commits yield to reads for 10 ms | 24 | 37 | 26 | |
+| | Reads and commits in arrival order | 23 | 36 | 30 | |
+| | **Commits yield to reads for 10 ms** | 24 | 37 | 26 | |
 | Bulk | Arrival order at the device | 48 | 76 | 43 | |
-| | **Bulk yields for 20 ms** | 32 | 45 | 37 | |
-| | The same, and commits yield to reads | 36 | 57 | 31 | |
+| | Bulk yields for 20 ms | 32 | 45 | 37 | |
+| | **The same, and commits yield to reads** | 36 | 57 | 31 | |
 | Fault | Arrival order at the device | 132 | 221 | 118 | 56 |
 | | Healing yields for 5 ms, 2 MiB reads | 53 | 87 | 76 | 48 |
 | | **The same, 4 MiB reads** | 56 | 92 | 84 | 57 |
@@ -52,6 +52,16 @@ XFS, single runs of 30 to 40 s on a busy 32-core machine. The p99 of HEAD, which
 By itself the scheduler halved the p99 of writes and doubled that of reads: with 4 seeks per GET and 2 per commit, the disks had no time
 to give. The last binary has a worst p99 of 50 ms in `bulk`.
 
+Arrival order was chosen for hot keys. Once a key's commits were pipelined, they were no slower than other writes, and range reads had the
+worst p99. Commits now yield to reads for 10 ms. p99 in ms, one run each, on binaries that also differ in other commits:
+
+| | `cold`: range | PUT | `fault`: range | PUT | Rebuild, MB/s |
+|---|--:|--:|--:|--:|--:|
+| Arrival order (`fault` from two points of `curve`) | 40 | 31 | 122; 110 | 75; 69 | 54; 62 |
+| **Commits yield** | 33 | 28 | 93 | 67 | 61 |
+
+On ext4, `cold` had a worst p99 of 49 ms with arrival order.
+
 ## Page cache and default caches
 
 On a rotating disk, large reads use `O_DIRECT`, which costs one copy. Dropping the pages after a buffered read would leave the kernel's
@@ -59,3 +69,6 @@ readahead outside the scheduler. Flash keeps buffered reads: an index miss is ch
 
 The default caches are 1/16 (objects) and 1/32 (index blocks) of memory. They are in the Go heap, which can double them. On a server with
 128 GB that leaves 104 GB, for an index of 77 GB. These fractions are computed, not measured.
+
+With `--evict-index` and an `index_cache` of 8 MiB, an estimated half of the index, `cold` needs 0.41 read seeks per request instead of
+0.25. The p99 of HEAD rises from 7 to 36 ms, and the worst p99 from 40 to 64 ms (arrival order, one run).
