@@ -22,3 +22,8 @@ An exact quota needs a reservation in one place, which adds a round to every wri
 Each gateway instead uses a periodic measurement plus its own admitted bytes. That sum overlooks overwrites and deletions,
 so a gateway measures again before it refuses. Those waiting requests hold admission slots: without a bound on them, a
 full bucket would have delayed all other buckets, which is the failure that quotas are meant to prevent.
+
+## Not measured
+
+The CPU cost under `pipeline` has not been measured. It consists of decoding two record headers per changed key in each
+checkpoint, one scan of the quota records per server every 5 s and, only while a quota exists, the lookups of changed keys.
