@@ -58,3 +58,33 @@ Two machines were lost, for a cause that we could not see. One ended the first 4
 then; its replacement rebuilt 12 disks in 27 s. The other was a generator, so we discarded two fault runs for which only 35,000/s
 were reported. Their worst p99 went from 150 to 104 ms and from 104 to 124 ms. In the capped lock test we lifted the cap 30 s early,
 and the streams moved 65 MB/s per machine, about half of the cap.
+
+## Fsync and the Go scheduler
+
+A program with the same messages, bytes and fsyncs (`test/messagemodel`) showed that the network explains only half of the tail, which
+corrects "The bottleneck" above. A trace had three threads inside `fdatasync` on average, with 4 Go processors.
+
+48 four-core machines, 40,000/s, single runs of 15 to 20 s, one generator of six. p99 in ms. Each group of rows ran in sequence, and
+the machines' noise drifted by more than most differences.
+
+| Change | GET | GET + `If-Match` PUT |
+|---|--:|--:|
+| [Token ranges](write-tickets.md), pipelined commits and pre-written segments, 4 processors | 71 | 123 |
+| 16 processors | 57 | 108 |
+| Model `ranges` | 47 | 84 |
+| | | |
+| 16 processors | 57 | 95 |
+| Commits of a disk at least 6 ms apart | 51 | 85 |
+| Commits of all disks on a shared 5 ms tick | 61 | 88 |
+| Commits 6 ms apart, and socket writes every 5 ms | 49 | 90 |
+| | | |
+| Other machines; 16 processors, random checkpoint times, a pause as long as the commit | 55 | 101 |
+| No pause | 55 | 98 |
+| Commits 6 ms apart | 53 | 94 |
+| Model `ranges` | 55 | 98 |
+| CUBIC instead of BBR | 53 | 95 |
+| The first row of this group again | 46 | 79 |
+
+We kept one more processor for each disk. Paced commits looked like a gain in the second group and were committed as 70df1a8, but the
+third did not confirm it, so they are reverted. In a 70 s run, the p99 of every tenth second was 100 to 240 ms against about 75,
+because all 576 disks took their checkpoints 10 s apart. With random intervals those peaks are gone. We had blamed them on BBR.

@@ -59,11 +59,10 @@ func (s *Store) syncTo(ctx context.Context, position uint64) error {
 
 // committer is the state of the commit goroutine.
 type committer struct {
-	nextCommitTime time.Time
-	store          *Store
-	file           vfs.File
-	lastPathCheck  time.Time
-	completed      []waiter
+	store         *Store
+	file          vfs.File
+	lastPathCheck time.Time
+	completed     []waiter
 }
 
 func (s *Store) runCommitter() {
@@ -75,7 +74,6 @@ func (s *Store) runCommitter() {
 			return
 		case <-s.commitSignal:
 		}
-		time.Sleep(time.Until(c.nextCommitTime))
 		// Groups that are opened later either send another signal or wait for the lazy timer.
 		s.mutex.Lock()
 		groupCount := len(s.log.groups)
@@ -86,17 +84,6 @@ func (s *Store) runCommitter() {
 			}
 		}
 	}
-}
-
-// computeCommitPause returns the least time between a commit that took duration and the next. On a
-// device that syncs in a millisecond or two, continuous commits of one or two entries each cost more
-// CPU than the requests. A faster device needs no pause, and a slower one forms large groups by itself.
-func computeCommitPause(duration time.Duration) time.Duration {
-	const minPacedDuration, maxCommitInterval = 500 * time.Microsecond, 6 * time.Millisecond
-	if duration < minPacedDuration {
-		return 0
-	}
-	return max(min(duration, maxCommitInterval-duration), 0)
 }
 
 func (s *Store) scheduleLazyCommitLocked() {
@@ -144,7 +131,6 @@ func (c *committer) commitGroup() error {
 	if err != nil {
 		return err
 	}
-	c.nextCommitTime = time.Now().Add(computeCommitPause(duration))
 	c.completeGroup(&oldest, duration)
 	buffer.Put(oldest.data)
 	for _, completed := range c.completed {
