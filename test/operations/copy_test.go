@@ -35,11 +35,13 @@ func (f *fixture) startMinIO() *s3.Client {
 	return client
 }
 
-// defineRemotes returns shell code that defines the rclone remotes skerry and otherName.
+// defineRemotes returns shell code that defines skerry and otherName as rclone remotes and as mc aliases.
 func (f *fixture) defineRemotes(otherName string, other *s3.Client) (script string) {
 	for name, client := range map[string]*s3.Client{"skerry": f.sdk, otherName: other} {
 		script += fmt.Sprintf("export RCLONE_CONFIG_%s_{TYPE=s3,PROVIDER=Other,ENDPOINT=%s,ACCESS_KEY_ID=%s,SECRET_ACCESS_KEY=%s}\n",
 			strings.ToUpper(name), *client.Options().BaseEndpoint, f.AccessKey, f.SecretKey)
+		script += fmt.Sprintf("export MC_HOST_%s=http://%s:%s@%s\n",
+			name, f.AccessKey, f.SecretKey, strings.TrimPrefix(*client.Options().BaseEndpoint, "http://"))
 	}
 	return script
 }
@@ -73,7 +75,7 @@ func (f *fixture) requireObjects() {
 }
 
 func TestMigrationPage(t *testing.T) {
-	requirePrograms(t, "rclone", "minio")
+	requirePrograms(t, "mc", "minio")
 	f := newFixture(t, cluster.New(t, cluster.Options{}))
 	defer f.startLoad()()
 	minio := f.startMinIO()
