@@ -38,6 +38,7 @@ the same state.
 | Defect | Found by |
 |---|---|
 | A slow PUT replaced a DELETE that began 7 s after it: the tombstone was purged, and a late write could replace "no version". | `slowWrite`; seed 1081 on 3f673f1 |
+| Peers revealed one freeze of 6 s in two steps, 51 ms apart. As two stalls, they allowed for a shorter retransmission delay, and a retransmitted PUT counted as new. | `stalledGateway`; seed 937 on e8f9f17 |
 | After a shortage of descriptors, an offline store's error matched `ErrBusy`. A retry loop never ended, and the server could not stop. | Seeds 239 and 1041, of the first 960 |
 | Two unreadable sectors kept a disk with one log segment out of service, because the test for a dead device read only the first and last block. | Reading the cause of seed 220 |
 

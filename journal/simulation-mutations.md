@@ -46,6 +46,42 @@ of the code changes which seed fails.
 | Superseded incarnations | `quorum/view.go`, `IsCurrent`: ignore the incarnation | none below 500 |
 | Ticket lifetime | `record/batch.go`, `isAuthorized`: drop the age check | none below 500 |
 
-The last three are gaps: 300 seeds each did not show that these rules are needed.
+The last three were gaps: 300 seeds each did not show that these rules are needed.
+
+## From edits by hand to a script
+
+`scripts/simulate.sh mutate` now applies the mutations, and CI runs it. A patch file would break with every nearby edit, so a
+mutation names a package and a function, and replaces its body or one expression in it. Within ten minutes of the first
+version, a refactoring moved one such function; `TestEveryMutationApplies` reports that under plain `go test`. A seed counts
+only if it reports the expected kind of violation, so a panic or an unrelated failure detects nothing.
+
+The three gaps needed directed schedules, and two of them a new check:
+
+- **Incarnation check, extent confirmation.** A disk must store its part, be replaced and catch up, all within one write.
+  Even then a client sees nothing until further disks are lost, and healing usually comes first. The schedules therefore hold
+  the write (a cut link, a hung fsync), replace the disk, and count the shards at the acknowledgment.
+- **Ticket lifetime.** A write that was sent to an already paused holder was detected only after 253 seeds. Pausing the holder
+  up to three link delays after the send, crashing the gateway half of the time, and making the stalled gateway the holder
+  more often (changed together) brought that to 79.
+
+`majority-clock` could not be detected at first: with an expiry of an hour, no run lasts until a disk's turn. Clients now
+start the expiry themselves. It and `empty-disks-after-purge`, `request-age` and `stall-before-arrival` restore defects of 586ee3e.
+
+Seeds until the first detection, one run each, on commits from 0876813 to 1e1ce38. The script gives up after 1,500.
+
+| Mutation | Seeds | Mutation | Seeds |
+|---|--:|---|--:|
+| `fencing` | 92 | `ticket-lifetime` | 79 |
+| `read-validation` | 13 | `request-age` | 3 |
+| `recovery-rewrite` | 76 | `stall-before-arrival` | 26 |
+| `fsync-before-acknowledgment` | 16 | `frozen-clock` | 72 |
+| `catch-up-before-voting` | 75 | `late-write-predecessor` | 5 |
+| `inline-checksum` | 31 | `outcome-resolution` | 4 |
+| `extent-checksum` | 78 | `closed-scope` | 45 |
+| `write-authorization` | 85 | `listing-of-unmarked-versions` | 1 |
+| `extent-confirmation` | 11 | `empty-disks-after-purge` | 79 |
+| `incarnation-check` | 36 | `majority-clock` | 150 |
+
+The purge floor and the check for a disconnected client, from the table above, are not in the script.
 
 The 8 seeds of plain `go test` would miss most rows. Run at least 1,000 after a change of the protocol.
