@@ -51,6 +51,8 @@ fails the restart after a purge with 16/4, 12/4 and 8/3.
   from a dead device. The simulation now replaces a disk if every sector of its log is unreadable, and no other.
 - **HAProxy with TLS to the servers shows the late write.** It does so only on reused connections: the handshake with a paused
   server times out, and the request goes elsewhere. The test uses plain HTTP.
+- **A count of successful finalizations shows that version 1 is covered.** The scenario's format version never reached the
+  configuration, and finalizing a cluster at version 2 succeeds too. The first 2,960 seeds all ran at version 2; a run now asserts its version.
 - **The build cache misses when an overlay file moves.** It is keyed by content; the slow builds followed rebases.
 
 ## The main job

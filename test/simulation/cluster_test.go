@@ -69,6 +69,7 @@ func startCluster(t *testing.T, plan *scenario, random generator, events *trace)
 		trace: events, t: t, plan: plan, random: random, network: memnet.New(plan.seed),
 		config: testnode.NewConfig(t, testnode.Options{
 			ServerCount: plan.DiskCount, DisksPerServer: plan.disksPerServer, ParityCount: plan.ParityCount, Heal: plan.heal,
+			FormatVersion: plan.formatVersion,
 		}),
 		fsyncStarts: make(chan int), writeStarts: make(chan int), acknowledgments: make(chan int),
 	}
@@ -79,6 +80,7 @@ func startCluster(t *testing.T, plan *scenario, random generator, events *trace)
 		c.hosts = append(c.hosts, h)
 		c.formatHost(h)
 		c.startHost(h)
+		require.Equal(t, plan.formatVersion, h.process.Load().Gate.Version())
 	}
 	return c
 }
