@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/teststore"
 )
 
 // fileDamage damages the byte at offset of a file.
@@ -29,20 +31,14 @@ func (in *injector) addBadSector(h *host, path string, offset int64) {
 }
 
 // damageFiles damages the bytes that selectOffsets chooses in each file under directory.
-func (in *injector) damageFiles(target *host, directory string, damage fileDamage, selectOffsets func(data []byte) []int) {
+func (in *injector) damageFiles(target *host, directory string, damage fileDamage, selectOffsets func(fs vfs.FS, path string) []int) {
 	target = in.selectDamageTarget(target)
 	if p := target.process.Load(); p != nil && p.isPaused {
 		return // The paused process may hold a mutex of the filesystem.
 	}
 	in.faults[target.index].hasBitRot = true
 	for _, path := range listFiles(target.fs, directory) {
-		file, err := target.fs.Open(path)
-		if err != nil {
-			continue // The server has removed it.
-		}
-		data, err := io.ReadAll(file)
-		require.NoError(in.t, errors.Join(err, file.Close()))
-		for _, offset := range selectOffsets(data) {
+		for _, offset := range selectOffsets(target.fs, path) {
 			damage(target, path, int64(offset))
 		}
 	}
@@ -51,7 +47,13 @@ func (in *injector) damageFiles(target *host, directory string, damage fileDamag
 func (in *injector) damageRandomBytes(target *host, damage fileDamage) {
 	name := drawElement(in.random, append([]string{"/log", "/index"}, dataDirectories...)...)
 	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + name
-	in.damageFiles(target, directory, damage, func(data []byte) (offsets []int) {
+	in.damageFiles(target, directory, damage, func(fs vfs.FS, path string) (offsets []int) {
+		file, err := fs.Open(path)
+		if err != nil {
+			return nil // The server has removed it.
+		}
+		data, err := io.ReadAll(file)
+		require.NoError(in.t, errors.Join(err, file.Close()))
 		if in.random.drawBool(0.8) {
 			data = bytes.TrimRight(data, "\x00") // Most of a zero-filled file may be unused.
 		}
@@ -66,7 +68,13 @@ func (in *injector) damageRandomBytes(target *host, damage fileDamage) {
 func (in *injector) damageLiveShards(target *host, damage fileDamage) {
 	const sampleSize = 8
 	contents := in.load.listLatestContents()
-	in.damageFiles(target, "/", damage, func(data []byte) (offsets []int) {
+	in.damageFiles(target, "/", damage, func(fs vfs.FS, path string) (offsets []int) {
+		diskName, _, _ := strings.Cut(path[1:], "/")
+		data, err := teststore.ReadPlaintext(fs, "/"+diskName, in.config.ListEncryptionKeys(), path)
+		if errors.Is(err, os.ErrNotExist) {
+			return nil // The server has removed it.
+		}
+		require.NoError(in.t, err)
 		for _, content := range contents {
 			for piece := range slices.Chunk(content, max(sampleSize, len(content)/4+1)) {
 				if len(piece) < sampleSize {
@@ -74,6 +82,7 @@ func (in *injector) damageLiveShards(target *host, damage fileDamage) {
 				}
 				if offset := bytes.LastIndex(data, piece[:sampleSize]); offset >= 0 {
 					offsets = append(offsets, offset)
+					in.addCount("damagedShards", 1)
 				}
 			}
 		}
