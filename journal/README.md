@@ -20,14 +20,16 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
+- [Disk: one seek per commit](disk-prewritten-log.md)
 - [Disk: compaction, index rebuilds and damage](disk-recovery.md)
+- [Disk: one I/O scheduler](disk-scheduler.md)
 - [An own log, with Pebble only as its index](own-log.md)
 
 ## Extents
 
+- [Containers instead of a file per shard](extent-containers.md)
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
-- [Containers instead of a file per shard](extent-containers.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
 - [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 
@@ -63,6 +65,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 ## Upgrades and operations
 
 - [Cluster-wide views without a collector](console-and-metrics.md)
+- [Encryption at rest](disk-encryption.md)
 - [Draining, and testing the manual](drain-and-procedures.md)
 - [Where the cluster's format version lives](format-versions.md)
 - [Operator and user trial](operator-trial.md)
@@ -72,10 +75,10 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 ## Fault tests
 
+- [Faults that the generators lacked](fault-generators.md)
 - [Independent promise check](promise-check.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)
-- [Faults that the generators lacked](fault-generators.md)
 
 ## Measurements
 
