@@ -208,5 +208,7 @@ func (s *Store) acquireViewWithChangedKeys() (view, summary, []string, error) {
 	if err != nil {
 		return view{}, summary{}, nil, err
 	}
-	return v, s.summary, append(v.active.tables[log.RecordTable].sorted.Keys(), v.frozen.tables[log.RecordTable].sorted.Keys()...), nil
+	keys := slices.Collect(maps.Keys(v.active.tables[log.RecordTable].byKey))
+	keys = slices.AppendSeq(keys, maps.Keys(v.frozen.tables[log.RecordTable].byKey))
+	return v, s.summary, keys, nil
 }

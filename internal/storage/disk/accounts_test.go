@@ -24,6 +24,9 @@ func measureByLastDigit(key string, newest Record) (account string, bytes int64)
 func enableAccounts(options *Options) { options.MeasureRecord = measureByLastDigit }
 
 func (f *fixture) requireAccountsEqualScan() {
+	// The scan comes second, because it sorts the overlay's keys as a side effect.
+	actual, err := f.ReadAccounts(f.t.Context())
+	require.NoError(f.t, err)
 	expected := map[string]Totals{}
 	require.NoError(f.t, f.Scan("", "", func(key string, records []Record) (string, bool) {
 		if name, bytes := measureByLastDigit(key, records[len(records)-1]); name != "" {
@@ -31,8 +34,6 @@ func (f *fixture) requireAccountsEqualScan() {
 		}
 		return "", true
 	}))
-	actual, err := f.ReadAccounts(f.t.Context())
-	require.NoError(f.t, err)
 	require.Equal(f.t, expected, actual)
 }
 
