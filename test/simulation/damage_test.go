@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/maintenance/health"
+	"skerry/internal/storage/encryption"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -48,12 +49,7 @@ func (in *injector) damageRandomBytes(target *host, damage fileDamage) {
 	name := drawElement(in.random, append([]string{"/log", "/index"}, dataDirectories...)...)
 	directory := testnode.DiskPath(in.random.IntN(in.plan.disksPerServer)) + name
 	in.damageFiles(target, directory, damage, func(fs vfs.FS, path string) (offsets []int) {
-		file, err := fs.Open(path)
-		if err != nil {
-			return nil // The server has removed it.
-		}
-		data, err := io.ReadAll(file)
-		require.NoError(in.t, errors.Join(err, file.Close()))
+		data := in.readFile(fs, path)
 		if in.random.drawBool(0.8) {
 			data = bytes.TrimRight(data, "\x00") // Most of a zero-filled file may be unused.
 		}
@@ -69,12 +65,7 @@ func (in *injector) damageLiveShards(target *host, damage fileDamage) {
 	const sampleSize = 8
 	contents := in.load.listLatestContents()
 	in.damageFiles(target, "/", damage, func(fs vfs.FS, path string) (offsets []int) {
-		diskName, _, _ := strings.Cut(path[1:], "/")
-		data, err := teststore.ReadPlaintext(fs, "/"+diskName, in.config.ListEncryptionKeys(), path)
-		if errors.Is(err, os.ErrNotExist) {
-			return nil // The server has removed it.
-		}
-		require.NoError(in.t, err)
+		data := in.readPlaintext(fs, path)
 		for _, content := range contents {
 			for piece := range slices.Chunk(content, max(sampleSize, len(content)/4+1)) {
 				if len(piece) < sampleSize {
@@ -88,6 +79,30 @@ func (in *injector) damageLiveShards(target *host, damage fileDamage) {
 		}
 		return offsets
 	})
+}
+
+// readFile returns nil if the server has removed the file.
+func (in *injector) readFile(fs vfs.FS, path string) []byte {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil
+	}
+	data, err := io.ReadAll(file)
+	require.NoError(in.t, errors.Join(err, file.Close()))
+	return data
+}
+
+// readPlaintext is readFile, and decrypts the file if its name has a nonce.
+func (in *injector) readPlaintext(fs vfs.FS, path string) []byte {
+	if plainPath, _ := encryption.SplitNonce(path); plainPath == path {
+		return in.readFile(fs, path)
+	}
+	diskName, _, _ := strings.Cut(path[1:], "/")
+	data, err := teststore.ReadPlaintext(fs, "/"+diskName, in.config.ListEncryptionKeys(), path)
+	if !errors.Is(err, os.ErrNotExist) {
+		require.NoError(in.t, err)
+	}
+	return data
 }
 
 // listFiles ignores errors, because the server removes files concurrently.
