@@ -57,9 +57,20 @@ func TestRandomFaults(t *testing.T) {
 	f.restartWithEmptyDisks(in.random.Perm(*serverCount)[:in.parityCount], nil)
 	f.waitUntilHealthy()
 	f.Logf("%d reads met a bad sector", f.CountFailedReads())
-	f.Kill(f.ListServers()...)
-	f.Start(in.random.Perm(*serverCount)[in.parityCount:]...)
+	in.restartWithout(in.random.Perm(*serverCount)[:in.parityCount])
 	f.readBack()
+}
+
+// restartWithout kills all servers and starts all but absent.
+func (in *injector) restartWithout(absent []int) {
+	in.Kill(in.ListServers()...)
+	in.Start(in.listServersExcept(absent...)...)
+	if *serverCount < 4*in.parityCount {
+		// After a restart of all its disks, such a set needs more than a write quorum to catch up.
+		in.Start(absent...)
+		in.waitUntilHealthy()
+		in.Kill(absent...)
+	}
 }
 
 // injector keeps within the fault model: at most parityCount servers have lost data and not regained it.
