@@ -57,8 +57,11 @@ type replica struct {
 	queue       *repairqueue.Queue // outlives the incarnation
 	slowSources slowSources
 	reports     atomic.Pointer[DiskReports]
-	counters    counters
-	tombstones  tombstoneRuns
+	// hasRecentWrites is set if the change log of a voting disk grew between its last two reports.
+	hasRecentWrites      atomic.Bool
+	reportedHeadPosition atomic.Uint64
+	counters             counters
+	tombstones           tombstoneRuns
 }
 
 // openReplica starts an incarnation above every one that this disk and server know.

@@ -6,7 +6,11 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/kv/replica/replicapb"
+	"skerry/internal/storage/disk"
 )
+
+// minReadUtilization is the share of time in small reads from which a disk counts as having clients.
+const minReadUtilization = 0.02
 
 // DiskReport is what a disk last said about itself. It serves pacing and progress, never safety.
 type DiskReport struct {
@@ -14,7 +18,7 @@ type DiskReport struct {
 	Time                     time.Time
 	IsBlank, IsRotating      bool
 	RecordCount, ExtentBytes uint64
-	// ForegroundP99 is the recent tail latency of the disk's client reads and commits.
+	// ForegroundP99 is the recent tail latency of the disk's client reads and commits, or 0 without clients.
 	ForegroundP99 time.Duration
 }
 
@@ -54,6 +58,10 @@ func (r *replica) listReports() DiskReports {
 func (r *replica) buildReport() *replicapb.DiskReport {
 	stats := r.store.Stats()
 	load := r.store.GetLoad()
+	// Compaction and healing also commit. Without clients, nobody waits for those commits.
+	if !r.hasRecentWrites.Load() && load.Utilization[disk.Client] < minReadUtilization {
+		load.ForegroundP99 = 0
+	}
 	return &replicapb.DiskReport{
 		RecordCount: stats.RecordCount, ExtentBytes: stats.ExtentBytes,
 		ForegroundP99Nanoseconds: int64(load.ForegroundP99), IsRotating: load.IsRotating,
@@ -62,6 +70,8 @@ func (r *replica) buildReport() *replicapb.DiskReport {
 
 // publishReports replaces the reports of this disk and of the polled ones.
 func (r *replica) publishReports(polled map[int]pollReply, blank quorum.Mask) {
+	headPosition := r.store.Head().Position
+	r.hasRecentWrites.Store(r.reportedHeadPosition.Swap(headPosition) != headPosition && r.isVoting.Load())
 	reports := slices.Clone(r.listReports())
 	update := func(position int, report *replicapb.DiskReport) {
 		reports[position] = DiskReport{

@@ -16,7 +16,7 @@ const (
 	finalPollDuration = time.Second
 	// stallTimeout is the time without any work after which the ETA is unknown.
 	stallTimeout = 30 * time.Second
-	// The ETA rests on about the last quarter of the healing, within these bounds. The displayed
+	// The ETA rests on about the last half of the healing, within these bounds. The displayed
 	// rates use the lower one.
 	minRateWindow = 5 * time.Second
 	maxRateWindow = 30 * time.Minute
@@ -114,7 +114,7 @@ func (t *progressTracker) addSample(sample progressSample) {
 		}
 	}
 	if !t.firstWorkTime.IsZero() {
-		t.costRate.add(cost, elapsed, min(max(sample.time.Sub(t.firstWorkTime)/4, minRateWindow), maxRateWindow))
+		t.costRate.add(cost, elapsed, min(max(sample.time.Sub(t.firstWorkTime)/2, minRateWindow), maxRateWindow))
 	}
 }
 
