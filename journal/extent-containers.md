@@ -67,12 +67,18 @@ Clients that download separate ranges of 8 MiB still cost 12.
 | Log entries of shards wait 25 ms for another commit (2e99254, removed in 40fea2a) | Part 12 to 10; a medium PUT 20 to 23, and 14% slower |
 | No hedge before a disk's latency is known; minimum delays on hard disks | Range 1.29-1.37 to 1.13-1.22 |
 
-With all of them and the disk scheduler, `bulk` had a worst p99 of 59 ms over 30 s.
+The last runs, one each, with the disk scheduler. `bulk` lasted 30 s:
+
+| | Range | Medium GET | Download | Medium PUT | Part | Deletion: reads + writes | `bulk` p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| XFS | 1.12 | 3.4 | 5.0 | 21 | 12 | 2.8 + 3.4 | 59 ms |
+| ext4 | 1.17 | 3.7 | 4.9 | 26 | 19 | | 58 ms |
 
 ## What is left
 
 - Deleting 256 parts costs each disk about 80 writes in 55 s, or 5 a part. A trace shows 3 for the fence, the removal and the hole, 18 for the
-  rewrites of the part records, and the rest for three checkpoints and metadata writeback, which do not depend on the part count.
+  rewrites of the part records, and the rest for three checkpoints and metadata writeback, which do not depend on the part count. The reads match
+  the health check's one read of `identity` a second, which the benchmark evicts from the page cache.
 - Ranges cost 2 seeks in runs with many multipart objects, and we blamed hedges. The extra reads had 4 KiB: after a start, every disk's garbage
   scan read every layout from its peers. The scan now compares the part count instead.
 - The loop device splits reads at 512 KiB. Some runs at raised CPU priority counted two or three times the seeks for the same bytes (download

@@ -13,14 +13,15 @@ Computed for log-uniform sizes and sets of 16 with parity 4. The last column add
 |---|--:|--:|--:|--:|
 | A data shard for each 128 KiB, at least 4, on all disks (586ee3e) | 8.2 | 16 | 1.55x | 1.36x |
 | One for each 704 KiB, at least 2, on all disks | 3.7 | 16 | 3.47x | 1.61x |
-| **The same on k + m + 1 disks** | **3.7** | **8.7** | **2.08x** | **1.43x** |
-| On k + m disks | 3.7 | 7.7 | 1.87x | 1.40x |
-| At least 1 | 3.3 | 8.3 | 2.26x | 1.45x |
+| The same on k + m + 1 disks (8a87b02) | 3.7 | 8.7 | 2.08x | 1.43x |
+| **Also at least √(size / 192 KiB)** | **3.9** | **8.9** | **1.99x** | **1.42x** |
+| 704 KiB on k + m disks | 3.7 | 7.7 | 1.87x | 1.40x |
+| 704 KiB, at least 1 | 3.3 | 8.3 | 2.26x | 1.45x |
 | One for each 512 KiB | 4.5 | 9.4 | 1.87x | 1.40x |
 | 586ee3e, and a whole copy on the holder's disk | 1 | 16 | 2.55x | 1.49x |
 | Packed whole into wide stripes in the background | 1 once packed, else 8.2 | 16, and again | 1.33x and garbage | 1.33x |
 
-Only the chosen row was built. It measures 3.4-3.6 read seeks.
+Only the third and fourth rows were built. They measure 3.4-3.6 and 3.7 read seeks.
 
 - The whole copy costs more space, and one disk needs 50 ms for 8 MiB, during which its small requests wait.
 - Packing is the best on paper, by 2.7 seeks and 7% of the raw space. It needs extents with many owners, a rewrite of each object's record, and
@@ -60,3 +61,18 @@ Server CPU for one PUT, 16 x 4 on tmpfs, confined to six shared cores:
 
 The cost is in system calls for messages, and placeholders keep their number. Two rounds to all disks remain, against one for an inline object.
 Raising the inline limit would only move the step.
+
+## Throughput on tmpfs
+
+Operations/s, 16 x 4 without encryption at rest, two alternating runs at raised priority on a busy 32-core machine:
+
+| PUT | 128 KiB | 129 KiB | 600 KiB | 1 MiB | 3 MiB | 64 MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| 586ee3e | 5,472; 3,526 | 3,689; 3,748 | 1,922; 1,715 | 1,649; 1,577 | 807; 676 | 56; 52 |
+| 81ab4f2 | 5,573; 5,587 | 4,263; 4,324 | 1,711; 1,700 | 1,294; 1,359 | 651; 673 | 45; 45 |
+
+The step at 129 KiB is 0.77, against a target of 0.8. PUTs of 1 MiB are 18% slower, because they write 2.67 instead of 2 times their size; with two
+data shards they had used 20 instead of 17 ms of CPU. GETs of 1 MiB use 13% less CPU, and those of 64 MiB the same.
+
+For 64 MiB, one run each gave 415 ms of CPU for 586ee3e, 441 for 81ab4f2, 431 with units of 512 KiB, and 411 without preallocation (48, 42, 46 and
+44 PUT/s). A whole object's shard is therefore preallocated only on a rotating disk.

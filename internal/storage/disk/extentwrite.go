@@ -86,7 +86,10 @@ func (s *Store) newExtentWriter(shard NewShard, maxSize int64, priority Priority
 		var reservation container.Reservation
 		reservation, err = s.reserveContainerSpace(maxSize, shard.getSequence())
 		w.reserved = reservation.Range
-		w.preallocation = reservation.Preallocation
+		// Without seeks, the writes of one shard need not be contiguous.
+		if shard.PartNumber > 0 || s.IsRotating() {
+			w.preallocation = reservation.Preallocation
+		}
 		w.stored.containerRange = reservation.Range
 	case maxSize > maxLoggedExtentSize:
 		w.stored.file = s.newFileID()
