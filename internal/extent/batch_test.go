@@ -76,14 +76,14 @@ func TestVerifyShardsFindsExactlyTheDamagedOnes(t *testing.T) {
 		callCount := 0
 		for result := (VerifyResult{}); callCount == 0 || result.NextCursor != ""; callCount++ {
 			var err error
-			result, err = c.gateway.VerifyShards(c.Context(), 0, result.NextCursor, 500_000)
+			result, err = c.gateway.VerifyShards(c.Context(), 0, result.NextCursor, 300_000)
 			require.NoError(c, err)
 			for _, info := range result.Damaged {
 				damaged = append(damaged, info.ID)
 			}
 		}
 		require.ElementsMatch(c, []disk.ExtentID{flipped.ID, logged.ID, truncated.ID}, damaged)
-		require.Greater(c, callCount, 2)
+		require.Equal(c, 4, callCount, "one for each shard in the container, and one for those in the log")
 	})
 }
 
