@@ -29,7 +29,12 @@ const (
 type writeWindow struct {
 	key         record.Key
 	arrival     *stall.Arrival
-	predecessor atomic.Pointer[protocol.Predecessor]
+	predecessor atomic.Pointer[datedPredecessor]
+}
+
+type datedPredecessor struct {
+	protocol.Predecessor
+	readAt time.Duration // by Client.clock
 }
 
 type writeWindowKey struct{}
@@ -69,8 +74,9 @@ func (c *Client) readPredecessor(ctx context.Context, window *writeWindow) {
 	route := c.newRoute(window.key)
 	reply := route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor, Key: window.key})
 	hasVersion := reply.Err == nil || errors.Is(reply.Err, record.ErrNotFound)
-	if hasVersion && window.arrival.Age() <= maxWriteAge {
-		window.predecessor.Store(&protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token})
+	if hasVersion {
+		predecessor := protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token}
+		window.predecessor.Store(&datedPredecessor{Predecessor: predecessor, readAt: c.clock.Now()})
 	}
 }
 
@@ -83,13 +89,16 @@ func (c *Client) limitWriteTime(ctx context.Context, request *forward.Request) e
 	if window == nil {
 		return nil
 	}
-	if remaining := maxWriteAge - window.arrival.Age(); remaining > 0 {
-		request.ExpiresAt = now + min(ticketLifetime, remaining)
+	age := window.arrival.Age()
+	if age < maxWriteAge {
+		request.ExpiresAt = now + min(ticketLifetime, maxWriteAge-age)
 		return nil
 	}
-	request.Predecessor = window.predecessor.Load()
-	if request.Predecessor == nil {
+	// The read is judged only now: until the body has been read, it is unknown how long ago it arrived.
+	predecessor := window.predecessor.Load()
+	if predecessor == nil || age-(now-predecessor.readAt) > maxWriteAge {
 		return record.ErrTooLate
 	}
+	request.Predecessor = &predecessor.Predecessor
 	return nil
 }
