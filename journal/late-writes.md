@@ -36,6 +36,8 @@ a read found before that age. The read starts at 1.5 s, so ordinary writes cost 
   tombstone was already purged. The early read now takes the write lock, and its token is compared with the purge epoch.
 - Peers can reveal one freeze in steps that are seconds apart. Recorded as two short stalls, it allowed for too short a TCP backoff,
   and the simulation replayed a write in 1 of 1,000 seeds. A later step now also extends the recent stalls.
+- A model that had not written the code found two more. A body that waits unread in the kernel has age 0, so the early read must be
+  judged by the final age. And after a freeze the wall clock is behind too, which made an old signature look recent.
 
 ## Restored memory
 

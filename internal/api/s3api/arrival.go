@@ -24,7 +24,7 @@ func (r *request) trackArrival() {
 	// A proxy can also deliver an abandoned request on a new connection after a stall. A wrong client
 	// clock then causes a refusal or loses this extra protection. It has no effect without a stall.
 	if signedAt := r.authorization.SignedAt; !signedAt.IsZero() {
-		sentAfter = min(sentAfter, stalls.Now()-time.Since(signedAt)+signatureTimeResolution)
+		sentAfter = min(sentAfter, stalls.ConvertWallTime(signedAt)+signatureTimeResolution)
 	}
 	r.body.arrival = stalls.BeginArrival(sentAfter)
 	r.ctx = stall.WithArrival(r.ctx, r.body.arrival)
