@@ -65,3 +65,10 @@ a pause of 30 s, and bad sectors on 3 sources. The machine had 32 cores and was 
 | 189,958 | 0 | 0 | 0 of 10 | 439 | 31 ms | 0.31 s |
 
 The cluster was healthy at the first check, 7 s after the resume.
+
+## An intermittent failure of TestLaggingPeers
+
+Twice a write's p99 during the fault was 1.51 and 1.56 times its baseline, against the limit of 1.5. The test used the 64 KiB
+log segments of `testnode`, 1/128 of the default. All disks receive the same bytes, so they start new segments together. In
+8 runs each of two scenarios, the p99 of writes was 9.2 to 13.9 ms with 64 KiB segments, and 8.9 to 9.9 ms with 1 MiB. The test
+now uses 1 MiB. Its limits, load and seed are unchanged, and the lower baseline lowers the permitted latency.

@@ -31,6 +31,8 @@ const (
 	requestInterval = 4 * time.Millisecond
 	indexCount      = 32
 	manifestCount   = 32
+	// With testnode.SegmentSize, all disks start a segment so often that its fsyncs decide the p99.
+	segmentSize = 1 << 20
 )
 
 // virtualFixture is one erasure set that serves S3 in virtual time, where only links and disks take time.
@@ -46,6 +48,7 @@ type virtualFixture struct {
 func startVirtualFixture(t *testing.T) *virtualFixture {
 	f := &virtualFixture{T: t, disks: make([]*faultfs.FS, *serverCount), random: rand.New(rand.NewPCG(*faultSeed, 0))}
 	f.Cluster = testnode.Start(t, testnode.Options{ServerCount: *serverCount, Seed: *faultSeed, Configure: func(options *server.NodeOptions) {
+		options.Store.SegmentSize = segmentSize
 		fs := faultfs.New(options.Store.FS)
 		f.disks[options.Self], options.Store.FS = fs, fs
 	}})
