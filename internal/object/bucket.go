@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -95,6 +96,10 @@ func (s *Service) readActiveBucket(ctx context.Context, name string) (bucket buc
 	return bucket, err
 }
 
+// checkBucketReadAge follows the read of a bucket record that a client's request will replace by
+// compare-and-swap. If the read was in time, the swap can replace nothing newer, however late it is.
+func checkBucketReadAge(ctx context.Context) error { return client.CheckRequestAge(ctx) }
+
 func (s *Service) swapBucket(ctx context.Context, name string, bucket *bucketRecord) (err error) {
 	bucket.revision, err = s.swapRecord(ctx, s.locateBucket(name), bucket.revision, bucket.encodeMeta(), bucket.encodedTags)
 	return err
@@ -114,6 +119,9 @@ func (s *Service) CreateBucket(ctx context.Context, name string) error {
 	return retryOnConflict(ctx, func() error {
 		bucket, err := s.readActiveBucket(ctx, name)
 		if !errors.Is(err, ErrNoSuchBucket) {
+			return err
+		}
+		if err := checkBucketReadAge(ctx); err != nil {
 			return err
 		}
 		identity := bucketIdentity{generation: bucket.epoch + 1, created: time.Now()}
@@ -138,6 +146,9 @@ func (s *Service) DeleteBucket(ctx context.Context, name string) error {
 	return retryOnConflict(ctx, func() error {
 		bucket, err := s.readBucket(ctx, name)
 		if err != nil {
+			return err
+		}
+		if err := checkBucketReadAge(ctx); err != nil {
 			return err
 		}
 		// The common failure must not interrupt the bucket's writers.
@@ -208,6 +219,9 @@ func (s *Service) SetBucketTags(ctx context.Context, name string, tags []Pair) e
 	return retryOnConflict(ctx, func() error {
 		bucket, err := s.readBucket(ctx, name)
 		if err != nil {
+			return err
+		}
+		if err := checkBucketReadAge(ctx); err != nil {
 			return err
 		}
 		bucket.encodedTags = encodedTags
