@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxClockError exceeds the age that a connected peer's latest clock sample can have.
-	maxClockError = 10 * time.Second
+	// maxClockError is the resolution of Last-Modified, and exceeds the age of a responsive peer's clock sample.
+	maxClockError = time.Second
 	// correctionLifetime spares most writes the comparison of all clocks.
 	correctionLifetime = 100 * time.Millisecond
 )

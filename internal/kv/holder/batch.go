@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
@@ -127,7 +128,7 @@ func (k *keyState) applyWrite(state *record.State, op *operation) {
 	write := op.Write
 	modTime := state.ModTime
 	if !write.KeepModTime || !state.Exists {
-		modTime = k.set.Now()
+		modTime = chooseModTime(state.ModTime, k.set.Now())
 	}
 	state.Requests.IDs = append(state.Requests.IDs, op.Identity.RequestID)
 	state.Exists = !write.Delete
@@ -142,4 +143,14 @@ func (k *keyState) applyWrite(state *record.State, op *operation) {
 		ModTime: modTime, ETag: write.ETag, Meta: write.Meta, HasExtents: write.HasExtents,
 		Data: write.Data, DataSize: len(write.Data),
 	}
+}
+
+// chooseModTime keeps a key's times from going backwards when its holder changes, which would make
+// If-Modified-Since hide a write. A previous time that is far ahead came from a wrong clock.
+func chooseModTime(previous, now time.Time) time.Time {
+	const maxClockSkew = time.Minute
+	if previous.After(now) && previous.Sub(now) < maxClockSkew {
+		return previous
+	}
+	return now
 }
