@@ -38,6 +38,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
+- [Rebuilding hard disks at the peak load](heal-physical-order.md)
 - [Pacing background work](heal-pacing.md)
 - [Pacing a rebuild by rate](heal-rebuild-rate.md)
 
