@@ -33,7 +33,7 @@ The lower poll counts are the price: a status under writes takes up to 50 ms lon
 
 `TestHealthyIsTrueUnderRandomFaults` asks a random server during and after each fault, and reads every disk when the answer is `healthy`.
 Records passed at once. Extents failed in 5 of 12 seeds: a disk that missed a shard but received the record was `healthy` until its next
-inspection, up to 1 s later. Such an extent has fewer data shards, so no redundancy was lost. Status now wakes the inspection and waits for it, and 40 seeds pass.
+inspection, up to 1 s later. Such an extent has fewer data shards, so no redundancy was lost. Status now wakes the inspection and waits for it, and 150 seeds pass.
 
 That wait must follow the confirmation of all records, so a status has two rounds.
 
