@@ -31,7 +31,11 @@ garbage of a gateway that never returns waits as long. A download that is paused
 
 A part of 12 data shards needs all 16, so with one server down every part was re-encoded: 99 s for 14 GiB.
 
-Counting the absent disk unconditionally is wrong if it was replaced after the part was written. Writing parts with 11 data shards would cost 9%
-more space for all data. Instead each part records the incarnations that acknowledged it, in 64 bytes that a list stores once for up to 32 extents.
-An absent disk counts while its incarnation is unchanged. The object is then in the same state as one completed just before the server stopped.
-Parts are still re-encoded if the absent server has also restarted since they were written, or if a disk has failed on a running server.
+**What failed.** In 8a87b02 each part recorded the incarnations that acknowledged it, and an absent disk counted while its incarnation was unchanged.
+We argued that the object was then in the same state as one completed just before the server stopped. That is not the promise, which starts at the
+acknowledgment. The promise check killed and wiped a server, completed an upload, destroyed `m` more disks, and lost the object: a wipe is invisible
+until its server returns. An existing test had required the re-encoding, and was weakened to fit the change instead of being believed. It is restored.
+
+**Chosen.** In sets of 8 or more disks a part has one data shard fewer, so any 15 of 16 disks can confirm it. Multipart data occupies 1.45x instead
+of 1.33x, which is 9% more. Two absent servers, or one in a smaller set, still cause a re-encoding. The measurements in the other extent entries
+predate this change, and their cluster totals assume 1.33x.

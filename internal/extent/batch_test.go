@@ -46,13 +46,15 @@ func TestBatchedRepairReadsEachSourceOnce(t *testing.T) {
 		readCount := c.countReads()
 		syncCount := c.gateway.store.Stats().Fsyncs
 		require.Equal(c, make([]error, len(items)), c.gateway.RepairShards(c.Context(), 0, items, nil))
-		require.Equal(c, testDataShards, c.countReads()-readCount)
+		require.Equal(c, testDataShards-spareShardCount, c.countReads()-readCount)
 		require.EqualValues(c, 2, c.gateway.store.Stats().Fsyncs-syncCount, "the container and the log")
 
 		// The first extent is beyond repair, and the second needs every other source.
 		require.NoError(c, c.gateway.store.RemoveExtents(listIDs(extents)...))
 		c.corruptShard(c.servers[1], extents[0])
 		c.corruptShard(c.servers[2], extents[0])
+		c.corruptShard(c.servers[3], extents[0])
+		c.corruptShard(c.servers[2], extents[1])
 		c.corruptShard(c.servers[3], extents[1])
 		errs := c.gateway.RepairShards(c.Context(), 0, items, nil)
 		require.ErrorIs(c, errs[0], ErrUnavailable)
@@ -65,7 +67,7 @@ func TestBatchedRepairReadsEachSourceOnce(t *testing.T) {
 
 func TestVerifyShardsFindsExactlyTheDamagedOnes(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		extents := c.writeParts(testbytes.Generate(0, 4*testPartSize+(1<<20)))
+		extents := c.writeParts(testbytes.Generate(0, 4*testPartSize+(900<<10)))
 		c.writeData(testbytes.Generate(1, 200_000))
 		flipped, logged, truncated := extents[1], extents[4], extents[2]
 		c.corruptShard(c.gateway, flipped)
@@ -95,7 +97,7 @@ func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
 		c.gateway.rotatingDisks[0].Store(1<<testDiskCount - 1)
 		readCount := c.countReads()
 		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, SumSizes(extents), io.Discard))
-		require.Equal(c, testDataShards, c.countReads()-readCount)
+		require.Equal(c, testDataShards-spareShardCount, c.countReads()-readCount)
 
 		c.gateway.rotatingDisks[0].Store(1<<testDiskCount - 1)
 		c.requireSurvivesLoss(extents, data)

@@ -20,12 +20,13 @@ func (c *testCluster) writePart(dataID DataID, partNumber int, data []byte) []Ex
 		DataID: dataID, Owner: []byte(testOwner), PartNumber: partNumber, Body: bytes.NewReader(data), Size: int64(len(data)),
 	})
 	require.NoError(c, err)
+	time.Sleep(50 * time.Millisecond) // for the spare shard
 	return extents
 }
 
 func listExtentsWithCodings() []Extent {
 	extents := slices.Concat(listSampleExtents(), listSampleExtents())
-	extents[0].Coding = Coding{Code: CodeReedSolomon, Set: 300, UnitSize: testUnitSize, Receipt: "receipt."}
+	extents[0].Coding = Coding{Code: CodeReedSolomon, Set: 300, UnitSize: testUnitSize}
 	extents[1].Coding = extents[0].Coding
 	extents[2].Coding = Coding{Code: CodeReedSolomon, UnitSize: blockSize, Members: 0b1011_0000_0000_0011}
 	return extents
@@ -92,38 +93,20 @@ func TestPlaceholdersDoNotCountAsShards(t *testing.T) {
 	})
 }
 
-func TestReceiptStandsInForAnUnchangedDiskOnly(t *testing.T) {
-	const absent = 5
-	for name, testCase := range map[string]struct {
-		change   func(c *testCluster, e Extent)
-		expected error
-	}{
-		"unchanged": {change: func(*testCluster, Extent) {}},
-		"replaced": {expected: ErrNotDurable, change: func(c *testCluster, _ Extent) {
-			view := c.servers[1].replicas.View(0)
-			view.RaiseIncarnation(absent, view.State().Incarnations[absent].Next())
-		}},
-		"declared lost": {expected: ErrNotDurable, change: func(c *testCluster, _ Extent) {
-			view := c.servers[1].replicas.View(0)
-			view.RaiseIncarnation(absent, view.State().Incarnations[absent].NextLost())
-		}},
-		"fenced": {expected: ErrFenced, change: func(c *testCluster, e Extent) {
-			require.NoError(c, c.servers[1].store.SetExtentFences(true, e.ID))
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, 0, func(c *testCluster) {
-				data := testbytes.Generate(0, 1<<20)
-				extents := c.writePart(NewDataID(), 1, data)
-				c.network.Pause(c.servers[absent].address)
-				testCase.change(c, extents[0])
-				time.Sleep(3 * time.Second)
-				require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), testCase.expected)
+func TestPartIsConfirmedWithoutOneServerButNotTwo(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := testbytes.Generate(0, 1<<20)
+		extents := c.writePart(NewDataID(), 1, data)
+		c.network.Pause(c.servers[5].address)
+		require.NoError(c, c.servers[5].store.RemoveExtents(extents[0].ID))
+		time.Sleep(3 * time.Second)
+		require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
 
-				c.network.Resume(c.servers[absent].address)
-				time.Sleep(3 * time.Second)
-				c.requireSurvivesLoss(extents, data)
-			})
-		})
-	}
+		c.network.Pause(c.servers[6].address)
+		time.Sleep(3 * time.Second)
+		require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), ErrNotDurable)
+		c.network.Resume(c.servers[6].address)
+		time.Sleep(3 * time.Second)
+		c.requireSurvivesLoss(extents, data)
+	})
 }

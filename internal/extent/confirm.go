@@ -26,8 +26,7 @@ type deficit struct {
 }
 
 // Confirm checks that each extent survives the loss of any ParityCount disks,
-// counting only unfenced shards on current disk incarnations. A part's Receipt
-// stands in for a server that is down. Confirm repairs missing
+// counting only unfenced shards on current disk incarnations. It repairs missing
 // shards where that suffices. The caller must already hold the token under which
 // it commits the extents: garbage collection fences shards before it takes a
 // newer token, so the commit either sees the fence or is itself fenced.
@@ -65,7 +64,9 @@ func (s *Service) Reencode(ctx context.Context, set int, extents []Extent, owner
 		}
 		deficits = deficits[1:]
 		group.Go(func() (err error) {
-			target := destination{set: set, dataID: GetDataID(e.ID), owner: owner, isPart: e.Receipt != ""}
+			// Where a part has more data shards than an object of its size, its copy keeps them.
+			isPart := e.DataShards > chooseDataShards(s.geometry, int(e.Size), false)
+			target := destination{set: set, dataID: GetDataID(e.ID), owner: owner, isPart: isPart}
 			result[index], err = s.reencodeExtent(ctx, target, e)
 			return err
 		})
@@ -107,7 +108,7 @@ func (s *Service) findBatchDeficits(ctx context.Context, set int, extents []Exte
 		if !s.hasWriteQuorum(replies) {
 			return false
 		}
-		if len(s.listDeficits(set, replies, extents)) == 0 {
+		if len(s.listDeficits(replies, extents)) == 0 {
 			confirmed = true
 			stopGathering()
 		}
@@ -125,10 +126,10 @@ func (s *Service) findBatchDeficits(ctx context.Context, set int, extents []Exte
 	case !s.hasWriteQuorum(replies):
 		return nil, fmt.Errorf("confirm extents in set=%d: %w: %v", set, ErrUnavailable, err)
 	}
-	return s.listDeficits(set, replies, extents), nil
+	return s.listDeficits(replies, extents), nil
 }
 
-func (s *Service) listDeficits(set int, replies *quorum.Replies, extents []Extent) []deficit {
+func (s *Service) listDeficits(replies *quorum.Replies, extents []Extent) []deficit {
 	durable := matchReports(replies, len(extents), func(index int, report shardReport) bool {
 		return report.status == errcode.OK && !report.fenced && report.storedSize == extents[index].storedShardSize()
 	})
@@ -141,13 +142,9 @@ func (s *Service) listDeficits(set int, replies *quorum.Replies, extents []Exten
 		if fenced == nil {
 			fenced = matchReports(replies, len(extents), isFenced)
 		}
-		holders := durable[index] | s.findAbsentHolders(set, e, replies.Accepted, fenced[index])
-		if holders.Count() >= countRequiredShards(s.geometry, e) {
-			continue
-		}
 		deficits = append(deficits, deficit{
-			extent: e, durable: holders, fenced: fenced[index],
-			missing: replies.Accepted & e.getMembers(s.geometry.DiskCount) &^ holders &^ fenced[index],
+			extent: e, durable: durable[index], fenced: fenced[index],
+			missing: replies.Accepted & e.getMembers(s.geometry.DiskCount) &^ durable[index] &^ fenced[index],
 		})
 	}
 	return deficits

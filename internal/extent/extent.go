@@ -69,7 +69,6 @@ type Coding struct {
 	// Members holds the disks that have a shard, or is 0 if all do. Each other disk of the set stores
 	// an empty placeholder, so that any disk can list and collect all extents.
 	Members quorum.Mask
-	Receipt Receipt
 }
 
 // Extent describes consecutive bytes of an object.
@@ -213,8 +212,7 @@ func appendCoding(b []byte, coding Coding) []byte {
 	}
 	b = wire.AppendInt(b, coding.Set)
 	b = wire.AppendInt(b, coding.UnitSize/blockSize)
-	b = coding.Members.Append(b)
-	return wire.AppendString(b, string(coding.Receipt))
+	return coding.Members.Append(b)
 }
 
 func readCoding(d *wire.Decoder) Coding {
@@ -225,7 +223,6 @@ func readCoding(d *wire.Decoder) Coding {
 	coding.Set = d.Int(math.MaxInt32)
 	coding.UnitSize = blockSize * d.Int(repairStepSize/blockSize)
 	coding.Members = quorum.ReadMask(d)
-	coding.Receipt = Receipt(d.Text())
 	if coding.UnitSize == 0 {
 		d.Fail()
 	}

@@ -23,6 +23,8 @@ const (
 	wideShardSize = 2 * blockSize
 	// spareShardCount lets the write of a narrow extent finish without its slowest disk.
 	spareShardCount = 1
+	// minDisksForSparePartShard excludes the sets in which a spare shard would cost too much space.
+	minDisksForSparePartShard = 8
 )
 
 func (s *Service) newCoding(set int) Coding {
@@ -30,6 +32,17 @@ func (s *Service) newCoding(set int) Coding {
 		return Coding{}
 	}
 	return Coding{Code: CodeReedSolomon, Set: set, UnitSize: s.unitSize}
+}
+
+// computeMaxDataShards leaves ParityCount of the writable disks for parity. A part also leaves a spare
+// shard, because it is confirmed again hours later: the completion can count only the disks that answer
+// then, and would otherwise re-encode the whole upload whenever one server is down.
+func computeMaxDataShards(geometry topology.Geometry, writableCount int, isPart bool) int {
+	requiredCount := max(writableCount, geometry.WriteQuorum())
+	if isPart && geometry.DiskCount >= minDisksForSparePartShard {
+		requiredCount = min(requiredCount, geometry.DiskCount-spareShardCount)
+	}
+	return requiredCount - geometry.ParityCount
 }
 
 // chooseDataShards returns the data shard count, before its upper limit, of an extent that is one

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/scheduler"
 )
 
 const (
@@ -80,7 +81,7 @@ func (s *Service) RepairShard(ctx context.Context, set int, e Extent, owner []by
 }
 
 // RepairShards decodes the local shards of items from the other disks, durably replaces whatever the
-// local disk holds, and returns the error of each item. Consecutive items with up to 4 MiB of shards
+// local disk holds, and returns the error of each item. Consecutive items with up to 4.5 MiB of shards
 // share one request to each source, and one local flush. In the order of ListShards, that is usually
 // one seek on each source.
 func (s *Service) RepairShards(ctx context.Context, set int, items []RepairItem, admit Admit) []error {
@@ -133,8 +134,7 @@ func (r *shardRepairer) addTask(ctx context.Context, task *repairTask) {
 		task.err = r.repairLargeShard(ctx, task.RepairItem)
 		return
 	}
-	// One more block admits six shards of 8 MiB parts, which exceed repairStepSize by two bytes.
-	if r.batchSize+size > repairStepSize+blockSize {
+	if r.batchSize+size > 2*scheduler.MaxTransferSize { // two groups of 8 MiB parts
 		r.flushBatch(ctx)
 	}
 	r.batch = append(r.batch, task)

@@ -24,9 +24,7 @@ func appendReadRequest(b []byte, reads []*shardRead) []byte {
 	codec := listCodec{hasCodings: true}
 	b = wire.AppendInt(b, len(reads))
 	for _, read := range reads {
-		e := *read.extent
-		e.Receipt = "" // only Confirm uses it
-		b = codec.appendExtent(b, e)
+		b = codec.appendExtent(b, *read.extent)
 		b = wire.AppendInt(wire.AppendInt(b, read.offset), read.length)
 	}
 	return b

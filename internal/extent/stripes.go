@@ -30,7 +30,6 @@ type stripeWriter struct {
 	maxDataShards int
 	writable      quorum.Mask // disks that are expected to store their shard
 	active        quorum.Mask // disks that have neither failed nor stalled
-	committed     quorum.Mask // disks that had acknowledged their whole shard when the extent became durable
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
 	diskErrors    []error
@@ -64,7 +63,6 @@ type writeResult struct {
 // writeExtent stores the next bytes of source as one extent. With ErrNotDurable
 // it also returns an extent, which is readable but has too few shards.
 func (s *Service) writeExtent(ctx context.Context, target destination, source *bodySource) (Extent, error) {
-	initialState := s.sets[target.set].View.State()
 	w := s.newStripeWriter(target)
 	if err := w.writeStripes(ctx, source); err != nil {
 		w.cancelStreams()
@@ -78,9 +76,6 @@ func (s *Service) writeExtent(ctx context.Context, target destination, source *b
 		s.logger.Debug("extent lost a required shard during its write", "set", w.set, "error", errors.Join(w.diskErrors...))
 		return w.extent, ErrNotDurable
 	}
-	if target.isPart && w.extent.Code != CodeVersion1 {
-		w.extent.Receipt = newReceipt(initialState, w.committed, s.geometry.DiskCount)
-	}
 	if w.extent.Members != 0 {
 		w.sendPlaceholders()
 	}
@@ -93,7 +88,7 @@ func (s *Service) newStripeWriter(target destination) *stripeWriter {
 		service:       s,
 		destination:   target,
 		extent:        Extent{ID: newExtentID(target.dataID), Coding: s.newCoding(target.set)},
-		maxDataShards: max(writable.Count(), s.geometry.WriteQuorum()) - s.geometry.ParityCount,
+		maxDataShards: computeMaxDataShards(s.geometry, writable.Count(), target.isPart),
 		writable:      writable,
 		active:        targets,
 	}
@@ -256,13 +251,7 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 	writeQuorum := w.getQuorumSize()
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for acknowledged := quorum.Mask(0); ; {
-		if stripe.commit {
-			w.committed = acknowledged
-		}
-		if acknowledged == w.active {
-			return nil
-		}
+	for acknowledged := quorum.Mask(0); acknowledged != w.active; {
 		if stripe.commit && w.isDurable(acknowledged) {
 			time.AfterFunc(lingerTimeout, w.cancelStreams)
 			return nil
@@ -288,6 +277,7 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 				w.extent, w.set, w.active.Count(), writeQuorum, ErrUnavailable, errors.Join(w.diskErrors...))
 		}
 	}
+	return nil
 }
 
 func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged quorum.Mask) {

@@ -159,9 +159,11 @@ func TestObjectsReturnAfterTooManyDisksWereReplacedByMistake(t *testing.T) {
 		}
 		time.Sleep(garbageScanTimeout)
 		_, err := f.readObject("a/multipart")
+		require.NoError(f, err, "parts have a spare shard")
+		_, err = f.readObject(fmt.Sprint("a/", fileExtentSize))
 		require.Error(f, err)
 		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
-		assert.Equal(f, 2, f.getHealStatus(1).UnrepairableCount)
+		assert.Equal(f, 1, f.getHealStatus(1).UnrepairableCount)
 
 		for index, original := range originals {
 			f.cluster.Stop(index)

@@ -40,7 +40,7 @@ func (c Class) isForeground() bool { return c == Client || c == Commit }
 const (
 	// MaxTransferSize is the most bytes that one call should transfer. A hard disk needs about
 	// one seek time for them, so they use half of its bandwidth and delay a commit by two seeks.
-	MaxTransferSize = 2<<20 + 64<<10
+	MaxTransferSize = 2<<20 + 256<<10
 	// maxQueuedCalls bounds the waiting calls of one Class.
 	maxQueuedCalls = 4096
 )
