@@ -25,6 +25,7 @@ func listSchedules() []schedule {
 		{name: "replacementAfterPurge", run: (*injector).replaceDisksAfterPurge},
 		{name: "replacementDuringCommit", run: (*injector).replaceDiskDuringCommit},
 		{name: "replacementDuringUpload", run: (*injector).replaceDiskDuringUpload},
+		{name: "readDuringCatchUp", run: (*injector).readDuringCatchUp},
 		{name: "memoryRestore", run: (*injector).restoreWithMemory},
 	}
 }
@@ -156,6 +157,34 @@ func (in *injector) replaceDisksAfterPurge() {
 	for _, h := range stopped {
 		in.faults[h.index].restartTime = in.recordFaultEnd(0)
 	}
+}
+
+// readDuringCatchUp lets a holder miss a write, and then validate its cached version
+// with the only server that it reaches, which has joined its set with an empty disk.
+func (in *injector) readDuringCatchUp() {
+	key := drawElement(in.random, in.load.listKeys(0)...)
+	hosts := in.drawGroup(in.findHolder(key.getBucket(), key.String()), len(in.hosts))
+	holder, wiped, others := hosts[0], hosts[1], hosts[2:]
+	if in.selectDamageTarget(wiped) != wiped {
+		return
+	}
+	reader := in.load.newClient()
+	reader.gateway = holder.process.Load()
+	reader.statObject(key)
+	in.changeLinks(listLinks(hosts[1:], hosts[:1]), 3*time.Second, in.network.SetBlackhole)
+	writer := in.load.newClient()
+	writer.gateway = others[0].process.Load()
+	writer.timeout = time.Second
+	writer.putObject(key)
+
+	in.crashFor(wiped, 0)
+	in.faults[wiped.index].hasLostData = true
+	in.wipeHost(wiped, &in.faults[wiped.index])
+	in.startHost(wiped)
+	in.network.SetBlackhole(wiped.address, holder.address, false)
+	in.addDelay(listLinks(others, hosts[1:2]), time.Second, 10*time.Millisecond)
+	in.superviseUntil(time.Second, func() bool { return wiped.process.Load().Replicas.Status(0).Joined })
+	reader.statObject(key)
 }
 
 // restoreWithMemory takes a snapshot of a running virtual machine, reboots the machine,
