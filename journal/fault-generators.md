@@ -72,3 +72,6 @@ Twice a write's p99 during the fault was 1.51 and 1.56 times its baseline, again
 log segments of `testnode`, 1/128 of the default. All disks receive the same bytes, so they start new segments together. In
 8 runs each of two scenarios, the p99 of writes was 9.2 to 13.9 ms with 64 KiB segments, and 8.9 to 9.9 ms with 1 MiB. The test
 now uses 1 MiB. Its limits, load and seed are unchanged, and the lower baseline lowers the permitted latency.
+
+The larger segments exposed a defect in about one run of three of `slow disk`. A hedged round reported its whole duration to the
+estimator of the hedge delay, so one slow disk raised that delay from 10 ms to its limit of 750 ms in under 3 s.

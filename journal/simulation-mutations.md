@@ -67,7 +67,7 @@ The three gaps needed directed schedules, and two of them a new check:
 `majority-clock` could not be detected at first: with an expiry of an hour, no run lasts until a disk's turn. Clients now
 start the expiry themselves. It and `empty-disks-after-purge`, `request-age` and `stall-before-arrival` restore defects of 586ee3e.
 
-Seeds until the first detection, one run each, on commits from 0876813 to 1e1ce38. The script gives up after 1,500.
+Seeds until the first detection, one run each, on commits from 0876813 to 1e1ce38.
 
 | Mutation | Seeds | Mutation | Seeds |
 |---|--:|---|--:|
@@ -81,6 +81,9 @@ Seeds until the first detection, one run each, on commits from 0876813 to 1e1ce3
 | `write-authorization` | 85 | `listing-of-unmarked-versions` | 1 |
 | `extent-confirmation` | 11 | `empty-disks-after-purge` | 79 |
 | `incarnation-check` | 36 | `majority-clock` | 150 |
+
+These counts vary widely between commits. On 2c3c5c8 `ticket-lifetime` took 472 seeds, and `catch-up-before-voting` 1,017.
+With the schedule `readDuringCatchUp`, the latter took 129. The script gives up after 4,000 seeds.
 
 The purge floor and the check for a disconnected client, from the table above, are not in the script.
 

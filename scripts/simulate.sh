@@ -13,7 +13,7 @@ set -euo pipefail
 
 export SEED_TIMEOUT_SECONDS=600
 # A mutation is tried with every 20th seed, and so with one geometry.
-export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=1500
+export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=4000
 
 exit_with_usage() {
   sed -n '2,/^set /s/^# \?//p' "$0" >&2
