@@ -139,8 +139,8 @@ func (c *cluster) drawClockSkew(h *host) time.Duration {
 	return time.Duration((2*c.random.Float64() - 1) * float64(c.plan.maxClockSkew))
 }
 
-// addDiskLatency leaves out fsyncs of the index, because Pebble holds mutexes across
-// them, and a goroutine that waits for a mutex stops the standard virtual clock.
+// addDiskLatency leaves out fsyncs of the index and the identity, because mutexes are held
+// across them, and a goroutine that waits for a mutex stops the standard virtual clock.
 func (c *cluster) addDiskLatency(h *host) vfs.FS {
 	random := c.random.forkGenerator()
 	return hookfs.Wrap(h.fs, func(call hookfs.Call) (int, error) {
@@ -160,6 +160,9 @@ func (c *cluster) addDiskLatency(h *host) vfs.FS {
 var dataDirectories = []string{"/log", "/extents"}
 
 func isDataFile(path string) bool {
+	if strings.Contains(path, "identity") {
+		return false
+	}
 	return slices.ContainsFunc(dataDirectories, func(directory string) bool { return strings.Contains(path, directory+"/") })
 }
 
