@@ -26,3 +26,7 @@ separate these three.
 
 At first every timely reply cleared a disk's "slow" state, also a grant that was answered from the index cache. Range reads then
 kept returning to a disk with 1 s of latency, and `TestLaggingPeers/slow_disk` failed at 2.6 times the p99. Only shard reads now count.
+
+With larger log segments the same test then showed two more faults. A hedged round's duration included its hedge delay, which the next
+delay doubled, so one disk with a slow index raised the delay to 750 ms within 2 s. And nothing avoided that disk. A round now reports
+the time since its hedge, and a lost index read moves index reads, but not shard reads, to other disks for 30 s.

@@ -12,6 +12,8 @@ const (
 	// stallPenalty is how long reads avoid a stalled or slow disk. It is short, because avoiding a
 	// disk multiplies the cost of a range read.
 	stallPenalty = 3 * time.Second
+	// slowIndexPenalty is long, because any other disk answers an index read at the same cost.
+	slowIndexPenalty = 30 * time.Second
 	// maxLostRaces is the number of consecutive lost races that makes a disk slow. One lost race
 	// is usually a queue that has drained before the next read arrives.
 	maxLostRaces = 2
@@ -44,6 +46,7 @@ func (p *penalty) isActive() bool {
 // latency and cost, never an answer. It is safe for concurrent use.
 type DiskHealth struct {
 	failed, stalled, slow penalty
+	slowIndex             penalty // an index read has lost its race
 	lostRaceCount         atomic.Int32
 }
 

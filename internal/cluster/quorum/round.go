@@ -54,7 +54,7 @@ type Plan struct {
 	// Such a round reads the disks: it cancels the reads that it no longer needs.
 	HedgeCount int
 	// The disks below the rank ShardReaderCount read shards. Only that is sure to
-	// reach the device, so only their replies update the set's disk health.
+	// reach the device, so only their timely replies show that a disk is not slow.
 	ShardReaderCount int
 
 	// AcceptsMissedPurge counts the replies of disks that precede a completed purge. The
@@ -90,19 +90,20 @@ type Round struct {
 	finish    func(Result)
 	startTime time.Time
 
-	mutex      sync.Mutex
-	isRunning  bool
-	abortErr   error
-	timer      *time.Timer
-	hedgeDelay time.Duration // age of the round at its next hedge
-	decoder    wire.Decoder
-	tally      Tally
-	initial    Mask // disks that Start asked
-	asked      Mask
-	replied    Mask
-	calls      []transport.CallHandle // only if the plan cancels them
-	failure    *Error                 // nil until a disk fails
-	payloads   [][]byte
+	mutex        sync.Mutex
+	isRunning    bool
+	abortErr     error
+	timer        *time.Timer
+	hedgeDelay   time.Duration // age of the round at its next hedge
+	lastHedgeAge time.Duration
+	decoder      wire.Decoder
+	tally        Tally
+	initial      Mask // disks that Start asked
+	asked        Mask
+	replied      Mask
+	calls        []transport.CallHandle // only if the plan cancels them
+	failure      *Error                 // nil until a disk fails
+	payloads     [][]byte
 }
 
 // step is what a Round does after an event.
@@ -192,6 +193,9 @@ func (r *Round) checkDelay() step {
 		} else if askCount == 0 && r.set.Hedges.TrySpend(r.plan.HedgeCount) {
 			askCount = r.plan.HedgeCount
 		}
+	}
+	if askCount > 0 {
+		r.lastHedgeAge = age
 	}
 	r.timer.Reset(min(r.hedgeDelay-age, maxCheckInterval))
 	return r.advanceLocked(askCount)
@@ -300,7 +304,8 @@ func (r *Round) newErrorLocked() *Error {
 }
 
 func (r *Round) selectTargetsLocked(count int) step {
-	next := step{targets: r.set.selectPositions(count, r.asked|r.plan.Excluded), firstRank: r.asked.Count()}
+	readsOnlyIndexes := r.plan.ShardReaderCount == 0
+	next := step{targets: r.set.selectPositions(count, r.asked|r.plan.Excluded, readsOnlyIndexes), firstRank: r.asked.Count()}
 	r.asked |= next.targets
 	return next
 }
@@ -309,9 +314,9 @@ func (r *Round) finishLocked(err error) step {
 	r.isRunning = false
 	if r.timer != nil {
 		r.timer.Stop()
-		r.plan.Latency.AddSample(min(time.Since(r.startTime), stallDelay))
+		r.plan.Latency.AddSample(min(r.measureLatencyLocked(), stallDelay))
 	}
-	if r.plan.ShardReaderCount > 0 && err == nil {
+	if r.plan.HedgeCount > 0 && err == nil {
 		r.updateHealthLocked()
 	}
 	return step{isFinal: true, result: Result{
@@ -319,17 +324,31 @@ func (r *Round) finishLocked(err error) step {
 	}}
 }
 
+// measureLatencyLocked omits the hedge delay if a hedge has won. Otherwise one slow
+// disk would raise the delay with every round, until hedges no longer hide it.
+func (r *Round) measureLatencyLocked() time.Duration {
+	age := time.Since(r.startTime)
+	if r.initial&^r.replied != 0 {
+		return age - r.lastHedgeAge
+	}
+	return age
+}
+
 func (r *Round) updateHealthLocked() {
 	rank := 0
 	for _, position := range r.set.preference {
-		if !r.initial.Has(position) || rank == r.plan.ShardReaderCount {
+		if !r.initial.Has(position) {
 			continue
 		}
+		readsShards := rank < r.plan.ShardReaderCount
 		rank++
-		if r.replied.Has(position) {
+		switch isTimely := r.replied.Has(position); {
+		case readsShards && isTimely:
 			r.set.Health[position].RecordTimelyRead()
-		} else {
+		case readsShards:
 			r.set.Health[position].RecordLostRace()
+		case !isTimely:
+			r.set.Health[position].slowIndex.impose(slowIndexPenalty)
 		}
 	}
 }

@@ -172,6 +172,7 @@ func TestRoundHedgesWithinItsBudgetAndCancelsTheLoser(t *testing.T) {
 		time.Sleep(minHedgeDelay)
 		require.EqualValues(t, 1, s.disks[1].canceledCount.Load())
 
+		s.disks[2].delay = 3 * time.Second // It is now asked in place of disk 1.
 		for s.Hedges.TrySpend(1) {
 			continue
 		}

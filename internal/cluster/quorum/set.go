@@ -100,7 +100,7 @@ func (s *Set) findFastPositions() (fast Mask) {
 
 // selectPositions returns up to count preferred positions outside excluded:
 // fast ones, then healthy ones, then responsive ones, then any.
-func (s *Set) selectPositions(count int, excluded Mask) (selected Mask) {
+func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) (selected Mask) {
 	if count == 0 {
 		return 0
 	}
@@ -109,7 +109,13 @@ func (s *Set) selectPositions(count int, excluded Mask) (selected Mask) {
 	}
 	responsive := s.ResponsivePositions()
 	readable := responsive & s.ReadablePositions()
-	for _, tier := range [...]Mask{readable & s.findFastPositions(), readable, responsive, s.AllPositions()} {
+	healthy := readable
+	for position := range readable.Positions() {
+		if avoidsSlowIndexes && s.Health[position].slowIndex.isActive() {
+			healthy &^= MaskOf(position)
+		}
+	}
+	for _, tier := range [...]Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
 		for _, position := range s.preference {
 			selected |= tier &^ excluded & MaskOf(position)
 			if selected.Count() == count {
