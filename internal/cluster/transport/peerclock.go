@@ -160,12 +160,26 @@ func (s *session) handleClockFrame(h header, payload []byte) {
 	}
 	stalls := s.transport.stalls
 	stalls.AdvanceTo(s.peer.clock.recordSample(sample, stalls.Now()))
+	s.transport.detectEarlyFreeze(sample)
 	s.transport.continuityCount.Add(1)
 	s.sender.setPeerTimestamp(sample.timestamp)
 	// The first sample is answered at once, because no freeze can be detected before one has an echo.
 	if h.argument == requestsClockSample || sample.echo == 0 {
 		s.sender.sendClockSample(0)
 	}
+}
+
+// detectEarlyFreeze covers the time from the start of the process to the first sample with an echo.
+// Only the wall clocks can show a freeze in it. If they merely differ, the first writes get 503.
+func (t *Transport) detectEarlyFreeze(sample clockSample) {
+	if sample.echo == 0 {
+		return
+	}
+	t.earlyFreezeCheck.Do(func() {
+		if lag := sample.wall.Sub(t.options.ReadWallClock()); lag >= stall.MinDuration {
+			t.stalls.AdvanceTo(t.stalls.Now() + min(lag, time.Minute))
+		}
+	})
 }
 
 // Stalls returns this server's stall monitor, which the clocks of its peers keep correct.

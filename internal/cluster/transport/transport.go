@@ -100,8 +100,9 @@ type Transport struct {
 	stalls    *stall.Monitor
 	processID uint64 // random, and never 0
 	// continuityCount rises whenever a peer shows that this process was not restored from a snapshot.
-	continuityCount atomic.Uint64
-	lastIsolatedAt  atomic.Int64 // by stalls; when at most half of the servers were last connected
+	continuityCount  atomic.Uint64
+	earlyFreezeCheck sync.Once
+	lastIsolatedAt   atomic.Int64 // by stalls; when at most half of the servers were last connected
 	// requiredVersions is the latest argument of RenewHandshakes.
 	requiredVersions atomic.Pointer[format.Versions]
 

@@ -26,7 +26,7 @@ func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) 
 	route := c.newRoute(key)
 	request := forward.Request{Kind: forward.Write, Key: key, Identity: c.pending.begin(route.keyHash), Write: &write}
 	defer c.pending.end(request.Identity.RequestID)
-	for range maxWriteAttempts {
+	for attempt := range maxWriteAttempts {
 		if err := route.authorizeWrite(ctx, &request); err != nil {
 			return modTime, err
 		}
@@ -40,7 +40,11 @@ func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) 
 		case errors.Is(reply.Err, errcode.PredecessorReplaced):
 			return modTime, record.ErrTooLate
 		case errors.Is(reply.Err, errcode.TicketExpired):
-			continue // The reply has brought the tokens and the holder's clock up to date.
+			// The reply has updated the tokens. A jump of the holder's clock shows only in its next sample.
+			if attempt >= immediateRetryCount {
+				route.backoff.Sleep(ctx)
+			}
+			continue
 		case !isRetryable(reply.Err):
 			return modTime, reply.Err
 		}
