@@ -3,6 +3,7 @@ package stall
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -48,11 +49,17 @@ func (a *Arrival) Age() time.Duration {
 
 // computeStallDelay bounds how much earlier the bytes read until now would have been read without stalls.
 func (a *Arrival) computeStallDelay(now time.Duration) (delay time.Duration) {
-	for _, stall := range *a.monitor.stalls.Load() {
-		wasSentLater := stall.end < a.sentAfter || stall.end+stall.getRetransmissionDelay() < a.startedAt
-		if !wasSentLater {
-			delay += min(now, stall.end+stall.getRetransmissionDelay()) - stall.start
+	// A retransmission after one stall can arrive during the next, and wait for that one too.
+	earliestArrival, countedFrom := a.startedAt, now
+	for _, stall := range slices.Backward(*a.monitor.stalls.Load()) {
+		lastRetransmission := stall.end + stall.getRetransmissionDelay()
+		wasSentLater := stall.end < a.sentAfter || lastRetransmission < earliestArrival
+		if wasSentLater {
+			continue
 		}
+		delay += max(0, min(countedFrom, lastRetransmission)-stall.start)
+		countedFrom = min(countedFrom, stall.start)
+		earliestArrival = min(earliestArrival, stall.start)
 	}
 	return delay
 }

@@ -81,3 +81,13 @@ func TestFreezeThatIsRevealedInDistantStepsCountsAsOne(t *testing.T) {
 		require.GreaterOrEqual(t, m.BeginArrival(0).Age(), 11*time.Second)
 	})
 }
+
+func TestRetransmissionThatArrivesDuringASecondStallCountsBoth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMonitor()
+		m.AdvanceTo(2 * time.Second)
+		runFor(m, time.Second)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, 6*time.Second, m.BeginArrival(0).Age())
+	})
+}

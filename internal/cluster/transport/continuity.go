@@ -62,8 +62,10 @@ func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
 
 // awaitContinuity waits for another peer's evidence, because restarted has a new process and
 // remembers nothing. After the timeout, no reachable server remembers this process either.
+//
+// Only the echo of a new sample is evidence. A sample that was buffered during a freeze reveals only a part of it.
 func (t *Transport) awaitContinuity(restarted *peerState) {
-	initialCount := t.continuityCount.Load()
+	start := t.stalls.Now()
 	hasOtherWitness := false
 	for _, peer := range t.peers {
 		if peer == restarted || peer.clock.getReceivedCount() == 0 {
@@ -75,13 +77,29 @@ func (t *Transport) awaitContinuity(restarted *peerState) {
 		}
 	}
 	deadline := time.Now().Add(continuityTimeout)
-	for hasOtherWitness && t.continuityCount.Load() == initialCount {
-		if time.Now().After(deadline) && t.continuityCount.CompareAndSwap(initialCount, initialCount+1) {
+	for hasOtherWitness && time.Duration(t.confirmedAt.Load()) < start {
+		if time.Now().After(deadline) {
 			// Nor can any tell whether it was frozen, so it must assume that it was.
-			t.stalls.AdvanceTo(t.stalls.Now() + assumedFreezeDuration)
+			t.assumeFreeze(start)
 		}
 		if !clock.Sleep(t.ctx, continuityPollInterval) {
 			return
 		}
 	}
+}
+
+// assumeFreeze records one freeze for all handshakes that wait for a confirmation.
+func (t *Transport) assumeFreeze(unconfirmedTime time.Duration) {
+	t.confirmationMutex.Lock()
+	defer t.confirmationMutex.Unlock()
+	if time.Duration(t.confirmedAt.Load()) < unconfirmedTime {
+		t.stalls.AdvanceTo(t.stalls.Now() + assumedFreezeDuration)
+		t.confirmedAt.Store(int64(t.stalls.Now()))
+	}
+}
+
+func (t *Transport) advanceConfirmedTime(echo time.Duration) {
+	t.confirmationMutex.Lock()
+	defer t.confirmationMutex.Unlock()
+	t.confirmedAt.Store(max(t.confirmedAt.Load(), int64(echo)))
 }

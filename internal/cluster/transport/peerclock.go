@@ -161,7 +161,7 @@ func (s *session) handleClockFrame(h header, payload []byte) {
 	stalls := s.transport.stalls
 	stalls.AdvanceTo(s.peer.clock.recordSample(sample, stalls.Now()))
 	s.transport.detectEarlyFreeze(sample)
-	s.transport.continuityCount.Add(1)
+	s.transport.advanceConfirmedTime(sample.echo)
 	s.sender.setPeerTimestamp(sample.timestamp)
 	// The first sample is answered at once, because no freeze can be detected before one has an echo.
 	if h.argument == requestsClockSample || sample.echo == 0 {

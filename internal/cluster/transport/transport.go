@@ -99,10 +99,12 @@ type Transport struct {
 
 	stalls    *stall.Monitor
 	processID uint64 // random, and never 0
-	// continuityCount rises whenever a peer shows that this process was not restored from a snapshot.
-	continuityCount  atomic.Uint64
-	earlyFreezeCheck sync.Once
-	lastIsolatedAt   atomic.Int64 // by stalls; when at most half of the servers were last connected
+	// confirmedAt is the latest time, by stalls, that a peer has echoed. That peer would have
+	// revealed any earlier freeze of this process, or its restore from a snapshot.
+	confirmedAt       atomic.Int64
+	confirmationMutex sync.Mutex // serializes the changes of confirmedAt
+	earlyFreezeCheck  sync.Once
+	lastIsolatedAt    atomic.Int64 // by stalls; when at most half of the servers were last connected
 	// requiredVersions is the latest argument of RenewHandshakes.
 	requiredVersions atomic.Pointer[format.Versions]
 
