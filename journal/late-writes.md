@@ -36,6 +36,9 @@ a read found before that age. The read starts at 1.5 s, so ordinary writes cost 
   tombstone was already purged. The early read now takes the write lock, and its token is compared with the purge epoch.
 - Peers can reveal one freeze in steps that are seconds apart. Recorded as two short stalls, it allowed for too short a TCP backoff,
   and the simulation replayed a write in 1 of 1,000 seeds. A later step now also extends the recent stalls.
+- Two more seeds in 1,400 replayed a write. In one, a retransmission after a freeze of 1.2 s arrived during a pause of 3.8 s, and only
+  the pause was counted. Stalls are now followed backwards from the arrival. In the other, clock samples that were buffered early in a
+  freeze of 11 s revealed 1.7 s of it, and counted as the evidence that lets a restarted peer connect. Only a fresh echo counts now.
 - A model that had not written the code found two more. A body that waits unread in the kernel has age 0, so the early read must be
   judged by the final age. And after a freeze the wall clock is behind too, which made an old signature look recent.
 
