@@ -38,8 +38,8 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Finding unreferenced extents](heal-garbage-collection.md)
 - [Rebuilding on hard disks](heal-hard-disks.md)
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
-- [Rebuilding hard disks at the peak load](heal-physical-order.md)
 - [Pacing background work](heal-pacing.md)
+- [Rebuilding hard disks at the peak load](heal-physical-order.md)
 - [Pacing a rebuild by rate](heal-rebuild-rate.md)
 
 ## Peer transport
@@ -86,5 +86,6 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Baseline](baseline.md)
 - [The load generator's CPU cost and checks](bench-generator.md)
 - [MinIO on one host](bench-minio.md)
+- [Measurements of the first storage format](first-format-results.md)
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
 - [Latency and faults on separate machines](separate-machines.md)
