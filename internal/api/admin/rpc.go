@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/stall"
 	"skerry/internal/cluster/transport"
 )
 
@@ -132,7 +133,13 @@ func (s *Service) repeatWhileReconnecting(ctx context.Context, query func() (rea
 	if query() {
 		return
 	}
-	deadline := time.Now().Add(max(0, reconnectTimeout-s.options.Transport.Stalls().SinceLastStall()))
+	stalls := s.options.Transport.Stalls()
+	// The monitor also records clock corrections as short as 1 ns, which close no connection.
+	stallEnd := stalls.FindLatestStallEnd(stall.MinDuration)
+	if stallEnd == 0 {
+		return
+	}
+	deadline := time.Now().Add(stallEnd + reconnectTimeout - stalls.Now())
 	for time.Now().Before(deadline) && clock.Sleep(ctx, reconnectPollInterval) {
 		if query() {
 			return

@@ -119,10 +119,29 @@ func TestStatusDoesNotWaitForAPausedServer(t *testing.T) {
 		assert.Less(t, time.Since(start), time.Second, "virtual time")
 		assert.Equal(t, health.Degraded, status.State)
 		assert.Equal(t, health.ServerUnreachable, status.Servers[5].State)
+		// Each server detects the pause by its own pings, which takes over 600 ms on an idle connection.
+		time.Sleep(time.Until(start.Add(time.Second)))
 		for _, link := range service.ListPeers(t.Context()).Links {
 			assert.Equal(t, link.Peer != "server5", link.Responsive, "%s to %s", link.Server, link.Peer)
 		}
 	})
+}
+
+func TestStatusRetriesOnlyAfterALongStall(t *testing.T) {
+	for stallDuration, expectsRetries := range map[time.Duration]bool{time.Millisecond: false, 10 * time.Second: true} {
+		t.Run(stallDuration.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+				c.Network.Pause(c.Address(5))
+				stalls := c.Nodes[0].Transport.Stalls()
+				stalls.AdvanceTo(stalls.Now() + stallDuration)
+				start := time.Now()
+				status := service.GetStatus(t.Context())
+				elapsed := time.Since(start)
+				assert.Equal(t, expectsRetries, elapsed >= 2*time.Second, "elapsed=%v", elapsed)
+				assert.Equal(t, health.ServerUnreachable, status.Servers[5].State)
+			})
+		})
+	}
 }
 
 func TestReadinessDoesNotWaitForAPausedServer(t *testing.T) {
