@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -81,5 +82,22 @@ func TestBusyConnectionYieldsToAWaitingClient(t *testing.T) {
 	require.False(t, sendOnBusyConnection())
 	waiting := f.sendPartially(f.buildRequest("GET /bucket", ""), 0)
 	require.Eventually(t, sendOnBusyConnection, waitTimeout, pollInterval)
+	f.readResponse(http.ReadResponse(bufio.NewReader(waiting), nil)).expectStatus("200")
+}
+
+func TestExcessConnectionWaitsForAnActiveOne(t *testing.T) {
+	t.Parallel()
+	const size = 1000
+	f := newLimitedFixture(t, 1)
+	active := f.sendPartially(f.buildRequest("PUT /bucket/stalled", generateData(size), "Expect: 100-continue"), size)
+	f.readResponse(http.ReadResponse(bufio.NewReader(active), nil)).expectStatus("100")
+
+	waiting := f.sendPartially(f.buildRequest("GET /bucket", ""), 0)
+	require.NoError(t, waiting.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
+	_, err := waiting.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, active.Close())
+	require.NoError(t, waiting.SetReadDeadline(time.Now().Add(waitTimeout)))
 	f.readResponse(http.ReadResponse(bufio.NewReader(waiting), nil)).expectStatus("200")
 }
