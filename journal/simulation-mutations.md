@@ -84,6 +84,7 @@ Seeds until the first detection, one run each, on commits from 0876813 to 1e1ce3
 
 These counts vary widely between commits. On 2c3c5c8 `ticket-lifetime` took 472 seeds, and `catch-up-before-voting` 1,017.
 With the schedule `readDuringCatchUp`, the latter took 129. The script gives up after 4,000 seeds.
+On 82ecfe0 `ticket-lifetime` took 2,936. Only one seed in 16 runs `stalledHolder`, so that mutation now selects this schedule for every seed.
 
 The purge floor and the check for a disconnected client, from the table above, are not in the script.
 

@@ -9,6 +9,7 @@
 # Environment:
 #   JOBS              number of parallel processes (the number of cores)
 #   OUTPUT_DIRECTORY  directory for the binary, results and traces (a new temporary one)
+#   SCHEDULE          directed schedule that every seed runs (a random one or none)
 set -euo pipefail
 
 export SEED_TIMEOUT_SECONDS=600
@@ -42,7 +43,7 @@ build_binary() {
 # The garbage collector is not deterministic, so it runs only at the memory limit.
 execute_seed() {
   GOMAXPROCS=1 GOGC=off GOMEMLIMIT=4GiB GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" \
-    "$OUTPUT_DIRECTORY/simulation.test" -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 \
+    "$OUTPUT_DIRECTORY/simulation.test" -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 -schedule="${SCHEDULE:-}" \
     -trace-file="$OUTPUT_DIRECTORY/$1.trace" >"$OUTPUT_DIRECTORY/$1.log" 2>&1
 }
 
@@ -99,9 +100,10 @@ check_mutation() {
 # Arguments: names of mutations, or none for all.
 check_mutations() {
   local table name violations first_seed missed_count=0
+  local -x SCHEDULE
   table=$(go run ./test/simulation/cmd/mutate)
   for name in ${*:-$(cut -d ' ' -f 1 <<<"$table")}; do
-    read -r _ violations first_seed <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
+    read -r _ violations first_seed SCHEDULE <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
     check_mutation "$name" "$violations" "$first_seed"
   done
   [[ $missed_count -eq 0 ]]

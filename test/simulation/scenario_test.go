@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"skerry/internal/cluster/topology"
@@ -91,6 +93,12 @@ func newScenario(seed uint64, random generator) *scenario {
 		maxThinkTime:       random.drawDuration(500*time.Millisecond, 2*time.Second),
 		ifMatchProbability: drawElement(random, 0.1, 0.4, 0.8),
 		hasExtents:         random.drawBool(0.35),
+	}
+	if *forcedSchedule != "" {
+		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })
+		if plan.scheduleIndex < 0 {
+			panic(fmt.Sprintf("unknown schedule=%q", *forcedSchedule))
+		}
 	}
 	if plan.hasExtents && random.drawBool(0.5) {
 		// Garbage collection ignores extents that are younger than 10 s.

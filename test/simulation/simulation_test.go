@@ -19,9 +19,10 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "first seed")
-	seedCount = flag.Uint64("seeds", 8, "number of consecutive seeds")
-	tracePath = flag.String("trace-file", "", "file that receives the trace of the last seed")
+	firstSeed      = flag.Uint64("seed", 0, "first seed")
+	seedCount      = flag.Uint64("seeds", 8, "number of consecutive seeds")
+	forcedSchedule = flag.String("schedule", "", "schedule that every seed runs, instead of a random one or none")
+	tracePath      = flag.String("trace-file", "", "file that receives the trace of the last seed")
 )
 
 func TestSimulation(t *testing.T) {

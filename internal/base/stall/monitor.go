@@ -3,7 +3,6 @@
 package stall
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,16 +68,6 @@ func (m *Monitor) Now() time.Duration {
 	defer m.mutex.Unlock()
 	m.recordReading(now)
 	return now
-}
-
-// SinceLastStall returns the time since the end of the latest stall, or the maximum duration if there was none.
-func (m *Monitor) SinceLastStall() time.Duration {
-	now := m.Now()
-	stalls := *m.stalls.Load()
-	if len(stalls) == 0 {
-		return math.MaxInt64
-	}
-	return now - stalls[len(stalls)-1].end
 }
 
 // AdvanceTo reports that the true time is at least earliest. If Now is lower, the

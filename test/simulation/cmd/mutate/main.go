@@ -28,7 +28,7 @@ func main() {
 func runCommand(arguments []string) error {
 	if len(arguments) == 0 {
 		for _, m := range mutations {
-			fmt.Println(m.name, m.violations, m.firstSeed)
+			fmt.Println(m.name, m.violations, m.firstSeed, m.schedule)
 		}
 		return nil
 	}

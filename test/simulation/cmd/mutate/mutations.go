@@ -11,6 +11,8 @@ type mutation struct {
 	violations string
 	// firstSeed selects the geometry, because every 20th seed is tried. 0 is the cheapest, with 4 disks.
 	firstSeed int
+	// schedule, if set, runs in every seed. It is for rules that hardly any other schedule depends on.
+	schedule string
 }
 
 var mutations = []mutation{
@@ -58,7 +60,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "ticket-lifetime", directory: "kv/protocol", function: "IsTicketExpired",
-		replacement: "return false", violations: "reordering",
+		replacement: "return false", violations: "reordering", schedule: "stalledHolder",
 	},
 	{
 		name: "request-age", directory: "kv/client", function: "findWriteWindow",
