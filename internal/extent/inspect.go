@@ -15,11 +15,23 @@ import (
 // Locate returns, for each of ids, the disks that hold a shard, and the disks
 // that answered for all of them. A placeholder is no shard.
 func (s *Service) Locate(ctx context.Context, set int, ids []disk.ExtentID) (holders []quorum.Mask, answered quorum.Mask) {
+	return s.locateMatches(ctx, set, ids, isPresent)
+}
+
+// LocateEntries returns, for each of ids, the disks that hold a shard or a placeholder.
+func (s *Service) LocateEntries(ctx context.Context, set int, ids []disk.ExtentID) []quorum.Mask {
+	holders, _ := s.locateMatches(ctx, set, ids, func(_ int, report shardReport) bool { return report.status == errcode.OK })
+	return holders
+}
+
+func (s *Service) locateMatches(
+	ctx context.Context, set int, ids []disk.ExtentID, matches func(index int, report shardReport) bool,
+) (holders []quorum.Mask, answered quorum.Mask) {
 	answered = s.sets[set].AllPositions()
 	for batch := range slices.Chunk(ids, maxBatchSize) {
 		replies := s.statShards(ctx, set, batch)
 		answered &= replies.Accepted
-		holders = append(holders, matchReports(replies, len(batch), isPresent)...)
+		holders = append(holders, matchReports(replies, len(batch), matches)...)
 	}
 	return holders, answered
 }

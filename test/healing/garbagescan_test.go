@@ -1,6 +1,7 @@
 package healing
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,5 +21,20 @@ func TestUnselectedPartOfACompletedUploadIsCollected(t *testing.T) {
 		require.True(f, f.hasExtentCount(2))
 		f.waitUntil(2*time.Minute, "the unselected part is collected", func() bool { return f.hasExtentCount(1) })
 		f.requireFullRedundancy()
+	})
+}
+
+// A narrow extent has placeholders on some disks, whose scans find it too.
+func TestExtentWithPlaceholdersHasOneCollector(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		const extentCount = 32
+		for index := range extentCount {
+			key := fmt.Sprint("key", index)
+			f.putObject(key, loggedExtentSize)
+			f.deleteObject(key)
+		}
+		time.Sleep(8 * time.Second) // The first scan has ended, and no candidate is due yet.
+		require.EqualValues(f, extentCount, f.sumSpaceStatus().PendingExtents)
+		f.waitForExtentCount(time.Minute, 0)
 	})
 }

@@ -4,6 +4,7 @@ package gc
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,9 @@ const (
 	collectInterval = 2 * time.Second
 	// retryDelay applies to a candidate that is pinned or has failed.
 	retryDelay = 15 * time.Second
+	// maxRetryJitter shortens retryDelay at random. Collectors that request the same write pin at
+	// once can all fail, and would conflict again after equal delays.
+	maxRetryJitter = 4 * collectInterval
 	// maxCandidates bounds memory; the Finder waits while it is reached.
 	maxCandidates = 1 << 15
 	// maxAttemptsWhenFull lets new candidates replace those that make no progress.
@@ -133,6 +137,7 @@ func (c *Collector) takeBatch() (objects []*objectCandidates, hasMore bool) {
 			dueByObject[pending.objectName] = append(dueByObject[pending.objectName], pending)
 		}
 	}
+	retryTime := now.Add(retryDelay - rand.N(maxRetryJitter))
 	remainingCount := maxBatchExtents
 	for _, due := range dueByObject {
 		if remainingCount == 0 || len(objects) == maxBatchObjects {
@@ -140,7 +145,7 @@ func (c *Collector) takeBatch() (objects []*objectCandidates, hasMore bool) {
 		}
 		taken := slices.Clip(due[:min(len(due), remainingCount)])
 		for _, postponed := range taken {
-			postponed.dueTime = now.Add(retryDelay)
+			postponed.dueTime = retryTime
 			postponed.attemptCount++
 		}
 		objects = append(objects, &objectCandidates{candidates: taken})

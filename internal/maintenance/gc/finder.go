@@ -192,7 +192,8 @@ func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) (garbage [
 			}
 		}
 	}
-	holders, _ := f.Extents.Locate(ctx, f.Set.Index, listIDs(unreferenced))
+	// Placeholders count, or a disk that holds one would elect itself in addition to the first disk with a shard.
+	holders := f.Extents.LocateEntries(ctx, f.Set.Index, listIDs(unreferenced))
 	for index, c := range unreferenced {
 		if f.isCollector(c.objectName, holders[index]) {
 			garbage = append(garbage, c)

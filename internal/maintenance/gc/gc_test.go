@@ -66,3 +66,16 @@ func TestFailingCandidatesDoNotBlockNewOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestConflictingCollectorsRetryInDifferentSteps(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		retrySteps := map[int]bool{}
+		for range 32 {
+			collector, pinned := NewCollector(nil, time.Minute), newCandidate(0, time.Time{})
+			require.True(t, collector.tryAddCandidate(pinned))
+			collector.takeBatch()
+			retrySteps[int(time.Until(pinned.dueTime)/collectInterval)] = true
+		}
+		assert.Greater(t, len(retrySteps), 1)
+	})
+}
