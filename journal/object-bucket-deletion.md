@@ -15,3 +15,8 @@ With the second design, a 503 remains only if the version is on disks that the s
 that the deletion succeeds. The write was not acknowledged, and may appear in a recreated bucket, which is
 linearizable. We kept the second design. The test first required `NoSuchBucket` there and now accepts 503
 too. The third design narrows the case but cannot remove it, because a disk may be unreachable during the scan.
+
+## Healing after an interrupted deletion
+
+One simulation seed in 1,000 never became healthy. A power cut had stopped DeleteBucket with the scopes closed, and left a PUT on a few
+disks. Only a client's write reopened a scope, so healing's recovery of that key was refused for good. It now ends the deletion as a write does.

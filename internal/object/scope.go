@@ -84,6 +84,15 @@ func (s *Service) runInScope(ctx context.Context, name string, set int, operatio
 	})
 }
 
+// RecoverRecord commits or supersedes the unmarked versions of key. If an interrupted
+// DeleteBucket has left their scope closed, it first ends that deletion, as a client's write would.
+func (s *Service) RecoverRecord(ctx context.Context, key record.Key) error {
+	return s.runInScope(ctx, key.Scope(), key.Set, func() error {
+		_, err := s.records.Rewrite(ctx, key)
+		return err
+	})
+}
+
 // findBucket checks that a bucket exists. An open scope proves that, so the check
 // normally depends on set alone.
 func (s *Service) findBucket(ctx context.Context, name string, set int) (bucketIdentity, error) {
