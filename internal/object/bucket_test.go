@@ -120,6 +120,19 @@ func TestWriteAbortsStalledBucketDeletion(t *testing.T) {
 	})
 }
 
+func TestRecoveryAbortsStalledBucketDeletion(t *testing.T) {
+	runClusterTest(t, func(f *fixture) {
+		data := []byte("data")
+		f.putObject("key", data)
+		finishDeletion, err := f.reader.BeginDeletion(f.ctx, bucket)
+		require.NoError(f, err)
+
+		require.NoError(f, f.writer.RecoverRecord(f.ctx, f.writer.LocateObject(bucket, "key")))
+		require.Error(f, finishDeletion())
+		f.requireContent("key", data)
+	})
+}
+
 func (f *fixture) findKeyInSet(set int) string {
 	for index := 0; ; index++ {
 		if key := fmt.Sprint(index); f.writer.LocateObject(bucket, key).Set == set {
