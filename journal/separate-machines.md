@@ -88,3 +88,18 @@ the machines' noise drifted by more than most differences.
 We kept one more processor for each disk. Paced commits looked like a gain in the second group and were committed as 70df1a8, but the
 third did not confirm it, so they are reverted. In a 70 s run, the p99 of every tenth second was 100 to 240 ms against about 75,
 because all 576 disks took their checkpoints 10 s apart. With random intervals those peaks are gone. We had blamed them on BBR.
+
+## Three alternating runs at b9a7241
+
+`docs/performance.md` has the table. The single runs above did not hold: the worst p99 in the fault was 131 to 137 ms, against 139 to 147 for
+586ee3e and 64 to 85 for the model. DELETE, ranges and overwrites gained. GET plus `If-Match` PUT did not, and a manifest's GET is slower in
+the fault (75-80 against 69-73 ms). The earlier runs were within about 1.3 times the model; these are twice it. They ran on other
+machines, without a fault, and before later changes. Whether that is a regression is not known. Bisecting it on one set of machines is the next step.
+
+Discarded attempts:
+
+- At 575ab5b, the steps of the machines drifted apart and one machine lost much of its CPU time to other tenants. Its only run had a worst p99 of
+  418, 328 and 315 ms before, in and after the fault, beside 92 for the model. Filling it with 64-byte objects ran at 4,763 PUT/s per
+  generator, against 6,319 for 586ee3e.
+- In another, three of six generators began to load before the servers had started, and failed. The run then reported 404 for their half of
+  the keys as wrong answers.
