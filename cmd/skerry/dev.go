@@ -96,8 +96,8 @@ func (c *devCommand) loadOrCreateCluster() (*config.Config, error) {
 		requested *int
 		actual    int
 	}{
-		{"--servers", c.Servers, cluster.Topology.ServerCount},
-		{"--disks", c.Disks, cluster.Topology.DisksPerServer},
+		{"--servers", c.Servers, len(cluster.Topology.Servers)},
+		{"--disks", c.Disks, len(cluster.Topology.Servers[0].Disks)},
 		{"--parity", c.Parity, cluster.Topology.Geometry.ParityCount},
 		{"--base-port", c.BasePort, cluster.Servers[0].S3Port},
 	} {

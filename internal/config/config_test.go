@@ -154,7 +154,7 @@ func FuzzParse(f *testing.F) {
 		if config, err := Parse(content, examplePath); err != nil {
 			require.ErrorContains(t, err, examplePath)
 		} else {
-			require.Len(t, config.Servers, config.Topology.ServerCount)
+			require.Len(t, config.Servers, len(config.Topology.Servers))
 		}
 	})
 }

@@ -30,20 +30,20 @@ func ListLocalGroups(serverCount, disksPerServer, basePort int) []ServerGroup {
 			Hosts:    Patterns{"127.0.0.1"},
 			S3Port:   basePort + 2*index,
 			PeerPort: basePort + 2*index + 1,
-			Disks:    Patterns{fmt.Sprintf("%s/disk{0...%d}", FormatServerName(index), disksPerServer-1)},
+			Disks:    Patterns{fmt.Sprintf("%s/disk{0...%d}", topology.FormatServerName(index), disksPerServer-1)},
 		}
 	}
 	return groups
 }
 
 // Generate completes the description of a new cluster. It adds the identity,
-// the layout, the peer secret and, unless f has one, the root access key.
+// the layout, the peer secret and, unless f has them, the placement key and the root access key.
 func (f *File) Generate(baseDirectory string) (*Config, error) {
 	f.Version = FormatVersion
 	f.ClusterID = generateHex(16)
 	f.InitialFormatVersion = cmp.Or(f.InitialFormatVersion, int(format.Newest))
 	f.Layout.Version = topology.SlotTableVersion
-	f.Layout.PlacementKey = generateHex(placementKeyBytes)
+	f.Layout.PlacementKey = cmp.Or(f.Layout.PlacementKey, generateHex(placementKeyBytes))
 	generated := generateCredentials()
 	f.Secrets = Secrets{
 		ClusterSecret: generateHex(clusterSecretBytes),
@@ -62,7 +62,7 @@ func (f *File) Generate(baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 	f.Layout.Parity = layout.Geometry.ParityCount
-	f.Layout.Slots = layout.SlotRanges
+	f.Layout.Slots = layout.ListDefaultSlotRanges()
 	f.Layout.Checksum = computeLayoutChecksum(layout)
 	return f.Resolve(baseDirectory)
 }

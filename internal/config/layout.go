@@ -27,6 +27,9 @@ func (l Layout) buildTopology(servers []Server) (*topology.Topology, error) {
 	if err != nil {
 		return nil, rejectField("layout.parity", "%w", err)
 	}
+	for id := range result.Servers {
+		result.Servers[id].Machine = servers[id].Machine
+	}
 	return result, nil
 }
 
@@ -38,7 +41,7 @@ func (l Layout) applySlots(t *topology.Topology) error {
 	if l.Checksum != computeLayoutChecksum(t) {
 		return rejectField("layout.checksum", "mismatch: the server count (%d), disks per server (%d), parity (%d), "+
 			"placement_key or slots changed after `skerry init`, which would make stored objects unreachable; "+
-			"restore the original values", t.ServerCount, t.DisksPerServer, t.Geometry.ParityCount)
+			"restore the original values", len(t.Servers), len(t.Servers[0].Disks), t.Geometry.ParityCount)
 	}
 	return nil
 }

@@ -18,18 +18,13 @@ var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]{0,252})$`
 
 // Server is one server of a Config.
 type Server struct {
-	Name   string
-	Host   string
+	Name string
+	// Machine has the addresses at which clients and peers reach the server.
+	topology.Machine
 	S3Port int
-	// S3URL and PeerAddress are where clients and peers reach the server.
-	S3URL, PeerAddress string
 	// S3BindAddress and PeerBindAddress are where it listens.
 	S3BindAddress, PeerBindAddress string
-	Disks                          []string
 }
-
-// FormatServerName returns the name of the server with the given index.
-func FormatServerName(index int) string { return "server" + strconv.Itoa(index) }
 
 // FindServer returns the index of the server called name, or of the only
 // server whose host is name with or without a domain.
@@ -45,7 +40,7 @@ func (c *Config) FindServer(name string) (int, error) {
 	}
 	if len(matches) != 1 {
 		return 0, fmt.Errorf("unknown server %q: expected server0 to %s, or the host name of exactly one server",
-			name, FormatServerName(len(c.Servers)-1))
+			name, topology.FormatServerName(len(c.Servers)-1))
 	}
 	return matches[0], nil
 }
@@ -187,14 +182,16 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host strin
 		}
 	}
 	b.servers = append(b.servers, Server{
-		Name:            FormatServerName(len(b.servers)),
-		Host:            host,
+		Name: topology.FormatServerName(len(b.servers)),
+		Machine: topology.Machine{
+			Host:        host,
+			S3URL:       scheme + joinHostPort(host, group.S3Port),
+			PeerAddress: joinHostPort(host, group.PeerPort),
+			Disks:       disks,
+		},
 		S3Port:          group.S3Port,
-		S3URL:           scheme + joinHostPort(host, group.S3Port),
-		PeerAddress:     joinHostPort(host, group.PeerPort),
 		S3BindAddress:   joinHostPort(bindHost, group.S3Port),
 		PeerBindAddress: joinHostPort(bindHost, group.PeerPort),
-		Disks:           disks,
 	})
 	return nil
 }
@@ -211,7 +208,7 @@ func (b *serverListBuilder) claimResource(path, resource string) error {
 	if owner, found := b.owners[resource]; found {
 		return rejectField(path, "%s is already used by %s", resource, owner)
 	}
-	b.owners[resource] = FormatServerName(len(b.servers))
+	b.owners[resource] = topology.FormatServerName(len(b.servers))
 	return nil
 }
 

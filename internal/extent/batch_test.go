@@ -94,12 +94,12 @@ func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
 		data := testbytes.Generate(0, container.GroupLength*testPartSize)
 		extents := c.writeParts(data)
 		time.Sleep(time.Second)
-		c.gateway.rotatingDisks[0].Store(1<<testDiskCount - 1)
+		c.gateway.rotatingDisks.At(0).Store(1<<testDiskCount - 1)
 		readCount := c.countReads()
 		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, SumSizes(extents), io.Discard))
 		require.Equal(c, testDataShards-spareShardCount, c.countReads()-readCount)
 
-		c.gateway.rotatingDisks[0].Store(1<<testDiskCount - 1)
+		c.gateway.rotatingDisks.At(0).Store(1<<testDiskCount - 1)
 		c.requireSurvivesLoss(extents, data)
 	})
 }

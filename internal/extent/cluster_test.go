@@ -88,11 +88,12 @@ func (c *testCluster) startServer(layout *topology.Topology, position int, memor
 	require.NoError(c, disk.Format(server.fs, "disk", disk.Identity{ClusterID: "test", Position: position}, format.Newest))
 	server.store, err = disk.Open(disk.Options{FS: server.fs, Directory: "disk", Logger: logger})
 	require.NoError(c, err)
-	locks := lock.NewService(peers, layout, logger)
+	tracker := topology.NewTracker(layout)
+	locks := lock.NewService(peers, tracker, logger)
 	replicas := replica.NewService(replica.Options{
-		Transport: peers, Topology: layout, Locks: locks, Pacer: pace.New(), Logger: logger,
+		Transport: peers, Layout: tracker, Locks: locks, Pacer: pace.New(), Logger: logger,
 	})
-	server.Service = NewService(Options{Transport: peers, Topology: layout, Locks: locks, Replicas: replicas, Gate: format.NewGate(format.Newest)})
+	server.Service = NewService(Options{Transport: peers, Layout: tracker, Locks: locks, Replicas: replicas, Gate: format.NewGate(format.Newest)})
 	server.unitSize = testUnitSize
 	if memoryBytes > 0 {
 		server.writeMemory = newUploadMemory(memoryBytes / 2)

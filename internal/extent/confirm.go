@@ -115,7 +115,7 @@ func (s *Service) findBatchDeficits(ctx context.Context, set int, extents []Exte
 		if timing.quorumAt.IsZero() {
 			timing.quorumAt = time.Now()
 		}
-		return timing.hasLagged(stragglerTimeout) && s.sets[set].ResponsivePositions()&^replies.Accepted == 0 ||
+		return timing.hasLagged(stragglerTimeout) && s.sets.Get(set).ResponsivePositions()&^replies.Accepted == 0 ||
 			timing.hasLagged(stallTimeout/2) // Gather then waits as long again.
 	})
 	switch {
@@ -161,7 +161,7 @@ func (s *Service) repairDeficits(ctx context.Context, set int, deficits []defici
 				defer cancel()
 				_, err := s.callDisk(ctx, set, position, transport.Small, methodRepair, s.newExtentRequest(set, d.extent))
 				if err != nil {
-					s.sets[set].Health[position].RecordFailure()
+					s.sets.Get(set).Health[position].RecordFailure()
 					return describeDiskError(position, err)
 				}
 				return nil

@@ -74,7 +74,7 @@ func (s *Service) LockData(ctx context.Context, set int, dataID DataID) (release
 // Discard removes extents that certainly were never committed. It does not wait;
 // garbage collection removes the shards that it misses.
 func (s *Service) Discard(set int, extents []Extent) {
-	s.notifyDisks(set, s.sets[set].AllPositions(), actionDiscard, listIDs(extents))
+	s.notifyDisks(set, s.sets.Get(set).AllPositions(), actionDiscard, listIDs(extents))
 }
 
 // Fenced names the shards of an extent that a call of Fence fenced.
@@ -117,10 +117,10 @@ func (s *Service) Unfence(ctx context.Context, set int, ids []disk.ExtentID) err
 // leaves other shards of the same extents, which a commit may have counted.
 func (s *Service) Remove(ctx context.Context, set int, fenced []Fenced) error {
 	for batch := range slices.Chunk(fenced, maxBatchSize) {
-		_, err := s.sets[set].Gather(ctx, quorum.GatherPlan{
+		_, err := s.sets.Get(set).Gather(ctx, quorum.GatherPlan{
 			Class:   transport.Heal,
 			Method:  methodBatch,
-			Targets: s.sets[set].AllPositions(),
+			Targets: s.sets.Get(set).AllPositions(),
 			BuildRequest: func(position int) []byte {
 				var ids []disk.ExtentID
 				for _, f := range batch {

@@ -144,14 +144,14 @@ func (g *gatherer) orderSources() {
 	}
 	var callCounts [quorum.MaxDiskCount]int32
 	for position := range callCounts {
-		callCounts[position] = g.service.disks[g.set.Index].healCallCounts[position].Load()
+		callCounts[position] = g.service.getLocalDisk(g.set.Index).healCallCounts[position].Load()
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(callCounts[a], callCounts[b]) })
 }
 
 func (g *gatherer) countHealCall(position int, delta int32) {
 	if g.isHealing() {
-		g.service.disks[g.set.Index].healCallCounts[position].Add(delta)
+		g.service.getLocalDisk(g.set.Index).healCallCounts[position].Add(delta)
 	}
 }
 

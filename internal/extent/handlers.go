@@ -88,7 +88,7 @@ func appendStatus(b []byte, err error) []byte { return append(b, byte(classifyEr
 
 // findStore returns the local disk of set.
 func (s *Service) findStore(set int) (*disk.Store, error) {
-	if s.disks[set] != nil {
+	if s.getLocalDisk(set) != nil {
 		if store := s.replicas.Store(set); store != nil {
 			return store, nil
 		}
@@ -108,7 +108,7 @@ func (s *Service) dispatchRequest(request *transport.Request, handler diskHandle
 	if err != nil {
 		return err
 	}
-	queuedBytes, cost := s.disks[set.Index].queuedBytes, int64(len(payload)+requestOverheadBytes)
+	queuedBytes, cost := s.getLocalDisk(set.Index).queuedBytes, int64(len(payload)+requestOverheadBytes)
 	if !queuedBytes.TryAcquire(cost) {
 		return disk.ErrBusy
 	}
@@ -181,9 +181,9 @@ func (s *Service) applyAction(request diskRequest, a action, ids []disk.ExtentID
 	case actionRemoveFenced:
 		return request.store.RemoveFencedExtents(ids...)
 	case actionAbort:
-		s.disks[request.set.Index].abortUploads(ids)
+		s.getLocalDisk(request.set.Index).abortUploads(ids)
 	case actionDiscard:
-		s.disks[request.set.Index].abortUploads(ids)
+		s.getLocalDisk(request.set.Index).abortUploads(ids)
 		return request.store.RemoveExtents(ids...)
 	}
 	return nil

@@ -27,7 +27,7 @@ func (s *Service) LocateEntries(ctx context.Context, set int, ids []disk.ExtentI
 func (s *Service) locateMatches(
 	ctx context.Context, set int, ids []disk.ExtentID, matches func(index int, report shardReport) bool,
 ) (holders []quorum.Mask, answered quorum.Mask) {
-	answered = s.sets[set].AllPositions()
+	answered = s.sets.Get(set).AllPositions()
 	for batch := range slices.Chunk(ids, maxBatchSize) {
 		replies := s.statShards(ctx, set, batch)
 		answered &= replies.Accepted

@@ -83,7 +83,7 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) Extent {
 		return e
 	}
 	// A disk that will probably miss its shard gets parity, so that reads need no decoding.
-	for position := range (w.service.sets[w.set].AllPositions() &^ w.writable).Positions() {
+	for position := range (w.service.sets.Get(w.set).AllPositions() &^ w.writable).Positions() {
 		e.Rotation = (position + 1) % geometry.DiskCount
 	}
 	return e

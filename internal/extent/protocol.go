@@ -36,7 +36,9 @@ func describeDiskError(position int, err error) error {
 	return fmt.Errorf("position=%d: %w", position, err)
 }
 
-func (s *Service) newRequest(set int) []byte { return s.sets[set].AppendPrefix(make([]byte, 0, 64)) }
+func (s *Service) newRequest(set int) []byte {
+	return s.sets.Get(set).AppendPrefix(make([]byte, 0, 64))
+}
 
 func (s *Service) newExtentRequest(set int, e Extent) []byte {
 	codec := listCodec{hasCodings: true}
@@ -161,10 +163,10 @@ func (s *Service) gatherBatch(
 	ctx context.Context, set int, a action, ids []disk.ExtentID, isSufficient func(*quorum.Replies) bool,
 ) (*quorum.Replies, error) {
 	request := appendBatch(nil, a, ids)
-	return s.sets[set].Gather(ctx, quorum.GatherPlan{
+	return s.sets.Get(set).Gather(ctx, quorum.GatherPlan{
 		Class:        transport.Small,
 		Method:       methodBatch,
-		Targets:      s.sets[set].AllPositions(),
+		Targets:      s.sets.Get(set).AllPositions(),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: isSufficient,
 	})

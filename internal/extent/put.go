@@ -60,7 +60,7 @@ func (w *stripeWriter) tryPutConfirmed(ctx context.Context, data stripeData, sou
 			Class: transport.Small, Method: methodPut, Timeout: putTimeout,
 			Initial: s.geometry.DiskCount, Minimum: s.geometry.WriteQuorum(),
 		}
-		return new(quorum.Round).Run(s.sets[w.set], plan, exchange).Err
+		return new(quorum.Round).Run(s.sets.Get(w.set), plan, exchange).Err
 	})
 	if err != nil {
 		return false

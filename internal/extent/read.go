@@ -46,7 +46,7 @@ func (s *Service) Read(ctx context.Context, set int, extents []Extent, offset, l
 		return fmt.Errorf("read offset=%d, length=%d: outside object size=%d", offset, length, size)
 	}
 	for _, e := range extents {
-		if e.resolveSet(set) >= len(s.sets) || !e.fitsGeometry(s.geometry.DiskCount) {
+		if e.resolveSet(set) >= len(s.sets.ListAll()) || !e.fitsGeometry(s.geometry.DiskCount) {
 			return fmt.Errorf("%v: coding=%+v does not match the cluster: %w", e, e.Coding, wire.ErrMalformed)
 		}
 	}
@@ -87,7 +87,7 @@ func (r *rangeReader) newWindow() *window {
 	if r.hasDelivered {
 		retryTimeout = quorumTimeout
 	}
-	set := r.service.sets[r.unrequested.seekExtent().resolveSet(r.set)]
+	set := r.service.sets.Get(r.unrequested.seekExtent().resolveSet(r.set))
 	return &window{gatherer: gatherer{service: r.service, set: set, policy: r.policy, retryTimeout: retryTimeout}}
 }
 

@@ -96,7 +96,7 @@ func TestReadDoesNotDecodeWhenAllDisksAppearStalled(t *testing.T) {
 		data := testbytes.Generate(0, testStripeSize)
 		extents := c.writeData(data)
 		for position := range testDiskCount {
-			c.gateway.sets[0].Health[position].RecordStall()
+			c.gateway.sets.Get(0).Health[position].RecordStall()
 		}
 		before := c.countReadBytes()
 		c.requireRange(extents, data, 0, blockSize)

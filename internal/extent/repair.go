@@ -28,12 +28,12 @@ const (
 type Admit func(ctx context.Context, maxSize int) int
 
 func (s *Service) findLocalShardIndex(set int, e Extent) int {
-	return e.findShardIndex(s.sets[set].Position, s.geometry.DiskCount)
+	return e.findShardIndex(s.sets.Get(set).Position, s.geometry.DiskCount)
 }
 
 // getLocalShardSize returns 0 if the local disk stores only a placeholder.
 func (s *Service) getLocalShardSize(set int, e Extent) int {
-	if !e.HasShardAt(s.sets[set].Position) {
+	if !e.HasShardAt(s.sets.Get(set).Position) {
 		return 0
 	}
 	return e.ShardSize()
@@ -202,7 +202,7 @@ func (r *shardRepairer) repairLargeShard(ctx context.Context, item RepairItem) e
 // has at most one range. The result is nil for a span without one, or with an error.
 func (r *shardRepairer) decodeSpans(ctx context.Context, spans []*span) ([][]byte, error) {
 	s := r.service
-	g := gatherer{service: s, set: s.sets[r.set], policy: s.healReads}
+	g := gatherer{service: s, set: s.sets.Get(r.set), policy: s.healReads}
 	var sourceBytes int64
 	for _, target := range spans {
 		if len(target.ranges) > 0 {
@@ -235,7 +235,7 @@ func (r *shardRepairer) decodeSpans(ctx context.Context, spans []*span) ([][]byt
 // FetchOwner returns the WriteRequest.Owner of an extent from any disk that holds a shard.
 func (s *Service) FetchOwner(ctx context.Context, set int, id disk.ExtentID) ([]byte, error) {
 	diskErrors := []error{ErrUnavailable}
-	for position := range s.sets[set].ResponsivePositions().Positions() {
+	for position := range s.sets.Get(set).ResponsivePositions().Positions() {
 		callContext, cancel := context.WithTimeout(ctx, stallTimeout)
 		owner, err := s.callDisk(callContext, set, position, transport.Small, methodGetOwner, s.newRequest(set), id[:])
 		cancel()

@@ -83,7 +83,7 @@ func (s *Service) serveRead(request diskRequest) ([]byte, error) {
 		priority = disk.Heal
 	case transport.Bulk:
 		priority = disk.Bulk
-		bulkReads := s.disks[request.set.Index].bulkReads
+		bulkReads := s.getLocalDisk(request.set.Index).bulkReads
 		if err := bulkReads.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

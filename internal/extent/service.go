@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/base/erasure"
+	"skerry/internal/base/growing"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
@@ -40,7 +41,7 @@ const (
 // Options configures a Service.
 type Options struct {
 	Transport *transport.Transport
-	Topology  *topology.Topology
+	Layout    *topology.Tracker
 	Locks     *lock.Service
 	Replicas  *replica.Service
 	// Gate selects the coding of new extents.
@@ -54,7 +55,7 @@ type Options struct {
 // Service is one server's part of the extent protocol.
 type Service struct {
 	transport *transport.Transport
-	sets      []*quorum.Set
+	sets      *quorum.Sets
 	geometry  topology.Geometry
 	locks     *lock.Service
 	replicas  *replica.Service
@@ -71,8 +72,8 @@ type Service struct {
 
 	smallReads, bulkReads *readPolicy
 	healReads             *readPolicy
-	disks                 []*localDisk    // by set; nil where this server has no disk
-	rotatingDisks         []atomic.Uint32 // by set, a quorum.Mask from the latest replies to reads
+	disks                 growing.Array[atomic.Pointer[localDisk]] // by set; nil where this server has no disk
+	rotatingDisks         growing.Array[atomic.Uint32]             // by set, a quorum.Mask from the latest replies to reads
 	damageHandler         atomic.Pointer[func(set int, e Extent)]
 	counters              counters
 
@@ -90,30 +91,24 @@ func NewService(options Options) *Service {
 	s := &Service{
 		transport:      options.Transport,
 		sets:           options.Replicas.Sets(),
-		geometry:       options.Topology.Geometry,
+		geometry:       options.Layout.Current().Geometry,
 		locks:          options.Locks,
 		replicas:       options.Replicas,
 		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		gate:           options.Gate,
 		uncopiedWrites: semaphore.NewWeighted(maxUncopiedWrites),
-		rotatingDisks:  make([]atomic.Uint32, len(options.Topology.Sets)),
 		writeMemory:    newUploadMemory(memoryBytes / 2),
 		readMemory:     semaphore.NewWeighted(memoryBytes / 2),
 		repairMemory:   semaphore.NewWeighted(maxRepairBytes),
 		smallReads:     &readPolicy{class: transport.Small, minHedgeDelay: 10 * time.Millisecond, minRotatingHedgeDelay: 50 * time.Millisecond},
 		bulkReads:      &readPolicy{class: transport.Bulk, minHedgeDelay: 100 * time.Millisecond, minRotatingHedgeDelay: 400 * time.Millisecond},
 		healReads:      &readPolicy{class: transport.Heal, minHedgeDelay: 2 * time.Second},
-		disks:          make([]*localDisk, len(options.Topology.Sets)),
 
 		uploadIdleTimeout: defaultUploadIdleTimeout,
 		unitSize:          defaultUnitSize,
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	for _, set := range s.sets {
-		if set.Position >= 0 {
-			s.disks[set.Index] = newLocalDisk()
-		}
-	}
+	options.Layout.AddPreparer(s.addLocalDisks)
 	for shardCount := 1; shardCount <= s.geometry.DiskCount; shardCount++ {
 		s.codecs[shardCount] = erasure.NewCodec(shardCount)
 	}
@@ -121,13 +116,23 @@ func NewService(options Options) *Service {
 	return s
 }
 
+func (s *Service) addLocalDisks(layout *topology.Topology) {
+	for _, set := range layout.Sets {
+		if _, isMember := set.FindPosition(s.transport.Self()); isMember && s.getLocalDisk(set.Index) == nil {
+			s.disks.At(set.Index).Store(newLocalDisk())
+		}
+	}
+}
+
+func (s *Service) getLocalDisk(set int) *localDisk { return s.disks.At(set).Load() }
+
 // Close stops background work and aborts uncommitted shards.
 func (s *Service) Close() {
 	s.cancel()
 	s.workers.Close()
 }
 
-func (s *Service) findServer(set, position int) int { return s.sets[set].Servers[position] }
+func (s *Service) findServer(set, position int) int { return s.sets.Get(set).Servers[position] }
 
 func (s *Service) getCodec(e Extent) *erasure.Codec {
 	return s.codecs[e.getMembers(s.geometry.DiskCount).Count()]
@@ -135,15 +140,15 @@ func (s *Service) getCodec(e Extent) *erasure.Codec {
 
 // hasRotatingDisks reports whether reads from set cost seeks. A disk finds that out only after several reads.
 func (s *Service) hasRotatingDisks(set int) bool {
-	return quorum.Mask(s.rotatingDisks[set].Load()).Count() > s.geometry.ParityCount
+	return quorum.Mask(s.rotatingDisks.At(set).Load()).Count() > s.geometry.ParityCount
 }
 
 func (s *Service) recordRotation(set, position int, isRotating bool) {
 	bit := uint32(quorum.MaskOf(position))
 	if isRotating {
-		s.rotatingDisks[set].Or(bit)
+		s.rotatingDisks.At(set).Or(bit)
 	} else {
-		s.rotatingDisks[set].And(^bit)
+		s.rotatingDisks.At(set).And(^bit)
 	}
 }
 

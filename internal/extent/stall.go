@@ -25,10 +25,10 @@ func (s *Service) isResponsive(set, position int) bool {
 // selectTargets returns the disks to send a new extent to, and the subset that
 // is expected to store it.
 func (s *Service) selectTargets(set int) (targets, reliable quorum.Mask) {
-	targets = s.sets[set].ResponsivePositions()
-	reliable = s.sets[set].WritablePositions() & targets
+	targets = s.sets.Get(set).ResponsivePositions()
+	reliable = s.sets.Get(set).WritablePositions() & targets
 	if reliable.Count() < s.geometry.WriteQuorum() {
-		targets = s.sets[set].AllPositions()
+		targets = s.sets.Get(set).AllPositions()
 	}
 	return targets, reliable
 }

@@ -115,7 +115,7 @@ func (w *stripeWriter) sendPlaceholders() {
 	s := w.service
 	header := writeHeader{NewShard: disk.NewShard{ID: w.extent.ID, Owner: w.owner}, commit: true}
 	request := header.appendTo(s.newRequest(w.set), 0)
-	for position := range (s.sets[w.set].AllPositions() &^ w.extent.Members).Positions() {
+	for position := range (s.sets.Get(w.set).AllPositions() &^ w.extent.Members).Positions() {
 		s.transport.Notify(s.findServer(w.set, position), transport.Small, methodWrite, request)
 	}
 }
@@ -225,7 +225,7 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	ctx, cancel := context.WithTimeout(stream.ctx, quorumTimeout)
 	defer cancel()
 	_, err := s.callDisk(ctx, w.set, position, class, methodWrite, parts...)
-	switch health := &s.sets[w.set].Health[position]; {
+	switch health := &s.sets.Get(w.set).Health[position]; {
 	case err == nil && stripe.commit:
 		health.RecordDurableWrite()
 	case err != nil && stream.ctx.Err() == nil:
@@ -284,7 +284,7 @@ func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged qu
 	for position := range (w.active &^ acknowledged).Positions() {
 		switch {
 		case w.service.isStalled(w.set, position, stripe.round):
-			w.service.sets[w.set].Health[position].RecordStall()
+			w.service.sets.Get(w.set).Health[position].RecordStall()
 			w.deactivate(position, errStalled)
 		case w.isDurable(acknowledged) && stripe.hasLagged(stragglerTimeout):
 			w.deactivate(position, errStalled)

@@ -41,7 +41,7 @@ func (s *Service) serveWrite(request diskRequest) ([]byte, error) {
 	if write.isWholeShard() {
 		return nil, file.applyWrite(write.writeHeader, write.data)
 	}
-	upload, err := s.openUpload(s.disks[request.set.Index], write.ID, file)
+	upload, err := s.openUpload(s.getLocalDisk(request.set.Index), write.ID, file)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (s *Service) CheckShard(set int, e Extent) error {
 	if err != nil {
 		return fmt.Errorf("%v: %w", e, err)
 	}
-	return e.checkStoredSize(s.sets[set].Position, info.Size)
+	return e.checkStoredSize(s.sets.Get(set).Position, info.Size)
 }
 
 func (e Extent) checkStoredSize(position int, storedSize int64) error {

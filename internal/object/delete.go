@@ -15,11 +15,11 @@ func (s *Service) DeleteObject(ctx context.Context, bucket, key string, conditio
 	// An object proves that its bucket exists, so its deletion needs no other request.
 	entry := DeleteEntry{Key: key, Condition: condition}
 	if err := s.writeTombstone(ctx, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
-		return s.translateError(ctx, bucket, s.topology.LocateSet(bucket, key), err)
+		return s.translateError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
 	}
 	// An absent key gets a tombstone too, which supersedes any unanswered write. A closed
 	// scope does not refuse that, so the bucket needs its own check.
-	if _, err := s.findBucket(ctx, bucket, s.topology.LocateSet(bucket, key)); err != nil {
+	if _, err := s.findBucket(ctx, bucket, s.layout.Current().LocateSet(bucket, key)); err != nil {
 		return err
 	}
 	return s.deleteEntry(ctx, bucket, entry)
@@ -46,7 +46,7 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, entries []De
 }
 
 func (s *Service) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {
-	return s.translateError(ctx, bucket, s.topology.LocateSet(bucket, entry.Key), s.writeTombstone(ctx, bucket, entry, false))
+	return s.translateError(ctx, bucket, s.layout.Current().LocateSet(bucket, entry.Key), s.writeTombstone(ctx, bucket, entry, false))
 }
 
 func (s *Service) writeTombstone(ctx context.Context, bucket string, entry DeleteEntry, skipsAbsentKey bool) error {

@@ -58,7 +58,7 @@ func (s *Service) openObject(stored *storedObject, request *GetRequest) (Object,
 		o.body = stored.content
 		return o, nil
 	}
-	o.set, o.extents = s.topology.LocateSet(request.Bucket, request.Key), s.extents
+	o.set, o.extents = s.layout.Current().LocateSet(request.Bucket, request.Key), s.extents
 	o.layout, err = stored.parseLayout()
 	return o, err
 }
@@ -147,7 +147,7 @@ func (s *Service) readObject(ctx context.Context, bucket, key string, withData b
 func (s *Service) getObject(ctx context.Context, bucket, key string, withData bool) (storedObject, error) {
 	stored, err := s.readObject(ctx, bucket, key, withData)
 	if err != nil {
-		err = s.translateError(ctx, bucket, s.topology.LocateSet(bucket, key), err)
+		err = s.translateError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
 	}
 	return stored, err
 }

@@ -131,15 +131,15 @@ func (r UploadRef) formatPartName(partNumber int) string {
 
 // LocateObject returns the key of an object's record.
 func (s *Service) LocateObject(bucket, key string) record.Key {
-	return record.Key{Set: s.topology.LocateSet(bucket, key), Name: formatObjectName(bucket, key)}
+	return record.Key{Set: s.layout.Current().LocateSet(bucket, key), Name: formatObjectName(bucket, key)}
 }
 
 func (s *Service) locateBucket(bucket string) record.Key {
-	return record.Key{Set: s.topology.LocateSet(bucket, ""), Name: string(KindBucket) + bucket}
+	return record.Key{Set: s.layout.Current().LocateSet(bucket, ""), Name: string(KindBucket) + bucket}
 }
 
 func (s *Service) locateUpload(ref UploadRef) record.Key {
-	return record.Key{Set: s.topology.LocateSet(ref.Bucket, ref.Key), Name: ref.formatName(KindUpload)}
+	return record.Key{Set: s.layout.Current().LocateSet(ref.Bucket, ref.Key), Name: ref.formatName(KindUpload)}
 }
 
 func newUploadID(initiated time.Time) string {

@@ -154,7 +154,7 @@ func (s *Service) commitExtents(ctx context.Context, target destination, stored 
 		stored.ModTime, err = s.writeObject(ctx, target, stored, func(ctx context.Context) error {
 			return s.extents.Confirm(ctx, set, committed)
 		})
-		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == s.topology.Geometry.ParityCount {
+		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == s.layout.Current().Geometry.ParityCount {
 			return err
 		}
 		target.confirmedToken = 0

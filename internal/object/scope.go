@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"skerry/internal/kv/record"
 )
@@ -24,7 +25,8 @@ func locateScope(bucket string, set int) record.Key {
 // higher epoch. An equal epoch is written again, for disks that missed it.
 func (s *Service) writeScope(ctx context.Context, name string, set int, bucket bucketRecord) error {
 	if set == allSets {
-		return cmp.Or(runConcurrently(len(s.topology.Sets), func(set int) error { return s.writeScope(ctx, name, set, bucket) })...)
+		sets := s.layout.Current().ListServingSets()
+		return cmp.Or(runConcurrently(len(sets), func(index int) error { return s.writeScope(ctx, name, sets[index], bucket) })...)
 	}
 	key := locateScope(name, set)
 	return retryOnConflict(ctx, func() error {
@@ -113,9 +115,10 @@ func (s *Service) findBucketInAnySet(ctx context.Context, name string) (bucketId
 	if !errors.Is(err, record.ErrUnavailable) {
 		return bucket.bucketIdentity, err
 	}
-	mainSet, setCount := s.locateBucket(name).Set, len(s.topology.Sets)
-	for distance := 1; distance <= min(maxFallbackSetCount, setCount-1); distance++ {
-		scope, scopeErr := s.readBucketRecord(ctx, locateScope(name, (mainSet+distance)%setCount))
+	sets := s.layout.Current().ListServingSets()
+	mainIndex := slices.Index(sets, s.locateBucket(name).Set)
+	for distance := 1; distance <= min(maxFallbackSetCount, len(sets)-1); distance++ {
+		scope, scopeErr := s.readBucketRecord(ctx, locateScope(name, sets[(mainIndex+distance)%len(sets)]))
 		if scopeErr == nil && scope.state == bucketActive {
 			return scope.bucketIdentity, nil
 		}

@@ -44,10 +44,10 @@ var errConflict = errors.New("record changed concurrently")
 
 // Options are the dependencies of a Service.
 type Options struct {
-	Topology *topology.Topology
-	Records  *kv.Service
-	Extents  *extent.Service
-	Gate     *format.Gate
+	Layout  *topology.Tracker
+	Records *kv.Service
+	Extents *extent.Service
+	Gate    *format.Gate
 	// AdmitWrite returns ErrQuotaExceeded if bucket has no room for size more bytes.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) error
 	Logger     *slog.Logger
@@ -55,7 +55,7 @@ type Options struct {
 
 // Service executes S3 operations. It has no state and no background goroutines.
 type Service struct {
-	topology   *topology.Topology
+	layout     *topology.Tracker
 	records    *kv.Service
 	extents    *extent.Service
 	gate       *format.Gate
@@ -66,7 +66,7 @@ type Service struct {
 // NewService returns a Service that is safe for concurrent use.
 func NewService(options Options) *Service {
 	return &Service{
-		topology: options.Topology, records: options.Records, extents: options.Extents,
+		layout: options.Layout, records: options.Records, extents: options.Extents,
 		gate: options.Gate, admitWrite: options.AdmitWrite, logger: options.Logger,
 	}
 }

@@ -40,7 +40,7 @@ func (s *Service) MeasureUploads(ctx context.Context) (map[string]UploadUsage, e
 	usageByBucket := make(map[string]UploadUsage)
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(usageScanConcurrency)
-	for set := range s.topology.Sets {
+	for _, set := range s.layout.Current().ListServingSets() {
 		scans.Go(func() error {
 			uploads, err := s.measureUploadsOfSet(ctx, set, buckets)
 			mutex.Lock()

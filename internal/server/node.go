@@ -16,6 +16,7 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	"skerry/internal/extent"
@@ -64,6 +65,9 @@ type NodeOptions struct {
 
 // Node is a running server without its HTTP listener.
 type Node struct {
+	// Layout holds the newest layout that the server has seen.
+	Layout *topology.Tracker
+
 	Transport *transport.Transport
 	Locks     *lock.Service
 	Replicas  *replica.Service
@@ -95,6 +99,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if err := n.Pacer.SetLimits(cluster.Heal.Limits()); err != nil {
 		return nil, err
 	}
+	n.Layout = topology.NewTracker(cluster.Topology)
 	n.Gate = format.NewGate(cluster.InitialFormatVersion)
 	n.Upgrade = upgrade.NewService(n.Gate, options.Logger)
 	addresses := make([]string, len(cluster.Servers))
@@ -110,6 +115,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.Layout.AddPreparer(func(layout *topology.Topology) { n.Transport.SetServers(layout.Servers) })
 	n.Upgrade.InformPeers = n.Transport.RenewHandshakes
 	if err := n.createServices(cluster, options.Logger); err != nil {
 		n.Transport.Close()
@@ -136,11 +142,10 @@ func NewNode(options NodeOptions) (*Node, error) {
 }
 
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
-	layout := cluster.Topology
-	n.Locks = lock.NewService(n.Transport, layout, logger)
+	n.Locks = lock.NewService(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Replicas = replica.NewService(replica.Options{
-		Transport: n.Transport, Topology: layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
+		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})
 	n.Records = kv.NewService(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
@@ -150,7 +155,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
 	}
 	n.Keys, err = access.NewService(access.Options{
-		Topology: layout, Records: n.Records, Gate: n.Gate, RootKeys: rootKeys,
+		Layout: n.Layout, Records: n.Records, Gate: n.Gate, RootKeys: rootKeys,
 		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})
 	if err != nil {
@@ -158,12 +163,12 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	}
 	n.Extents = extent.NewService(extent.Options{
 		Gate:      n.Gate,
-		Transport: n.Transport, Topology: layout, Locks: n.Locks, Replicas: n.Replicas,
+		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Replicas: n.Replicas,
 		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
 	})
 	n.Quotas = quota.NewEnforcer()
 	n.Objects = object.NewService(object.Options{
-		Topology: layout, Records: n.Records, Extents: n.Extents, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
 	})
 	n.Healer = heal.NewService(local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
@@ -177,6 +182,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 func (n *Node) createDiskManager(options NodeOptions) {
 	owner := DescribeDisks(options.Config, options.Self)
 	owner.Gate = n.Gate
+	owner.Layout = n.Layout
 	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
@@ -203,7 +209,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 // DescribeDisks returns the disks of the server with the given index.
 func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 	return localdisk.Server{
-		ClusterID: cluster.ClusterID, Topology: cluster.Topology, Index: index, Paths: cluster.Servers[index].Disks,
+		ClusterID: cluster.ClusterID, Layout: topology.NewTracker(cluster.Topology), Index: index, Paths: cluster.Servers[index].Disks,
 		Gate: format.NewGate(cluster.InitialFormatVersion), MasterKey: cluster.EncryptionKey,
 	}
 }

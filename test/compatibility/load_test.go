@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/test/cluster"
 	"skerry/test/history"
@@ -132,7 +133,7 @@ func (l *load) restartServer(server int, whileStopped func()) {
 	l.t.Helper()
 	l.serverLocks[server].Lock()
 	defer l.serverLocks[server].Unlock()
-	runCommand(l.t, l.cluster, "can-stop", config.FormatServerName(server), "--wait", "50s")
+	runCommand(l.t, l.cluster, "can-stop", topology.FormatServerName(server), "--wait", "50s")
 	l.cluster.Stop(server)
 	whileStopped()
 	l.cluster.Start(server)

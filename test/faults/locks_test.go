@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/config"
+	"skerry/internal/cluster/topology"
 	"skerry/test/cluster"
 )
 
@@ -34,7 +34,7 @@ func TestLocksSurviveSaturatedLinks(t *testing.T) {
 	group, ctx := errgroup.WithContext(t.Context())
 	for server := range *lockServerCount {
 		group.Go(func() error {
-			command := exec.CommandContext(ctx, binary, "--config", c.ConfigFile, "--name", config.FormatServerName(server),
+			command := exec.CommandContext(ctx, binary, "--config", c.ConfigFile, "--name", topology.FormatServerName(server),
 				"--locks", fmt.Sprint(*lockCount), "--streams", fmt.Sprint(*streamCount), "--idle-duration", "2s",
 				"--duration", saturationDuration.String(), "--max-refresh", maxRefresh.String())
 			command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -80,7 +80,7 @@ func (f *fixture) restartWithEmptyDisks(replaced, stopped []int) {
 
 func (f *fixture) visitDisks(servers []int, visit func(server, disk int)) {
 	for _, server := range servers {
-		for disk := range f.config.Topology.DisksPerServer {
+		for disk := range len(f.config.Topology.Servers[0].Disks) {
 			visit(server, disk)
 		}
 	}

@@ -216,7 +216,7 @@ func (f *fixture) destroyLastServers() {
 	for index := range survivorCount {
 		f.cluster.Restart(index)
 	}
-	f.waitForVotingDisks(survivorCount * f.cluster.Topology.DisksPerServer)
+	f.waitForVotingDisks(survivorCount * len(f.cluster.Topology.Servers[0].Disks))
 }
 
 func (f *fixture) waitForVotingDisks(expectedCount int) {

@@ -92,7 +92,7 @@ func TestMarkThatOmitsASlowerDiskIsNoMissedWrite(t *testing.T) {
 		records, err := c.Nodes[holder].Replicas.Store(0).Get(key.Name)
 		require.NoError(t, err)
 
-		set := c.Nodes[holder].Replicas.Sets()[0]
+		set := c.Nodes[holder].Replicas.Sets().Get(0)
 		mark := replica.MarkRequest{Key: key.Name, Version: records[0].Version, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
 		set.Notify(set.AllPositions(), replica.MethodMark, mark.Append(set.AppendPrefix(nil)), true)
 		assert.Equal(t, health.Healthy, service.GetStatus(t.Context()).State)

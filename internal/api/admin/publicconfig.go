@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/pace"
 )
@@ -32,7 +33,7 @@ func (s *Service) GetPublicConfig() PublicConfig {
 func (p PublicConfig) ToConfig() *config.Config {
 	cluster := &config.Config{Heal: config.Heal{MinDutyCycle: p.Heal.MinDutyCycle, MaxDutyCycle: p.Heal.MaxDutyCycle}}
 	for _, server := range p.Servers {
-		cluster.Servers = append(cluster.Servers, config.Server{Name: server.Name, Host: server.Host, S3URL: server.S3URL, Disks: server.Disks})
+		cluster.Servers = append(cluster.Servers, config.Server{Name: server.Name, Machine: topology.Machine{Host: server.Host, S3URL: server.S3URL, Disks: server.Disks}})
 	}
 	return cluster
 }

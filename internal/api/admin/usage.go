@@ -88,7 +88,7 @@ func (s *Service) MeasureUsage(ctx context.Context, buckets []string) (map[strin
 	if err := s.options.Gate.Require(format.Version2, "bucket usage"); err != nil {
 		return nil, err
 	}
-	sets := s.options.Replicas.Sets()
+	sets := s.options.Replicas.Sets().ListServing()
 	usageBySet := make([]map[string]object.Usage, len(sets))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, set := range sets {
@@ -130,7 +130,7 @@ func (s *Service) measureSet(ctx context.Context, set *quorum.Set, buckets []str
 
 func (s *Service) readLocalUsage(ctx context.Context, request setUsageRequest) (map[string]object.Usage, error) {
 	replicas := s.options.Replicas
-	if request.Set < 0 || request.Set >= len(replicas.Sets()) {
+	if request.Set < 0 || request.Set >= len(replicas.Sets().ListAll()) {
 		return nil, fmt.Errorf("%w: unknown set %d", ErrInvalidRequest, request.Set)
 	}
 	store := replicas.Store(request.Set)

@@ -94,11 +94,11 @@ func TestConsoleOverHTTPSWhileItsServerPauses(t *testing.T) {
 func summarizeLargeCluster(t *testing.T, now time.Time) *health.ClusterStatus {
 	layout, err := topology.New(48, 12, 0, [16]byte{})
 	require.NoError(t, err)
-	servers := make([]health.ServerStatus, layout.ServerCount)
+	servers := make([]health.ServerStatus, len(layout.Servers))
 	for index := range servers {
 		server := &servers[index]
 		*server = health.ServerStatus{Name: fmt.Sprint("server", index), State: health.ServerOnline, Time: now}
-		for diskIndex := range layout.DisksPerServer {
+		for diskIndex := range len(layout.Servers[0].Disks) {
 			set, position := layout.LocateDisk(topology.DiskRef{Server: index, Disk: diskIndex})
 			server.Disks = append(server.Disks, health.DiskStatus{
 				Server: server.Name, Path: fmt.Sprint("/mnt/disk", diskIndex), Set: set, Position: position,

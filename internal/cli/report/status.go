@@ -14,8 +14,8 @@ import (
 
 // DescribeTopology summarizes a cluster's size and redundancy in one clause.
 func DescribeTopology(layout *topology.Topology) string {
-	return fmt.Sprintf("%d servers x %s, %s of %d disks with parity %d", layout.ServerCount,
-		formatQuantity(layout.DisksPerServer, "disk"), formatQuantity(len(layout.Sets), "set"),
+	return fmt.Sprintf("%d servers x %s, %s of %d disks with parity %d", len(layout.Servers),
+		formatQuantity(len(layout.Servers[0].Disks), "disk"), formatQuantity(len(layout.Sets), "set"),
 		layout.Geometry.DiskCount, layout.Geometry.ParityCount)
 }
 

@@ -19,7 +19,7 @@ func (s *Set) AppendPrefix(b []byte) []byte {
 }
 
 // ReadPrefix decodes what AppendPrefix wrote. After an error no set may answer the request.
-func ReadPrefix(d *wire.Decoder, sets []*Set) (set *Set, requesterDigest uint64, err error) {
+func ReadPrefix(d *wire.Decoder, sets *Sets) (set *Set, requesterDigest uint64, err error) {
 	epoch := d.Uvarint()
 	index := d.Uvarint()
 	requesterDigest = d.Uint64()
@@ -28,10 +28,10 @@ func ReadPrefix(d *wire.Decoder, sets []*Set) (set *Set, requesterDigest uint64,
 		return nil, 0, d.Err()
 	case epoch != layoutEpoch:
 		return nil, 0, fmt.Errorf("%w: layout epoch=%d, expected %d", errcode.Malformed, epoch, layoutEpoch)
-	case index >= uint64(len(sets)):
-		return nil, 0, fmt.Errorf("%w: set=%d, expected less than %d", errcode.Malformed, index, len(sets))
+	case index >= uint64(len(sets.ListAll())):
+		return nil, 0, fmt.Errorf("%w: set=%d, expected less than %d", errcode.Malformed, index, len(sets.ListAll()))
 	}
-	return sets[index], requesterDigest, nil
+	return sets.Get(int(index)), requesterDigest, nil
 }
 
 // AppendReplyPrefix starts a disk's reply. The disk takes epochs before it executes the request and

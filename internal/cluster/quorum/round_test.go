@@ -25,6 +25,7 @@ const (
 
 // scriptedDisk answers every request in the same way.
 type scriptedDisk struct {
+	sets   *Sets
 	set    *Set
 	delay  time.Duration
 	code   errcode.Code
@@ -34,7 +35,7 @@ type scriptedDisk struct {
 }
 
 func (d *scriptedDisk) handleRequest(request *transport.Request) {
-	_, digest, err := ReadPrefix(wire.NewDecoder(request.Payload.Bytes), []*Set{d.set})
+	_, digest, err := ReadPrefix(wire.NewDecoder(request.Payload.Bytes), d.sets)
 	if err != nil {
 		request.Fail(err)
 		return
@@ -75,7 +76,8 @@ func runScriptedSet(t *testing.T, test func(*testing.T, *scriptedSet)) {
 			})
 			require.NoError(t, err)
 			t.Cleanup(endpoint.Close)
-			s.disks[server].set = NewSets(endpoint, layout)[0]
+			s.disks[server].sets = NewSets(endpoint, topology.NewTracker(layout))
+			s.disks[server].set = s.disks[server].sets.Get(0)
 			endpoint.Handle(scriptedMethod, s.disks[server].handleRequest)
 			endpoint.Start()
 		}

@@ -34,25 +34,21 @@ type Set struct {
 	selectionCount  atomic.Uint32
 }
 
-// NewSets returns a Set for every erasure set of layout.
-func NewSets(t *transport.Transport, layout *topology.Topology) []*Set {
-	sets := make([]*Set, len(layout.Sets))
-	for index := range layout.Sets {
-		s := &Set{Geometry: layout.Geometry, Index: index, View: NewView(), Transport: t}
-		var order []int
-		for position, ref := range layout.Sets[index].Disks {
-			s.Servers, order = append(s.Servers, ref.Server), append(order, position)
-		}
-		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(s.Servers[a], s.Servers[b]) })
-		s.Position = slices.Index(s.Servers, t.Self())
-		first := t.Self() % len(order)
-		if s.Position >= 0 {
-			first = slices.Index(order, s.Position)
-		}
-		s.preference = slices.Concat(order[first:], order[:first])
-		sets[index] = s
+func newSet(t *transport.Transport, geometry topology.Geometry, members topology.Set) *Set {
+	s := &Set{Geometry: geometry, Index: members.Index, View: NewView(), Transport: t}
+	var order []int
+	for position, ref := range members.Disks {
+		s.Servers = append(s.Servers, ref.Server)
+		order = append(order, position)
 	}
-	return sets
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(s.Servers[a], s.Servers[b]) })
+	s.Position = slices.Index(s.Servers, t.Self())
+	first := t.Self() % len(order)
+	if s.Position >= 0 {
+		first = slices.Index(order, s.Position)
+	}
+	s.preference = slices.Concat(order[first:], order[:first])
+	return s
 }
 
 // AllPositions returns the mask of every disk.

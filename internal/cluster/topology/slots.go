@@ -9,6 +9,9 @@ import (
 // SlotCount is the number of hash slots. It is part of the storage format.
 const SlotCount = 1 << 16
 
+// Slot is the unit in which keys are assigned to sets.
+type Slot uint16
+
 // SlotTableVersion is the slot table format that this release reads.
 const SlotTableVersion = 1
 
@@ -41,13 +44,35 @@ func (t *Topology) AssignSlots(ranges []SlotRange) error {
 	if len(slotSets) != SlotCount {
 		return fmt.Errorf("slot table covers %d slots, expected %d", len(slotSets), SlotCount)
 	}
-	t.SlotRanges, t.slotSets = ranges, slotSets
+	t.slotSets = slotSets
 	return nil
 }
 
-// LocateSet returns the index of the set that stores key in bucket.
-func (t *Topology) LocateSet(bucket, key string) int {
+// ListDefaultSlotRanges spreads the slots evenly over the sets of t.
+func (t *Topology) ListDefaultSlotRanges() []SlotRange {
+	return []SlotRange{{LastSlot: SlotCount - 1, LastSet: len(t.Sets) - 1}}
+}
+
+// LocateSlot returns the slot of key in bucket. It is the same in every epoch.
+func (t *Topology) LocateSlot(bucket, key string) Slot {
 	var storage [256]byte
 	name := append(append(append(storage[:0], bucket...), 0), key...)
-	return int(t.slotSets[siphash.Hash(t.hashKey[0], t.hashKey[1], name)%SlotCount])
+	return Slot(siphash.Hash(t.hashKey[0], t.hashKey[1], name) % SlotCount)
+}
+
+// GetSlotOwner returns the index of the set that serves slot.
+func (t *Topology) GetSlotOwner(slot Slot) int { return int(t.slotSets[slot]) }
+
+// LocateSet returns the index of the set that serves key in bucket.
+func (t *Topology) LocateSet(bucket, key string) int {
+	return t.GetSlotOwner(t.LocateSlot(bucket, key))
+}
+
+// CountSlots returns the number of slots that each set owns, by set index.
+func (t *Topology) CountSlots() []int {
+	counts := make([]int, len(t.Sets))
+	for _, set := range t.slotSets {
+		counts[set]++
+	}
+	return counts
 }

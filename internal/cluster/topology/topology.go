@@ -1,27 +1,76 @@
-// Package topology groups disks into erasure sets and maps keys to sets. It
-// performs no I/O.
+// Package topology describes the layout of a cluster: its servers, the disks of each erasure set,
+// and the set of each key. It performs no I/O.
 package topology
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
+	"slices"
+	"strconv"
 )
 
 // MaxServerCount and MaxDisksPerServer bound a cluster, so that a set index
-// fits in 16 bits and every set owns slots.
+// fits in 16 bits. Removed servers count, because their IDs are never reused.
 const (
 	MaxServerCount    = 1024
 	MaxDisksPerServer = 256
 )
 
-// DiskRef names a disk by its server's index and its index on that server.
+// InitialEpoch is the epoch of the layout that cluster.yaml describes. That layout is not stored.
+const InitialEpoch = 1
+
+// State is the stage of a server or set in its life cycle. It only advances.
+type State uint8
+
+// The values are stored.
+const (
+	// Joining was added, and has no data. Its servers may never have run.
+	Joining State = iota + 1
+	// Active owns slots in proportion to its capacity, or will once the moves end.
+	Active
+	// Retiring serves its slots until they have moved.
+	Retiring
+	// Retired has no data and is never contacted.
+	Retired
+)
+
+// IsServing reports whether requests may need a server or set in state s.
+func (s State) IsServing() bool { return s == Active || s == Retiring }
+
+func (s State) String() string {
+	return [...]string{"unknown", "joining", "active", "retiring", "retired"}[s]
+}
+
+// Server is a current or former member of the cluster. Its ID is its index in Topology.Servers.
+type Server struct {
+	Name string
+	Machine
+	State State
+}
+
+// Machine is what an operator may change about a server by editing its configuration.
+type Machine struct {
+	Host        string
+	S3URL       string
+	PeerAddress string
+	// Rack is empty if the server has no label.
+	Rack string
+	// Disks has the path of each disk.
+	Disks []string
+}
+
+// FormatServerName returns the name of the server with the given ID.
+func FormatServerName(id int) string { return "server" + strconv.Itoa(id) }
+
+// DiskRef names a disk by its server's ID and its index on that server.
 type DiskRef struct{ Server, Disk int }
 
-// Set is an erasure set. The index of a disk in Disks is its position.
+// Set is an erasure set. Its Index is never reused.
 type Set struct {
 	Index int
+	// Disks is indexed by position, and never changes: new hardware inherits the ID of the server that it replaces.
 	Disks []DiskRef
+	State State
+	// DiskCapacityBytes is the size of the set's smallest disk, or 0 until the cluster first changes its size.
+	DiskCapacityBytes uint64
 }
 
 // FindPosition returns the position of server's disk, if it has one in the set.
@@ -34,129 +83,73 @@ func (s *Set) FindPosition(server int) (int, bool) {
 	return 0, false
 }
 
-// Topology is the immutable layout of a cluster.
+// Topology is the layout of a cluster in one epoch. It is immutable once it is shared; NewDraft
+// returns a copy to edit. Servers and Sets only grow, so an index stays valid in all later epochs.
 type Topology struct {
-	Geometry       Geometry
-	ServerCount    int
-	DisksPerServer int
-	Sets           []Set
-	SlotRanges     []SlotRange
+	Epoch    uint64
+	Geometry Geometry
+	Servers  []Server
+	Sets     []Set
+	// Moves are in progress, in ascending order of Number. No two share a slot.
+	Moves []Move
+
+	// RecordSet is the set that stores the layout record.
+	RecordSet int
+	// KeyTableSets store the copies of the access key table. NextKeyTableSets is nil except during their handover.
+	KeyTableSets, NextKeyTableSets []int
 
 	hashKey  [2]uint64
 	slotSets []uint16
 }
 
-// New assigns disks to sets round-robin and spreads the slots evenly over the
-// sets. A parityCount of 0 selects a quarter of the set size.
-func New(serverCount, disksPerServer, parityCount int, placementKey [16]byte) (*Topology, error) {
-	geometry, err := ChooseGeometry(serverCount, disksPerServer, parityCount)
-	if err != nil {
-		return nil, err
-	}
-	t := &Topology{
-		Geometry:       geometry,
-		ServerCount:    serverCount,
-		DisksPerServer: disksPerServer,
-		Sets:           make([]Set, serverCount*disksPerServer/geometry.DiskCount),
-		hashKey: [2]uint64{
-			binary.LittleEndian.Uint64(placementKey[:8]),
-			binary.LittleEndian.Uint64(placementKey[8:]),
-		},
-	}
-	for disk := range disksPerServer {
-		for server := range serverCount {
-			ref := DiskRef{Server: server, Disk: disk}
-			index, _ := t.LocateDisk(ref)
-			t.Sets[index].Index = index
-			t.Sets[index].Disks = append(t.Sets[index].Disks, ref)
+// NewDraft returns a copy of t with the next epoch. It shares the disks of servers and sets, the
+// slots of moves and the key table's sets with t: replace those slices instead of modifying them.
+func (t *Topology) NewDraft() *Topology {
+	draft := *t
+	draft.Epoch++
+	draft.Servers = slices.Clone(t.Servers)
+	draft.Sets = slices.Clone(t.Sets)
+	draft.Moves = slices.Clone(t.Moves)
+	draft.slotSets = slices.Clone(t.slotSets)
+	return &draft
+}
+
+// ListServingSets returns the indexes of the sets that may hold data, in ascending order.
+func (t *Topology) ListServingSets() []int {
+	indexes := make([]int, 0, len(t.Sets))
+	for _, set := range t.Sets {
+		if set.State.IsServing() {
+			indexes = append(indexes, set.Index)
 		}
 	}
-	return t, t.AssignSlots([]SlotRange{{LastSlot: SlotCount - 1, LastSet: len(t.Sets) - 1}})
+	return indexes
 }
 
-// ChooseGeometry returns the set shape for a cluster, or an error that names
-// the nearest cluster that can form sets.
-func ChooseGeometry(serverCount, disksPerServer, parityCount int) (Geometry, error) {
-	if disksPerServer < 1 || disksPerServer > MaxDisksPerServer {
-		return Geometry{}, fmt.Errorf("%d disks per server cannot form sets: the count must be between 1 and %d",
-			disksPerServer, MaxDisksPerServer)
-	}
-	if serverCount > MaxServerCount {
-		return Geometry{}, fmt.Errorf("%d servers exceed the limit of %d", serverCount, MaxServerCount)
-	}
-	if serverCount < MinSetSize {
-		return Geometry{}, fmt.Errorf("%s cannot form sets: a set needs disks on at least %d servers; "+
-			"the nearest valid topology is %s",
-			describeSize(serverCount, disksPerServer), MinSetSize, describeSize(MinSetSize, disksPerServer))
-	}
-	setSize := min(serverCount, MaxSetSize)
-	if !canFormSets(serverCount, disksPerServer) {
-		return Geometry{}, fmt.Errorf("%s cannot form sets: %d disks are not a multiple of the set size %d; "+
-			"the nearest valid topology is %s",
-			describeSize(serverCount, disksPerServer), serverCount*disksPerServer, setSize,
-			describeNearestSizes(serverCount, disksPerServer))
-	}
-	if parityCount == 0 {
-		parityCount = setSize / 4
-	}
-	if maxParity := (setSize - 1) / 2; parityCount < 1 || parityCount > maxParity {
-		return Geometry{}, fmt.Errorf("parity %d is invalid for sets of %d disks: it must be at least 1 and "+
-			"below half of the set; the nearest valid parity is %d",
-			parityCount, setSize, max(1, min(parityCount, maxParity)))
-	}
-	return Geometry{DiskCount: setSize, ParityCount: parityCount}, nil
-}
-
-func canFormSets(serverCount, disksPerServer int) bool {
-	return disksPerServer > 0 && serverCount*disksPerServer%min(serverCount, MaxSetSize) == 0
-}
-
-func describeSize(serverCount, disksPerServer int) string {
-	if disksPerServer == 1 {
-		return fmt.Sprintf("%d servers x 1 disk", serverCount)
-	}
-	return fmt.Sprintf("%d servers x %d disks", serverCount, disksPerServer)
-}
-
-// describeNearestSizes proposes one change of each dimension.
-func describeNearestSizes(serverCount, disksPerServer int) string {
-	nearestServers := findNearest(serverCount, func(count int) bool { return canFormSets(count, disksPerServer) })
-	nearestDisks := findNearest(disksPerServer, func(count int) bool { return canFormSets(serverCount, count) })
-	return describeSize(nearestServers, disksPerServer) + " or " + describeSize(serverCount, nearestDisks)
-}
-
-func findNearest(start int, isValid func(int) bool) int {
-	for distance := 1; ; distance++ {
-		for _, candidate := range []int{start - distance, start + distance} {
-			if isValid(candidate) {
-				return candidate
-			}
+// ListMembers returns the IDs of the servers that are not retired, in ascending order.
+func (t *Topology) ListMembers() []int {
+	ids := make([]int, 0, len(t.Servers))
+	for id, server := range t.Servers {
+		if server.State != Retired {
+			ids = append(ids, id)
 		}
 	}
+	return ids
 }
 
-// LocateDisk returns the set and position of a disk.
+// LocateDisk returns the set and position of a disk, which must exist.
 func (t *Topology) LocateDisk(disk DiskRef) (set, position int) {
-	ordinal := disk.Disk*t.ServerCount + disk.Server
-	return ordinal / t.Geometry.DiskCount, ordinal % t.Geometry.DiskCount
+	set = t.ListServerSets(disk.Server)[disk.Disk]
+	position, _ = t.Sets[set].FindPosition(disk.Server)
+	return set, position
 }
 
 // ListServerSets returns the set of each of server's disks, in disk order.
 func (t *Topology) ListServerSets(server int) []int {
-	sets := make([]int, t.DisksPerServer)
-	for disk := range sets {
-		sets[disk], _ = t.LocateDisk(DiskRef{Server: server, Disk: disk})
+	sets := make([]int, len(t.Servers[server].Disks))
+	for _, set := range t.Sets {
+		if position, found := set.FindPosition(server); found {
+			sets[set.Disks[position].Disk] = set.Index
+		}
 	}
 	return sets
-}
-
-// Digest identifies everything that determines where a key is stored. Servers
-// with different digests must not exchange data.
-func (t *Topology) Digest() [32]byte {
-	encoded := fmt.Appendf(nil, "version=%d servers=%d disks=%d set=%d parity=%d key=%x slots=",
-		SlotTableVersion, t.ServerCount, t.DisksPerServer, t.Geometry.DiskCount, t.Geometry.ParityCount, t.hashKey)
-	for _, set := range t.slotSets {
-		encoded = binary.LittleEndian.AppendUint16(encoded, set)
-	}
-	return sha256.Sum256(encoded)
 }

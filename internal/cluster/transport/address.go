@@ -2,11 +2,14 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/resolver"
+	"skerry/internal/cluster/topology"
 )
 
 const (
@@ -26,16 +29,41 @@ func newDialFunc(lifetime context.Context, options Options) resolver.DialFunc {
 	return resolver.NewCache(lifetime, options.LookupHost).WrapDial(dial)
 }
 
-// dialPeer prefers the address that peer has announced, because it is more recent than the
-// configuration with which this process started.
+var errRetired = errors.New("the server was removed from the cluster")
+
+// listAddresses returns the addresses of peer, the most recent first. The configured one serves when
+// all servers move at once, so that none can announce or publish its address.
+func (t *Transport) listAddresses(peer *peerState) []string {
+	var addresses []string
+	if announced := peer.announcedAddress.Load(); announced != nil {
+		addresses = append(addresses, *announced)
+	}
+	server := peer.server.Load()
+	if server.State == topology.Retired {
+		// Its address may be reassigned, so it is dialed only once for each announcement.
+		peer.announcedAddress.Store(nil)
+		return addresses
+	}
+	addresses = append(addresses, server.PeerAddress)
+	if peer.index < len(t.options.Addresses) {
+		addresses = append(addresses, t.options.Addresses[peer.index])
+	}
+	return slices.Compact(addresses)
+}
+
+// dialPeer connects to the first address of peer that accepts. Each failed handshake moves the start
+// of the search, because another program may listen at a former address.
 func (t *Transport) dialPeer(peer *peerState) (net.Conn, error) {
-	configured := t.options.Addresses[peer.index]
-	if announced := peer.announcedAddress.Load(); announced != nil && *announced != configured {
-		if conn, err := t.dial(t.ctx, *announced); err == nil {
+	addresses := t.listAddresses(peer)
+	lastErr := errRetired
+	for offset := range addresses {
+		conn, err := t.dial(t.ctx, addresses[(offset+int(peer.failedHandshakeCount.Load()))%len(addresses)])
+		if err == nil {
 			return conn, nil
 		}
+		lastErr = err
 	}
-	return t.dial(t.ctx, configured)
+	return nil, lastErr
 }
 
 // announceAddress tells peer this server's address whenever peer, which is the dialing side of the

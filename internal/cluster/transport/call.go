@@ -116,7 +116,7 @@ func (t *Transport) findSession(peer int, h header) (*session, error) {
 	if h.size > MaxMessageSize {
 		return nil, fmt.Errorf("%w: size=%d exceeds %d bytes", ErrNotSent, h.size, MaxMessageSize)
 	}
-	s := t.peers[peer].session.Load()
+	s := t.getPeer(peer).session.Load()
 	if s == nil || s.ctx.Err() != nil {
 		return nil, errNotConnected
 	}

@@ -81,7 +81,7 @@ func TestTimeoutsExpireInDeadlineOrder(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		time.Sleep(10 * time.Millisecond)
-		table := &c.servers[peer].peers[0].session.Load().requests
+		table := &c.servers[peer].getPeer(0).session.Load().requests
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
 		require.Empty(t, table.requests)

@@ -52,6 +52,7 @@ func (t *Transport) maintainConnection(peer *peerState) {
 func (t *Transport) reportHandshakeFailure(peer *peerState, err error, isRepeated bool) {
 	// Another program may have taken over the announced address. If not, the peer announces it again.
 	peer.announcedAddress.Store(nil)
+	peer.failedHandshakeCount.Add(1)
 	peer.recordError(err)
 	if !isRepeated && t.ctx.Err() == nil {
 		t.options.Logger.Warn("peer handshake failed", "peer", peer.index, "error", err)
@@ -95,7 +96,7 @@ func (t *Transport) acceptConnections() {
 
 // serveConnection runs a session over conn and returns when it has ended.
 func (t *Transport) serveConnection(conn *securedConn) {
-	peer := t.peers[conn.peer]
+	peer := t.getPeer(conn.peer)
 	s := newSession(t, peer)
 	s.conn = conn
 	s.protocol = conn.protocol

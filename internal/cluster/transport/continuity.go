@@ -67,7 +67,7 @@ func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
 func (t *Transport) awaitContinuity(restarted *peerState) {
 	start := t.stalls.Now()
 	hasOtherWitness := false
-	for _, peer := range t.peers {
+	for _, peer := range t.listPeers() {
 		if peer == restarted || peer.clock.getReceivedCount() == 0 {
 			continue
 		}

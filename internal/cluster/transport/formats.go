@@ -29,7 +29,7 @@ func (newestFormat) RaiseVersions(format.Versions) {}
 // before either has opened a disk. Calls must not be concurrent.
 func (t *Transport) RenewHandshakes(versions format.Versions) {
 	t.requiredVersions.Store(&versions)
-	for _, peer := range t.peers {
+	for _, peer := range t.listPeers() {
 		if s := peer.session.Load(); s != nil && !s.isLocal() {
 			s.closeIfOutdated()
 		}

@@ -89,8 +89,9 @@ func (t *Transport) secureSocket(socket *socket, dialedPeer int) (*securedConn, 
 		return nil, err
 	}
 
-	peer := t.peers[conn.peer]
+	peer := t.getPeer(conn.peer)
 	peer.announcedAddress.Store(&received.Address)
+	peer.failedHandshakeCount.Store(0)
 	t.options.Formats.RaiseVersions(conn.versions)
 	if conn.isAnnouncement {
 		return conn, nil
@@ -113,7 +114,7 @@ func exchangeHellos(conn *tls.Conn, sent *transportpb.Hello) (*transportpb.Hello
 
 func (t *Transport) admitDialer(conn *securedConn) error {
 	admission := &transportpb.Admission{}
-	refusal := t.checkUniqueProcess(t.peers[conn.peer], conn.processID, conn.socket.RemoteAddr())
+	refusal := t.checkUniqueProcess(t.getPeer(conn.peer), conn.processID, conn.socket.RemoteAddr())
 	if refusal != nil {
 		admission.Refusal = refusal.Error()
 	}

@@ -155,7 +155,7 @@ func (p *probe) countStalls(isStalled bool) {
 func (t *Transport) monitorPeers() {
 	ticker := time.NewTicker(healthTick)
 	defer ticker.Stop()
-	roundTrips := make([]time.Duration, 0, len(t.peers))
+	roundTrips := make([]time.Duration, 0, t.CountServers())
 	for {
 		select {
 		case <-t.ctx.Done():
@@ -165,7 +165,7 @@ func (t *Transport) monitorPeers() {
 		t.stalls.Now() // The absence of these readings is a stall.
 		t.updateSlowStart()
 		median := t.computeMedianRoundTrip(roundTrips)
-		for _, peer := range t.peers {
+		for _, peer := range t.listPeers() {
 			t.updateHealth(peer, median)
 		}
 	}
@@ -173,7 +173,7 @@ func (t *Transport) monitorPeers() {
 
 // computeMedianRoundTrip returns the lower median over the connected peers.
 func (t *Transport) computeMedianRoundTrip(scratch []time.Duration) time.Duration {
-	for index, peer := range t.peers {
+	for index, peer := range t.listPeers() {
 		if s := peer.session.Load(); s != nil && !s.isLocal() {
 			scratch = append(scratch, t.RoundTrip(index))
 		}

@@ -81,7 +81,7 @@ func (t *Transport) checkHello(sent, received *transportpb.Hello) (format.Protoc
 		return 0, fmt.Errorf("peer maps the dialed address to server index=%d, expected %d", received.AcceptorIndex, sent.AcceptorIndex)
 	case isDialer && received.SenderIndex != sent.AcceptorIndex:
 		return 0, fmt.Errorf("peer has server index=%d, expected %d", received.SenderIndex, sent.AcceptorIndex)
-	case received.SenderIndex == sent.SenderIndex || int(received.SenderIndex) >= len(t.peers):
+	case received.SenderIndex == sent.SenderIndex || int(received.SenderIndex) >= t.CountServers():
 		return 0, fmt.Errorf("dialer has server index=%d, which is not a peer of this server", received.SenderIndex)
 	case received.NewestFormat < sent.DiskFormat:
 		return 0, fmt.Errorf("peer supports format versions up to %d, and the cluster was finalized at %d; upgrade the peer",

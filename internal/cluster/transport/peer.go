@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 )
 
@@ -15,6 +16,8 @@ var errReplaced = errors.New("replaced by a new connection")
 type peerState struct {
 	index int
 	clock peerClock
+	// server is the entry of the newest layout.
+	server atomic.Pointer[topology.Server]
 
 	// mutex guards lastError, duplicate and duplicateTime, and serializes changes of session and responsive.
 	mutex      sync.Mutex
@@ -25,7 +28,8 @@ type peerState struct {
 	duplicate     string
 	duplicateTime time.Time
 
-	announcedAddress atomic.Pointer[string]
+	announcedAddress     atomic.Pointer[string]
+	failedHandshakeCount atomic.Int32 // since the last successful one
 
 	withheldShare atomic.Int32 // FullShare minus SlowStartShare
 	roundTrip     atomic.Int64
@@ -78,24 +82,24 @@ func (p *peerState) recordError(err error) {
 
 // IsResponsive reports whether peer is connected, answers pings, and is not far
 // slower than the median peer. It is a routing hint and costs one atomic load.
-func (t *Transport) IsResponsive(peer int) bool { return t.peers[peer].responsive.Load() }
+func (t *Transport) IsResponsive(peer int) bool { return t.getPeer(peer).responsive.Load() }
 
 // IsSilent reports whether peer is disconnected or leaves pings unanswered. A slow peer is unresponsive, but not silent.
 func (t *Transport) IsSilent(peer int) bool {
-	s := t.peers[peer].session.Load()
+	s := t.getPeer(peer).session.Load()
 	return s == nil || s.isSilent.Load()
 }
 
 // RoundTrip returns the smoothed round-trip time to peer, or 0 if it is unknown.
 func (t *Transport) RoundTrip(peer int) time.Duration {
-	return time.Duration(t.peers[peer].roundTrip.Load())
+	return time.Duration(t.getPeer(peer).roundTrip.Load())
 }
 
 // Protocol returns the version negotiated with peer, or format.OldestProtocol while it is
 // disconnected. The peer can restart with another release before the next request is sent, so a
 // request that older versions would misread needs a new Method, which they refuse.
 func (t *Transport) Protocol(peer int) format.Protocol {
-	if s := t.peers[peer].session.Load(); s != nil {
+	if s := t.getPeer(peer).session.Load(); s != nil {
 		return s.protocol
 	}
 	return format.OldestProtocol
@@ -128,8 +132,8 @@ type PeerStats struct {
 
 // PeerStats returns one entry per server, this one included, in index order.
 func (t *Transport) PeerStats() []PeerStats {
-	stats := make([]PeerStats, len(t.peers))
-	for index, peer := range t.peers {
+	stats := make([]PeerStats, t.CountServers())
+	for index, peer := range t.listPeers() {
 		stats[index] = peer.collectStats()
 	}
 	return stats

@@ -190,6 +190,6 @@ func (t *Transport) WallTime(peer int) (wall time.Time, isKnown bool) {
 	if peer == t.Self() {
 		return t.options.ReadWallClock().Round(0), true
 	}
-	_, sample := t.peers[peer].clock.getLatest()
-	return sample.wall, !sample.wall.IsZero() && t.peers[peer].session.Load() != nil
+	_, sample := t.getPeer(peer).clock.getLatest()
+	return sample.wall, !sample.wall.IsZero() && t.getPeer(peer).session.Load() != nil
 }

@@ -37,12 +37,12 @@ func TestPeerClockRevealsALocalFreezeAfterItsOwn(t *testing.T) {
 
 // restoreSnapshot makes server 0 forget the samples of the last second, as a restored machine would.
 func (c *testCluster) restoreSnapshot() {
-	for _, peer := range c.servers[0].peers[1:] {
+	for _, peer := range c.servers[0].listPeers()[1:] {
 		c.network.SetBlackhole(c.addresses[0], c.addresses[peer.index], true)
 		c.network.ResetConnections(c.addresses[0], c.addresses[peer.index])
 	}
 	time.Sleep(10 * time.Millisecond)
-	for _, peer := range c.servers[0].peers[1:] {
+	for _, peer := range c.servers[0].listPeers()[1:] {
 		peer.clock.mutex.Lock()
 		peer.clock.receivedCount -= 3
 		peer.clock.mutex.Unlock()

@@ -29,7 +29,7 @@ func (t *Transport) ConvertToPeerTime(peer int, deadline time.Duration) PeerTime
 	if peer == t.Self() {
 		return PeerTime{processID: t.processID, time: deadline}
 	}
-	c := &t.peers[peer].clock
+	c := &t.getPeer(peer).clock
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return PeerTime{processID: c.processID, time: c.latest.timestamp + deadline - c.receivedAt}

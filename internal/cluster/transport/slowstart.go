@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -29,20 +30,28 @@ func (t *Transport) getUptime() time.Duration {
 // updateSlowStart runs at each health tick.
 func (t *Transport) updateSlowStart() {
 	now := t.stalls.Now()
-	uptimes := make([]time.Duration, len(t.peers))
+	peers := t.listPeers()
+	uptimes := make([]time.Duration, len(peers))
+	// Servers that have not joined yet or are retired may be switched off without an outage.
+	var countedIndexes []int
 	connectedCount := 0
-	for index, peer := range t.peers {
-		if peer.session.Load() != nil {
+	for index, peer := range peers {
+		isConnected := peer.session.Load() != nil
+		if isConnected {
 			uptimes[index] = peer.clock.getUptime(now)
 			connectedCount++
 		}
+		if isConnected || peer.server.Load().State.IsServing() {
+			countedIndexes = append(countedIndexes, index)
+		}
 	}
-	if 2*connectedCount <= len(t.peers) {
+	if 2*connectedCount <= len(countedIndexes) {
 		t.lastIsolatedAt.Store(int64(now))
 	}
 	uptimes[t.Self()] = t.getUptime()
-	median := slices.Sorted(slices.Values(uptimes))[len(uptimes)/2]
-	for index, peer := range t.peers {
+	slices.SortFunc(countedIndexes, func(a, b int) int { return cmp.Compare(uptimes[a], uptimes[b]) })
+	median := uptimes[countedIndexes[len(countedIndexes)/2]]
+	for index, peer := range peers {
 		peer.withheldShare.Store(FullShare - computeSlowStartShare(uptimes[index], median))
 	}
 }
@@ -57,5 +66,5 @@ func computeSlowStartShare(uptime, medianUptime time.Duration) int32 {
 
 // SlowStartShare returns the part of its usual work, from 0 to FullShare, that peer should get now.
 func (t *Transport) SlowStartShare(peer int) int {
-	return FullShare - int(t.peers[peer].withheldShare.Load())
+	return FullShare - int(t.getPeer(peer).withheldShare.Load())
 }

@@ -65,7 +65,8 @@ var (
 // Options configures a Transport.
 type Options struct {
 	// Self is this server's index in Addresses.
-	Self      int
+	Self int
+	// Addresses are those of the configuration. SetServers may add others.
 	Addresses []string
 	// Listener accepts peer connections and is closed by Transport.Close. The
 	// default listens on Addresses[Self] with TCP.
@@ -92,10 +93,14 @@ type Transport struct {
 	authenticator *authenticator
 	dial          resolver.DialFunc
 	handlers      [math.MaxUint8 + 1]func(*Request)
-	peers         []*peerState
+	peers         atomic.Pointer[[]*peerState] // by server index
 	flusher       *flusher
 	clock         monotonicClock
 	waiters       sync.Pool // of *callWaiter
+
+	// membershipMutex guards isDialing and serializes the changes of peers.
+	membershipMutex sync.Mutex
+	isDialing       bool
 
 	stalls    *stall.Monitor
 	processID uint64 // random, and never 0
@@ -154,10 +159,9 @@ func New(options Options) (*Transport, error) {
 	t.processID = rand.Uint64() | 1
 	t.flusher = newFlusher(t.clock)
 	t.waiters.New = func() any { return newCallWaiter() }
-	for index := range options.Addresses {
-		t.peers = append(t.peers, &peerState{index: index})
-	}
-	self := t.peers[options.Self]
+	t.peers.Store(new([]*peerState))
+	t.SetServers(listConfiguredServers(options.Addresses))
+	self := t.getPeer(options.Self)
 	self.session.Store(newSession(t, self))
 	self.responsive.Store(true)
 	return t, nil
@@ -176,22 +180,17 @@ func (t *Transport) Start() {
 	t.goroutines.Go(func() { t.flusher.run(t.ctx) })
 	t.goroutines.Go(t.monitorPeers)
 	t.goroutines.Go(t.acceptConnections)
-	// Only the lower index of a pair opens sessions, so a pair never has two.
-	for _, peer := range t.peers[t.options.Self+1:] {
-		t.goroutines.Go(func() { t.maintainConnection(peer) })
-	}
-	for _, peer := range t.peers[:t.options.Self] {
-		t.goroutines.Go(func() { t.announceAddress(peer) })
-	}
+	t.setDialing(true)
 }
 
 // Close fails all pending calls and waits for the Transport's goroutines. It
 // must not be called from a handler or callback.
 func (t *Transport) Close() {
+	t.setDialing(false)
 	t.flusher.flushAll()
 	t.cancel(errClosed)
 	_ = t.options.Listener.Close() // fails only if already closed
-	t.peers[t.options.Self].session.Load().calls.close()
+	t.getPeer(t.options.Self).session.Load().calls.close()
 	t.goroutines.Wait()
 }
 

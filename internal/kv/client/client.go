@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/growing"
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/cluster/quorum"
@@ -23,14 +24,14 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	sets  []*quorum.Set
+	sets  *quorum.Sets
 	clock *stall.Monitor
 
 	values  *lru.Cache[record.Key, record.Value]
 	pending *pendingWrites
 	// A ticket starts at the first token that its key's request list is expected to cover: the purge
 	// epoch of the set, or the entry in firstListedTokens. A wrong guess can only leave an outcome unknown.
-	purgeEpochs       []atomic.Uint64
+	purgeEpochs       growing.Array[atomic.Uint64] // by set
 	firstListedTokens *lru.Cache[record.Key, uint64]
 
 	scanLatency            quorum.LatencyEstimator
@@ -38,13 +39,12 @@ type Client struct {
 }
 
 // New returns a Client that caches up to cacheBytes of values.
-func New(sets []*quorum.Set, clock *stall.Monitor, cacheBytes int64) *Client {
+func New(sets *quorum.Sets, clock *stall.Monitor, cacheBytes int64) *Client {
 	return &Client{
 		sets:              sets,
 		clock:             clock,
 		values:            lru.New[record.Key, record.Value](cacheBytes, nil),
 		pending:           newPendingWrites(),
-		purgeEpochs:       make([]atomic.Uint64, len(sets)),
 		firstListedTokens: lru.New[record.Key, uint64](cachedTokenCount, nil),
 	}
 }
@@ -84,7 +84,7 @@ func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, err
 }
 
 // MajorityTime is quorum.Set.MajorityTime of set.
-func (c *Client) MajorityTime(set int) (time.Time, error) { return c.sets[set].MajorityTime() }
+func (c *Client) MajorityTime(set int) (time.Time, error) { return c.sets.Get(set).MajorityTime() }
 
 // ForwardStats holds counts since the start of the process.
 type ForwardStats struct {

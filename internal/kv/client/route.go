@@ -40,7 +40,7 @@ type route struct {
 
 func (c *Client) newRoute(key record.Key) route {
 	return route{
-		client: c, set: c.sets[key.Set], keyHash: protocol.HashKey(key.Set, key.Name),
+		client: c, set: c.sets.Get(key.Set), keyHash: protocol.HashKey(key.Set, key.Name),
 		backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
 	}
 }
@@ -122,7 +122,7 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 	}
 	reply := forward.Send(ctx, r.set, r.holder, request)
 	r.set.View.ObserveToken(reply.HighestToken)
-	if epoch := &r.client.purgeEpochs[r.set.Index]; reply.PurgeEpoch > epoch.Load() {
+	if epoch := r.client.purgeEpochs.At(r.set.Index); reply.PurgeEpoch > epoch.Load() {
 		epoch.Store(reply.PurgeEpoch)
 	}
 	if reply.FirstListedToken > reply.PurgeEpoch {

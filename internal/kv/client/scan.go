@@ -26,7 +26,7 @@ type setScan struct {
 // reflects every write that was acknowledged before the call.
 func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
 	var scans []*setScan
-	for _, set := range c.sets {
+	for _, set := range c.sets.ListServing() {
 		if request.Sets == nil || slices.Contains(request.Sets, set.Index) {
 			scans = append(scans, &setScan{set: set, request: replica.ScanRequest{
 				Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,

@@ -61,7 +61,7 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	if request.Write.Confirm == nil {
 		r.selectHolder()
 		firstListedToken, _ := c.firstListedTokens.Get(request.Key)
-		minToken := max(firstListedToken, c.purgeEpochs[r.set.Index].Load(), r.set.View.State().PurgeFloor)
+		minToken := max(firstListedToken, c.purgeEpochs.At(r.set.Index).Load(), r.set.View.State().PurgeFloor)
 		request.Ticket = protocol.NewOpenTicket(minToken, r.set.View.HighestToken())
 	} else if request.Write.ConfirmedToken != 0 && request.Ticket == (protocol.Ticket{}) {
 		r.selectHolder()

@@ -128,7 +128,7 @@ func readWrite(d *wire.Decoder) *record.Write {
 }
 
 // DecodeRequest decodes the payload of Method. The result does not alias it.
-func DecodeRequest(payload []byte, sets []*quorum.Set) (Request, error) {
+func DecodeRequest(payload []byte, sets *quorum.Sets) (Request, error) {
 	d := wire.NewDecoder(payload)
 	set, _, err := quorum.ReadPrefix(d, sets)
 	if err != nil {

@@ -54,7 +54,7 @@ func (f *dataFetch) IsComplete(quorum.Mask) bool {
 }
 
 func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.Version, plan quorum.Plan) (*record.State, error) {
-	set := h.sets[key.Set]
+	set := h.sets.Get(key.Set)
 	f := &dataFetch{key: key, version: version}
 	plan.Method = replica.MethodRead
 	plan.Minimum = 1
@@ -107,7 +107,7 @@ func (k *keyState) loadData(held *heldLock) error {
 func (h *Holder) ReadVersion(ctx context.Context, key record.Key, stored disk.Record) (record.Value, error) {
 	state, err := record.DecodeState(stored)
 	if err == nil && !state.HasData() {
-		plan := quorum.Plan{Class: transport.Heal, Initial: h.sets[key.Set].InlineDataShards(), Latency: &h.latency.healShards}
+		plan := quorum.Plan{Class: transport.Heal, Initial: h.sets.Get(key.Set).InlineDataShards(), Latency: &h.latency.healShards}
 		state, err = h.fetchVersion(ctx, key, stored.Version, plan)
 	}
 	if err != nil {

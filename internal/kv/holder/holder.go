@@ -32,7 +32,7 @@ const (
 type Holder struct {
 	locks    *lock.Service
 	replicas *replica.Service
-	sets     []*quorum.Set
+	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
 
@@ -51,7 +51,7 @@ func New(t *transport.Transport, locks *lock.Service, replicas *replica.Service,
 		locks:    locks,
 		replicas: replicas,
 		sets:     sets,
-		codec:    erasure.NewCodec(sets[0].DiskCount),
+		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
 		clock:    t.Stalls(),
 		keys:     lru.New[record.Key](cacheBytes, (*keyState).evict),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
@@ -68,7 +68,7 @@ func (h *Holder) handleForward(caller *transport.Request) {
 		return
 	}
 	op := &operation{Request: request, caller: caller}
-	set := h.sets[op.Key.Set]
+	set := h.sets.Get(op.Key.Set)
 	if h.isDraining.Load() || set.Position < 0 {
 		op.fail(errcode.HolderDeclined)
 		return

@@ -24,7 +24,7 @@ func runTable(t *testing.T, test func(t *testing.T, table *lock.Table, revocatio
 	t.Helper()
 	virtualtime.Test(t, func(t *testing.T) {
 		node, revocations := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0], make(chan quorum.Mask, 100)
-		table := node.Locks.NewTable(node.Replicas.Sets()[0], 10, func(holders quorum.Mask, _ string, _ lock.Priority) { revocations <- holders })
+		table := node.Locks.NewTable(node.Replicas.Sets().Get(0), 10, func(holders quorum.Mask, _ string, _ lock.Priority) { revocations <- holders })
 		defer table.Close()
 		test(t, table, revocations)
 	})

@@ -95,7 +95,7 @@ func decodePin(request *transport.Request) (name string, pin pinGrant) {
 // lock, a pin is not revoked while its holder's lease lives, and a conflicting
 // request fails with ErrConflict instead of waiting.
 func (s *Service) Pin(ctx context.Context, setIndex int, name string, mode Mode) (release func(), err error) {
-	id, set := rand.Uint64(), &s.topology.Sets[setIndex]
+	id, set := rand.Uint64(), &s.layout.Current().Sets[setIndex]
 	message := encodePin(name, pinGrant{id: id, mode: mode})
 	s.pins.mutex.Lock()
 	s.pins.held[id] = heldPin{set, message}
@@ -125,7 +125,7 @@ func (s *Service) requestPin(ctx context.Context, set *topology.Set, message []b
 			results <- err
 		}, message)
 	}
-	majority := s.topology.Geometry.LockQuorum()
+	majority := s.layout.Current().Geometry.LockQuorum()
 	for grantCount, failureCount := 0, 0; grantCount < majority; {
 		select {
 		case <-ctx.Done():

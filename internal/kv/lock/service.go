@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/growing"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
@@ -73,16 +74,16 @@ type Service struct {
 	ObserveRefresh func(time.Duration)
 
 	transport *transport.Transport
-	topology  *topology.Topology
+	layout    *topology.Tracker
 	logger    *slog.Logger
 	bootID    uint64
-	held      []heldLease
+	held      growing.Array[heldLease] // by server
 	pins      pinState
 
 	refreshCount, expiryCount, lossCount atomic.Uint64
 
-	mutex   sync.Mutex // protects granted and tables
-	granted []grantedLease
+	mutex   sync.Mutex                  // protects granted and tables
+	granted growing.Array[grantedLease] // by server
 	tables  []*Table
 
 	stop    chan struct{}
@@ -90,15 +91,11 @@ type Service struct {
 }
 
 // NewService registers the lock methods on t.
-func NewService(t *transport.Transport, layout *topology.Topology, logger *slog.Logger) *Service {
+func NewService(t *transport.Transport, layout *topology.Tracker, logger *slog.Logger) *Service {
 	s := &Service{
-		transport: t, topology: layout, logger: logger, bootID: rand.Uint64() | 1,
-		held: make([]heldLease, layout.ServerCount), granted: make([]grantedLease, layout.ServerCount),
+		transport: t, layout: layout, logger: logger, bootID: rand.Uint64() | 1,
 		pins: pinState{granted: map[string][]pinGrant{}, held: map[uint64]heldPin{}},
 		stop: make(chan struct{}),
-	}
-	for server := range s.granted {
-		s.granted[server].generation = s.bootID
 	}
 	t.Handle(methodRefresh, s.handleRefresh)
 	t.Handle(methodPin, s.handlePin)
@@ -134,7 +131,7 @@ func (s *Service) runPeriodically(task func()) {
 
 func (s *Service) sendRefreshes() {
 	message, startTime := wire.AppendUint64(nil, s.bootID), time.Now()
-	for server := range s.held {
+	for server := range s.transport.CountServers() {
 		s.transport.Go(server, transport.Control, methodRefresh, leaseIntervalCount*refreshInterval,
 			func(payload transport.Payload, err error) {
 				if err == nil {
@@ -149,8 +146,8 @@ func (s *Service) recordRefresh(server int, generation uint64, roundTrip time.Du
 	if s.ObserveRefresh != nil && server != s.transport.Self() {
 		s.ObserveRefresh(roundTrip)
 	}
-	if previous := s.held[server].generation.Swap(generation); previous != 0 && previous != generation {
-		s.held[server].lastLoss.Store(s.lossCount.Add(1))
+	if previous := s.held.At(server).generation.Swap(generation); previous != 0 && previous != generation {
+		s.held.At(server).lastLoss.Store(s.lossCount.Add(1))
 		s.restorePins(server)
 	}
 }
@@ -160,20 +157,20 @@ func (s *Service) LossCount() uint64 { return s.lossCount.Load() }
 
 // HasLostLease reports whether server dropped this holder's locks after LossCount returned since.
 func (s *Service) HasLostLease(server int, since uint64) bool {
-	return s.held[server].lastLoss.Load() > since
+	return s.held.At(server).lastLoss.Load() > since
 }
 
 func (s *Service) handleRefresh(request *transport.Request) {
 	bootID := wire.NewDecoder(request.Payload.Bytes).Uint64()
 	s.mutex.Lock()
-	lease := &s.granted[request.From]
+	lease := s.granted.At(request.From)
 	if lease.bootID == 0 || lease.bootID == bootID {
 		lease.bootID, lease.missedTicks = bootID, 0
 	} else {
 		// The holder restarted. The next tick drops the locks of its previous process.
 		lease.missedTicks = leaseIntervalCount
 	}
-	generation := lease.generation
+	generation := s.bootID + lease.generation // never 0, and new after a restart
 	s.mutex.Unlock()
 	request.Reply(wire.AppendUint64(nil, generation))
 }
@@ -181,8 +178,8 @@ func (s *Service) handleRefresh(request *transport.Request) {
 func (s *Service) expireLeases() {
 	var expired []int
 	s.mutex.Lock()
-	for server := range s.granted {
-		lease := &s.granted[server]
+	for server := range s.transport.CountServers() {
+		lease := s.granted.At(server)
 		lease.missedTicks++
 		if lease.missedTicks == leaseIntervalCount+1 {
 			if lease.bootID != 0 {

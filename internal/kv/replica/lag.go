@@ -31,7 +31,7 @@ const (
 // overwrite of the key, and the mark of a write that a disk missed arrives late or never.
 // So each peer is asked about the writes that neither a mark nor its cursor has confirmed.
 func (s *Service) FindLaggingPeers(ctx context.Context) []quorum.Mask {
-	lagging := make([]quorum.Mask, len(s.sets))
+	lagging := make([]quorum.Mask, len(s.sets.ListAll()))
 	var searches sync.WaitGroup
 	for set := range lagging {
 		if r := s.findReplica(set); r != nil {

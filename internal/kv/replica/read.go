@@ -111,7 +111,7 @@ type Copy struct {
 
 // Inspect reads and verifies every disk's copy of key, without a lock.
 func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy {
-	set, request := s.sets[setIndex], ReadRequest{[]string{key}, DetailShards}.Append(nil)
+	set, request := s.sets.Get(setIndex), ReadRequest{[]string{key}, DetailShards}.Append(nil)
 	purgeFloor := set.View.State().PurgeFloor
 	replies, err := set.Gather(ctx, quorum.GatherPlan{
 		Class: transport.Small, Method: MethodRead, Targets: set.AllPositions(),

@@ -15,6 +15,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/clock"
 	"skerry/internal/base/erasure"
+	"skerry/internal/base/growing"
 	"skerry/internal/base/wire"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
@@ -42,7 +43,7 @@ type Pacer interface {
 // Options configures a Service.
 type Options struct {
 	Transport *transport.Transport
-	Topology  *topology.Topology
+	Layout    *topology.Tracker
 	Locks     *lock.Service
 	Pacer     Pacer
 	Logger    *slog.Logger
@@ -60,8 +61,8 @@ type attachment struct {
 // Service runs the replicas of one server's disks.
 type Service struct {
 	options     Options
-	sets        []*quorum.Set
-	attachments []atomic.Pointer[attachment] // by set
+	sets        *quorum.Sets
+	attachments growing.Array[atomic.Pointer[attachment]] // by set
 	codec       *erasure.Codec
 	workers     worker.Pool
 }
@@ -69,9 +70,8 @@ type Service struct {
 // NewService registers the replica methods on the transport.
 func NewService(options Options) *Service {
 	s := &Service{
-		options: options, sets: quorum.NewSets(options.Transport, options.Topology),
-		attachments: make([]atomic.Pointer[attachment], len(options.Topology.Sets)),
-		codec:       erasure.NewCodec(options.Topology.Geometry.DiskCount),
+		options: options, sets: quorum.NewSets(options.Transport, options.Layout),
+		codec: erasure.NewCodec(options.Layout.Current().Geometry.DiskCount),
 	}
 	s.handle(MethodGrant, (*replica).handleGrant)
 	s.handle(MethodRelease, (*replica).handleRelease)
@@ -138,7 +138,7 @@ func (s *Service) handle(method transport.Method, handler func(r *replica, c cal
 }
 
 func (s *Service) findReplica(set int) *replica {
-	if a := s.attachments[set].Load(); a != nil {
+	if a := s.attachments.At(set).Load(); a != nil {
 		return a.replica.Load()
 	}
 	return nil
@@ -153,14 +153,14 @@ func (s *Service) findVotingReplica(set int) (*replica, error) {
 
 // Attach makes store join its set, catch up and vote.
 func (s *Service) Attach(store *disk.Store) {
-	set := s.sets[store.Identity().Set]
+	set := s.sets.Get(store.Identity().Set)
 	ctx, cancel := context.WithCancel(context.Background())
 	queue, err := repairqueue.Load(store)
 	if err != nil {
 		s.options.Logger.Warn("the disk will be scanned for pending repairs", "set", set.Index, "cause", err)
 	}
 	a := &attachment{store: store, queue: queue, cancel: cancel, stopped: make(chan struct{})}
-	s.attachments[set.Index].Store(a)
+	s.attachments.At(set.Index).Store(a)
 	go func() {
 		defer close(a.stopped)
 		for ctx.Err() == nil && store.Err() == nil {
@@ -185,7 +185,7 @@ func (s *Service) runIncarnation(ctx context.Context, set *quorum.Set, a *attach
 
 // Detach stops the replica of set, if any.
 func (s *Service) Detach(set int) {
-	if a := s.attachments[set].Swap(nil); a != nil {
+	if a := s.attachments.At(set).Swap(nil); a != nil {
 		a.cancel()
 		<-a.stopped
 	}
@@ -193,7 +193,7 @@ func (s *Service) Detach(set int) {
 
 // Close detaches every disk.
 func (s *Service) Close() {
-	for set := range s.attachments {
+	for set := range s.attachments.List() {
 		s.Detach(set)
 	}
 	s.workers.Close()
@@ -201,20 +201,20 @@ func (s *Service) Close() {
 
 // Store returns this server's disk of set, or nil if it is offline.
 func (s *Service) Store(set int) *disk.Store {
-	if a := s.attachments[set].Load(); a != nil {
+	if a := s.attachments.At(set).Load(); a != nil {
 		return a.store
 	}
 	return nil
 }
 
 // RepairQueue returns the queue of this server's disk of set, which must be attached.
-func (s *Service) RepairQueue(set int) *repairqueue.Queue { return s.attachments[set].Load().queue }
+func (s *Service) RepairQueue(set int) *repairqueue.Queue { return s.attachments.At(set).Load().queue }
 
-// Sets returns this server's connection to every set, by index.
-func (s *Service) Sets() []*quorum.Set { return s.sets }
+// Sets returns this server's connection to every set.
+func (s *Service) Sets() *quorum.Sets { return s.sets }
 
 // View returns this server's state of set.
-func (s *Service) View(set int) *quorum.View { return s.sets[set].View }
+func (s *Service) View(set int) *quorum.View { return s.sets.Get(set).View }
 
 // DeclareLost records the operator's statement that a disk will not return with
 // its data, so that its peers stop waiting for it. A disk that does return starts

@@ -37,7 +37,7 @@ const (
 
 // Options are the dependencies of a Scheduler.
 type Options struct {
-	Sets    []*quorum.Set
+	Sets    *quorum.Sets
 	Objects *object.Service
 	Gate    *format.Gate
 	Pacer   *pace.Pacer
@@ -108,7 +108,7 @@ func (s *Scheduler) reportFailure(ctx context.Context, err error) {
 
 // refreshJobs keeps one job for each bucket with rules and each set that this server is assigned.
 func (s *Scheduler) refreshJobs(ctx context.Context) error {
-	sets := slices.DeleteFunc(slices.Clone(s.options.Sets), func(set *quorum.Set) bool { return !isAssigned(set) })
+	sets := slices.DeleteFunc(s.options.Sets.ListServing(), func(set *quorum.Set) bool { return !isAssigned(set) })
 	if len(sets) == 0 || s.options.Gate.Version() < format.Version2 {
 		s.jobs = nil
 		return nil

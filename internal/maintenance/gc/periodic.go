@@ -33,7 +33,7 @@ type Expirer struct {
 func (e *Expirer) waitForTurn(ctx context.Context, interval time.Duration) bool {
 	interval = max(interval, time.Second)
 	period := interval * time.Duration(e.Set.DiskCount)
-	offset := interval*time.Duration(e.Set.Position) + interval/time.Duration(len(e.Replicas.Sets()))*time.Duration(e.Set.Index)
+	offset := interval*time.Duration(e.Set.Position) + interval/time.Duration(len(e.Replicas.Sets().ListAll()))*time.Duration(e.Set.Index)
 	return clock.Sleep(ctx, period-(time.Duration(time.Now().UnixNano())+offset)%period) && e.IsVoting()
 }
 

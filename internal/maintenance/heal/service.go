@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/growing"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/maintenance/local"
@@ -47,20 +49,21 @@ func (s Settings) applyDefaults() Settings {
 type Service struct {
 	services local.Services
 	settings Settings
-	healers  []atomic.Pointer[healer] // by set
+	healers  growing.Array[atomic.Pointer[healer]] // by set
 	// sweepRequests outlive a healer, because the damage that a sweep finds may reopen the disk.
-	sweepRequests []*scrub.Requests
+	sweepRequests growing.Array[atomic.Pointer[scrub.Requests]]
 }
 
 // NewService registers the repair-on-read handler of services.Extents.
 func NewService(services local.Services, settings Settings) *Service {
 	s := &Service{services: services, settings: settings.applyDefaults()}
-	s.healers = make([]atomic.Pointer[healer], len(services.Replicas.Sets()))
-	for range s.healers {
-		s.sweepRequests = append(s.sweepRequests, scrub.NewRequests())
-	}
+	services.Replicas.Sets().Layout.AddPreparer(func(layout *topology.Topology) {
+		for set := range layout.Sets {
+			s.sweepRequests.At(set).CompareAndSwap(nil, scrub.NewRequests())
+		}
+	})
 	services.Extents.SetDamageHandler(func(set int, e extent.Extent) {
-		if h := s.healers[set].Load(); h != nil {
+		if h := s.healers.At(set).Load(); h != nil {
 			h.Queue.Add(repairqueue.Item{Kind: repairqueue.Shard, Key: string(e.ID[:])}, repairqueue.Selection{})
 		}
 	})
@@ -73,19 +76,19 @@ func (s *Service) Settings() Settings { return s.settings }
 // Attach starts healing store, which must already be attached to the replica service.
 func (s *Service) Attach(store *disk.Store) {
 	set := store.Identity().Set
-	s.healers[set].Store(startHealer(local.NewDisk(s.services, store), s.settings, s.sweepRequests[set]))
+	s.healers.At(set).Store(startHealer(local.NewDisk(s.services, store), s.settings, s.sweepRequests.At(set).Load()))
 }
 
 // Detach stops the healer of set, if any, and waits for its goroutines.
 func (s *Service) Detach(set int) {
-	if h := s.healers[set].Swap(nil); h != nil {
+	if h := s.healers.At(set).Swap(nil); h != nil {
 		h.stop()
 	}
 }
 
 // Close detaches every disk.
 func (s *Service) Close() {
-	for set := range s.healers {
+	for set := range s.healers.List() {
 		s.Detach(set)
 	}
 }
@@ -93,8 +96,8 @@ func (s *Service) Close() {
 // AwaitInspection returns once Status covers the extents of the records that the disks held before the call.
 func (s *Service) AwaitInspection(ctx context.Context) {
 	var inspections sync.WaitGroup
-	for set := range s.healers {
-		if h := s.healers[set].Load(); h != nil {
+	for set := range s.healers.List() {
+		if h := s.healers.At(set).Load(); h != nil {
 			inspections.Go(func() { h.rebuilder.AwaitInspection(ctx) })
 		}
 	}
@@ -103,7 +106,7 @@ func (s *Service) AwaitInspection(ctx context.Context) {
 
 // Status returns the state of this server's disk of set. It does no I/O.
 func (s *Service) Status(set int) Status {
-	if h := s.healers[set].Load(); h != nil {
+	if h := s.healers.At(set).Load(); h != nil {
 		return h.getStatus()
 	}
 	return Status{Set: set, Phase: PhaseOffline}
@@ -127,11 +130,11 @@ func (s *Service) StartSweep(request SweepRequest) (startedCount int, err error)
 			return 0, fmt.Errorf("sweep bucket=%q key=%q: %w", request.Bucket, request.Key, err)
 		}
 	}
-	for set := range s.healers {
-		if s.healers[set].Load() == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
+	for set := range s.healers.List() {
+		if s.healers.At(set).Load() == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
 			continue
 		}
-		if addErr := s.sweepRequests[set].Add(scrub.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
+		if addErr := s.sweepRequests.At(set).Load().Add(scrub.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
 			err = fmt.Errorf("disk of set=%d: %w", set, addErr)
 		} else {
 			startedCount++

@@ -15,7 +15,7 @@ import (
 func summarizeChanged(t *testing.T, change func(disks []*DiskStatus)) *ClusterStatus {
 	layout, err := topology.New(8, 2, 0, [16]byte{})
 	require.NoError(t, err)
-	servers := make([]ServerStatus, layout.ServerCount)
+	servers := make([]ServerStatus, len(layout.Servers))
 	var disks []*DiskStatus
 	for index := range servers {
 		server := &servers[index]

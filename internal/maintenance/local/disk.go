@@ -46,7 +46,7 @@ func NewDisk(services Services, store *disk.Store) *Disk {
 	set := store.Identity().Set
 	services.Logger = services.Logger.With("set", set)
 	return &Disk{
-		Services: services, Store: store, Set: services.Replicas.Sets()[set],
+		Services: services, Store: store, Set: services.Replicas.Sets().Get(set),
 		Queue: services.Replicas.RepairQueue(set), attachTime: time.Now(),
 	}
 }

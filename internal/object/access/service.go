@@ -27,9 +27,9 @@ const (
 
 // Options are the dependencies and configuration of a Service.
 type Options struct {
-	Topology *topology.Topology
-	Records  *kv.Service
-	Gate     *format.Gate
+	Layout  *topology.Tracker
+	Records *kv.Service
+	Gate    *format.Gate
 	// RootKeys maps the ID of each root key to its secret. A rotation has two.
 	RootKeys map[string]Secret
 	// ClusterSecrets has the cluster secret, followed during a rotation by the previous one.
@@ -69,7 +69,7 @@ func NewService(options Options) (*Service, error) {
 		roots: roots,
 		store: &store{
 			records: options.Records, keyring: derivedKeys, lifetime: lifetime,
-			decoded: make([]atomic.Pointer[tableCopy], min(maxCopyCount, len(options.Topology.Sets))),
+			decoded: make([]atomic.Pointer[tableCopy], min(maxCopyCount, len(options.Layout.Current().Sets))),
 		},
 		logger:          options.Logger,
 		cancel:          cancel,

@@ -19,7 +19,7 @@ var (
 )
 
 func (s Server) makeIdentity(set int) disk.Identity {
-	position, _ := s.Topology.Sets[set].FindPosition(s.Index)
+	position, _ := s.Layout.Current().Sets[set].FindPosition(s.Index)
 	return disk.Identity{ClusterID: s.ClusterID, Set: set, Position: position}
 }
 
@@ -27,10 +27,10 @@ func (s Server) checkIdentity(identity disk.Identity) error {
 	if identity.ClusterID != s.ClusterID {
 		return fmt.Errorf("%w: its cluster_id is %s, expected %s", errForeign, identity.ClusterID, s.ClusterID)
 	}
-	if uint(identity.Set) >= uint(len(s.Topology.Sets)) || uint(identity.Position) >= uint(s.Topology.Geometry.DiskCount) {
+	if uint(identity.Set) >= uint(len(s.Layout.Current().Sets)) || uint(identity.Position) >= uint(s.Layout.Current().Geometry.DiskCount) {
 		return fmt.Errorf("%w: set %d, position %d is not in the topology", errForeign, identity.Set, identity.Position)
 	}
-	if owner := s.Topology.Sets[identity.Set].Disks[identity.Position].Server; owner != s.Index {
+	if owner := s.Layout.Current().Sets[identity.Set].Disks[identity.Position].Server; owner != s.Index {
 		return fmt.Errorf("%w: it is a disk of server%d", errForeign, owner)
 	}
 	return nil
@@ -39,7 +39,7 @@ func (s Server) checkIdentity(identity disk.Identity) error {
 // completeSets replaces each unknownSet in sets, which is indexed like Paths,
 // by a set that no other path has. A path gets its default set if that is free.
 func (s Server) completeSets(sets []int) []int {
-	defaults := s.Topology.ListServerSets(s.Index)
+	defaults := s.Layout.Current().ListServerSets(s.Index)
 	for index, set := range defaults {
 		if sets[index] == unknownSet && !slices.Contains(sets, set) {
 			sets[index] = set

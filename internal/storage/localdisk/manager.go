@@ -52,7 +52,7 @@ type Status struct {
 // Server identifies the server whose disks are formatted or supervised.
 type Server struct {
 	ClusterID string
-	Topology  *topology.Topology
+	Layout    *topology.Tracker
 	Index     int
 	Paths     []string
 	// Gate selects the format version of a new disk.

@@ -36,7 +36,7 @@ func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
 		require.NoError(t, err)
 		f := &fixture{
 			t: t, fs: faultfs.New(vfs.NewMem()),
-			server: Server{Gate: format.NewGate(format.Newest), ClusterID: "cluster", Topology: layout, Index: 1, Paths: []string{"/a0", "/b0", "/c0"}},
+			server: Server{Gate: format.NewGate(format.Newest), ClusterID: "cluster", Layout: topology.NewTracker(layout), Index: 1, Paths: []string{"/a0", "/b0", "/c0"}},
 		}
 		formatted, err := f.server.FormatDisks(f.fs)
 		require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,12 +84,11 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 			SweepCycle: options.Heal.SweepCycle, GarbageGrace: options.Heal.GarbageGrace,
 			UploadExpiry: options.Heal.UploadExpiry, TombstoneAge: options.Heal.TombstoneAge,
 		},
+		// A fixed placement key puts each key in the same set in every run.
+		Layout:  config.Layout{Parity: options.ParityCount, PlacementKey: strings.Repeat("0", 32)},
 		Secrets: config.Secrets{AccessKey: AccessKey, SecretKey: SecretKey},
 	}
 	cluster, err := file.Generate("/")
-	require.NoError(t, err)
-	// A fixed placement key puts each key in the same set in every run.
-	cluster.Topology, err = topology.New(serverCount, diskCount, options.ParityCount, [16]byte{})
 	require.NoError(t, err)
 	return cluster
 }

@@ -1,0 +1,98 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrMoveAdvanced means that a move has left the phase in which the caller saw it.
+var ErrMoveAdvanced = errors.New("the move has advanced")
+
+// MovePhase is the published progress of a Move.
+type MovePhase uint8
+
+// The values are stored.
+const (
+	// MoveSealing is the intent. The source still owns the slots, but may have sealed them.
+	MoveSealing MovePhase = iota + 1
+	// MoveImporting has the destination as the owner. It imports keys from the sealed source.
+	MoveImporting
+	// MoveDropping is complete. The source's data remains to be dropped.
+	MoveDropping
+)
+
+func (p MovePhase) String() string {
+	return [...]string{"unknown", "sealing", "importing", "dropping"}[p]
+}
+
+// Move transfers slots from one set to another.
+type Move struct {
+	// Number is the epoch that published the intent, so a later move of a slot has a higher one.
+	Number              uint64
+	Source, Destination int
+	// Slots is in ascending order.
+	Slots []Slot
+	Phase MovePhase
+}
+
+// HasSlot reports whether m transfers slot.
+func (m *Move) HasSlot(slot Slot) bool {
+	_, found := slices.BinarySearch(m.Slots, slot)
+	return found
+}
+
+// FindMove returns the move of slot that is in progress, or nil.
+func (t *Topology) FindMove(slot Slot) *Move {
+	for index := range t.Moves {
+		if t.Moves[index].HasSlot(slot) {
+			return &t.Moves[index]
+		}
+	}
+	return nil
+}
+
+// StartMove adds a move in MoveSealing to the draft t. Its Number is t.Epoch, so a draft starts at most one.
+func (t *Topology) StartMove(source, destination int, slots []Slot) error {
+	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
+	switch {
+	case len(slots) == 0:
+		return errors.New("a move needs at least one slot")
+	case destination == source || uint(destination) >= uint(len(t.Sets)) || t.Sets[destination].State != Active:
+		return fmt.Errorf("destination=%d is not an active set other than source=%d", destination, source)
+	case slices.ContainsFunc(t.Moves, func(m Move) bool { return m.Number == t.Epoch }):
+		return fmt.Errorf("epoch=%d has already started a move", t.Epoch)
+	}
+	for _, slot := range slots {
+		if owner := t.GetSlotOwner(slot); owner != source {
+			return fmt.Errorf("slot=%d has owner=%d, expected source=%d", slot, owner, source)
+		}
+		if move := t.FindMove(slot); move != nil {
+			return fmt.Errorf("slot=%d is still part of move=%d", slot, move.Number)
+		}
+	}
+	t.Moves = append(t.Moves, Move{Number: t.Epoch, Source: source, Destination: destination, Slots: slots, Phase: MoveSealing})
+	return nil
+}
+
+// AdvanceMove ends a phase of a move in the draft t, or returns ErrMoveAdvanced. The end of
+// MoveSealing assigns the slots to the destination, and the end of MoveDropping removes the move.
+func (t *Topology) AdvanceMove(number uint64, completed MovePhase) error {
+	index := slices.IndexFunc(t.Moves, func(m Move) bool { return m.Number == number && m.Phase == completed })
+	if index < 0 {
+		return fmt.Errorf("%w: move=%d is not in phase=%v", ErrMoveAdvanced, number, completed)
+	}
+	move := &t.Moves[index]
+	switch completed {
+	case MoveSealing:
+		for _, slot := range move.Slots {
+			t.slotSets[slot] = uint16(move.Destination)
+		}
+		move.Phase = MoveImporting
+	case MoveImporting:
+		move.Phase = MoveDropping
+	case MoveDropping:
+		t.Moves = slices.Delete(t.Moves, index, index+1)
+	}
+	return nil
+}
