@@ -37,6 +37,11 @@ inspection, up to 1 s later. Such an extent has fewer data shards, so no redunda
 
 That wait must follow the confirmation of all records, so a status has two rounds.
 
+The wait at first ended after 1 s with the previous result, on the argument that such an extent still has its spare shards. That made `healthy`
+false exactly when disks were slow. It also ended at once for a disk that was not complete, and a step that had begun earlier could then declare
+it complete. A status now names the first inspection step that counts, and the disk is `healing` until that step ends. A longer wait was rejected:
+one slow disk would delay every status.
+
 ## Wrong guesses
 
 - A slow link in virtual time did not reproduce the false `healing`. The likely reason is that a mark must overtake the next write, which

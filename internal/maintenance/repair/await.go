@@ -8,22 +8,25 @@ import (
 )
 
 const (
-	// inspectionTimeout may end the wait early, because it hides no loss of redundancy:
-	// a commit requires ParityCount spare shards without those that were missed.
+	// inspectionTimeout bounds the delay that one slow disk adds to the cluster's status.
 	inspectionTimeout      = time.Second
 	inspectionPollInterval = 2 * time.Millisecond
 )
 
-// AwaitInspection returns once GetStatus covers the records that the disk held before the call.
-// A disk can receive the record of a large object although it missed the shard.
+// AwaitInspection makes GetStatus cover the records that the disk held before the call: it is not
+// complete until they are inspected. A disk can receive the record of a large object although it missed the shard.
 func (b *Rebuilder) AwaitInspection(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	runningStep := b.stepCount.Load()
+	// The running step may have read its page before those records arrived.
+	nextStep := b.stepCount.Load() + 1
 	b.Wakeup.Send()
 	for clock.Sleep(ctx, inspectionPollInterval) {
-		if status := b.GetStatus(); !status.IsComplete || status.completeStep > runningStep {
-			return
+		if status := b.GetStatus(); !status.IsComplete || status.completeStep >= nextStep {
+			break
 		}
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.requiredStep = max(b.requiredStep, nextStep)
 }

@@ -61,6 +61,8 @@ type Rebuilder struct {
 	lastRecordWorkTime time.Time
 
 	status Status // guarded by Repairer.mutex; Backlog and Repaired are kept there
+	// requiredStep is the first step that may report the disk as complete. It is guarded by Repairer.mutex.
+	requiredStep uint64
 }
 
 // NewRebuilder returns a Rebuilder that passes each change of the disk's records to observeChanges.
@@ -77,6 +79,7 @@ func (b *Rebuilder) GetStatus() Status {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	status := b.status
+	status.IsComplete = status.IsComplete && status.completeStep >= b.requiredStep
 	status.Backlog = b.backlog
 	status.Repaired = b.repaired
 	return status
