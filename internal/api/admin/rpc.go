@@ -134,7 +134,6 @@ func (s *Service) repeatWhileReconnecting(ctx context.Context, query func() (rea
 		return
 	}
 	stalls := s.options.Transport.Stalls()
-	// The monitor also records clock corrections as short as 1 ns, which close no connection.
 	stallEnd := stalls.FindLatestStallEnd(stall.MinDuration)
 	if stallEnd == 0 {
 		return

@@ -49,9 +49,9 @@ func (i interval) getRetransmissionDelay() time.Duration {
 	return min(i.end-i.start, maxRetransmissionDelay)
 }
 
-// NewMonitor returns a Monitor whose clock starts at 0.
+// NewMonitor returns a Monitor whose clock starts at 1 ns. No reading is 0, which can therefore mean "never".
 func NewMonitor() *Monitor {
-	m := &Monitor{origin: time.Now()}
+	m := &Monitor{origin: time.Now().Add(-time.Nanosecond)}
 	m.stalls.Store(&[]interval{})
 	return m
 }

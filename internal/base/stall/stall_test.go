@@ -85,7 +85,7 @@ func TestFreezeThatIsRevealedInDistantStepsCountsAsOne(t *testing.T) {
 func TestRetransmissionThatArrivesDuringASecondStallCountsBoth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewMonitor()
-		m.AdvanceTo(2 * time.Second)
+		m.AdvanceTo(m.Now() + 2*time.Second)
 		runFor(m, time.Second)
 		time.Sleep(3 * time.Second)
 		require.Equal(t, 6*time.Second, m.BeginArrival(0).Age())
