@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +19,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/server"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -112,26 +112,13 @@ func TestPurgeFailsNoUnrelatedWrite(t *testing.T) {
 	})
 }
 
-// fullFS reports less free space than the disk's reserve while isFull is set.
-type fullFS struct {
-	vfs.FS
-	isFull *atomic.Bool
-}
-
-func (fs fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if fs.isFull.Load() {
-		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 90 << 30}, nil
-}
-
 // ErrFull becomes a 507, which no client retries.
 func TestOutageWithOneFullDiskIsNotReportedAsFull(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		var isFull atomic.Bool
 		c := testnode.Start(t, testnode.Options{Configure: func(node *server.NodeOptions) {
 			if node.Self == 1 {
-				node.Store.FS = fullFS{FS: node.Store.FS, isFull: &isFull}
+				node.Store.FS = faultfs.NewFillable(node.Store.FS, &isFull)
 			}
 		}})
 		isFull.Store(true)

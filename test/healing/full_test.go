@@ -9,12 +9,13 @@ import (
 
 	"skerry/internal/kv/record"
 	"skerry/internal/server"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
 
 func TestFullDisksRecoverAndCatchUp(t *testing.T) {
 	var isFull [8]atomic.Bool
-	configure := func(node *server.NodeOptions) { node.Store.FS = fillableFS{node.Store.FS, &isFull[node.Self]} }
+	configure := func(node *server.NodeOptions) { node.Store.FS = faultfs.NewFillable(node.Store.FS, &isFull[node.Self]) }
 	runSimulation(t, testnode.Options{Configure: configure}, func(f *fixture) {
 		f.cluster.Stop(6)
 		f.cluster.Stop(7)

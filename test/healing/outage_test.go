@@ -11,13 +11,14 @@ import (
 
 	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
 
 func TestStateIsUnavailableOnceFullDisksFailWrites(t *testing.T) {
 	var isFull [8]atomic.Bool
-	configure := func(node *server.NodeOptions) { node.Store.FS = fillableFS{node.Store.FS, &isFull[node.Self]} }
+	configure := func(node *server.NodeOptions) { node.Store.FS = faultfs.NewFillable(node.Store.FS, &isFull[node.Self]) }
 	runSimulation(t, testnode.Options{Configure: configure}, func(f *fixture) {
 		for index, expected := range []health.State{health.Degraded, health.Degraded, health.Unavailable} {
 			isFull[index].Store(true)

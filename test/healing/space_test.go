@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -74,22 +73,9 @@ func TestGarbageOfDeletedBucketIsCollected(t *testing.T) {
 	})
 }
 
-// fillableFS reports that only its reserve is free once isFull is set.
-type fillableFS struct {
-	vfs.FS
-	isFull *atomic.Bool
-}
-
-func (fs fillableFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if fs.isFull.Load() {
-		return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 16 << 20}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
-}
-
 func TestOverwrittenObjectIsCollectedOnFullDisks(t *testing.T) {
 	var isFull atomic.Bool
-	configure := func(node *server.NodeOptions) { node.Store.FS = fillableFS{node.Store.FS, &isFull} }
+	configure := func(node *server.NodeOptions) { node.Store.FS = faultfs.NewFillable(node.Store.FS, &isFull) }
 	runSimulation(t, testnode.Options{Configure: configure}, func(f *fixture) {
 		f.putObject("key", fileExtentSize)
 		f.putObject("key", fileExtentSize)

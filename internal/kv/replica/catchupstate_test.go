@@ -10,18 +10,14 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/teststore"
 )
 
-// almostFullFS has space for a cursor, but not for a long repair queue.
-type almostFullFS struct{ vfs.FS }
-
-func (almostFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: 4 << 20, AvailBytes: 2 << 20}, nil
-}
-
 func TestCursorIsNotStoredPastUnstoredRepair(t *testing.T) {
-	store := teststore.Open(t, almostFullFS{vfs.NewMem()}, format.Version1)
+	// The disk has space for a cursor, but not for a long repair queue.
+	fs := faultfs.WithDiskUsage(vfs.NewMem(), func() vfs.DiskUsage { return vfs.DiskUsage{TotalBytes: 4 << 20, AvailBytes: 2 << 20} })
+	store := teststore.Open(t, fs, format.Version1)
 	queue, err := repairqueue.Load(store)
 	require.NoError(t, err)
 	f := &follower{replica: &replica{store: store, queue: queue}}
