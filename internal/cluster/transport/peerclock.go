@@ -126,7 +126,7 @@ func (s *sender) encodeClockFrameLocked(now time.Duration) []byte {
 	payload := clockSample{
 		monotonic:     now,
 		wall:          s.session.transport.options.ReadWallClock(),
-		timestamp:     max(s.session.transport.stalls.Now(), 1),
+		timestamp:     s.session.transport.stalls.Now(),
 		echo:          s.peerTimestamp,
 		receivedCount: s.session.peer.clock.getReceivedCount(),
 		uptime:        s.session.transport.getUptime(),
