@@ -40,10 +40,6 @@ func (g Geometry) InlineDataShards() int {
 // ChooseGeometry returns the set shape for a cluster, or an error that names
 // the nearest cluster that can form sets.
 func ChooseGeometry(serverCount, disksPerServer, parityCount int) (Geometry, error) {
-	if disksPerServer < 1 || disksPerServer > MaxDisksPerServer {
-		return Geometry{}, fmt.Errorf("%d disks per server cannot form sets: the count must be between 1 and %d",
-			disksPerServer, MaxDisksPerServer)
-	}
 	if serverCount > MaxServerCount {
 		return Geometry{}, fmt.Errorf("%d servers exceed the limit of %d", serverCount, MaxServerCount)
 	}
@@ -53,11 +49,8 @@ func ChooseGeometry(serverCount, disksPerServer, parityCount int) (Geometry, err
 			describeSize(serverCount, disksPerServer), MinSetSize, describeSize(MinSetSize, disksPerServer))
 	}
 	setSize := min(serverCount, MaxSetSize)
-	if !canFormSets(serverCount, disksPerServer) {
-		return Geometry{}, fmt.Errorf("%s cannot form sets: %d disks are not a multiple of the set size %d; "+
-			"the nearest valid topology is %s",
-			describeSize(serverCount, disksPerServer), serverCount*disksPerServer, setSize,
-			describeNearestSizes(serverCount, disksPerServer))
+	if err := checkDiskCounts(serverCount, disksPerServer, setSize); err != nil {
+		return Geometry{}, err
 	}
 	if parityCount == 0 {
 		parityCount = setSize / 4
@@ -70,8 +63,22 @@ func ChooseGeometry(serverCount, disksPerServer, parityCount int) (Geometry, err
 	return Geometry{DiskCount: setSize, ParityCount: parityCount}, nil
 }
 
-func canFormSets(serverCount, disksPerServer int) bool {
-	return disksPerServer > 0 && serverCount*disksPerServer%min(serverCount, MaxSetSize) == 0
+func checkDiskCounts(serverCount, disksPerServer, setSize int) error {
+	if disksPerServer < 1 || disksPerServer > MaxDisksPerServer {
+		return fmt.Errorf("%d disks per server cannot form sets: the count must be between 1 and %d",
+			disksPerServer, MaxDisksPerServer)
+	}
+	if !canFormSets(serverCount, disksPerServer, setSize) {
+		return fmt.Errorf("%s cannot form sets: %d disks are not a multiple of the set size %d; "+
+			"the nearest valid topology is %s",
+			describeSize(serverCount, disksPerServer), serverCount*disksPerServer, setSize,
+			describeNearestSizes(serverCount, disksPerServer, setSize))
+	}
+	return nil
+}
+
+func canFormSets(serverCount, disksPerServer, setSize int) bool {
+	return serverCount >= setSize && disksPerServer > 0 && serverCount*disksPerServer%setSize == 0
 }
 
 func describeSize(serverCount, disksPerServer int) string {
@@ -82,9 +89,9 @@ func describeSize(serverCount, disksPerServer int) string {
 }
 
 // describeNearestSizes proposes one change of each dimension.
-func describeNearestSizes(serverCount, disksPerServer int) string {
-	nearestServers := findNearest(serverCount, func(count int) bool { return canFormSets(count, disksPerServer) })
-	nearestDisks := findNearest(disksPerServer, func(count int) bool { return canFormSets(serverCount, count) })
+func describeNearestSizes(serverCount, disksPerServer, setSize int) string {
+	nearestServers := findNearest(serverCount, func(count int) bool { return canFormSets(count, disksPerServer, setSize) })
+	nearestDisks := findNearest(disksPerServer, func(count int) bool { return canFormSets(serverCount, count, setSize) })
 	return describeSize(nearestServers, disksPerServer) + " or " + describeSize(serverCount, nearestDisks)
 }
 

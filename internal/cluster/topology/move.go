@@ -14,16 +14,14 @@ type MovePhase uint8
 
 // The values are stored.
 const (
-	// MoveSealing is the intent. The source still owns the slots, but may have sealed them.
-	MoveSealing MovePhase = iota + 1
-	// MoveImporting has the destination as the owner. It imports keys from the sealed source.
-	MoveImporting
+	// MoveImporting has the destination as the owner. It imports keys from the source.
+	MoveImporting MovePhase = iota + 1
 	// MoveDropping is complete. The source's data remains to be dropped.
 	MoveDropping
 )
 
 func (p MovePhase) String() string {
-	return [...]string{"unknown", "sealing", "importing", "dropping"}[p]
+	return [...]string{"unknown", "importing", "dropping"}[p]
 }
 
 // Move transfers slots from one set to another.
@@ -44,15 +42,17 @@ func (m *Move) HasSlot(slot Slot) bool {
 
 // FindMove returns the move of slot that is in progress, or nil.
 func (t *Topology) FindMove(slot Slot) *Move {
+	owner := t.GetSlotOwner(slot)
 	for index := range t.Moves {
-		if t.Moves[index].HasSlot(slot) {
+		if t.Moves[index].Destination == owner && t.Moves[index].HasSlot(slot) {
 			return &t.Moves[index]
 		}
 	}
 	return nil
 }
 
-// StartMove adds a move in MoveSealing to the draft t. Its Number is t.Epoch, so a draft starts at most one.
+// StartMove assigns slots to destination in the draft t, and adds a move in MoveImporting.
+// Its Number is t.Epoch, so a draft starts at most one.
 func (t *Topology) StartMove(source, destination int, slots []Slot) error {
 	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
 	switch {
@@ -71,28 +71,39 @@ func (t *Topology) StartMove(source, destination int, slots []Slot) error {
 			return fmt.Errorf("slot=%d is still part of move=%d", slot, move.Number)
 		}
 	}
-	t.Moves = append(t.Moves, Move{Number: t.Epoch, Source: source, Destination: destination, Slots: slots, Phase: MoveSealing})
+	for _, slot := range slots {
+		t.slotSets[slot] = uint16(destination)
+	}
+	t.Moves = append(t.Moves, Move{Number: t.Epoch, Source: source, Destination: destination, Slots: slots, Phase: MoveImporting})
 	return nil
 }
 
-// AdvanceMove ends a phase of a move in the draft t, or returns ErrMoveAdvanced. The end of
-// MoveSealing assigns the slots to the destination, and the end of MoveDropping removes the move.
-func (t *Topology) AdvanceMove(number uint64, completed MovePhase) error {
-	index := slices.IndexFunc(t.Moves, func(m Move) bool { return m.Number == number && m.Phase == completed })
-	if index < 0 {
-		return fmt.Errorf("%w: move=%d is not in phase=%v", ErrMoveAdvanced, number, completed)
+// CompleteMove advances a move of the draft t to MoveDropping and raises its destination's TokenFloor.
+func (t *Topology) CompleteMove(number, tokenFloor uint64) error {
+	index, err := t.findMoveInPhase(number, MoveImporting)
+	if err != nil {
+		return err
 	}
-	move := &t.Moves[index]
-	switch completed {
-	case MoveSealing:
-		for _, slot := range move.Slots {
-			t.slotSets[slot] = uint16(move.Destination)
-		}
-		move.Phase = MoveImporting
-	case MoveImporting:
-		move.Phase = MoveDropping
-	case MoveDropping:
-		t.Moves = slices.Delete(t.Moves, index, index+1)
-	}
+	t.Moves[index].Phase = MoveDropping
+	destination := &t.Sets[t.Moves[index].Destination]
+	destination.TokenFloor = max(destination.TokenFloor, tokenFloor)
 	return nil
+}
+
+// RemoveMove ends a move of the draft t whose source has dropped the slots.
+func (t *Topology) RemoveMove(number uint64) error {
+	index, err := t.findMoveInPhase(number, MoveDropping)
+	if err != nil {
+		return err
+	}
+	t.Moves = slices.Delete(t.Moves, index, index+1)
+	return nil
+}
+
+func (t *Topology) findMoveInPhase(number uint64, phase MovePhase) (index int, err error) {
+	index = slices.IndexFunc(t.Moves, func(m Move) bool { return m.Number == number && m.Phase == phase })
+	if index < 0 {
+		return 0, fmt.Errorf("%w: move=%d is not in phase=%v", ErrMoveAdvanced, number, phase)
+	}
+	return index, nil
 }

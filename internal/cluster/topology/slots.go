@@ -24,7 +24,7 @@ type SlotRange struct {
 	LastSet   int `yaml:"last_set"`
 }
 
-// AssignSlots replaces the slot table. The ranges must cover every slot once,
+// AssignSlots sets the initial slot table. The ranges must cover every slot once,
 // in ascending order. It must be called before the topology is shared.
 func (t *Topology) AssignSlots(ranges []SlotRange) error {
 	slotSets := make([]uint16, 0, SlotCount)
@@ -45,6 +45,7 @@ func (t *Topology) AssignSlots(ranges []SlotRange) error {
 		return fmt.Errorf("slot table covers %d slots, expected %d", len(slotSets), SlotCount)
 	}
 	t.slotSets = slotSets
+	t.initialSlotSets = slotSets
 	return nil
 }
 
@@ -66,6 +67,11 @@ func (t *Topology) GetSlotOwner(slot Slot) int { return int(t.slotSets[slot]) }
 // LocateSet returns the index of the set that serves key in bucket.
 func (t *Topology) LocateSet(bucket, key string) int {
 	return t.GetSlotOwner(t.LocateSlot(bucket, key))
+}
+
+// LocateInitialSet is LocateSet at InitialEpoch.
+func (t *Topology) LocateInitialSet(bucket, key string) int {
+	return int(t.initialSlotSets[t.LocateSlot(bucket, key)])
 }
 
 // CountSlots returns the number of slots that each set owns, by set index.

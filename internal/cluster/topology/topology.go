@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"reflect"
 	"slices"
 	"strconv"
 )
@@ -35,6 +36,8 @@ const (
 // IsServing reports whether requests may need a server or set in state s.
 func (s State) IsServing() bool { return s == Active || s == Retiring }
 
+func (s State) isValid() bool { return s >= Joining && s <= Retired }
+
 func (s State) String() string {
 	return [...]string{"unknown", "joining", "active", "retiring", "retired"}[s]
 }
@@ -44,18 +47,23 @@ type Server struct {
 	Name string
 	Machine
 	State State
+	// Generation counts the replacements of the server's hardware. Peers refuse an earlier generation.
+	Generation uint32
 }
 
 // Machine is what an operator may change about a server by editing its configuration.
 type Machine struct {
-	Host        string
-	S3URL       string
-	PeerAddress string
+	Host        string `json:"host"`
+	S3URL       string `json:"s3_url"`
+	PeerAddress string `json:"peer_address"`
 	// Rack is empty if the server has no label.
-	Rack string
+	Rack string `json:"rack,omitempty"`
 	// Disks has the path of each disk.
-	Disks []string
+	Disks []string `json:"disks"`
 }
+
+// Equal reports whether all fields of m and other are equal.
+func (m Machine) Equal(other Machine) bool { return reflect.DeepEqual(m, other) }
 
 // FormatServerName returns the name of the server with the given ID.
 func FormatServerName(id int) string { return "server" + strconv.Itoa(id) }
@@ -71,6 +79,10 @@ type Set struct {
 	State State
 	// DiskCapacityBytes is the size of the set's smallest disk, or 0 until the cluster first changes its size.
 	DiskCapacityBytes uint64
+	// TokenFloor exceeds every token that another set has used for a slot that has moved here.
+	TokenFloor uint64
+	// IsDrained is set once a retiring set has no slots, moves or extents.
+	IsDrained bool
 }
 
 // FindPosition returns the position of server's disk, if it has one in the set.
@@ -98,8 +110,8 @@ type Topology struct {
 	// KeyTableSets store the copies of the access key table. NextKeyTableSets is nil except during their handover.
 	KeyTableSets, NextKeyTableSets []int
 
-	hashKey  [2]uint64
-	slotSets []uint16
+	hashKey                   [2]uint64
+	slotSets, initialSlotSets []uint16
 }
 
 // NewDraft returns a copy of t with the next epoch. It shares the disks of servers and sets, the
