@@ -14,7 +14,8 @@ import (
 
 func TestStateIsNotHealthyBeforeASlowInspectionFindsAMissingShard(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
-		upload := f.uploadParts("key", 2)
+		const partCount = 5 // The layout of fewer parts fits in the index.
+		upload := f.uploadParts("key", partCount)
 		f.cluster.WaitUntilHealthy()
 		for _, info := range f.listExtents(damagedServer) {
 			require.NoError(f, f.getStore(damagedServer).RemoveExtents(info.ID))
