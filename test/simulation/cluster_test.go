@@ -210,6 +210,7 @@ func (c *cluster) collectCounters(p *process) {
 	stats := p.Records.Stats()
 	c.addCount("recoveries", int(stats.RecoveryCount))
 	c.addCount("settlements", int(stats.SettlementCount))
+	c.addCount("speculativeWrites", int(stats.SpeculativeWriteCount))
 	c.addCount("revocations", int(stats.RevocationCount))
 	c.addCount("failedSectorReads", p.faults.BadSectors.GetFailedReadCount())
 	for set := range c.config.Topology.Sets {

@@ -31,6 +31,19 @@ func listRequestKinds() []requestKind {
 		{3, (*client).listObjects},
 		{1, (*client).uploadParts},
 		{5, (*client).useTemporaryBucket},
+		{6, (*client).releaseIdleLocks},
+	}
+}
+
+// releaseIdleLocks stands for the evictions that other keys would cause, so that writes find no key lock.
+func (c *client) releaseIdleLocks(objectKey) {
+	if hasDefaultCache := c.plan.cacheBytes == 0; hasDefaultCache {
+		return
+	}
+	for _, p := range c.listProcesses() {
+		if !p.isPaused {
+			p.runInProcess(p.Records.ReleaseIdleLocks)
+		}
 	}
 }
 

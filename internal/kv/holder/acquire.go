@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"skerry/internal/base/wire"
@@ -42,7 +43,7 @@ type acquisition struct {
 
 func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 	set := a.key.set
-	request := replica.GrantRequest{Key: a.key.key.Name, Token: a.token, StartTime: a.priority.StartTime}
+	request := replica.GrantRequest{Key: a.key.key.Name, Token: a.token, Process: a.key.holder.locks.BootID(), StartTime: a.priority.StartTime}
 	isReplacement := rank >= set.LockQuorum()
 	switch {
 	case a.isRecovery:
@@ -218,13 +219,18 @@ func (a *acquisition) adoptVersion(held *heldLock) error {
 		}
 		return errNeedsRecovery
 	}
-	// Every purged version has a token below the purge epoch.
-	state := &record.State{Requests: protocol.RequestList{FirstToken: held.purgeEpoch}}
+	state := record.NewAbsentState(held.purgeEpoch)
 	if chosen != nil {
 		var err error
 		state, err = k.holder.decodeCandidate(k.set, chosen)
 		if err != nil {
 			return err
+		}
+		if !chosen.IsMarked() && protocol.IsSpeculative(chosen.Version) {
+			reported := a.candidates.Filter(held.grantors)
+			if err := recoverSpeculativeState(state, reported[slices.Index(reported, chosen)+1:], held); err != nil {
+				return err
+			}
 		}
 		held.hasLocalBody = chosen.BodyDisks.Has(k.set.Position)
 		if lacking := a.reporters &^ chosen.Holders; lacking != 0 && !a.isRecovery {

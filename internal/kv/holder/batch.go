@@ -15,11 +15,15 @@ var errUndecidable = wrapUnavailable(errors.New("a version may be committed, but
 
 // runBatch has every operation in batch answered, with at most one lock acquisition and one commit.
 func (k *keyState) runBatch(batch []*operation) {
+	k.waitForSpeculation()
 	batch = k.orderDeletionsFirst(batch)
 	// A holder that resumes from a pause must not take locks away for the writes in its socket buffers.
 	batch = slices.DeleteFunc(batch, k.refuseIfExpired)
 	held, _ := k.getCurrent()
 	isFresh := slices.ContainsFunc(batch, func(op *operation) bool { return op.needsNewLock(held) })
+	if isFresh && len(batch) == 1 && k.trySpeculativeWrite(batch[0]) {
+		return
+	}
 	if isFresh {
 		var err error
 		held, err = k.acquireLockFor(batch)

@@ -31,6 +31,9 @@ type commit struct {
 	state        *record.State
 	batch        []*operation
 	appliedCount int
+	// V of baseReaders must confirm the base of a speculative version.
+	base        disk.Version
+	baseReaders quorum.Mask
 	// deferred is submitted again when the commit ends. The key's mutex guards it until then.
 	deferred []*operation
 
@@ -49,7 +52,15 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	if held.token == 0 || !next.HasData() {
 		panic(fmt.Sprintf("commit of key=%q with token=%d hasData=%v", k.key.Name, held.token, next.HasData()))
 	}
-	held.sequence++
+	c := &commit{
+		key: k, lock: held, state: next, batch: batch, appliedCount: appliedCount, baseReaders: held.baseReaders,
+	}
+	if isSpeculative := c.baseReaders != 0; isSpeculative {
+		c.base = held.latest.Version
+		held.baseReaders = 0
+	} else {
+		held.sequence++
+	}
 	next.Version = disk.Version{Token: held.token, Sequence: held.sequence}
 	if next.ModTime.IsZero() {
 		next.ModTime = k.set.Now()
@@ -60,7 +71,6 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	if len(next.Requests.IDs) >= maxListedRequests {
 		held.isBroken.Store(true)
 	}
-	c := &commit{key: k, lock: held, state: next, batch: batch, appliedCount: appliedCount}
 	k.mutex.Lock()
 	k.commits = append(k.commits, c)
 	k.mutex.Unlock()
@@ -72,6 +82,7 @@ func (c *commit) sendWrites() {
 	dataShards := k.set.InlineDataShards()
 	request := replica.WriteRequest{
 		Key: k.key.Name, Scope: k.key.Scope(), PurgeEpoch: c.lock.purgeEpoch, Record: c.state.Encode(k.key.Name, dataShards),
+		Process: k.holder.locks.BootID(), Base: c.base, BaseReaders: c.baseReaders,
 	}
 	if c.appliedCount == 0 {
 		request.Record.Flags |= disk.Essential // Reads depend on a rewrite, also on full disks.
@@ -88,6 +99,7 @@ func (c *commit) sendWrites() {
 	}
 	c.round.Start(k.set, quorum.Plan{
 		Class: transport.Small, Method: replica.MethodWrite, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
+		Fatal: errcode.NewerVersion,
 	}, c, c.finish)
 	c.request, c.shards, c.localBody = nil, nil, nil
 }
@@ -103,7 +115,10 @@ func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
 }
 
 func (c *commit) ReadReply(int, *wire.Decoder) {}
-func (c *commit) IsComplete(quorum.Mask) bool  { return true }
+
+func (c *commit) IsComplete(accepted quorum.Mask) bool {
+	return c.baseReaders == 0 || (accepted&c.baseReaders).Count() >= c.key.set.ValidationQuorum()
+}
 
 func (c *commit) finish(result quorum.Result) {
 	if result.Err == nil {

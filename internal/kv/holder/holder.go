@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/erasure"
+	"skerry/internal/base/growing"
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/base/wire"
@@ -36,6 +37,7 @@ type Holder struct {
 	codec    *erasure.Codec
 	clock    *stall.Monitor
 
+	rangeLocks growing.Array[rangeLock] // by set
 	keys       *lru.Cache[record.Key, *keyState]
 	ended      endedWrites
 	workers    worker.Pool
@@ -112,6 +114,13 @@ func (h *Holder) Drain(ctx context.Context) {
 	}
 	for h.counters.heldLocks.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(drainPollInterval)
+	}
+}
+
+// ReleaseIdleLocks releases the lock of each key that has no request, as an eviction would.
+func (h *Holder) ReleaseIdleLocks() {
+	for _, k := range h.keys.Values() {
+		k.announceRelease(k.detachIdleLock())
 	}
 }
 

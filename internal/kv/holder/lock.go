@@ -31,6 +31,8 @@ type heldLock struct {
 	// These fields belong to the key's worker.
 	contacted quorum.Mask // disks that may have an entry for the lock
 	sequence  uint64
+	// baseReaders is not empty while latest is a guess, which the next commit asks these disks to confirm.
+	baseReaders quorum.Mask
 	// latest is the version on which the next write builds. It is nil if recovery could not decide.
 	latest       *record.State
 	needsRewrite bool // latest is recovery's choice, and no commit has started
@@ -122,6 +124,15 @@ func (k *keyState) detachLockLocked() detachedLock {
 	k.isRevoked = false
 	k.reservedUntil = time.Time{}
 	return detached
+}
+
+func (k *keyState) detachIdleLock() detachedLock {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !k.isIdleLocked() || k.isReservedLocked() {
+		return detachedLock{}
+	}
+	return k.detachLockLocked()
 }
 
 // releaseLock gives up the lock, if any. Its caller is the worker.

@@ -14,32 +14,34 @@ import (
 type counters struct {
 	heldLocks, lockWaitNanoseconds atomic.Int64
 
-	acquisitions, revocations, recoveries atomic.Uint64
-	commits, committedWrites              atomic.Uint64
+	acquisitions, revocations, recoveries       atomic.Uint64
+	commits, committedWrites, speculativeWrites atomic.Uint64
 }
 
 // LockStats holds one gauge and counts since the start of the process.
 type LockStats struct {
-	HeldLockCount       int
-	AcquisitionCount    uint64
-	LockWaitTime        time.Duration // total of all acquisitions
-	RevocationCount     uint64        // locks released for another holder
-	RecoveryCount       uint64        // acquisitions that found an unmarked version
-	CommitCount         uint64
-	CommittedWriteCount uint64 // exceeds CommitCount by the effect of batching
+	HeldLockCount         int
+	AcquisitionCount      uint64
+	LockWaitTime          time.Duration // total of all acquisitions
+	RevocationCount       uint64        // locks released for another holder
+	RecoveryCount         uint64        // acquisitions that found an unmarked version
+	CommitCount           uint64
+	CommittedWriteCount   uint64 // exceeds CommitCount by the effect of batching
+	SpeculativeWriteCount uint64 // writes that a range lock spared their lock round
 }
 
 // LockStats returns the current counters.
 func (h *Holder) LockStats() LockStats {
 	c := &h.counters
 	return LockStats{
-		HeldLockCount:       int(c.heldLocks.Load()),
-		AcquisitionCount:    c.acquisitions.Load(),
-		LockWaitTime:        time.Duration(c.lockWaitNanoseconds.Load()),
-		RevocationCount:     c.revocations.Load(),
-		RecoveryCount:       c.recoveries.Load(),
-		CommitCount:         c.commits.Load(),
-		CommittedWriteCount: c.committedWrites.Load(),
+		HeldLockCount:         int(c.heldLocks.Load()),
+		AcquisitionCount:      c.acquisitions.Load(),
+		LockWaitTime:          time.Duration(c.lockWaitNanoseconds.Load()),
+		RevocationCount:       c.revocations.Load(),
+		RecoveryCount:         c.recoveries.Load(),
+		CommitCount:           c.commits.Load(),
+		CommittedWriteCount:   c.committedWrites.Load(),
+		SpeculativeWriteCount: c.speculativeWrites.Load(),
 	}
 }
 

@@ -152,6 +152,9 @@ func (s *Service) recordRefresh(server int, generation uint64, roundTrip time.Du
 	}
 }
 
+// BootID identifies this process.
+func (s *Service) BootID() uint64 { return s.bootID }
+
 // LossCount returns the number of leases lost so far, for use with HasLostLease.
 func (s *Service) LossCount() uint64 { return s.lossCount.Load() }
 

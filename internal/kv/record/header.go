@@ -29,6 +29,11 @@ type State struct {
 	unknownTail []byte
 }
 
+// NewAbsentState returns the state of a key without a record. Every purged version has a token below purgeEpoch.
+func NewAbsentState(purgeEpoch uint64) *State {
+	return &State{Requests: protocol.RequestList{FirstToken: purgeEpoch}}
+}
+
 // HasData reports whether Data is loaded.
 func (s *State) HasData() bool { return len(s.Data) == s.DataSize }
 

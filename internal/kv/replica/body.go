@@ -19,7 +19,7 @@ func (s *Service) KeepsBody(key record.Key) bool {
 }
 
 func (r *replica) keepsBody(name string) bool {
-	isPreferred := protocol.SelectHolder(protocol.HashKey(r.set.Index, name), r.set.AllPositions()) == r.set.Position
+	isPreferred := protocol.FindRange(r.set.Index, name, r.set.AllPositions()) == r.set.Position
 	return isPreferred && r.set.InlineDataShards() > 1 && r.store.FormatVersion() >= format.Version2
 }
 

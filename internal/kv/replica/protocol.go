@@ -34,6 +34,8 @@ const (
 	methodPreparePurge
 	methodCompletePurge
 	methodConfirmWrites
+	// MethodGrantRange takes a RangeRequest.
+	MethodGrantRange
 )
 
 // Detail selects how much of a key's state a reply carries.
@@ -52,6 +54,7 @@ const (
 type GrantRequest struct {
 	Key       string
 	Token     uint64 // 0 requests a read lock
+	Process   uint64 // of the holder; sent only with a Token
 	StartTime uint64 // see lock.Priority
 	Detail    Detail
 	Scope     string // of Key, if the reply needs its MinToken
@@ -59,13 +62,26 @@ type GrantRequest struct {
 
 // Append appends the encoding of r to b.
 func (r GrantRequest) Append(b []byte) []byte {
-	b = wire.AppendUvarint(wire.AppendString(b, r.Key), r.Token)
-	b = append(wire.AppendUint64(b, r.StartTime), byte(r.Detail))
+	b = wire.AppendString(b, r.Key)
+	b = wire.AppendUvarint(b, r.Token)
+	if r.Token != 0 {
+		b = wire.AppendUint64(b, r.Process)
+	}
+	b = wire.AppendUint64(b, r.StartTime)
+	b = append(b, byte(r.Detail))
 	return wire.AppendString(b, r.Scope)
 }
 
-func readGrantRequest(d *wire.Decoder) GrantRequest {
-	return GrantRequest{Key: d.Text(), Token: d.Uvarint(), StartTime: d.Uint64(), Detail: Detail(d.Byte()), Scope: d.Text()}
+func readGrantRequest(d *wire.Decoder) (r GrantRequest) {
+	r.Key = d.Text()
+	r.Token = d.Uvarint()
+	if r.Token != 0 {
+		r.Process = d.Uint64()
+	}
+	r.StartTime = d.Uint64()
+	r.Detail = Detail(d.Byte())
+	r.Scope = d.Text()
+	return r
 }
 
 // Revocation asks a holder to release a key for Requester.
@@ -89,7 +105,12 @@ type WriteRequest struct {
 	Key        string
 	Scope      string // must be open to accept a live version; "" for none
 	PurgeEpoch uint64 // of the lock
+	Process    uint64 // of the holder
 	Record     disk.Record
+
+	// If Record is speculative, the disks in BaseReaders must confirm that it continues Base.
+	Base        disk.Version
+	BaseReaders quorum.Mask
 }
 
 // Append appends the encoding of r to b.
@@ -97,7 +118,13 @@ func (r *WriteRequest) Append(b []byte) []byte {
 	b = wire.AppendString(b, r.Key)
 	b = wire.AppendString(b, r.Scope)
 	b = wire.AppendUvarint(b, r.PurgeEpoch)
-	return appendRecord(b, &r.Record)
+	b = wire.AppendUint64(b, r.Process)
+	b = appendRecord(b, &r.Record)
+	if protocol.IsSpeculative(r.Record.Version) {
+		b = AppendVersion(b, r.Base)
+		b = r.BaseReaders.Append(b)
+	}
+	return b
 }
 
 // AppendPayloadHead announces size bytes, which are the disk's shard or, if isBody, all data shards.
@@ -105,8 +132,17 @@ func AppendPayloadHead(b []byte, isBody bool, size int) []byte {
 	return wire.AppendInt(wire.AppendBool(b, isBody), size)
 }
 
-func readWriteRequest(d *wire.Decoder) WriteRequest {
-	return WriteRequest{Key: d.Text(), Scope: d.Text(), PurgeEpoch: d.Uvarint(), Record: readRecord(d)}
+func readWriteRequest(d *wire.Decoder) (r WriteRequest) {
+	r.Key = d.Text()
+	r.Scope = d.Text()
+	r.PurgeEpoch = d.Uvarint()
+	r.Process = d.Uint64()
+	r.Record = readRecord(d)
+	if protocol.IsSpeculative(r.Record.Version) {
+		r.Base = ReadVersion(d)
+		r.BaseReaders = quorum.ReadMask(d)
+	}
+	return r
 }
 
 // MarkRequest announces that a version is committed.

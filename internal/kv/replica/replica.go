@@ -52,6 +52,7 @@ type replica struct {
 	// holds the incarnation of each peer that has recorded this one.
 	durableIncarnations, recordedBy [quorum.MaxDiskCount]quorum.Incarnation
 
+	ranges      [quorum.MaxDiskCount]rangeState
 	scopes      scopeTable
 	missed      missedWrites
 	queue       *repairqueue.Queue // outlives the incarnation
@@ -167,13 +168,20 @@ func (r *replica) saveMembership(tokenCeiling uint64) error {
 
 // raiseTokenCeiling makes the ceiling in the log cover token. It does not block.
 func (r *replica) raiseTokenCeiling(token uint64) error {
-	r.set.View.ObserveToken(token)
 	if token <= r.tokenCeiling.Load() {
 		return nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.saveMembership(max(token+tokenCeilingStep, r.tokenCeiling.Load()))
+}
+
+// syncTokenCeiling returns once a durable ceiling covers token, for which the ceiling has been raised.
+func (r *replica) syncTokenCeiling(token uint64) error {
+	if token <= r.durableCeiling.Load() {
+		return nil
+	}
+	return r.syncMembership(context.Background())
 }
 
 // syncMembership makes the token ceiling, the purge epoch and the view durable.

@@ -74,6 +74,7 @@ func NewService(options Options) *Service {
 		codec: erasure.NewCodec(options.Layout.Current().Geometry.DiskCount),
 	}
 	s.handle(MethodGrant, (*replica).handleGrant)
+	s.handle(MethodGrantRange, (*replica).handleGrantRange)
 	s.handle(MethodRelease, (*replica).handleRelease)
 	s.handle(MethodWrite, (*replica).handleWrite)
 	s.handle(MethodMark, (*replica).handleMark)

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"strings"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
 
@@ -32,6 +34,15 @@ func (r *replica) serve(c call, handler func() ([]byte, error)) {
 	})
 }
 
+// admitToken records the token of a write lock on key, and refuses one that a range lock fences.
+func (r *replica) admitToken(key string, sender int, process, token uint64) error {
+	r.set.View.ObserveToken(token)
+	if err := r.raiseTokenCeiling(token); err != nil {
+		return err
+	}
+	return r.checkRange(key, sender, process, token)
+}
+
 func (r *replica) handleGrant(c call, body []byte) error {
 	d := wire.NewDecoder(body)
 	request := readGrantRequest(d)
@@ -39,8 +50,13 @@ func (r *replica) handleGrant(c call, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := r.raiseTokenCeiling(request.Token); err != nil {
-		return err
+	if request.Token != 0 {
+		if err := r.admitToken(request.Key, c.sender, request.Process, request.Token); err != nil {
+			return err
+		}
+		if strings.HasPrefix(request.Key, record.ScopeRecordPrefix) {
+			r.observeRangeTokens() // A scope's MinToken must exceed them.
+		}
 	}
 	priority := lock.Priority{StartTime: request.StartTime, Position: c.sender}
 	table.Acquire(request.Key, lock.Request{Priority: priority, Token: request.Token}, func(err error) {
@@ -56,10 +72,8 @@ func (r *replica) handleGrant(c call, body []byte) error {
 // completeGrant reads the key after its token is in the table, so the reply holds
 // every write that passed the fence, synced or not.
 func (r *replica) completeGrant(c call, table *lock.Table, request GrantRequest) ([]byte, error) {
-	if request.Token > r.durableCeiling.Load() {
-		if err := r.syncMembership(context.Background()); err != nil {
-			return nil, err
-		}
+	if err := r.syncTokenCeiling(request.Token); err != nil {
+		return nil, err
 	}
 	if request.Detail == DetailNone {
 		return nil, nil
@@ -108,7 +122,7 @@ func (r *replica) handleWrite(c call, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := r.raiseTokenCeiling(request.Record.Version.Token); err != nil {
+	if err := r.admitToken(request.Key, c.sender, request.Process, request.Record.Version.Token); err != nil {
 		return err
 	}
 	isLive := request.Record.Flags&disk.Tombstone == 0
@@ -116,16 +130,28 @@ func (r *replica) handleWrite(c call, body []byte) error {
 	if err := r.checkScope(scope, token); isLive && err != nil {
 		return err
 	}
-	return table.AcceptWrite(request.Key, c.sender, request.Record.Version, func() error {
+	var check *baseCheck
+	if request.BaseReaders.Has(r.set.Position) {
+		check = &baseCheck{call: c}
+	}
+	err = table.AcceptWrite(request.Key, c.sender, request.Record.Version, func() error {
 		return r.storeRecord(&request, shard, 0, func(err error) {
 			// A scope that is open after the write was stored is closed only later,
 			// so a scan that follows the closing finds every acknowledged write.
 			if err == nil && isLive {
 				err = r.checkScope(scope, token)
 			}
-			c.reply(nil, err)
+			if check != nil {
+				check.endWrite(err)
+			} else {
+				c.reply(nil, err)
+			}
 		})
 	})
+	if err == nil && check != nil {
+		r.startBaseRead(&request, check)
+	}
+	return err
 }
 
 func (r *replica) handleMark(c call, body []byte) error {

@@ -1,0 +1,78 @@
+package holder
+
+import (
+	"sync"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/replica"
+)
+
+const (
+	rangeRetryDelay = 500 * time.Millisecond
+	rangeTokenSpan  = protocol.RangeTokenCount * quorum.TokenStep
+)
+
+// rangeGrant is one round of requests for this server's range of a set.
+type rangeGrant struct {
+	round   quorum.Round
+	request replica.RangeRequest
+}
+
+func (g *rangeGrant) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
+	return g.request.Append(b), nil
+}
+func (g *rangeGrant) ReadReply(int, *wire.Decoder) {}
+func (g *rangeGrant) IsComplete(quorum.Mask) bool  { return true }
+
+// rangeLock is this server's lock on its range of one set. It is requested and renewed in the
+// background, by the writes that could use it. No write waits for it.
+type rangeLock struct {
+	mutex       sync.Mutex
+	held        *rangeGrant // the latest round that won a majority, or nil
+	isRequested bool
+	failedAt    time.Time
+}
+
+// findRangeGrantors returns the disks that have locked this server's range of set for
+// token, which has just been allocated. The result is empty unless they were a majority.
+func (h *Holder) findRangeGrantors(set *quorum.Set, token uint64) quorum.Mask {
+	lock := h.rangeLocks.At(set.Index)
+	held, mustRequest := lock.prepareUse(token)
+	if mustRequest {
+		lock.request(set, replica.RangeRequest{Process: h.locks.BootID(), FirstToken: token, LastToken: token + rangeTokenSpan})
+	}
+	if held == nil || token <= held.request.FirstToken || token > held.request.LastToken {
+		return 0
+	}
+	grantors, _ := held.round.GetProgress()
+	return grantors
+}
+
+// prepareUse also reports whether the caller must request the lock, because half of its tokens are used.
+func (l *rangeLock) prepareUse(token uint64) (held *rangeGrant, mustRequest bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isDue := l.held == nil || token > l.held.request.LastToken-rangeTokenSpan/2
+	mustRequest = isDue && !l.isRequested && time.Since(l.failedAt) >= rangeRetryDelay
+	l.isRequested = l.isRequested || mustRequest
+	return l.held, mustRequest
+}
+
+func (l *rangeLock) request(set *quorum.Set, request replica.RangeRequest) {
+	grant := &rangeGrant{request: request}
+	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrantRange, Initial: set.DiskCount, Minimum: set.LockQuorum()}
+	grant.round.Start(set, plan, grant, func(result quorum.Result) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.isRequested = false
+		if result.Err == nil {
+			l.held = grant
+		} else {
+			l.failedAt = time.Now()
+		}
+	})
+}

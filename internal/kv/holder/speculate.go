@@ -1,0 +1,105 @@
+package holder
+
+import (
+	"time"
+
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+)
+
+// trySpeculativeWrite serves op in one round under the range lock, and reports false if it needs a key lock.
+// The round leaves this server with the key's write lock.
+func (k *keyState) trySpeculativeWrite(op *operation) bool {
+	if !k.maySpeculate(op) {
+		return false
+	}
+	k.waitForCommits()
+	held := k.newSpeculativeLock(op)
+	if held == nil {
+		return false
+	}
+	// The range lock may have been renewed after this server was frozen, which reveals the freeze.
+	if k.refuseIfExpired(op) {
+		return true
+	}
+	k.releaseLock()
+	k.mutex.Lock()
+	k.lock = held
+	k.mutex.Unlock()
+	k.holder.counters.heldLocks.Add(1)
+	k.holder.counters.speculativeWrites.Add(1)
+	batch := []*operation{op}
+	next, appliedCount := k.applyWrites(held, batch)
+	k.startCommit(held, next, batch, appliedCount)
+	return true
+}
+
+// maySpeculate admits only a write that is right after any version. Recovery may choose it even if its base was outdated.
+func (k *keyState) maySpeculate(op *operation) bool {
+	isIndependent := op.isBlindWrite() && !op.Write.KeepModTime
+	return isIndependent && k.key.Scope() != "" &&
+		protocol.FindRange(k.set.Index, k.key.Name, k.set.AllPositions()) == k.set.Position &&
+		!k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
+}
+
+// newSpeculativeLock returns a lock with a token of the range lock and the local base, or nil if one is missing.
+func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
+	// A tombstone above the token is purged in an epoch above the token, and so above this floor.
+	purgeFloor := k.set.View.State().PurgeFloor
+	k.set.View.ObserveToken(max(purgeFloor, op.getMinToken()))
+	token := k.set.View.AllocateToken(k.set.Transport.Self())
+	if !op.Ticket.Authorizes(token) {
+		return nil
+	}
+	responsive := k.set.ResponsivePositions()
+	grantors := k.holder.findRangeGrantors(k.set, token) & responsive
+	if grantors.Count() < k.set.LockQuorum() || responsive.Count() < k.set.WriteQuorum() {
+		return nil
+	}
+	// V of these confirm the base even if m disks fail. They omit the local disk if it is slow.
+	baseReaders := k.set.SelectIndexReaders(k.set.ValidationQuorum()+k.set.ParityCount, grantors)
+	if !baseReaders.Has(k.set.Position) {
+		return nil
+	}
+	base := k.holder.replicas.ReadBase(k.key, purgeFloor)
+	if base == nil || isSkipped(op, base) {
+		return nil
+	}
+	return &heldLock{
+		token: token, purgeEpoch: purgeFloor, grantors: grantors, lossCount: k.holder.locks.LossCount(), acquiredAt: time.Now(),
+		latest: base, baseReaders: baseReaders,
+	}
+}
+
+func isSkipped(op *operation, base *record.State) bool {
+	return op.Write.SkipsAbsentKey && !base.Exists
+}
+
+// waitForSpeculation keeps a batch from building on a version whose base is unconfirmed.
+func (k *keyState) waitForSpeculation() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for len(k.commits) > 0 && protocol.IsSpeculative(k.commits[0].state.Version) {
+		k.commitEnded.Wait()
+	}
+}
+
+// recoverSpeculativeState corrects what an unmarked speculative version derived from its base.
+// older holds the versions below it that the grants of held report, newest first.
+func recoverSpeculativeState(state *record.State, older replica.Candidates, held *heldLock) error {
+	previous := record.NewAbsentState(held.purgeEpoch)
+	if len(older) > 0 {
+		var err error
+		if previous, err = record.DecodeState(older[0].Record); err != nil {
+			return err
+		}
+	}
+	previousList := &previous.Requests
+	if len(older) > 0 && !older[0].IsMarked() {
+		previousList = nil
+	}
+	state.Requests = protocol.RecoverRequestList(state.Version, state.Requests, previousList)
+	state.ModTime = chooseModTime(previous.ModTime, state.ModTime)
+	return nil
+}

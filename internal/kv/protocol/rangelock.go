@@ -1,0 +1,84 @@
+package protocol
+
+import (
+	"slices"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/storage/disk"
+)
+
+// A range consists of the objects of a set that have the same preferred holder. That holder may lock
+// the range, and then replace any of its keys with a speculative write: one round, without a key lock.
+//
+// The range lock stands in for the fencing of a key lock. The write round itself stands in for its read.
+
+// RangeTokenCount is the number of tokens that a range lock covers. Another holder skips them to
+// take a key of the range. It is below ticketTokenCount, so that this invalidates no ticket.
+const RangeTokenCount = ticketTokenCount / 2
+
+// FindRange returns the range of the key name, which is the position of its preferred holder.
+func FindRange(set int, name string, allPositions quorum.Mask) int {
+	return SelectHolder(HashKey(set, name), allPositions)
+}
+
+// RangeFence is one disk's promise that only one process uses the tokens up to LastToken for the keys of a range.
+//
+// A speculative write that fails can remain on a few disks, and no majority knows its token. Because a
+// majority has this fence, every write that begins later still has a higher token, and supersedes it.
+type RangeFence struct {
+	Process   uint64
+	LastToken uint64
+	// Floor is the LastToken of the previous process, whose tokens Process does not know.
+	Floor uint64
+}
+
+// Admits reports whether process may use token for a key of the range.
+func (f RangeFence) Admits(process, token uint64) bool {
+	return token > f.LastToken || process == f.Process && token > f.Floor
+}
+
+// Extend returns the fence after a range lock of process up to lastToken. f must admit the lock's first token.
+func (f RangeFence) Extend(process, lastToken uint64) RangeFence {
+	if process != f.Process {
+		f.Floor = f.LastToken
+	}
+	f.Process = process
+	f.LastToken = max(f.LastToken, lastToken)
+	return f
+}
+
+// IsSpeculative reports whether version was written without a key lock. The sequences under a key lock start at 1.
+func IsSpeculative(version disk.Version) bool { return version.Token != 0 && version.Sequence == 0 }
+
+// ConfirmsBase is one voting disk's statement that a speculative version continues the right request list.
+// records are those of the key after the disk accepted the version, and base is what its holder found locally.
+//
+// V such disks intersect every write quorum and accept no older version any more. So no version between
+// the two is committed, or will be. Only then is the speculative version acknowledged and marked.
+func ConfirmsBase(records []disk.Record, speculative disk.Version, base CachedVersion, purgeFloor uint64) bool {
+	var newestOther disk.Version
+	for _, stored := range records {
+		if stored.Version != speculative {
+			newestOther = stored.Version
+		}
+	}
+	return IsCachedVersionValid(base, newestOther, purgeFloor)
+}
+
+// RecoverRequestList corrects the request list of a speculative version that recovery chose.
+//
+// Its write was unconditional, so it is valid after any version. Its list is not, because the base may be
+// unconfirmed. previous is the list of the next older version, or of the absent key. It is nil if that version is
+// unmarked, which leaves the outcome of all earlier requests unknown.
+func RecoverRequestList(speculative disk.Version, own RequestList, previous *RequestList) RequestList {
+	if previous == nil {
+		return RequestList{FirstToken: speculative.Token, IDs: own.IDs}
+	}
+	merged := RequestList{FirstToken: max(own.FirstToken, previous.FirstToken), IDs: slices.Clone(own.IDs)}
+	for _, id := range previous.IDs {
+		if !slices.Contains(own.IDs, id) {
+			merged.IDs = append(merged.IDs, id)
+		}
+	}
+	return merged
+}

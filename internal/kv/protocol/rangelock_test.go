@@ -1,0 +1,53 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/storage/disk"
+)
+
+func TestRangeFenceAdmitsOnlyItsProcess(t *testing.T) {
+	const first, second, other = 1, 2, 3
+	fence := RangeFence{}.Extend(first, 100).Extend(first, 200).Extend(first, 150)
+	require.True(t, fence.Admits(first, 50), "a renewal keeps the owner's key locks")
+	require.False(t, fence.Admits(other, 200))
+	require.True(t, fence.Admits(other, 202))
+
+	fence = fence.Extend(second, 300)
+	require.False(t, fence.Admits(first, 50))
+	require.False(t, fence.Admits(second, 200), "the previous process may have used the token")
+	require.True(t, fence.Admits(second, 202))
+}
+
+func TestConfirmsBase(t *testing.T) {
+	newRecord := func(token, sequence uint64) disk.Record {
+		return disk.Record{Version: disk.Version{Token: token, Sequence: sequence}}
+	}
+	base, speculative := newRecord(20, 1), newRecord(40, 0)
+	for _, test := range []struct {
+		name       string
+		records    []disk.Record
+		purgeFloor uint64
+		expected   bool
+	}{
+		{name: "same base", records: []disk.Record{base, speculative}, expected: true},
+		{name: "disk missed the base", records: []disk.Record{newRecord(10, 1), speculative}, expected: true},
+		{name: "holder missed a write", records: []disk.Record{base, newRecord(20, 2), speculative}},
+		{name: "superseded", records: []disk.Record{newRecord(50, 1)}},
+		{name: "purged since", records: []disk.Record{speculative}, purgeFloor: 31},
+	} {
+		actual := ConfirmsBase(test.records, speculative.Version, CachedVersion{Version: base.Version}, test.purgeFloor)
+		require.Equal(t, test.expected, actual, test.name)
+	}
+}
+
+func TestRecoverRequestList(t *testing.T) {
+	speculative := disk.Version{Token: 40}
+	own := RequestList{FirstToken: 5, IDs: []RequestID{{Sequence: 1}, {Sequence: 3}}}
+	previous := RequestList{FirstToken: 11, IDs: []RequestID{{Sequence: 1}, {Sequence: 2}}}
+	require.Equal(t, RequestList{FirstToken: 11, IDs: []RequestID{{Sequence: 1}, {Sequence: 3}, {Sequence: 2}}},
+		RecoverRequestList(speculative, own, &previous))
+	require.Equal(t, RequestList{FirstToken: 40, IDs: own.IDs}, RecoverRequestList(speculative, own, nil))
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+)
+
+// rangeContentionTime is how long a disk refuses to lock a range after another holder used one of
+// its keys. The lock would make the next commit of each of that holder's keys fail.
+const rangeContentionTime = 2 * time.Second
+
+// RangeRequest asks for the lock on the range of the sender's position.
+type RangeRequest struct {
+	Process               uint64
+	FirstToken, LastToken uint64
+}
+
+// Append appends the encoding of r to b.
+func (r RangeRequest) Append(b []byte) []byte {
+	b = wire.AppendUint64(b, r.Process)
+	b = wire.AppendUvarint(b, r.FirstToken)
+	return wire.AppendUvarint(b, r.LastToken)
+}
+
+func readRangeRequest(d *wire.Decoder) RangeRequest {
+	return RangeRequest{Process: d.Uint64(), FirstToken: d.Uvarint(), LastToken: d.Uvarint()}
+}
+
+// rangeState is one disk's part of a range lock. It needs no release, since any holder can skip its tokens.
+type rangeState struct {
+	mutex       sync.Mutex
+	fence       protocol.RangeFence
+	contendedAt time.Time
+}
+
+func (s *rangeState) getFence() protocol.RangeFence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fence
+}
+
+func (s *rangeState) recordContention() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.contendedAt = time.Now()
+}
+
+// grant also returns the token that a fenced request must exceed.
+func (s *rangeState) grant(request RangeRequest) (fencedToken uint64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case time.Since(s.contendedAt) < rangeContentionTime:
+		return 0, errcode.LockCanceled
+	case !s.fence.Admits(request.Process, request.FirstToken):
+		return s.fence.LastToken, errcode.Fenced
+	}
+	s.fence = s.fence.Extend(request.Process, request.LastToken)
+	return 0, nil
+}
+
+func (r *replica) handleGrantRange(c call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request := readRangeRequest(d)
+	if _, err := r.getTable(c, d, true); err != nil {
+		return err
+	}
+	// The ceiling restores the fence after a restart. Observing LastToken would use up the lock's tokens.
+	r.set.View.ObserveToken(request.FirstToken)
+	if err := r.raiseTokenCeiling(request.LastToken); err != nil {
+		return err
+	}
+	if fencedToken, err := r.ranges[c.sender].grant(request); err != nil {
+		r.set.View.ObserveToken(fencedToken)
+		return err
+	}
+	r.serve(c, func() ([]byte, error) { return nil, r.syncTokenCeiling(request.LastToken) })
+	return nil
+}
+
+// checkRange refuses a token for key that a range lock reserves for another process.
+// The reply then makes the sender skip the lock's tokens.
+func (r *replica) checkRange(key string, sender int, process, token uint64) error {
+	if !strings.HasPrefix(key, record.ScopedKeyPrefix) {
+		return nil
+	}
+	index := protocol.FindRange(r.set.Index, key, r.set.AllPositions())
+	if sender != index {
+		r.ranges[index].recordContention()
+	}
+	if fence := r.ranges[index].getFence(); !fence.Admits(process, token) {
+		r.set.View.ObserveToken(fence.LastToken)
+		return errcode.Fenced
+	}
+	return nil
+}
+
+// observeRangeTokens makes this disk's replies reveal the token of every speculative write
+// under the range locks that it granted, although it may have received none of them.
+func (r *replica) observeRangeTokens() {
+	for index := range r.ranges {
+		r.set.View.ObserveToken(r.ranges[index].getFence().LastToken)
+	}
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+// baseReadTimeout allows for a few seeks. A slower disk is left to a lock round, which can hedge it.
+const baseReadTimeout = 30 * time.Millisecond
+
+// ReadBase returns the version of key on which a speculative write builds: the newest on this server's
+// disk. It returns nil if the disk does not vote, cannot read the key promptly, or has not marked that version.
+func (s *Service) ReadBase(key record.Key, purgeFloor uint64) *record.State {
+	r := s.findReplica(key.Set)
+	if r == nil || !r.isVoting.Load() || r.purgeEpoch.Load() < purgeFloor {
+		return nil
+	}
+	result := make(chan *record.State, 1)
+	s.workers.Go(func() { result <- r.readBase(key.Name, purgeFloor) })
+	select {
+	case base := <-result:
+		return base
+	case <-time.After(baseReadTimeout):
+		return nil
+	}
+}
+
+func (r *replica) readBase(key string, purgeFloor uint64) *record.State {
+	records, err := r.store.Get(key)
+	if err != nil {
+		return nil
+	}
+	if len(records) == 0 {
+		return record.NewAbsentState(purgeFloor)
+	}
+	newest := records[len(records)-1]
+	base, err := record.DecodeState(newest)
+	if err != nil || newest.Flags&disk.Marked == 0 {
+		return nil
+	}
+	return base
+}
+
+// baseCheck replies to a speculative write once it is durable and its key has been read. The two overlap.
+type baseCheck struct {
+	call              call
+	writeErr, readErr error
+	hasOtherPartEnded atomic.Bool
+}
+
+func (b *baseCheck) endWrite(err error) {
+	b.writeErr = err
+	b.replyIfComplete()
+}
+
+func (b *baseCheck) endRead(err error) {
+	b.readErr = err
+	b.replyIfComplete()
+}
+
+func (b *baseCheck) replyIfComplete() {
+	if b.hasOtherPartEnded.Swap(true) {
+		b.call.reply(nil, cmp.Or(b.writeErr, b.readErr))
+	}
+}
+
+func (r *replica) startBaseRead(request *WriteRequest, check *baseCheck) {
+	key, version := request.Key, request.Record.Version
+	base := protocol.CachedVersion{Version: request.Base, PurgeEpoch: request.PurgeEpoch}
+	r.service.workers.Go(func() { check.endRead(r.confirmBase(key, version, base)) })
+}
+
+// confirmBase applies protocol.ConfirmsBase to a write that the disk has accepted.
+func (r *replica) confirmBase(key string, speculative disk.Version, base protocol.CachedVersion) error {
+	if !r.isVoting.Load() {
+		return errcode.NotVoting
+	}
+	records, err := r.store.Get(key)
+	if err != nil {
+		return err
+	}
+	if !protocol.ConfirmsBase(records, speculative, base, r.set.View.State().PurgeFloor) {
+		return errcode.NewerVersion
+	}
+	return nil
+}
