@@ -16,6 +16,7 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
@@ -131,7 +132,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if options.BeforeStart != nil {
 		options.BeforeStart(n)
 	}
+	faultReporter := quorum.NewFaultReporter(n.Transport, n.Replicas.Sets(), n.isDiskSlow)
 	n.Transport.Start()
+	go faultReporter.Run()
 	n.Locks.Start()
 	n.Disks.Start()
 	n.Quotas.Start(quota.Options{ListQuotas: n.Objects.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
@@ -139,6 +142,11 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Sets: n.Replicas.Sets(), Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
 	})
 	return n, nil
+}
+
+func (n *Node) isDiskSlow(set int) bool {
+	store := n.Replicas.Store(set)
+	return store != nil && store.IsSlow()
 }
 
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {

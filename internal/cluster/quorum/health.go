@@ -48,6 +48,10 @@ type DiskHealth struct {
 	failed, stalled, slow penalty
 	slowIndex             penalty // an index read has lost its race
 	lostRaceCount         atomic.Int32
+
+	// FaultReporter sets these.
+	reportedSlow penalty
+	relays       atomic.Uint32 // a Mask
 }
 
 // RecordFailure notes a write that the disk failed.
@@ -80,8 +84,8 @@ func (h *DiskHealth) RecordTimelyRead() {
 	}
 }
 
-// IsSlow reports whether the disk's latest reads lost their races.
-func (h *DiskHealth) IsSlow() bool { return h.slow.isActive() }
+// IsSlow reports whether the disk's latest reads lost their races, or its server reports it as slow.
+func (h *DiskHealth) IsSlow() bool { return h.slow.isActive() || h.reportedSlow.isActive() }
 
 // ReadablePositions returns the disks to read from: those that are responsive and neither stalled
 // nor slow. If more disks fail that test than parity can replace, it returns all of them: the likely

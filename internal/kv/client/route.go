@@ -61,6 +61,10 @@ func (r *route) selectHolder() {
 	if r.responsive&^r.excluded == 0 {
 		r.excluded = 0
 	}
+	if relays := r.findRelays(); relays != 0 {
+		r.holder = protocol.SelectHolder(r.keyHash, relays)
+		return
+	}
 	// A server that has just returned gets its keys back in the order of their hashes.
 	for remaining := r.responsive &^ r.excluded; remaining != 0; {
 		candidate := protocol.SelectHolder(r.keyHash, remaining)
@@ -71,6 +75,19 @@ func (r *route) selectHolder() {
 		remaining &^= quorum.MaskOf(candidate)
 	}
 	r.holder = protocol.SelectHolder(r.keyHash, r.responsive&^r.excluded)
+}
+
+// findRelays returns the servers that reach the preferred holder, if this one does not. The second
+// choice need not be among them, and would then compete with the preferred holder for the lock.
+func (r *route) findRelays() quorum.Mask {
+	if r.responsive == r.set.AllPositions() {
+		return 0
+	}
+	preferred := protocol.SelectHolder(r.keyHash, r.set.AllPositions())
+	if r.responsive.Has(preferred) {
+		return 0
+	}
+	return r.set.Health[preferred].GetRelays() & r.responsive &^ r.excluded
 }
 
 // prepareRetry waits before another attempt, or returns the error that ends the call.

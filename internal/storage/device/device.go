@@ -28,9 +28,6 @@ const (
 	// failed device from bad sectors, which cost only the shards in them.
 	MaxConsecutiveReadErrors = 8
 	resourceRetryDelay       = 20 * time.Millisecond
-	// watchdogTickCount is the number of watchdog ticks in Options.IOTimeout. The watchdog counts
-	// ticks, not elapsed time, so a pause of the process is not attributed to the disk.
-	watchdogTickCount = 10
 )
 
 // ErrDamaged reports a checksum failure in record headers, the index or the identity.
@@ -64,6 +61,7 @@ type Device struct {
 	epoch                 atomic.Uint32
 	activeCalls           [2]atomic.Int32
 	consecutiveReadErrors atomic.Int32
+	isSlow                atomic.Bool
 	counters
 }
 
@@ -201,26 +199,6 @@ func (d *Device) ClassifyReadError(path string, err error) error {
 func (d *Device) ReportCorruption(cause error) error {
 	d.CorruptCount.Add(1)
 	return fmt.Errorf("%w: %w", errcode.ShardCorrupt, cause)
-}
-
-// RunWatchdog takes the device offline if a call lasts longer than timeout.
-func (d *Device) RunWatchdog(timeout time.Duration, done <-chan struct{}) {
-	ticker := time.NewTicker(timeout / watchdogTickCount)
-	defer ticker.Stop()
-	for stalledTicks := 0; stalledTicks < watchdogTickCount; {
-		select {
-		case <-done:
-			return
-		case <-ticker.C:
-		}
-		stalledTicks++
-		if previous := (d.epoch.Load() + 1) % 2; d.activeCalls[previous].Load() == 0 {
-			d.epoch.Add(1)
-			stalledTicks = 0
-		}
-	}
-	_ = d.Stop(fmt.Errorf("a system call exceeded IOTimeout=%v: %w", timeout, os.ErrDeadlineExceeded))
-	close(d.Hung)
 }
 
 // Probe returns nil if the device can read one block from its medium.

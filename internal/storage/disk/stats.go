@@ -39,3 +39,6 @@ func (s *Store) IsRotating() bool { return s.device.Scheduler.IsRotating() }
 
 // CountCorruption adds a corrupt extent shard, whose checksums the caller verifies, to Stats.CorruptCount.
 func (s *Store) CountCorruption() { s.device.CorruptCount.Add(1) }
+
+// IsSlow reports whether the device's recent calls took far longer than any healthy disk needs.
+func (s *Store) IsSlow() bool { return s.device.IsSlow() }

@@ -1,0 +1,197 @@
+package quorum
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/transport"
+)
+
+// methodReportFaults is one-way and takes a faultReport.
+const methodReportFaults transport.Method = 50
+
+const (
+	faultReportInterval = 500 * time.Millisecond
+	// faultReportLifetime survives the delay of one report.
+	faultReportLifetime = 5 * faultReportInterval / 2
+	// settlingTickCount is the number of report intervals after which every server has detected and
+	// reported a stopped one. Only then does the absence of a report show that a link works.
+	settlingTickCount = 5
+)
+
+// faultReport is what a server sends to all others while it has a slow disk or a silent peer.
+type faultReport struct {
+	slowSets      []int // those of the sender's slow disks
+	silentServers []int
+}
+
+func (r faultReport) append(b []byte) []byte {
+	return appendIndexes(appendIndexes(b, r.slowSets), r.silentServers)
+}
+
+func readFaultReport(d *wire.Decoder) faultReport {
+	return faultReport{slowSets: readIndexes(d), silentServers: readIndexes(d)}
+}
+
+func appendIndexes(b []byte, indexes []int) []byte {
+	b = wire.AppendInt(b, len(indexes))
+	for _, index := range indexes {
+		b = wire.AppendInt(b, index)
+	}
+	return b
+}
+
+func readIndexes(d *wire.Decoder) []int {
+	indexes := make([]int, d.Count())
+	for offset := range indexes {
+		indexes[offset] = d.Int(math.MaxUint16)
+	}
+	return indexes
+}
+
+// peerFaults is what a FaultReporter knows about another server.
+type peerFaults struct {
+	isSilent  bool
+	tickCount int // since isSilent changed
+
+	silentServers []int // from its latest report
+	reportedAt    time.Time
+}
+
+func (p *peerFaults) isSettled() bool { return p.tickCount >= settlingTickCount }
+
+func (p *peerFaults) canRelayTo(server int) bool {
+	reportsSilence := time.Since(p.reportedAt) < faultReportLifetime && slices.Contains(p.silentServers, server)
+	return !p.isSilent && p.isSettled() && !reportsSilence
+}
+
+// FaultReporter exchanges the two facts that a server cannot learn quickly from its own requests. It
+// sends too few to any one disk to notice that the disk is slow, and it cannot tell a stopped peer from
+// a broken link. Reports affect only routing, and a cluster without faults sends none.
+type FaultReporter struct {
+	transport       *transport.Transport
+	sets            *Sets
+	isLocalDiskSlow func(set int) bool
+
+	mutex sync.Mutex
+	peers map[int]*peerFaults // by server
+}
+
+// NewFaultReporter registers its method on t.
+func NewFaultReporter(t *transport.Transport, sets *Sets, isLocalDiskSlow func(set int) bool) *FaultReporter {
+	r := &FaultReporter{transport: t, sets: sets, isLocalDiskSlow: isLocalDiskSlow, peers: map[int]*peerFaults{}}
+	t.Handle(methodReportFaults, r.handleReport)
+	return r
+}
+
+// Run returns when the transport closes.
+func (r *FaultReporter) Run() {
+	ticker := time.NewTicker(faultReportInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.transport.Done():
+			return
+		case <-ticker.C:
+			sets := r.sets.ListServing()
+			r.sendReport(sets)
+			r.updateRelays(sets)
+		}
+	}
+}
+
+func (r *FaultReporter) sendReport(sets []*Set) {
+	var report faultReport
+	var servers []int
+	for _, set := range sets {
+		servers = append(servers, set.Servers...)
+		if set.Position >= 0 && r.isLocalDiskSlow(set.Index) {
+			report.slowSets = append(report.slowSets, set.Index)
+		}
+	}
+	slices.Sort(servers)
+	servers = slices.Compact(servers)
+	report.silentServers = r.trackSilence(servers)
+	if len(report.slowSets) == 0 && len(report.silentServers) == 0 {
+		return
+	}
+	message := report.append(nil)
+	for _, server := range servers {
+		r.transport.NotifyLazy(server, transport.Control, methodReportFaults, message)
+	}
+}
+
+func (r *FaultReporter) trackSilence(servers []int) (silentServers []int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, server := range servers {
+		peer := r.getPeerLocked(server)
+		isSilent := r.transport.IsSilent(server)
+		if isSilent != peer.isSilent {
+			peer.isSilent = isSilent
+			peer.tickCount = 0
+		}
+		peer.tickCount++
+		if isSilent {
+			silentServers = append(silentServers, server)
+		}
+	}
+	return silentServers
+}
+
+func (r *FaultReporter) updateRelays(sets []*Set) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, set := range sets {
+		for position, server := range set.Servers {
+			set.Health[position].relays.Store(uint32(r.findRelaysLocked(set, server)))
+		}
+	}
+}
+
+func (r *FaultReporter) findRelaysLocked(set *Set, target int) (relays Mask) {
+	if peer := r.getPeerLocked(target); !peer.isSilent || !peer.isSettled() {
+		return 0
+	}
+	for position, server := range set.Servers {
+		if position != set.Position && r.getPeerLocked(server).canRelayTo(target) {
+			relays |= MaskOf(position)
+		}
+	}
+	return relays
+}
+
+func (r *FaultReporter) getPeerLocked(server int) *peerFaults {
+	if r.peers[server] == nil {
+		r.peers[server] = &peerFaults{}
+	}
+	return r.peers[server]
+}
+
+func (r *FaultReporter) handleReport(request *transport.Request) {
+	d := wire.NewDecoder(request.Payload.Bytes)
+	report := readFaultReport(d)
+	if d.Err() != nil {
+		return
+	}
+	sets := r.sets.ListAll()
+	for _, index := range report.slowSets {
+		if index >= len(sets) {
+			continue // The sender has a newer layout.
+		}
+		for position := range sets[index].FindPositions(request.From).Positions() {
+			sets[index].Health[position].reportedSlow.impose(faultReportLifetime)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer := r.getPeerLocked(request.From)
+	peer.silentServers = report.silentServers
+	peer.reportedAt = time.Now()
+}
+
+// GetRelays returns the positions whose servers reach the server of the disk, if this server does not.
+func (h *DiskHealth) GetRelays() Mask { return Mask(h.relays.Load()) }
