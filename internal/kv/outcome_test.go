@@ -100,7 +100,9 @@ func startWriters(t *testing.T, c *testnode.Cluster, interval time.Duration, che
 
 func TestPurgeFailsNoUnrelatedWrite(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
-		for index := range 5 {
+		// Whether a write overlaps a purge depends on the schedule.
+		hasOverlap := func() bool { return c.Nodes[0].Records.Stats().SettlementCount > 0 }
+		for index := 0; index < 5 || !hasOverlap() && index < 100; index++ {
 			_, err := c.Nodes[1].Records.Write(t.Context(), record.Key{Name: fmt.Sprint("Deleted", index)}, record.Write{Delete: true})
 			require.NoError(t, err)
 			time.Sleep(time.Second)

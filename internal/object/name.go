@@ -29,12 +29,7 @@ const (
 	KindQuota     Kind = 'Q'
 )
 
-// In upload and part names the key is followed by further fields. Escaping its
-// NUL bytes makes the terminator unambiguous and preserves key order and prefixes.
 const (
-	escapedNUL    = "\x00\x01"
-	keyTerminator = "\x00\x00"
-
 	// An upload ID is the initiation time and the upload's DataID, in hexadecimal.
 	uploadTimeBytes = 8
 	uploadIDLength  = 2 * (uploadTimeBytes + len(extent.DataID{}))
@@ -63,8 +58,8 @@ func ParseName(recordName string) (Name, bool) {
 		name.Key = rest
 		return name, hasKey
 	case KindUpload, KindPart:
-		escapedKey, suffix, _ := strings.Cut(rest, keyTerminator)
-		name.Key = strings.ReplaceAll(escapedKey, escapedNUL, "\x00")
+		escapedKey, suffix, _ := strings.Cut(rest, record.KeyTerminator)
+		name.Key = strings.ReplaceAll(escapedKey, record.EscapedNUL, "\x00")
 		if name.Kind == KindPart && len(suffix) >= partNumberBytes {
 			numberOffset := len(suffix) - partNumberBytes
 			suffix, name.PartNumber = suffix[:numberOffset], int(binary.BigEndian.Uint16([]byte(suffix[numberOffset:])))
@@ -112,7 +107,7 @@ func ListNamePrefixes(bucket, keyPrefix string) []string {
 func formatObjectName(bucket, key string) string { return string(KindObject) + bucket + "\x00" + key }
 
 func formatEscapedPrefix(kind Kind, bucket, key string) string {
-	return string(kind) + bucket + "\x00" + strings.ReplaceAll(key, "\x00", escapedNUL)
+	return string(kind) + bucket + "\x00" + strings.ReplaceAll(key, "\x00", record.EscapedNUL)
 }
 
 // FormatPartPrefix returns the name prefix of the part records of all uploads of key.
@@ -122,7 +117,7 @@ func FormatPartPrefix(bucket, key string) string {
 
 // formatName returns the name of the upload's record, or the prefix of its part records.
 func (r UploadRef) formatName(kind Kind) string {
-	return formatEscapedPrefix(kind, r.Bucket, r.Key) + keyTerminator + r.UploadID
+	return formatEscapedPrefix(kind, r.Bucket, r.Key) + record.KeyTerminator + r.UploadID
 }
 
 func (r UploadRef) formatPartName(partNumber int) string {

@@ -7,27 +7,19 @@ import (
 	"skerry/internal/format/errcode"
 )
 
-// layoutEpoch numbers the assignment of disks to sets and of slots to sets. A cluster
-// keeps its first layout, and a disk refuses a request that was routed by any other.
-const layoutEpoch = 1
-
 // AppendPrefix starts a request to a disk of the set.
 func (s *Set) AppendPrefix(b []byte) []byte {
-	b = wire.AppendUvarint(b, layoutEpoch)
 	b = wire.AppendInt(b, s.Index)
 	return wire.AppendUint64(b, s.View.state.Load().digest)
 }
 
 // ReadPrefix decodes what AppendPrefix wrote. After an error no set may answer the request.
 func ReadPrefix(d *wire.Decoder, sets *Sets) (set *Set, requesterDigest uint64, err error) {
-	epoch := d.Uvarint()
 	index := d.Uvarint()
 	requesterDigest = d.Uint64()
 	switch {
 	case d.Err() != nil:
 		return nil, 0, d.Err()
-	case epoch != layoutEpoch:
-		return nil, 0, fmt.Errorf("%w: layout epoch=%d, expected %d", errcode.Malformed, epoch, layoutEpoch)
 	case index >= uint64(len(sets.ListAll())):
 		return nil, 0, fmt.Errorf("%w: set=%d, expected less than %d", errcode.Malformed, index, len(sets.ListAll()))
 	}

@@ -39,6 +39,7 @@ type SetState struct {
 	Incarnations [MaxDiskCount]Incarnation
 	PurgeFloor   uint64 // highest completed purge
 	TokenFloor   uint64 // some disk has restarted and refuses tokens up to this one
+	LayoutEpoch  uint64 // a layout below this one may assign slots to the set wrongly
 }
 
 // IsSuperseded reports whether the disk at position has started again since it replied with epochs.
@@ -58,7 +59,9 @@ func (s *SetState) Append(b []byte) []byte {
 	for _, incarnation := range s.Incarnations {
 		b = wire.AppendUvarint(b, uint64(incarnation))
 	}
-	return wire.AppendUvarint(wire.AppendUvarint(b, s.PurgeFloor), s.TokenFloor)
+	b = wire.AppendUvarint(b, s.PurgeFloor)
+	b = wire.AppendUvarint(b, s.TokenFloor)
+	return wire.AppendUvarint(b, s.LayoutEpoch)
 }
 
 // ReadSetState decodes a value written by SetState.Append.
@@ -66,7 +69,11 @@ func ReadSetState(d *wire.Decoder) (s SetState) {
 	for position := range s.Incarnations {
 		s.Incarnations[position] = Incarnation(d.Uvarint())
 	}
-	s.PurgeFloor, s.TokenFloor = d.Uvarint(), d.Uvarint()
+	s.PurgeFloor = d.Uvarint()
+	s.TokenFloor = d.Uvarint()
+	if d.Len() > 0 { // The first disk format ends here.
+		s.LayoutEpoch = d.Uvarint()
+	}
 	return s
 }
 
@@ -104,6 +111,7 @@ func (v *View) Merge(other SetState) {
 	current := v.State()
 	other.PurgeFloor = max(other.PurgeFloor, current.PurgeFloor)
 	other.TokenFloor = max(other.TokenFloor, current.TokenFloor)
+	other.LayoutEpoch = max(other.LayoutEpoch, current.LayoutEpoch)
 	v.ObserveToken(other.TokenFloor)
 	for position, incarnation := range current.Incarnations {
 		other.Incarnations[position] = max(other.Incarnations[position], incarnation)

@@ -32,12 +32,15 @@ const (
 	ShardCorrupt  Code = 15
 
 	// Refusals by a disk as a member of its set.
-	NotVoting    Code = 40
-	Fenced       Code = 41
-	Purged       Code = 42
-	NewerVersion Code = 43
-	ScopeClosed  Code = 44
-	LockCanceled Code = 45
+	NotVoting      Code = 40
+	Fenced         Code = 41
+	Purged         Code = 42
+	NewerVersion   Code = 43
+	ScopeClosed    Code = 44
+	LockCanceled   Code = 45
+	SlotMoved      Code = 46
+	LayoutOutdated Code = 47
+	DropPending    Code = 48
 
 	// Answers of a key's lock holder.
 	RecordNotFound      Code = 70
@@ -67,6 +70,9 @@ var descriptions = map[Code]string{
 	NewerVersion:        "disk holds a newer version",
 	ScopeClosed:         "scope is closed",
 	LockCanceled:        "lock request was canceled",
+	SlotMoved:           "set does not serve the key's slot",
+	LayoutOutdated:      "server has not received the newest layout",
+	DropPending:         "disk has not yet dropped the slots that left its set",
 	RecordNotFound:      "record not found",
 	PreconditionFailed:  "precondition failed",
 	Overloaded:          "too many requests are queued",

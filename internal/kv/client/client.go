@@ -29,9 +29,9 @@ type Client struct {
 
 	values  *lru.Cache[record.Key, record.Value]
 	pending *pendingWrites
-	// A ticket starts at the first token that its key's request list is expected to cover: the purge
-	// epoch of the set, or the entry in firstListedTokens. A wrong guess can only leave an outcome unknown.
-	purgeEpochs       growing.Array[atomic.Uint64] // by set
+	// A ticket starts at the first token that its key's request list is expected to cover: the absence
+	// token of the set, or the entry in firstListedTokens. A wrong guess can only leave an outcome unknown.
+	absenceTokens     growing.Array[atomic.Uint64] // by set
 	firstListedTokens *lru.Cache[record.Key, uint64]
 
 	scanLatency            quorum.LatencyEstimator

@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
@@ -66,20 +67,22 @@ func (c *Client) completeVersions(ctx context.Context, set *quorum.Set, keys []*
 }
 
 // resolveKeys returns each key's value, or the zero Value if it is absent.
-// A key whose newest version is unmarked goes through its holder.
-func (c *Client) resolveKeys(ctx context.Context, set int, keys []*replica.ScannedKey, isStrict bool) ([]record.Value, error) {
+// A key whose newest version is unmarked goes through its holder, and so does one that another set may have imported.
+func (c *Client) resolveKeys(ctx context.Context, scan *setScan, keys []*replica.ScannedKey, isStrict bool) ([]record.Value, error) {
 	values := make([]record.Value, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(unmarkedReadConcurrency)
 	var parseErr error
 	for index, key := range keys {
-		if len(key.Candidates) == 0 {
+		located := record.Key{Set: scan.set.Index, Name: key.Key}
+		role, _ := located.FindRole(scan.layout)
+		if len(key.Candidates) == 0 || role == protocol.Foreign {
 			continue
 		}
 		newest := key.Candidates[0]
-		if !newest.IsMarked() {
+		if !newest.IsMarked() || role == protocol.Exporter {
 			group.Go(func() (err error) {
-				values[index], err = c.resolveUnmarked(ctx, record.Key{Set: set, Name: key.Key}, newest.Record, isStrict)
+				values[index], err = c.resolveUnmarked(ctx, located, newest.Record, isStrict)
 				return err
 			})
 		} else if newest.Flags&disk.Tombstone == 0 && parseErr == nil {

@@ -21,12 +21,15 @@ const (
 	// The first immediateRetryCount retries have no delay, and their holders may decline.
 	immediateRetryCount = 2
 	minRetryDelay       = 10 * time.Millisecond
-	maxRetryDelay       = 160 * time.Millisecond
+	// layoutDisagreementTimeout is how long a holder may lack this server's layout before another is tried.
+	layoutDisagreementTimeout = 250 * time.Millisecond
+	maxRetryDelay             = 160 * time.Millisecond
 )
 
 // route tracks the attempts of one call.
 type route struct {
 	client  *Client
+	key     record.Key
 	set     *quorum.Set
 	keyHash uint64
 
@@ -35,12 +38,13 @@ type route struct {
 	excluded     quorum.Mask
 	failureCount int
 	firstFailure time.Time
+	firstMovedAt time.Time // of the current run of errcode.SlotMoved replies
 	backoff      clock.Backoff
 }
 
 func (c *Client) newRoute(key record.Key) route {
 	return route{
-		client: c, set: c.sets.Get(key.Set), keyHash: protocol.HashKey(key.Set, key.Name),
+		client: c, key: key, set: c.sets.Get(key.Set), keyHash: protocol.HashKey(key.Set, key.Name),
 		backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
 	}
 }
@@ -54,6 +58,7 @@ func (c *Client) FindHolder(key record.Key) int {
 
 // selectHolder prefers the servers that respond and have not failed this call.
 func (r *route) selectHolder() {
+	r.relocate()
 	r.responsive = r.set.ResponsivePositions()
 	if r.responsive == 0 {
 		r.responsive = r.set.AllPositions()
@@ -92,6 +97,9 @@ func (r *route) findRelays() quorum.Mask {
 
 // prepareRetry waits before another attempt, or returns the error that ends the call.
 func (r *route) prepareRetry(ctx context.Context, cause error) error {
+	if errors.Is(cause, errcode.SlotMoved) {
+		return r.waitForLayouts(ctx)
+	}
 	r.client.failovers.Add(1)
 	r.failureCount++
 	if r.failureCount == 1 {
@@ -113,7 +121,7 @@ func (r *route) prepareRetry(ctx context.Context, cause error) error {
 }
 
 func isRetryable(err error) bool {
-	return errors.Is(err, record.ErrUnavailable) || errors.Is(err, errcode.HolderDeclined)
+	return errors.Is(err, record.ErrUnavailable) || errors.Is(err, errcode.HolderDeclined) || errors.Is(err, errcode.SlotMoved)
 }
 
 // call sends a request that is safe to repeat until some holder answers it.
@@ -132,6 +140,7 @@ func (r *route) call(ctx context.Context, request *forward.Request) forward.Repl
 
 // send forwards request once, to the selected holder.
 func (r *route) send(ctx context.Context, request *forward.Request) forward.Reply {
+	request.Key = r.key
 	request.IsForced = r.failureCount > immediateRetryCount
 	request.RelayTargets = 0
 	if !request.IsForced {
@@ -139,10 +148,10 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 	}
 	reply := forward.Send(ctx, r.set, r.holder, request)
 	r.set.View.ObserveToken(reply.HighestToken)
-	if epoch := r.client.purgeEpochs.At(r.set.Index); reply.PurgeEpoch > epoch.Load() {
-		epoch.Store(reply.PurgeEpoch)
+	if epoch := r.client.absenceTokens.At(r.set.Index); reply.AbsenceToken > epoch.Load() {
+		epoch.Store(reply.AbsenceToken)
 	}
-	if reply.FirstListedToken > reply.PurgeEpoch {
+	if reply.FirstListedToken > reply.AbsenceToken {
 		r.client.firstListedTokens.Set(request.Key, reply.FirstListedToken, 1)
 	}
 	return reply

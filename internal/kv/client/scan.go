@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -17,21 +18,19 @@ import (
 // setScan is the progress of a Scan in one set.
 type setScan struct {
 	set     *quorum.Set
+	layout  *topology.Topology
 	request replica.ScanRequest // StartAt is the first name not yet covered
 	isDone  bool
 	entries []record.ScanEntry // of the latest page
 }
 
-// Scan returns up to Limit entries in name order, and whether more follow. It
-// reflects every write that was acknowledged before the call.
-func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
+// scanSets is one attempt of Scan.
+func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets []int, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
 	var scans []*setScan
-	for _, set := range c.sets.ListServing() {
-		if request.Sets == nil || slices.Contains(request.Sets, set.Index) {
-			scans = append(scans, &setScan{set: set, request: replica.ScanRequest{
-				Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
-			}})
-		}
+	for _, set := range sets {
+		scans = append(scans, &setScan{set: c.sets.Get(set), layout: layout, request: replica.ScanRequest{
+			Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
+		}})
 	}
 	// Names hash evenly over the sets, so a little more than a set's share is nearly
 	// always enough. A common prefix can occur in every set, so pages grow.
@@ -49,7 +48,8 @@ func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries 
 			entries = append(entries, scan.entries...)
 		}
 		slices.SortFunc(entries, func(a, b record.ScanEntry) int { return strings.Compare(a.Key.Name, b.Key.Name) })
-		entries = slices.CompactFunc(entries, func(a, b record.ScanEntry) bool { return a.IsPrefix && a.Key.Name == b.Key.Name })
+		// Several sets can report a common prefix, and two a key that is moving.
+		entries = slices.CompactFunc(entries, func(a, b record.ScanEntry) bool { return a.Key.Name == b.Key.Name })
 		entries = entries[:min(len(entries), neededCount)]
 		scans = slices.DeleteFunc(scans, func(scan *setScan) bool {
 			return scan.isDone || len(entries) == neededCount && scan.request.StartAt > entries[request.Limit].Key.Name
@@ -117,7 +117,7 @@ func (c *Client) scanPage(ctx context.Context, scan *setScan, isStrict bool) err
 	if err := c.completeVersions(ctx, scan.set, keys, counted); err != nil {
 		return err
 	}
-	values, err := c.resolveKeys(ctx, scan.set.Index, keys, isStrict)
+	values, err := c.resolveKeys(ctx, scan, keys, isStrict)
 	if err != nil {
 		return err
 	}

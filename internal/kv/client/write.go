@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -24,7 +26,8 @@ func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) 
 			len(write.Meta), len(write.Data), record.MaxMetaSize, record.MaxDataSize)
 	}
 	route := c.newRoute(key)
-	request := forward.Request{Kind: forward.Write, Key: key, Identity: c.pending.begin(route.keyHash), Write: &write}
+	// The hash omits the set, so that a write still finds those that began before its slot moved.
+	request := forward.Request{Kind: forward.Write, Key: key, Identity: c.pending.begin(xxh3.HashString(key.Name)), Write: &write}
 	defer c.pending.end(request.Identity.RequestID)
 	for attempt := range maxWriteAttempts {
 		if err := route.authorizeWrite(ctx, &request); err != nil {
@@ -58,13 +61,15 @@ func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) 
 // authorizeWrite selects a holder, and sets the ticket and the expiry of request.
 func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) error {
 	c := r.client
+	r.selectHolder()
+	// Until it is first sent, request has the set in which the caller took its ConfirmedToken.
+	isConfirmed := request.Write.ConfirmedToken != 0 && request.Ticket == (protocol.Ticket{}) && request.Key == r.key
 	if request.Write.Confirm == nil {
-		r.selectHolder()
-		firstListedToken, _ := c.firstListedTokens.Get(request.Key)
-		minToken := max(firstListedToken, c.purgeEpochs.At(r.set.Index).Load(), r.set.View.State().PurgeFloor)
+		firstListedToken, _ := c.firstListedTokens.Get(r.key)
+		minToken := max(firstListedToken, c.absenceTokens.At(r.set.Index).Load(), r.set.View.State().PurgeFloor)
+		minToken = protocol.ComputeAbsenceToken(c.sets.Layout.Current(), r.set.Index, minToken)
 		request.Ticket = protocol.NewOpenTicket(minToken, r.set.View.HighestToken())
-	} else if request.Write.ConfirmedToken != 0 && request.Ticket == (protocol.Ticket{}) {
-		r.selectHolder()
+	} else if isConfirmed {
 		request.Ticket = protocol.NewExactTicket(request.Write.ConfirmedToken)
 	} else if err := r.confirmWrite(ctx, request); err != nil {
 		return err
@@ -77,11 +82,11 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 }
 
 // ConfirmEarly takes the key's write lock and runs confirm under its token, which it returns for
-// record.Write.ConfirmedToken. It returns 0 with any error.
+// record.Write.ConfirmedToken. It returns 0 with any error, or if key has left its set.
 func (c *Client) ConfirmEarly(ctx context.Context, key record.Key, confirm func(context.Context) error) (token uint64, err error) {
 	route := c.newRoute(key)
 	request := forward.Request{Key: key, Write: &record.Write{Confirm: confirm}}
-	if err := route.confirmWrite(ctx, &request); err != nil {
+	if err := route.confirmWrite(ctx, &request); err != nil || route.key != key {
 		return 0, err
 	}
 	return request.Ticket.MaxToken, nil
@@ -89,13 +94,18 @@ func (c *Client) ConfirmEarly(ctx context.Context, key record.Key, confirm func(
 
 // confirmWrite takes the key's write lock, and runs the write's Confirm step under its token.
 func (r *route) confirmWrite(ctx context.Context, request *forward.Request) error {
-	reply := r.call(ctx, &forward.Request{Kind: forward.Prepare, Key: request.Key})
-	ticket := protocol.NewExactTicket(reply.Token)
-	if reply.Err != nil || ticket == request.Ticket {
-		return reply.Err
+	for {
+		reply := r.call(ctx, &forward.Request{Kind: forward.Prepare})
+		ticket := protocol.NewExactTicket(reply.Token)
+		if reply.Err != nil || ticket == request.Ticket {
+			return reply.Err
+		}
+		request.Ticket = ticket
+		// The step may have confirmed for the key's next set, where the token means nothing.
+		if err := request.Write.Confirm(ctx); err != nil || !r.relocate() {
+			return err
+		}
 	}
-	request.Ticket = ticket
-	return request.Write.Confirm(ctx)
 }
 
 // resolveWrite finds the outcome of a write that got the reply failure. If the write was

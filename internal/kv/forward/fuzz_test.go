@@ -40,7 +40,7 @@ func FuzzDecodeReply(f *testing.F) {
 	state := &record.State{Exists: true, Value: record.Value{Version: disk.Version{Token: 8}, ModTime: time.UnixMilli(5), ETag: "etag"}}
 	state.Encode("name", 2)
 	for _, err := range []error{nil, record.ErrNotFound, record.ErrUnavailable, errcode.TicketExpired} {
-		example := Reply{Err: err, Token: 8, HighestToken: 9, PurgeEpoch: 1}
+		example := Reply{Err: err, Token: 8, HighestToken: 9, AbsenceToken: 1}
 		f.Add(example.Encode(nil, state, nil))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {

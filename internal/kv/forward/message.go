@@ -174,7 +174,7 @@ type Reply struct {
 	// These fields let the gateway choose its next ticket.
 	Token            uint64 // of the holder's write lock, or 0
 	HighestToken     uint64 // in the set
-	PurgeEpoch       uint64
+	AbsenceToken     uint64 // see protocol.ComputeAbsenceToken
 	FirstListedToken uint64 // of the key's request list
 
 	// Value has no Data unless it was requested. It is a tombstone together with record.ErrNotFound.
@@ -192,7 +192,7 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 	b = wire.AppendString(b, cause)
 	b = wire.AppendUvarint(b, r.Token)
 	b = wire.AppendUvarint(b, r.HighestToken)
-	b = wire.AppendUvarint(b, r.PurgeEpoch)
+	b = wire.AppendUvarint(b, r.AbsenceToken)
 	b = wire.AppendUvarint(b, r.FirstListedToken)
 	hasValue := state != nil && !state.Version.IsZero()
 	b = wire.AppendBool(b, hasValue)
@@ -215,7 +215,7 @@ func decodeReply(payload []byte) Reply {
 	}
 	r.Token = d.Uvarint()
 	r.HighestToken = d.Uvarint()
-	r.PurgeEpoch = d.Uvarint()
+	r.AbsenceToken = d.Uvarint()
 	r.FirstListedToken = d.Uvarint()
 	if d.Bool() {
 		version := replica.ReadVersion(d)

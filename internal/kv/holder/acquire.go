@@ -3,11 +3,10 @@ package holder
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
@@ -29,16 +28,14 @@ var errNeedsRecovery = errors.New("newest version is unmarked")
 // of which only V disks read the key's versions and at most k its shards. A recovery
 // round asks every disk for everything.
 type acquisition struct {
+	versionReports
 	round      quorum.Round
 	key        *keyState
 	priority   lock.Priority
 	token      uint64
 	withShards bool
-	isRecovery bool
-
-	candidates    replica.Candidates
-	reporters     quorum.Mask // disks whose grants carried versions
-	scopeMinToken uint64
+	layout     *topology.Topology
+	importing  *topology.Move // nil unless the key's slot is being imported
 }
 
 func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
@@ -55,41 +52,6 @@ func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 		request.Detail = replica.DetailVersions
 	}
 	return request.Append(b), nil
-}
-
-func (a *acquisition) ReadReply(position int, d *wire.Decoder) {
-	if d.Len() == 0 {
-		return
-	}
-	a.reporters |= quorum.MaskOf(position)
-	a.scopeMinToken = max(a.scopeMinToken, d.Uvarint())
-	a.candidates.Read(position, d)
-}
-
-func (a *acquisition) IsComplete(accepted quorum.Mask) bool {
-	if a.isRecovery {
-		action, _ := a.chooseVersion(accepted)
-		return action != protocol.Undecided
-	}
-	return (accepted & a.reporters).Count() >= a.key.set.ValidationQuorum()
-}
-
-// chooseVersion returns nil for a key without a version.
-func (a *acquisition) chooseVersion(grantors quorum.Mask) (protocol.Action, *replica.Candidate) {
-	const typicalVersionCount = 4
-	candidates := a.candidates.Filter(grantors)
-	reports := make([]protocol.VersionReport, 0, typicalVersionCount)
-	for _, candidate := range candidates {
-		reports = append(reports, candidate.Report())
-	}
-	choice := protocol.ChooseVersion(reports)
-	if a.isRecovery {
-		choice = protocol.RecoverVersion(a.key.set.Geometry, reports, grantors, a.scopeMinToken)
-	}
-	if choice.Action == protocol.Undecided || choice.Index == protocol.NoVersion {
-		return choice.Action, nil
-	}
-	return choice.Action, candidates[choice.Index]
 }
 
 // acquireLockFor replaces the key's lock by one that serves batch.
@@ -114,6 +76,9 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	previous := k.findCachedData()
 	withShards := needsData && previous == nil && !k.expectsLocalBody()
 	held, err := k.acquireLock(mode, withShards)
+	if errors.Is(err, errcode.SlotMoved) || errors.Is(err, record.ErrScopeClosed) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, wrapUnavailable(fmt.Errorf("lock key=%q: %w", k.key.Name, err))
 	}
@@ -138,7 +103,10 @@ func (k *keyState) acquireLock(mode lock.Mode, withShards bool) (held *heldLock,
 	priority := lock.Priority{StartTime: uint64(startTime.UnixNano()), Position: k.set.Position}
 	isRecovery := false
 	for attempt := 1; ; attempt++ {
-		a := &acquisition{key: k, priority: priority, withShards: withShards, isRecovery: isRecovery}
+		a := &acquisition{versionReports: versionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority, withShards: withShards}
+		if a.layout, a.importing, err = k.prepareLayout(); err != nil {
+			break
+		}
 		if mode == lock.Write || isRecovery {
 			a.token = k.set.View.AllocateToken(k.set.Transport.Self())
 		}
@@ -146,7 +114,7 @@ func (k *keyState) acquireLock(mode lock.Mode, withShards bool) (held *heldLock,
 		if errors.Is(err, errNeedsRecovery) {
 			isRecovery = true
 			k.holder.counters.recoveries.Add(1)
-		} else if attempt >= maxLockAttempts || !isConflict(err) {
+		} else if attempt >= maxLockAttempts || !isConflict(err) && !errors.Is(err, errcode.LayoutOutdated) {
 			break
 		}
 	}
@@ -190,19 +158,14 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	k.mutex.Lock()
 	k.acquisition = a
 	k.mutex.Unlock()
-	held := &heldLock{token: a.token, lossCount: k.holder.locks.LossCount(), acquiredAt: time.Now()}
+	held := &heldLock{token: a.token, lossCount: k.holder.locks.LossCount(), acquiredAt: time.Now(), dataSet: k.set.Index}
 	result := a.round.Run(k.set, a.planRound(), a)
 	defer a.candidates.ReleaseShards()
 	held.purgeEpoch = result.PurgeEpoch
 	held.grantors = result.Accepted
 	held.contacted = result.Asked
-	err := result.Err
-	// A recovery that cannot decide still has the lock, which serves blind writes.
-	isUndecided := a.isRecovery && result.Accepted.Count() >= k.set.LockQuorum() && !isConflict(err)
-	if err == nil || isUndecided {
-		err = a.adoptVersion(held)
-	}
-	if err != nil {
+	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, k.set.Index, held.purgeEpoch)
+	if err := a.adoptVersion(held, result); err != nil {
 		notifyKey(k.set, result.Asked, replica.MethodRelease, k.key.Name, true)
 		return nil, err
 	}
@@ -210,38 +173,30 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 }
 
 // adoptVersion sets the versions of held from the grants.
-func (a *acquisition) adoptVersion(held *heldLock) error {
+func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
 	k := a.key
-	action, chosen := a.chooseVersion(held.grantors)
-	if action == protocol.Undecided {
-		if a.isRecovery {
-			return nil
-		}
-		return errNeedsRecovery
+	if !protocol.IsLayoutCurrent(a.layout, k.set.View.State()) {
+		return errcode.LayoutOutdated
 	}
-	state := record.NewAbsentState(held.purgeEpoch)
-	if chosen != nil {
-		var err error
-		state, err = k.holder.decodeCandidate(k.set, chosen)
-		if err != nil {
-			return err
-		}
-		if !chosen.IsMarked() && protocol.IsSpeculative(chosen.Version) {
-			reported := a.candidates.Filter(held.grantors)
-			if err := recoverSpeculativeState(state, reported[slices.Index(reported, chosen)+1:], held); err != nil {
-				return err
-			}
-		}
-		held.hasLocalBody = chosen.BodyDisks.Has(k.set.Position)
-		if lacking := a.reporters &^ chosen.Holders; lacking != 0 && !a.isRecovery {
+	found, err := a.conclude(k.holder, result, held.absenceToken)
+	if err == nil && a.importing != nil && found.hasNoVersion() {
+		found, err = a.importVersion(held, found)
+	} else if found.chosen != nil {
+		held.hasLocalBody = found.chosen.BodyDisks.Has(k.set.Position)
+		if lacking := a.reporters &^ found.chosen.Holders; lacking != 0 && !a.isRecovery {
 			notifyKey(k.set, lacking, replica.MethodRepair, k.key.Name, false)
 		}
 	}
-	if action == protocol.Rewrite {
-		held.latest = state
+	switch {
+	case err != nil:
+		return err
+	case found.action == protocol.Undecided && !a.isRecovery:
+		return errNeedsRecovery
+	case found.action == protocol.Rewrite:
+		held.latest = found.state
 		held.needsRewrite = true
-	} else {
-		k.setCurrent(held, state)
+	case found.action == protocol.Use:
+		k.setCurrent(held, found.state)
 	}
 	return nil
 }

@@ -110,7 +110,7 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 		switch {
 		case op.Write.SkipsAbsentKey && !next.Exists && !held.isUndecided():
 			op.conditionErr = record.ErrNotFound
-		case op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Version, held.purgeEpoch)):
+		case op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Version, held.absenceToken)):
 			op.conditionErr = errcode.PredecessorReplaced
 		default:
 			op.conditionErr = op.Write.Condition.Check(next)

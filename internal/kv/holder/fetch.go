@@ -88,7 +88,7 @@ func (k *keyState) loadData(held *heldLock) error {
 		plan = quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
 	}
 	plan.ShardReaderCount = plan.Initial
-	state, err := h.fetchVersion(context.Background(), k.key, held.latest.Version, plan)
+	state, err := h.fetchVersion(context.Background(), record.Key{Set: held.dataSet, Name: k.key.Name}, held.latest.Version, plan)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ type Holder struct {
 	workers    worker.Pool
 	isDraining atomic.Bool
 	counters   counters
-	latency    struct{ grant, grantWithShards, validate, body, shards, healShards quorum.LatencyEstimator }
+	latency    struct{ grant, grantWithShards, export, validate, body, shards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
@@ -73,6 +73,10 @@ func (h *Holder) handleForward(caller *transport.Request) {
 	set := h.sets.Get(op.Key.Set)
 	if h.isDraining.Load() || set.Position < 0 {
 		op.fail(errcode.HolderDeclined)
+		return
+	}
+	if role, _ := op.Key.FindRole(h.sets.Layout.Current()); !role.IsServing() {
+		op.fail(errcode.SlotMoved)
 		return
 	}
 	if op.RelayTargets != 0 {

@@ -23,6 +23,10 @@ const reservationTime = 300 * time.Millisecond
 type heldLock struct {
 	token      uint64 // 0 for a read lock
 	purgeEpoch uint64
+	// absenceToken is the protocol.ComputeAbsenceToken of dataSet.
+	absenceToken uint64
+	// dataSet stores the version that the lock found: the key's set, or the source of its move.
+	dataSet    int
 	grantors   quorum.Mask
 	lossCount  uint64 // lock.Service.LossCount before the request
 	acquiredAt time.Time

@@ -91,7 +91,7 @@ func (op *operation) needsRewrite(latest *record.State) bool {
 }
 
 func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
-	return forward.Reply{Err: err, Token: held.token, HighestToken: k.set.View.HighestToken(), PurgeEpoch: held.purgeEpoch}
+	return forward.Reply{Err: err, Token: held.token, HighestToken: k.set.View.HighestToken(), AbsenceToken: held.absenceToken}
 }
 
 // answerOperations answers batch from a committed version that was the newest at some time after they arrived.

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/protocol"
@@ -21,12 +20,6 @@ type rangeGrant struct {
 	round   quorum.Round
 	request replica.RangeRequest
 }
-
-func (g *rangeGrant) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
-	return g.request.Append(b), nil
-}
-func (g *rangeGrant) ReadReply(int, *wire.Decoder) {}
-func (g *rangeGrant) IsComplete(quorum.Mask) bool  { return true }
 
 // rangeLock is this server's lock on its range of one set. It is requested and renewed in the
 // background, by the writes that could use it. No write waits for it.
@@ -65,7 +58,7 @@ func (l *rangeLock) prepareUse(token uint64) (held *rangeGrant, mustRequest bool
 func (l *rangeLock) request(set *quorum.Set, request replica.RangeRequest) {
 	grant := &rangeGrant{request: request}
 	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrantRange, Initial: set.DiskCount, Minimum: set.LockQuorum()}
-	grant.round.Start(set, plan, grant, func(result quorum.Result) {
+	grant.round.Start(set, plan, quorum.Broadcast(request.Append(nil)), func(result quorum.Result) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.isRequested = false

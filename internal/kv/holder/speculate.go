@@ -45,9 +45,15 @@ func (k *keyState) maySpeculate(op *operation) bool {
 
 // newSpeculativeLock returns a lock with a token of the range lock and the local base, or nil if one is missing.
 func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
+	state := k.set.View.State()
+	layout := k.holder.sets.Layout.Current()
+	if role, _ := k.key.FindRole(layout); role != protocol.Owner {
+		return nil
+	}
 	// A tombstone above the token is purged in an epoch above the token, and so above this floor.
-	purgeFloor := k.set.View.State().PurgeFloor
-	k.set.View.ObserveToken(max(purgeFloor, op.getMinToken()))
+	purgeFloor := state.PurgeFloor
+	absenceToken := protocol.ComputeAbsenceToken(layout, k.set.Index, purgeFloor)
+	k.set.View.ObserveToken(max(absenceToken, op.getMinToken()))
 	token := k.set.View.AllocateToken(k.set.Transport.Self())
 	if !op.Ticket.Authorizes(token) {
 		return nil
@@ -57,18 +63,22 @@ func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
 	if grantors.Count() < k.set.LockQuorum() || responsive.Count() < k.set.WriteQuorum() {
 		return nil
 	}
+	// A move's fence covers only the tokens of earlier range locks. The replies to a later one reveal the fence.
+	if !protocol.IsLayoutCurrent(layout, k.set.View.State()) {
+		return nil
+	}
 	// V of these confirm the base even if m disks fail. They omit the local disk if it is slow.
 	baseReaders := k.set.SelectIndexReaders(k.set.ValidationQuorum()+k.set.ParityCount, grantors)
 	if !baseReaders.Has(k.set.Position) {
 		return nil
 	}
-	base := k.holder.replicas.ReadBase(k.key, purgeFloor)
+	base := k.holder.replicas.ReadBase(k.key, purgeFloor, absenceToken)
 	if base == nil || isSkipped(op, base) {
 		return nil
 	}
 	return &heldLock{
 		token: token, purgeEpoch: purgeFloor, grantors: grantors, lossCount: k.holder.locks.LossCount(), acquiredAt: time.Now(),
-		latest: base, baseReaders: baseReaders,
+		absenceToken: absenceToken, dataSet: k.set.Index, latest: base, baseReaders: baseReaders,
 	}
 }
 
@@ -86,9 +96,9 @@ func (k *keyState) waitForSpeculation() {
 }
 
 // recoverSpeculativeState corrects what an unmarked speculative version derived from its base.
-// older holds the versions below it that the grants of held report, newest first.
-func recoverSpeculativeState(state *record.State, older replica.Candidates, held *heldLock) error {
-	previous := record.NewAbsentState(held.purgeEpoch)
+// older holds the versions below it that recovery found, newest first.
+func recoverSpeculativeState(state *record.State, older replica.Candidates, absenceToken uint64) error {
+	previous := record.NewAbsentState(absenceToken)
 	if len(older) > 0 {
 		var err error
 		if previous, err = record.DecodeState(older[0].Record); err != nil {

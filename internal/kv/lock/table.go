@@ -191,6 +191,9 @@ func (t *Table) AcceptCopy(key string, version disk.Version, write func() error)
 	return nil
 }
 
+// WaitForWrites returns once the calls of AcceptWrite and AcceptCopy that have begun their write have ended.
+func (t *Table) WaitForWrites() { t.visitShards(func(*tableShard, *effects) {}) }
+
 // GetFence returns the state of key. It is not loaded if the table lacks the key or is closed.
 func (t *Table) GetFence(key string) Fence {
 	shard, hash := t.findShard(key)

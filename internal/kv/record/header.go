@@ -29,9 +29,9 @@ type State struct {
 	unknownTail []byte
 }
 
-// NewAbsentState returns the state of a key without a record. Every purged version has a token below purgeEpoch.
-func NewAbsentState(purgeEpoch uint64) *State {
-	return &State{Requests: protocol.RequestList{FirstToken: purgeEpoch}}
+// NewAbsentState returns the state of a key without a record. Every version that it had has a token below absenceToken.
+func NewAbsentState(absenceToken uint64) *State {
+	return &State{Requests: protocol.RequestList{FirstToken: absenceToken}}
 }
 
 // HasData reports whether Data is loaded.

@@ -48,7 +48,7 @@ const (
 // ScopeName returns the name of the record of scope.
 func ScopeName(scope string) string { return ScopeRecordPrefix + scope }
 
-// Key identifies a record.
+// Key identifies a record. If Name has a slot, a gateway replaces Set once that slot has moved.
 type Key struct {
 	Set  int
 	Name string
@@ -123,7 +123,9 @@ type Write struct {
 
 // ScanRequest selects live records by name.
 type ScanRequest struct {
-	Sets            []int // nil for all
+	Sets []int // nil for all
+	// IsSingleSlot replaces Sets by those that hold the slot of Prefix, which must include a whole object key.
+	IsSingleSlot    bool
 	Prefix, StartAt string
 	// Names that contain Delimiter behind Prefix are rolled up into one entry per common prefix.
 	Delimiter string

@@ -36,6 +36,9 @@ const (
 	methodConfirmWrites
 	// MethodGrantRange takes a RangeRequest.
 	MethodGrantRange
+	methodFenceEpoch
+	// MethodExport takes an ExportRequest, and returns whether the scope is open and then what MethodGrant does.
+	MethodExport
 )
 
 // Detail selects how much of a key's state a reply carries.

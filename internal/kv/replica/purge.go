@@ -33,6 +33,11 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 	if err != nil || len(tombstones) == 0 {
 		return 0, err
 	}
+	return r.runPurge(ctx, tombstones, 0)
+}
+
+// runPurge also requires, unless droppedEpoch is 0, that each disk has dropped the slots that had left by that layout epoch.
+func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppedEpoch uint64) (purgedCount int, err error) {
 	all := r.set.AllPositions()
 	token := r.set.View.AllocateToken(r.set.Transport.Self())
 	askAll := func(method transport.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
@@ -48,7 +53,9 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 		return 0, fmt.Errorf("take the purge lock: %w", err)
 	}
 	epoch := protocol.ChoosePurgeEpoch(granted.Epochs[:], tombstones)
-	preparation := wire.AppendUvarint(wire.AppendUvarint(nil, token), epoch)
+	preparation := wire.AppendUvarint(nil, token)
+	preparation = wire.AppendUvarint(preparation, epoch)
+	preparation = wire.AppendUvarint(preparation, droppedEpoch)
 	prepared, err := askAll(methodPreparePurge, transport.Heal, appendChanges(preparation, tombstones))
 	if err != nil {
 		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
@@ -63,7 +70,7 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 			confirmed = append(confirmed, tombstone)
 		}
 	}
-	if len(confirmed) == 0 {
+	if len(confirmed) == 0 && droppedEpoch == 0 {
 		return 0, nil
 	}
 	if _, err := askAll(methodCompletePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
@@ -75,7 +82,7 @@ func (s *Service) Purge(ctx context.Context, set int, isOld func(disk.Record) bo
 func (r *replica) findTombstones(isOld func(disk.Record) bool) (tombstones []disk.Change, err error) {
 	size := 0
 	err = r.store.Scan("", "", func(key string, records []disk.Record) (string, bool) {
-		if protocol.IsPurgeable(records) && isOld(records[0]) {
+		if protocol.IsPurgeable(records) && isOld(records[0]) && r.mayPurge(key) {
 			r.set.View.ObserveToken(records[0].Version.Token)
 			tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
 			size += len(key) + recordOverheadBytes
@@ -88,12 +95,20 @@ func (r *replica) findTombstones(isOld func(disk.Record) bool) (tombstones []dis
 // handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
 func (r *replica) handlePreparePurge(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	token, epoch, tombstones := d.Uvarint(), d.Uvarint(), readChanges(d)
+	token := d.Uvarint()
+	epoch := d.Uvarint()
+	droppedEpoch := d.Uvarint()
+	tombstones := readChanges(d)
 	table, err := r.getTable(c, d, true)
 	if err != nil {
 		return err
 	}
 	r.serve(c, func() (isHeld []byte, err error) {
+		if droppedEpoch != 0 {
+			if err := r.checkDropped(droppedEpoch); err != nil {
+				return nil, err
+			}
+		}
 		for _, tombstone := range tombstones {
 			// The sender's mark proves the commit, and this disk's own mark may have been lost.
 			markErr := r.store.Mark(tombstone.Key, tombstone.Version)
@@ -102,7 +117,7 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 				return nil, err
 			}
 			holdsTombstone := protocol.ConfirmsTombstone(records, tombstone.Version)
-			isHeld = wire.AppendBool(isHeld, holdsTombstone)
+			isHeld = wire.AppendBool(isHeld, holdsTombstone && r.mayPurge(tombstone.Key))
 			if !holdsTombstone {
 				r.scheduleRepair(tombstone.Key)
 			}
@@ -128,8 +143,7 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 func (r *replica) handleCompletePurge(c call, body []byte) error {
 	d := wire.NewDecoder(body)
 	epoch, tombstones := d.Uvarint(), readChanges(d)
-	table, err := r.getTable(c, d, false)
-	if err != nil {
+	if _, err := r.getTable(c, d, false); err != nil {
 		return err
 	}
 	r.set.View.Merge(quorum.SetState{PurgeFloor: epoch})
@@ -138,15 +152,21 @@ func (r *replica) handleCompletePurge(c call, body []byte) error {
 			return nil, err
 		}
 		for _, tombstone := range tombstones {
-			err := r.changeCopy(context.Background(), table, tombstone.Key, tombstone.Version, func() error {
-				return r.store.Remove(tombstone.Key, tombstone.Version)
-			})
-			if err != nil {
+			if err := r.removeVersions(context.Background(), tombstone); err != nil {
 				return nil, err
 			}
-			table.Unload(tombstone.Key, tombstone.Version)
 		}
 		return nil, r.store.Sync(context.Background())
 	})
 	return nil
+}
+
+// removeVersions removes the versions of a key up to newest. The disk must have joined.
+func (r *replica) removeVersions(ctx context.Context, newest disk.Change) error {
+	table := r.table.Load()
+	err := r.changeCopy(ctx, table, newest.Key, newest.Version, func() error { return r.store.Remove(newest.Key, newest.Version) })
+	if err == nil {
+		table.Unload(newest.Key, newest.Version)
+	}
+	return err
 }

@@ -148,6 +148,10 @@ type repairJob struct {
 
 // repairScanned copies, for each key, the newest marked version and the unmarked ones above it.
 func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found sources, mode repairMode) error {
+	keys, err := r.omitForeignKeys(keys)
+	if err != nil {
+		return err
+	}
 	jobs, err := r.planRepairs(ctx, keys, mode == verifyAndCopy)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/repairqueue"
@@ -43,21 +44,23 @@ type replica struct {
 	hasRecords atomic.Bool
 
 	// mutex serializes changes of the stored state. The atomics may be read without it.
-	mutex          sync.Mutex
-	isClosed       bool
-	tokenCeiling   atomic.Uint64 // in the log; no granted or accepted token exceeds it
-	durableCeiling atomic.Uint64
-	purgeEpoch     atomic.Uint64
+	mutex              sync.Mutex
+	isClosed           bool
+	tokenCeiling       atomic.Uint64 // in the log; no granted or accepted token exceeds it
+	durableCeiling     atomic.Uint64
+	purgeEpoch         atomic.Uint64
+	durableLayoutEpoch atomic.Uint64
 	// durableIncarnations is what this disk has recorded of its peers, and recordedBy
 	// holds the incarnation of each peer that has recorded this one.
 	durableIncarnations, recordedBy [quorum.MaxDiskCount]quorum.Incarnation
 
-	ranges      [quorum.MaxDiskCount]rangeState
-	scopes      scopeTable
-	missed      missedWrites
-	queue       *repairqueue.Queue // outlives the incarnation
-	slowSources slowSources
-	reports     atomic.Pointer[DiskReports]
+	ranges        [quorum.MaxDiskCount]rangeState
+	scopes        scopeTable
+	missed        missedWrites
+	queue         *repairqueue.Queue // outlives the incarnation
+	slowSources   slowSources
+	reports       atomic.Pointer[DiskReports]
+	droppedLayout atomic.Pointer[topology.Topology] // of the latest complete DropForeignRecords
 	// hasRecentWrites is set if the change log of a voting disk grew between its last two reports.
 	hasRecentWrites      atomic.Bool
 	reportedHeadPosition atomic.Uint64
@@ -196,6 +199,7 @@ func (r *replica) syncMembership(ctx context.Context) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.durableCeiling.Store(max(ceiling, r.durableCeiling.Load()))
+	r.durableLayoutEpoch.Store(max(state.LayoutEpoch, r.durableLayoutEpoch.Load()))
 	for position, incarnation := range state.Incarnations {
 		r.durableIncarnations[position] = max(r.durableIncarnations[position], incarnation)
 	}
@@ -234,6 +238,9 @@ func (r *replica) joinSet(ctx context.Context, peerCeiling uint64) error {
 func (r *replica) storeRecord(write *WriteRequest, shard []byte, holders quorum.Mask, done func(error)) error {
 	if write.PurgeEpoch < r.set.View.State().PurgeFloor {
 		return errcode.Purged
+	}
+	if err := r.checkStoring(write.Key); err != nil {
+		return err
 	}
 	err := r.tombstones.recordWrite(write.Key, func() error {
 		return r.missed.putRecord(write.Key, write.Record, shard, holders, done)

@@ -29,16 +29,23 @@ type ScanRequest struct {
 	LiveKeyLimit int
 	// IsListing requires a voting disk, and omits the keys whose newest version is a committed tombstone.
 	IsListing bool
+	// MoveNumber, unless it is 0, restricts a listing to the keys that this move exports.
+	MoveNumber uint64
 }
 
 // Append appends the encoding of r to b.
 func (r *ScanRequest) Append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(wire.AppendString(b, r.Prefix), r.StartAt), r.Delimiter)
-	return wire.AppendBool(wire.AppendInt(b, min(r.LiveKeyLimit, maxScanKeyCount)), r.IsListing)
+	b = wire.AppendInt(b, min(r.LiveKeyLimit, maxScanKeyCount))
+	b = wire.AppendBool(b, r.IsListing)
+	return wire.AppendUvarint(b, r.MoveNumber)
 }
 
 func readScanRequest(d *wire.Decoder) ScanRequest {
-	return ScanRequest{Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(maxScanKeyCount), IsListing: d.Bool()}
+	return ScanRequest{
+		Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(maxScanKeyCount), IsListing: d.Bool(),
+		MoveNumber: d.Uvarint(),
+	}
 }
 
 // FindCommonPrefix returns key up to and including the first Delimiter behind Prefix.
@@ -72,7 +79,12 @@ func (r *replica) handleScan(c call, body []byte) error {
 	if request.IsListing && !r.isVoting.Load() {
 		return errcode.NotVoting
 	}
-	r.serve(c, func() ([]byte, error) { return r.scanKeys(&request) })
+	r.serve(c, func() ([]byte, error) {
+		if request.MoveNumber != 0 {
+			return r.scanExportedKeys(&request)
+		}
+		return r.scanKeys(&request)
+	})
 	return nil
 }
 
@@ -95,6 +107,10 @@ func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
 				return r.tombstones.addTombstone(runs, key), true
 			}
 			runs.closeRun()
+			if request.IsListing && r.isHiddenFromListing(key, request.MoveNumber) {
+				omittedCount++
+				return "", true
+			}
 			keyCount++
 			if flags := records[len(records)-1].Flags; flags&disk.Tombstone == 0 {
 				liveCount++

@@ -64,6 +64,7 @@ type Service struct {
 	sets        *quorum.Sets
 	attachments growing.Array[atomic.Pointer[attachment]] // by set
 	codec       *erasure.Codec
+	fences      growing.Array[epochFence] // by set
 	workers     worker.Pool
 }
 
@@ -75,6 +76,8 @@ func NewService(options Options) *Service {
 	}
 	s.handle(MethodGrant, (*replica).handleGrant)
 	s.handle(MethodGrantRange, (*replica).handleGrantRange)
+	s.handle(methodFenceEpoch, (*replica).handleFenceEpoch)
+	s.handle(MethodExport, (*replica).handleExport)
 	s.handle(MethodRelease, (*replica).handleRelease)
 	s.handle(MethodWrite, (*replica).handleWrite)
 	s.handle(MethodMark, (*replica).handleMark)

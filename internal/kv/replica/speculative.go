@@ -16,13 +16,13 @@ const baseReadTimeout = 30 * time.Millisecond
 
 // ReadBase returns the version of key on which a speculative write builds: the newest on this server's
 // disk. It returns nil if the disk does not vote, cannot read the key promptly, or has not marked that version.
-func (s *Service) ReadBase(key record.Key, purgeFloor uint64) *record.State {
+func (s *Service) ReadBase(key record.Key, purgeFloor, absenceToken uint64) *record.State {
 	r := s.findReplica(key.Set)
 	if r == nil || !r.isVoting.Load() || r.purgeEpoch.Load() < purgeFloor {
 		return nil
 	}
 	result := make(chan *record.State, 1)
-	s.workers.Go(func() { result <- r.readBase(key.Name, purgeFloor) })
+	s.workers.Go(func() { result <- r.readBase(key.Name, absenceToken) })
 	select {
 	case base := <-result:
 		return base
@@ -31,13 +31,13 @@ func (s *Service) ReadBase(key record.Key, purgeFloor uint64) *record.State {
 	}
 }
 
-func (r *replica) readBase(key string, purgeFloor uint64) *record.State {
+func (r *replica) readBase(key string, absenceToken uint64) *record.State {
 	records, err := r.store.Get(key)
 	if err != nil {
 		return nil
 	}
 	if len(records) == 0 {
-		return record.NewAbsentState(purgeFloor)
+		return record.NewAbsentState(absenceToken)
 	}
 	newest := records[len(records)-1]
 	base, err := record.DecodeState(newest)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -15,9 +16,16 @@ import (
 
 // getTable returns the lock table for a well-formed request from a member of the set.
 func (r *replica) getTable(c call, d *wire.Decoder, mustVote bool) (*lock.Table, error) {
+	if c.sender < 0 {
+		return nil, errcode.Malformed
+	}
+	return r.getTableForAnySender(d, mustVote)
+}
+
+func (r *replica) getTableForAnySender(d *wire.Decoder, mustVote bool) (*lock.Table, error) {
 	table := r.table.Load()
 	switch {
-	case d.Err() != nil || c.sender < 0:
+	case d.Err() != nil:
 		return nil, errcode.Malformed
 	case table == nil || mustVote && !r.isVoting.Load():
 		return nil, errcode.NotVoting
@@ -61,7 +69,7 @@ func (r *replica) handleGrant(c call, body []byte) error {
 	priority := lock.Priority{StartTime: request.StartTime, Position: c.sender}
 	table.Acquire(request.Key, lock.Request{Priority: priority, Token: request.Token}, func(err error) {
 		if err != nil || request.Detail == DetailNone && request.Token <= r.durableCeiling.Load() {
-			c.reply(nil, err)
+			c.reply(nil, cmp.Or(err, r.checkServing(request.Key)))
 			return
 		}
 		r.serve(c, func() ([]byte, error) { return r.completeGrant(c, table, request) })
@@ -76,10 +84,10 @@ func (r *replica) completeGrant(c call, table *lock.Table, request GrantRequest)
 		return nil, err
 	}
 	if request.Detail == DetailNone {
-		return nil, nil
+		return nil, r.checkServing(request.Key)
 	}
 	records, _, err := r.loadKey(table, request.Key)
-	if err != nil {
+	if err = cmp.Or(err, r.checkServing(request.Key)); err != nil {
 		return nil, err
 	}
 	prefix := wire.AppendUvarint(nil, r.scopes.get(request.Scope).MinToken)
@@ -130,6 +138,10 @@ func (r *replica) handleWrite(c call, body []byte) error {
 	if err := r.checkScope(scope, token); isLive && err != nil {
 		return err
 	}
+	key := request.Key
+	if err := r.checkServing(key); err != nil {
+		return err
+	}
 	var check *baseCheck
 	if request.BaseReaders.Has(r.set.Position) {
 		check = &baseCheck{call: c}
@@ -141,6 +153,8 @@ func (r *replica) handleWrite(c call, body []byte) error {
 			if err == nil && isLive {
 				err = r.checkScope(scope, token)
 			}
+			// Likewise, an export that follows the slot's move finds it.
+			err = cmp.Or(err, r.checkServing(key))
 			if check != nil {
 				check.endWrite(err)
 			} else {
@@ -189,5 +203,5 @@ func (r *replica) checkNewest(request ValidateRequest, newest disk.Version) erro
 	if !protocol.IsCachedVersionValid(request.Cached, newest, r.set.View.State().PurgeFloor) {
 		return errcode.NewerVersion
 	}
-	return nil
+	return r.checkServing(request.Key)
 }

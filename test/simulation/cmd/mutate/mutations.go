@@ -35,7 +35,7 @@ var mutations = []mutation{
 		violations: "linearizability",
 	},
 	{
-		name: "catch-up-before-voting", directory: "kv/replica", function: "getTable",
+		name: "catch-up-before-voting", directory: "kv/replica", function: "getTableForAnySender",
 		original: "mustVote &&", replacement: "false &&", violations: "linearizability",
 	},
 	{

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+)
+
+// relocate makes the route follow its key to the set that serves it now, and reports whether that changed.
+func (r *route) relocate() (hasMoved bool) {
+	r.key = r.key.Relocate(r.client.sets.Layout.Current())
+	if r.key.Set == r.set.Index {
+		return false
+	}
+	r.set = r.client.sets.Get(r.key.Set)
+	r.keyHash = protocol.HashKey(r.key.Set, r.key.Name)
+	r.excluded = 0
+	return true
+}
+
+// waitForLayouts lets a new layout reach whichever of this server and the holder lacks it.
+func (r *route) waitForLayouts(ctx context.Context) error {
+	if r.firstMovedAt.IsZero() {
+		r.firstMovedAt = time.Now()
+		return ctx.Err()
+	}
+	if time.Since(r.firstMovedAt) > layoutDisagreementTimeout {
+		r.firstMovedAt = time.Time{}
+		return r.prepareRetry(ctx, fmt.Errorf("%w: %v", errcode.HolderDeclined, errcode.SlotMoved))
+	}
+	r.backoff.Sleep(ctx)
+	return ctx.Err()
+}
+
+// listScanSets returns the sets that hold the keys of request in layout.
+func listScanSets(layout *topology.Topology, request record.ScanRequest) []int {
+	if request.IsSingleSlot {
+		slot, _ := record.FindSlot(layout, request.Prefix)
+		if role, move := protocol.FindRole(layout, layout.GetSlotOwner(slot), slot); role == protocol.Importer {
+			return []int{move.Source, move.Destination}
+		}
+		return []int{layout.GetSlotOwner(slot)}
+	}
+	return slices.DeleteFunc(layout.ListServingSets(), func(set int) bool {
+		return request.Sets != nil && !slices.Contains(request.Sets, set)
+	})
+}
+
+// Scan returns up to Limit entries in name order, and whether more follow. It
+// reflects every write that was acknowledged before the call.
+func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
+	for {
+		layout := c.sets.Layout.Current()
+		sets := listScanSets(layout, request)
+		entries, truncated, err = c.scanSets(ctx, layout, sets, request)
+		// A key that has moved since layout may have been missed in both of its sets.
+		outdated := slices.IndexFunc(sets, func(set int) bool { return !protocol.IsLayoutCurrent(layout, c.sets.Get(set).View.State()) })
+		if outdated < 0 {
+			return entries, truncated, err
+		}
+		if err := c.waitForEpoch(ctx, c.sets.Get(sets[outdated]).View.State().LayoutEpoch); err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+func (c *Client) waitForEpoch(ctx context.Context, epoch uint64) error {
+	waitContext, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	_, err := c.sets.Layout.WaitForEpoch(waitContext, epoch)
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: this server has not received layout epoch=%d", record.ErrUnavailable, epoch)
+	}
+	return ctx.Err()
+}
+
+// ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source
+// must be fenced. Each Value is the source's newest, which may be unmarked, deleted or already replaced.
+func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt string, limit int) (entries []record.ScanEntry, next string, err error) {
+	scan := &setScan{
+		set:     c.sets.Get(move.Source),
+		request: replica.ScanRequest{StartAt: startAt, LiveKeyLimit: limit, IsListing: true, MoveNumber: move.Number},
+	}
+	merger, counted, err := c.scanDisks(ctx, scan, false)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, key := range merger.SortKeys() {
+		candidates := key.Filter(counted)
+		slot, hasSlot := record.FindSlot(c.sets.Layout.Current(), key.Key)
+		if len(candidates) == 0 || !hasSlot || !move.HasSlot(slot) {
+			continue
+		}
+		value, parseErr := record.ParseValue(candidates[0].Record)
+		err = errors.Join(err, parseErr)
+		entries = append(entries, record.ScanEntry{Key: record.Key{Set: move.Destination, Name: key.Key}, Value: value})
+	}
+	return entries, merger.NextKey, err
+}

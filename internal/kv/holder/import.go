@@ -1,0 +1,105 @@
+package holder
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/replica"
+)
+
+// prepareLayout returns the layout for one lock round, and the move from whose source
+// the key is imported, or nil. Tokens that are allocated afterwards exceed those of its earlier sets.
+func (k *keyState) prepareLayout() (layout *topology.Topology, importing *topology.Move, err error) {
+	layout, err = k.holder.replicas.WaitForLayout(k.set)
+	if err != nil {
+		return nil, nil, err
+	}
+	k.set.View.ObserveToken(layout.Sets[k.set.Index].TokenFloor)
+	switch role, move := k.key.FindRole(layout); role {
+	case protocol.Owner:
+		return layout, nil, nil
+	case protocol.Importer:
+		return layout, move, k.fenceMove(move)
+	default:
+		return nil, nil, errcode.SlotMoved
+	}
+}
+
+// fenceMove costs a round only once per process and move. The source's fence ends its writes.
+// The destination's keeps a disk with an older layout from skipping or purging imported keys.
+func (k *keyState) fenceMove(move *topology.Move) error {
+	ctx := context.Background()
+	var group errgroup.Group
+	for _, set := range []int{move.Source, move.Destination} {
+		group.Go(func() error {
+			highestToken, err := k.holder.replicas.FenceEpoch(ctx, set, move.Number)
+			k.set.View.ObserveToken(highestToken)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// export reads a key from the fenced source of its move. It needs no lock, because nothing commits there any more.
+type export struct {
+	versionReports
+	round          quorum.Round
+	request        replica.ExportRequest
+	hasClosedScope bool
+}
+
+func (e *export) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
+	return e.request.Append(b), nil
+}
+
+func (e *export) ReadReply(position int, d *wire.Decoder) {
+	if isScopeOpen := d.Bool(); !isScopeOpen {
+		e.hasClosedScope = true
+	}
+	e.versionReports.ReadReply(position, d)
+}
+
+// importVersion continues a key of which the grants of held show no version, as local says.
+//
+// Two holders may choose different unmarked versions of the source. As in any recovery,
+// only the rewrite makes a choice final, after which the source is not asked again.
+func (a *acquisition) importVersion(held *heldLock, local finding) (finding, error) {
+	k := a.key
+	source := k.holder.sets.Get(a.importing.Source)
+	e := &export{
+		versionReports: versionReports{set: source, isRecovery: a.isRecovery},
+		request:        replica.ExportRequest{Key: k.key.Name, MoveNumber: a.importing.Number, Detail: replica.DetailVersions},
+	}
+	plan := quorum.Plan{
+		Class: transport.Small, Method: replica.MethodExport, Initial: source.ValidationQuorum(), Minimum: source.ValidationQuorum(),
+		HedgeCount: grantHedgeCount, Latency: &k.holder.latency.export,
+	}
+	if a.isRecovery {
+		e.request.Detail = replica.DetailShards
+		plan = quorum.Plan{Class: transport.Small, Method: replica.MethodExport, Initial: source.DiskCount, Minimum: source.LockQuorum()}
+	}
+	result := e.round.Run(source, plan, e)
+	defer e.candidates.ReleaseShards()
+	held.dataSet = source.Index
+	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, source.Index, result.PurgeEpoch)
+	found, err := e.conclude(k.holder, result, held.absenceToken)
+	if err != nil {
+		return finding{}, err
+	}
+	// Only an open scope has the MinToken that tells a failed write of a deleted bucket from a committed one.
+	if found.chosen != nil && !found.chosen.IsMarked() && found.state.Exists && e.hasClosedScope {
+		return finding{}, record.ErrScopeClosed
+	}
+	if found.action == protocol.Use {
+		found.action = local.action // a version that the destination's recovery skipped must be superseded
+	}
+	return found, nil
+}

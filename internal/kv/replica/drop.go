@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+// DropForeignRecords removes from this server's disk of set the records of the slots that have left
+// it in the current layout. It returns at once if this incarnation of the disk has already done so.
+func (s *Service) DropForeignRecords(ctx context.Context, set int) error {
+	r, err := s.findVotingReplica(set)
+	if err != nil {
+		return err
+	}
+	layout := s.sets.Layout.Current()
+	if r.hasDroppedAll(layout) {
+		return nil
+	}
+	// After a restart with an older layout, the disk must not report the removed keys as absent.
+	r.set.View.Merge(quorum.SetState{LayoutEpoch: layout.Epoch})
+	if err := r.syncLayoutEpoch(ctx, layout.Epoch); err != nil {
+		return err
+	}
+	r.table.Load().WaitForWrites() // Later ones see the layout, so the scan misses no record.
+	for startAt, hasMore := "", true; hasMore; hasMore = startAt != "" {
+		if startAt, err = r.dropPage(ctx, layout, startAt); err != nil {
+			return err
+		}
+	}
+	r.droppedLayout.Store(layout)
+	return nil
+}
+
+// hasDroppedAll reports whether the disk has dropped the slots of each move from its set that is dropping in layout.
+func (r *replica) hasDroppedAll(layout *topology.Topology) bool {
+	dropped := r.droppedLayout.Load()
+	for _, move := range layout.Moves {
+		if move.Source != r.set.Index || move.Phase != topology.MoveDropping {
+			continue
+		}
+		isSamePhase := func(other topology.Move) bool { return other.Number == move.Number && other.Phase == move.Phase }
+		if dropped == nil || !slices.ContainsFunc(dropped.Moves, isSamePhase) {
+			return false
+		}
+	}
+	return true
+}
+
+// dropPage returns the start of the next page, or "" after the last.
+func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, startAt string) (nextKey string, err error) {
+	var foreign []disk.Change
+	remainingCount := ComparisonsPerCopy * r.service.options.Pacer.AdmitRecords(ctx, r.set.Index, maxScanKeyCount/ComparisonsPerCopy)
+	err = r.store.Scan(startAt, "", func(key string, records []disk.Record) (string, bool) {
+		if remainingCount == 0 {
+			nextKey = strings.Clone(key)
+			return "", false
+		}
+		remainingCount--
+		if r.mayDrop(layout, key) {
+			foreign = append(foreign, disk.Change{Key: strings.Clone(key), Version: records[len(records)-1].Version})
+		}
+		return "", true
+	})
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return "", err
+	}
+	for _, newest := range foreign {
+		if err := r.removeVersions(ctx, newest); err != nil {
+			return "", err
+		}
+	}
+	return nextKey, nil
+}
+
+// mayDrop must follow the read of the versions to drop, since the slot can return during a delayed pass.
+func (r *replica) mayDrop(layout *topology.Topology, key string) bool {
+	role, _ := record.Key{Set: r.set.Index, Name: key}.FindRole(layout)
+	if role == protocol.Foreign {
+		role, _ = record.Key{Set: r.set.Index, Name: key}.FindRole(r.service.sets.Layout.Current())
+	}
+	return role == protocol.Foreign
+}
+
+// ConfirmDrop returns once all disks of set have dropped the slots that had left it by epoch.
+//
+// It is a purge without tombstones. Caches, messages and disk images that precede it are refused
+// afterwards, so none of them can restore a dropped record when its slot returns to the set.
+func (s *Service) ConfirmDrop(ctx context.Context, set int, epoch uint64) error {
+	r, err := s.findVotingReplica(set)
+	if err != nil {
+		return err
+	}
+	_, err = r.runPurge(ctx, nil, epoch)
+	return err
+}
+
+func (r *replica) checkDropped(epoch uint64) error {
+	layout, err := r.service.waitForEpoch(epoch)
+	if err == nil && !r.hasDroppedAll(layout) {
+		return errcode.DropPending
+	}
+	return err
+}
