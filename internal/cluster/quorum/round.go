@@ -125,6 +125,11 @@ func (r *Round) Run(set *Set, plan Plan, exchange Exchange) Result {
 // Start begins the round, and has sent the initial requests when it returns. It calls
 // finish once, possibly before it returns or on a transport read loop.
 func (r *Round) Start(set *Set, plan Plan, exchange Exchange, finish func(Result)) {
+	r.initialize(set, plan, exchange, finish)
+	r.performStep(r.begin(0))
+}
+
+func (r *Round) initialize(set *Set, plan Plan, exchange Exchange, finish func(Result)) {
 	r.set = set
 	r.plan = plan
 	r.exchange = exchange
@@ -132,10 +137,10 @@ func (r *Round) Start(set *Set, plan Plan, exchange Exchange, finish func(Result
 	if plan.HedgeCount > 0 {
 		set.Hedges.CreditRequests(plan.Initial)
 	}
-	r.performStep(r.begin())
 }
 
-func (r *Round) begin() step {
+// begin selects the initial disks, which include preferred.
+func (r *Round) begin(preferred Mask) step {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = true
@@ -150,9 +155,10 @@ func (r *Round) begin() step {
 		}
 		r.timer = time.AfterFunc(min(r.hedgeDelay, maxCheckInterval), func() { r.performStep(r.checkDelay()) })
 	}
-	next := r.selectTargetsLocked(r.plan.Initial)
-	r.initial = next.targets
-	return next
+	r.asked = preferred
+	r.selectTargetsLocked(r.plan.Initial - preferred.Count())
+	r.initial = r.asked
+	return step{targets: r.initial}
 }
 
 // Abort fails the round with err, unless it has finished. It may precede Start.
@@ -347,7 +353,7 @@ func (r *Round) updateHealthLocked() {
 			r.set.Health[position].RecordTimelyRead()
 		case readsShards:
 			r.set.Health[position].RecordLostRace()
-		case !isTimely:
+		case !isTimely && r.lastHedgeAge > 0: // Without a hedge, it was merely the last of more than Minimum.
 			r.set.Health[position].slowIndex.impose(slowIndexPenalty)
 		}
 	}
