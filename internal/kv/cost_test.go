@@ -166,3 +166,43 @@ func TestResumedServerGetsItsKeysBackGradually(t *testing.T) {
 		require.Equal(t, usualCount, countKeys(0))
 	})
 }
+
+func TestReadDoesNotWaitForTheDetectionOfAStalledHolder(t *testing.T) {
+	runCluster(t, 8, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		gateway := c.Nodes[(holder+1)%8].Records
+		writeText(t, gateway, key, "old")
+		requireText(t, c, key, "old")
+		writeText(t, gateway, key, "new")
+		time.Sleep(2 * time.Second)
+		c.Network.Pause(c.Address(holder))
+		defer c.Network.Resume(c.Address(holder))
+		startTime := time.Now()
+		value, err := gateway.Get(t.Context(), key, true)
+		require.NoError(t, err)
+		require.Equal(t, "new", string(value.Data))
+		require.Less(t, time.Since(startTime), 125*time.Millisecond)
+	})
+}
+
+func TestConflictsOfOneKeyAreAnsweredAtALimitedRate(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key, records := record.Key{Name: "Key"}, c.Nodes[0].Records
+		writeText(t, records, key, "text")
+		timeConflicts := func(conflictCount int) time.Duration {
+			startTime := time.Now()
+			var writers sync.WaitGroup
+			for range conflictCount {
+				writers.Go(func() {
+					_, err := records.Write(t.Context(), key, record.Write{Condition: record.Condition{IfMatch: "other"}})
+					assert.ErrorIs(t, err, record.ErrPreconditionFailed)
+				})
+			}
+			writers.Wait()
+			return time.Since(startTime)
+		}
+		require.Less(t, timeConflicts(50), 15*time.Millisecond)
+		require.InDelta(t, 260, timeConflicts(2000).Milliseconds(), 25, "the delay is bounded")
+	})
+}

@@ -22,6 +22,8 @@ type Set struct {
 	// Record rounds and extent reads share Health, which is indexed by position, and Hedges.
 	Health [MaxDiskCount]DiskHealth
 	Hedges HedgeBudget
+	// ForwardHedges limits the reads that this server repeats because their holder is silent.
+	ForwardHedges HedgeBudget
 
 	// preference lists the positions in the order in which they are asked: this
 	// server, then its successors. The order is the same for all sets on the same

@@ -90,6 +90,15 @@ func (t *Transport) IsSilent(peer int) bool {
 	return s == nil || s.isSilent.Load()
 }
 
+// CountReceivedBytes returns the number of bytes received from peer since the start of the process.
+func (t *Transport) CountReceivedBytes(peer int) (byteCount uint64) {
+	state := t.getPeer(peer)
+	for class := range state.receivedBytes {
+		byteCount += state.receivedBytes[class].Load()
+	}
+	return byteCount
+}
+
 // RoundTrip returns the smoothed round-trip time to peer, or 0 if it is unknown.
 func (t *Transport) RoundTrip(peer int) time.Duration {
 	return time.Duration(t.getPeer(peer).roundTrip.Load())

@@ -57,6 +57,8 @@ type Request struct {
 	// These fields belong to Read and Rewrite.
 	WithData      bool
 	CachedVersion disk.Version // the gateway has this version's Data
+	// SilentHolder, unless it is empty, makes a Read the hedge of one that was sent to this position.
+	SilentHolder quorum.Mask
 
 	// These fields belong to Write and Resolve.
 	Identity Identity
@@ -78,6 +80,7 @@ func (r *Request) encode(b []byte, expiry transport.PeerTime) (head, data []byte
 	b = wire.AppendBool(b, r.IsForced)
 	b = wire.AppendBool(b, r.WithData)
 	b = replica.AppendVersion(b, r.CachedVersion)
+	b = r.SilentHolder.Append(b)
 	if r.Kind == Write || r.Kind == Resolve {
 		b = wire.AppendUvarint(b, r.Ticket.MinToken)
 		b = wire.AppendUvarint(b, r.Ticket.MaxToken)
@@ -147,6 +150,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry transport.PeerTime) {
 	r.IsForced = d.Bool()
 	r.WithData = d.Bool()
 	r.CachedVersion = replica.ReadVersion(d)
+	r.SilentHolder = quorum.ReadMask(d)
 	if r.Kind == Write || r.Kind == Resolve {
 		r.Ticket.MinToken = d.Uvarint()
 		r.Ticket.MaxToken = d.Uvarint()

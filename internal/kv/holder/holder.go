@@ -43,7 +43,7 @@ type Holder struct {
 	workers    worker.Pool
 	isDraining atomic.Bool
 	counters   counters
-	latency    struct{ grant, grantWithShards, export, validate, body, shards, healShards quorum.LatencyEstimator }
+	latency    struct{ grant, grantWithShards, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
@@ -77,6 +77,10 @@ func (h *Holder) handleForward(caller *transport.Request) {
 	}
 	if role, _ := op.Key.FindRole(h.sets.Layout.Current()); !role.IsServing() {
 		op.fail(errcode.SlotMoved)
+		return
+	}
+	if op.SilentHolder != 0 {
+		h.workers.Go(func() { h.serveUnlockedRead(set, op) })
 		return
 	}
 	if op.RelayTargets != 0 {

@@ -109,6 +109,10 @@ func (k *keyState) answerOperations(held *heldLock, state *record.State, batch [
 		case !state.Exists:
 			reply.Err = record.ErrNotFound
 		}
-		op.answer(reply, state)
+		if op.hasLostUpdate() {
+			k.answerConflict(op, reply, state)
+		} else {
+			op.answer(reply, state)
+		}
 	}
 }

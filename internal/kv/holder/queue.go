@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"skerry/internal/base/decay"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/kv/forward"
@@ -36,6 +38,7 @@ type keyState struct {
 	hasWorker   bool
 	waitCount   uint64
 	recentWaits decay.Counter
+	conflicts   *rate.Limiter // nil until an If-Match fails
 
 	commits     []*commit // in flight under lock, oldest first
 	commitEnded sync.Cond

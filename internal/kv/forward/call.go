@@ -1,0 +1,77 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+)
+
+const (
+	replyTimeout = 15 * time.Second
+	// holderCheckInterval is how often a waiting gateway asks whether its holder still responds.
+	holderCheckInterval = 50 * time.Millisecond
+)
+
+var errSilent = errors.New("holder has sent nothing for a check interval")
+
+type callResult[T *Reply | []byte] struct {
+	reply T
+	err   error
+}
+
+// call is a request that has been sent to a holder.
+type call[T *Reply | []byte] struct {
+	transport     *transport.Transport
+	server        int
+	wasResponsive bool // false for this server itself
+	// results has room for the holder's result and a hedge's, so neither sender blocks.
+	results chan callResult[T]
+}
+
+func startCall[T *Reply | []byte](set *quorum.Set, holder int, request *Request, decode func(transport.Payload) T) call[T] {
+	t, server := set.Transport, set.Servers[holder]
+	results := make(chan callResult[T], 2)
+	started := call[T]{transport: t, server: server, wasResponsive: server != t.Self() && t.IsResponsive(server), results: results}
+	var expiry transport.PeerTime
+	if request.Kind == Write {
+		expiry = t.ConvertToPeerTime(server, request.ExpiresAt)
+	}
+	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
+	t.Go(server, transport.Small, Method, replyTimeout, func(payload transport.Payload, err error) {
+		if err != nil {
+			results <- callResult[T]{err: err}
+		} else {
+			results <- callResult[T]{reply: decode(payload)}
+		}
+	}, head, data)
+	buffer.Put(head)
+	return started
+}
+
+// wait fails when the holder becomes unresponsive. With reportsSilence it may return errSilent, and can then be repeated.
+func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
+	ticker := time.NewTicker(holderCheckInterval)
+	defer ticker.Stop()
+	for {
+		byteCount := c.transport.CountReceivedBytes(c.server)
+		select {
+		case received := <-c.results:
+			return received.reply, received.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+		}
+		switch {
+		case len(c.results) > 0:
+		case c.wasResponsive && !c.transport.IsResponsive(c.server):
+			return nil, fmt.Errorf("holder server=%d is unresponsive", c.server)
+		case reportsSilence && c.transport.CountReceivedBytes(c.server) == byteCount:
+			return nil, errSilent
+		}
+	}
+}

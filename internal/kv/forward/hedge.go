@@ -1,0 +1,26 @@
+package forward
+
+import (
+	"context"
+	"errors"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+)
+
+// sendHedge repeats a read at the key's next holder, which answers it without the lock and
+// without the disk of the silent holder. It returns nil unless that gives a definite answer.
+func sendHedge(ctx context.Context, set *quorum.Set, silentHolder int, request Request) *Reply {
+	request.SilentHolder = quorum.MaskOf(silentHolder)
+	request.RelayTargets = 0
+	others := set.ResponsivePositions() &^ request.SilentHolder
+	if others == 0 || !set.ForwardHedges.TrySpend(1) {
+		return nil
+	}
+	reply := Send(ctx, set, protocol.SelectHolder(protocol.HashKey(set.Index, request.Key.Name), others), &request)
+	if reply.Err != nil && !errors.Is(reply.Err, record.ErrNotFound) {
+		return nil
+	}
+	return &reply
+}
