@@ -25,6 +25,20 @@ func (s *Service) DropForeignRecords(ctx context.Context, set int) error {
 	if r.hasDroppedAll(layout) {
 		return nil
 	}
+	return r.dropForeignRecords(ctx, layout)
+}
+
+// dropBeforeAdopting prepares a disk to adopt a purgeEpoch that it did not confirm itself. That purge may be
+// a ConfirmDrop, and this disk an image from before its drop, which the adopted epoch would let survive.
+func (r *replica) dropBeforeAdopting(ctx context.Context, purgeEpoch uint64) error {
+	layout, err := r.service.WaitForLayout(r.set)
+	if err != nil || layout.Epoch == topology.InitialEpoch || purgeEpoch <= r.purgeEpoch.Load() {
+		return err
+	}
+	return r.dropForeignRecords(ctx, layout)
+}
+
+func (r *replica) dropForeignRecords(ctx context.Context, layout *topology.Topology) (err error) {
 	// After a restart with an older layout, the disk must not report the removed keys as absent.
 	r.set.View.Merge(quorum.SetState{LayoutEpoch: layout.Epoch})
 	if err := r.syncLayoutEpoch(ctx, layout.Epoch); err != nil {

@@ -224,13 +224,18 @@ func (f *follower) startVoting(ctx context.Context) error {
 	if err := f.repairKeys(ctx, repairqueue.ListKeys(f.queue.List(repairqueue.Record)), copyBeforeVoting); err != nil {
 		return err
 	}
+	var purgeEpoch uint64
+	for position := range f.target.reached.Positions() {
+		purgeEpoch = max(purgeEpoch, f.target.epochs[position].PurgeEpoch)
+	}
+	if err := f.dropBeforeAdopting(ctx, purgeEpoch); err != nil {
+		return err
+	}
 	err := f.updateMembership(func() error {
 		if err := f.checkCurrent(); err != nil {
 			return err
 		}
-		for position := range f.target.reached.Positions() {
-			f.purgeEpoch.Store(max(f.purgeEpoch.Load(), f.target.epochs[position].PurgeEpoch))
-		}
+		f.purgeEpoch.Store(max(f.purgeEpoch.Load(), purgeEpoch))
 		return nil
 	})
 	if err != nil {

@@ -53,6 +53,9 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 		return 0, fmt.Errorf("take the purge lock: %w", err)
 	}
 	epoch := protocol.ChoosePurgeEpoch(granted.Epochs[:], tombstones)
+	if droppedEpoch != 0 {
+		epoch = max(epoch, token) // An old disk image may have the epoch of a failed purge that no disk remembers.
+	}
 	preparation := wire.AppendUvarint(nil, token)
 	preparation = wire.AppendUvarint(preparation, epoch)
 	preparation = wire.AppendUvarint(preparation, droppedEpoch)
