@@ -15,7 +15,7 @@
 #   PHASE_SECONDS   fault, rebuild: length of the healthy and of the fault window (30)
 #   PAUSED_SERVER   fault: index of the paused server (1), or "holder" for the
 #                   lock holder of the hottest pipeline manifest
-#   WIPED_SERVER    fault, rebuild: index of the server whose disk0 is replaced (the next one)
+#   WIPED_SERVER    fault, rebuild: index of the server whose disk0 is replaced (the next that shares its sets)
 set -euo pipefail
 
 readonly READY_TIMEOUT_SECONDS=120 EXIT_TIMEOUT_SECONDS=60 REBUILD_TIMEOUT_SECONDS=600 WARM_UP_SECONDS=5 RECOVERY_SECONDS=10
@@ -169,7 +169,7 @@ run_fault_test() {
   sleep_until $((start_at + WARM_UP_SECONDS + phase))
   kill -0 $bench_pid 2>/dev/null || exit_with_error "skerry bench exited before the fault"
   kill -STOP "$paused_pid"
-  replace_disk "${WIPED_SERVER:-$(((paused + 1) % server_count))}"
+  replace_disk "${WIPED_SERVER:-$(((paused + (server_count + 15) / 16) % server_count))}"
   sleep_until $((start_at + WARM_UP_SECONDS + 2 * phase))
   kill -CONT "$paused_pid"
   [[ $product == minio ]] || "$skerry" status --config "$config_file" >&2

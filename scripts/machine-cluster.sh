@@ -12,7 +12,8 @@
 #   SKERRY, SKERRY_CONFIG  the binary, and a configuration from `skerry init --hosts`
 #   MACHINE_INDEX          servers come first, then generators
 #   SERVER_COUNT (48), GENERATOR_COUNT (8), RATE (40000), PHASE_SECONDS (30)
-#   PAUSED_SERVER (1), REPLACED_SERVER (2), REPLACED_DISK (a mount point; required by fault, which empties it)
+#   PAUSED_SERVER (1), REPLACED_SERVER (the next that shares sets with server 1),
+#   REPLACED_DISK (a mount point; required by fault, which empties it)
 #   OUTPUT_DIRECTORY       for the log, and each generator's report; combine those with `skerry bench merge`
 set -euo pipefail
 
@@ -51,7 +52,7 @@ inject_fault() {
     kill -STOP "$(<"$pid_file")"
     sleep_until $((fault_time + phase))
     kill -CONT "$(<"$pid_file")"
-  elif ((MACHINE_INDEX == ${REPLACED_SERVER:-2})); then
+  elif ((MACHINE_INDEX == ${REPLACED_SERVER:-1 + (server_count + 15) / 16})); then
     sleep_until $fault_time
     mv "$REPLACED_DISK" "$REPLACED_DISK.removed"
     mkdir "$REPLACED_DISK"

@@ -25,11 +25,12 @@ const identifierRule = "3 to 128 letters, digits, dots, hyphens or underscores"
 type Config struct {
 	ClusterID string
 	Servers   []Server
-	Topology  *topology.Topology
-	S3        S3
-	Memory    Memory
-	Heal      Heal
-	Audit     AuditSettings
+	// Topology is the initial layout. It lacks the servers that were added later.
+	Topology *topology.Topology
+	S3       S3
+	Memory   Memory
+	Heal     Heal
+	Audit    AuditSettings
 
 	// InitialFormatVersion is a lower bound of the cluster's active format version.
 	InitialFormatVersion format.Version
@@ -44,7 +45,9 @@ type Config struct {
 	EncryptionKey, PreviousEncryptionKey []byte
 	RequireEncryption                    bool
 
-	placementKey string
+	placementKey  string
+	source        File
+	baseDirectory string
 }
 
 // Load reads and validates the file at path.
@@ -85,7 +88,7 @@ func (f *File) Resolve(baseDirectory string) (*Config, error) {
 	if !identifierPattern.MatchString(f.ClusterID) {
 		return nil, rejectField("cluster_id", "expected %s, found %q", identifierRule, f.ClusterID)
 	}
-	c := &Config{ClusterID: f.ClusterID, Memory: f.Memory}
+	c := &Config{ClusterID: f.ClusterID, Memory: f.Memory, source: *f, baseDirectory: baseDirectory}
 	if c.InitialFormatVersion, err = f.resolveFormatVersion(); err != nil {
 		return nil, err
 	}

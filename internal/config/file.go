@@ -45,6 +45,8 @@ type ServerGroup struct {
 	S3Port   int      `yaml:"s3_port,omitempty"`
 	PeerPort int      `yaml:"peer_port,omitempty"`
 	Disks    Patterns `yaml:"disks,flow"`
+	// Racks divides the hosts, in order, into equal parts with these labels.
+	Racks Patterns `yaml:"racks,omitempty,flow"`
 }
 
 // S3 configures the client listener.
@@ -78,13 +80,17 @@ type Heal struct {
 	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
 }
 
-// Layout determines where each key is stored. It must not change once the
-// cluster holds data.
+// Layout describes the initial layout, from which all later ones derive. It must not change
+// once the cluster holds data.
 type Layout struct {
 	Version      int                  `yaml:"version"`
 	Parity       int                  `yaml:"parity"`
 	PlacementKey string               `yaml:"placement_key"`
 	Slots        []topology.SlotRange `yaml:"slots,flow"`
+	// InitialServers is the number of servers with which the cluster was created. The default is all.
+	InitialServers int `yaml:"initial_servers,omitempty"`
+	// ServerOrder, if present, selects topology.Topology.StrideSets.
+	ServerOrder []int `yaml:"server_order,omitempty,flow"`
 	// Checksum detects an edit that would make stored keys unreachable.
 	Checksum string `yaml:"checksum"`
 }

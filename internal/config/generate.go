@@ -57,6 +57,14 @@ func (f *File) Generate(baseDirectory string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	// With no more servers than a set has disks, each set is on all of them.
+	if len(servers) > topology.MaxSetSize && f.InitialFormatVersion >= int(format.Version2) {
+		var racks []string
+		for _, server := range servers {
+			racks = append(racks, server.Rack)
+		}
+		f.Layout.ServerOrder = topology.OrderByRack(0, racks)
+	}
 	layout, err := f.Layout.buildTopology(servers)
 	if err != nil {
 		return nil, err
@@ -76,7 +84,7 @@ func (f *File) Encode() ([]byte, error) {
 	comments := map[string]string{
 		"version":                "Skerry cluster configuration. Every server needs the same copy, with mode 0600.",
 		"initial_format_version": "Do not edit. `skerry upgrade finalize` records later versions on the disks.",
-		"servers":                "Servers are named server0, server1, ... in this order. Keep the order and the counts.",
+		"servers":                "Servers are named server0, server1, ... in this order. Change their number only with `skerry cluster`.",
 		"secrets":                "Keep a backup. Without encryption_key, if there is one, all data is lost.",
 		"layout":                 "Determines where objects are stored. Do not edit.",
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"skerry/internal/cluster/topology"
@@ -18,7 +19,11 @@ func (l Layout) buildTopology(servers []Server) (*topology.Topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	serverCount, diskCount := len(servers), len(servers[0].Disks)
+	serverCount := cmp.Or(l.InitialServers, len(servers))
+	if serverCount > len(servers) {
+		return nil, rejectField("servers", "%d servers, expected at least %d; keep the entries of removed servers", len(servers), serverCount)
+	}
+	diskCount := len(servers[0].Disks)
 	// The default parity is always valid, so this error concerns the counts.
 	if _, err := topology.ChooseGeometry(serverCount, diskCount, 0); err != nil {
 		return nil, rejectField("servers", "%w", err)
@@ -29,6 +34,12 @@ func (l Layout) buildTopology(servers []Server) (*topology.Topology, error) {
 	}
 	for id := range result.Servers {
 		result.Servers[id].Machine = servers[id].Machine
+	}
+	// After a change of the server count, the checksum gives the better diagnosis.
+	if len(l.ServerOrder) == serverCount {
+		if err := result.StrideSets(l.ServerOrder); err != nil {
+			return nil, rejectField("layout.server_order", "%w", err)
+		}
 	}
 	return result, nil
 }
@@ -41,7 +52,7 @@ func (l Layout) applySlots(t *topology.Topology) error {
 	if l.Checksum != computeLayoutChecksum(t) {
 		return rejectField("layout.checksum", "mismatch: the server count (%d), disks per server (%d), parity (%d), "+
 			"placement_key or slots changed after `skerry init`, which would make stored objects unreachable; "+
-			"restore the original values", len(t.Servers), len(t.Servers[0].Disks), t.Geometry.ParityCount)
+			"restore the original values, and add servers with `skerry cluster add`", len(t.Servers), len(t.Servers[0].Disks), t.Geometry.ParityCount)
 	}
 	return nil
 }

@@ -51,6 +51,16 @@ func (s *Secrets) RotateEncryptionKey() error {
 // EditSecrets applies edit to the secrets of the file at path, and replaces the file atomically
 // and durably. It keeps the other sections with their comments, and the file's mode and owner.
 func EditSecrets(path string, edit func(*Secrets) error) error {
+	return editSections(path, func(name string, value *yaml.Node) error {
+		if name != "secrets" {
+			return nil
+		}
+		return editSecretsNode(value, edit)
+	})
+}
+
+// editSections applies edit to each top-level field of the file at path.
+func editSections(path string, edit func(name string, value *yaml.Node) error) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -63,10 +73,8 @@ func EditSecrets(path string, edit func(*Secrets) error) error {
 		return err
 	}
 	for pair := range slices.Chunk(document.Content[0].Content, 2) {
-		if key, value := pair[0], pair[1]; key.Value == "secrets" {
-			if err := editSecretsNode(value, edit); err != nil {
-				return err
-			}
+		if err := edit(pair[0].Value, pair[1]); err != nil {
+			return err
 		}
 	}
 	if content, err = encodeNode(&document); err != nil {

@@ -16,6 +16,8 @@ import (
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]{0,252})$`)
 
+var rackPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,63}$`)
+
 // Server is one server of a Config.
 type Server struct {
 	Name string
@@ -26,12 +28,24 @@ type Server struct {
 	S3BindAddress, PeerBindAddress string
 }
 
-// FindServer returns the index of the server called name, or of the only
+// ListMachines returns the Machine of each server, by ID.
+func (c *Config) ListMachines() []topology.Machine {
+	machines := make([]topology.Machine, len(c.Servers))
+	for id, server := range c.Servers {
+		machines[id] = server.Machine
+	}
+	return machines
+}
+
+// FindServer is FindMachine for the servers of c.
+func (c *Config) FindServer(name string) (int, error) { return FindMachine(c.ListMachines(), name) }
+
+// FindMachine returns the ID of the server called name, or of the only
 // server whose host is name with or without a domain.
-func (c *Config) FindServer(name string) (int, error) {
+func FindMachine(machines []topology.Machine, name string) (int, error) {
 	var matches []int
-	for index, server := range c.Servers {
-		if server.Name == name {
+	for index, server := range machines {
+		if topology.FormatServerName(index) == name {
 			return index, nil
 		}
 		if hasHostPrefix(server.Host, name) || hasHostPrefix(name, server.Host) {
@@ -40,7 +54,7 @@ func (c *Config) FindServer(name string) (int, error) {
 	}
 	if len(matches) != 1 {
 		return 0, fmt.Errorf("unknown server %q: expected server0 to %s, or the host name of exactly one server",
-			name, topology.FormatServerName(len(c.Servers)-1))
+			name, topology.FormatServerName(len(machines)-1))
 	}
 	return matches[0], nil
 }
@@ -128,12 +142,36 @@ func (b *serverListBuilder) addGroup(path string, group ServerGroup) error {
 	}
 	group.S3Port = cmp.Or(group.S3Port, DefaultS3Port)
 	group.PeerPort = cmp.Or(group.PeerPort, group.S3Port+1)
-	for _, host := range hosts {
-		if err := b.addServer(path, group, host, disks); err != nil {
+	racks, err := AssignRacks(group.Racks, len(hosts))
+	if err != nil {
+		return rejectField(path+".racks", "%w", err)
+	}
+	for index, host := range hosts {
+		if err := b.addServer(path, group, host, racks[index], disks); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// AssignRacks returns the rack of each of serverCount servers, which it divides in order among the labels of patterns.
+func AssignRacks(patterns Patterns, serverCount int) ([]string, error) {
+	racks := make([]string, serverCount)
+	labels, err := patterns.Expand()
+	if err != nil || len(labels) == 0 {
+		return racks, err
+	}
+	if serverCount%len(labels) != 0 {
+		return nil, fmt.Errorf("%d servers cannot be divided evenly among %d racks; for racks of unequal size, give one label per server",
+			serverCount, len(labels))
+	}
+	for index := range racks {
+		racks[index] = labels[index*len(labels)/serverCount]
+		if !rackPattern.MatchString(racks[index]) {
+			return nil, fmt.Errorf("rack %q: expected 1 to 63 letters, digits, dots, hyphens or underscores", racks[index])
+		}
+	}
+	return racks, nil
 }
 
 func (b *serverListBuilder) resolveDisks(path string, patterns Patterns) ([]string, error) {
@@ -141,7 +179,8 @@ func (b *serverListBuilder) resolveDisks(path string, patterns Patterns) ([]stri
 	if err != nil {
 		return nil, err
 	}
-	if len(b.servers) > 0 && len(disks) != len(b.servers[0].Disks) {
+	isAdded := b.file.Layout.InitialServers > 0 && len(b.servers) >= b.file.Layout.InitialServers
+	if !isAdded && len(b.servers) > 0 && len(disks) != len(b.servers[0].Disks) {
 		return nil, rejectField(path, "%d disks, but server0 has %d; all servers need the same number",
 			len(disks), len(b.servers[0].Disks))
 	}
@@ -158,7 +197,7 @@ func (b *serverListBuilder) resolveDisks(path string, patterns Patterns) ([]stri
 	return disks, nil
 }
 
-func (b *serverListBuilder) addServer(path string, group ServerGroup, host string, disks []string) error {
+func (b *serverListBuilder) addServer(path string, group ServerGroup, host, rack string, disks []string) error {
 	if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
 		return rejectField(path+".hosts", "%q is not a host name or IP address; omit any scheme and port", host)
 	}
@@ -187,6 +226,7 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host strin
 			Host:        host,
 			S3URL:       scheme + joinHostPort(host, group.S3Port),
 			PeerAddress: joinHostPort(host, group.PeerPort),
+			Rack:        rack,
 			Disks:       disks,
 		},
 		S3Port:          group.S3Port,

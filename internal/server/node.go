@@ -28,6 +28,7 @@ import (
 	"skerry/internal/maintenance/expiry"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/membership"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/upgrade"
@@ -67,7 +68,8 @@ type NodeOptions struct {
 // Node is a running server without its HTTP listener.
 type Node struct {
 	// Layout holds the newest layout that the server has seen.
-	Layout *topology.Tracker
+	Layout       *topology.Tracker
+	LayoutRecord *membership.Record
 
 	Transport *transport.Transport
 	Locks     *lock.Service
@@ -90,6 +92,8 @@ type Node struct {
 	Gate    *format.Gate
 	Upgrade *upgrade.Service
 
+	gossip     *membership.Gossip
+	controller *membership.Controller
 	indexCache *pebble.Cache
 }
 
@@ -122,8 +126,11 @@ func NewNode(options NodeOptions) (*Node, error) {
 		n.Transport.Close()
 		return nil, err
 	}
+	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}
+	n.gossip = membership.StartGossip(n.Transport, n.Layout, options.Logger)
 	n.createDiskManager(options)
 	n.Admin = admin.NewService(admin.Options{
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Logger: options.Logger,
@@ -137,6 +144,10 @@ func NewNode(options NodeOptions) (*Node, error) {
 	go faultReporter.Run()
 	n.Locks.Start()
 	n.Disks.Start()
+	n.controller = membership.StartController(membership.ControllerOptions{
+		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus,
+		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
+	})
 	n.Quotas.Start(quota.Options{ListQuotas: n.Objects.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
 	n.Expiry = expiry.StartScheduler(expiry.Options{
 		Sets: n.Replicas.Sets(), Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
@@ -225,6 +236,8 @@ func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 // Close stops the services and closes the disks. To hand over locks without
 // waiting for their leases to expire, call Records.Drain first.
 func (n *Node) Close() {
+	n.controller.Close()
+	n.gossip.Close()
 	n.Admin.Close()
 	n.Quotas.Close()
 	n.Expiry.Close()

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/config"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
@@ -29,7 +30,7 @@ type DiskRequest struct {
 }
 
 func (s *Service) findServer(name string) (int, error) {
-	index, err := s.options.Config.FindServer(name)
+	index, err := config.FindMachine(s.listMachines(), name)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -86,7 +87,11 @@ func (s *Service) DeclareLost(ctx context.Context, request DiskRequest) (LostDis
 	if err != nil {
 		return LostDiskReport{}, err
 	}
-	disks := s.GetStatus(ctx).Servers[server].Disks
+	owner := s.GetStatus(ctx).FindServer(s.getServerName(server))
+	if owner == nil {
+		return LostDiskReport{}, fmt.Errorf("%w: %s: %w", ErrInvalidRequest, request.Server, errRetired)
+	}
+	disks := owner.Disks
 	index := slices.IndexFunc(disks, func(d health.DiskStatus) bool { return d.Path == request.Path })
 	if index < 0 {
 		return LostDiskReport{}, fmt.Errorf("%w: %s has no disk %s", ErrInvalidRequest, request.Server, request.Path)
@@ -109,7 +114,7 @@ func (s *Service) DeclareLost(ctx context.Context, request DiskRequest) (LostDis
 }
 
 func (s *Service) recordLostDisk(ctx context.Context, lost diskPosition) (isRecorded bool, err error) {
-	layout := s.options.Config.Topology
+	layout := s.options.Layout.Current()
 	if uint(lost.Set) >= uint(len(layout.Sets)) || uint(lost.Position) >= uint(layout.Geometry.DiskCount) {
 		return false, fmt.Errorf("set=%d, position=%d is not in the topology", lost.Set, lost.Position)
 	}
@@ -159,7 +164,7 @@ func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepRe
 		return SweepReport{}, fmt.Errorf("%w: the list of sets is empty; omit it to sweep all sets", ErrInvalidRequest)
 	}
 	for _, set := range request.Sets {
-		if setCount := len(s.options.Config.Topology.Sets); set < 0 || set >= setCount {
+		if setCount := len(s.options.Layout.Current().Sets); set < 0 || set >= setCount {
 			return SweepReport{}, fmt.Errorf("%w: set %d is outside 0 to %d", ErrInvalidRequest, set, setCount-1)
 		}
 	}

@@ -93,7 +93,7 @@ func (s *Service) LocateObject(ctx context.Context, request LocateRequest) (Obje
 	location := ObjectLocation{
 		Bucket: request.Bucket, Key: request.Key, Set: key.Set,
 		Holder: s.getServerName(s.options.Records.FindHolder(key)),
-		Disks:  make([]RecordCopy, s.options.Config.Topology.Geometry.DiskCount),
+		Disks:  make([]RecordCopy, s.options.Layout.Current().Geometry.DiskCount),
 	}
 	for member := range s.GetStatus(ctx).AllDisks() {
 		if member.Set == key.Set {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/kv/lock"
+	"skerry/internal/maintenance/membership"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 )
@@ -85,6 +86,8 @@ func (s *Service) listLocalLocks(_ context.Context, request LockRequest) (LockRe
 			entry.Resource, entry.Bucket, entry.Key = name.String(), name.Bucket, name.Key
 		} else if held.Key.Name == access.TableRecordName {
 			entry.Resource = "access key table"
+		} else if held.Key.Name == membership.RecordName {
+			entry.Resource = "cluster layout"
 		}
 		report.Locks = append(report.Locks, entry)
 	}

@@ -42,8 +42,9 @@ func (s *Service) ListPeers(ctx context.Context) PeerReport {
 
 func (s *Service) listLocalPeers(context.Context, noArguments) ([]PeerLink, error) {
 	var links []PeerLink
+	members := s.options.Layout.Current().ListMembers()
 	for _, stats := range s.options.Transport.PeerStats() {
-		if stats.Peer == s.options.Transport.Self() {
+		if stats.Peer == s.options.Transport.Self() || !slices.Contains(members, stats.Peer) {
 			continue
 		}
 		link := PeerLink{

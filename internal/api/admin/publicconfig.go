@@ -23,10 +23,18 @@ type PublicServer struct {
 // GetPublicConfig serves the commands of operators who have a key but no configuration file.
 func (s *Service) GetPublicConfig() PublicConfig {
 	public := PublicConfig{Heal: s.options.Config.Heal.Limits()}
-	for _, server := range s.options.Config.Servers {
-		public.Servers = append(public.Servers, PublicServer{Name: server.Name, Host: server.Host, S3URL: server.S3URL, Disks: server.Disks})
+	for id, server := range s.listMachines() {
+		public.Servers = append(public.Servers, PublicServer{Name: s.getServerName(id), Host: server.Host, S3URL: server.S3URL, Disks: server.Disks})
 	}
 	return public
+}
+
+// listMachines uses the layout, because the configuration lacks the servers that were added after this one started.
+func (s *Service) listMachines() (machines []topology.Machine) {
+	for _, server := range s.options.Layout.Current().Servers {
+		machines = append(machines, server.Machine)
+	}
+	return machines
 }
 
 // ToConfig returns a configuration that has only the public fields.

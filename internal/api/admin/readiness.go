@@ -50,8 +50,9 @@ func (s *Service) CheckReadiness() error {
 func (s *Service) WaitForQuorum(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startupQuorumTimeout)
 	defer cancel()
-	for s.countAvailableSets(ctx) < len(s.options.Config.Topology.Sets) {
-		if !clock.Sleep(ctx, startupQuorumPollInterval) {
+	for {
+		availableCount, setCount := s.countAvailableSets(ctx)
+		if availableCount == setCount || !clock.Sleep(ctx, startupQuorumPollInterval) {
 			return
 		}
 	}
@@ -59,8 +60,9 @@ func (s *Service) WaitForQuorum(ctx context.Context) {
 
 // countAvailableSets returns as soon as all sets have a quorum. Waiting for one stalled
 // server would delay the health checks of all the others.
-func (s *Service) countAvailableSets(ctx context.Context) (availableCount int) {
-	layout := s.options.Config.Topology
+func (s *Service) countAvailableSets(ctx context.Context) (availableCount, setCount int) {
+	layout := s.options.Layout.Current()
+	setCount = len(layout.ListServingSets())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
@@ -70,17 +72,17 @@ func (s *Service) countAvailableSets(ctx context.Context) (availableCount int) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		votingSets = append(votingSets, sets)
-		availableCount = health.CountSetsWithQuorum(votingSets, layout.Geometry)
-		if availableCount == len(layout.Sets) {
+		availableCount = health.CountSetsWithQuorum(votingSets, layout)
+		if availableCount == setCount {
 			cancel()
 		}
 		return noArguments{}, err
 	})
-	return availableCount
+	return availableCount, setCount
 }
 
 func (s *Service) evaluateReadiness() error {
-	availableCount, setCount := s.countAvailableSets(s.ctx), len(s.options.Config.Topology.Sets)
+	availableCount, setCount := s.countAvailableSets(s.ctx)
 	isStarting := !s.hasBeenReady && time.Since(s.started) < startupGrace
 	if availableCount == 0 || isStarting && availableCount < setCount {
 		return fmt.Errorf("%d of %d sets have write quorum", availableCount, setCount)

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/stall"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 )
 
@@ -43,6 +44,9 @@ const (
 
 // StatusTimeout exceeds the longest duration of GetStatus.
 const StatusTimeout = 2*queryTimeout + 2*reconnectTimeout
+
+// errRetired stands for the reply of a server that is not asked, because it was removed.
+var errRetired = errors.New("the server was removed from the cluster")
 
 // noArguments is the request or reply of a call that has none.
 type noArguments struct{}
@@ -98,10 +102,15 @@ func callAllServers[Reply, Request any](ctx context.Context, s *Service, method 
 
 // runOnAllServers runs call concurrently for every server, and cancels it for one that is silent.
 func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(context.Context, int) (Reply, error)) ([]Reply, []error) {
-	serverCount := len(s.options.Config.Servers)
+	servers := s.options.Layout.Current().Servers
+	serverCount := len(servers)
 	replies, failures := make([]Reply, serverCount), make([]error, serverCount)
 	var calls sync.WaitGroup
 	for server := range serverCount {
+		if servers[server].State == topology.Retired {
+			failures[server] = errRetired
+			continue
+		}
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		calls.Go(func() {
 			defer cancel()
@@ -155,7 +164,7 @@ type ServerFailure struct {
 func (s *Service) listFailures(failures []error) []ServerFailure {
 	list := []ServerFailure{}
 	for server, err := range failures {
-		if err != nil {
+		if err != nil && !errors.Is(err, errRetired) {
 			list = append(list, ServerFailure{Server: s.getServerName(server), Cause: err.Error()})
 		}
 	}

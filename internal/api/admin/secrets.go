@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -36,7 +37,7 @@ func (s *Service) PrepareRetirement(ctx context.Context, request RetirementReque
 	for index, err := range failures {
 		name := s.getServerName(index)
 		switch {
-		case err != nil && isStopped[index]:
+		case err != nil && isStopped[index], errors.Is(err, errRetired):
 		case err != nil:
 			// If it still ran with only the old secret, it could later encrypt the keys under that alone.
 			return report, fmt.Errorf("%s did not answer (%w); start it, or confirm with --stopped %s that it is not running", name, err, name)

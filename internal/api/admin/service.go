@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
 	"skerry/internal/extent"
@@ -35,22 +36,24 @@ var ErrInvalidRequest = errors.New("invalid request")
 
 // Options holds the services of one server.
 type Options struct {
-	Config    *config.Config
-	Version   string
-	Transport *transport.Transport
-	Disks     *localdisk.Manager
-	Replicas  *replica.Service
-	Records   *kv.Service
-	Extents   *extent.Service
-	Objects   *object.Service
-	Keys      *access.Service
-	Healer    *heal.Service
-	Pacer     *pace.Pacer
-	Traffic   *traffic.History
-	Upgrade   *upgrade.Service
-	Gate      *format.Gate
-	Quotas    *quota.Enforcer
-	Logger    *slog.Logger
+	Config       *config.Config
+	Version      string
+	Layout       *topology.Tracker
+	LayoutRecord topology.Updater
+	Transport    *transport.Transport
+	Disks        *localdisk.Manager
+	Replicas     *replica.Service
+	Records      *kv.Service
+	Extents      *extent.Service
+	Objects      *object.Service
+	Keys         *access.Service
+	Healer       *heal.Service
+	Pacer        *pace.Pacer
+	Traffic      *traffic.History
+	Upgrade      *upgrade.Service
+	Gate         *format.Gate
+	Quotas       *quota.Enforcer
+	Logger       *slog.Logger
 }
 
 // Service answers for the whole cluster. It runs nothing between requests.
@@ -117,6 +120,6 @@ func (s *Service) startCall(execute func()) (isStarted bool) {
 	})
 }
 
-func (s *Service) getServerName(index int) string { return s.options.Config.Servers[index].Name }
+func (s *Service) getServerName(index int) string { return topology.FormatServerName(index) }
 
 func (s *Service) getLocalName() string { return s.getServerName(s.options.Transport.Self()) }

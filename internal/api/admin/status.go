@@ -29,28 +29,35 @@ func (s *Service) GetStatus(ctx context.Context) (status *health.ClusterStatus) 
 // gatherStatus takes two steps. The disks describe themselves only after all have confirmed their peers' writes.
 // A disk that copies a record during the first step thus reports the extent shards that it still lacks.
 func (s *Service) gatherStatus(ctx context.Context) *health.ClusterStatus {
+	// Servers that a later layout adds are asked, but left out of the report.
+	layout := s.options.Layout.Current()
 	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, methodFindLaggingPeers, noArguments{})
 	servers, failures := runOnAllServers(ctx, s, func(ctx context.Context, server int) (health.ServerStatus, error) {
+		if server >= len(layout.Servers) {
+			return health.ServerStatus{}, nil
+		}
 		if lagFailures[server] != nil {
 			return health.ServerStatus{}, lagFailures[server]
 		}
 		status, err := callServer[health.ServerStatus](ctx, s, server, methodDescribeServer, noArguments{})
 		for index, disk := range status.Disks {
-			status.Disks[index].LaggingPositions = lagging[server][disk.Set]
+			if disk.Set < len(lagging[server]) {
+				status.Disks[index].LaggingPositions = lagging[server][disk.Set]
+			}
 		}
 		return status, err
 	})
 	peers := s.options.Transport.PeerStats()
-	for index, err := range failures {
+	for index, err := range failures[:len(layout.Servers)] {
 		if err == nil {
 			continue
 		}
 		if peer := peers[index]; !peer.Connected && peer.LastError != "" {
 			err = errors.New(peer.LastError)
 		}
-		servers[index] = describeUnreachableServer(s.options.Config, index, err)
+		servers[index] = describeUnreachableServer(layout, index, err)
 	}
-	status := summarizeCluster(s.options.Config, servers)
+	status := summarizeCluster(s.options.Config.ClusterID, layout, servers)
 	status.ReportedBy = s.getLocalName()
 	return status
 }
@@ -63,7 +70,7 @@ func (s *Service) GetLocalStatus() health.ServerStatus {
 	status := health.ServerStatus{
 		Name: server.Name, Address: server.PeerAddress, State: health.ServerOnline,
 		Version: s.options.Version, Started: s.started, Throttle: s.options.Pacer.Status(),
-		URL: server.S3URL, Time: time.Now(),
+		URL: server.S3URL, Rack: server.Rack, Time: time.Now(),
 		FormatVersion: versions.Cluster, NewestFormatVersion: format.Newest, FinalizingUpgrade: versions.Disk > versions.Cluster,
 		RotatingSecrets:     cluster.IsRotatingSecrets(),
 		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),
@@ -115,7 +122,7 @@ func (s *Service) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum
 
 func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
 	self := s.options.Transport.Self()
-	position, _ := s.options.Config.Topology.Sets[local.Set].FindPosition(self)
+	position, _ := s.options.Layout.Current().Sets[local.Set].FindPosition(self)
 	status := health.DiskStatus{
 		Server: s.getLocalName(), Path: local.Path, Set: local.Set, Position: position,
 		State: health.DiskState(local.State), Since: local.Since, FailureCount: local.FailureCount,
@@ -149,29 +156,43 @@ func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
 // ReportNoServer returns the status of a cluster in which no server answers.
 // causes has each server's error.
 func ReportNoServer(cluster *config.Config, causes []error) *health.ClusterStatus {
+	layout := cluster.Topology.NewDraft()
+	layout.Epoch = 0
+	// The configuration does not say in which sets the disks of added servers are.
+	for _, added := range cluster.Servers[len(layout.Servers):] {
+		added.Disks = nil
+		layout.Servers = append(layout.Servers, topology.Server{Name: added.Name, Machine: added.Machine, State: topology.Active})
+	}
 	servers := make([]health.ServerStatus, len(cluster.Servers))
 	for index := range servers {
-		servers[index] = describeUnreachableServer(cluster, index, causes[index])
+		servers[index] = describeUnreachableServer(layout, index, causes[index])
 	}
-	return summarizeCluster(cluster, servers)
+	status := summarizeCluster(cluster.ClusterID, layout, servers)
+	status.Layout.Settled = false // It is unknown.
+	return status
 }
 
-func describeUnreachableServer(cluster *config.Config, index int, cause error) health.ServerStatus {
-	server := cluster.Servers[index]
+func describeUnreachableServer(layout *topology.Topology, index int, cause error) health.ServerStatus {
+	server := layout.Servers[index]
 	status := health.ServerStatus{
-		Name: server.Name, Address: server.PeerAddress, URL: server.S3URL, State: health.ServerUnreachable, Cause: cause.Error(),
+		Name: server.Name, Address: server.PeerAddress, URL: server.S3URL, Rack: server.Rack,
+		State: health.ServerUnreachable, Cause: cause.Error(),
 	}
 	for diskIndex, path := range server.Disks {
-		set, position := cluster.Topology.LocateDisk(topology.DiskRef{Server: index, Disk: diskIndex})
+		set, position := layout.LocateDisk(topology.DiskRef{Server: index, Disk: diskIndex})
 		status.Disks = append(status.Disks,
 			health.DiskStatus{Server: server.Name, Path: path, Set: set, Position: position, State: health.DiskUnreachable})
 	}
 	return status
 }
 
-func summarizeCluster(cluster *config.Config, servers []health.ServerStatus) *health.ClusterStatus {
-	status := health.Summarize(cluster.Topology, servers, time.Now())
-	status.ClusterID = cluster.ClusterID
+func summarizeCluster(clusterID string, layout *topology.Topology, serversByID []health.ServerStatus) *health.ClusterStatus {
+	var servers []health.ServerStatus
+	for _, id := range layout.ListMembers() {
+		servers = append(servers, serversByID[id])
+	}
+	status := health.Summarize(layout, servers, time.Now())
+	status.ClusterID = clusterID
 	for index := range servers {
 		servers[index].RootKeyFingerprints = nil // They would let a holder of the placement key test guesses.
 	}

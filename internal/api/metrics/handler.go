@@ -12,6 +12,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/api/audit"
 	"skerry/internal/api/s3api"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/kv"
@@ -61,18 +62,22 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	status := c.Admin.GetStatus(context.Background())
 	self := c.Transport.Self()
 	collectCluster(e, status)
-	collectServer(e, &status.Servers[self])
+	name := topology.FormatServerName(self)
+	if server := status.FindServer(name); server != nil {
+		collectServer(e, server)
+	}
 	e.emitCounter("skerry_audit_dropped_lines_total", c.Audit.GetDroppedCount(), "Audit log lines that could not be written.")
 	collectAdmission(e, c.S3.Stats())
 	collectRecords(e, c.Records.Stats())
 	collectLeases(e, c.Locks.Stats())
 	collectExtents(e, c.Extents.Stats())
 	for _, peer := range c.Transport.PeerStats() {
-		if peer.Peer != self {
-			collectPeer(e.withLabel("peer", status.Servers[peer.Peer].Name), peer)
+		peerName := topology.FormatServerName(peer.Peer)
+		if peer.Peer != self && status.FindServer(peerName) != nil {
+			collectPeer(e.withLabel("peer", peerName), peer)
 		}
 	}
-	if isFirstOnlineServer(status, self) {
+	if isFirstOnlineServer(status, name) {
 		c.uploads.collectUploads(e, c.Admin)
 	}
 }

@@ -26,8 +26,9 @@ type uploadCache struct {
 	report atomic.Pointer[admin.UploadReport]
 }
 
-func isFirstOnlineServer(status *health.ClusterStatus, index int) bool {
-	return index == slices.IndexFunc(status.Servers, func(server health.ServerStatus) bool { return server.State == health.ServerOnline })
+func isFirstOnlineServer(status *health.ClusterStatus, name string) bool {
+	index := slices.IndexFunc(status.Servers, func(server health.ServerStatus) bool { return server.State == health.ServerOnline })
+	return index >= 0 && status.Servers[index].Name == name
 }
 
 func (c *uploadCache) collectUploads(e emitter, service *admin.Service) {

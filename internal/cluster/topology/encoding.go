@@ -99,6 +99,7 @@ func convertMessage(message *topologypb.Layout, base *Topology) *Topology {
 		KeyTableSets:     convertIntegers[int](message.KeyTableSets),
 		NextKeyTableSets: convertIntegers[int](message.NextKeyTableSets),
 		hashKey:          base.hashKey,
+		serverOrder:      base.serverOrder,
 		slotSets:         convertIntegers[uint16](message.SlotOwners),
 		initialSlotSets:  base.initialSlotSets,
 	}

@@ -50,3 +50,9 @@ func (t *Topology) countSharedServers(set int, others []int) (count int) {
 	}
 	return count
 }
+
+// HasSameKeyTableSets reports whether no handover of the key table has started or ended between t and
+// other. A set leaves the list only to retire, so no pair of lists recurs during a handover.
+func (t *Topology) HasSameKeyTableSets(other *Topology) bool {
+	return slices.Equal(t.KeyTableSets, other.KeyTableSets) && slices.Equal(t.NextKeyTableSets, other.NextKeyTableSets)
+}

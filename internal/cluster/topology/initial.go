@@ -49,5 +49,8 @@ func (t *Topology) Digest() [32]byte {
 	for _, set := range t.slotSets {
 		encoded = binary.LittleEndian.AppendUint16(encoded, set)
 	}
+	if t.serverOrder != nil {
+		encoded = fmt.Appendf(encoded, " order=%v", t.serverOrder)
+	}
 	return sha256.Sum256(encoded)
 }

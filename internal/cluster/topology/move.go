@@ -71,6 +71,7 @@ func (t *Topology) StartMove(source, destination int, slots []Slot) error {
 			return fmt.Errorf("slot=%d is still part of move=%d", slot, move.Number)
 		}
 	}
+	t.slotSets = slices.Clone(t.slotSets) // A draft shares the table with its predecessor.
 	for _, slot := range slots {
 		t.slotSets[slot] = uint16(destination)
 	}

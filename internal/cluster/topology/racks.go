@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -13,6 +14,18 @@ func OrderByRack(firstID int, racks []string) []int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(racks[a-firstID], racks[b-firstID]) })
 	return order
+}
+
+// StrideSets replaces the sets of an initial layout by those of formStridedSets. It must be called before t is shared.
+func (t *Topology) StrideSets(serverOrder []int) error {
+	if !slices.Equal(slices.Sorted(slices.Values(serverOrder)), t.ListMembers()) {
+		return fmt.Errorf("expected each of the server IDs 0 to %d once", len(t.Servers)-1)
+	}
+	t.serverOrder = serverOrder
+	for index, disks := range formStridedSets(serverOrder, len(t.Servers[0].Disks), t.Geometry.DiskCount) {
+		t.Sets[index].Disks = disks
+	}
+	return nil
 }
 
 // formStridedSets assigns the disks of one server after another to the sets round-robin.
@@ -49,19 +62,19 @@ type RackLoad struct {
 	DiskCount int    `json:"disk_count"`
 }
 
-// FindHighestRackLoad covers the sets that are not retired. Its DiskCount is 0 if no server has a
-// rack label. The loss of any rack is survived if it is at most the parity count.
-func (t *Topology) FindHighestRackLoad() (highest RackLoad) {
-	for _, set := range t.Sets {
+// FindHighestRackLoad returns a DiskCount of 0 if no server of sets has a rack label.
+// They survive the loss of any rack if it is at most the parity count.
+func (t *Topology) FindHighestRackLoad(sets []int) (highest RackLoad) {
+	for _, set := range sets {
 		diskCounts := map[string]int{}
-		for _, disk := range set.Disks {
+		for _, disk := range t.Sets[set].Disks {
 			rack := t.Servers[disk.Server].Rack
-			if rack == "" || set.State == Retired {
+			if rack == "" {
 				continue
 			}
 			diskCounts[rack]++
 			if diskCounts[rack] > highest.DiskCount {
-				highest = RackLoad{Rack: rack, Set: set.Index, DiskCount: diskCounts[rack]}
+				highest = RackLoad{Rack: rack, Set: set, DiskCount: diskCounts[rack]}
 			}
 		}
 	}

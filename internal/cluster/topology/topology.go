@@ -111,6 +111,7 @@ type Topology struct {
 	KeyTableSets, NextKeyTableSets []int
 
 	hashKey                   [2]uint64
+	serverOrder               []int // of StrideSets
 	slotSets, initialSlotSets []uint16
 }
 
@@ -122,7 +123,6 @@ func (t *Topology) NewDraft() *Topology {
 	draft.Servers = slices.Clone(t.Servers)
 	draft.Sets = slices.Clone(t.Sets)
 	draft.Moves = slices.Clone(t.Moves)
-	draft.slotSets = slices.Clone(t.slotSets)
 	return &draft
 }
 

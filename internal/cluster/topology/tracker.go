@@ -23,7 +23,8 @@ type Updater interface {
 // Tracker holds the newest layout that one server has seen. It may be outdated, so it serves only
 // for routing: disks enforce ownership. It is safe for concurrent use.
 type Tracker struct {
-	current atomic.Pointer[trackedLayout]
+	current      atomic.Pointer[trackedLayout]
+	awaitedEpoch atomic.Uint64
 
 	// mutex guards preparers and serializes Install.
 	mutex     sync.Mutex
@@ -51,11 +52,27 @@ func (t *Tracker) Watch() (layout *Topology, superseded <-chan struct{}) {
 	return current.layout, current.superseded
 }
 
-// WaitForEpoch returns the layout once it has at least the given epoch.
+// ExpectEpoch states that epoch has been published. If no peer supplies it, the server reads the layout record.
+func (t *Tracker) ExpectEpoch(epoch uint64) {
+	for awaited := t.awaitedEpoch.Load(); epoch > awaited; awaited = t.awaitedEpoch.Load() {
+		t.awaitedEpoch.CompareAndSwap(awaited, epoch)
+	}
+}
+
+// GetAwaitedEpoch returns the highest argument of ExpectEpoch.
+func (t *Tracker) GetAwaitedEpoch() uint64 { return t.awaitedEpoch.Load() }
+
+// WaitForEpoch calls ExpectEpoch, and returns the layout once it has at least that epoch.
 func (t *Tracker) WaitForEpoch(ctx context.Context, epoch uint64) (*Topology, error) {
+	t.ExpectEpoch(epoch)
+	return t.WaitForSuccessor(ctx, max(epoch, InitialEpoch)-1)
+}
+
+// WaitForSuccessor returns the layout once its epoch exceeds the given one, which may never happen.
+func (t *Tracker) WaitForSuccessor(ctx context.Context, epoch uint64) (*Topology, error) {
 	for {
 		layout, superseded := t.Watch()
-		if layout.Epoch >= epoch {
+		if layout.Epoch > epoch {
 			return layout, nil
 		}
 		select {

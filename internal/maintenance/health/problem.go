@@ -112,7 +112,7 @@ func (c *ClusterStatus) diagnose() {
 	for _, set := range c.Sets {
 		d.examineSet(set, c.WriteQuorum)
 	}
-	d.examineServers(c.Servers)
+	d.examineServers(c.Servers, c.Layout.JoiningServers)
 	for disk := range c.AllDisks() {
 		d.examineDisk(disk)
 	}

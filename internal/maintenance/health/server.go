@@ -35,11 +35,17 @@ func (c Certificate) CheckValidity(now time.Time) error {
 	return nil
 }
 
-func (d diagnosis) examineServers(servers []ServerStatus) {
+func (d diagnosis) examineServers(servers []ServerStatus, joiningNames []string) {
+	expectedCount := len(servers)
 	var reachable []*ServerStatus
 	duplicates := map[string]string{}
 	for index := range servers {
 		server := &servers[index]
+		if server.State == ServerUnreachable && slices.Contains(joiningNames, server.Name) {
+			d.add(ProblemUnfinishedChange, server.Name, "it was added, and no data moves until it runs")
+			expectedCount--
+			continue
+		}
 		if server.State == ServerUnreachable {
 			d.add(ProblemServerUnreachable, server.Name, server.Cause)
 			continue
@@ -51,9 +57,9 @@ func (d diagnosis) examineServers(servers []ServerStatus) {
 	if len(reachable) == 0 {
 		return
 	}
-	if 2*len(reachable) <= len(servers) {
+	if 2*len(reachable) <= expectedCount {
 		d.add(ProblemMinorityView, "this report", fmt.Sprintf(
-			"it covers only %d of %d servers; if they are cut off, the others may still be serving", len(reachable), len(servers)))
+			"it covers only %d of %d servers; if they are cut off, the others may still be serving", len(reachable), expectedCount))
 	}
 	for _, name := range slices.Sorted(maps.Keys(duplicates)) {
 		d.add(ProblemDuplicateServer, name, duplicates[name])

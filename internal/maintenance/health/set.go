@@ -52,14 +52,14 @@ func (disks setDisks) count(matches func(*DiskStatus) bool) (diskCount int) {
 	return diskCount
 }
 
-// CountSetsWithQuorum takes, for each server, the sets in which its disks vote.
-func CountSetsWithQuorum(votingSets [][]int, geometry topology.Geometry) (setCount int) {
+// CountSetsWithQuorum takes, for each server, the sets in which its disks vote. It counts only sets that serve.
+func CountSetsWithQuorum(votingSets [][]int, layout *topology.Topology) (setCount int) {
 	votingCounts := map[int]int{}
 	for _, set := range slices.Concat(votingSets...) {
 		votingCounts[set]++
 	}
-	for _, votingCount := range votingCounts {
-		if hasQuorum(votingCount, geometry) {
+	for _, set := range layout.ListServingSets() {
+		if hasQuorum(votingCounts[set], layout.Geometry) {
 			setCount++
 		}
 	}

@@ -68,10 +68,13 @@ type ClusterStatus struct {
 	// Capacity covers only the disks in service.
 	Capacity
 	// Problems has the most urgent first.
-	Problems []Problem      `json:"problems"`
-	Healing  HealSummary    `json:"healing"`
-	Sets     []SetStatus    `json:"sets"`
-	Servers  []ServerStatus `json:"servers"`
+	Problems []Problem    `json:"problems"`
+	Healing  HealSummary  `json:"healing"`
+	Layout   LayoutStatus `json:"layout"`
+	Racks    RackStatus   `json:"racks"`
+	// Sets omits those that are joining or retired, and Servers those that are retired.
+	Sets    []SetStatus    `json:"sets"`
+	Servers []ServerStatus `json:"servers"`
 }
 
 // Capacity is raw space, parity included.
@@ -112,6 +115,9 @@ type ServerStatus struct {
 	Started  time.Time   `json:"started,omitzero"`
 	Throttle pace.Status `json:"throttle,omitzero"`
 	URL      string      `json:"url"`
+	Rack     string      `json:"rack,omitempty"`
+	// Moves are those that this server runs.
+	Moves []MoveProgress `json:"moves,omitempty"`
 	// Time is the server's clock when it described itself.
 	Time time.Time `json:"time,omitzero"`
 	// Certificate is nil for a server without HTTPS.

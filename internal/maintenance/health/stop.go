@@ -26,16 +26,18 @@ func (c *ClusterStatus) CheckStop(servers []string) StopVerdict {
 		Servers: servers, WriteQuorum: c.WriteQuorum, FailureTolerance: c.ParityCount, BlockingSets: []BlockingSet{},
 	}
 	isStopping := func(disk *DiskStatus) bool { return slices.Contains(servers, disk.Server) }
-	for index, disks := range c.groupDisksBySet(len(c.Sets)) {
+	disksBySet := c.groupDisksBySet()
+	for _, current := range c.Sets {
+		disks := disksBySet[current.Index]
 		if disks.count(isStopping) == 0 {
 			continue
 		}
 		// Only its reads and deletions are at stake if the set already refuses new data.
 		isUsable := (*DiskStatus).canServeAnyRequest
-		if c.Sets[index].Outage == NoSpace {
+		if current.Outage == NoSpace {
 			isUsable = (*DiskStatus).isComplete
 		}
-		set := BlockingSet{Index: index}
+		set := BlockingSet{Index: current.Index}
 		for _, disk := range slices.DeleteFunc(disks, isStopping) {
 			if isUsable(disk) && !c.isDraining(disk.Server) {
 				set.RemainingCount++
@@ -43,7 +45,7 @@ func (c *ClusterStatus) CheckStop(servers []string) StopVerdict {
 				set.ImpairedDisks = append(set.ImpairedDisks, *disk)
 			}
 		}
-		tolerance := min(c.Sets[index].FailureTolerance, max(0, set.RemainingCount-c.WriteQuorum))
+		tolerance := min(current.FailureTolerance, max(0, set.RemainingCount-c.WriteQuorum))
 		verdict.FailureTolerance = min(verdict.FailureTolerance, tolerance)
 		if set.RemainingCount < c.WriteQuorum {
 			verdict.BlockingSets = append(verdict.BlockingSets, set)

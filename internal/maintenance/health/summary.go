@@ -21,6 +21,14 @@ func (c *ClusterStatus) AllDisks() iter.Seq[*DiskStatus] {
 	}
 }
 
+// FindServer returns the server with the given name, or nil if it is unknown or retired.
+func (c *ClusterStatus) FindServer(name string) *ServerStatus {
+	if index := slices.IndexFunc(c.Servers, func(server ServerStatus) bool { return server.Name == name }); index >= 0 {
+		return &c.Servers[index]
+	}
+	return nil
+}
+
 // Summarize derives the state of every set from what the servers report about themselves.
 func Summarize(layout *topology.Topology, servers []ServerStatus, now time.Time) *ClusterStatus {
 	geometry := layout.Geometry
@@ -28,7 +36,9 @@ func Summarize(layout *topology.Topology, servers []ServerStatus, now time.Time)
 		State: Healthy, Time: now, Servers: servers, FailureTolerance: geometry.ParityCount,
 		SetSize: geometry.DiskCount, ParityCount: geometry.ParityCount, WriteQuorum: geometry.WriteQuorum(),
 	}
-	for index, disks := range c.groupDisksBySet(len(layout.Sets)) {
+	disksBySet := c.groupDisksBySet()
+	for _, index := range layout.ListServingSets() {
+		disks := disksBySet[index]
 		disks.markLagging(geometry.ParityCount)
 		disks.markSlow(func(d *DiskStatus) time.Duration { return d.ReadLatency })
 		disks.markSlow(func(d *DiskStatus) time.Duration { return d.FsyncLatency })
@@ -39,12 +49,14 @@ func Summarize(layout *topology.Topology, servers []ServerStatus, now time.Time)
 	}
 	c.sumHealing()
 	c.sumCapacity()
+	c.Layout = c.summarizeLayout(layout)
+	c.Racks = c.summarizeRacks()
 	c.diagnose()
 	return c
 }
 
-func (c *ClusterStatus) groupDisksBySet(setCount int) []setDisks {
-	sets := make([]setDisks, setCount)
+func (c *ClusterStatus) groupDisksBySet() map[int]setDisks {
+	sets := map[int]setDisks{}
 	for disk := range c.AllDisks() {
 		sets[disk.Set] = append(sets[disk.Set], disk)
 	}

@@ -44,8 +44,9 @@ func (s *Service) DiscardUnreadableTable(ctx context.Context) error {
 }
 
 func (s *store) updateAllCopies(ctx context.Context, update copyUpdate) error {
-	_, err := s.gatherCopies(ctx, ctx, len(s.decoded), func(ctx context.Context, set int) (table, error) {
-		return nil, s.updateCopy(ctx, set, update)
+	requireAll := func(copyCount int) int { return copyCount }
+	_, err := s.gatherFromLayout(ctx, ctx, requireAll, func(ctx context.Context, set int) (table, error) {
+		return nil, s.updateCopy(ctx, set, 0, update)
 	})
 	return err
 }

@@ -68,8 +68,7 @@ func NewService(options Options) (*Service, error) {
 	s := &Service{
 		roots: roots,
 		store: &store{
-			records: options.Records, keyring: derivedKeys, lifetime: lifetime,
-			decoded: make([]atomic.Pointer[tableCopy], min(maxCopyCount, len(options.Layout.Current().Sets))),
+			records: options.Records, layout: options.Layout, keyring: derivedKeys, lifetime: lifetime,
 		},
 		logger:          options.Logger,
 		cancel:          cancel,

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/growing"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
@@ -16,18 +19,17 @@ import (
 const (
 	// TableRecordName names the record that holds a copy of the key table.
 	TableRecordName = "K"
-	// maxCopyCount copies, in the first sets, tolerate one set without quorum.
-	maxCopyCount = 3
-	copyTimeout  = 10 * time.Second
+	copyTimeout     = 10 * time.Second
 )
 
 // store keeps the key table in several sets. An update needs a majority of the
 // copies, and a read merges enough copies to intersect every majority.
 type store struct {
 	records *kv.Service
+	layout  *topology.Tracker
 	keyring keyring
 	// decoded has, for each set, the copy that was read last, to avoid decrypting it again.
-	decoded []atomic.Pointer[tableCopy]
+	decoded growing.Array[atomic.Pointer[tableCopy]]
 	// lifetime and tasks cover operations on copies, which may outlast their caller.
 	lifetime context.Context
 	tasks    sync.WaitGroup
@@ -37,6 +39,8 @@ type store struct {
 type tableCopy struct {
 	keys     table
 	revision string
+	// layoutEpoch is that of the latest handover that has read this copy, or 0.
+	layoutEpoch uint64
 }
 
 func (c tableCopy) cloneKeys() table {
@@ -45,13 +49,15 @@ func (c tableCopy) cloneKeys() table {
 	return clone
 }
 
-func (s *store) getWriteQuorum() int { return len(s.decoded)/2 + 1 }
+func computeWriteQuorum(copyCount int) int { return copyCount/2 + 1 }
+
+func computeReadQuorum(copyCount int) int { return copyCount - computeWriteQuorum(copyCount) + 1 }
 
 // readTable returns a new table that includes every acknowledged update.
 func (s *store) readTable(ctx context.Context) (table, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return s.gatherCopies(ctx, ctx, len(s.decoded)-s.getWriteQuorum()+1, func(ctx context.Context, set int) (table, error) {
+	return s.gatherFromLayout(ctx, ctx, computeReadQuorum, func(ctx context.Context, set int) (table, error) {
 		current, err := s.readCopy(ctx, set)
 		return current.keys, err
 	})
@@ -59,20 +65,23 @@ func (s *store) readTable(ctx context.Context) (table, error) {
 
 // writeTable merges update, which must not change afterwards, into all copies, and waits for a majority.
 func (s *store) writeTable(ctx context.Context, update table) error {
-	_, err := s.gatherCopies(ctx, s.lifetime, s.getWriteQuorum(), func(ctx context.Context, set int) (table, error) {
+	_, err := s.gatherFromLayout(ctx, s.lifetime, computeWriteQuorum, func(ctx context.Context, set int) (table, error) {
 		return nil, s.mergeIntoCopy(ctx, set, update)
 	})
 	return err
 }
 
-// gatherCopies runs operation on every copy under operationContext, and merges the first quorum results.
-func (s *store) gatherCopies(ctx, operationContext context.Context, quorum int, operation func(ctx context.Context, set int) (table, error)) (table, error) {
+// copyOperation reads or updates the copy in one set.
+type copyOperation func(ctx context.Context, set int) (table, error)
+
+// gatherCopies runs operation on the copies in sets under operationContext, and merges the first quorum results.
+func (s *store) gatherCopies(ctx, operationContext context.Context, sets []int, quorum int, operation copyOperation) (table, error) {
 	type result struct {
 		keys table
 		err  error
 	}
-	results := make(chan result, len(s.decoded))
-	for set := range s.decoded {
+	results := make(chan result, len(sets))
+	for _, set := range sets {
 		s.tasks.Go(func() {
 			ctx, cancel := context.WithTimeout(operationContext, copyTimeout)
 			defer cancel()
@@ -93,8 +102,8 @@ func (s *store) gatherCopies(ctx, operationContext context.Context, quorum int, 
 				continue
 			}
 			failures = append(failures, next.err)
-			if len(failures) > len(s.decoded)-quorum {
-				return nil, fmt.Errorf("%w: %d of %d copies failed: %w", ErrUnavailable, len(failures), len(s.decoded), errors.Join(failures...))
+			if len(failures) > len(sets)-quorum {
+				return nil, fmt.Errorf("%w: %d of %d copies failed: %w", ErrUnavailable, len(failures), len(sets), errors.Join(failures...))
 			}
 		}
 	}
@@ -109,20 +118,26 @@ func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
 	if err != nil {
 		return tableCopy{}, err
 	}
-	if cached := s.decoded[set].Load(); cached != nil && cached.revision == value.ETag {
+	if cached := s.decoded.At(set).Load(); cached != nil && cached.revision == value.ETag {
 		return *cached, nil
 	}
-	keys, err := s.keyring.decryptTable(value.Data)
-	if err != nil {
-		return tableCopy{revision: value.ETag}, err
+	current := tableCopy{revision: value.ETag}
+	if len(value.Meta) > 0 {
+		current.layoutEpoch = wire.NewDecoder(value.Meta).Uvarint()
 	}
-	current := tableCopy{keys: keys, revision: value.ETag}
-	s.decoded[set].Store(&current)
+	if _, err := s.layout.WaitForEpoch(ctx, current.layoutEpoch); err != nil {
+		return tableCopy{}, err
+	}
+	current.keys, err = s.keyring.decryptTable(value.Data)
+	if err != nil {
+		return current, err
+	}
+	s.decoded.At(set).Store(&current)
 	return current, nil
 }
 
 func (s *store) mergeIntoCopy(ctx context.Context, set int, update table) error {
-	return s.updateCopy(ctx, set, func(current tableCopy, err error) (table, error) {
+	return s.updateCopy(ctx, set, 0, func(current tableCopy, err error) (table, error) {
 		merged := current.cloneKeys()
 		if err != nil || !merged.merge(update) {
 			return nil, err
@@ -134,8 +149,9 @@ func (s *store) mergeIntoCopy(ctx context.Context, set int, update table) error 
 // copyUpdate maps the result of readCopy to the copy's new content, or to nil to leave it unchanged.
 type copyUpdate func(current tableCopy, err error) (table, error)
 
-// updateCopy repeats its compare-and-swap only after another writer's has succeeded.
-func (s *store) updateCopy(ctx context.Context, set int, update copyUpdate) error {
+// updateCopy repeats its compare-and-swap only after another writer's has succeeded. It raises
+// the copy's layout epoch to minLayoutEpoch.
+func (s *store) updateCopy(ctx context.Context, set int, minLayoutEpoch uint64, update copyUpdate) error {
 	for {
 		current, err := s.readCopy(ctx, set)
 		updated, err := update(current, err)
@@ -149,6 +165,9 @@ func (s *store) updateCopy(ctx context.Context, set int, update copyUpdate) erro
 		write := record.Write{ETag: rand.Text(), Data: encrypted, Condition: record.Condition{IfMatch: current.revision}}
 		if current.revision == "" {
 			write.Condition.IfNoneMatch = "*"
+		}
+		if epoch := max(current.layoutEpoch, minLayoutEpoch); epoch > 0 {
+			write.Meta = wire.AppendUvarint(nil, epoch)
 		}
 		_, err = s.records.Write(ctx, record.Key{Set: set, Name: TableRecordName}, write)
 		if !errors.Is(err, record.ErrPreconditionFailed) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/cluster/topology"
 	"skerry/internal/storage/disk"
 )
 
@@ -15,6 +16,7 @@ const unknownSet = -1
 
 var (
 	errForeign         = errors.New("disk does not belong here")
+	errRetired         = errors.New("the server was removed from the cluster")
 	errCorruptIdentity = errors.New("its identity file is corrupt; swap or empty the disk, then run `skerry disk replace`")
 )
 
@@ -23,15 +25,37 @@ func (s Server) makeIdentity(set int) disk.Identity {
 	return disk.Identity{ClusterID: s.ClusterID, Set: set, Position: position}
 }
 
+// checkMembership returns an error unless the layout has a set for each of Paths.
+func (s Server) checkMembership() error {
+	layout := s.Layout.Current()
+	if s.Index >= len(layout.Servers) {
+		return fmt.Errorf("%w: layout epoch %d has no server%d; add servers with `skerry cluster add`", errForeign, layout.Epoch, s.Index)
+	}
+	if diskCount := len(layout.Servers[s.Index].Disks); diskCount != len(s.Paths) {
+		return fmt.Errorf("%w: server%d was added with %d disks, but the configuration lists %d", errForeign, s.Index, diskCount, len(s.Paths))
+	}
+	return nil
+}
+
 func (s Server) checkIdentity(identity disk.Identity) error {
 	if identity.ClusterID != s.ClusterID {
 		return fmt.Errorf("%w: its cluster_id is %s, expected %s", errForeign, identity.ClusterID, s.ClusterID)
+	}
+	if err := s.checkMembership(); err != nil {
+		return err
 	}
 	if uint(identity.Set) >= uint(len(s.Layout.Current().Sets)) || uint(identity.Position) >= uint(s.Layout.Current().Geometry.DiskCount) {
 		return fmt.Errorf("%w: set %d, position %d is not in the topology", errForeign, identity.Set, identity.Position)
 	}
 	if owner := s.Layout.Current().Sets[identity.Set].Disks[identity.Position].Server; owner != s.Index {
 		return fmt.Errorf("%w: it is a disk of server%d", errForeign, owner)
+	}
+	return s.checkNotRetired()
+}
+
+func (s Server) checkNotRetired() error {
+	if s.Layout.Current().Servers[s.Index].State == topology.Retired {
+		return errRetired
 	}
 	return nil
 }
@@ -56,6 +80,9 @@ func (s Server) completeSets(sets []int) []int {
 // FormatDisks formats those paths of a stopped server that have no identity,
 // and returns them. It formats nothing if a path holds a foreign disk.
 func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
+	if err := s.checkMembership(); err != nil {
+		return nil, err
+	}
 	sets := slices.Repeat([]int{unknownSet}, len(s.Paths))
 	for index, path := range s.Paths {
 		identity, err := disk.ReadIdentity(fs, path)
@@ -75,13 +102,20 @@ func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
 	}
 	for index, set := range s.completeSets(slices.Clone(sets)) {
 		if sets[index] == unknownSet {
-			if err := disk.FormatEncrypted(fs, s.Paths[index], s.makeIdentity(set), s.Gate.Version(), s.MasterKey); err != nil {
+			if err := s.formatDisk(fs, s.Paths[index], set); err != nil {
 				return formatted, err
 			}
 			formatted = append(formatted, s.Paths[index])
 		}
 	}
 	return formatted, nil
+}
+
+func (s Server) formatDisk(fs vfs.FS, path string, set int) error {
+	if err := disk.FormatEncrypted(fs, path, s.makeIdentity(set), s.Gate.Version(), s.MasterKey); err != nil {
+		return err
+	}
+	return writeLayout(fs, path, s.Layout.Current())
 }
 
 func newDuplicateError(otherPath string) error {

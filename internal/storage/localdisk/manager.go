@@ -31,6 +31,8 @@ const (
 	// Foreign is a disk of another cluster or server, or a copy of an open disk.
 	Foreign State = "foreign"
 	Failed  State = "failed"
+	// Retired is a disk of a server that was removed from the cluster. It is never opened again.
+	Retired State = "retired"
 )
 
 // Status describes one configured path.
@@ -128,8 +130,11 @@ func (m *Manager) waitForAll(ctx context.Context, timeout time.Duration, selectC
 	return true
 }
 
-// ListDisks returns the status of each path, in configuration order.
+// ListDisks returns the status of each path, in configuration order, or nil while the layout has no sets for them.
 func (m *Manager) ListDisks() []Status {
+	if m.options.checkMembership() != nil {
+		return nil
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	statuses := make([]Status, len(m.supervisors))
@@ -148,6 +153,9 @@ func (m *Manager) Replace(ctx context.Context, path string) (Status, error) {
 	if index < 0 {
 		return Status{}, fmt.Errorf("%s is not a disk of this server; expected one of %s",
 			path, strings.Join(m.options.Paths, ", "))
+	}
+	if err := m.options.checkMembership(); err != nil {
+		return Status{}, err
 	}
 	s, result := m.supervisors[index], make(chan error, 1)
 	select {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -42,7 +43,12 @@ type supervisor struct {
 	lastSet  int
 	hasClaim bool
 
+	// storedEpoch is that of the layout on the disk, or lower.
+	storedEpoch  atomic.Uint64
+	layoutCopier sync.WaitGroup
+
 	// Owned by run.
+	stopLayoutCopier context.CancelFunc
 	reopenBackoff    clock.Backoff
 	failureCount     uint64
 	storeFailure     error // why the last open store was closed
@@ -54,13 +60,19 @@ func (s *supervisor) run(ctx context.Context) {
 	s.reopenBackoff = clock.Backoff{Min: minReopenDelay, Max: maxReopenDelay}
 	s.probeDisk(ctx)
 	for {
-		var failed <-chan struct{}
+		_, superseded := s.manager.options.Layout.Watch()
+		if s.status.State == Open && s.manager.options.checkNotRetired() != nil {
+			s.closeStore(errRetired)
+		}
+		var failed, layoutChanged <-chan struct{}
 		var retry <-chan time.Time
 		switch s.status.State {
 		case Open:
 			failed = s.status.Store.Failed()
+			layoutChanged = superseded
 		case Failed:
 			retry = time.After(s.reopenBackoff.NextDelay())
+		case Retired:
 		default:
 			retry = time.After(probeInterval)
 		}
@@ -68,6 +80,7 @@ func (s *supervisor) run(ctx context.Context) {
 		case <-ctx.Done():
 			s.closeStore(nil)
 			return
+		case <-layoutChanged:
 		case <-failed:
 			s.closeStore(s.status.Store.Err())
 		case <-retry:
@@ -130,6 +143,13 @@ func (s *supervisor) claimStoredIdentity() error {
 	if err != nil {
 		return err
 	}
+	if identity.ClusterID == options.ClusterID {
+		epoch, err := options.loadLayout(options.Store.FS, s.path)
+		if err != nil {
+			s.logger.Warn("the disk's copy of the layout is unreadable, and will be replaced", "cause", err)
+		}
+		s.storedEpoch.Store(epoch)
+	}
 	if err := options.checkIdentity(identity); err != nil {
 		return err
 	}
@@ -152,11 +172,14 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if err := m.options.checkMembership(); err != nil {
+		return err
+	}
 	set, err := m.claimSet(s, unknownSet)
 	if err != nil {
 		return err
 	}
-	if err := disk.FormatEncrypted(m.options.Store.FS, s.path, m.options.makeIdentity(set), m.options.Gate.Version(), m.options.MasterKey); err != nil {
+	if err := m.options.formatDisk(m.options.Store.FS, s.path, set); err != nil {
 		return err
 	}
 	s.reopenBackoff.Reset()
@@ -173,6 +196,9 @@ func (s *supervisor) openStore() error {
 		return err
 	}
 	s.manager.options.Attach(store)
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopLayoutCopier = cancel
+	s.layoutCopier.Go(func() { s.copyLayouts(ctx) })
 	s.publishStatus(Open, store, nil)
 	s.logger.Info("disk opened", "set", store.Identity().Set)
 	return nil
@@ -192,6 +218,8 @@ func (s *supervisor) closeStore(cause error) {
 	s.manager.options.Detach(store.Identity().Set)
 	// Releasing first lets another path take over the set if Close hangs.
 	s.manager.releaseSet(s)
+	s.stopLayoutCopier()
+	defer s.layoutCopier.Wait()
 	if err := store.Close(); err != nil && cause == nil {
 		s.logger.Warn("disk did not close cleanly", "cause", err)
 	}
@@ -212,6 +240,8 @@ func classifyCause(cause error) State {
 		return Opening
 	case errors.Is(cause, disk.ErrUnformatted):
 		return Unformatted
+	case errors.Is(cause, errRetired):
+		return Retired
 	case errors.Is(cause, errForeign):
 		return Foreign
 	default:
@@ -222,7 +252,7 @@ func classifyCause(cause error) State {
 func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) {
 	status := s.status
 	staysUnformatted := state == Unformatted && status.State == Unformatted
-	if cause != nil && !staysUnformatted && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
+	if cause != nil && !staysUnformatted && state != Retired && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
 		s.logger.Error("disk is out of service", "state", state, "cause", cause)
 	}
 	if status.State == Open && cause != nil {

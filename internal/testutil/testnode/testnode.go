@@ -75,11 +75,8 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 	file := config.File{
 		InitialFormatVersion: int(options.FormatVersion),
 		RequireEncryption:    options.FormatVersion != format.Version1,
-		Servers: []config.ServerGroup{{
-			Hosts: config.Patterns{fmt.Sprintf("server{0...%d}.invalid", serverCount-1)},
-			Disks: config.Patterns{fmt.Sprintf("/disk{0...%d}", diskCount-1)},
-		}},
-		S3: config.S3{AllowHTTP: true},
+		Servers:              []config.ServerGroup{describeGroup(0, serverCount, diskCount)},
+		S3:                   config.S3{AllowHTTP: true},
 		Heal: config.Heal{
 			SweepCycle: options.Heal.SweepCycle, GarbageGrace: options.Heal.GarbageGrace,
 			UploadExpiry: options.Heal.UploadExpiry, TombstoneAge: options.Heal.TombstoneAge,
@@ -176,13 +173,7 @@ func (c *Cluster) ReplaceDisk(index, diskIndex int) {
 // GetStatus returns the status according to the first running server.
 func (c *Cluster) GetStatus() *health.ClusterStatus {
 	c.t.Helper()
-	for _, node := range c.Nodes {
-		if node != nil {
-			return node.Admin.GetStatus(context.Background())
-		}
-	}
-	c.t.Fatal("no server is running")
-	return nil
+	return c.GetRunningNode().Admin.GetStatus(context.Background())
 }
 
 // WaitUntilHealthy waits for full redundancy.

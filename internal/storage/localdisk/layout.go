@@ -1,0 +1,74 @@
+package localdisk
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/disk"
+)
+
+// layoutWriteInterval lets a burst of epochs share one write, and spaces the attempts on a full disk.
+const layoutWriteInterval = 100 * time.Millisecond
+
+// writeLayout stores layout in the disk at path. The initial layout needs no copy.
+func writeLayout(fs vfs.FS, path string, layout *topology.Topology) error {
+	if layout.Epoch == topology.InitialEpoch {
+		return nil
+	}
+	encoded, err := layout.Encode()
+	if err != nil {
+		return err
+	}
+	return disk.WriteLayout(fs, path, encoded)
+}
+
+// loadLayout installs the layout of the disk at path, which must belong to this cluster, and returns its epoch.
+func (s Server) loadLayout(fs vfs.FS, path string) (epoch uint64, err error) {
+	encoded, err := disk.ReadLayout(fs, path)
+	if errors.Is(err, os.ErrNotExist) {
+		return topology.InitialEpoch, nil
+	} else if err != nil {
+		return 0, err
+	}
+	layout, err := topology.Decode(encoded, s.Layout.Current())
+	if err != nil {
+		return 0, err
+	}
+	s.Layout.Install(layout)
+	return layout.Epoch, nil
+}
+
+// copyLayouts writes each new layout to the open disk, until ctx ends.
+func (s *supervisor) copyLayouts(ctx context.Context) {
+	options := &s.manager.options
+	backoff := clock.Backoff{Min: layoutWriteInterval, Max: maxReopenDelay}
+	for {
+		layout, err := options.Layout.WaitForSuccessor(ctx, s.storedEpoch.Load())
+		if err != nil {
+			return
+		}
+		if err := writeLayout(options.Store.FS, s.path, layout); err != nil {
+			s.logger.Warn("disk did not store the layout", "epoch", layout.Epoch, "cause", err)
+		} else {
+			s.storedEpoch.Store(layout.Epoch)
+			backoff.Reset()
+		}
+		if !backoff.Sleep(ctx) {
+			return
+		}
+	}
+}
+
+// GetStoredEpoch returns the highest epoch of a layout that is durable on one of the disks.
+func (m *Manager) GetStoredEpoch() (epoch uint64) {
+	for _, s := range m.supervisors {
+		epoch = max(epoch, s.storedEpoch.Load())
+	}
+	return epoch
+}
