@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"time"
 
 	"skerry/internal/maintenance/heal"
@@ -31,7 +30,13 @@ func (d *DiskStatus) Classify(now time.Time, sweepCycle time.Duration) {
 
 // getUnverifiedSince returns the start of the period in which no sweep has completed.
 func (d *DiskStatus) getUnverifiedSince() time.Time {
-	return cmp.Or(d.Heal.Sweep.LastCompleted, d.Heal.Sweep.PassStarted, d.Since)
+	// A zero time that was read from a disk has a location, so it does not equal time.Time{}.
+	for _, start := range []time.Time{d.Heal.Sweep.LastCompleted, d.Heal.Sweep.PassStarted} {
+		if !start.IsZero() {
+			return start
+		}
+	}
+	return d.Since
 }
 
 func (d *DiskStatus) isVoting() bool { return d.Voting }
