@@ -42,16 +42,8 @@ chooses the version because it decodes. Preferring to skip versions that more th
 unmarked version to every disk. The scope now records a token, below which unmarked live versions are discarded. Setting it at
 every reopening would lose data, since an aborted deletion reopens a scope that has committed, unmarked versions.
 
-## Not built: a new key in one round
+## Not built
 
-A new key still takes a lock round before its commit: 37 ms against 26 for an overwrite. A lock on a range of keys would let the
-holder write at once, but then it has not read the previous version, and cannot carry over its request list. Each way out that we
-found costs something:
-
-- An empty list that starts at the range's token makes the outcome of most writes unknown in a failover.
-- Disks that accept only if they have no record need 16 index lookups before the fsync, instead of 5.
-- Correcting the list with a second version doubles the cost of a cold overwrite.
-
-Forgotten per-key tokens also fold into floors that would fence the range's token. This has to be built and measured before
-we can say which is best. Validation from the gateway and reads under a timed lease were not built either: the message model shows
+A new key in one round became a [speculative write](lock-granularity.md).
+Validation from the gateway and reads under a timed lease were not built either: the message model shows
 the first to be slower, because it spreads packets over all servers, and the second gives a stale read under a frozen clock.

@@ -38,6 +38,7 @@ func (r *replica) findRole(key string) (protocol.Role, *topology.Move, error) {
 	state := r.set.View.State()
 	layout := r.service.sets.Layout.Current()
 	if !protocol.IsLayoutCurrent(layout, state) {
+		r.service.sets.Layout.ExpectEpoch(state.LayoutEpoch)
 		return protocol.Foreign, nil, errcode.LayoutOutdated
 	}
 	role, move := record.Key{Set: r.set.Index, Name: key}.FindRole(layout)
