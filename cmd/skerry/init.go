@@ -17,6 +17,10 @@ const (
 	defaultDisksPerServer = 4
 )
 
+type racksFlag struct {
+	Racks []string `placeholder:"PATTERN" help:"Rack labels, such as 'rack{1...4}'. The servers are divided among them in order, in equal parts."`
+}
+
 // clusterFlags describe a new cluster. A nil field was not given.
 type clusterFlags struct {
 	Dir      string `default:"skerry-data" placeholder:"DIR" help:"Directory for cluster.yaml and local disks (default: ${default})."`
@@ -24,6 +28,7 @@ type clusterFlags struct {
 	Disks    *int   `placeholder:"4" help:"Number of disks per local server."`
 	BasePort *int   `placeholder:"9000" help:"S3 port of server0. Each server also uses the next port for its peers."`
 	Parity   *int   `placeholder:"M" help:"Disks that each set can lose (default: a quarter of the set)."`
+	racksFlag
 
 	Encryption bool `default:"true" negatable:"" env:"SKERRY_ENCRYPTION" help:"Encrypt the disks of a new cluster (default: yes)."`
 }
@@ -58,6 +63,9 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 			return nil, err
 		}
 		file.Servers = config.ListLocalGroups(serverCount, diskCount, getOrDefault(f.BasePort, config.DefaultS3Port))
+		if err := config.LabelLocalGroups(file.Servers, f.Racks); err != nil {
+			return nil, fmt.Errorf("--racks: %w", err)
+		}
 	}
 	return launch.CreateCluster(f.getConfigPath(), file, options)
 }
@@ -89,13 +97,17 @@ func (c *initCommand) Run() error {
 		c.Dir, c.getConfigPath())
 	if len(c.Hosts) > 0 {
 		port := getOrDefault(c.BasePort, config.DefaultS3Port)
-		file.Servers = []config.ServerGroup{{Hosts: c.Hosts, S3Port: port, PeerPort: port + 1, Disks: c.Mounts}}
+		file.Servers = []config.ServerGroup{{Hosts: c.Hosts, S3Port: port, PeerPort: port + 1, Disks: c.Mounts, Racks: c.Racks}}
 		nextSteps = "Copy the file to every host with mode 0600, and run there:\n" +
 			"  skerry disk format --config FILE\n  skerry server --config FILE"
 	}
 	cluster, err := c.createCluster(file, launch.CreateOptions{})
 	if err != nil {
 		return err
+	}
+	layout := cluster.Topology
+	if load := layout.FindHighestRackLoad(layout.ListServingSets()); load.DiskCount > 0 {
+		nextSteps = report.DescribeRackLoad(load, layout.Geometry.ParityCount) + "\n\n" + nextSteps
 	}
 	fmt.Printf("Created %s: %s.\nThe root access key is %s; its secret key is in that file.\n\n%s\n",
 		c.getConfigPath(), report.DescribeTopology(cluster.Topology), cluster.AccessKey, nextSteps)

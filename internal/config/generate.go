@@ -21,6 +21,17 @@ import (
 // FileName is the name under which `skerry init` writes the configuration.
 const FileName = "cluster.yaml"
 
+// LabelLocalGroups divides the results of ListLocalGroups, in order, among the rack labels of patterns.
+func LabelLocalGroups(groups []ServerGroup, patterns Patterns) error {
+	racks, err := assignRacks(patterns, len(groups))
+	for index, rack := range racks {
+		if rack != "" {
+			groups[index].Racks = Patterns{rack}
+		}
+	}
+	return err
+}
+
 // ListLocalGroups describes servers on 127.0.0.1 with consecutive port pairs
 // and disk directories beside the configuration file.
 func ListLocalGroups(serverCount, disksPerServer, basePort int) []ServerGroup {

@@ -142,7 +142,7 @@ func (b *serverListBuilder) addGroup(path string, group ServerGroup) error {
 	}
 	group.S3Port = cmp.Or(group.S3Port, DefaultS3Port)
 	group.PeerPort = cmp.Or(group.PeerPort, group.S3Port+1)
-	racks, err := AssignRacks(group.Racks, len(hosts))
+	racks, err := assignRacks(group.Racks, len(hosts))
 	if err != nil {
 		return rejectField(path+".racks", "%w", err)
 	}
@@ -154,8 +154,8 @@ func (b *serverListBuilder) addGroup(path string, group ServerGroup) error {
 	return nil
 }
 
-// AssignRacks returns the rack of each of serverCount servers, which it divides in order among the labels of patterns.
-func AssignRacks(patterns Patterns, serverCount int) ([]string, error) {
+// assignRacks returns the rack of each of serverCount servers, which it divides in order among the labels of patterns.
+func assignRacks(patterns Patterns, serverCount int) ([]string, error) {
 	racks := make([]string, serverCount)
 	labels, err := patterns.Expand()
 	if err != nil || len(labels) == 0 {

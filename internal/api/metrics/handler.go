@@ -62,6 +62,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	status := c.Admin.GetStatus(context.Background())
 	self := c.Transport.Self()
 	collectCluster(e, status)
+	collectLayout(e, status)
 	name := topology.FormatServerName(self)
 	if server := status.FindServer(name); server != nil {
 		collectServer(e, server)

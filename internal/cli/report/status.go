@@ -25,6 +25,7 @@ func FormatStatus(status *health.ClusterStatus) string {
 	d.addSummary(status)
 	d.addProblems(status.Problems)
 	d.addHealingDisks(status)
+	d.addMoves(status.Layout.Moves)
 	d.addSets(status)
 	d.addServers(status)
 	return d.String()
@@ -37,9 +38,13 @@ func (d *document) addSummary(status *health.ClusterStatus) {
 	}
 	d.addRow("State:", string(status.State))
 	d.addRow("Redundancy:", fmt.Sprintf("%s (parity %d of %d)", describeRedundancy(status), status.ParityCount, status.SetSize))
+	d.addRow("Racks:", describeRacks(status.Racks))
 	d.addRow("Raw capacity:", fmt.Sprintf("%s used, %s free of %s (%s free)", formatBytes(status.UsedBytes),
 		formatBytes(status.FreeBytes), formatBytes(status.CapacityBytes), formatPercent(1-status.ComputeFullness())))
 	d.addRow("Healing:", describeHealing(status))
+	if !status.Layout.Settled {
+		d.addRow("Resizing:", DescribeResizing(status.Layout))
+	}
 }
 
 func describeRedundancy(status *health.ClusterStatus) string {

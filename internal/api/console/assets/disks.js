@@ -34,14 +34,15 @@ function describeDisk(disk) {
 }
 
 function buildGrid(servers) {
-  grid.replaceChildren(...servers.map((server, index) => createElement("div", { class: "server" },
-    createElement("span", { title: `${server.name} ${server.peer_address}` }, index),
+  grid.replaceChildren(...servers.map((server) => createElement("div", { class: "server" },
+    createElement("span", { title: [server.name, server.peer_address, server.rack].join(" ") }, server.name.replace("server", "")),
     ...server.disks.map(() => createElement("button", { class: "disk", tabindex: -1 })))));
   cells = [...grid.querySelectorAll(".disk")];
   cells[0].tabIndex = 0;
-  const rowCount = servers[0].disks.length;
-  const offsets = { ArrowUp: -1, ArrowDown: 1, ArrowLeft: -rowCount, ArrowRight: rowCount };
+  const countDisks = (column) => column?.querySelectorAll(".disk").length ?? 0;
   cells.forEach((cell, index) => {
+    const column = cell.parentElement;
+    const offsets = { ArrowUp: -1, ArrowDown: 1, ArrowLeft: -countDisks(column.previousElementSibling), ArrowRight: countDisks(column) };
     cell.addEventListener("click", () => {
       selectedIndex = selectedIndex === index ? -1 : index;
       updateCells();
@@ -69,7 +70,9 @@ function updateCells() {
 
 export function renderDisks(servers) {
   disks = servers.flatMap((server) => server.disks);
-  if (cells.length !== disks.length) buildGrid(servers);
+  const shape = servers.map((server) => `${server.name}:${server.disks.length}`).join();
+  if (grid.dataset.shape !== shape) buildGrid(servers);
+  grid.dataset.shape = shape;
   updateCells();
   const disksByState = { online: [], healing: [], slow: [], full: [], unreachable: [], failed: [], ...Object.groupBy(disks, getDisplayState) };
   setContent("disk-legend", ...Object.entries(disksByState).map(([state, members]) => createLegendEntry(state, members.length)));

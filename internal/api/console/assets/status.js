@@ -19,12 +19,18 @@ function createBadge(tone, text) {
   return createElement("span", { class: "badge", "data-tone": tone }, text);
 }
 
+function describeRacks(racks) {
+  if (racks.survives_loss) return `any one of ${racks.rack_count} racks can fail`;
+  if (racks.critical_racks.length > 0) return `${formatCount(racks.critical_racks.length, "rack")} must not fail`;
+  return `${racks.unlabeled_count} without a rack label`;
+}
+
 function renderSummary(status) {
   const disks = status.servers.flatMap((server) => server.disks);
   const onlineCount = status.servers.filter((server) => server.state === "online").length;
   const availableCount = status.sets.filter((set) => set.state !== "unavailable").length;
   const tiles = [
-    ["Servers online", `${onlineCount} / ${status.servers.length}`, `${formatCount(status.servers[0].disks.length, "disk")} each`],
+    ["Servers online", `${onlineCount} / ${status.servers.length}`, describeRacks(status.racks)],
     ["Disks in service", `${disks.filter(isInService).length} / ${disks.length}`, `${status.healing.disk_count} healing`],
     ["Sets available", `${availableCount} / ${status.sets.length}`, `write quorum ${status.write_quorum} of ${status.set_size}`],
     ["Failure tolerance", formatCount(status.failure_tolerance, "disk"), `in the worst set; parity ${status.parity}`],
@@ -50,16 +56,21 @@ function describeBacklog(heal) {
   return `${formatPercent(heal.progress)} · ${formatCount(heal.remaining_objects, "object")}, ${formatBytes(heal.remaining_bytes)} left`;
 }
 
+// describeRate takes the status of a disk's healing or of the layout.
+function describeRate(progress) {
+  const eta = progress.eta_ns > 0 ? formatDuration(Math.max(progress.eta_ns, 1e9)) : "unknown";
+  return `${formatNumber(progress.objects_per_second)} objects/s, ${formatBytes(progress.bytes_per_second)}/s · ETA ${eta}`;
+}
+
 function createHealingItem({ server, path, set, heal }) {
   // A progress element without a value is indeterminate.
   const value = heal.progress === undefined ? {} : { value: heal.progress };
-  const eta = heal.eta_ns > 0 ? formatDuration(Math.max(heal.eta_ns, 1e9)) : "unknown";
   return createElement("div", { class: "item" },
     createRow(createElement("span", {}, createElement("b", {}, server), ` ${path} · set ${set}`),
       createBadge("healing", heal.phase === "idle" ? "behind its peers" : heal.phase)),
     createElement("progress", { ...value, "aria-label": "Healing progress" }),
     createRow(createNote(describeBacklog(heal)),
-      createNote(`${formatNumber(heal.objects_per_second)} objects/s, ${formatBytes(heal.bytes_per_second)}/s · ETA ${eta}`)));
+      createNote(describeRate(heal))));
 }
 
 function renderHealing(servers) {
@@ -67,6 +78,21 @@ function renderHealing(servers) {
   setContent("healing-summary", disks.length > 0 ? formatCount(disks.length, "disk") : "");
   const byBacklog = disks.toSorted((a, b) => b.heal.remaining_objects - a.heal.remaining_objects);
   setListContent("healing", byBacklog.map(createHealingItem), "No disk is healing.");
+}
+
+function createMoveItem(move) {
+  return createElement("div", { class: "item" },
+    createRow(createElement("b", {}, `Set ${move.source} → set ${move.destination}`), createBadge("healing", move.phase)),
+    createRow(createNote(`${formatCount(move.slot_count, "slot")} · ${formatCount(move.copied_objects, "object")}, ${formatBytes(move.copied_bytes)} copied`),
+      createNote(move.cause ?? "")));
+}
+
+function renderResizing(layout) {
+  document.getElementById("resizing").hidden = layout.settled;
+  const parts = [`${layout.joining_servers.length} joining and ${formatCount(layout.retiring_servers.length, "retiring server")}`];
+  if (layout.remaining_slots > 0) parts.push(`about ${formatCount(layout.remaining_objects, "object")} left`, describeRate(layout));
+  setContent("resizing-summary", parts.join(" · "));
+  setListContent("moves", layout.moves.map(createMoveItem), "No data is being copied.");
 }
 
 function createProblemItem({ kind, severity, subject, detail }) {
@@ -104,4 +130,5 @@ export function renderStatus(status) {
   renderDisks(status.servers);
   renderSets(status);
   renderHealing(status.servers);
+  renderResizing(status.layout);
 }
