@@ -26,6 +26,7 @@ func listSchedules() []schedule {
 		{name: "replacementDuringCommit", run: (*injector).replaceDiskDuringCommit},
 		{name: "replacementDuringUpload", run: (*injector).replaceDiskDuringUpload},
 		{name: "readDuringCatchUp", run: (*injector).readDuringCatchUp},
+		{name: "isolatedSpeculation", run: (*injector).isolateSpeculativeWrite},
 		{name: "memoryRestore", run: (*injector).restoreWithMemory},
 	}
 }

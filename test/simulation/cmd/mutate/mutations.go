@@ -63,6 +63,10 @@ var mutations = []mutation{
 		replacement: "return false", violations: "reordering", schedule: "stalledHolder",
 	},
 	{
+		name: "range-fence", directory: "kv/protocol", function: "Admits",
+		replacement: "return true", violations: "reordering|linearizability", schedule: "isolatedSpeculation",
+	},
+	{
 		name: "request-age", directory: "kv/client", function: "findWriteWindow",
 		replacement: "return nil", violations: "reordering",
 	},
