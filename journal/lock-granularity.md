@@ -44,7 +44,8 @@ unknown, unless tickets carry a proof of their age, and each such proof failed a
 the previous version from its own disk, and `2m + 1` disks check the guess while they sync. That is 9 index lookups instead of 5,
 and 9 messages fewer. A wrong guess takes the existing path for an unknown outcome, so it needed no code in the holder.
 
-Conditional writes and large objects still take the key's lock. Reads keep their key locks too.
+Conditional writes and large objects still take the key's lock. Since the range lock exists anyway, a cold read now asks only
+5 disks for its key's read lock, which is the pattern measured above.
 
 Four rules each have a directed test in `internal/kv` that fails without it: the fence, the scope's token, the check of the base, and the merge
 in recovery.

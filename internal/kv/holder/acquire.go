@@ -26,22 +26,23 @@ var errNeedsRecovery = errors.New("newest version is unmarked")
 
 // acquisition is one round of lock requests. An ordinary round asks a majority,
 // of which only V disks read the key's versions and at most k its shards. A recovery
-// round asks every disk for everything.
+// round asks every disk for everything. Under the range lock, which has its own majority, a read asks only the V disks.
 type acquisition struct {
 	versionReports
-	round      quorum.Round
-	key        *keyState
-	priority   lock.Priority
-	token      uint64
-	withShards bool
-	layout     *topology.Topology
-	importing  *topology.Move // nil unless the key's slot is being imported
+	round         quorum.Round
+	key           *keyState
+	priority      lock.Priority
+	token         uint64
+	withShards    bool
+	rangeGrantors quorum.Mask // empty unless this is a read under the range lock
+	layout        *topology.Topology
+	importing     *topology.Move // nil unless the key's slot is being imported
 }
 
 func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 	set := a.key.set
 	request := replica.GrantRequest{Key: a.key.key.Name, Token: a.token, Process: a.key.holder.locks.BootID(), StartTime: a.priority.StartTime}
-	isReplacement := rank >= set.LockQuorum()
+	isReplacement := rank >= a.countRequiredGrants()
 	switch {
 	case a.isRecovery:
 		request.Detail = replica.DetailShards
@@ -52,6 +53,13 @@ func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 		request.Detail = replica.DetailVersions
 	}
 	return request.Append(b), nil
+}
+
+func (a *acquisition) countRequiredGrants() int {
+	if a.rangeGrantors != 0 {
+		return max(a.set.ValidationQuorum(), a.set.InlineDataShards())
+	}
+	return a.set.LockQuorum()
 }
 
 // acquireLockFor replaces the key's lock by one that serves batch.
@@ -109,6 +117,8 @@ func (k *keyState) acquireLock(mode lock.Mode, withShards bool) (held *heldLock,
 		}
 		if mode == lock.Write || isRecovery {
 			a.token = k.set.View.AllocateToken(k.set.Transport.Self())
+		} else if k.isInOwnRange() {
+			a.rangeGrantors = k.holder.findRangeGrantors(k.set, k.set.View.HighestToken()+1)
 		}
 		held, err = a.requestGrants()
 		if errors.Is(err, errNeedsRecovery) {
@@ -138,8 +148,8 @@ func isConflict(err error) bool {
 
 func (a *acquisition) planRound() quorum.Plan {
 	k := a.key
-	majority := k.set.LockQuorum()
-	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: majority, Minimum: majority}
+	grantCount := a.countRequiredGrants()
+	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: grantCount, Minimum: grantCount}
 	if a.isRecovery {
 		plan.Initial = k.set.DiskCount
 		return plan
@@ -162,7 +172,7 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	result := a.round.Run(k.set, a.planRound(), a)
 	defer a.candidates.ReleaseShards()
 	held.purgeEpoch = result.PurgeEpoch
-	held.grantors = result.Accepted
+	held.grantors = result.Accepted | a.rangeGrantors
 	held.contacted = result.Asked
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, k.set.Index, held.purgeEpoch)
 	if err := a.adoptVersion(held, result); err != nil {

@@ -22,7 +22,7 @@ type rangeGrant struct {
 }
 
 // rangeLock is this server's lock on its range of one set. It is requested and renewed in the
-// background, by the writes that could use it. No write waits for it.
+// background, by the requests that could use it. No request waits for it.
 type rangeLock struct {
 	mutex       sync.Mutex
 	held        *rangeGrant // the latest round that won a majority, or nil
@@ -30,18 +30,25 @@ type rangeLock struct {
 	failedAt    time.Time
 }
 
+func (k *keyState) isInOwnRange() bool {
+	return k.key.Scope() != "" && protocol.FindRange(k.set.Index, k.key.Name, k.set.AllPositions()) == k.set.Position
+}
+
 // findRangeGrantors returns the disks that have locked this server's range of set for
-// token, which has just been allocated. The result is empty unless they were a majority.
+// token, which exceeds every observed one. The result is empty unless they are a majority.
 func (h *Holder) findRangeGrantors(set *quorum.Set, token uint64) quorum.Mask {
 	lock := h.rangeLocks.At(set.Index)
 	held, mustRequest := lock.prepareUse(token)
 	if mustRequest {
 		lock.request(set, replica.RangeRequest{Process: h.locks.BootID(), FirstToken: token, LastToken: token + rangeTokenSpan})
 	}
-	if held == nil || token <= held.request.FirstToken || token > held.request.LastToken {
+	if held == nil || token < held.request.FirstToken || token > held.request.LastToken {
 		return 0
 	}
 	grantors, _ := held.round.GetProgress()
+	if grantors.Count() < set.LockQuorum() {
+		return 0
+	}
 	return grantors
 }
 

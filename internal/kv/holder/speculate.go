@@ -38,9 +38,7 @@ func (k *keyState) trySpeculativeWrite(op *operation) bool {
 // maySpeculate admits only a write that is right after any version. Recovery may choose it even if its base was outdated.
 func (k *keyState) maySpeculate(op *operation) bool {
 	isIndependent := op.isBlindWrite() && !op.Write.KeepModTime
-	return isIndependent && k.key.Scope() != "" &&
-		protocol.FindRange(k.set.Index, k.key.Name, k.set.AllPositions()) == k.set.Position &&
-		!k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
+	return isIndependent && k.isInOwnRange() && !k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
 }
 
 // newSpeculativeLock returns a lock with a token of the range lock and the local base, or nil if one is missing.

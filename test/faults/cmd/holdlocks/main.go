@@ -59,5 +59,6 @@ func (c *command) runScenario() error {
 		return err
 	}
 	fmt.Print(result.formatTable())
-	return result.check(c, cluster.Topology.Geometry.LockQuorum())
+	// A read lock under a range lock is in the tables of only V disks.
+	return result.check(c, cluster.Topology.Geometry.ValidationQuorum())
 }

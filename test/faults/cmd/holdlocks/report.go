@@ -83,15 +83,15 @@ func (r *report) formatTable() string {
 	return text.String()
 }
 
-func (r *report) check(c *command, lockQuorum int) error {
+func (r *report) check(c *command, grantsPerLock int) error {
 	var failures []error
 	expect := func(isMet bool, format string, arguments ...any) {
 		if !isMet {
 			failures = append(failures, fmt.Errorf(format, arguments...))
 		}
 	}
-	expect(r.saturated.HeldCount >= c.LockCount && r.saturated.GrantedCount >= c.LockCount*lockQuorum,
-		"expected %d locks with %d grants each after the saturation", c.LockCount, lockQuorum)
+	expect(r.saturated.HeldCount >= c.LockCount && r.saturated.GrantedCount >= c.LockCount*grantsPerLock,
+		"expected %d locks with %d grants each after the saturation", c.LockCount, grantsPerLock)
 	expiryCount := r.reuse.TotalExpiryCount - r.withoutLocks.TotalExpiryCount
 	expect(expiryCount == 0, "%d leases expired", expiryCount)
 	reacquiredCount := r.reuse.TotalAcquisitionCount - r.saturated.TotalAcquisitionCount
