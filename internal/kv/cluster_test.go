@@ -1,11 +1,8 @@
 package kv_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -214,40 +211,5 @@ func TestRollbackDoesNotResurrectPurgedKey(t *testing.T) {
 			require.Empty(t, stored.Records)
 		}
 		requireText(t, c, kept, "kept")
-	})
-}
-
-func TestScanMatchesModel(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
-		random, records, isLive := rand.New(rand.NewPCG(1, 2)), c.Nodes[0].Records, map[string]bool{}
-		for range 400 {
-			number := random.IntN(150)
-			name := fmt.Sprintf("K%d%c%d", number%25, "/-"[number%7/6], number)
-			isLive[name] = random.IntN(2) == 0
-			_, err := records.Write(t.Context(), record.Key{Set: number % 2, Name: name}, record.Write{Delete: !isLive[name], Meta: []byte(name)})
-			require.NoError(t, err)
-		}
-		for range 100 {
-			request := record.ScanRequest{Prefix: "K", StartAt: fmt.Sprint("K", random.IntN(25)), Delimiter: "/"[:random.IntN(2)], Limit: 1 + random.IntN(60)}
-			var expected []string
-			for name := range isLive {
-				if isLive[name] && name >= request.StartAt {
-					if index := strings.Index(name, "/"); index >= 0 && request.Delimiter != "" {
-						name = name[:index+1]
-					}
-					expected = append(expected, name)
-				}
-			}
-			slices.Sort(expected)
-			expected = slices.Compact(expected)
-			entries, truncated, err := records.Scan(t.Context(), request)
-			require.NoError(t, err)
-			require.Equal(t, len(expected) > request.Limit, truncated)
-			require.Len(t, entries, min(len(expected), request.Limit))
-			for index, entry := range entries {
-				require.Equal(t, expected[index], entry.Key.Name)
-				require.True(t, entry.IsPrefix || bytes.Equal(entry.Value.Meta, []byte(entry.Key.Name)))
-			}
-		}
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // ListObjects returns one page of a bucket's objects and common prefixes.
 func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing Listing, err error) {
-	var entries []record.ScanEntry
+	var page record.ScanPage
 	namePrefix := formatObjectName(request.Bucket, "")
 	if hasBucketSyntax(request.Bucket) && request.Limit > 0 {
 		scan := record.ScanRequest{Prefix: namePrefix + request.Prefix, Delimiter: request.Delimiter, Limit: min(request.Limit, MaxPageEntries)}
@@ -21,18 +21,22 @@ func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing
 			scan.StartAt = replica.ComputePrefixEnd(namePrefix + commonPrefix)
 		}
 		err = s.runInScope(ctx, request.Bucket, allSets, func() (err error) {
-			entries, listing.Truncated, err = s.records.Scan(ctx, scan)
+			page, err = s.records.ScanPage(ctx, scan)
 			return err
 		})
 		if err != nil {
 			return Listing{}, err
 		}
 	}
+	entries := page.Entries
 	if len(entries) == 0 {
-		// Any object proves that the bucket exists.
-		_, err := s.GetBucket(ctx, request.Bucket)
+		// Any object proves that the bucket exists, and so does an open scope.
+		if !page.IsScopeOpen {
+			_, err = s.GetBucket(ctx, request.Bucket)
+		}
 		return Listing{}, err
 	}
+	listing.Truncated = page.IsTruncated
 	listing.Objects = make([]Summary, 0, len(entries))
 	for index := range entries {
 		entry := &entries[index]

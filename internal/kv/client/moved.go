@@ -54,20 +54,25 @@ func listScanSets(layout *topology.Topology, request record.ScanRequest) []int {
 	})
 }
 
-// Scan returns up to Limit entries in name order, and whether more follow. It
-// reflects every write that was acknowledged before the call.
+// Scan is ScanPage for a caller that needs only the entries, and whether more follow.
 func (c *Client) Scan(ctx context.Context, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
+	page, err := c.ScanPage(ctx, request)
+	return page.Entries, page.IsTruncated, err
+}
+
+// ScanPage returns up to Limit entries in name order. It reflects every write that was acknowledged before the call.
+func (c *Client) ScanPage(ctx context.Context, request record.ScanRequest) (record.ScanPage, error) {
 	for {
 		layout := c.sets.Layout.Current()
 		sets := listScanSets(layout, request)
-		entries, truncated, err = c.scanSets(ctx, layout, sets, request)
+		page, err := c.scanSets(ctx, layout, sets, request)
 		// A key that has moved since layout may have been missed in both of its sets.
 		outdated := slices.IndexFunc(sets, func(set int) bool { return !protocol.IsLayoutCurrent(layout, c.sets.Get(set).View.State()) })
 		if outdated < 0 {
-			return entries, truncated, err
+			return page, err
 		}
 		if err := c.waitForEpoch(ctx, c.sets.Get(sets[outdated]).View.State().LayoutEpoch); err != nil {
-			return nil, false, err
+			return record.ScanPage{}, err
 		}
 	}
 }
@@ -89,12 +94,11 @@ func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt stri
 		set:     c.sets.Get(move.Source),
 		request: replica.ScanRequest{StartAt: startAt, LiveKeyLimit: limit, IsListing: true, MoveNumber: move.Number},
 	}
-	merger, counted, err := c.scanDisks(ctx, scan, false)
-	if err != nil {
+	if err := c.fetchPage(ctx, scan, false); err != nil {
 		return nil, "", err
 	}
-	for _, key := range merger.SortKeys() {
-		candidates := key.Filter(counted)
+	for _, key := range scan.keys {
+		candidates := key.Candidates
 		slot, hasSlot := record.FindSlot(c.sets.Layout.Current(), key.Key)
 		if len(candidates) == 0 || !hasSlot || !move.HasSlot(slot) {
 			continue
@@ -103,5 +107,5 @@ func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt stri
 		err = errors.Join(err, parseErr)
 		entries = append(entries, record.ScanEntry{Key: record.Key{Set: move.Destination, Name: key.Key}, Value: value})
 	}
-	return entries, merger.NextKey, err
+	return entries, scan.nextKey, err
 }

@@ -41,14 +41,42 @@ func (r *versionRound) IsComplete(accepted quorum.Mask) bool {
 	return (accepted & r.voting).Count() >= r.set.ValidationQuorum()
 }
 
-// completeVersions leaves each key with the versions of V voting disks. Disks omit committed
-// tombstones from a scan, so a version that only some of those in counted report may be deleted.
-func (c *Client) completeVersions(ctx context.Context, set *quorum.Set, keys []*replica.ScannedKey, counted quorum.Mask) error {
+// isDisputed reports whether only some of the counted disks report the newest version of key.
+// Disks omit committed tombstones from a scan, so it may be deleted.
+func (s *setScan) isDisputed(key *replica.ScannedKey) bool {
+	return len(key.Candidates) > 0 && key.Candidates[0].IsMarked() && s.counted&^key.Candidates[0].Holders != 0
+}
+
+func (s *setScan) findRole(key *replica.ScannedKey) protocol.Role {
+	role, _ := record.Key{Set: s.set.Index, Name: key.Key}.FindRole(s.layout)
+	return role
+}
+
+// needsHolder reports whether the newest version of key is unmarked, or another set may have imported key.
+func (s *setScan) needsHolder(key *replica.ScannedKey) bool {
+	role := s.findRole(key)
+	if len(key.Candidates) == 0 || role == protocol.Foreign {
+		return false
+	}
+	return !key.Candidates[0].IsMarked() || role == protocol.Exporter
+}
+
+func (s *setScan) needsFurtherRound(key *replica.ScannedKey) bool {
+	return s.isDisputed(key) || s.needsHolder(key)
+}
+
+// isLikelyLive is certain for a key that needs no further round.
+func (s *setScan) isLikelyLive(key *replica.ScannedKey) bool {
+	return len(key.Candidates) > 0 && key.Candidates[0].Flags&disk.Tombstone == 0 && s.findRole(key).IsServing()
+}
+
+// completeVersions leaves each key of the page with the newest version of V voting disks.
+func (c *Client) completeVersions(ctx context.Context, scan *setScan) error {
+	set := scan.set
 	var disputed []*replica.ScannedKey
 	request := replica.ReadRequest{Detail: replica.DetailVersions}
-	for _, key := range keys {
-		key.Candidates = key.Filter(counted)
-		if len(key.Candidates) > 0 && key.Candidates[0].IsMarked() && counted&^key.Candidates[0].Holders != 0 {
+	for _, key := range scan.keys {
+		if scan.isDisputed(key) {
 			disputed = append(disputed, key)
 			request.Keys = append(request.Keys, key.Key)
 		}
@@ -66,30 +94,37 @@ func (c *Client) completeVersions(ctx context.Context, set *quorum.Set, keys []*
 	})
 }
 
-// resolveKeys returns each key's value, or the zero Value if it is absent.
-// A key whose newest version is unmarked goes through its holder, and so does one that another set may have imported.
-func (c *Client) resolveKeys(ctx context.Context, scan *setScan, keys []*replica.ScannedKey, isStrict bool) ([]record.Value, error) {
-	values := make([]record.Value, len(keys))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(unmarkedReadConcurrency)
-	var parseErr error
-	for index, key := range keys {
-		located := record.Key{Set: scan.set.Index, Name: key.Key}
-		role, _ := located.FindRole(scan.layout)
-		if len(key.Candidates) == 0 || role == protocol.Foreign {
-			continue
-		}
-		newest := key.Candidates[0]
-		if !newest.IsMarked() || role == protocol.Exporter {
-			group.Go(func() (err error) {
-				values[index], err = c.resolveUnmarked(ctx, located, newest.Record, isStrict)
-				return err
-			})
-		} else if newest.Flags&disk.Tombstone == 0 && parseErr == nil {
-			values[index], parseErr = record.ParseValue(newest.Record)
+// resolveKeys returns the value of each key of the page, or the zero Value if it is absent.
+func (c *Client) resolveKeys(ctx context.Context, scan *setScan, isStrict bool) (values []record.Value, err error) {
+	values = make([]record.Value, len(scan.keys))
+	var holderIndexes []int
+	for index, key := range scan.keys {
+		switch {
+		case scan.needsHolder(key):
+			holderIndexes = append(holderIndexes, index)
+		case !scan.isLikelyLive(key):
+		case key.PrecedesSkip:
+			values[index].Version = key.Candidates[0].Version
+		default:
+			values[index], err = record.ParseValue(key.Candidates[0].Record)
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
-	return values, errors.Join(group.Wait(), parseErr)
+	if len(holderIndexes) == 0 {
+		return values, nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(unmarkedReadConcurrency)
+	for _, index := range holderIndexes {
+		key := scan.keys[index]
+		group.Go(func() (err error) {
+			values[index], err = c.resolveUnmarked(groupContext, record.Key{Set: scan.set.Index, Name: key.Key}, key.Candidates[0].Record, isStrict)
+			return err
+		})
+	}
+	return values, group.Wait()
 }
 
 func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest disk.Record, isStrict bool) (value record.Value, err error) {

@@ -1,16 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 )
@@ -21,111 +20,126 @@ type setScan struct {
 	layout  *topology.Topology
 	request replica.ScanRequest // StartAt is the first name not yet covered
 	isDone  bool
-	entries []record.ScanEntry // of the latest page
+
+	// These describe the latest page.
+	keys        []*replica.ScannedKey
+	nextKey     string // "" after the last page
+	counted     quorum.Mask
+	isScopeOpen bool
+	entries     []record.ScanEntry
 }
 
-// scanSets is one attempt of Scan.
-func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets []int, request record.ScanRequest) (entries []record.ScanEntry, truncated bool, err error) {
-	var scans []*setScan
-	for _, set := range sets {
-		scans = append(scans, &setScan{set: c.sets.Get(set), layout: layout, request: replica.ScanRequest{
+// scanSets is one attempt of ScanPage.
+func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets []int, request record.ScanRequest) (page record.ScanPage, err error) {
+	scans := make([]*setScan, len(sets))
+	for index, set := range sets {
+		scans[index] = &setScan{set: c.sets.Get(set), layout: layout, request: replica.ScanRequest{
 			Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
-		}})
+		}}
 	}
-	// Names hash evenly over the sets, so a little more than a set's share is nearly
-	// always enough. A common prefix can occur in every set, so pages grow.
+	var entries []record.ScanEntry
 	neededCount := request.Limit + 1
-	for pageSize := neededCount*5/4/max(len(scans), 1) + 8; len(scans) > 0; pageSize = min(4*pageSize, neededCount) {
-		var group errgroup.Group
-		for _, scan := range scans {
-			scan.request.LiveKeyLimit = min(pageSize, neededCount)
-			group.Go(func() error { return c.scanPage(ctx, scan, request.Strict) })
+	// Names hash evenly over the sets. Only a common prefix can occur in several.
+	pageSize := choosePageSize(neededCount, 1/float64(max(len(scans), 1)))
+	for len(scans) > 0 {
+		if err := c.fetchPages(ctx, scans, pageSize, request.Strict); err != nil {
+			return record.ScanPage{}, err
 		}
-		if err := group.Wait(); err != nil {
-			return nil, false, err
+		trimPages(scans, entries, neededCount)
+		if err := c.resolvePages(ctx, scans, request.Strict); err != nil {
+			return record.ScanPage{}, err
 		}
 		for _, scan := range scans {
 			entries = append(entries, scan.entries...)
+			page.IsScopeOpen = page.IsScopeOpen || scan.isScopeOpen
 		}
+		reportedCount := len(entries)
 		slices.SortFunc(entries, func(a, b record.ScanEntry) int { return strings.Compare(a.Key.Name, b.Key.Name) })
 		// Several sets can report a common prefix, and two a key that is moving.
 		entries = slices.CompactFunc(entries, func(a, b record.ScanEntry) bool { return a.Key.Name == b.Key.Name })
+		share := float64(reportedCount) / float64(max(len(entries), 1)) / float64(len(scans))
+		// Doubling bounds the number of rounds if a lagging disk fills its pages with deleted keys.
+		pageSize = max(min(2*pageSize, replica.MaxScanKeyCount), choosePageSize(neededCount-pageSize, share))
 		entries = entries[:min(len(entries), neededCount)]
 		scans = slices.DeleteFunc(scans, func(scan *setScan) bool {
 			return scan.isDone || len(entries) == neededCount && scan.request.StartAt > entries[request.Limit].Key.Name
 		})
 	}
-	return entries[:min(len(entries), request.Limit)], len(entries) > request.Limit, nil
+	page.Entries = entries[:min(len(entries), request.Limit)]
+	page.IsTruncated = len(entries) > request.Limit
+	return page, nil
 }
 
-type scanRound struct {
-	round   quorum.Round
-	request []byte
-	merger  replica.ScanMerger
-	awaited quorum.Mask // disks that must reply, besides the minimum count
+// choosePageSize returns a size that is nearly always enough for a set with the given share of entryCount entries.
+func choosePageSize(entryCount int, share float64) int {
+	const relativeMargin, absoluteMargin = 1.25, 8
+	return min(int(float64(entryCount)*share*relativeMargin)+absoluteMargin, entryCount)
 }
 
-func (r *scanRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
-func (r *scanRound) ReadReply(position int, d *wire.Decoder)              { r.merger.Add(position, d) }
-func (r *scanRound) IsComplete(accepted quorum.Mask) bool                 { return r.awaited&^accepted == 0 }
-
-func (c *Client) planScan(method transport.Method, diskCount int) quorum.Plan {
-	const hedgeCount = 2
-	return quorum.Plan{Class: transport.Small, Method: method, Initial: diskCount, Minimum: diskCount, Latency: &c.scanLatency, HedgeCount: hedgeCount}
+// getEntryName returns the name under which key is listed.
+func (s *setScan) getEntryName(key string) string {
+	if commonPrefix, found := s.request.FindCommonPrefix(key); found {
+		return commonPrefix
+	}
+	return key
 }
 
-// retryRound repeats runRound for as long as a request to a holder would be repeated.
-func (c *Client) retryRound(ctx context.Context, set *quorum.Set, runRound func(isFirst bool) error) error {
-	retries := c.newRoute(record.Key{Set: set.Index})
-	for {
-		cause := runRound(retries.failureCount == 0)
-		if cause == nil {
-			return ctx.Err()
+// trimPages ends the pages after the first neededCount names, so that no round is spent on a key
+// that is unlikely to be listed. If some of those names turn out to be deleted, the scans continue.
+func trimPages(scans []*setScan, entries []record.ScanEntry, neededCount int) {
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Key.Name)
+	}
+	for _, scan := range scans {
+		for _, key := range scan.keys {
+			if scan.isLikelyLive(key) && !scan.isDisputed(key) {
+				names = append(names, scan.getEntryName(key.Key))
+			}
 		}
-		if err := retries.prepareRetry(ctx, cause); err != nil {
-			return err
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	if len(names) < neededCount {
+		return
+	}
+	lastName := names[neededCount-1]
+	for _, scan := range scans {
+		end := slices.IndexFunc(scan.keys, func(key *replica.ScannedKey) bool { return scan.getEntryName(key.Key) > lastName })
+		if end >= 0 {
+			scan.nextKey = scan.keys[end].Key
+			scan.keys = scan.keys[:end]
 		}
 	}
 }
 
-// scanDisks merges one page from enough voting disks.
-func (c *Client) scanDisks(ctx context.Context, scan *setScan, isStrict bool) (merger *replica.ScanMerger, counted quorum.Mask, err error) {
-	diskCount := scan.set.ValidationQuorum()
-	if isStrict {
-		diskCount = max(scan.set.WriteQuorum(), 2*scan.set.ParityCount+1)
-	}
-	err = c.retryRound(ctx, scan.set, func(isFirst bool) error {
-		r := &scanRound{request: scan.request.Append(nil)}
-		if isStrict && isFirst {
-			// Also find an unacknowledged write on few disks, which cannot be resolved once its scope stays closed.
-			r.awaited = scan.set.ResponsivePositions()
+// resolvePages starts a goroutine only for a page that needs further rounds.
+func (c *Client) resolvePages(ctx context.Context, scans []*setScan, isStrict bool) (err error) {
+	var group errgroup.Group
+	for _, scan := range scans {
+		if slices.ContainsFunc(scan.keys, scan.needsFurtherRound) {
+			group.Go(func() error { return c.resolvePage(ctx, scan, isStrict) })
+		} else if err == nil {
+			err = c.resolvePage(ctx, scan, isStrict)
 		}
-		result := r.round.Run(scan.set, c.planScan(replica.MethodScan, diskCount), r)
-		merger = &r.merger
-		counted = result.Accepted
-		return result.Err
-	})
-	return merger, counted, err
+	}
+	return cmp.Or(group.Wait(), err)
 }
 
-func (c *Client) scanPage(ctx context.Context, scan *setScan, isStrict bool) error {
-	merger, counted, err := c.scanDisks(ctx, scan, isStrict)
+// resolvePage sets the entries of scan, and advances it.
+func (c *Client) resolvePage(ctx context.Context, scan *setScan, isStrict bool) error {
+	if err := c.completeVersions(ctx, scan); err != nil {
+		return err
+	}
+	values, err := c.resolveKeys(ctx, scan, isStrict)
 	if err != nil {
 		return err
 	}
-	keys := merger.SortKeys()
-	if err := c.completeVersions(ctx, scan.set, keys, counted); err != nil {
-		return err
-	}
-	values, err := c.resolveKeys(ctx, scan, keys, isStrict)
-	if err != nil {
-		return err
-	}
-	scan.entries = nil
-	scan.request.StartAt = merger.NextKey
-	scan.isDone = merger.NextKey == ""
+	scan.entries = make([]record.ScanEntry, 0, len(scan.keys))
+	scan.request.StartAt = scan.nextKey
+	scan.isDone = scan.nextKey == ""
 	listedPrefix := ""
-	for index, key := range keys {
+	for index, key := range scan.keys {
 		commonPrefix, hasCommonPrefix := scan.request.FindCommonPrefix(key.Key)
 		isLive := !values[index].Version.IsZero()
 		switch {

@@ -134,6 +134,14 @@ type ScanRequest struct {
 	Strict bool
 }
 
+// ScanPage is the result of a ScanRequest.
+type ScanPage struct {
+	Entries     []ScanEntry
+	IsTruncated bool
+	// IsScopeOpen is set only if the scope of Prefix was open in some set during the scan.
+	IsScopeOpen bool
+}
+
 // ScanEntry is a record without its Data, or a common prefix.
 type ScanEntry struct {
 	Key      Key

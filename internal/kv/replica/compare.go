@@ -47,7 +47,7 @@ func (f *follower) advanceComparison(ctx context.Context) error {
 	if f.comparison.isInLogOrder {
 		return f.copyInLogOrder(ctx)
 	}
-	keyLimit := ComparisonsPerCopy * f.service.options.Pacer.AdmitRecords(ctx, f.set.Index, maxScanKeyCount/ComparisonsPerCopy)
+	keyLimit := ComparisonsPerCopy * f.service.options.Pacer.AdmitRecords(ctx, f.set.Index, MaxScanKeyCount/ComparisonsPerCopy)
 	nextKey, keyCount, err := f.comparePage(ctx, f.comparison.nextKey, keyLimit)
 	if err != nil {
 		return err
@@ -83,7 +83,7 @@ func (r *replica) comparePage(ctx context.Context, startAt string, keyLimit int)
 			return "", 0, d.Err()
 		}
 	}
-	keys := merger.SortKeys()
+	keys := merger.ListKeys()
 	keyCount = len(keys)
 	keys = slices.DeleteFunc(keys, func(k *ScannedKey) bool {
 		return len(k.Candidates) == 1 && k.Candidates[0].ShardHolders.Has(self)

@@ -72,7 +72,7 @@ func (r *replica) hasDroppedAll(layout *topology.Topology) bool {
 // dropPage returns the start of the next page, or "" after the last.
 func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, startAt string) (nextKey string, err error) {
 	var foreign []disk.Change
-	remainingCount := ComparisonsPerCopy * r.service.options.Pacer.AdmitRecords(ctx, r.set.Index, maxScanKeyCount/ComparisonsPerCopy)
+	remainingCount := ComparisonsPerCopy * r.service.options.Pacer.AdmitRecords(ctx, r.set.Index, MaxScanKeyCount/ComparisonsPerCopy)
 	err = r.store.Scan(startAt, "", func(key string, records []disk.Record) (string, bool) {
 		if remainingCount == 0 {
 			nextKey = strings.Clone(key)

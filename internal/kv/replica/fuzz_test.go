@@ -108,12 +108,12 @@ func FuzzCandidates(f *testing.F) {
 func FuzzScanMerger(f *testing.F) {
 	entry := appendExampleVersions(wire.AppendBool(wire.AppendString(wire.AppendBool([]byte{byte(sourceVoting)}, true), "key"), false))
 	entry = slices.Clip(wire.AppendBool(entry, false))
-	f.Add(wire.AppendString(entry, ""), wire.AppendString(entry, "next"))
+	f.Add(wire.AppendBool(wire.AppendString(entry, ""), true), wire.AppendBool(wire.AppendString(entry, "next"), false))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var merger ScanMerger
 		merger.Add(0, wire.NewDecoder(first))
 		merger.Add(1, wire.NewDecoder(second))
-		keys := merger.SortKeys()
+		keys := merger.ListKeys()
 		for index, key := range keys {
 			require.True(t, index == 0 || keys[index-1].Key < key.Key, "keys must ascend")
 			require.True(t, merger.NextKey == "" || key.Key < merger.NextKey, "every reply must cover the key")

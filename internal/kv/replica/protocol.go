@@ -39,6 +39,8 @@ const (
 	methodFenceEpoch
 	// MethodExport takes an ExportRequest, and returns whether the scope is open and then what MethodGrant does.
 	MethodExport
+	// MethodScanBatch takes a quorum.Batch of MethodScan requests.
+	MethodScanBatch
 )
 
 // Detail selects how much of a key's state a reply carries.

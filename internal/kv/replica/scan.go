@@ -1,20 +1,19 @@
 package replica
 
 import (
-	"maps"
-	"slices"
 	"strings"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
 
 const (
-	// maxScanKeyCount and maxScanBytes bound a reply that is mostly tombstones or large headers.
-	maxScanKeyCount = 4096
+	// MaxScanKeyCount and maxScanBytes bound a reply that is mostly tombstones or large headers.
+	MaxScanKeyCount = 4096
 	maxScanBytes    = 1 << 20
 	// maxOmittedKeyCount bounds the time that one reply spends on tombstones.
 	maxOmittedKeyCount = 1 << 16
@@ -27,7 +26,7 @@ type ScanRequest struct {
 	// skips the other keys of that common prefix.
 	Delimiter    string
 	LiveKeyLimit int
-	// IsListing requires a voting disk, and omits the keys whose newest version is a committed tombstone.
+	// IsListing requires a voting disk. It sends only the newest version of a key, unless that is a committed tombstone.
 	IsListing bool
 	// MoveNumber, unless it is 0, restricts a listing to the keys that this move exports.
 	MoveNumber uint64
@@ -36,14 +35,14 @@ type ScanRequest struct {
 // Append appends the encoding of r to b.
 func (r *ScanRequest) Append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(wire.AppendString(b, r.Prefix), r.StartAt), r.Delimiter)
-	b = wire.AppendInt(b, min(r.LiveKeyLimit, maxScanKeyCount))
+	b = wire.AppendInt(b, min(r.LiveKeyLimit, MaxScanKeyCount))
 	b = wire.AppendBool(b, r.IsListing)
 	return wire.AppendUvarint(b, r.MoveNumber)
 }
 
 func readScanRequest(d *wire.Decoder) ScanRequest {
 	return ScanRequest{
-		Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(maxScanKeyCount), IsListing: d.Bool(),
+		Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(MaxScanKeyCount), IsListing: d.Bool(),
 		MoveNumber: d.Uvarint(),
 	}
 }
@@ -70,22 +69,28 @@ func ComputePrefixEnd(prefix string) string {
 	return ""
 }
 
-func (r *replica) handleScan(c call, body []byte) error {
+func decodeScanRequest(body []byte) (*ScanRequest, error) {
 	d := wire.NewDecoder(body)
 	request := readScanRequest(d)
-	if d.Err() != nil {
-		return d.Err()
+	return &request, d.Err()
+}
+
+func (r *replica) handleScan(c call, body []byte) error {
+	request, err := decodeScanRequest(body)
+	if err == nil {
+		r.serve(c, func() ([]byte, error) { return r.answerScan(request) })
 	}
-	if request.IsListing && !r.isVoting.Load() {
-		return errcode.NotVoting
+	return err
+}
+
+func (r *replica) answerScan(request *ScanRequest) ([]byte, error) {
+	switch {
+	case request.IsListing && !r.isVoting.Load():
+		return nil, errcode.NotVoting
+	case request.MoveNumber != 0:
+		return r.scanExportedKeys(request)
 	}
-	r.serve(c, func() ([]byte, error) {
-		if request.MoveNumber != 0 {
-			return r.scanExportedKeys(&request)
-		}
-		return r.scanKeys(&request)
-	})
-	return nil
+	return r.scanKeys(request)
 }
 
 func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
@@ -97,7 +102,7 @@ func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
 	defer r.tombstones.endScan(runs)
 	err := r.store.Scan(max(request.Prefix, request.StartAt), ComputePrefixEnd(request.Prefix),
 		func(key string, records []disk.Record) (seekTo string, more bool) {
-			isFull := liveCount >= request.LiveKeyLimit || keyCount >= maxScanKeyCount || len(reply) >= maxScanBytes
+			isFull := liveCount >= request.LiveKeyLimit || keyCount >= MaxScanKeyCount || len(reply) >= maxScanBytes
 			if isFull || omittedCount >= maxOmittedKeyCount {
 				nextKey = strings.Clone(key)
 				return "", false
@@ -119,51 +124,22 @@ func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
 				}
 			}
 			reply = wire.AppendBool(wire.AppendString(wire.AppendBool(reply, true), key), seekTo != "")
-			reply = appendVersions(reply, records, nil)
+			if request.IsListing {
+				reply = appendListedVersion(reply, records[len(records)-1], seekTo != "")
+			} else {
+				reply = appendVersions(reply, records, nil)
+			}
 			return seekTo, true
 		})
-	return wire.AppendString(wire.AppendBool(reply, false), nextKey), err
+	reply = wire.AppendString(wire.AppendBool(reply, false), nextKey)
+	return wire.AppendBool(reply, r.scopes.get(record.Key{Name: request.Prefix}.Scope()).IsOpen), err
 }
 
-// ScannedKey is one key, merged from the scans of several disks.
-type ScannedKey struct {
-	Key string
-	Candidates
-	// PrecedesSkip is set if a disk skipped the rest of this key's common prefix.
-	PrecedesSkip bool
-}
-
-// ScanMerger merges replies to one ScanRequest. The zero value is ready to use.
-type ScanMerger struct {
-	keys map[string]*ScannedKey
-	// NextKey is the smallest key that some reply does not cover, or "" if none is truncated.
-	NextKey string
-}
-
-// Add merges one disk's reply.
-func (m *ScanMerger) Add(position int, d *wire.Decoder) {
-	if m.keys == nil {
-		m.keys = map[string]*ScannedKey{}
+// appendListedVersion omits what differs between the disks that hold newest, and what a common prefix does not need.
+func appendListedVersion(b []byte, newest disk.Record, precedesSkip bool) []byte {
+	newest.Flags &^= disk.NoShard | disk.HasBody
+	if precedesSkip {
+		newest.Header = nil
 	}
-	for readSourceState(d); d.Bool(); {
-		key := d.Bytes()
-		scanned := m.keys[string(key)]
-		if scanned == nil {
-			scanned = &ScannedKey{Key: string(key)}
-			m.keys[scanned.Key] = scanned
-		}
-		scanned.PrecedesSkip = d.Bool() || scanned.PrecedesSkip
-		scanned.Read(position, d)
-	}
-	if nextKey := d.Text(); nextKey != "" && (m.NextKey == "" || nextKey < m.NextKey) {
-		m.NextKey = nextKey
-	}
-}
-
-// SortKeys returns, in order, the keys that every reply covers.
-func (m *ScanMerger) SortKeys() []*ScannedKey {
-	maps.DeleteFunc(m.keys, func(key string, scanned *ScannedKey) bool {
-		return m.NextKey != "" && key >= m.NextKey || len(scanned.Candidates) == 0
-	})
-	return slices.SortedFunc(maps.Values(m.keys), func(a, b *ScannedKey) int { return strings.Compare(a.Key, b.Key) })
+	return appendVersions(b, []disk.Record{newest}, nil)
 }

@@ -27,8 +27,11 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// reopenDelay separates two incarnations of a disk.
-const reopenDelay = 100 * time.Millisecond
+const (
+	// reopenDelay separates two incarnations of a disk.
+	reopenDelay         = 100 * time.Millisecond
+	replyPrefixCapacity = 256
+)
 
 // Pacer limits the rate of the catch-up or rebuild of a set's local disk.
 type Pacer interface {
@@ -84,6 +87,7 @@ func NewService(options Options) *Service {
 	s.handle(MethodValidate, (*replica).handleValidate)
 	s.handle(MethodRead, (*replica).handleRead)
 	s.handle(MethodScan, (*replica).handleScan)
+	options.Transport.Handle(MethodScanBatch, s.handleScanBatch)
 	s.handle(MethodRepair, (*replica).handleRepair)
 	s.handle(methodPoll, (*replica).handlePoll)
 	s.handle(methodScanLog, (*replica).handleScanLog)
@@ -104,10 +108,13 @@ type call struct {
 
 // reply sends body, or the refusal that corresponds to err. For a one-way message it does nothing.
 func (c call) reply(body []byte, err error) {
-	const prefixCapacity = 256
-	prefix := c.set.AppendReplyPrefix(buffer.Get(prefixCapacity)[:0], c.digest, c.epochs, toRefusal(err))
+	prefix := c.appendReplyPrefix(buffer.Get(replyPrefixCapacity)[:0], err)
 	c.request.Reply(prefix, body)
 	buffer.Put(prefix)
+}
+
+func (c call) appendReplyPrefix(b []byte, err error) []byte {
+	return c.set.AppendReplyPrefix(b, c.digest, c.epochs, toRefusal(err))
 }
 
 func toRefusal(err error) errcode.Code {
@@ -124,21 +131,33 @@ func toRefusal(err error) errcode.Code {
 func (s *Service) handle(method transport.Method, handler func(r *replica, c call, body []byte) error) {
 	s.options.Transport.Handle(method, func(request *transport.Request) {
 		d := wire.NewDecoder(request.Payload.Bytes)
-		set, digest, err := quorum.ReadPrefix(d, s.sets)
+		c, r, err := s.routeRequest(request, d)
 		if err != nil {
 			request.Fail(err)
 			return
 		}
-		c := call{request: request, set: set, digest: digest}
 		err = errcode.NotVoting
-		if r := s.findReplica(c.set.Index); r != nil {
-			c.epochs, c.sender = r.getEpochs(), slices.Index(c.set.Servers, request.From)
+		if r != nil {
 			err = handler(r, c, d.Rest())
 		}
 		if err != nil {
 			c.reply(nil, err)
 		}
 	})
+}
+
+// routeRequest reads the prefix of a request. The replica is nil if its disk is offline.
+func (s *Service) routeRequest(request *transport.Request, d *wire.Decoder) (call, *replica, error) {
+	set, digest, err := quorum.ReadPrefix(d, s.sets)
+	if err != nil {
+		return call{}, nil, err
+	}
+	c := call{request: request, set: set, digest: digest, sender: slices.Index(set.Servers, request.From)}
+	r := s.findReplica(set.Index)
+	if r != nil {
+		c.epochs = r.getEpochs()
+	}
+	return c, r, nil
 }
 
 func (s *Service) findReplica(set int) *replica {

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+)
+
+// parallelScanDelay is how long one goroutine works alone on a batch. Scans of cached index blocks
+// cost less than waking further threads, but the seeks of several disks must overlap.
+const parallelScanDelay = time.Millisecond
+
+// scanBatch is a request of MethodScanBatch in progress.
+type scanBatch struct {
+	request                     *transport.Request
+	scans                       []batchedScan
+	startedCount, finishedCount atomic.Int32
+}
+
+type batchedScan struct {
+	call    call
+	replica *replica // nil if the disk is offline
+	request *ScanRequest
+
+	reply []byte
+	err   error
+}
+
+func (s *Service) handleScanBatch(request *transport.Request) {
+	scans, err := s.decodeScanBatch(request)
+	if err != nil {
+		request.Fail(err)
+		return
+	}
+	batch := &scanBatch{request: request, scans: scans}
+	s.workers.Go(func() {
+		timer := time.AfterFunc(parallelScanDelay, func() {
+			for range len(scans) - int(batch.startedCount.Load()) {
+				s.workers.Go(batch.runScans)
+			}
+		})
+		defer timer.Stop()
+		batch.runScans()
+	})
+}
+
+// decodeScanBatch returns at least one scan, or an error.
+func (s *Service) decodeScanBatch(request *transport.Request) ([]batchedScan, error) {
+	const typicalDiskCount = 12
+	scans := make([]batchedScan, 0, typicalDiskCount)
+	var previousBody []byte
+	var scanRequest *ScanRequest
+	for parts := wire.NewDecoder(request.Payload.Bytes); len(scans) == 0 || parts.Len() > 0; {
+		d := wire.NewDecoder(parts.Bytes())
+		c, r, err := s.routeRequest(request, d)
+		if err != nil {
+			return nil, err
+		}
+		// The first page of a listing asks every disk the same.
+		if body := d.Rest(); scanRequest == nil || !bytes.Equal(body, previousBody) {
+			previousBody = body
+			scanRequest, err = decodeScanRequest(body)
+		}
+		if err != nil {
+			return nil, err
+		}
+		scans = append(scans, batchedScan{call: c, replica: r, request: scanRequest})
+	}
+	return scans, nil
+}
+
+// runScans runs the scans that no other goroutine has started. The last to finish sends the reply.
+func (b *scanBatch) runScans() {
+	for {
+		index := int(b.startedCount.Add(1)) - 1
+		if index >= len(b.scans) {
+			return
+		}
+		scan := &b.scans[index]
+		scan.err = errcode.NotVoting
+		if scan.replica != nil {
+			scan.reply, scan.err = scan.replica.answerScan(scan.request)
+		}
+		if int(b.finishedCount.Add(1)) == len(b.scans) {
+			b.sendReply()
+		}
+	}
+}
+
+func (b *scanBatch) sendReply() {
+	capacity := 0
+	for _, scan := range b.scans {
+		capacity += replyPrefixCapacity + len(scan.reply)
+	}
+	message := buffer.Get(capacity)[:0]
+	prefix := buffer.Get(replyPrefixCapacity)
+	for _, scan := range b.scans {
+		prefix = scan.call.appendReplyPrefix(prefix[:0], scan.err)
+		message = wire.AppendInt(message, len(prefix)+len(scan.reply))
+		message = append(append(message, prefix...), scan.reply...)
+		buffer.Put(scan.reply)
+	}
+	buffer.Put(prefix)
+	b.request.ReplyOwned(message)
+}
