@@ -28,7 +28,7 @@ func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []R
 	if end != "" {
 		upperBound = appendIndexKey(upperBound[:0], t, end)
 	}
-	iterator, err := v.Reader.NewIter(&pebble.IterOptions{UpperBound: upperBound})
+	iterator, err := v.AcquireIterator(upperBound)
 	if err != nil {
 		return v.Index.CheckError(err)
 	}
@@ -50,7 +50,7 @@ func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []R
 			merger.seek(seekTo)
 		}
 	}
-	return v.Index.CheckError(errors.Join(merger.err, iterator.Close()))
+	return v.Index.CheckError(errors.Join(merger.err, v.ReleaseIterator(iterator)))
 }
 
 // mergingIterator merges one table of a view's snapshot and overlays.

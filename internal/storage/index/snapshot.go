@@ -11,6 +11,7 @@ type Snapshot struct {
 	Index          *Index
 	Reader         *pebble.Snapshot
 	referenceCount atomic.Int32
+	idle           idleIterator
 }
 
 // NewSnapshot returns the current state, with one reference.
@@ -27,6 +28,7 @@ func (n *Snapshot) Acquire() { n.referenceCount.Add(1) }
 // Release drops a reference. It accepts nil.
 func (n *Snapshot) Release() {
 	if n != nil && n.referenceCount.Add(-1) == 0 {
+		n.idle.close()
 		_ = n.Reader.Close() // always nil
 		n.Index.openSnapshots.Done()
 	}
