@@ -20,6 +20,7 @@ import (
 type diskCommand struct {
 	Replace     diskReplaceCommand     `cmd:"" help:"Adopt an emptied or new disk on a running server and rebuild it."`
 	Format      diskFormatCommand      `cmd:"" help:"Format this machine's empty disks before the server's first start."`
+	Copy        diskCopyCommand        `cmd:"" help:"Copy a running server's disks to this machine, which then takes its place."`
 	DeclareLost diskDeclareLostCommand `cmd:"" help:"Tell a set to stop waiting for a disk that will not return."`
 }
 

@@ -31,7 +31,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		}
 	}
 	deadline := time.Now().Add(c.Wait)
-	var previousText string
+	var printer progressPrinter
 	for {
 		requestContext, cancel := context.WithTimeout(ctx, c.Timeout)
 		progress, err := s.DrainServer(requestContext, admin.DrainRequest{Server: c.Server, Cancel: c.Cancel})
@@ -47,10 +47,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 			return errors.Join(printResult(c.adminFlags, progress, report.FormatDrain),
 				fmt.Errorf("%s is not drained after %v; repeat the command, or pass --cancel", progress.Server, c.Wait))
 		}
-		if text := report.FormatDrain(progress); text != previousText {
-			fmt.Fprint(os.Stderr, text)
-			previousText = text
-		}
+		printer.printIfChanged(report.FormatDrain(progress))
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/maintenance/expiry"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/local"
@@ -130,6 +131,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.gossip = membership.StartGossip(n.Transport, n.Layout, options.Logger)
 	n.createDiskManager(options)
 	n.Admin = admin.NewService(admin.Options{
+		CopySource: &diskcopy.Source{
+			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
+		},
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
@@ -145,7 +149,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Locks.Start()
 	n.Disks.Start()
 	n.controller = membership.StartController(membership.ControllerOptions{
-		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus,
+		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, HasOpenDisk: n.Disks.HasOpenDisk,
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{ListQuotas: n.Objects.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})

@@ -17,6 +17,9 @@ import (
 	"skerry/internal/storage/localdisk"
 )
 
+// replacedStopTimeout leaves the time to answer the request that replaced the disks.
+const replacedStopTimeout = time.Second
+
 // Options configures Run.
 type Options struct {
 	Config *config.Config
@@ -31,6 +34,10 @@ func Run(ctx context.Context, options Options) error {
 	self := options.Config.Servers[options.Self]
 	if err := upgrade.RefuseDowngrade(vfs.Default, self.Disks); err != nil {
 		return err
+	}
+	replacedErr := fmt.Errorf("`skerry disk copy` has moved %s to another machine; disable it on this one", self.Name)
+	if DescribeDisks(options.Config, options.Self).IsReplaced(vfs.Default) {
+		return replacedErr
 	}
 	// Binding first keeps a second process of the same server away from the disks.
 	s3Listener, err := net.Listen("tcp", self.S3BindAddress)
@@ -81,6 +88,10 @@ func Run(ctx context.Context, options Options) error {
 		return errors.Join(err, httpServer.Close())
 	case <-node.Transport.Done():
 		return errors.Join(node.Transport.Err(), httpServer.Close())
+	case <-node.Disks.Replaced():
+		// The new machine cannot connect to the peers until this process has ended.
+		stopHTTPServer(httpServer, replacedStopTimeout, options.Logger)
+		return replacedErr
 	case <-ctx.Done():
 		drainServer(node, httpServer, options)
 		return <-served
@@ -113,12 +124,15 @@ func newHTTPServer(node *Node, options Options, maxConnections int) (*s3api.Serv
 // drainServer withdraws readiness, hands over the locks, and completes the
 // active requests. The disks serve their peers throughout.
 func drainServer(node *Node, httpServer *s3api.Server, options Options) {
-	settings := options.Config.S3
 	time.Sleep(time.Until(node.Admin.StartDraining(context.Background())))
-	requestContext, cancelRequests := context.WithTimeout(context.Background(), settings.DrainTimeout)
+	stopHTTPServer(httpServer, options.Config.S3.DrainTimeout, options.Logger)
+}
+
+func stopHTTPServer(httpServer *s3api.Server, timeout time.Duration, logger *slog.Logger) {
+	requestContext, cancelRequests := context.WithTimeout(context.Background(), timeout)
 	defer cancelRequests()
 	if err := httpServer.Shutdown(requestContext); err != nil {
-		options.Logger.Warn("aborted the requests that exceeded s3.drain_timeout",
-			"timeout", settings.DrainTimeout, "cause", errors.Join(err, httpServer.Close()))
+		logger.Warn("aborted the requests that exceeded s3.drain_timeout",
+			"timeout", timeout, "cause", errors.Join(err, httpServer.Close()))
 	}
 }

@@ -73,6 +73,8 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 		}
 		return s.LocateObject(ctx, LocateRequest{Bucket: query.Get("bucket"), Key: query.Get("key"), Verify: shouldVerify})
 	})
+	handleQuery(api, "layout", func(ctx context.Context, _ url.Values) (EncodedLayout, error) { return s.GetLayout(ctx) })
+	s.registerCopyRoutes(api)
 	handleCommand(api, "bucket/quota", s.SetQuota)
 	handleCommand(api, "drain", s.DrainServer)
 	handleCommand(api, "disk/replace", s.ReplaceDisk)

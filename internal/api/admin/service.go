@@ -21,6 +21,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
+	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
@@ -52,6 +53,7 @@ type Options struct {
 	Traffic      *traffic.History
 	Upgrade      *upgrade.Service
 	Gate         *format.Gate
+	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
 	Logger       *slog.Logger
 }

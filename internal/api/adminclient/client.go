@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -214,27 +215,39 @@ func sendRequest[Reply any](ctx context.Context, c *Client, method, target strin
 }
 
 func sendToEndpoint[Reply any](ctx context.Context, c *Client, endpoint, method, target string, body []byte) (reply Reply, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, endpoint+admin.APIPrefix+target, bytes.NewReader(body))
+	response, err := c.openResponse(ctx, endpoint, method, target, body)
 	if err != nil {
 		return reply, err
+	}
+	defer response.Close()
+	err = json.NewDecoder(response).Decode(&reply)
+	return reply, err
+}
+
+// openResponse returns the body of a successful response.
+func (c *Client) openResponse(ctx context.Context, endpoint, method, target string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+admin.APIPrefix+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	c.signer.Sign(request, sigv4.HashPayload(body))
 	response, err := c.http.Do(request)
 	if err != nil {
-		return reply, err
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
 	defer response.Body.Close()
-	decoder := json.NewDecoder(response.Body)
-	if response.StatusCode != http.StatusOK {
-		var failure admin.ErrorResponse
-		if err := decoder.Decode(&failure); err != nil {
-			return reply, fmt.Errorf("%s answered %s", endpoint, response.Status)
-		}
-		if response.StatusCode == http.StatusUnauthorized {
-			return reply, rejectedKeyError(failure.Message)
-		}
-		return reply, errors.New(failure.Message)
+	var failure admin.ErrorResponse
+	if err := json.NewDecoder(response.Body).Decode(&failure); err != nil {
+		return nil, fmt.Errorf("%s answered %s", endpoint, response.Status)
 	}
-	err = decoder.Decode(&reply)
-	return reply, err
+	switch response.StatusCode {
+	case http.StatusUnauthorized:
+		return nil, rejectedKeyError(failure.Message)
+	case http.StatusGone:
+		return nil, fmt.Errorf("%w: %s", fs.ErrNotExist, failure.Message)
+	}
+	return nil, errors.New(failure.Message)
 }

@@ -37,10 +37,14 @@ func (t *Topology) toMessage() *topologypb.Layout {
 		NextKeyTableSets: convertIntegers[uint32](t.NextKeyTableSets),
 	}
 	for _, server := range t.Servers {
-		message.Servers = append(message.Servers, &topologypb.Server{
+		stored := &topologypb.Server{
 			State: uint32(server.State), Host: server.Host, S3Url: server.S3URL, PeerAddress: server.PeerAddress,
-			Rack: server.Rack, Disks: server.Disks, Generation: server.Generation,
-		})
+			Rack: server.Rack, Disks: server.Disks,
+		}
+		for _, replacement := range server.Replacements {
+			stored.Replacements = append(stored.Replacements, &topologypb.DiskReplacement{Previous: replacement.Previous, Next: replacement.Next})
+		}
+		message.Servers = append(message.Servers, stored)
 	}
 	for _, set := range t.Sets {
 		stored := &topologypb.Set{
@@ -105,7 +109,10 @@ func convertMessage(message *topologypb.Layout, base *Topology) *Topology {
 	}
 	for id, server := range message.Servers {
 		machine := Machine{Host: server.Host, S3URL: server.S3Url, PeerAddress: server.PeerAddress, Rack: server.Rack, Disks: server.Disks}
-		t.Servers = append(t.Servers, Server{Name: FormatServerName(id), Machine: machine, State: State(server.State), Generation: server.Generation})
+		t.Servers = append(t.Servers, Server{Name: FormatServerName(id), Machine: machine, State: State(server.State)})
+		for _, replacement := range server.Replacements {
+			t.Servers[id].Replacements = append(t.Servers[id].Replacements, DiskReplacement{Previous: replacement.Previous, Next: replacement.Next})
+		}
 	}
 	for index, stored := range message.Sets {
 		set := Set{

@@ -142,7 +142,7 @@ func TestLayoutWithManyMovesIsSmallAndSurvivesEncoding(t *testing.T) {
 	require.NoError(t, layout.CompleteMove(layout.Epoch, 99))
 	require.ErrorIs(t, layout.CompleteMove(layout.Epoch, 99), ErrMoveAdvanced)
 	layout.Servers[3].Machine = Machine{Host: "a", S3URL: "b", PeerAddress: "c", Rack: "d", Disks: layout.Servers[3].Disks}
-	layout.Servers[3].Generation = 2
+	layout.Servers[3].Replacements = []DiskReplacement{{Previous: 1, Next: 2}}
 	layout.RecordSet = 5
 	layout.NextKeyTableSets = []int{4, 5, 6}
 

@@ -47,8 +47,8 @@ type Server struct {
 	Name string
 	Machine
 	State State
-	// Generation counts the replacements of the server's hardware. Peers refuse an earlier generation.
-	Generation uint32
+	// Replacements has an entry for each disk that was ever copied to new hardware.
+	Replacements []DiskReplacement
 }
 
 // Machine is what an operator may change about a server by editing its configuration.

@@ -109,6 +109,7 @@ func (f *follower) scheduleNextPoll() {
 
 func (f *follower) buildPollRequest(position int) *replicapb.PollRequest {
 	request := &replicapb.PollRequest{
+		DiskId:      f.store.ID(),
 		Incarnation: uint64(f.incarnation), Mode: replicapb.PollRequest_ALL_CHANGES,
 		Cursor: encodeCursor(f.cursors[position]), AvoidsDisk: f.late.running.Has(position),
 	}

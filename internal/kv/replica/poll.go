@@ -62,6 +62,10 @@ func (r *replica) handlePoll(c call, body []byte) error {
 	if proto.Unmarshal(body, request) != nil || c.sender < 0 {
 		return errcode.Malformed
 	}
+	// Its incarnation would supersede that of its copy, which holds the position now.
+	if r.service.options.Layout.Current().Servers[c.request.From].IsDiskReplaced(request.DiskId) {
+		return errcode.NotVoting
+	}
 	r.serve(c, func() ([]byte, error) {
 		if err := r.recordPeerIncarnation(context.Background(), c.sender, quorum.Incarnation(request.Incarnation)); err != nil {
 			return nil, err

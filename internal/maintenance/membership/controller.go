@@ -24,10 +24,11 @@ const (
 
 // ControllerOptions holds the services of one server.
 type ControllerOptions struct {
-	Record    *Record
-	Transport *transport.Transport
-	Keys      *access.Service
-	GetStatus func(context.Context) *health.ClusterStatus
+	Record      *Record
+	Transport   *transport.Transport
+	Keys        *access.Service
+	GetStatus   func(context.Context) *health.ClusterStatus
+	HasOpenDisk func() bool
 	// Machine is this server's entry in its own configuration.
 	Machine topology.Machine
 	Logger  *slog.Logger
@@ -124,7 +125,8 @@ func (c *Controller) applyEdit(ctx context.Context, edit func(draft *topology.To
 
 func (c *Controller) publishMachine(draft *topology.Topology) (hasChanged bool) {
 	self := c.options.Transport.Self()
-	if self >= len(draft.Servers) {
+	// A machine without a disk in service may have been replaced, and must not take its address back.
+	if self >= len(draft.Servers) || !c.options.HasOpenDisk() {
 		return false
 	}
 	published := &draft.Servers[self].Machine

@@ -89,6 +89,9 @@ func (s *Store) sleepWhileOnline(duration time.Duration) bool {
 func (s *Store) runReclaimer() {
 	hasReadMarkers := false
 	for s.sleepWhileOnline(reclaimInterval) {
+		if s.isReclamationDeferred() {
+			continue
+		}
 		hasReadMarkers = hasReadMarkers || s.releaseMarkedContainers() == nil
 		for _, work := range s.beginReclamations() {
 			err := s.reclaimSpace(work)

@@ -46,6 +46,8 @@ type containerState struct {
 	creation singleflight.Group
 	// reclaimCount rises before the reclaimer punches holes, so that a read can detect the race.
 	reclaimCount atomic.Uint64
+	// reclaimAfter is nil until DeferReclamation is called.
+	reclaimAfter atomic.Pointer[time.Time]
 	// version1WriterCount counts the open writers that will publish a shard of format version 1.
 	version1WriterCount atomic.Int64
 }

@@ -39,6 +39,8 @@ type label struct {
 	// salt seeds the log's checksums, so that neither another disk's segments nor log entries
 	// embedded in a shard are valid.
 	salt uint64
+	// imageID is the disk ID of a disk that was copied from another, and otherwise 0.
+	imageID uint64
 }
 
 // identityContent is the content of the identity file.
@@ -58,6 +60,9 @@ func (c identityContent) encode() []byte {
 		body = wire.AppendInt(body, int(c.versions.Cluster))
 		body = wire.AppendString(body, c.wrappedKey)
 	}
+	if c.imageID != 0 {
+		body = wire.AppendUint64(body, c.imageID)
+	}
 	return encodeVersionedMetafile(c.versions.Disk, body)
 }
 
@@ -75,6 +80,9 @@ func decodeIdentityContent(data []byte) (identityContent, error) {
 	if version >= format.Version2 {
 		content.versions.Cluster = format.Version(decoder.Int(int(version)))
 		content.wrappedKey = decoder.Text()
+		if decoder.Len() > 0 {
+			content.imageID = decoder.Uint64()
+		}
 	}
 	if err := decoder.Err(); err != nil {
 		return identityContent{}, err
@@ -134,16 +142,8 @@ func formatDirectory(fs vfs.FS, directory string, content identityContent) error
 	if err := content.versions.Validate(); err != nil {
 		return err
 	}
-	names, err := fs.List(directory)
-	if device.IgnoreNotExist(err) != nil {
+	if err := checkUnformatted(fs, directory); err != nil {
 		return err
-	}
-	for _, name := range names {
-		switch name {
-		case logDirectory, indexDirectory, extentDirectory, identityFile + temporarySuffix, "lost+found":
-		default:
-			return fmt.Errorf("directory is not empty: name=%q: %w", name, os.ErrExist)
-		}
 	}
 	subdirectories := listSubdirectories(fs, directory)
 	for _, path := range subdirectories {
@@ -160,6 +160,22 @@ func formatDirectory(fs vfs.FS, directory string, content identityContent) error
 	}
 	path := fs.PathJoin(directory, identityFile)
 	return replaceFile(fs, path, path+temporarySuffix, content.encode())
+}
+
+// checkUnformatted returns an error if directory holds an identity or foreign files.
+func checkUnformatted(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	if device.IgnoreNotExist(err) != nil {
+		return err
+	}
+	for _, name := range names {
+		switch name {
+		case logDirectory, indexDirectory, extentDirectory, identityFile + temporarySuffix, "lost+found":
+		default:
+			return fmt.Errorf("directory is not empty: name=%q: %w", name, os.ErrExist)
+		}
+	}
+	return nil
 }
 
 func listSubdirectories(fs vfs.FS, directory string) []string {

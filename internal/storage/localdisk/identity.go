@@ -17,6 +17,7 @@ const unknownSet = -1
 var (
 	errForeign         = errors.New("disk does not belong here")
 	errRetired         = errors.New("the server was removed from the cluster")
+	errReplaced        = errors.New("its copy on another machine has replaced it")
 	errCorruptIdentity = errors.New("its identity file is corrupt; swap or empty the disk, then run `skerry disk replace`")
 )
 
@@ -50,12 +51,17 @@ func (s Server) checkIdentity(identity disk.Identity) error {
 	if owner := s.Layout.Current().Sets[identity.Set].Disks[identity.Position].Server; owner != s.Index {
 		return fmt.Errorf("%w: it is a disk of server%d", errForeign, owner)
 	}
-	return s.checkNotRetired()
+	return nil
 }
 
-func (s Server) checkNotRetired() error {
-	if s.Layout.Current().Servers[s.Index].State == topology.Retired {
+// checkInUse returns an error if the layout no longer uses a disk of this server.
+func (s Server) checkInUse(diskID uint64) error {
+	server := &s.Layout.Current().Servers[s.Index]
+	switch {
+	case server.State == topology.Retired:
 		return errRetired
+	case server.IsDiskReplaced(diskID):
+		return errReplaced
 	}
 	return nil
 }

@@ -44,6 +44,29 @@ func (s Server) loadLayout(fs vfs.FS, path string) (epoch uint64, err error) {
 	return layout.Epoch, nil
 }
 
+// exchangeLayouts gives both the server and the disk the newer of their layouts. A disk that the
+// layout no longer uses thereby stays out of service at the next start, also without a peer.
+func (s *supervisor) exchangeLayouts() {
+	options := &s.manager.options
+	epoch, err := options.loadLayout(options.Store.FS, s.path)
+	if err != nil {
+		s.logger.Warn("the disk's copy of the layout is unreadable, and will be replaced", "cause", err)
+	}
+	s.storedEpoch.Store(epoch)
+	if layout := options.Layout.Current(); layout.Epoch > epoch {
+		s.storeLayout(layout)
+	}
+}
+
+func (s *supervisor) storeLayout(layout *topology.Topology) (isStored bool) {
+	if err := writeLayout(s.manager.options.Store.FS, s.path, layout); err != nil {
+		s.logger.Warn("disk did not store the layout", "epoch", layout.Epoch, "cause", err)
+		return false
+	}
+	s.storedEpoch.Store(layout.Epoch)
+	return true
+}
+
 // copyLayouts writes each new layout to the open disk, until ctx ends.
 func (s *supervisor) copyLayouts(ctx context.Context) {
 	options := &s.manager.options
@@ -53,10 +76,7 @@ func (s *supervisor) copyLayouts(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if err := writeLayout(options.Store.FS, s.path, layout); err != nil {
-			s.logger.Warn("disk did not store the layout", "epoch", layout.Epoch, "cause", err)
-		} else {
-			s.storedEpoch.Store(layout.Epoch)
+		if s.storeLayout(layout) {
 			backoff.Reset()
 		}
 		if !backoff.Sleep(ctx) {

@@ -33,6 +33,9 @@ const (
 	Failed  State = "failed"
 	// Retired is a disk of a server that was removed from the cluster. It is never opened again.
 	Retired State = "retired"
+	// Suspended is a disk that is closed while its copy is completed, and Replaced one whose copy has taken its position.
+	Suspended State = "suspended"
+	Replaced  State = "replaced"
 )
 
 // Status describes one configured path.
@@ -78,9 +81,11 @@ type Options struct {
 
 // Manager runs one supervisor per configured path.
 type Manager struct {
-	options     Options
-	supervisors []*supervisor
-	cancel      context.CancelFunc
+	options      Options
+	supervisors  []*supervisor
+	cancel       context.CancelFunc
+	replaced     chan struct{}
+	replacedOnce sync.Once
 
 	// mutex guards the status and claim of every supervisor.
 	mutex sync.Mutex
@@ -88,12 +93,13 @@ type Manager struct {
 
 // NewManager returns a Manager that opens its disks once Start is called.
 func NewManager(options Options) *Manager {
-	m := &Manager{options: options}
+	m := &Manager{options: options, replaced: make(chan struct{})}
 	for _, path := range options.Paths {
 		m.supervisors = append(m.supervisors, &supervisor{
 			manager: m, path: path, logger: options.Logger.With("disk", path),
 			replacements: make(chan chan error), probed: make(chan struct{}), stopped: make(chan struct{}),
-			status: Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
+			suspensions: make(chan suspension),
+			status:      Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
 		})
 	}
 	return m
@@ -172,4 +178,9 @@ func (m *Manager) Replace(ctx context.Context, path string) (Status, error) {
 	case <-ctx.Done():
 		return Status{}, fmt.Errorf("the replacement of %s is still in progress: %w", path, ctx.Err())
 	}
+}
+
+// HasOpenDisk reports whether any disk is open.
+func (m *Manager) HasOpenDisk() bool {
+	return slices.ContainsFunc(m.ListDisks(), func(local Status) bool { return local.State == Open })
 }

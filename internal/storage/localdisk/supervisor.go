@@ -33,6 +33,7 @@ type supervisor struct {
 	path         string
 	logger       *slog.Logger
 	replacements chan chan error
+	suspensions  chan suspension
 	probed       chan struct{} // closed once the path's identity has been read
 	probedOnce   sync.Once
 	stopped      chan struct{}
@@ -61,8 +62,9 @@ func (s *supervisor) run(ctx context.Context) {
 	s.probeDisk(ctx)
 	for {
 		_, superseded := s.manager.options.Layout.Watch()
-		if s.status.State == Open && s.manager.options.checkNotRetired() != nil {
-			s.closeStore(errRetired)
+		if s.status.State == Open && s.manager.options.checkInUse(s.status.Store.ID()) != nil {
+			s.closeStore(nil)
+			s.probeDisk(ctx)
 		}
 		var failed, layoutChanged <-chan struct{}
 		var retry <-chan time.Time
@@ -81,6 +83,8 @@ func (s *supervisor) run(ctx context.Context) {
 			s.closeStore(nil)
 			return
 		case <-layoutChanged:
+		case request := <-s.suspensions:
+			s.suspendDisk(ctx, request)
 		case <-failed:
 			s.closeStore(s.status.Store.Err())
 		case <-retry:
@@ -144,13 +148,16 @@ func (s *supervisor) claimStoredIdentity() error {
 		return err
 	}
 	if identity.ClusterID == options.ClusterID {
-		epoch, err := options.loadLayout(options.Store.FS, s.path)
-		if err != nil {
-			s.logger.Warn("the disk's copy of the layout is unreadable, and will be replaced", "cause", err)
-		}
-		s.storedEpoch.Store(epoch)
+		s.exchangeLayouts()
 	}
 	if err := options.checkIdentity(identity); err != nil {
+		return err
+	}
+	diskID, err := disk.ReadID(options.Store.FS, s.path)
+	if err != nil {
+		return err
+	}
+	if err := options.checkInUse(diskID); err != nil {
 		return err
 	}
 	_, err = s.manager.claimSet(s, identity.Set)
@@ -240,6 +247,10 @@ func classifyCause(cause error) State {
 		return Opening
 	case errors.Is(cause, disk.ErrUnformatted):
 		return Unformatted
+	case errors.Is(cause, errSuspended):
+		return Suspended
+	case errors.Is(cause, errReplaced):
+		return Replaced
 	case errors.Is(cause, errRetired):
 		return Retired
 	case errors.Is(cause, errForeign):
@@ -251,11 +262,12 @@ func classifyCause(cause error) State {
 
 func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) {
 	status := s.status
+	isFault := cause != nil && state != Retired && state != Suspended && state != Replaced
 	staysUnformatted := state == Unformatted && status.State == Unformatted
-	if cause != nil && !staysUnformatted && state != Retired && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
+	if isFault && !staysUnformatted && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
 		s.logger.Error("disk is out of service", "state", state, "cause", cause)
 	}
-	if status.State == Open && cause != nil {
+	if status.State == Open && isFault {
 		s.failureCount++
 	}
 	status.FailureCount = s.failureCount
@@ -271,4 +283,5 @@ func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) 
 	s.manager.mutex.Lock()
 	defer s.manager.mutex.Unlock()
 	s.status = status
+	s.manager.detectReplacement()
 }

@@ -131,7 +131,7 @@ type Server struct {
 	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Rack          string                 `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
 	Disks         []string               `protobuf:"bytes,6,rep,name=disks,proto3" json:"disks,omitempty"`
-	Generation    uint32                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Replacements  []*DiskReplacement     `protobuf:"bytes,7,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,9 +208,61 @@ func (x *Server) GetDisks() []string {
 	return nil
 }
 
-func (x *Server) GetGeneration() uint32 {
+func (x *Server) GetReplacements() []*DiskReplacement {
 	if x != nil {
-		return x.Generation
+		return x.Replacements
+	}
+	return nil
+}
+
+type DiskReplacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Previous      uint64                 `protobuf:"fixed64,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	Next          uint64                 `protobuf:"fixed64,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReplacement) Reset() {
+	*x = DiskReplacement{}
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReplacement) ProtoMessage() {}
+
+func (x *DiskReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReplacement.ProtoReflect.Descriptor instead.
+func (*DiskReplacement) Descriptor() ([]byte, []int) {
+	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiskReplacement) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *DiskReplacement) GetNext() uint64 {
+	if x != nil {
+		return x.Next
 	}
 	return 0
 }
@@ -228,7 +280,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[2]
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +292,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[2]
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +305,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{2}
+	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Set) GetState() uint32 {
@@ -301,7 +353,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[3]
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +365,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[3]
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +378,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{3}
+	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Disk) GetServer() uint32 {
@@ -357,7 +409,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[4]
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +421,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[4]
+	mi := &file_cluster_topology_topologypb_layout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +434,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{4}
+	return file_cluster_topology_topologypb_layout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetNumber() uint64 {
@@ -435,17 +487,18 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\n" +
 	"record_set\x18\x06 \x01(\rR\trecordSet\x12$\n" +
 	"\x0ekey_table_sets\x18\a \x03(\rR\fkeyTableSets\x12-\n" +
-	"\x13next_key_table_sets\x18\b \x03(\rR\x10nextKeyTableSets\"\xb6\x01\n" +
+	"\x13next_key_table_sets\x18\b \x03(\rR\x10nextKeyTableSets\"\xdc\x01\n" +
 	"\x06Server\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x15\n" +
 	"\x06s3_url\x18\x03 \x01(\tR\x05s3Url\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
-	"\x05disks\x18\x06 \x03(\tR\x05disks\x12\x1e\n" +
-	"\n" +
-	"generation\x18\a \x01(\rR\n" +
-	"generation\"\xb8\x01\n" +
+	"\x05disks\x18\x06 \x03(\tR\x05disks\x12D\n" +
+	"\freplacements\x18\a \x03(\v2 .skerry.topology.DiskReplacementR\freplacements\"A\n" +
+	"\x0fDiskReplacement\x12\x1a\n" +
+	"\bprevious\x18\x01 \x01(\x06R\bprevious\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xb8\x01\n" +
 	"\x03Set\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12+\n" +
 	"\x05disks\x18\x02 \x03(\v2\x15.skerry.topology.DiskR\x05disks\x12.\n" +
@@ -477,24 +530,26 @@ func file_cluster_topology_topologypb_layout_proto_rawDescGZIP() []byte {
 	return file_cluster_topology_topologypb_layout_proto_rawDescData
 }
 
-var file_cluster_topology_topologypb_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cluster_topology_topologypb_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cluster_topology_topologypb_layout_proto_goTypes = []any{
-	(*Layout)(nil), // 0: skerry.topology.Layout
-	(*Server)(nil), // 1: skerry.topology.Server
-	(*Set)(nil),    // 2: skerry.topology.Set
-	(*Disk)(nil),   // 3: skerry.topology.Disk
-	(*Move)(nil),   // 4: skerry.topology.Move
+	(*Layout)(nil),          // 0: skerry.topology.Layout
+	(*Server)(nil),          // 1: skerry.topology.Server
+	(*DiskReplacement)(nil), // 2: skerry.topology.DiskReplacement
+	(*Set)(nil),             // 3: skerry.topology.Set
+	(*Disk)(nil),            // 4: skerry.topology.Disk
+	(*Move)(nil),            // 5: skerry.topology.Move
 }
 var file_cluster_topology_topologypb_layout_proto_depIdxs = []int32{
 	1, // 0: skerry.topology.Layout.servers:type_name -> skerry.topology.Server
-	2, // 1: skerry.topology.Layout.sets:type_name -> skerry.topology.Set
-	4, // 2: skerry.topology.Layout.moves:type_name -> skerry.topology.Move
-	3, // 3: skerry.topology.Set.disks:type_name -> skerry.topology.Disk
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: skerry.topology.Layout.sets:type_name -> skerry.topology.Set
+	5, // 2: skerry.topology.Layout.moves:type_name -> skerry.topology.Move
+	2, // 3: skerry.topology.Server.replacements:type_name -> skerry.topology.DiskReplacement
+	4, // 4: skerry.topology.Set.disks:type_name -> skerry.topology.Disk
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cluster_topology_topologypb_layout_proto_init() }
@@ -508,7 +563,7 @@ func file_cluster_topology_topologypb_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_topology_topologypb_layout_proto_rawDesc), len(file_cluster_topology_topologypb_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,7 +131,9 @@ type PollRequest struct {
 	Mode        PollRequest_Mode       `protobuf:"varint,2,opt,name=mode,proto3,enum=skerry.replica.PollRequest_Mode" json:"mode,omitempty"`
 	Cursor      *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The peer does not advance the cursor if that could need a disk read.
-	AvoidsDisk    bool `protobuf:"varint,4,opt,name=avoids_disk,json=avoidsDisk,proto3" json:"avoids_disk,omitempty"`
+	AvoidsDisk bool `protobuf:"varint,4,opt,name=avoids_disk,json=avoidsDisk,proto3" json:"avoids_disk,omitempty"`
+	// The peer refuses a disk that the layout has replaced.
+	DiskId        uint64 `protobuf:"fixed64,10,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *PollRequest) GetAvoidsDisk() bool {
 		return x.AvoidsDisk
 	}
 	return false
+}
+
+func (x *PollRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
 }
 
 // PollReply follows the source state byte.
@@ -470,13 +479,15 @@ const file_kv_replica_replicapb_catchup_proto_rawDesc = "" +
 	"\"kv/replica/replicapb/catchup.proto\x12\x0eskerry.replica\"6\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf3\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8c\x02\n" +
 	"\vPollRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x124\n" +
 	"\x04mode\x18\x02 \x01(\x0e2 .skerry.replica.PollRequest.ModeR\x04mode\x12.\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x16.skerry.replica.CursorR\x06cursor\x12\x1f\n" +
 	"\vavoids_disk\x18\x04 \x01(\bR\n" +
-	"avoidsDisk\";\n" +
+	"avoidsDisk\x12\x17\n" +
+	"\adisk_id\x18\n" +
+	" \x01(\x06R\x06diskId\";\n" +
 	"\x04Mode\x12\x0e\n" +
 	"\n" +
 	"NO_CHANGES\x10\x00\x12\x12\n" +

@@ -1,0 +1,146 @@
+package diskcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/localdisk"
+	"skerry/internal/storage/pagecache"
+)
+
+const (
+	// readSize makes a seek a small part of each read from a hard disk.
+	readSize = 4 << 20
+	// reclamationDelay outlasts the gaps between the requests of a Target, and its restart.
+	reclamationDelay = 10 * time.Minute
+	// stableAge exceeds the longest write. The kernel sets a file's time when a write starts, and from a coarse clock.
+	stableAge = 30 * time.Second
+)
+
+// File describes a file of a disk.
+type File struct {
+	// Name is relative to the disk's directory.
+	Name    string    `json:"name"`
+	Size    int64     `json:"size"`
+	ModTime time.Time `json:"modified"`
+	// IsStable means that no change of the content can leave ModTime as it is.
+	IsStable bool `json:"stable"`
+}
+
+// checkFileName confines both sides of a copy to the files of a disk.
+func checkFileName(name string) error {
+	if path.Clean(name) != name || !slices.Contains(disk.ListImageDirectories(), path.Dir(name)) || !disk.IsImageFile(name) {
+		return fmt.Errorf("name=%q is not a file of a disk", name)
+	}
+	return nil
+}
+
+func listImageFiles(fs vfs.FS, directory string) ([]File, error) {
+	var files []File
+	start := time.Now()
+	for _, subdirectory := range disk.ListImageDirectories() {
+		names, err := fs.List(fs.PathJoin(directory, subdirectory))
+		if err != nil {
+			return nil, err
+		}
+		// Names start with a log position, so this is close to the order on the disk.
+		slices.Sort(names)
+		for _, name := range names {
+			name = path.Join(subdirectory, name)
+			info, err := fs.Stat(fs.PathJoin(directory, name))
+			if errors.Is(err, os.ErrNotExist) || !disk.IsImageFile(name) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			files = append(files, File{Name: name, Size: info.Size(), ModTime: info.ModTime(), IsStable: start.Sub(info.ModTime()) > stableAge})
+		}
+	}
+	return files, nil
+}
+
+// ListFiles returns the files of the disk with the given index.
+func (s *Source) ListFiles(index int) ([]File, error) {
+	local, err := s.accessDisk(index)
+	if err != nil {
+		return nil, err
+	}
+	return listImageFiles(s.FS, local.Path)
+}
+
+// accessDisk is findDisk for a copy in progress.
+func (s *Source) accessDisk(index int) (localdisk.Status, error) {
+	s.extendSuspension()
+	// The copy of one disk may wait for the others for hours.
+	for _, local := range s.Disks.ListDisks() {
+		if local.Store != nil {
+			local.Store.DeferReclamation(reclamationDelay)
+		}
+	}
+	return s.findDisk(index)
+}
+
+// SendFile writes the stored bytes of a file, without decrypting them. It is paced like healing while the disk serves.
+func (s *Source) SendFile(ctx context.Context, index int, name string, output io.Writer) error {
+	if err := checkFileName(name); err != nil {
+		return err
+	}
+	local, err := s.findDisk(index)
+	if err != nil {
+		return err
+	}
+	file, err := s.FS.Open(s.FS.PathJoin(local.Path, name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := make([]byte, readSize)
+	for offset := int64(0); ; offset += readSize {
+		size, err := s.readPaced(ctx, index, file, buffer, offset)
+		if err != nil {
+			return fmt.Errorf("read %s of %s at offset=%d: %w", name, local.Path, offset, err)
+		}
+		if disk.IsExtentFile(name) {
+			_ = pagecache.Evict(file, offset, readSize) // It only keeps the index in memory.
+		}
+		if _, err := output.Write(buffer[:size]); err != nil || size < readSize {
+			return err
+		}
+	}
+}
+
+func (s *Source) readPaced(ctx context.Context, index int, file vfs.File, buffer []byte, offset int64) (int, error) {
+	local, err := s.accessDisk(index)
+	if err != nil {
+		return 0, err
+	}
+	var size int
+	var duration time.Duration
+	read := func() (err error) {
+		start := time.Now()
+		size, err = file.ReadAt(buffer, offset)
+		duration = time.Since(start)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	}
+	if local.Store == nil {
+		err := read()
+		return size, err
+	}
+	if err := local.Store.RunImageRead(ctx, read); err != nil {
+		return 0, err
+	}
+	s.Pacer.Throttle(ctx, local.Set, duration)
+	return size, nil
+}

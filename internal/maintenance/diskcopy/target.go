@@ -1,0 +1,175 @@
+package diskcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// Passes over open disks end with one that is shorter than shortPassDuration, or not much shorter than its predecessor.
+	shortPassDuration = 5 * time.Second
+	minPassSpeedup    = 1.5
+	// resumeTimeout bounds the request that ends a suspension, which is sent after a cancellation too.
+	resumeTimeout = 30 * time.Second
+)
+
+// Remote reaches the Source.
+type Remote interface {
+	ListDiskFiles(ctx context.Context, index int) ([]File, error)
+	// OpenDiskFile returns an error that matches os.ErrNotExist for an absent file.
+	OpenDiskFile(ctx context.Context, index int, name string) (io.ReadCloser, error)
+	SuspendDisks(context.Context, SuspendRequest) (Suspension, error)
+	ResumeDisks(context.Context, ResumeRequest) error
+}
+
+// Target copies disks to the machine on which it runs.
+type Target struct {
+	remote  Remote
+	machine topology.Machine
+	images  []*image
+
+	passNumber, copiedBytes, totalBytes atomic.Int64
+}
+
+// Progress describes the current pass.
+type Progress struct {
+	PassNumber, CopiedBytes, TotalBytes int64
+}
+
+// NewTarget prepares to copy the disks with the given indexes to their paths in machine, which must not hold a disk.
+func NewTarget(remote Remote, machine topology.Machine, indexes []int) (*Target, error) {
+	t := &Target{remote: remote, machine: machine}
+	for _, index := range indexes {
+		if err := t.addImage(index); err != nil {
+			t.Close()
+			return nil, fmt.Errorf("%s cannot receive a copy: %w", machine.Disks[index], err)
+		}
+	}
+	return t, nil
+}
+
+func (t *Target) addImage(index int) error {
+	directory := t.machine.Disks[index]
+	if err := disk.PrepareImage(vfs.Default, directory); err != nil {
+		return err
+	}
+	lock, err := disk.LockImage(vfs.Default, directory)
+	if err != nil {
+		return fmt.Errorf("exclude other copies: %w", err)
+	}
+	t.images = append(t.images, &image{remote: t.remote, index: index, directory: directory, lock: lock, copiedBytes: &t.copiedBytes})
+	return nil
+}
+
+// Close unlocks the copies.
+func (t *Target) Close() {
+	for _, image := range t.images {
+		_ = image.lock.Close() // The lock file has no content.
+	}
+}
+
+// GetProgress may be called concurrently with the other methods.
+func (t *Target) GetProgress() Progress {
+	return Progress{PassNumber: t.passNumber.Load(), CopiedBytes: t.copiedBytes.Load(), TotalBytes: t.totalBytes.Load()}
+}
+
+// CopyOpenDisks copies the disks while they serve, until little remains for ReplaceDisks.
+func (t *Target) CopyOpenDisks(ctx context.Context) error {
+	var previousDuration time.Duration
+	for {
+		start := time.Now()
+		if err := t.runPass(ctx, false); err != nil {
+			return err
+		}
+		duration := time.Since(start)
+		hasConverged := previousDuration > 0 && minPassSpeedup*duration.Seconds() > previousDuration.Seconds()
+		if duration < shortPassDuration || hasConverged {
+			return nil
+		}
+		previousDuration = duration
+	}
+}
+
+func (t *Target) runPass(ctx context.Context, isSourceClosed bool) error {
+	t.copiedBytes.Store(0)
+	t.totalBytes.Store(0)
+	t.passNumber.Add(1)
+	copies, ctx := errgroup.WithContext(ctx)
+	for _, image := range t.images {
+		copies.Go(func() error {
+			files, err := image.listOutdatedFiles(ctx)
+			if err != nil {
+				return err
+			}
+			for _, file := range files {
+				t.totalBytes.Add(file.Size)
+			}
+			return image.copyFiles(ctx, files, isSourceClosed)
+		})
+	}
+	return copies.Wait()
+}
+
+// ReplaceDisks closes the source's disks, completes the copies, and binds the positions to them.
+// Even after an error that may have happened, so ActivateCopies must follow in any case.
+func (t *Target) ReplaceDisks(ctx context.Context) error {
+	var request SuspendRequest
+	for _, image := range t.images {
+		request.Disks = append(request.Disks, image.index)
+	}
+	suspension, err := t.remote.SuspendDisks(ctx, request)
+	if err != nil {
+		return err
+	}
+	replacements, err := t.completeImages(ctx, suspension)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
+	defer cancel()
+	return errors.Join(err, t.remote.ResumeDisks(ctx, ResumeRequest{Token: suspension.Token, Machine: t.machine, Replacements: replacements}))
+}
+
+func (t *Target) completeImages(ctx context.Context, suspension Suspension) (replacements []topology.DiskReplacement, err error) {
+	if err := t.runPass(ctx, true); err != nil {
+		return nil, err
+	}
+	for _, closed := range suspension.Disks {
+		if err := disk.StageImageIdentity(vfs.Default, t.machine.Disks[closed.Index], closed.Identity); err != nil {
+			return nil, err
+		}
+		replacements = append(replacements, closed.DiskReplacement)
+	}
+	return replacements, nil
+}
+
+// ActivateCopies turns the copies at paths to which layout has bound a position of server into
+// disks. It returns the paths that hold such a disk, and is idempotent.
+func ActivateCopies(layout *topology.Topology, server int, paths []string) (activePaths []string, err error) {
+	encoded, err := layout.Encode()
+	if err != nil {
+		return nil, err
+	}
+	isBound := func(diskID uint64, err error) bool { return err == nil && layout.Servers[server].IsCopyBound(diskID) }
+	for _, path := range paths {
+		if isBound(disk.ReadStagedID(vfs.Default, path)) {
+			if err := disk.WriteLayout(vfs.Default, path, encoded); err != nil {
+				return nil, err
+			}
+			if err := disk.ActivateImage(vfs.Default, path); err != nil {
+				return nil, err
+			}
+		}
+		if isBound(disk.ReadID(vfs.Default, path)) {
+			activePaths = append(activePaths, path)
+		}
+	}
+	return activePaths, nil
+}
