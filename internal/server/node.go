@@ -168,6 +168,8 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.Locks = lock.NewService(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Replicas = replica.NewService(replica.Options{
+		GetStoredEpoch: func() uint64 { return n.Disks.GetStoredEpoch() },
+
 		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})
 	n.Records = kv.NewService(kv.Options{

@@ -64,7 +64,7 @@ func CheckRequestAge(ctx context.Context) error {
 
 func findWriteWindow(ctx context.Context, key record.Key) *writeWindow {
 	window, _ := ctx.Value(writeWindowKey{}).(*writeWindow)
-	if window == nil || window.key != key {
+	if window == nil || window.key.Name != key.Name { // The key's set changes when its slot moves.
 		return nil
 	}
 	return window

@@ -185,7 +185,7 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 // adoptVersion sets the versions of held from the grants.
 func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
 	k := a.key
-	if !protocol.IsLayoutCurrent(a.layout, k.set.View.State()) {
+	if role, _ := k.key.FindRole(a.layout); !role.IsCurrent(a.layout, k.set.View.State()) {
 		return errcode.LayoutOutdated
 	}
 	found, err := a.conclude(k.holder, result, held.absenceToken)

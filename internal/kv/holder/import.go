@@ -18,13 +18,17 @@ import (
 // prepareLayout returns the layout for one lock round, and the move from whose source
 // the key is imported, or nil. Tokens that are allocated afterwards exceed those of its earlier sets.
 func (k *keyState) prepareLayout() (layout *topology.Topology, importing *topology.Move, err error) {
-	layout, err = k.holder.replicas.WaitForLayout(k.set)
-	if err != nil {
-		return nil, nil, err
+	layout = k.holder.sets.Layout.Current()
+	role, move := k.key.FindRole(layout)
+	if !role.IsCurrent(layout, k.set.View.State()) {
+		if layout, err = k.holder.replicas.WaitForLayout(k.set); err != nil {
+			return nil, nil, err
+		}
+		role, move = k.key.FindRole(layout)
 	}
 	k.set.View.ObserveToken(layout.Sets[k.set.Index].TokenFloor)
-	switch role, move := k.key.FindRole(layout); role {
-	case protocol.Owner:
+	switch role {
+	case protocol.Owner, protocol.Fixed:
 		return layout, nil, nil
 	case protocol.Importer:
 		return layout, move, k.fenceMove(move)

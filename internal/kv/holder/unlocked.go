@@ -54,7 +54,7 @@ func (h *Holder) readUnlocked(set *quorum.Set, op *operation) (*record.State, er
 		return nil, err
 	}
 	role, _ := op.Key.FindRole(layout)
-	hasAllKeysOfSlot := role == protocol.Owner && protocol.IsLayoutCurrent(layout, set.View.State())
+	hasAllKeysOfSlot := role.HasAllKeys() && role.IsCurrent(layout, set.View.State())
 	if found.action != protocol.Use || !hasAllKeysOfSlot {
 		return nil, errcode.HolderDeclined
 	}

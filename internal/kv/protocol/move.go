@@ -22,10 +22,20 @@ const (
 	Exporter
 	// Foreign may have leftover records of the slot, which mean nothing.
 	Foreign
+	// Fixed is the role for a name without a slot. It holds in every layout, so the layout's own record can be read with an old one.
+	Fixed
 )
 
 // IsServing reports whether the set grants locks, validates reads and accepts writes for the slot.
-func (r Role) IsServing() bool { return r == Owner || r == Importer }
+func (r Role) IsServing() bool { return r.HasAllKeys() || r == Importer }
+
+// HasAllKeys reports whether the set serves the slot from its own records alone.
+func (r Role) HasAllKeys() bool { return r == Owner || r == Fixed }
+
+// IsCurrent reports whether r, which was found in layout, may be relied on in a set with state.
+func (r Role) IsCurrent(layout *topology.Topology, state *quorum.SetState) bool {
+	return r == Fixed || IsLayoutCurrent(layout, state)
+}
 
 // FindRole returns the role of set for slot, and the slot's move or nil.
 func FindRole(layout *topology.Topology, set int, slot topology.Slot) (Role, *topology.Move) {
@@ -58,4 +68,4 @@ func ComputeAbsenceToken(layout *topology.Topology, set int, purgeEpoch uint64) 
 
 // MayPurgeSlot reports whether a set may purge the tombstones of a slot.
 // Without its tombstone, a deleted key would be imported again.
-func MayPurgeSlot(role Role, move *topology.Move) bool { return role == Owner && move == nil }
+func MayPurgeSlot(role Role, move *topology.Move) bool { return role.HasAllKeys() && move == nil }

@@ -35,21 +35,15 @@ func FindSlot(layout *topology.Topology, name string) (slot topology.Slot, hasSl
 
 // FindRole returns the role of k.Set for k, and the move of its slot or nil.
 func (k Key) FindRole(layout *topology.Topology) (protocol.Role, *topology.Move) {
-	if layout.Epoch == topology.InitialEpoch {
-		return protocol.Owner, nil // spares the hash in a cluster that never changed
-	}
 	slot, hasSlot := FindSlot(layout, k.Name)
 	if !hasSlot {
-		return protocol.Owner, nil
+		return protocol.Fixed, nil
 	}
 	return protocol.FindRole(layout, k.Set, slot)
 }
 
 // Relocate returns k in the set that serves it in layout.
 func (k Key) Relocate(layout *topology.Topology) Key {
-	if layout.Epoch == topology.InitialEpoch {
-		return k
-	}
 	if slot, hasSlot := FindSlot(layout, k.Name); hasSlot {
 		k.Set = layout.GetSlotOwner(slot)
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
@@ -40,7 +39,6 @@ func (r *replica) dropBeforeAdopting(ctx context.Context, purgeEpoch uint64) err
 
 func (r *replica) dropForeignRecords(ctx context.Context, layout *topology.Topology) (err error) {
 	// After a restart with an older layout, the disk must not report the removed keys as absent.
-	r.set.View.Merge(quorum.SetState{LayoutEpoch: layout.Epoch})
 	if err := r.syncLayoutEpoch(ctx, layout.Epoch); err != nil {
 		return err
 	}

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 )
 
 // epochFence is what this server knows about the fences of one set.
@@ -56,20 +59,24 @@ func (r *replica) handleFenceEpoch(c call, body []byte) error {
 		return err
 	}
 	r.serve(c, func() ([]byte, error) {
-		if _, err := r.service.waitForEpoch(epoch); err != nil {
-			return nil, err
-		}
-		r.set.View.Merge(quorum.SetState{LayoutEpoch: epoch})
+		err := r.syncLayoutEpoch(context.Background(), epoch)
 		r.observeRangeTokens()
-		return nil, r.syncLayoutEpoch(context.Background(), epoch)
+		return nil, err
 	})
 	return nil
 }
 
-// syncLayoutEpoch returns once the view's LayoutEpoch, which is at least epoch, is durable.
+// syncLayoutEpoch returns once the disk has durably adopted epoch.
 func (r *replica) syncLayoutEpoch(ctx context.Context, epoch uint64) error {
+	const pollInterval = 5 * time.Millisecond
 	if r.durableLayoutEpoch.Load() >= epoch {
 		return nil
+	}
+	r.service.sets.Layout.ExpectEpoch(epoch)
+	for deadline := time.Now().Add(layoutTimeout); r.adoptLayoutEpoch(epoch) != nil; clock.Sleep(ctx, pollInterval) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return errcode.LayoutOutdated
+		}
 	}
 	return r.syncMembership(ctx)
 }

@@ -37,16 +37,26 @@ func (s *Service) waitForEpoch(epoch uint64) (*topology.Topology, error) {
 func (r *replica) findRole(key string) (protocol.Role, *topology.Move, error) {
 	state := r.set.View.State()
 	layout := r.service.sets.Layout.Current()
-	if !protocol.IsLayoutCurrent(layout, state) {
+	role, move := record.Key{Set: r.set.Index, Name: key}.FindRole(layout)
+	if !role.IsCurrent(layout, state) {
 		r.service.sets.Layout.ExpectEpoch(state.LayoutEpoch)
 		return protocol.Foreign, nil, errcode.LayoutOutdated
 	}
-	role, move := record.Key{Set: r.set.Index, Name: key}.FindRole(layout)
 	if role == protocol.Foreign && layout.Epoch > state.LayoutEpoch {
-		// The caller omits or removes the key. A server with an older layout must not take that for its absence.
-		r.set.View.Merge(quorum.SetState{LayoutEpoch: layout.Epoch})
+		// The caller omits the key. A server with an older layout must not take that for its absence.
+		return role, move, r.adoptLayoutEpoch(layout.Epoch)
 	}
 	return role, move, nil
+}
+
+// adoptLayoutEpoch raises the set's epoch, unless that layout is not durable yet. After a
+// power loss, the set would then wait for a layout that it may have to serve itself.
+func (r *replica) adoptLayoutEpoch(epoch uint64) error {
+	if r.service.options.GetStoredEpoch() < epoch {
+		return errcode.LayoutOutdated
+	}
+	r.set.View.Merge(quorum.SetState{LayoutEpoch: epoch})
+	return nil
 }
 
 // checkServing refuses a key that the set does not serve. It is the last step of a vote, so

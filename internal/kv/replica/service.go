@@ -48,8 +48,10 @@ type Options struct {
 	Transport *transport.Transport
 	Layout    *topology.Tracker
 	Locks     *lock.Service
-	Pacer     Pacer
-	Logger    *slog.Logger
+	// GetStoredEpoch returns the epoch of the newest layout that is durable on this server.
+	GetStoredEpoch func() uint64
+	Pacer          Pacer
+	Logger         *slog.Logger
 }
 
 // attachment is an open disk. It runs one replica after another, one per incarnation.
