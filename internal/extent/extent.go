@@ -61,7 +61,7 @@ const (
 )
 
 // Coding holds the parameters of an extent that format.Version1 does not store. The zero value
-// denotes that format's: the set of the extent's record, units of 512 KiB, and a shard on every disk.
+// denotes that format's: the initial set of its key, units of 512 KiB, and a shard on every disk.
 type Coding struct {
 	Code     CodeID
 	Set      int
@@ -82,10 +82,11 @@ type Extent struct {
 	Coding
 }
 
-// resolveSet returns the set that stores e, whose record is in recordSet.
-func (e Extent) resolveSet(recordSet int) int {
+// ResolveSet returns the set that stores e. initialSet is that of its key in the cluster's first
+// layout: slots move only once format.Version1 is no longer written.
+func (e Extent) ResolveSet(initialSet int) int {
 	if e.Code == CodeVersion1 {
-		return recordSet
+		return initialSet
 	}
 	return e.Set
 }

@@ -24,7 +24,7 @@ func formatPinName(dataID DataID) string { return "data/" + dataID.String() }
 // is called. An upload holds it from before Write until after the commit. It does
 // not block: it takes a read pin in the background after pinDelay, with retries.
 func (s *Service) Protect(set int, dataID DataID) (release func()) {
-	return s.schedulePins(set, []DataID{dataID}).release
+	return s.schedulePins([]pinnedData{{set: set, dataID: dataID}}).release
 }
 
 // scheduledPins are read pins that are taken in the background after pinDelay.
@@ -33,11 +33,16 @@ type scheduledPins struct {
 	cancel context.CancelFunc
 }
 
-func (s *Service) schedulePins(set int, dataIDs []DataID) *scheduledPins {
+type pinnedData struct {
+	set    int
+	dataID DataID
+}
+
+func (s *Service) schedulePins(pins []pinnedData) *scheduledPins {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	timer := time.AfterFunc(pinDelay, func() {
-		for _, dataID := range dataIDs {
-			s.workers.Go(func() { s.holdPin(ctx, set, dataID) })
+		for _, data := range pins {
+			s.workers.Go(func() { s.holdPin(ctx, data.set, data.dataID) })
 		}
 	})
 	return &scheduledPins{timer: timer, cancel: cancel}

@@ -39,14 +39,14 @@ const (
 	sustainedReadAhead = 4 << 20
 )
 
-// Read writes length bytes at offset of the concatenated extents, whose record is in set, to output.
+// Read writes length bytes at offset of the concatenated extents to output. set is as in Extent.ResolveSet.
 // It takes no lock unless it runs long enough to need protection from garbage collection.
 func (s *Service) Read(ctx context.Context, set int, extents []Extent, offset, length int64, output io.Writer) error {
 	if size := SumSizes(extents); offset < 0 || length < 0 || length > size-offset {
 		return fmt.Errorf("read offset=%d, length=%d: outside object size=%d", offset, length, size)
 	}
 	for _, e := range extents {
-		if e.resolveSet(set) >= len(s.sets.ListAll()) || !e.fitsGeometry(s.geometry.DiskCount) {
+		if e.ResolveSet(set) >= len(s.sets.ListAll()) || !e.fitsGeometry(s.geometry.DiskCount) {
 			return fmt.Errorf("%v: coding=%+v does not match the cluster: %w", e, e.Coding, wire.ErrMalformed)
 		}
 	}
@@ -87,7 +87,7 @@ func (r *rangeReader) newWindow() *window {
 	if r.hasDelivered {
 		retryTimeout = quorumTimeout
 	}
-	set := r.service.sets.Get(r.unrequested.seekExtent().resolveSet(r.set))
+	set := r.service.sets.Get(r.unrequested.seekExtent().ResolveSet(r.set))
 	return &window{gatherer: gatherer{service: r.service, set: set, policy: r.policy, retryTimeout: retryTimeout}}
 }
 
@@ -135,7 +135,7 @@ func (r *rangeReader) writeOutput(data []byte) error {
 }
 
 func (r *rangeReader) stream(ctx context.Context) error {
-	pins := r.service.schedulePins(r.set, r.undelivered.listDataIDs())
+	pins := r.service.schedulePins(r.undelivered.listPins(r.set))
 	defer pins.release()
 	for r.undelivered.remaining > 0 {
 		if err := r.streamUntilIdle(ctx, pins); err != nil {

@@ -1,6 +1,10 @@
 package extent
 
-import "skerry/internal/storage/container"
+import (
+	"slices"
+
+	"skerry/internal/storage/container"
+)
 
 // maxWindowSize is a group of 8 MiB parts. Each hard disk reads its 2 MiB of them with one seek.
 const maxWindowSize = container.GroupLength * maxEagerSize
@@ -54,15 +58,15 @@ func (c *rangeCursor) takeSpan(w *window, targetSize, maxSize int) {
 }
 
 // takeGroup moves whole stripes into w, up to the end of a group of adjacent parts.
-func (c *rangeCursor) takeGroup(w *window, recordSet int) {
-	set := c.seekExtent().resolveSet(recordSet)
+func (c *rangeCursor) takeGroup(w *window, initialSet int) {
+	set := c.seekExtent().ResolveSet(initialSet)
 	for {
 		c.takeSpan(w, maxReadSize, maxReadSize)
 		if c.remaining == 0 || w.size >= maxWindowSize {
 			return
 		}
 		next := c.seekExtent()
-		changesSet := next.resolveSet(recordSet) != set
+		changesSet := next.ResolveSet(initialSet) != set
 		startsGroup := c.offset == 0 && next.StartsGroup
 		if changesSet || startsGroup {
 			return
@@ -70,16 +74,17 @@ func (c *rangeCursor) takeGroup(w *window, recordSet int) {
 	}
 }
 
-// listDataIDs returns the data IDs of the remaining bytes, without consecutive duplicates.
-func (c *rangeCursor) listDataIDs() []DataID {
-	var dataIDs []DataID
+// listPins returns the pins that protect the remaining bytes.
+func (c *rangeCursor) listPins(initialSet int) []pinnedData {
+	var pins []pinnedData
 	var start int64
 	for _, e := range c.extents[c.index:] {
 		overlaps := start < c.offset+c.remaining && start+e.Size > c.offset
-		if dataID := GetDataID(e.ID); overlaps && (len(dataIDs) == 0 || dataID != dataIDs[len(dataIDs)-1]) {
-			dataIDs = append(dataIDs, dataID)
+		data := pinnedData{set: e.ResolveSet(initialSet), dataID: GetDataID(e.ID)}
+		if overlaps && !slices.Contains(pins, data) {
+			pins = append(pins, data)
 		}
 		start += e.Size
 	}
-	return dataIDs
+	return pins
 }

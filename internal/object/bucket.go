@@ -130,12 +130,13 @@ func (s *Service) CreateBucket(ctx context.Context, name string) error {
 }
 
 func (s *Service) activateBucket(ctx context.Context, name string, bucket bucketRecord) error {
+	sets := s.listScopeSets(name, allKeys)
 	if err := s.changeBucketState(ctx, name, &bucket, bucketActive); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
 	defer cancel()
-	if err := s.writeScope(ctx, name, allSets, bucket); err != nil {
+	if err := s.writeScopes(ctx, name, sets, bucket); err != nil {
 		s.logger.Debug("some scopes stay closed until their first write", "bucket", name, "error", err)
 	}
 	return nil
@@ -168,7 +169,7 @@ func (s *Service) DeleteBucket(ctx context.Context, name string) error {
 // bucketActive. A scope reopens only after the main record has changed, so the
 // final compare-and-swap proves that all scopes stayed closed during the scan.
 func (s *Service) finishDeletion(ctx context.Context, name string, bucket bucketRecord) error {
-	err := s.writeScope(ctx, name, allSets, bucket)
+	err := s.closeScopes(ctx, name, bucket)
 	if err == nil {
 		err = s.checkBucketEmpty(ctx, name, true)
 	}
@@ -180,6 +181,16 @@ func (s *Service) finishDeletion(ctx context.Context, name string, bucket bucket
 	defer cancel()
 	_ = s.activateBucket(ctx, name, bucket) // If this fails, the next write aborts the deletion.
 	return err
+}
+
+// closeScopes reads the layout after the bucket has left bucketActive, so it
+// covers every set in which any server can still open the scope.
+func (s *Service) closeScopes(ctx context.Context, name string, bucket bucketRecord) error {
+	layout, err := s.layoutRecord.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	return s.writeScopes(ctx, name, layout.ListServingSets(), bucket)
 }
 
 func (s *Service) checkBucketEmpty(ctx context.Context, name string, isStrict bool) error {

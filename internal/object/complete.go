@@ -1,10 +1,12 @@
 package object
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,9 +96,39 @@ func (s *Service) commitParts(ctx context.Context, upload *uploadRecord, request
 		if err := s.checkRevision(ctx, key, revision); err != nil {
 			return err
 		}
-		return s.extents.Confirm(ctx, key.Set, extents)
+		err := s.confirmInOwner(ctx, target, extents)
+		if errors.Is(err, errForeignExtents) {
+			return s.confirmMovingParts(ctx, request, parts, extents)
+		}
+		return err
 	})
 	return stored.Info, !isRefused(err) && !errors.Is(err, errConflict), err
+}
+
+// confirmMovingParts lets an object inherit extents that its parts still have in a former owner of
+// the slot. A move rewrites the object after it has relocated a part. That either fences this
+// completion or finds its result, unless this check follows the relocation and fails.
+func (s *Service) confirmMovingParts(ctx context.Context, request *CompleteRequest, parts []storedPart, extents []extent.Extent) error {
+	current, err := s.readParts(ctx, request.UploadRef, 0, MaxPartCount)
+	if err != nil {
+		return err
+	}
+	current, err = request.selectParts(current)
+	if err != nil || !slices.EqualFunc(parts, current, func(a, b storedPart) bool { return bytes.Equal(a.content, b.content) }) {
+		return errConflict
+	}
+	initialSet := s.layout.Current().LocateInitialSet(request.Bucket, request.Key)
+	extentsBySet := map[int][]extent.Extent{}
+	for _, e := range extents {
+		set := e.ResolveSet(initialSet)
+		extentsBySet[set] = append(extentsBySet[set], e)
+	}
+	for set, inSet := range extentsBySet {
+		if err := s.extents.Confirm(ctx, set, inSet); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // combineConditions returns the condition that holds if both do.
@@ -155,7 +187,7 @@ func (s *Service) recoverCompletion(ctx context.Context, upload *uploadRecord) e
 	if err := s.changeUploadState(ctx, upload, uploadCompleting); err != nil {
 		return err
 	}
-	current, err := s.rewriteObject(ctx, upload.Bucket, s.LocateObject(upload.Bucket, upload.Key))
+	current, err := s.rewriteObject(ctx, s.LocateObject(upload.Bucket, upload.Key))
 	switch {
 	case errors.Is(err, record.ErrNotFound):
 		return s.changeUploadState(ctx, upload, uploadOpen)

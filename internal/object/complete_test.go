@@ -132,10 +132,10 @@ func TestReferenceIsVisibleThroughoutCompletion(t *testing.T) {
 	runClusterTest(t, func(f *fixture) {
 		for round := range raceRoundCount {
 			request := f.uploadText(fmt.Sprint(round), "data")
-			set, shards := f.findPartShards()
+			_, shards := f.findPartShards()
 			expected := true
 			checkReference := func() error {
-				isReferenced, err := f.reader.CheckReferences(f.ctx, set, shards, round%2 == 0)
+				isReferenced, err := f.reader.CheckReferences(f.ctx, shards, round%2 == 0)
 				assert.Equal(f, []bool{expected}, isReferenced)
 				return err
 			}
@@ -145,7 +145,7 @@ func TestReferenceIsVisibleThroughoutCompletion(t *testing.T) {
 			expected = false
 			require.NoError(f, checkReference())
 		}
-		assert.Error(f, getError(f.reader.CheckReferences(f.ctx, 0, []disk.ExtentInfo{{Owner: []byte("unknown")}}, true)))
+		assert.Error(f, getError(f.reader.CheckReferences(f.ctx, []disk.ExtentInfo{{Owner: []byte("unknown")}}, true)))
 	})
 }
 
@@ -156,7 +156,7 @@ func TestCompletionNeverReferencesFencedShards(t *testing.T) {
 		require.NoError(f, getError(f.cluster.Nodes[1].Extents.Fence(f.ctx, set, []disk.ExtentID{shards[0].ID})))
 		require.NoError(f, getError(f.writer.CompleteUpload(f.ctx, request)))
 		f.requireContent("key", []byte("data"))
-		isReferenced, err := f.reader.CheckReferences(f.ctx, set, shards, true)
+		isReferenced, err := f.reader.CheckReferences(f.ctx, shards, true)
 		require.NoError(f, err)
 		assert.Equal(f, []bool{false}, isReferenced)
 	})

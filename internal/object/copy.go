@@ -95,7 +95,7 @@ func (s *Service) getCopySource(ctx context.Context, source CopySource, sourceRa
 
 // openBody returns the selected bytes as the Body of a write.
 func (o *Object) openBody(ctx context.Context) (body Body, closeBody func()) {
-	if o.extents == nil {
+	if o.service == nil {
 		return Body{Reader: bytes.NewReader(o.body[o.Offset:][:o.Length]), Size: o.Length}, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)

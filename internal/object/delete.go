@@ -54,7 +54,7 @@ func (s *Service) writeTombstone(ctx context.Context, bucket string, entry Delet
 		return err
 	}
 	key := s.LocateObject(bucket, entry.Key)
-	return s.runInScope(ctx, bucket, key.Set, func() error {
+	return s.runInScope(ctx, bucket, entry.Key, func() error {
 		_, err := s.records.Write(ctx, key, record.Write{Delete: true, SkipsAbsentKey: skipsAbsentKey, Condition: entry.Condition.convert()})
 		return err
 	})

@@ -39,7 +39,7 @@ func (s *Service) BeginDeletion(ctx context.Context, name string) (finish func()
 		err = s.changeBucketState(ctx, name, &bucket, bucketDeleting)
 	}
 	if err == nil {
-		err = s.writeScope(ctx, name, allSets, bucket)
+		err = s.closeScopes(ctx, name, bucket)
 	}
 	return func() error { return s.finishDeletion(ctx, name, bucket) }, err
 }

@@ -20,12 +20,12 @@ type Object struct {
 	Partial        bool     // the answer is 206 with Content-Range
 	BodyChecksum   Checksum // checksum of exactly the selected bytes, if one is stored
 
-	version    disk.Version
-	prefetched []byte // the selected bytes of an object with extents, if they were read already
-	body       []byte
-	layout     layout
-	set        int
-	extents    *extent.Service // nil for an inline object
+	version     disk.Version
+	prefetched  []byte // the selected bytes of an object with extents, if they were read already
+	body        []byte
+	layout      layout
+	bucket, key string
+	service     *Service // nil for an inline object
 }
 
 // GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, the result's Info is valid.
@@ -58,7 +58,9 @@ func (s *Service) openObject(stored *storedObject, request *GetRequest) (Object,
 		o.body = stored.content
 		return o, nil
 	}
-	o.set, o.extents = s.layout.Current().LocateSet(request.Bucket, request.Key), s.extents
+	o.bucket = request.Bucket
+	o.key = request.Key
+	o.service = s
 	o.layout, err = stored.parseLayout()
 	return o, err
 }
@@ -105,10 +107,12 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	offset, end := o.Offset, o.Offset+o.Length
-	if o.extents == nil {
+	if o.service == nil {
 		_, err := w.Write(o.body[offset:end])
 		return err
 	}
+	extents := o.service.extents
+	initialSet := o.service.layout.Current().LocateInitialSet(o.bucket, o.key)
 	for offset < end {
 		next, err := o.layout.findSpan(offset, end-offset)
 		if err != nil {
@@ -116,9 +120,11 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		}
 		if offset == o.Offset && next.length < o.Length {
 			// Read pins the data only for its own duration. All extents of an object share one DataID.
-			defer o.extents.Protect(o.set, extent.GetDataID(next.extents[0].ID))()
+			for _, set := range o.service.listKeySets(o.bucket, o.key) {
+				defer extents.Protect(set, extent.GetDataID(next.extents[0].ID))()
+			}
 		}
-		if err := o.extents.Read(ctx, o.set, next.extents, next.offset, next.length, w); err != nil {
+		if err := extents.Read(ctx, initialSet, next.extents, next.offset, next.length, w); err != nil {
 			return err
 		}
 		offset += next.length
@@ -133,7 +139,7 @@ func (s *Service) readObject(ctx context.Context, bucket, key string, withData b
 	}
 	recordKey := s.LocateObject(bucket, key)
 	var value record.Value
-	err := s.runInScope(ctx, bucket, recordKey.Set, func() (err error) {
+	err := s.runInScope(ctx, bucket, key, func() (err error) {
 		value, err = s.records.Get(ctx, recordKey, withData)
 		return err
 	})

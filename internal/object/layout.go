@@ -74,6 +74,20 @@ func (l *layout) getPart(partIndex int) (part Part, offset int64) {
 	return part, offset
 }
 
+// findPartNumber returns the number of the part, out of partCount, that contains the object's byte at offset.
+func (l *layout) findPartNumber(partCount int, offset int64) int {
+	part, _ := l.getPart(sort.Search(partCount-1, func(partIndex int) bool {
+		part, start := l.getPart(partIndex)
+		return start+part.Size > offset
+	}))
+	return part.Number
+}
+
+// replaceExtents returns the encoding of l with other extents of the same total size.
+func (l *layout) replaceExtents(extents []extent.Extent) []byte {
+	return slices.Concat(l.parts, encodeLayout(nil, ChecksumNone, extents))
+}
+
 // getGroupStart returns a group's offset in the object and its position in l.groups.
 func (l *layout) getGroupStart(groupIndex int) (offset int64, position int) {
 	if groupIndex == 0 {

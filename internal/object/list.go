@@ -20,7 +20,7 @@ func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing
 		if commonPrefix, found := findCommonPrefix(request.After, request.Prefix, request.Delimiter); found {
 			scan.StartAt = replica.ComputePrefixEnd(namePrefix + commonPrefix)
 		}
-		err = s.runInScope(ctx, request.Bucket, allSets, func() (err error) {
+		err = s.runInScope(ctx, request.Bucket, allKeys, func() (err error) {
 			page, err = s.records.ScanPage(ctx, scan)
 			return err
 		})

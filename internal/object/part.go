@@ -78,7 +78,7 @@ func (s *Service) ListParts(ctx context.Context, ref UploadRef, afterNumber, lim
 
 func (s *Service) readParts(ctx context.Context, ref UploadRef, afterNumber, limit int) ([]storedPart, error) {
 	scan := record.ScanRequest{
-		Sets: []int{s.layout.Current().LocateSet(ref.Bucket, ref.Key)}, Prefix: ref.formatName(KindPart),
+		IsSingleSlot: true, Prefix: ref.formatName(KindPart),
 		StartAt: ref.formatPartName(afterNumber + 1), Limit: min(limit, MaxPageEntries),
 	}
 	var parts []storedPart

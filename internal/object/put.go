@@ -35,7 +35,10 @@ func (s *Service) PutObject(ctx context.Context, request PutRequest) (Info, erro
 		target.dataID = extent.NewDataID()
 	}
 	info, err := s.storeBody(ctx, target, request.Body, request.Metadata)
-	return info, s.translateError(ctx, request.Bucket, target.key.Set, err)
+	if err != nil {
+		return info, s.translateError(ctx, request.Bucket, s.locateOwner(target), err)
+	}
+	return info, nil
 }
 
 // destination is the object or part record that a write replaces.
@@ -51,6 +54,11 @@ type destination struct {
 }
 
 func (d *destination) getKind() Kind { return Kind(d.key.Name[0]) }
+
+func (d *destination) getObjectKey() string {
+	name, _ := ParseName(d.key.Name)
+	return name.Key
+}
 
 func (c Condition) convert() record.Condition {
 	return record.Condition{IfMatch: unquoteETag(c.IfMatch), IfNoneMatch: unquoteETag(c.IfNoneMatch), IfVersion: c.ifVersion}
@@ -144,15 +152,32 @@ func isRefused(err error) bool {
 		errors.Is(err, extent.ErrNotDurable)
 }
 
-// commitExtents writes stored with a layout of extents and sets its ModTime. If a
-// disk has left since an extent was written, the extent is re-encoded first.
-func (s *Service) commitExtents(ctx context.Context, target destination, stored *storedObject, extents []extent.Extent) (err error) {
+// commitExtents writes stored with a layout of extents and sets its ModTime. Only the records of a set
+// keep its extents healed, so the extents are copied first if their slot has moved since they were written.
+func (s *Service) commitExtents(ctx context.Context, target destination, stored *storedObject, extents []extent.Extent) error {
+	err := s.commitInSet(ctx, target, stored, extents)
+	if !errors.Is(err, errForeignExtents) {
+		return err
+	}
+	relocation := s.beginRelocation(target, func(context.Context, int64) {})
+	defer relocation.end()
+	for _, e := range extents {
+		if err := relocation.copyExtent(ctx, e, target.partNumber); err != nil {
+			return err
+		}
+	}
+	return s.commitExtents(ctx, relocation.target, stored, relocation.substituteCopies(extents))
+}
+
+// commitInSet is commitExtents for extents in target.key.Set. If a disk has
+// left since an extent was written, the extent is re-encoded first.
+func (s *Service) commitInSet(ctx context.Context, target destination, stored *storedObject, extents []extent.Extent) (err error) {
 	set := target.key.Set
 	for reencodeCount := 0; ; reencodeCount++ {
 		committed := extents
 		stored.content = encodeLayout(nil, ChecksumNone, committed)
 		stored.ModTime, err = s.writeObject(ctx, target, stored, func(ctx context.Context) error {
-			return s.extents.Confirm(ctx, set, committed)
+			return s.confirmInOwner(ctx, target, committed)
 		})
 		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == s.layout.Current().Geometry.ParityCount {
 			return err
@@ -168,8 +193,8 @@ func (s *Service) writeObject(ctx context.Context, target destination, stored *s
 	write := stored.encode(target.getKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.condition, target.keepModTime, confirm
 	write.ConfirmedToken = target.confirmedToken
-	write.OpenScope = s.newScopeOpener(target.bucket, target.key.Set)
-	err = s.runInScope(ctx, target.bucket, target.key.Set, func() (err error) {
+	write.OpenScope = s.newScopeOpener(target.bucket, target.getObjectKey())
+	err = s.runInScope(ctx, target.bucket, target.getObjectKey(), func() (err error) {
 		modTime, err = s.records.Write(ctx, target.key, write)
 		return err
 	})

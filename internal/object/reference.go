@@ -36,10 +36,17 @@ func ListExtents(name string, value record.Value) (extents []extent.Extent, err 
 	return extents, nil
 }
 
+// LocateInitialSet returns the argument of extent.Extent.ResolveSet for the extents of a record.
+func (s *Service) LocateInitialSet(recordName string) int {
+	name, _ := ParseName(recordName)
+	return s.layout.Current().LocateInitialSet(name.Bucket, name.Key)
+}
+
 // CheckReferences reports whether a record references each of shards, whose
 // owners must be one object or its parts. Without rewrite, false is only a hint.
-// With rewrite, false is final for a shard that was fenced before the call.
-func (s *Service) CheckReferences(ctx context.Context, set int, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
+// With rewrite, false is final for a shard that was fenced before the call. The records are those
+// of the set that owns the key now, wherever the shards are.
+func (s *Service) CheckReferences(ctx context.Context, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
@@ -48,8 +55,8 @@ func (s *Service) CheckReferences(ctx context.Context, set int, shards []disk.Ex
 	var partNames []string
 	for _, shard := range shards {
 		name, isValid := ParseName(string(shard.Owner))
-		if !isValid || name.Kind != KindObject && name.Kind != KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key || objectKey.Set != set {
-			return nil, fmt.Errorf("owner %q is not record %q of set=%d or one of its parts: %w", shard.Owner, objectKey.Name, set, wire.ErrMalformed)
+		if !isValid || name.Kind != KindObject && name.Kind != KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key {
+			return nil, fmt.Errorf("owner %q is not record %q or one of its parts: %w", shard.Owner, objectKey.Name, wire.ErrMalformed)
 		}
 		if name.Kind == KindPart {
 			partNames = append(partNames, string(shard.Owner))
@@ -61,7 +68,7 @@ func (s *Service) CheckReferences(ctx context.Context, set int, shards []disk.Ex
 	var mutex sync.Mutex
 	referencedIDs := map[disk.ExtentID]bool{}
 	addReferences := func(recordName string) error {
-		extents, err := s.readExtents(ctx, owner.Bucket, record.Key{Set: set, Name: recordName}, rewrite)
+		extents, err := s.readExtents(ctx, record.Key{Set: objectKey.Set, Name: recordName}, rewrite)
 		if err != nil && !errors.Is(err, record.ErrNotFound) {
 			return fmt.Errorf("read the references of record %q: %w", recordName, err)
 		}
@@ -90,9 +97,9 @@ func (s *Service) CheckReferences(ctx context.Context, set int, shards []disk.Ex
 }
 
 // readExtents returns the extents of the current version of an object or part record.
-func (s *Service) readExtents(ctx context.Context, bucket string, key record.Key, rewrite bool) ([]extent.Extent, error) {
+func (s *Service) readExtents(ctx context.Context, key record.Key, rewrite bool) ([]extent.Extent, error) {
 	if rewrite {
-		stored, err := s.rewriteObject(ctx, bucket, key)
+		stored, err := s.rewriteObject(ctx, key)
 		if err != nil {
 			return nil, err
 		}
@@ -109,12 +116,8 @@ func (s *Service) readExtents(ctx context.Context, bucket string, key record.Key
 }
 
 // rewriteObject fences every earlier write of key that has not been applied, and returns the record.
-func (s *Service) rewriteObject(ctx context.Context, bucket string, key record.Key) (storedObject, error) {
-	var value record.Value
-	err := s.runInScope(ctx, bucket, key.Set, func() (err error) {
-		value, err = s.records.Rewrite(ctx, key)
-		return err
-	})
+func (s *Service) rewriteObject(ctx context.Context, key record.Key) (storedObject, error) {
+	value, err := s.rewriteRecord(ctx, key)
 	if err != nil {
 		return storedObject{}, err
 	}

@@ -10,24 +10,34 @@ import (
 	"skerry/internal/kv/record"
 )
 
-const (
-	// allSets is a valid set argument of writeScope and runInScope.
-	allSets = -1
-	// maxFallbackSetCount bounds the further sets that findBucketInAnySet tries.
-	maxFallbackSetCount = 3
-)
+// maxFallbackSetCount bounds the further sets that findBucketInAnySet tries.
+const maxFallbackSetCount = 3
+
+// allKeys is a key argument that selects the scopes of all sets. No object has this key.
+const allKeys = ""
 
 func locateScope(bucket string, set int) record.Key {
 	return record.Key{Set: set, Name: record.ScopeName(bucket)}
 }
 
+// listScopeSets returns the sets whose scopes an operation on key may need. An unmarked
+// version is imported only from an open scope, like the recovery that it replaces.
+func (s *Service) listScopeSets(bucket, key string) []int {
+	if key == allKeys {
+		return s.layout.Current().ListServingSets()
+	}
+	return s.listKeySets(bucket, key)
+}
+
+// writeScopes requires that sets were listed before an open bucket was read or written. A later deletion
+// then knows all of them. Otherwise a delayed call could open the scope of a deleted bucket in a new set.
+func (s *Service) writeScopes(ctx context.Context, name string, sets []int, bucket bucketRecord) error {
+	return cmp.Or(runConcurrently(len(sets), func(index int) error { return s.writeScope(ctx, name, sets[index], bucket) })...)
+}
+
 // writeScope copies the main record to the scope record of set, unless that has a
 // higher epoch. An equal epoch is written again, for disks that missed it.
 func (s *Service) writeScope(ctx context.Context, name string, set int, bucket bucketRecord) error {
-	if set == allSets {
-		sets := s.layout.Current().ListServingSets()
-		return cmp.Or(runConcurrently(len(sets), func(index int) error { return s.writeScope(ctx, name, sets[index], bucket) })...)
-	}
 	key := locateScope(name, set)
 	return retryOnConflict(ctx, func() error {
 		scope, err := s.readBucketRecord(ctx, key)
@@ -46,36 +56,37 @@ func (s *Service) writeScope(ctx context.Context, name string, set int, bucket b
 }
 
 // openScope opens the scope of an existing bucket, or returns ErrNoSuchBucket.
-func (s *Service) openScope(ctx context.Context, name string, set int) error {
+func (s *Service) openScope(ctx context.Context, name, key string) error {
 	return retryOnConflict(ctx, func() error {
+		sets := s.listScopeSets(name, key)
 		bucket, err := s.readActiveBucket(ctx, name)
 		if err != nil {
 			return err
 		}
-		return s.writeScope(ctx, name, set, bucket)
+		return s.writeScopes(ctx, name, sets, bucket)
 	})
 }
 
 // newScopeOpener returns the record.Write.OpenScope function of one write.
-func (s *Service) newScopeOpener(name string, set int) func(context.Context) error {
+func (s *Service) newScopeOpener(name, key string) func(context.Context) error {
 	attemptCount := 0
 	return func(ctx context.Context) error {
 		attemptCount++
 		if attemptCount > maxAttemptCount {
 			return ErrOperationAborted
 		}
-		return s.openScope(ctx, name, set)
+		return s.openScope(ctx, name, key)
 	}
 }
 
-// runInScope runs an operation on object records. If the disks refuse it because
+// runInScope runs an operation on the object record of key. If the disks refuse it because
 // the scope is closed, runInScope opens the scope and repeats it, or returns ErrNoSuchBucket.
-func (s *Service) runInScope(ctx context.Context, name string, set int, operation func() error) error {
+func (s *Service) runInScope(ctx context.Context, name, key string, operation func() error) error {
 	if err := operation(); !errors.Is(err, record.ErrScopeClosed) {
 		return err
 	}
 	return retryOnConflict(ctx, func() error {
-		err := s.openScope(ctx, name, set)
+		err := s.openScope(ctx, name, key)
 		if err != nil {
 			return err
 		}
@@ -89,10 +100,18 @@ func (s *Service) runInScope(ctx context.Context, name string, set int, operatio
 // RecoverRecord commits or supersedes the unmarked versions of key. If an interrupted
 // DeleteBucket has left their scope closed, it first ends that deletion, as a client's write would.
 func (s *Service) RecoverRecord(ctx context.Context, key record.Key) error {
-	return s.runInScope(ctx, key.Scope(), key.Set, func() error {
-		_, err := s.records.Rewrite(ctx, key)
+	_, err := s.rewriteRecord(ctx, key)
+	return err
+}
+
+// rewriteRecord is kv.Service.Rewrite, and opens the scope of key if that is necessary.
+func (s *Service) rewriteRecord(ctx context.Context, key record.Key) (value record.Value, err error) {
+	name, _ := ParseName(key.Name)
+	err = s.runInScope(ctx, name.Bucket, name.Key, func() (err error) {
+		value, err = s.records.Rewrite(ctx, key)
 		return err
 	})
+	return value, err
 }
 
 // findBucket checks that a bucket exists. An open scope proves that, so the check

@@ -44,10 +44,11 @@ var errConflict = errors.New("record changed concurrently")
 
 // Options are the dependencies of a Service.
 type Options struct {
-	Layout  *topology.Tracker
-	Records *kv.Service
-	Extents *extent.Service
-	Gate    *format.Gate
+	Layout       *topology.Tracker
+	LayoutRecord topology.Updater
+	Records      *kv.Service
+	Extents      *extent.Service
+	Gate         *format.Gate
 	// AdmitWrite returns ErrQuotaExceeded if bucket has no room for size more bytes.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) error
 	Logger     *slog.Logger
@@ -55,18 +56,19 @@ type Options struct {
 
 // Service executes S3 operations. It has no state and no background goroutines.
 type Service struct {
-	layout     *topology.Tracker
-	records    *kv.Service
-	extents    *extent.Service
-	gate       *format.Gate
-	admitWrite func(ctx context.Context, bucket string, size int64) error
-	logger     *slog.Logger
+	layout       *topology.Tracker
+	layoutRecord topology.Updater
+	records      *kv.Service
+	extents      *extent.Service
+	gate         *format.Gate
+	admitWrite   func(ctx context.Context, bucket string, size int64) error
+	logger       *slog.Logger
 }
 
 // NewService returns a Service that is safe for concurrent use.
 func NewService(options Options) *Service {
 	return &Service{
-		layout: options.Layout, records: options.Records, extents: options.Extents,
+		layout: options.Layout, layoutRecord: options.LayoutRecord, records: options.Records, extents: options.Extents,
 		gate: options.Gate, admitWrite: options.AdmitWrite, logger: options.Logger,
 	}
 }

@@ -32,6 +32,7 @@ import (
 	"skerry/internal/maintenance/membership"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/quota"
+	"skerry/internal/maintenance/rebalance"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
@@ -81,6 +82,7 @@ type Node struct {
 	Keys      *access.Service
 	Pacer     *pace.Pacer
 	Healer    *heal.Service
+	Mover     *rebalance.Service
 	Expiry    *expiry.Scheduler
 	Quotas    *quota.Enforcer
 	Disks     *localdisk.Manager
@@ -127,14 +129,13 @@ func NewNode(options NodeOptions) (*Node, error) {
 		n.Transport.Close()
 		return nil, err
 	}
-	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}
 	n.gossip = membership.StartGossip(n.Transport, n.Layout, options.Logger)
 	n.createDiskManager(options)
 	n.Admin = admin.NewService(admin.Options{
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
 		},
-		Layout: n.Layout, LayoutRecord: n.LayoutRecord,
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Logger: options.Logger,
@@ -175,6 +176,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.Records = kv.NewService(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
 	})
+	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}
 	rootKeys := map[string]access.Secret{}
 	for _, key := range cluster.ListRootKeys() {
 		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
@@ -193,11 +195,14 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	})
 	n.Quotas = quota.NewEnforcer()
 	n.Objects = object.NewService(object.Options{
-		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Extents: n.Extents, Gate: n.Gate,
+		AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
 	})
-	n.Healer = heal.NewService(local.Services{
+	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
-	}, heal.Settings{
+	}
+	n.Mover = rebalance.NewService(services, n.Transport, n.LayoutRecord)
+	n.Healer = heal.NewService(services, heal.Settings{
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 	})
@@ -222,8 +227,10 @@ func (n *Node) createDiskManager(options NodeOptions) {
 			n.Upgrade.Attach(store)
 			n.Replicas.Attach(store)
 			n.Healer.Attach(store)
+			n.Mover.Attach(store)
 		},
 		Detach: func(set int) {
+			n.Mover.Detach(set)
 			n.Healer.Detach(set)
 			n.Replicas.Detach(set)
 			n.Upgrade.Detach(set)
@@ -250,6 +257,7 @@ func (n *Node) Close() {
 	n.Audit.Close()
 	n.Keys.Close()
 	n.Disks.Close()
+	n.Mover.Close()
 	n.Healer.Close()
 	// No handler runs after the transport has closed.
 	n.Transport.Close()

@@ -41,6 +41,7 @@ type Options struct {
 	Version      string
 	Layout       *topology.Tracker
 	LayoutRecord topology.Updater
+	ListMoves    func() []health.MoveProgress
 	Transport    *transport.Transport
 	Disks        *localdisk.Manager
 	Replicas     *replica.Service

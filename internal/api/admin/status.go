@@ -70,7 +70,7 @@ func (s *Service) GetLocalStatus() health.ServerStatus {
 	status := health.ServerStatus{
 		Name: server.Name, Address: server.PeerAddress, State: health.ServerOnline,
 		Version: s.options.Version, Started: s.started, Throttle: s.options.Pacer.Status(),
-		URL: server.S3URL, Rack: server.Rack, Time: time.Now(),
+		URL: server.S3URL, Rack: server.Rack, Time: time.Now(), Moves: s.options.ListMoves(),
 		FormatVersion: versions.Cluster, NewestFormatVersion: format.Newest, FinalizingUpgrade: versions.Disk > versions.Cluster,
 		RotatingSecrets:     cluster.IsRotatingSecrets(),
 		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),

@@ -17,11 +17,13 @@ func (s *Set) AppendPrefix(b []byte) []byte {
 func ReadPrefix(d *wire.Decoder, sets *Sets) (set *Set, requesterDigest uint64, err error) {
 	index := d.Uvarint()
 	requesterDigest = d.Uint64()
+	// An added Set exists shortly before its layout is current, and handlers index that layout.
+	setCount := len(sets.Layout.Current().Sets)
 	switch {
 	case d.Err() != nil:
 		return nil, 0, d.Err()
-	case index >= uint64(len(sets.ListAll())):
-		return nil, 0, fmt.Errorf("%w: set=%d, expected less than %d", errcode.Malformed, index, len(sets.ListAll()))
+	case index >= uint64(setCount):
+		return nil, 0, fmt.Errorf("%w: set=%d, expected less than %d", errcode.Malformed, index, setCount)
 	}
 	return sets.Get(int(index)), requesterDigest, nil
 }

@@ -115,7 +115,7 @@ func (b *batch) dropReferenced(ctx context.Context, rewrite bool) {
 		for index, due := range object.candidates {
 			infos[index] = due.ExtentInfo
 		}
-		isReferenced, err := b.Objects.CheckReferences(ctx, b.Set.Index, infos, rewrite)
+		isReferenced, err := b.Objects.CheckReferences(ctx, infos, rewrite)
 		if err != nil {
 			return err
 		}
@@ -134,7 +134,7 @@ func (b *batch) dropReferenced(ctx context.Context, rewrite bool) {
 		}
 		b.removeCandidates(referenced)
 		object.candidates = unreferenced
-		return nil
+		return b.relocateReferenced(ctx, referenced)
 	})
 }
 

@@ -174,13 +174,18 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 
 // findGarbage returns those of shards that no local record references and that
 // this disk, of all that hold the extent, collects.
-func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) (garbage []*candidate) {
-	var unreferenced []*candidate
+func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) []*candidate {
 	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.LayoutBatchSize) {
 		for index, layout := range f.ReadLayouts(ctx, objectNames) {
 			f.removeReferenced(ctx, objectNames[index], layout, shards[objectNames[index]])
 		}
 	}
+	return f.selectCandidates(ctx, shards)
+}
+
+// selectCandidates returns those of shards that this disk, of all that hold the extent, collects.
+func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garbage []*candidate) {
+	var unreferenced []*candidate
 	for objectName, owners := range shards {
 		for id := range owners {
 			if f.collector.isPending(id) {

@@ -58,6 +58,7 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup},
 		{Name: "garbage search", Step: finder.RunChangesStep},
 		{Name: "garbage scan", Step: finder.RunScanStep},
+		{Name: "search for moved extents", Step: gc.NewForeignFinder(finder).RunStep},
 		{Name: "garbage collection", Step: collector.RunStep},
 		{Name: "upload expiry", Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Step: h.expirer.RunPurgeStep},

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
 	"skerry/internal/kv"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
@@ -61,6 +62,13 @@ func (d *Disk) ThrottleSince(ctx context.Context, startTime time.Time) {
 
 // MakeKey returns the key of a record in the disk's set.
 func (d *Disk) MakeKey(name string) record.Key { return record.Key{Set: d.Set.Index, Name: name} }
+
+// IsForeign reports whether the slot of a record has left the disk's set, so that the record means nothing here.
+func (d *Disk) IsForeign(name string) bool {
+	layout := d.Replicas.Sets().Layout.Current()
+	role, _ := d.MakeKey(name).FindRole(layout)
+	return role == protocol.Foreign && protocol.IsLayoutCurrent(layout, d.Set.View.State())
+}
 
 // LoadState decodes a value written by SaveState. It returns the zero T for an
 // absent or unreadable value, which makes every task start from the beginning.

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"skerry/internal/base/worker"
 	"skerry/internal/extent"
@@ -17,7 +18,7 @@ const LayoutBatchSize = 128
 // layoutConcurrency overlaps index lookups, and the reads that a batch has left over.
 const layoutConcurrency = 8
 
-// Layout lists the extents that any local version of a record references.
+// Layout lists the extents in the disk's set that any local version of a record references.
 type Layout struct {
 	Extents []extent.Extent
 	// Err means that Extents lacks those of unreadable versions.
@@ -54,6 +55,9 @@ func (d *Disk) ReadLayouts(ctx context.Context, names []string) []Layout {
 }
 
 func (d *Disk) listLayoutVersions(name string) (versions []*layoutVersion, err error) {
+	if d.IsForeign(name) {
+		return nil, nil // The record awaits its drop, and its extents may already be collected.
+	}
 	records, err := d.Store.Get(name)
 	for _, stored := range records {
 		if stored.Flags&disk.HasExtents == 0 {
@@ -95,5 +99,8 @@ func (d *Disk) listExtents(ctx context.Context, version *layoutVersion) (extents
 	if err != nil {
 		return nil, err
 	}
-	return object.ListExtents(version.Key, value)
+	extents, err = object.ListExtents(version.Key, value)
+	// During a move, the former owner's records keep the extents that are still there healed.
+	initialSet := d.Objects.LocateInitialSet(version.Key)
+	return slices.DeleteFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != d.Set.Index }), err
 }

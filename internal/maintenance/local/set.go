@@ -47,8 +47,24 @@ func (d *Disk) FindLostDisks() (lost quorum.Mask) {
 	return lost
 }
 
+// FindServingDisks returns the disks of the set that answer and have their records.
+func (d *Disk) FindServingDisks() (serving quorum.Mask) {
+	for position, report := range d.Replicas.ListDiskReports(d.Set.Index) {
+		if time.Since(report.Time) <= maxReportAge && !report.IsBlank {
+			serving |= quorum.MaskOf(position)
+		}
+	}
+	return serving & d.Set.ResponsivePositions()
+}
+
 // RunLoadStep reports the state of the set's disks to the pacer.
 func (d *Disk) RunLoadStep(context.Context) (time.Duration, error) {
+	d.Pacer.ObserveSet(d.Set.Index, d.MeasureLoad())
+	return pace.SetLoadInterval, nil
+}
+
+// MeasureLoad summarizes the latest reports of the set's disks.
+func (d *Disk) MeasureLoad() pace.SetLoad {
 	load := pace.SetLoad{LostDiskCount: d.FindLostDisks().Count()}
 	var latencies []time.Duration
 	rotatingCount := 0
@@ -66,6 +82,5 @@ func (d *Disk) RunLoadStep(context.Context) (time.Duration, error) {
 		load.TailLatency = latencies[max(0, len(latencies)-2)]
 	}
 	load.IsRotating = rotatingCount > d.Set.ParityCount
-	d.Pacer.ObserveSet(d.Set.Index, load)
-	return pace.SetLoadInterval, nil
+	return load
 }

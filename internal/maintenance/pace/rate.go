@@ -63,6 +63,13 @@ func (p *Pacer) AdmitBytes(ctx context.Context, set, maxCount int) int {
 	return p.admitBatch(ctx, set, p.bytes, maxCount)
 }
 
+// WaitForBytes returns once AdmitBytes has admitted size bytes, or ctx has ended.
+func (p *Pacer) WaitForBytes(ctx context.Context, set int, size int64) {
+	for remaining := int(size); remaining > 0 && ctx.Err() == nil; {
+		remaining -= p.AdmitBytes(ctx, set, remaining)
+	}
+}
+
 // SelectBatchBytes returns the shard bytes that a rebuild of set should read from a source at once.
 func (p *Pacer) SelectBatchBytes(set int) int64 {
 	switch {

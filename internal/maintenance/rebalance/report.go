@@ -1,0 +1,100 @@
+package rebalance
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/maintenance/pace"
+	"skerry/internal/maintenance/rebalance/rebalancepb"
+)
+
+// methodReportSet takes the index of a set and returns a rebalancepb.SetReport.
+const methodReportSet transport.Method = 150
+
+const (
+	reportTimeout = time.Second
+	// minFreeFraction of a destination's disks is left to clients.
+	minFreeFraction = 0.03
+)
+
+func (s *Service) handleReportSet(request *transport.Request) {
+	d := wire.NewDecoder(request.Payload.Bytes)
+	m := s.movers.At(d.Int(len(s.services.Replicas.Sets().ListAll()) - 1)).Load()
+	if d.Err() != nil || m == nil {
+		request.Fail(errcode.NotVoting)
+		return
+	}
+	request.Reply(wire.AppendMessage(nil, m.buildReport()))
+}
+
+func (m *mover) buildReport() *rebalancepb.SetReport {
+	load := m.MeasureLoad()
+	stats := m.Store.Stats()
+	return &rebalancepb.SetReport{
+		TailLatencyNanoseconds: int64(load.TailLatency),
+		IsRotating:             load.IsRotating,
+		LostDiskCount:          uint32(load.LostDiskCount),
+		ServingDiskCount:       uint32(m.FindServingDisks().Count()),
+		IsAlmostFull:           stats.CapacityBytes > 0 && float64(stats.FreeBytes) < minFreeFraction*float64(stats.FreeBytes+stats.UsedBytes),
+	}
+}
+
+// fetchReport asks a random responsive server of set.
+func (m *mover) fetchReport(ctx context.Context, setIndex int) (*rebalancepb.SetReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	set := m.Replicas.Sets().Get(setIndex)
+	server := set.Servers[protocol.SelectHolder(rand.Uint64(), set.ResponsivePositions())]
+	reply, err := set.Transport.Call(ctx, server, transport.Heal, methodReportSet, wire.AppendInt(nil, setIndex))
+	if err != nil {
+		return nil, fmt.Errorf("ask %s about set %d: %w", topology.FormatServerName(server), setIndex, err)
+	}
+	report := &rebalancepb.SetReport{}
+	return report, proto.Unmarshal(reply, report)
+}
+
+// checkSets returns the reason, if any, for which no data should move to destination
+// now. It also tells the pacer the load of that set, in which this server may have no disk.
+func (m *mover) checkSets(ctx context.Context, layout *topology.Topology, destination int) error {
+	report, err := m.fetchReport(ctx, destination)
+	if err != nil {
+		return err
+	}
+	m.observeDestination(destination, report)
+	if report.GetIsAlmostFull() {
+		return fmt.Errorf("the disks of set %d have less than %.0f%% free space", destination, 100*minFreeFraction)
+	}
+	if err := checkRedundancy(layout, destination, report); err != nil {
+		return err
+	}
+	return checkRedundancy(layout, m.Set.Index, m.buildReport())
+}
+
+func (m *mover) observeDestination(destination int, report *rebalancepb.SetReport) {
+	hasLocalDisk := m.Replicas.Sets().Get(destination).Position >= 0
+	if hasLocalDisk || time.Since(m.observedAt) < pace.SetLoadInterval {
+		return
+	}
+	m.observedAt = time.Now()
+	m.Pacer.ObserveSet(destination, pace.SetLoad{TailLatency: time.Duration(report.GetTailLatencyNanoseconds()), IsRotating: report.GetIsRotating()})
+}
+
+// checkRedundancy makes moves yield to healing. For a retiring set, the move is the better repair.
+func checkRedundancy(layout *topology.Topology, set int, report *rebalancepb.SetReport) error {
+	switch servingCount := int(report.GetServingDiskCount()); {
+	case servingCount < layout.Geometry.WriteQuorum():
+		return fmt.Errorf("set %d has %d disks in service, below the write quorum of %d", set, servingCount, layout.Geometry.WriteQuorum())
+	case report.GetLostDiskCount() > 0 && layout.Sets[set].State != topology.Retiring:
+		return fmt.Errorf("wait for the replacement or rebuild of %d of the disks of set %d", report.GetLostDiskCount(), set)
+	}
+	return nil
+}

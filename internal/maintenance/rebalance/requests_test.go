@@ -1,0 +1,148 @@
+package rebalance_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/object"
+	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testnode"
+)
+
+func TestUploadThatOutlastsAMoveIsCopied(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		content := testbytes.Generate(1, extentSize)
+		reader, writer := io.Pipe()
+		var upload errgroup.Group
+		upload.Go(func() error {
+			_, err := f.getObjects().PutObject(f.ctx, object.PutRequest{Bucket: bucket, Key: "key", Body: object.Body{Reader: reader, Size: extentSize}})
+			return err
+		})
+		_, err := writer.Write(content[:1])
+		require.NoError(f, err)
+		f.startMove("key")
+		f.finishMoves()
+		_, err = writer.Write(content[1:])
+		writer.CloseWithError(err)
+		require.NoError(f, upload.Wait())
+		f.requireExtentsInOwner("key")
+		f.requireContent("key", content)
+	})
+}
+
+func TestObjectInheritsPartsFromBothSets(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		first, last := testbytes.Generate(1, object.MinPartBytes), testbytes.Generate(2, 1000)
+		request := f.uploadParts("key", first)
+		move := f.startMove("key")
+		f.appendPart(&request, last)
+		f.completeUpload(request)
+		require.Equal(f, len(first)+len(last), f.sumWrittenBytes(), "the completion copies nothing")
+
+		// The source heals what it still stores, and the destination does not look for it.
+		shardCount := f.countShards(move.Source)
+		f.ReplaceDisk(0, 0)
+		f.ReplaceDisk(0, 1)
+		f.stopMovers()
+		f.WaitUntilHealthy()
+		time.Sleep(collectionTime)
+		require.Equal(f, shardCount, f.countShards(move.Source))
+		f.requireContent("key", slices.Concat(first, last))
+
+		// The source has no record of the object.
+		f.finishMoves()
+		f.requireExtentsInOwner("key")
+		time.Sleep(collectionTime)
+		require.Zero(f, f.countShards(move.Source))
+		f.requireContent("key", slices.Concat(first, last))
+	})
+}
+
+func TestDownloadOutlastsAMove(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		content := testbytes.Generate(1, 10<<20)
+		f.putObject("key", content)
+		move := f.startMove("key")
+		found, err := f.getObjects().GetObject(f.ctx, object.GetRequest{Bucket: bucket, Key: "key"})
+		require.NoError(f, err)
+		reader, writer := io.Pipe()
+		go func() { writer.CloseWithError(found.WriteBody(f.ctx, writer)) }()
+
+		f.finishMoves()
+		time.Sleep(collectionTime)
+		actual, err := io.ReadAll(reader)
+		require.NoError(f, err)
+		require.True(f, bytes.Equal(content, actual))
+		time.Sleep(collectionTime)
+		require.Zero(f, f.countShards(move.Source))
+	})
+}
+
+func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		content := testbytes.Generate(1, extentSize)
+		f.putObject("key", content)
+		move := f.startMove("key")
+		needsRelocation, err := f.getObjects().ImportRecord(f.ctx, f.getObjects().LocateObject(bucket, "key").Name)
+		require.NoError(f, err)
+		require.True(f, needsRelocation)
+		token, err := f.Nodes[0].Replicas.FenceEpoch(f.ctx, move.Source, move.Number)
+		require.NoError(f, err)
+		f.updateLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, token+1) })
+
+		time.Sleep(collectionTime)
+		f.requireExtentsInOwner("key")
+		f.requireContent("key", content)
+	})
+}
+
+func TestRelocationKeepsConcurrentChanges(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		content := testbytes.Generate(1, extentSize)
+		tags := []object.Pair{{Name: "stage", Value: "aligned"}}
+		relocateDuring := func(key string, change func()) {
+			f.putObject(key, content)
+			f.startMove(key)
+			name := f.getObjects().LocateObject(bucket, key).Name
+			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, name, func(context.Context, int64) { change() }))
+		}
+		relocateDuring("tagged", func() { require.NoError(f, f.getObjects().SetObjectTags(f.ctx, bucket, "tagged", tags)) })
+		require.Equal(f, tags, f.requireContent("tagged", content).Tags)
+		require.Equal(f, 2*extentSize, f.sumWrittenBytes(), "the conflict repeats no copy")
+		f.requireExtentsInOwner("tagged")
+
+		relocateDuring("replaced", func() { f.putObject("replaced", []byte("new")) })
+		f.requireContent("replaced", []byte("new"))
+	})
+}
+
+func TestBucketDeletionByAnOutdatedServerCoversNewSets(t *testing.T) {
+	runWithCluster(t, testnode.Options{DisksPerServer: 1}, func(f *fixture) {
+		const deleted = "deleted"
+		node := f.Nodes[0]
+		outdated := object.NewService(object.Options{
+			Layout: topology.NewTracker(node.Layout.Current()), LayoutRecord: node.LayoutRecord,
+			Records: node.Records, Logger: slog.New(slog.DiscardHandler),
+		})
+		f.AddServers(serverCount, 1)
+		f.WaitUntilSettled()
+		require.NoError(f, node.Objects.CreateBucket(f.ctx, deleted))
+		require.NoError(f, outdated.DeleteBucket(f.ctx, deleted))
+
+		key := "key"
+		for node.Objects.LocateObject(deleted, key).Set == 0 {
+			key += "x"
+		}
+		_, err := node.Objects.PutObject(f.ctx, object.PutRequest{Bucket: deleted, Key: key, Body: newBody(nil)})
+		require.ErrorIs(f, err, object.ErrNoSuchBucket)
+	})
+}
