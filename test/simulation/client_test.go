@@ -86,7 +86,13 @@ func (w *workload) newClient() *client {
 }
 
 func (w *workload) startClients() {
-	if w.plan.formatVersion != format.Newest {
+	if moves := w.plan.moves; moves != nil {
+		w.delaysLayouts.Store(true)
+		w.clients.Go(w.newClient().shuffleSlots)
+		if moves.retiredGroup >= 0 {
+			w.clients.Go(w.newClient().retireDuringFaults)
+		}
+	} else if w.plan.formatVersion != format.Newest {
 		w.clients.Go(w.newClient().finalizeDuringFaults)
 	}
 	for range w.plan.clientCount {
@@ -95,6 +101,7 @@ func (w *workload) startClients() {
 }
 
 func (w *workload) stopClients() {
+	w.delaysLayouts.Store(false)
 	w.endLifetime()
 	w.clients.Wait()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
@@ -25,17 +26,19 @@ import (
 // time. One goroutine starts and stops hosts; any goroutine may use their processes.
 type cluster struct {
 	*trace
-	t       *testing.T
-	plan    *scenario
-	random  generator
-	config  *config.Config
-	network *memnet.Network
-	hosts   []*host
+	t             *testing.T
+	plan          *scenario
+	random        generator
+	config        *config.Config
+	network       *memnet.Network
+	hosts         []*host
+	layout        *topology.Tracker
+	delaysLayouts atomic.Bool
 	// background counts abandoned requests, fault timers and processes that are closing.
 	background sync.WaitGroup
 
 	// These channels offer the fault injector the server on which something has just happened.
-	fsyncStarts, writeStarts, acknowledgments chan int
+	fsyncStarts, writeStarts, acknowledgments, layoutChanges chan int
 }
 
 // host is the part of a server that outlives a crash.
@@ -71,9 +74,10 @@ func startCluster(t *testing.T, plan *scenario, random generator, events *trace)
 			ServerCount: plan.DiskCount, DisksPerServer: plan.disksPerServer, ParityCount: plan.ParityCount, Heal: plan.heal,
 			FormatVersion: plan.formatVersion,
 		}),
-		fsyncStarts: make(chan int), writeStarts: make(chan int), acknowledgments: make(chan int),
+		fsyncStarts: make(chan int), writeStarts: make(chan int), acknowledgments: make(chan int), layoutChanges: make(chan int),
 	}
 	c.config.Memory.ObjectCache = config.ByteSize(plan.cacheBytes)
+	c.layout = topology.NewTracker(c.config.Topology)
 	c.network.SetDefaultLink(plan.link)
 	for index, member := range c.config.Servers {
 		h := &host{index: index, address: member.PeerAddress}
@@ -96,7 +100,11 @@ func offerEvent(events chan<- int, server int) {
 func (c *cluster) formatHost(h *host) {
 	h.fs = vfs.NewCrashableMem()
 	h.badSectors = &faultfs.BadSectors{}
-	_, err := server.DescribeDisks(c.config, h.index).FormatDisks(h.fs)
+	disks := server.DescribeDisks(c.config, h.index)
+	if h.index >= c.plan.DiskCount {
+		disks.Layout = c.layout
+	}
+	_, err := disks.FormatDisks(h.fs)
 	require.NoError(c.t, err)
 }
 
@@ -121,6 +129,9 @@ func (c *cluster) startHost(h *host) {
 		})
 	})
 	require.NoError(c.t, err)
+	if c.plan.moves != nil {
+		c.followLayouts(p)
+	}
 	var isClosing atomic.Bool
 	p.closeNode = func() {
 		if !isClosing.Swap(true) {
@@ -196,9 +207,10 @@ func (c *cluster) runInBackground(p *process, function func()) {
 	c.background.Go(func() { p.runInProcess(function) })
 }
 
+// listProcesses omits retired servers, to which a load balancer would send nothing.
 func (c *cluster) listProcesses() (processes []*process) {
 	for _, h := range c.hosts {
-		if p := h.process.Load(); p != nil {
+		if p := h.process.Load(); p != nil && !c.isRetired(h) {
 			processes = append(processes, p)
 		}
 	}
@@ -213,7 +225,7 @@ func (c *cluster) collectCounters(p *process) {
 	c.addCount("speculativeWrites", int(stats.SpeculativeWriteCount))
 	c.addCount("revocations", int(stats.RevocationCount))
 	c.addCount("failedSectorReads", p.faults.BadSectors.GetFailedReadCount())
-	for set := range c.config.Topology.Sets {
+	for set := range p.Layout.Current().Sets {
 		if store := p.Replicas.Store(set); store != nil {
 			c.addCount("compactedKiB", int(store.Stats().ReclaimedBytes>>10))
 		}

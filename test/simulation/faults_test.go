@@ -69,7 +69,7 @@ func (in *injector) crashDuringCatchUp(target *host) {
 	target = in.selectDamageTarget(target)
 	in.crashFor(target, 0)
 	for range 500 {
-		if in.superviseHosts(time.Millisecond, nil); target.process.Load().Replicas.Status(0).Joined {
+		if in.superviseHosts(time.Millisecond, nil); target.process.Load().Replicas.Status(in.listSets(target)[0]).Joined {
 			break
 		}
 	}
@@ -132,8 +132,17 @@ func (in *injector) drawLinks(first, second []*host) []link {
 
 // drawPeerLinks returns links between target and some of its peers, so that servers disagree on whether it is up.
 func (in *injector) drawPeerLinks(target *host) []link {
-	group := in.drawGroup(target, 2+in.random.IntN(len(in.hosts)-1))
-	return in.drawLinks(group[:1], group[1:])
+	group := in.drawGroup(target, 2+in.random.IntN(in.plan.DiskCount-1))
+	return in.drawLinks(group[:1], append(group[1:], in.drawOutsiders(target)...))
+}
+
+// drawOutsiders returns none, some or all of the hosts that share no set with target.
+func (in *injector) drawOutsiders(target *host) []*host {
+	if len(in.hosts) == in.plan.DiskCount {
+		return nil
+	}
+	outsiders := in.drawGroup(in.hosts[(target.index+in.plan.DiskCount)%len(in.hosts)], in.plan.DiskCount)
+	return outsiders[:drawElement(in.random, 0, in.random.IntN(len(outsiders)), len(outsiders))]
 }
 
 func (in *injector) changeLinks(links []link, duration time.Duration, setFault func(from, to string, isActive bool)) {
@@ -151,8 +160,8 @@ func (in *injector) changeLinks(links []link, duration time.Duration, setFault f
 }
 
 func (in *injector) partitionNetwork(target *host) {
-	hosts, size := in.drawGroup(target, len(in.hosts)), 1+in.random.IntN(len(in.hosts)/2)
-	in.changeLinks(in.drawLinks(hosts[:size], hosts[size:]), in.drawFaultDuration(), in.network.SetBlackhole)
+	hosts, size := in.drawGroup(target, in.plan.DiskCount), 1+in.random.IntN(in.plan.DiskCount/2)
+	in.changeLinks(in.drawLinks(hosts[:size], append(hosts[size:], in.drawOutsiders(target)...)), in.drawFaultDuration(), in.network.SetBlackhole)
 }
 
 func (in *injector) blockLinks(target *host) {
@@ -246,7 +255,7 @@ func (in *injector) rollBackServers(target *host) {
 // loseDataAfterLag leaves a write with the fewest copies that the fault model allows.
 // ParityCount servers miss it, and reach only a server that loses it and catches up slowly.
 func (in *injector) loseDataAfterLag(target *host) {
-	hosts, count := in.drawGroup(target, len(in.hosts)), in.plan.ParityCount
+	hosts, count := in.drawGroup(target, in.plan.DiskCount), in.plan.ParityCount
 	lagging, damaged, others := hosts[:count], hosts[count:count+1], hosts[count+1:]
 	in.changeLinks(append(listLinks(others, lagging), listLinks(lagging, others)...), 4*time.Second, in.network.SetBlackhole)
 	in.superviseHosts(100*time.Millisecond, nil)
@@ -261,8 +270,11 @@ func (in *injector) declareLoss(target *host) {
 	in.loseData(target, func(h *host, _ *hostFaults) {
 		in.logEvent("declare lost server=%d", h.index)
 		for _, p := range slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused }) {
-			for _, set := range in.config.Topology.Sets {
-				position, _ := set.FindPosition(h.index)
+			for _, set := range p.Layout.Current().Sets {
+				position, isMember := set.FindPosition(h.index)
+				if !isMember {
+					continue
+				}
 				// The declaration takes effect in memory; a canceled context only skips the wait for its fsync.
 				ctx, cancel := context.WithCancel(context.Background())
 				cancel()

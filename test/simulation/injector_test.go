@@ -27,7 +27,7 @@ type hostFaults struct {
 func (f *hostFaults) isDamaged() bool { return f.hasLostData || f.hasBitRot }
 
 // injector injects faults within the fault model: any number of servers may be
-// slow, unreachable or down, but at most ParityCount are damaged at a time.
+// slow, unreachable or down, but at most ParityCount of a set are damaged at a time.
 type injector struct {
 	*cluster
 	load   *workload
@@ -93,6 +93,13 @@ func (in *injector) waitForRecovery() bool {
 
 // waitForTrigger waits for a moment at which a fault is likely to matter, and returns the host concerned.
 func (in *injector) waitForTrigger() *host {
+	if in.plan.moves != nil && in.random.drawBool(0.4) {
+		// The server that publishes a layout is usually the mover.
+		if publisher := in.superviseHosts(time.Second, in.layoutChanges); publisher != nil {
+			time.Sleep(in.random.drawDuration(time.Microsecond, 20*in.plan.link.Delay+4*in.plan.maxFsyncLatency))
+			return drawElement(in.random, publisher, drawElement(in.random, in.hosts...))
+		}
+	}
 	if events := drawElement(in.random, nil, in.fsyncStarts, in.writeStarts, in.writeStarts, in.acknowledgments, in.acknowledgments); events != nil {
 		if target := in.superviseHosts(time.Second, events); target != nil {
 			if events == in.writeStarts {
@@ -157,7 +164,7 @@ func (in *injector) superviseUntil(timeout time.Duration, isReached func() bool)
 }
 
 func (in *injector) isVoting(p *process) bool {
-	for set := range in.config.Topology.Sets {
+	for _, set := range in.listSets(p.host) {
 		if !p.Replicas.Status(set).Voting {
 			return false
 		}
@@ -167,7 +174,7 @@ func (in *injector) isVoting(p *process) bool {
 
 // hasCaughtUp trusts the server's own report, as an operator would before replacing the next disk.
 func (in *injector) hasCaughtUp(p *process) bool {
-	for set := range in.config.Topology.Sets {
+	for _, set := range in.listSets(p.host) {
 		status := p.Replicas.Status(set)
 		if !status.Voting || status.QueuedCount > 0 {
 			return false
@@ -192,7 +199,7 @@ func (in *injector) takeSnapshot(h *host) {
 // selectDamageTarget returns preferred if the fault model allows damaging it, or else a host that is already damaged.
 func (in *injector) selectDamageTarget(preferred *host) *host {
 	var damaged []*host
-	for _, h := range in.hosts {
+	for _, h := range in.listGroup(preferred) {
 		if h != preferred && in.faults[h.index].isDamaged() {
 			damaged = append(damaged, h)
 		}
@@ -228,15 +235,16 @@ func (in *injector) undoAfter(duration time.Duration, undo func()) {
 	})
 }
 
-// drawGroup returns first and count-1 other hosts. These are often its successors, which it asks first.
+// drawGroup returns first and count-1 other hosts of its sets. These are often its successors, which it asks first.
 func (in *injector) drawGroup(first *host, count int) []*host {
 	group := []*host{first}
-	distances := in.random.Perm(len(in.hosts) - 1)
+	members := in.listGroup(first)
+	distances := in.random.Perm(len(members) - 1)
 	if in.random.drawBool(0.5) {
 		slices.Sort(distances)
 	}
 	for _, distance := range distances[:count-1] {
-		group = append(group, in.hosts[(first.index+1+distance)%len(in.hosts)])
+		group = append(group, members[(first.index+1+distance)%len(members)])
 	}
 	return group
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
@@ -33,6 +34,7 @@ func (c *cluster) waitForStatus(isExpected func(*health.ClusterStatus) bool) boo
 	for member := range status.AllDisks() {
 		c.logEvent("%s %s: state=%s cause=%q heal=%+v", member.Server, member.Path, member.State, member.Cause, member.Heal)
 	}
+	c.logEvent("layout %+v", status.Layout)
 	c.reportViolation("recovery: state=%s after timeout=%v without faults", status.State, recoveryTimeout)
 	return false
 }
@@ -80,7 +82,7 @@ func (c *cluster) checkFullRedundancy() {
 func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
 	versions := map[record.Key]disk.Record{}
 	for _, p := range c.listProcesses() {
-		for set := range c.config.Topology.Sets {
+		for _, set := range c.listSets(p.host) {
 			store := p.Replicas.Store(set)
 			if store == nil {
 				continue
@@ -88,6 +90,9 @@ func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
 			// The other disks supply the versions of one that fails.
 			_ = store.Scan("", "", func(name string, records []disk.Record) (string, bool) {
 				key := record.Key{Set: set, Name: name}
+				if role, _ := key.FindRole(c.getLayout()); role == protocol.Foreign {
+					return "", true
+				}
 				for _, stored := range records {
 					if stored.Flags&disk.Marked != 0 && stored.Version.Compare(versions[key].Version) > 0 {
 						stored.Header = slices.Clone(stored.Header)
@@ -109,16 +114,18 @@ func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient 
 		if version.Flags&disk.Tombstone != 0 {
 			continue
 		}
-		checkHolders := func(name string, dataShards int, hasShard func(*process) bool) {
+		checkHolders := func(name string, set, dataShards int, hasShard func(*process) bool) {
 			var lacking []int
-			for _, p := range slices.DeleteFunc(c.listProcesses(), hasShard) {
-				lacking = append(lacking, p.host.index)
+			for _, p := range c.listProcesses() {
+				if slices.Contains(c.listSets(p.host), set) && !hasShard(p) {
+					lacking = append(lacking, p.host.index)
+				}
 			}
 			if c.addCount("auditedStripes", 1); !isSufficient(dataShards, lacking) {
 				findings[key] = fmt.Sprintf("servers=%v lack the %s with dataShards=%d", lacking, name, dataShards)
 			}
 		}
-		checkHolders("record", int(version.DataShards), func(p *process) bool { return p.hasVersion(key, version.Version) })
+		checkHolders("record", key.Set, int(version.DataShards), func(p *process) bool { return p.hasVersion(key, version.Version) })
 		value, err := record.ParseValue(version)
 		if err == nil && object.NeedsData(value) {
 			p := c.listProcesses()[0]
@@ -129,9 +136,10 @@ func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient 
 			findings[key] = fmt.Sprintf("the layout is unreadable: %v, %v", err, listErr)
 		}
 		for _, e := range extents {
-			checkHolders(e.String(), e.DataShards, func(p *process) bool {
+			set := e.ResolveSet(c.listProcesses()[0].Objects.LocateInitialSet(key.Name))
+			checkHolders(e.String(), set, e.DataShards, func(p *process) bool {
 				p.runInProcess(func() {
-					_, err = p.Extents.VerifyShard(context.Background(), key.Set, e, func(context.Context, time.Duration) {})
+					_, err = p.Extents.VerifyShard(context.Background(), set, e, func(context.Context, time.Duration) {})
 				})
 				return err == nil
 			})

@@ -306,6 +306,9 @@ func (c *client) checkUploadExists(err error) {
 	if errors.Is(err, object.ErrNoSuchUpload) && c.plan.keepsUploads() {
 		c.reportViolation("expiry: an upload ended before uploadExpiry=%v: %v", c.plan.heal.UploadExpiry, err)
 	}
+	if errors.Is(err, object.ErrInvalidPart) && c.plan.keepsUploads() {
+		c.reportViolation("listing: an acknowledged part is missing: %v", err)
+	}
 }
 
 func (c *client) finalizeUpgrade() error {

@@ -23,6 +23,7 @@ type scenario struct {
 	heal           heal.Settings
 	// A cluster that starts at format.Version1 is finalized during the faults.
 	formatVersion format.Version
+	moves         *movePlan // nil if the layout never changes
 
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
@@ -119,6 +120,9 @@ func newScenario(seed uint64, random generator) *scenario {
 		plan.requestWeights = append(plan.requestWeights, kind.weight*drawElement(random, 1, 3, 9))
 	}
 	plan.faultWeights[0]++ // The total must be positive.
+	if seed >= firstMoveSeed {
+		plan.addMoves(random)
+	}
 	return plan
 }
 

@@ -31,6 +31,13 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// TestSimulationWithMoves uses the geometry with 4 disks, which is the cheapest.
+func TestSimulationWithMoves(t *testing.T) {
+	for _, seed := range []uint64{firstMoveSeed, firstMoveSeed + 5, firstMoveSeed + 7, firstMoveSeed + 8} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { checkSeed(t, seed) })
+	}
+}
+
 func checkSeed(t *testing.T, seed uint64) {
 	random := newGenerator(seed)
 	plan, events, operations := newScenario(seed, random), &trace{counters: map[string]int{}}, &history{}
@@ -70,14 +77,19 @@ func runScenario(c *cluster, operations *history) {
 		return
 	}
 	load := newWorkload(c, operations)
-	faults, verifier := &injector{cluster: c, load: load, faults: make([]hostFaults, len(c.hosts))}, load.newClient()
+	verifier := load.newClient()
 	verifier.mustSucceed = true
 	verifier.createBucket(objectKey{})
 
+	if c.plan.moves != nil {
+		c.logEvent("moves %+v", *c.plan.moves)
+		verifier.prepareMoves()
+	}
+	faults := &injector{cluster: c, load: load, faults: make([]hostFaults, len(c.hosts))}
 	load.startClients()
 	faults.injectFaults()
 	load.stopClients()
-	if c.hasViolation() || !faults.checkHealthy() {
+	if c.hasViolation() || !faults.checkHealthy() || c.plan.moves != nil && !faults.finishMoves() {
 		return
 	}
 	if c.plan.formatVersion != format.Newest && c.random.drawBool(0.5) {
@@ -88,16 +100,23 @@ func runScenario(c *cluster, operations *history) {
 	}
 	c.checkFullRedundancy()
 
-	// Bit rot that no sweep reads, such as in a cached index block, still counts as a loss.
-	hosts := faults.drawGroup(drawElement(c.random, c.hosts...), len(c.hosts))
-	damaged := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return !faults.faults[h.index].hasBitRot })
-	intact := slices.DeleteFunc(hosts, func(h *host) bool { return faults.faults[h.index].hasBitRot })
-	for _, h := range slices.Concat(damaged, intact)[:c.plan.ParityCount] {
-		c.crashHost(h, 0)
+	for group := range slices.Chunk(c.hosts, c.plan.DiskCount) {
+		faults.loseParityCount(group)
 	}
 	for _, key := range load.listKeys(temporaryGroup) {
 		verifier.getObject(key)
 	}
 	verifier.putObject(objectKey{})
 	verifier.listObjects(objectKey{})
+}
+
+// loseParityCount crashes ParityCount hosts of group.
+func (in *injector) loseParityCount(group []*host) {
+	// Bit rot that no sweep reads, such as in a cached index block, still counts as a loss.
+	hosts := in.drawGroup(drawElement(in.random, group...), len(group))
+	damaged := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return !in.faults[h.index].hasBitRot })
+	intact := slices.DeleteFunc(hosts, func(h *host) bool { return in.faults[h.index].hasBitRot })
+	for _, h := range slices.Concat(damaged, intact)[:in.plan.ParityCount] {
+		in.crashHost(h, 0)
+	}
 }
