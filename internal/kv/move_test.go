@@ -31,6 +31,9 @@ func runSlotMove(t *testing.T, test func(*testing.T, *slotMove)) {
 	t.Helper()
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), moveBucket))
+		for _, node := range c.Nodes {
+			node.Mover.Close() // The tests take each step themselves.
+		}
 		m := &slotMove{Cluster: c, t: t, layout: c.Nodes[0].Layout.Current(), outdatedServer: -1}
 		for index := 0; m.key.Name == "" || m.key.Set != 0 || c.Nodes[0].Records.FindHolder(m.key) == 0; index++ {
 			m.key = c.Nodes[0].Objects.LocateObject(moveBucket, fmt.Sprint(index))
