@@ -91,8 +91,8 @@ var mutations = []mutation{
 		original: "case !scope.IsOpen:", replacement: "case !scope.IsKnown:", violations: "linearizability",
 	},
 	{
-		name: "listing-of-unmarked-versions", directory: "kv/client", function: "resolveKeys",
-		original: "!newest.IsMarked()", replacement: "false", violations: "linearizability",
+		name: "listing-of-unmarked-versions", directory: "kv/client", function: "needsHolder",
+		original: "!key.Candidates[0].IsMarked()", replacement: "false", violations: "linearizability",
 	},
 	{
 		name: "empty-disks-after-purge", directory: "cluster/quorum", function: "dropSuperseded",
