@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/hugepage"
 )
 
 const (
@@ -36,6 +37,7 @@ func TuneRuntime(ctx context.Context, colocatedCount, diskCount int) {
 	if os.Getenv("GOGC") == "" {
 		go adjustGCPercent(ctx)
 	}
+	go hugepage.Run(ctx)
 }
 
 func computeProcessorCount(hostCount, colocatedCount, diskCount int) int {
