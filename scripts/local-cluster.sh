@@ -12,6 +12,7 @@
 # Environment:
 #   SKERRY          binary to use; by default `start` builds the working tree
 #   SERVER_FLAGS    additional flags for each server
+#   EXTRA_CONFIG    start: YAML to append to cluster.yaml
 #   PHASE_SECONDS   fault, rebuild: length of the healthy and of the fault window (30)
 #   PAUSED_SERVER   fault: index of the paused server (1), or "holder" for the
 #                   lock holder of the hottest pipeline manifest
@@ -126,6 +127,7 @@ create_cluster() {
   load_settings
   if [[ $product == skerry ]]; then
     "$skerry" init --dir "$directory" --servers "$server_count" --disks "$disk_count" --base-port "$base_port" >/dev/null
+    echo "${EXTRA_CONFIG:-}" >>"$config_file"
   fi
   start_servers
   echo "$product is ready: $server_count servers x $disk_count disks, first endpoint http://$(format_address 0)"
