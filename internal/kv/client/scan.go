@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -72,8 +73,10 @@ func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets [
 
 // choosePageSize returns a size that is nearly always enough for a set with the given share of entryCount entries.
 func choosePageSize(entryCount int, share float64) int {
-	const relativeMargin, absoluteMargin = 1.25, 8
-	return min(int(float64(entryCount)*share*relativeMargin)+absoluteMargin, entryCount)
+	// The set's count is about Poisson distributed. With these margins, under 0.3% of the listings need a second round.
+	const deviationCount, smallMeanMargin = 4, 3
+	mean := float64(max(entryCount, 0)) * share
+	return min(int(mean+deviationCount*math.Sqrt(mean))+smallMeanMargin, entryCount)
 }
 
 // getEntryName returns the name under which key is listed.

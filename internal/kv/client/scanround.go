@@ -15,7 +15,7 @@ import (
 
 // minPageSizeForSpare separates listings from the far more frequent probes of whether a prefix exists. A
 // listing waits for the slowest of many servers, so it asks one spare disk of each set and ignores the last reply.
-const minPageSizeForSpare = 8
+const minPageSizeForSpare = 4
 
 type scanRound struct {
 	round   quorum.Round
