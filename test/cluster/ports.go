@@ -13,7 +13,7 @@ import (
 const (
 	firstBlockPort = 10240
 	portBlockSize  = 200
-	portBlockCount = 48
+	portBlockCount = 112
 )
 
 // ReservePorts returns the first of portCount consecutive free loopback ports.
