@@ -16,10 +16,9 @@ import (
 )
 
 const (
-	logPageSize = 1024
 	// recordCost is the cost of comparing one record, in bytes of shard verification.
 	recordCost = 1 << 10
-	// stepBytes is the verification of extent shards after which a step ends, so that
+	// stepBytes is the amount of verified data after which a step ends, so that
 	// the position is stored and the schedule consulted.
 	stepBytes = 32 << 20
 )
@@ -96,15 +95,16 @@ func (v *verifier) verifyLogPage(ctx context.Context, p *pass) error {
 		}
 	}
 	defer v.ThrottleSince(ctx, time.Now())
-	names, nextPosition, isDone, err := v.Store.ScanLog(ctx, p.logPosition, logPageSize, disk.Scrub)
+	result, err := v.Store.VerifyLog(ctx, p.logPosition, stepBytes)
 	if err == nil {
-		err = v.verifyInlineShards(ctx, p, local.RemoveDuplicates(names))
+		err = v.verifyInlineShards(ctx, p, local.RemoveDuplicates(result.SuspectKeys))
 	}
 	if err != nil {
 		return err
 	}
-	p.logPosition = nextPosition
-	if isDone {
+	v.countVerified(p, result.VerifiedBytes)
+	p.logPosition = result.NextPosition
+	if result.IsDone {
 		p.stage = stageRecords
 	}
 	return nil

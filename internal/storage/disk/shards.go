@@ -132,25 +132,63 @@ func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds log.Span, count
 // an earlier call). Keys may repeat or be obsolete, and a page may be empty before done.
 // It skips damaged entries, whose keys TakeLostKeys returns later.
 func (s *Store) ScanLog(ctx context.Context, from uint64, limit int, priority Priority) (keys []string, next uint64, done bool, err error) {
+	next, done, err = s.visitLogEntries(ctx, from, maxLogScanSize, priority, func(e *log.Entry) bool {
+		if e.Table == log.RecordTable && len(e.Shard) > 0 {
+			keys = append(keys, e.Key)
+		}
+		return len(keys) < limit
+	})
+	return keys, next, done, err
+}
+
+// LogVerification is the result of VerifyLog.
+type LogVerification struct {
+	// SuspectKeys have an inline shard with a wrong checksum, which may be an obsolete one.
+	SuspectKeys []string
+	// VerifiedBytes counts the intact inline shards, obsolete ones included.
+	VerifiedBytes int64
+	NextPosition  uint64
+	IsDone        bool
+}
+
+// VerifyLog reads about maxSize bytes of the log from the medium, and verifies each entry and inline
+// shard in them. from is 0 or an earlier NextPosition. It handles damaged entries as ScanLog does.
+func (s *Store) VerifyLog(ctx context.Context, from uint64, maxSize int) (result LogVerification, err error) {
+	result.NextPosition, result.IsDone, err = s.visitLogEntries(ctx, from, maxSize, Scrub, func(e *log.Entry) bool {
+		switch {
+		case e.Table != log.RecordTable || len(e.Shard) == 0:
+		case e.IsShardValid():
+			result.VerifiedBytes += int64(len(e.Shard))
+		default:
+			result.SuspectKeys = append(result.SuspectKeys, e.Key)
+		}
+		return true
+	})
+	return result, err
+}
+
+// visitLogEntries passes the valid entries in about maxSize bytes to visit, until that returns false.
+func (s *Store) visitLogEntries(ctx context.Context, from uint64, maxSize int, priority Priority, visit func(*log.Entry) bool) (next uint64, done bool, err error) {
 	logEnd := s.findSegment(math.MaxUint64).End
-	scannedSize, hasCapacity := 0, limit > 0
+	scannedSize := 0
+	hasCapacity := true
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.findSegment(next)
 		next = max(next, source.Start)
 		err = s.newLogReader(ctx, priority).Scan(log.Span{Start: next, End: source.End}, func(e *log.Entry) bool {
-			if !e.Kind.IsValid() {
+			if e.Kind.IsValid() {
+				hasCapacity = visit(e)
+			} else {
 				s.reportDamagedSegment(e.Location.Position)
-			} else if e.Table == log.RecordTable && len(e.Shard) > 0 {
-				keys = append(keys, e.Key)
 			}
 			next = e.Location.GetEnd()
 			scannedSize += int(e.Location.Size)
-			hasCapacity = len(keys) < limit && scannedSize < maxLogScanSize
+			hasCapacity = hasCapacity && scannedSize < maxSize
 			return hasCapacity
 		})
 		if ignoreNotFound(err) != nil {
-			return nil, from, false, err
+			return from, false, err
 		}
 	}
-	return keys, next, next >= logEnd, s.Err()
+	return next, next >= logEnd, s.Err()
 }
