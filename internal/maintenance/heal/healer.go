@@ -53,6 +53,7 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 	}
 	for _, task := range []worker.Task{
 		{Name: "extent healing", Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup},
+		{Name: "extent healing in physical order", Step: h.rebuilder.RunPhysicalStep, Wakeup: h.rebuilder.PhysicalWakeup},
 		{Name: "repair queue", Step: repairer.RunQueueStep},
 		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep},
 		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup},

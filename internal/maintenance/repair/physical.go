@@ -21,9 +21,9 @@ const (
 	lookupsPerRecord = 8
 	// listTimeout doubles with each abandoned peer, in case all are slow.
 	listTimeout = 5 * time.Second
-	// physicalStepDuration is how long the inspection of new records waits. The batches
-	// in flight drain at the end of each step.
-	physicalStepDuration = 20 * time.Second
+	// prefetchedPageCount covers several seconds of repairs. The requests that prepare a page wait
+	// behind the batches on the peers.
+	prefetchedPageCount = 4
 )
 
 // physicalPass repairs shards in the order in which they lie on one peer.
@@ -45,15 +45,14 @@ func newPhysicalPass(r *Repairer) *physicalPass {
 	return &physicalPass{Repairer: r, peer: r.Set.Position, layouts: newLayoutCache(r.Disk)}
 }
 
-// advance repairs shards for about physicalStepDuration. It prepares pages ahead, because their
-// requests wait behind the batches on the peers.
-func (p *physicalPass) advance(ctx context.Context) {
-	pages := make(chan []*missingShard, 1)
+// run returns at the end of the pass, or when ctx ends.
+func (p *physicalPass) run(ctx context.Context) {
+	pages := make(chan []*missingShard, prefetchedPageCount)
 	var lister sync.WaitGroup
 	defer lister.Wait()
 	lister.Go(func() {
 		defer close(pages)
-		for deadline := time.Now().Add(physicalStepDuration); !p.isDone && ctx.Err() == nil && time.Now().Before(deadline); {
+		for !p.isDone && ctx.Err() == nil {
 			pages <- p.inspectListedShards(ctx, p.layouts, p.listAbsentShards(ctx))
 		}
 	})

@@ -48,14 +48,15 @@ type Status struct {
 // Without a backlog the two are equal and each page is read once. Only the repair position is stored.
 type Rebuilder struct {
 	*Repairer
-	// Wakeup is for the task that calls RunStep.
-	Wakeup    worker.Wakeup
-	stepCount atomic.Uint64
+	// Wakeup is for the task that calls RunStep, and PhysicalWakeup for that of RunPhysicalStep.
+	Wakeup, PhysicalWakeup worker.Wakeup
+	stepCount              atomic.Uint64
 
 	observeChanges            func([]disk.Change)
 	inspection, repair, saved traversal
-	// physical is nil until the current backlog is large enough.
-	physical *physicalPass
+	// RunStep sets isPhysicalPassPending once for a large backlog, and RunPhysicalStep clears it.
+	hasRequestedPhysicalPass bool
+	isPhysicalPassPending    atomic.Bool
 	// lastRecordWork is the replica's count of copied and compared keys since lastRecordWorkTime.
 	lastRecordWork     uint64
 	lastRecordWorkTime time.Time
@@ -69,7 +70,7 @@ type Rebuilder struct {
 func NewRebuilder(r *Repairer, observeChanges func([]disk.Change)) *Rebuilder {
 	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
 	return &Rebuilder{
-		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(),
+		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(), PhysicalWakeup: worker.NewWakeup(),
 		inspection: saved, repair: saved, saved: saved, status: Status{IsBehind: true},
 	}
 }
@@ -133,12 +134,14 @@ func (b *Rebuilder) advance(ctx context.Context, records replica.Status) (delay 
 	case hasBacklog && isCopyingRecords:
 		// Records go first: they are a small part of the work, and the disk votes once it has them.
 		return catchUpInterval, nil
+	case b.isPhysicalPassPending.Load():
+		return idleInterval, nil
 	case hasBacklog:
 		return 0, b.advanceRepair(ctx)
 	case b.Queue.IsScanDue(repairqueue.Extents):
 		return 0, b.startScan()
 	}
-	b.physical = nil
+	b.hasRequestedPhysicalPass = false
 	b.markComplete(records.RepairedCount)
 	if !records.Voting {
 		return catchUpInterval, nil
@@ -168,7 +171,11 @@ func (b *Rebuilder) advanceInspection(ctx context.Context) (isAtHead bool, err e
 	}
 	hasBacklog := b.repair != b.inspection
 	for names := range slices.Chunk(page.names, recordBatchSize) {
-		jobs := b.inspectRecords(ctx, newJobs(names))
+		// At the head of the log, the arrival of records limits the work, and a status request waits for it.
+		if !page.isLast {
+			b.admitRecords(ctx, len(names))
+		}
+		jobs := b.inspectAdmittedRecords(ctx, newJobs(names))
 		if len(jobs) == 0 {
 			continue
 		}
@@ -226,13 +233,24 @@ func (b *Rebuilder) countLostShards(e extent.Extent, holders quorum.Mask) int {
 	return lostCount
 }
 
-func (b *Rebuilder) advanceRepair(ctx context.Context) error {
-	if b.physical == nil && b.GetStatus().Backlog.ByteCount >= max(minPhysicalPassBytes, int64(b.GetSetExtentBytes())/physicalPassDivisor) {
-		b.physical = newPhysicalPass(b.Repairer)
+// RunPhysicalStep runs a whole pass in physical order, if RunStep has requested one. It has a task
+// of its own, so that the inspection of new records never drains the batches in flight.
+func (b *Rebuilder) RunPhysicalStep(ctx context.Context) (time.Duration, error) {
+	if b.isPhysicalPassPending.Load() {
+		newPhysicalPass(b.Repairer).run(ctx)
+		b.isPhysicalPassPending.Store(false)
+		b.Wakeup.Send()
 	}
-	if b.physical != nil && !b.physical.isDone {
-		b.physical.advance(ctx)
-		return ctx.Err()
+	return time.Hour, nil // PhysicalWakeup ends the delay.
+}
+
+func (b *Rebuilder) advanceRepair(ctx context.Context) error {
+	isLargeBacklog := b.GetStatus().Backlog.ByteCount >= max(minPhysicalPassBytes, int64(b.GetSetExtentBytes())/physicalPassDivisor)
+	if isLargeBacklog && !b.hasRequestedPhysicalPass {
+		b.hasRequestedPhysicalPass = true
+		b.isPhysicalPassPending.Store(true)
+		b.PhysicalWakeup.Send()
+		return nil
 	}
 	startTime := time.Now()
 	page, err := b.repair.shorten(b.Store).readPage(ctx, b.Store)

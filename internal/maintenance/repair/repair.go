@@ -74,6 +74,10 @@ func NewRepairer(d *local.Disk) *Repairer {
 // inspectRecords fills in the missing shards of jobs, and returns those that need repair.
 func (r *Repairer) inspectRecords(ctx context.Context, jobs []*job) []*job {
 	r.admitRecords(ctx, len(jobs))
+	return r.inspectAdmittedRecords(ctx, jobs)
+}
+
+func (r *Repairer) inspectAdmittedRecords(ctx context.Context, jobs []*job) []*job {
 	names := make([]string, len(jobs))
 	for index, job := range jobs {
 		names[index] = job.name
