@@ -136,15 +136,23 @@ func TestProgressOfCatchUp(t *testing.T) {
 	})
 }
 
-func TestProgressOfRebuildSurvivesRestart(t *testing.T) {
+func TestProgressOfRebuildSurvivesCrashes(t *testing.T) {
 	runAtLowestRate(t, func(f *fixture) {
 		f.putMixedSizes()
 		f.cluster.ReplaceDisk(damagedServer, 0)
-		before := f.sampleProgress(func(status heal.Status) bool { return status.Phase == heal.PhaseExtents })
-		f.cluster.Restart(damagedServer)
-		after := f.sampleProgress(isIdle)
-		assert.GreaterOrEqual(f, *after[0].Progress, *before[len(before)-1].Progress)
-		assert.True(f, after[0].IsRebuild)
+		var samples []progressSample
+		for _, fraction := range []float64{0.1, 0.3, 0.6, 0.8} {
+			samples = append(samples, f.sampleProgress(func(status heal.Status) bool {
+				return status.Progress != nil && *status.Progress >= fraction
+			})...)
+			f.cluster.Crash(damagedServer)
+			f.cluster.Restart(damagedServer)
+		}
+		samples = append(samples, f.sampleProgress(isIdle)...)
+		for index, sample := range samples[1:] {
+			require.GreaterOrEqual(f, *sample.Progress, *samples[index].Progress)
+			require.True(f, sample.IsRebuild)
+		}
 		assert.False(f, f.getHealStatus(damagedServer).IsRebuild)
 	})
 }

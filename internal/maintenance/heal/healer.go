@@ -87,5 +87,4 @@ func (h *healer) stopOnDiskFailure(step worker.Step) worker.Step {
 func (h *healer) stop() {
 	h.cancel()
 	h.tasks.Wait()
-	_ = h.saveProgress() // A failed disk keeps the progress of its last step.
 }

@@ -131,24 +131,33 @@ func (h *healer) measureProgress() Status {
 }
 
 // runProgressStep samples the progress while nobody asks for it, and stores it.
-func (h *healer) runProgressStep(context.Context) (time.Duration, error) {
-	return progressInterval, h.saveProgress()
+func (h *healer) runProgressStep(ctx context.Context) (time.Duration, error) {
+	return progressInterval, h.saveProgress(ctx)
 }
 
-func (h *healer) saveProgress() error {
+func (h *healer) saveProgress(ctx context.Context) error {
 	status := h.measureProgress()
-	stored := loadProgress(h.Store)
-	current := &healpb.Progress{Fraction: stored.Fraction, IsRebuild: status.IsRebuild}
-	isLongHealing := stored.Fraction > 0 || status.ETA > minRateWindow
-	if status.Phase == PhaseIdle {
-		current.Fraction = 0
-	} else if status.Progress != nil && isLongHealing {
-		current.Fraction = *status.Progress
+	h.progressMutex.Lock()
+	saved := h.progress
+	h.progressMutex.Unlock()
+	if err := storeProgress(ctx, h.Store, &healpb.Progress{Fraction: saved.fraction, IsRebuild: status.IsRebuild}); err != nil {
+		return err
 	}
-	if h.Store.FormatVersion() == format.Version1 || proto.Equal(current, stored) {
+	h.progressMutex.Lock()
+	defer h.progressMutex.Unlock()
+	h.progress.markDurable(saved)
+	return nil
+}
+
+// storeProgress returns when progress is durable. Format version 1 has no encoding for it.
+func storeProgress(ctx context.Context, store *disk.Store, progress *healpb.Progress) error {
+	if store.FormatVersion() == format.Version1 || proto.Equal(progress, loadProgress(store)) {
 		return nil
 	}
-	return h.Store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, current))
+	if err := store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, progress)); err != nil {
+		return err
+	}
+	return store.Sync(ctx)
 }
 
 func loadProgress(store *disk.Store) *healpb.Progress {

@@ -81,13 +81,17 @@ type progressSample struct {
 type progressTracker struct {
 	latest   progressSample
 	fraction float64
+	// reportedFraction follows fraction once that is durable, so that a crash cannot lower it.
+	reportedFraction float64
+	// idleCount counts the idle samples. It is constant during one healing.
+	idleCount uint64
 	// firstWorkTime is zero until the current healing has done some work.
 	firstWorkTime, lastWorkTime    time.Time
 	costRate, objectRate, byteRate movingRate
 }
 
 func newProgressTracker(now time.Time, fraction float64) progressTracker {
-	return progressTracker{latest: progressSample{time: now}, fraction: fraction}
+	return progressTracker{latest: progressSample{time: now}, fraction: fraction, reportedFraction: fraction}
 }
 
 func (t *progressTracker) addSample(sample progressSample) {
@@ -99,6 +103,8 @@ func (t *progressTracker) addSample(sample progressSample) {
 	t.byteRate.add(done.countBytes(), elapsed, minRateWindow)
 	if sample.isIdle {
 		t.fraction = 0
+		t.reportedFraction = 0
+		t.idleCount++
 		t.firstWorkTime = time.Time{}
 		t.costRate = movingRate{}
 		return
@@ -118,12 +124,19 @@ func (t *progressTracker) addSample(sample progressSample) {
 	}
 }
 
+// markDurable reports the fraction of saved, an earlier copy of t, unless its healing has ended.
+func (t *progressTracker) markDurable(saved progressTracker) {
+	if saved.idleCount == t.idleCount {
+		t.reportedFraction = saved.fraction
+	}
+}
+
 // getProgress returns nil if the disk is idle or its remaining work is unknown.
 func (t *progressTracker) getProgress() *float64 {
 	if t.latest.isIdle || !t.latest.isKnown {
 		return nil
 	}
-	return new(t.fraction)
+	return new(t.reportedFraction)
 }
 
 // estimateRemainingTime returns 0 if the progress or the rate is unknown.

@@ -33,6 +33,7 @@ func advanceTracker(tracker *progressTracker, copiedCount, remainingCount float6
 		remaining: work{copiedRecords: remainingCount},
 		isKnown:   true,
 	})
+	tracker.markDurable(*tracker)
 }
 
 func TestProgressAndETAAtConstantRate(t *testing.T) {
@@ -61,4 +62,14 @@ func TestProgressNeverFallsUnderErraticEstimates(t *testing.T) {
 		previous = *tracker.getProgress()
 	}
 	assert.Less(t, previous, 1.0)
+}
+
+func TestLateSyncDoesNotReportProgressOfEndedHealing(t *testing.T) {
+	tracker := newProgressTracker(time.Now(), 0)
+	advanceTracker(&tracker, 90, 10)
+	saved := tracker
+	tracker.addSample(progressSample{time: tracker.latest.time, isIdle: true})
+	tracker.addSample(progressSample{time: tracker.latest.time, isKnown: true})
+	tracker.markDurable(saved)
+	assert.Zero(t, *tracker.getProgress())
 }
