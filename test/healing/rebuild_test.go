@@ -3,7 +3,6 @@ package healing
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/extent"
 	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -126,40 +125,60 @@ func TestRebuildUnderOverwritesDeletesAndCrashes(t *testing.T) {
 }
 
 func TestRebuildReportsBacklogAndRepairsLeastRedundantFirst(t *testing.T) {
-	// At this format version, every disk has a shard of every extent.
-	runSimulation(t, testnode.Options{FormatVersion: format.Version1}, func(f *fixture) {
-		const objectCount = 400
-		f.putSmallExtents(objectCount)
-		time.Sleep(2 * time.Second)
-		last := slices.MaxFunc(f.listExtents(0), func(a, b disk.ExtentInfo) int { return slices.Compare(a.Owner, b.Owner) })
-		// Only the last DataShards disks keep their shards of this extent.
-		otherServers := []int{0, 1, 2, 4, 5}
-		require.Equal(f, 2, f.readLayout("extent/0000")[0].DataShards)
-		for _, index := range otherServers {
-			require.NoError(f, f.getStore(index).RemoveExtents(last.ID))
-		}
-		var totalBytes uint64
-		for _, shard := range f.listExtents(damagedServer) {
-			totalBytes += uint64(shard.Size)
-		}
-		node := f.cluster.Nodes[damagedServer]
-		setLowestRate(f.T, node)
-		f.cluster.ReplaceDisk(damagedServer, 0)
+	t.Parallel()
+	for _, version := range []format.Version{format.Version1, format.Version2} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			runSimulation(t, testnode.Options{FormatVersion: version}, checkLeastRedundantFirst)
+		})
+	}
+}
 
-		f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return node.Extents.Stats().RepairedShardCount >= objectCount/4 })
-		repaired := node.Extents.Stats()
-		status := f.getHealStatus(damagedServer)
-		assert.Equal(f, heal.PhaseExtents, status.Phase)
-		assert.InDelta(f, objectCount-repaired.RepairedShardCount, status.RemainingObjects, 10)
-		assert.InEpsilon(f, totalBytes-repaired.RepairedBytes, status.RemainingBytes, 0.05)
-		assert.Positive(f, status.BytesPerSecond)
-		_, err := f.getStore(damagedServer).StatExtent(last.ID)
-		require.NoError(f, err)
-		for _, index := range otherServers {
-			f.runSweep(index, heal.SweepRequest{})
+// removeSpareShards leaves DataShards shards of e besides that of damagedServer, and returns the servers that lost theirs.
+func (f *fixture) removeSpareShards(e extent.Extent) (servers []int) {
+	for index := range f.cluster.Nodes {
+		if index != damagedServer && e.HasShardAt(index) {
+			servers = append(servers, index)
 		}
-		f.requireFullRedundancy()
-	})
+	}
+	servers = servers[:len(servers)-e.DataShards]
+	require.NotEmpty(f, servers)
+	for _, index := range servers {
+		require.NoError(f, f.getStore(index).RemoveExtents(e.ID))
+	}
+	return servers
+}
+
+func checkLeastRedundantFirst(f *fixture) {
+	const objectCount = 400
+	f.putSmallExtents(objectCount)
+	time.Sleep(2 * time.Second)
+	// Of the extents with a shard on the disk, this one is the last in key order and in physical order.
+	last := f.readLayout(fmt.Sprintf("extent/%04d", objectCount-1))[0]
+	for index := objectCount - 2; !last.HasShardAt(damagedServer); index-- {
+		last = f.readLayout(fmt.Sprintf("extent/%04d", index))[0]
+	}
+	otherServers := f.removeSpareShards(last)
+	var totalBytes uint64
+	for _, shard := range f.listExtents(damagedServer) {
+		totalBytes += uint64(shard.Size)
+	}
+	node := f.cluster.Nodes[damagedServer]
+	setLowestRate(f.T, node)
+	f.cluster.ReplaceDisk(damagedServer, 0)
+
+	f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return node.Extents.Stats().RepairedShardCount >= objectCount/4 })
+	repaired := node.Extents.Stats()
+	status := f.getHealStatus(damagedServer)
+	assert.Equal(f, heal.PhaseExtents, status.Phase)
+	assert.InDelta(f, objectCount-repaired.RepairedShardCount, status.RemainingObjects, 10)
+	assert.InEpsilon(f, totalBytes-repaired.RepairedBytes, status.RemainingBytes, 0.05)
+	assert.Positive(f, status.BytesPerSecond)
+	_, err := f.getStore(damagedServer).StatExtent(last.ID)
+	require.NoError(f, err)
+	for _, index := range otherServers {
+		f.runSweep(index, heal.SweepRequest{})
+	}
+	f.requireFullRedundancy()
 }
 
 // An acknowledged write must survive the loss of any ParityCount disks at once,
