@@ -18,7 +18,6 @@ type policy struct {
 
 var policies = [ClassCount]policy{
 	Client: {flashConcurrency: 32, maxReadSize: MaxTransferSize},
-	// A read waits for one particular disk, and a write only for the fastest disks of its set.
 	Commit: {flashConcurrency: 16, delay: 10 * time.Millisecond, maxReadSize: MaxTransferSize},
 	Bulk:   {flashConcurrency: 16, delay: 20 * time.Millisecond, maxReadSize: MaxTransferSize},
 	// The healer paces itself by Load. With smaller reads, a busy disk cannot supply its target rate.
@@ -28,9 +27,10 @@ var policies = [ClassCount]policy{
 }
 
 const (
-	// maxClientLead bounds how far in the past the deadline of a Client call lies. Without it,
-	// every call of another class would wait for the whole backlog of an overloaded disk.
-	maxClientLead = 40 * time.Millisecond
+	// clientLead is how far in the past the deadline of a Client call lies. A read waits for one
+	// particular disk, so it overtakes the other classes until they are this late. They thus never
+	// wait for the whole backlog of an overloaded disk.
+	clientLead = 40 * time.Millisecond
 	// anticipationTime is how long the disk stays idle after a foreground call, unless a background
 	// call is due. The next commit usually arrives within it.
 	anticipationTime = 2 * time.Millisecond
@@ -103,13 +103,11 @@ func (s *Scheduler) findCandidateLocked(isForeground bool, now time.Time) (earli
 }
 
 func (s *Scheduler) computeDeadlineLocked(class Class, now time.Time) time.Time {
-	arrivalTime := s.queues[class][0].arrivalTime
-	delay := policies[class].delay
 	if class == Client {
-		return getLater(arrivalTime.Add(delay), now.Add(-maxClientLead))
+		return now.Add(-clientLead)
 	}
 	// The delay restarts after each call, so a class gains no precedence from a long queue.
-	return getLater(arrivalTime, s.endTimes[class]).Add(delay)
+	return getLater(s.queues[class][0].arrivalTime, s.endTimes[class]).Add(policies[class].delay)
 }
 
 func (s *Scheduler) startFirstLocked(class Class) {
