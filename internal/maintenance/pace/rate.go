@@ -22,14 +22,15 @@ const (
 	ByteBatchUnit = 256 << 10
 	// A batch costs a seek on each source, so on hard disks it transfers for at least as long.
 	rotatingRecordBatchSize = 512
-	// Clients wait behind each batch. rotatingByteBatchSize holds four shards of 8 MiB parts, and
-	// MaxBatchBytes six. On flash a batch saves no seek, and its burst of decoding delays requests.
-	rotatingByteBatchSize = 11 * ByteBatchUnit
-	MaxBatchBytes         = 4<<20 + 64<<10
+	// Clients wait behind each batch. rotatingByteBatchSize holds a group of three shards of 8 MiB parts
+	// and one more shard, and MaxBatchBytes two groups. On flash a batch saves no seek, and its burst
+	// of decoding delays requests.
+	rotatingByteBatchSize = 13 * ByteBatchUnit
+	MaxBatchBytes         = 18 * ByteBatchUnit
 	flashBatchBytes       = 1 << 20
 
 	// These bound the budget that accumulates while no worker takes any. That of bytes makes up
-	// for the pauses in which a rebuild drains its batches, so that the rate holds on average.
+	// for the pauses in which a rebuild waits for a stalled source, so that the rate holds on average.
 	recordBurst = 200 * time.Millisecond
 	byteBurst   = time.Second
 )

@@ -64,7 +64,9 @@ func (s *missingShard) getAmount() Amount {
 func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingShard]) {
 	var batches errgroup.Group
 	batches.SetLimit(batchConcurrency)
-	for batch, batchBytes := range r.splitIntoBatches(shards) {
+	getMaxBytes := func() int64 { return r.Pacer.SelectBatchBytes(r.Set.Index) }
+	for batch := range splitIntoBatches(shards, getMaxBytes) {
+		batchBytes := sumShardSizes(batch)
 		// Batches that waited for the pacer at the same time would all start at the same time.
 		var admit extent.Admit
 		if batchBytes <= pace.MaxBatchBytes {
@@ -90,26 +92,44 @@ func (r *Repairer) admitBatch(ctx context.Context, size int) {
 	}
 }
 
-// splitIntoBatches yields each batch with its size in bytes.
-func (r *Repairer) splitIntoBatches(shards iter.Seq[*missingShard]) iter.Seq2[[]*missingShard, int64] {
-	return func(yield func([]*missingShard, int64) bool) {
+// splitIntoBatches yields batches of up to getMaxBytes, or of one larger shard.
+func splitIntoBatches(shards iter.Seq[*missingShard], getMaxBytes func() int64) iter.Seq[[]*missingShard] {
+	return func(yield func([]*missingShard) bool) {
 		var batch []*missingShard
-		var batchBytes int64
 		for shard := range shards {
-			if len(batch) == maxBatchShards || len(batch) > 0 && batchBytes+shard.size > r.Pacer.SelectBatchBytes(r.Set.Index) {
-				if !yield(batch, batchBytes) {
+			batch = append(batch, shard)
+			for len(batch) > maxBatchShards || len(batch) > 1 && sumShardSizes(batch) > getMaxBytes() {
+				end := findBatchEnd(batch)
+				if !yield(batch[:end:end]) {
 					return
 				}
-				batch = nil
-				batchBytes = 0
+				batch = batch[end:]
 			}
-			batch = append(batch, shard)
-			batchBytes += shard.size
 		}
 		if len(batch) > 0 {
-			yield(batch, batchBytes)
+			yield(batch)
 		}
 	}
+}
+
+// findBatchEnd omits the last of at least two shards, and if possible its whole group of parts. A group
+// is adjacent on every source, so a boundary within it would cost each of them one more seek.
+func findBatchEnd(shards []*missingShard) int {
+	for end := len(shards) - 1; end > 0; end-- {
+		next := shards[end].extent
+		startsUpload := extent.GetDataID(next.ID) != extent.GetDataID(shards[end-1].extent.ID)
+		if startsUpload || next.StartsGroup {
+			return end
+		}
+	}
+	return len(shards) - 1
+}
+
+func sumShardSizes(shards []*missingShard) (size int64) {
+	for _, shard := range shards {
+		size += shard.size
+	}
+	return size
 }
 
 // repairBatch repairs each shard once, even if the queue and the rebuild both found it absent.
