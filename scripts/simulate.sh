@@ -5,6 +5,7 @@
 #   simulate.sh replay SEED                   run one seed and keep its trace
 #   simulate.sh verify [COUNT=100] [FIRST=0]  run each seed twice and compare the trace hashes
 #   simulate.sh mutate [NAME...]              remove each safety rule, and require a seed to fail
+#   simulate.sh mutate moves                  the same for the rules of slot moves, which take longer
 #
 # Environment:
 #   JOBS              number of parallel processes (the number of cores)
@@ -15,6 +16,7 @@ set -euo pipefail
 export SEED_TIMEOUT_SECONDS=600
 # A mutation is tried with every 20th seed, and so with one geometry.
 export MUTATION_SEED_STEP=20 MAX_MUTATION_SEED_COUNT=4000
+export FIRST_MOVE_SEED=1000000
 
 exit_with_usage() {
   sed -n '2,/^set /s/^# \?//p' "$0" >&2
@@ -75,7 +77,7 @@ search_violation() {
   if execute_seed "$1"; then
     rm "$prefix.log" "$prefix.trace"
   elif violation=$(grep -m 1 -oE "VIOLATION ($2)" "$prefix.log"); then
-    echo "$(($1 / MUTATION_SEED_STEP + 1)) seeds: $violation" >>"$OUTPUT_DIRECTORY/detections"
+    echo "$(($1 % FIRST_MOVE_SEED / MUTATION_SEED_STEP + 1)) seeds: $violation" >>"$OUTPUT_DIRECTORY/detections"
     return 255
   fi
 }
@@ -86,7 +88,7 @@ check_mutation() {
   build_binary "$1"
   : >"$OUTPUT_DIRECTORY/detections"
   export -f execute_seed search_violation
-  seq "$3" "$MUTATION_SEED_STEP" $((MUTATION_SEED_STEP * MAX_MUTATION_SEED_COUNT - 1)) |
+  seq "$3" "$MUTATION_SEED_STEP" $(($3 + MUTATION_SEED_STEP * MAX_MUTATION_SEED_COUNT - 1)) |
     xargs -P "$JOBS" -I {} bash -c "search_violation {} '$2'" 2>"$OUTPUT_DIRECTORY/errors" || true
   rm "$OUTPUT_DIRECTORY/simulation.test"
   if [[ -s $OUTPUT_DIRECTORY/detections ]]; then
@@ -99,10 +101,15 @@ check_mutation() {
 
 # Arguments: names of mutations, or none for all.
 check_mutations() {
-  local table name violations first_seed missed_count=0
+  local table names name violations first_seed missed_count=0
   local -x SCHEDULE
   table=$(go run ./test/simulation/cmd/mutate)
-  for name in ${*:-$(cut -d ' ' -f 1 <<<"$table")}; do
+  case $* in
+  '') names=$(awk "\$3 < $FIRST_MOVE_SEED { print \$1 }" <<<"$table") ;;
+  moves) names=$(awk "\$3 >= $FIRST_MOVE_SEED { print \$1 }" <<<"$table") ;;
+  *) names=$* ;;
+  esac
+  for name in $names; do
     read -r _ violations first_seed SCHEDULE <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
     check_mutation "$name" "$violations" "$first_seed"
   done

@@ -87,7 +87,7 @@ func (w *workload) newClient() *client {
 
 func (w *workload) startClients() {
 	if moves := w.plan.moves; moves != nil {
-		w.delaysLayouts.Store(true)
+		w.hasRandomMoves.Store(true)
 		w.clients.Go(w.newClient().shuffleSlots)
 		if moves.retiredGroup >= 0 {
 			w.clients.Go(w.newClient().retireDuringFaults)
@@ -101,7 +101,7 @@ func (w *workload) startClients() {
 }
 
 func (w *workload) stopClients() {
-	w.delaysLayouts.Store(false)
+	w.hasRandomMoves.Store(false)
 	w.endLifetime()
 	w.clients.Wait()
 }

@@ -26,14 +26,14 @@ import (
 // time. One goroutine starts and stops hosts; any goroutine may use their processes.
 type cluster struct {
 	*trace
-	t             *testing.T
-	plan          *scenario
-	random        generator
-	config        *config.Config
-	network       *memnet.Network
-	hosts         []*host
-	layout        *topology.Tracker
-	delaysLayouts atomic.Bool
+	t              *testing.T
+	plan           *scenario
+	random         generator
+	config         *config.Config
+	network        *memnet.Network
+	hosts          []*host
+	layout         *topology.Tracker
+	hasRandomMoves atomic.Bool
 	// background counts abandoned requests, fault timers and processes that are closing.
 	background sync.WaitGroup
 
@@ -47,6 +47,7 @@ type host struct {
 	address    string
 	fs         *vfs.MemFS
 	badSectors *faultfs.BadSectors
+	maxEpoch   atomic.Uint64           // of the layouts that it receives; 0 for no limit
 	process    atomic.Pointer[process] // nil while the host is down
 }
 
@@ -122,6 +123,11 @@ func (c *cluster) startHost(h *host) {
 	p.runInProcess(func() {
 		p.Node, err = server.NewNode(server.NodeOptions{
 			Config: c.config, Self: h.index, Logger: c.newLogger(h.index), Listener: p.listener, Dial: c.newDialer(p),
+			BeforeStart: func(node *server.Node) {
+				if c.plan.moves != nil {
+					c.followLayouts(p, node.Layout)
+				}
+			},
 			Store: disk.Options{
 				FS: p.faults, SegmentSize: testnode.SegmentSize,
 				CheckpointKeyCount: c.plan.checkpointKeyCount, CheckpointInterval: c.plan.checkpointInterval,
@@ -129,9 +135,6 @@ func (c *cluster) startHost(h *host) {
 		})
 	})
 	require.NoError(c.t, err)
-	if c.plan.moves != nil {
-		c.followLayouts(p)
-	}
 	var isClosing atomic.Bool
 	p.closeNode = func() {
 		if !isClosing.Swap(true) {

@@ -50,7 +50,11 @@ func (in *injector) injectFaults() {
 	}
 	firstDuration := time.Duration(in.random.Float64() * float64(in.plan.faultDuration))
 	in.injectRandomFaults(firstDuration)
-	in.runSchedule()
+	if in.plan.moves != nil && in.plan.moves.schedule != nil {
+		in.runMoveSchedule()
+	} else {
+		in.runSchedule()
+	}
 	in.injectRandomFaults(in.plan.faultDuration - firstDuration)
 	stopFaults()
 	for index := range in.faults {

@@ -25,6 +25,7 @@ type movePlan struct {
 	maxMoveInterval time.Duration
 	// lagProbability is the chance that a server receives a layout late.
 	lagProbability float64
+	schedule       *moveSchedule // nil for none
 }
 
 func (s *scenario) addMoves(random generator) {
@@ -35,14 +36,29 @@ func (s *scenario) addMoves(random generator) {
 	}
 	s.faultDuration += 10 * time.Second
 	s.hasExtents = s.hasExtents || random.drawBool(0.3)
-	hasSchedule := s.scheduleIndex < len(listSchedules())
-	if hasSchedule {
-		// Directed schedules assume that each server has a disk in every set.
+	schedules := listMoveSchedules()
+	moveScheduleIndex := random.IntN(3 * len(schedules))
+	if *forcedSchedule != "" {
+		moveScheduleIndex = findForcedMoveSchedule()
+	}
+	if moveScheduleIndex >= 0 && moveScheduleIndex < len(schedules) {
+		s.moves.schedule = &schedules[moveScheduleIndex]
+		s.moves.addedDisksPerServer = 1
+		s.disksPerServer = 1
+		s.groupCount = 12
+		return
+	}
+	if s.scheduleIndex < len(listSchedules()) {
+		// The other schedules assume that each server has a disk in every set.
 		s.disksPerServer = drawElement(random, 2, 2, 3)
 		return
 	}
 	s.moves.addedDisksPerServer = drawElement(random, 1, 1, 2)
 	s.moves.retiredGroup = drawElement(random, -1, 0, 0, 1)
+}
+
+func findForcedMoveSchedule() int {
+	return slices.IndexFunc(listMoveSchedules(), func(s moveSchedule) bool { return s.name == *forcedSchedule })
 }
 
 // getLayout returns the newest layout that any server has seen.
@@ -52,18 +68,20 @@ func (c *cluster) getLayout() *topology.Topology { return c.layout.Current() }
 func (c *cluster) listSets(h *host) []int { return c.getLayout().ListServerSets(h.index) }
 
 // followLayouts records the layouts that p receives, and delays some of them while p continues to serve.
-func (c *cluster) followLayouts(p *process) {
+func (c *cluster) followLayouts(p *process, tracker *topology.Tracker) {
 	random := c.random.forkGenerator()
-	startEpoch := p.Layout.Current().Epoch
-	p.Layout.AddPreparer(func(layout *topology.Topology) {
+	tracker.AddPreparer(func(layout *topology.Topology) {
 		if c.layout.Install(layout) {
 			offerEvent(c.layoutChanges, p.host.index)
 		}
 		// The Tracker's mutex is held, and a goroutine that waits for a mutex stops the standard virtual clock.
-		mayLag := hasProcessClocks && c.delaysLayouts.Load() && layout.Epoch > startEpoch
+		mayLag := hasProcessClocks && c.hasRandomMoves.Load() && layout.Epoch > topology.InitialEpoch
 		if mayLag && random.drawBool(c.plan.moves.lagProbability) {
 			c.addCount("delayedLayouts", 1)
 			clock.Sleep(p.lifetime, random.drawDuration(10*time.Millisecond, 6*time.Second))
+		}
+		for p.host.maxEpoch.Load() != 0 && layout.Epoch > p.host.maxEpoch.Load() && p.lifetime.Err() == nil {
+			time.Sleep(statusInterval)
 		}
 	})
 }
@@ -95,17 +113,24 @@ func (c *client) prepareMoves() {
 // would move each only once, and never while an earlier move is running.
 func (c *client) shuffleSlots() {
 	for clock.Sleep(c.lifetime, c.random.drawDuration(100*time.Millisecond, c.plan.moves.maxMoveInterval)) {
+		if !c.hasRandomMoves.Load() {
+			continue
+		}
 		key := *c.latestKey.Load()
 		if c.random.drawBool(0.5) {
 			c.startBurst(key, c.random.drawDuration(c.plan.link.Delay, 10*c.plan.link.Delay+c.plan.maxFsyncLatency), true)
 		}
-		_, err := callServer(c, "StartMove", func(ctx context.Context, gateway *process) (*topology.Topology, error) {
-			return gateway.LayoutRecord.Update(ctx, func(draft *topology.Topology) error { return c.startMove(draft, key) })
-		})
-		if err == nil && c.random.drawBool(0.5) {
+		if c.moveSlots(key) == nil && c.random.drawBool(0.5) {
 			c.startBurst(key, c.random.drawDuration(time.Millisecond, time.Second), false)
 		}
 	}
+}
+
+func (c *client) moveSlots(key objectKey) error {
+	_, err := callServer(c, "StartMove", func(ctx context.Context, gateway *process) (*topology.Topology, error) {
+		return gateway.LayoutRecord.Update(ctx, func(draft *topology.Topology) error { return c.startMove(draft, key) })
+	})
+	return err
 }
 
 // startMove moves the workload's slots that are in the set of key.
@@ -144,8 +169,8 @@ func (c *client) retireDuringFaults() {
 	}
 }
 
-// finishMoves waits until all data has moved, and then switches the retired servers off.
-func (in *injector) finishMoves() bool {
+// waitUntilSettled reports whether all moves end in a cluster without active faults.
+func (in *injector) waitUntilSettled() bool {
 	isSettled := func(status *health.ClusterStatus) bool {
 		in.replaceUnreadableDisks(status)
 		return isHealthy(status) && status.Layout.Settled && status.Layout.Epoch == in.getLayout().Epoch
@@ -156,7 +181,12 @@ func (in *injector) finishMoves() bool {
 	_, err := callServer(operator, "RefreshLayout", func(ctx context.Context, gateway *process) (*topology.Topology, error) {
 		return gateway.LayoutRecord.Update(ctx, func(*topology.Topology) error { return nil })
 	})
-	if err != nil || !in.waitForStatus(isSettled) {
+	return err == nil && in.waitForStatus(isSettled)
+}
+
+// finishMoves waits until all data has moved, and then switches the retired servers off.
+func (in *injector) finishMoves() bool {
+	if !in.waitUntilSettled() {
 		return false
 	}
 	in.addCount("layoutEpochs", int(in.getLayout().Epoch))

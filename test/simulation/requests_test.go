@@ -75,7 +75,17 @@ func (c *client) drawSize() int {
 
 func (c *client) putObject(key objectKey) {
 	content, etag := c.drawContent(c.drawSize())
-	op := c.newWrite(key, etag)
+	c.storeObject(c.newWrite(key, etag), content)
+}
+
+// putContent has no condition.
+func (c *client) putContent(key objectKey, size int) {
+	content, etag := c.drawContent(size)
+	c.storeObject(operation{kind: writeObject, key: key, etag: etag}, content)
+}
+
+func (c *client) storeObject(op operation, content []byte) {
+	key := op.key
 	_ = c.sendMutation("PutObject", op, func(ctx context.Context, objects *object.Service) error {
 		body := newBody(content)
 		body.Reader = io.MultiReader(delayReader(c.bodyDelay), body.Reader)
@@ -86,8 +96,10 @@ func (c *client) putObject(key objectKey) {
 	})
 }
 
-func (c *client) deleteObject(key objectKey) {
-	op := c.newWrite(key, absent)
+func (c *client) deleteObject(key objectKey) { c.removeObject(c.newWrite(key, absent)) }
+
+func (c *client) removeObject(op operation) {
+	key := op.key
 	_ = c.sendMutation("DeleteObject", op, func(ctx context.Context, objects *object.Service) error {
 		return objects.DeleteObject(ctx, key.getBucket(), key.String(), op.getCondition())
 	})

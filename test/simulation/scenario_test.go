@@ -97,7 +97,7 @@ func newScenario(seed uint64, random generator) *scenario {
 	}
 	if *forcedSchedule != "" {
 		plan.scheduleIndex = slices.IndexFunc(listSchedules(), func(s schedule) bool { return s.name == *forcedSchedule })
-		if plan.scheduleIndex < 0 {
+		if plan.scheduleIndex < 0 && (seed < firstMoveSeed || findForcedMoveSchedule() < 0) {
 			panic(fmt.Sprintf("unknown schedule=%q", *forcedSchedule))
 		}
 	}

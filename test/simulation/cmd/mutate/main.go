@@ -26,6 +26,7 @@ func main() {
 }
 
 func runCommand(arguments []string) error {
+	mutations := listAllMutations()
 	if len(arguments) == 0 {
 		for _, m := range mutations {
 			fmt.Println(m.name, m.violations, m.firstSeed, m.schedule)

@@ -9,10 +9,10 @@ import (
 
 // A refactoring that moves a rule must also move its mutation.
 func TestEveryMutationApplies(t *testing.T) {
-	for _, m := range mutations {
+	for _, m := range listAllMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			_, source, err := m.mutateSource("../../../..")
-			require.NoError(t, err, "update mutations.go")
+			require.NoError(t, err, "update mutations.go or moves.go")
 			_, err = format.Source([]byte(source))
 			require.NoError(t, err)
 		})
