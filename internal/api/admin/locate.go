@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/health"
@@ -81,6 +82,8 @@ type ExtentLocation struct {
 	Shards     []ShardState `json:"shards"`
 	// PlaceholderPositions lists the disks whose element of Shards describes an empty placeholder.
 	PlaceholderPositions []int `json:"placeholder_positions,omitempty"`
+	// FormerSet is the set that Shards describes, if a move has yet to copy the extent.
+	FormerSet *int `json:"former_set,omitempty"`
 }
 
 // LocateObject reports where an object's shards are. It takes no lock and needs no quorum.
@@ -90,6 +93,7 @@ func (s *Service) LocateObject(ctx context.Context, request LocateRequest) (Obje
 			ErrInvalidRequest, object.MaxKeyBytes)
 	}
 	key := s.options.Objects.LocateObject(request.Bucket, request.Key)
+	key, copies := s.inspectRecord(ctx, key)
 	location := ObjectLocation{
 		Bucket: request.Bucket, Key: request.Key, Set: key.Set,
 		Holder: s.getServerName(s.options.Records.FindHolder(key)),
@@ -102,9 +106,6 @@ func (s *Service) LocateObject(ctx context.Context, request LocateRequest) (Obje
 			}
 		}
 	}
-	inspectContext, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	copies := s.options.Replicas.Inspect(inspectContext, key.Set, key.Name)
 	newest := findNewestRecord(copies)
 	for _, diskCopy := range copies {
 		location.Disks[diskCopy.Position].State = classifyCopy(diskCopy, newest.Version)
@@ -148,6 +149,21 @@ func findNewestRecord(copies []replica.Copy) (newest disk.Record) {
 	return newest
 }
 
+// inspectRecord returns the copies of key, which are in its former set until a move has imported it.
+func (s *Service) inspectRecord(ctx context.Context, key record.Key) (record.Key, []replica.Copy) {
+	inspectSet := func(set int) []replica.Copy {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		return s.options.Replicas.Inspect(ctx, set, key.Name)
+	}
+	copies := inspectSet(key.Set)
+	role, move := key.FindRole(s.options.Layout.Current())
+	if role != protocol.Importer || !findNewestRecord(copies).Version.IsZero() {
+		return key, copies
+	}
+	return record.Key{Set: move.Source, Name: key.Name}, inspectSet(move.Source)
+}
+
 func classifyCopy(diskCopy replica.Copy, version disk.Version) ShardState {
 	index := slices.IndexFunc(diskCopy.Records, func(r disk.Record) bool { return r.Version == version })
 	switch {
@@ -175,7 +191,11 @@ func (s *Service) inspectExtents(ctx context.Context, key record.Key, value reco
 	for index, e := range extents {
 		inspections.Go(func() error {
 			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards}
-			for position, shard := range s.options.Extents.Inspect(ctx, key.Set, e, verify) {
+			set := e.ResolveSet(s.options.Objects.LocateInitialSet(key.Name))
+			if set != key.Set {
+				location.FormerSet = &set
+			}
+			for position, shard := range s.options.Extents.Inspect(ctx, set, e, verify) {
 				location.Shards = append(location.Shards, classifyExtentShard(shard))
 				if !e.HasShardAt(position) {
 					location.PlaceholderPositions = append(location.PlaceholderPositions, position)

@@ -67,7 +67,9 @@ func describeData(location admin.ObjectLocation) string {
 func countShardStates(extents []admin.ExtentLocation, position int) string {
 	counts := map[admin.ShardState]int{}
 	for _, extent := range extents {
-		if !slices.Contains(extent.PlaceholderPositions, position) {
+		if extent.FormerSet != nil {
+			counts[admin.ShardState(fmt.Sprintf("still in set %d", *extent.FormerSet))]++
+		} else if !slices.Contains(extent.PlaceholderPositions, position) {
 			counts[extent.Shards[position]]++
 		}
 	}

@@ -3,6 +3,7 @@ package rebalance_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -12,8 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testnode"
 )
@@ -64,6 +68,56 @@ func TestObjectInheritsPartsFromBothSets(t *testing.T) {
 		time.Sleep(collectionTime)
 		require.Zero(f, f.countShards(move.Source))
 		f.requireContent("key", slices.Concat(first, last))
+	})
+}
+
+func TestCompletionThatOverlapsARelocationLeavesNoExtentBehind(t *testing.T) {
+	const slowServer, linkDelay = 3, 20 * time.Millisecond
+	runWithoutMovers(t, func(f *fixture) {
+		for peer := range slowServer {
+			f.Network.SetLink(f.Address(slowServer), f.Address(peer), memnet.Link{Delay: linkDelay})
+		}
+		// Each round lets the completion take one more round trip before the swap.
+		for round := range 24 {
+			request := f.uploadParts(fmt.Sprint(round), []byte("part"))
+			f.startMove(request.Key)
+			parts, _, err := f.Nodes[0].Records.Scan(f.ctx, record.ScanRequest{Prefix: object.FormatPartPrefix(bucket, request.Key), Limit: 1})
+			require.NoError(f, err)
+			var completion errgroup.Group
+			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, parts[0].Key.Name, func(context.Context, int64) {
+				completion.Go(func() error {
+					_, err := f.Nodes[slowServer].Objects.CompleteUpload(f.ctx, request)
+					return err
+				})
+				time.Sleep(time.Duration(round) * linkDelay)
+			}))
+			objectName := f.getObjects().LocateObject(bucket, request.Key).Name
+			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}))
+			require.NoError(f, completion.Wait())
+			f.requireExtentsInOwner(request.Key)
+		}
+	})
+}
+
+func TestLocateFollowsAMove(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		locateKey := func() admin.ObjectLocation {
+			location, err := f.Nodes[0].Admin.LocateObject(f.ctx, admin.LocateRequest{Bucket: bucket, Key: "key", Verify: true})
+			require.NoError(f, err)
+			require.Len(f, location.Extents, 1)
+			require.Equal(f, slices.Repeat([]admin.ShardState{admin.ShardIntact}, serverCount), location.Extents[0].Shards)
+			return location
+		}
+		f.putObject("key", testbytes.Generate(1, extentSize))
+		move := f.startMove("key")
+		require.Equal(f, move.Source, locateKey().Set)
+
+		require.NoError(f, f.getObjects().SetObjectTags(f.ctx, bucket, "key", nil))
+		require.Equal(f, move.Destination, locateKey().Set)
+		require.Equal(f, &move.Source, locateKey().Extents[0].FormerSet)
+
+		f.finishMoves()
+		require.Nil(f, locateKey().Extents[0].FormerSet)
 	})
 }
 
