@@ -154,9 +154,8 @@ func (s *Service) describeRecord(recordName string) destination {
 	return destination{bucket: name.Bucket, key: key, keepModTime: true, partNumber: name.PartNumber}
 }
 
-// importRecord commits the current version of target in its owner, and returns it if it has extents.
-func (s *Service) importRecord(ctx context.Context, target destination) (stored storedObject, extents []extent.Extent, err error) {
-	value, err := s.rewriteRecord(ctx, target.key)
+// decodeExtents takes the result of a read. It returns no extents, and no error, for an absent record.
+func decodeExtents(value record.Value, err error) (stored storedObject, extents []extent.Extent, _ error) {
 	// ErrNoSuchBucket means that a failed write remains of a bucket that was deleted since.
 	if errors.Is(err, record.ErrNotFound) || errors.Is(err, ErrNoSuchBucket) {
 		return stored, nil, nil
@@ -176,12 +175,12 @@ func (s *Service) importRecord(ctx context.Context, target destination) (stored 
 // still needs RelocateRecord. No write whose Confirm step ran before the call can commit afterwards.
 func (s *Service) ImportRecord(ctx context.Context, recordName string) (needsRelocation bool, err error) {
 	target := s.describeRecord(recordName)
-	_, extents, err := s.importRecord(ctx, target)
+	_, extents, err := decodeExtents(s.rewriteRecord(ctx, target.key))
 	return s.hasForeignExtents(target, s.locateOwner(target), extents), err
 }
 
-// RelocateRecord is ImportRecord, and then replaces each extent in another set by a copy in the
-// owner. Clients see no change. It calls admitCopy before each copy.
+// RelocateRecord replaces each extent of a record that is in another set by a copy in the
+// record's owner. Clients see no change. It calls admitCopy before each copy.
 func (s *Service) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy) error {
 	if err := s.yieldToCompletion(ctx, recordName); err != nil {
 		return err
@@ -191,7 +190,7 @@ func (s *Service) RelocateRecord(ctx context.Context, recordName string, admitCo
 	defer r.end()
 	return retryOnConflict(ctx, func() error {
 		for {
-			stored, extents, err := s.importRecord(ctx, r.target)
+			stored, extents, err := decodeExtents(s.records.Get(ctx, r.target.key, true))
 			if err != nil || !s.hasForeignExtents(r.target, r.target.key.Set, extents) {
 				return err
 			}

@@ -92,6 +92,8 @@ func TestCompletionThatOverlapsARelocationLeavesNoExtentBehind(t *testing.T) {
 				time.Sleep(time.Duration(round) * linkDelay)
 			}))
 			objectName := f.getObjects().LocateObject(bucket, request.Key).Name
+			_, err = f.getObjects().ImportRecord(f.ctx, objectName)
+			require.NoError(f, err)
 			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}))
 			require.NoError(f, completion.Wait())
 			f.requireExtentsInOwner(request.Key)
