@@ -25,10 +25,13 @@ type LayoutStatus struct {
 	// ETA is 0 if it is unknown.
 	ETA   time.Duration `json:"eta_ns"`
 	Moves []MoveStatus  `json:"moves"`
+	// Cause says why a further move cannot start, if that is known.
+	Cause string `json:"cause,omitempty"`
 }
 
 // MoveProgress is what the server that runs a move knows about it.
 type MoveProgress struct {
+	// Number is 0 for a move that has yet to start.
 	Number           uint64  `json:"number"`
 	CopiedObjects    uint64  `json:"copied_objects"`
 	CopiedBytes      uint64  `json:"copied_bytes"`
@@ -96,6 +99,7 @@ func (c *ClusterStatus) summarizeLayout(layout *topology.Topology) LayoutStatus 
 	if status.Settled {
 		return status
 	}
+	status.Cause = c.findMoveProgress(0).Cause
 	spaces := c.MeasureSets()
 	// A source keeps the records of a slot until the move ends.
 	storedSlotCounts := layout.CountSlots()

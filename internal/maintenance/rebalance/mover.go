@@ -77,7 +77,9 @@ func (m *mover) runMoveStep(ctx context.Context, layout *topology.Topology) (del
 	case !isElected:
 		return pollInterval, nil
 	case move == nil:
-		return pollInterval, errors.Join(m.startMove(ctx, layout), m.markIfDrained(ctx, layout))
+		err = m.startMove(ctx, layout)
+		m.progress.setCause(0, err)
+		return pollInterval, errors.Join(err, m.markIfDrained(ctx, layout))
 	case move.Phase == topology.MoveImporting:
 		err = m.advanceImport(ctx, layout, move)
 	default:

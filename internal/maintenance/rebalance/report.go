@@ -44,7 +44,7 @@ func (m *mover) buildReport() *rebalancepb.SetReport {
 		IsRotating:             load.IsRotating,
 		LostDiskCount:          uint32(load.LostDiskCount),
 		ServingDiskCount:       uint32(m.FindServingDisks().Count()),
-		IsAlmostFull:           stats.CapacityBytes > 0 && float64(stats.FreeBytes) < minFreeFraction*float64(stats.FreeBytes+stats.UsedBytes),
+		IsAlmostFull:           float64(stats.FreeBytes) < minFreeFraction*float64(stats.CapacityBytes),
 	}
 }
 

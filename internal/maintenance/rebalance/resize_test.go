@@ -4,16 +4,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
+	"skerry/internal/server"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testnode"
@@ -140,4 +144,35 @@ func TestMoveWaitsForALostDisk(t *testing.T) {
 		f.WaitUntilSettled()
 		f.requireContent("key", []byte("content"))
 	})
+}
+
+func TestNoMoveStartsToAFullSet(t *testing.T) {
+	var isFull atomic.Bool
+	isFull.Store(true)
+	configure := func(options *server.NodeOptions) {
+		options.Store.FS = sizedFS{FS: options.Store.FS, isFull: func() bool { return options.Self >= serverCount && isFull.Load() }}
+	}
+	runWithCluster(t, testnode.Options{DisksPerServer: 1, Configure: configure}, func(f *fixture) {
+		f.AddServers(serverCount, 1)
+		status := f.WaitForStatus(func(status *health.ClusterStatus) bool { return strings.Contains(status.Layout.Cause, "free space") })
+		require.Empty(f, status.Layout.Moves)
+		require.Equal(f, topology.SlotCount/2, status.Layout.RemainingSlots)
+
+		isFull.Store(false)
+		f.WaitForStatus(func(status *health.ClusterStatus) bool { return status.Layout.RemainingSlots < topology.SlotCount/2 })
+	})
+}
+
+// sizedFS has a capacity, which other files may have used up.
+type sizedFS struct {
+	vfs.FS
+	isFull func() bool
+}
+
+func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const capacityBytes = 1 << 40
+	if fs.isFull() {
+		return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes / 50}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes}, nil
 }

@@ -78,11 +78,11 @@ func (s *Service) Close() {
 	}
 }
 
-// ListProgress describes the moves that this server runs. It does no I/O.
+// ListProgress describes the moves that this server runs or cannot start. It does no I/O.
 func (s *Service) ListProgress() (moves []health.MoveProgress) {
 	for set := range s.movers.List() {
 		if m := s.movers.At(set).Load(); m != nil {
-			if progress := m.progress.getSnapshot(); progress.Number != 0 {
+			if progress := m.progress.getSnapshot(); progress.Number != 0 || progress.Cause != "" {
 				moves = append(moves, progress)
 			}
 		}
