@@ -35,3 +35,11 @@ func (f confirmationFlag) confirmPlan(ctx context.Context, plan string) error {
 	}
 	return errors.New("not confirmed, so nothing was changed; answer y, or pass --yes")
 }
+
+// showAndConfirmPlan is confirmPlan for a plan that is worth reading with --yes too.
+func (f confirmationFlag) showAndConfirmPlan(ctx context.Context, plan string) error {
+	if f.Yes {
+		fmt.Fprintln(os.Stderr, plan)
+	}
+	return f.confirmPlan(ctx, plan)
+}

@@ -65,7 +65,11 @@ func (c *devCommand) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	fmt.Printf(devBanner, report.DescribeTopology(cluster.Topology), cluster.Servers[0].S3URL, cluster.AccessKey,
+	size := report.DescribeTopology(cluster.Topology)
+	if addedCount := len(cluster.Servers) - len(cluster.Topology.Servers); addedCount > 0 {
+		size = fmt.Sprintf("created as %s; %d servers were added", size, addedCount)
+	}
+	fmt.Printf(devBanner, size, cluster.Servers[0].S3URL, cluster.AccessKey,
 		cluster.SecretKey, cluster.S3.Region, shellescape.Quote(c.getConfigPath()),
 		launch.FormatLogPath(c.getConfigPath(), "server<i>"), shellescape.Quote(cluster.SecretKey))
 

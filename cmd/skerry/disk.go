@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,12 +81,20 @@ type diskFormatCommand struct {
 	localServerFlags
 }
 
-func (c *diskFormatCommand) Run() error {
+func (c *diskFormatCommand) Run(ctx context.Context) error {
 	cluster, index, err := c.loadServer()
 	if err != nil {
 		return err
 	}
-	formatted, err := server.DescribeDisks(cluster, index).FormatDisks(vfs.Default)
+	disks := server.DescribeDisks(cluster, index)
+	if isAdded := index >= len(cluster.Topology.Servers); isAdded {
+		layout, err := sendRequest(ctx, adminFlags{configFlag: c.configFlag, Timeout: time.Minute}, getLayout)
+		if err != nil {
+			return fmt.Errorf("only the running cluster knows the sets of an added server: %w", err)
+		}
+		disks.Layout.Install(layout)
+	}
+	formatted, err := disks.FormatDisks(vfs.Default)
 	for _, path := range formatted {
 		fmt.Println("Formatted", path)
 	}

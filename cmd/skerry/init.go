@@ -17,8 +17,17 @@ const (
 	defaultDisksPerServer = 4
 )
 
+var errZeroPort = errors.New("--base-port 0 is invalid: every server needs a fixed port")
+
 type racksFlag struct {
 	Racks []string `placeholder:"PATTERN" help:"Rack labels, such as 'rack{1...4}'. The servers are divided among them in order, in equal parts."`
+}
+
+func (f racksFlag) labelGroups(localGroups []config.ServerGroup) error {
+	if err := config.LabelLocalGroups(localGroups, f.Racks); err != nil {
+		return fmt.Errorf("--racks: %w", err)
+	}
+	return nil
 }
 
 // clusterFlags describe a new cluster. A nil field was not given.
@@ -50,7 +59,7 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 	file.RequireEncryption = f.Encryption && format.Newest >= format.Version2
 	file.Layout.Parity = getOrDefault(f.Parity, 0)
 	if getOrDefault(f.BasePort, config.DefaultS3Port) == 0 {
-		return nil, errors.New("--base-port 0 is invalid: every server needs a fixed port")
+		return nil, errZeroPort
 	}
 	var err error
 	if file.Secrets.AccessKey, file.Secrets.SecretKey, err = readEnvironmentKey(); err != nil {
@@ -63,27 +72,27 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 			return nil, err
 		}
 		file.Servers = config.ListLocalGroups(serverCount, diskCount, getOrDefault(f.BasePort, config.DefaultS3Port))
-		if err := config.LabelLocalGroups(file.Servers, f.Racks); err != nil {
-			return nil, fmt.Errorf("--racks: %w", err)
+		if err := f.labelGroups(file.Servers); err != nil {
+			return nil, err
 		}
 	}
 	return launch.CreateCluster(f.getConfigPath(), file, options)
 }
 
-type initCommand struct {
-	clusterFlags
-	Hosts          []string `and:"hosts" placeholder:"PATTERN" help:"Real hosts, such as 'node{01...48}.example.org', instead of local servers."`
-	Mounts         []string `and:"hosts" placeholder:"PATTERN" help:"Mount points on each of --hosts, such as '/mnt/disk{1...12}'."`
-	TLSCertificate string   `and:"tls" type:"path" placeholder:"FILE" help:"PEM certificate chain of the S3 port, at this path on each server."`
-	TLSKey         string   `and:"tls" type:"path" placeholder:"FILE" help:"PEM private key of --tls-certificate."`
-	AllowHTTP      bool     `help:"Serve S3 without TLS outside loopback."`
+const hostStartSteps = "Copy the file to every new host with mode 0600, and run there:\n" +
+	"  skerry disk format --config FILE\n  skerry server --config FILE"
+
+// hostFlags describe servers on real hosts.
+type hostFlags struct {
+	Hosts  []string `and:"hosts" placeholder:"PATTERN" help:"Real hosts, such as 'node{01...48}.example.org', instead of local servers."`
+	Mounts []string `and:"hosts" placeholder:"PATTERN" help:"Mount points on each of --hosts, such as '/mnt/disk{1...12}'."`
 }
 
-func (c *initCommand) Validate() error {
-	if len(c.Hosts) > 0 && (c.Servers != nil || c.Disks != nil) {
+func (f hostFlags) validateHosts(hasLocalFlags bool) error {
+	if len(f.Hosts) > 0 && hasLocalFlags {
 		return errors.New("--hosts and --mounts replace --servers and --disks; pass only one pair")
 	}
-	for _, mount := range c.Mounts {
+	for _, mount := range f.Mounts {
 		if !filepath.IsAbs(mount) {
 			return fmt.Errorf("--mounts %q is not an absolute path", mount)
 		}
@@ -91,15 +100,36 @@ func (c *initCommand) Validate() error {
 	return nil
 }
 
+func (f hostFlags) listHostGroups(s3Port int, racks []string) ([]config.ServerGroup, error) {
+	if s3Port == 0 {
+		return nil, errZeroPort
+	}
+	return []config.ServerGroup{{Hosts: f.Hosts, S3Port: s3Port, PeerPort: s3Port + 1, Disks: f.Mounts, Racks: racks}}, nil
+}
+
+type initCommand struct {
+	clusterFlags
+	hostFlags
+	TLSCertificate string `and:"tls" type:"path" placeholder:"FILE" help:"PEM certificate chain of the S3 port, at this path on each server."`
+	TLSKey         string `and:"tls" type:"path" placeholder:"FILE" help:"PEM private key of --tls-certificate."`
+	AllowHTTP      bool   `help:"Serve S3 without TLS outside loopback."`
+}
+
+func (c *initCommand) Validate() error {
+	return c.validateHosts(c.Servers != nil || c.Disks != nil)
+}
+
 func (c *initCommand) Run() error {
 	file := config.File{S3: config.S3{TLSCertificate: c.TLSCertificate, TLSKey: c.TLSKey, AllowHTTP: c.AllowHTTP}}
 	nextSteps := fmt.Sprintf("Start all servers:  skerry dev --dir %s\nStart one server:   skerry server --config %s --name server0",
 		c.Dir, c.getConfigPath())
 	if len(c.Hosts) > 0 {
-		port := getOrDefault(c.BasePort, config.DefaultS3Port)
-		file.Servers = []config.ServerGroup{{Hosts: c.Hosts, S3Port: port, PeerPort: port + 1, Disks: c.Mounts, Racks: c.Racks}}
-		nextSteps = "Copy the file to every host with mode 0600, and run there:\n" +
-			"  skerry disk format --config FILE\n  skerry server --config FILE"
+		groups, err := c.listHostGroups(getOrDefault(c.BasePort, config.DefaultS3Port), c.Racks)
+		if err != nil {
+			return err
+		}
+		file.Servers = groups
+		nextSteps = hostStartSteps
 	}
 	cluster, err := c.createCluster(file, launch.CreateOptions{})
 	if err != nil {

@@ -26,8 +26,9 @@ type commandLine struct {
 
 	Bucket  bucketCommand  `cmd:"" group:"Maintain:" help:"Show the usage of buckets, or set a quota."`
 	CanStop canStopCommand `cmd:"" group:"Maintain:" help:"Check whether servers can be stopped safely."`
+	Cluster clusterCommand `cmd:"" group:"Maintain:" help:"Add or remove servers, or wait until their data has moved."`
 	Drain   drainCommand   `cmd:"" group:"Maintain:" help:"Withdraw a server from load balancers and wait for its transfers."`
-	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace or format a disk, or declare it lost."`
+	Disk    diskCommand    `cmd:"" group:"Maintain:" help:"Replace, format or copy a disk, or declare it lost."`
 	Heal    healCommand    `cmd:"" group:"Maintain:" help:"Watch, throttle or start healing."`
 	Key     keyCommand     `cmd:"" group:"Maintain:" help:"Create, list and revoke access keys."`
 	Secret  secretCommand  `cmd:"" group:"Maintain:" help:"Rotate the root key, the cluster secret or the encryption key."`

@@ -1,7 +1,11 @@
 package config
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+
+	"skerry/internal/cluster/topology"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -36,4 +40,22 @@ func (c *Config) AppendServers(path string, groups []ServerGroup) error {
 		}
 		return nil
 	})
+}
+
+// ContinueLocalGroups is ListLocalGroups for servers that follow those of c, with the next names and ports.
+func (c *Config) ContinueLocalGroups(serverCount, disksPerServer int) ([]ServerGroup, error) {
+	if serverCount < 1 || serverCount > topology.MaxServerCount || disksPerServer < 1 || disksPerServer > topology.MaxDisksPerServer {
+		return nil, fmt.Errorf("%d servers x %d disks: expected 1 to %d servers with 1 to %d disks",
+			serverCount, disksPerServer, topology.MaxServerCount, topology.MaxDisksPerServer)
+	}
+	highestPort := 0
+	for _, group := range c.source.Servers {
+		s3Port := cmp.Or(group.S3Port, DefaultS3Port)
+		highestPort = max(highestPort, s3Port, cmp.Or(group.PeerPort, s3Port+1))
+	}
+	if index := slices.IndexFunc(c.Servers, func(server Server) bool { return !isLoopback(server.Host) }); index >= 0 {
+		return nil, fmt.Errorf("host %s could not reach a server on 127.0.0.1; pass --hosts and --mounts", c.Servers[index].Host)
+	}
+	firstID := len(c.Servers)
+	return ListLocalGroups(firstID+serverCount, disksPerServer, highestPort+1-2*firstID)[firstID:], nil
 }

@@ -33,7 +33,7 @@ type ErrorResponse struct {
 }
 
 // monitorQueries are the routes that a key with role monitor may use.
-var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "usage", "upgrade"}
+var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "usage", "upgrade", "layout"}
 
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
@@ -76,6 +76,8 @@ func (s *Service) RegisterRoutes(routes *http.ServeMux) {
 	handleQuery(api, "layout", func(ctx context.Context, _ url.Values) (EncodedLayout, error) { return s.GetLayout(ctx) })
 	s.registerCopyRoutes(api)
 	handleCommand(api, "bucket/quota", s.SetQuota)
+	handleCommand(api, "cluster/add", s.AddServers)
+	handleCommand(api, "cluster/remove", s.RemoveServers)
 	handleCommand(api, "drain", s.DrainServer)
 	handleCommand(api, "disk/replace", s.ReplaceDisk)
 	handleCommand(api, "disk/declare-lost", s.DeclareLost)

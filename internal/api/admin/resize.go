@@ -51,6 +51,7 @@ type ResizePlan struct {
 
 // EncodedLayout is the result of GetLayout.
 type EncodedLayout struct {
+	Epoch   uint64 `json:"epoch"`
 	Encoded []byte `json:"encoded"`
 }
 
@@ -61,7 +62,7 @@ func (s *Service) GetLayout(ctx context.Context) (EncodedLayout, error) {
 		return EncodedLayout{}, err
 	}
 	encoded, err := layout.Encode()
-	return EncodedLayout{Encoded: encoded}, err
+	return EncodedLayout{Epoch: layout.Epoch, Encoded: encoded}, err
 }
 
 // AddServers makes servers join. Data starts to move once all their disks are in service.

@@ -15,3 +15,19 @@ func (c *Client) GetLayout(ctx context.Context) (*topology.Topology, error) {
 	}
 	return topology.Decode(layout.Encoded, c.cluster.Topology)
 }
+
+// GetLayoutEpoch returns the epoch of the newest layout.
+func (c *Client) GetLayoutEpoch(ctx context.Context) (uint64, error) {
+	layout, err := sendQuery[admin.EncodedLayout](ctx, c, "layout", nil)
+	return layout.Epoch, err
+}
+
+// AddServers calls admin.Service.AddServers.
+func (c *Client) AddServers(ctx context.Context, request admin.AddRequest) (admin.ResizePlan, error) {
+	return sendCommand[admin.ResizePlan](ctx, c, "cluster/add", request)
+}
+
+// RemoveServers calls admin.Service.RemoveServers.
+func (c *Client) RemoveServers(ctx context.Context, request admin.RemoveRequest) (admin.ResizePlan, error) {
+	return sendCommand[admin.ResizePlan](ctx, c, "cluster/remove", request)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
@@ -42,7 +43,7 @@ func CreateCluster(configPath string, file config.File, options CreateOptions) (
 		}
 	}
 	if options.FormatDisks {
-		if err := checkUnformatted(cluster); err != nil {
+		if err := CheckUnformatted(cluster.Servers); err != nil {
 			return nil, err
 		}
 	}
@@ -52,21 +53,29 @@ func CreateCluster(configPath string, file config.File, options CreateOptions) (
 	if err := file.Create(configPath); err != nil || !options.FormatDisks {
 		return cluster, err
 	}
+	return cluster, FormatServers(cluster, cluster.Topology, 0)
+}
+
+// FormatServers formats the disks of the local servers from firstID on, which must be in layout.
+func FormatServers(cluster *config.Config, layout *topology.Topology, firstID int) error {
 	var formats errgroup.Group
-	for index := range cluster.Servers {
+	for id := firstID; id < len(cluster.Servers); id++ {
 		formats.Go(func() error {
-			_, err := server.DescribeDisks(cluster, index).FormatDisks(vfs.Default)
+			disks := server.DescribeDisks(cluster, id)
+			disks.Layout.Install(layout)
+			_, err := disks.FormatDisks(vfs.Default)
 			return err
 		})
 	}
 	if err := formats.Wait(); err != nil {
-		return nil, fmt.Errorf("%w; after fixing this, finish with `skerry disk format`", err)
+		return fmt.Errorf("%w; after fixing this, finish with `skerry disk format`", err)
 	}
-	return cluster, nil
+	return nil
 }
 
-func checkUnformatted(cluster *config.Config) error {
-	for _, member := range cluster.Servers {
+// CheckUnformatted returns an error if a path of one of the local servers holds a disk.
+func CheckUnformatted(servers []config.Server) error {
+	for _, member := range servers {
 		for _, path := range member.Disks {
 			if identity, err := disk.ReadIdentity(vfs.Default, path); err == nil {
 				return fmt.Errorf("%s is a disk of cluster %s; refusing to overwrite it", path, identity.ClusterID)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/health"
 )
@@ -61,4 +62,47 @@ func (d *document) addMoves(moves []health.MoveStatus) {
 		d.addRow(strconv.FormatUint(move.Number, 10), strconv.Itoa(move.Source), strconv.Itoa(move.Destination), formatCount(move.SlotCount),
 			move.Phase, formatCount(move.CopiedObjects), formatBytes(move.CopiedBytes), move.Cause)
 	}
+}
+
+// FormatAdditionPlan describes the effect of `skerry cluster add`.
+func FormatAdditionPlan(plan admin.ResizePlan) string {
+	text := fmt.Sprintf("This adds %s with %s, for a total of %d.\n"+
+		"Data is spread by capacity. If the new disks are as large as the present ones, about %s of raw data moves.",
+		abbreviateServers(plan.Servers), formatQuantity(len(plan.Sets), "set"), plan.SetCount, formatBytes(plan.MovedBytes))
+	if plan.HighestRackLoad.DiskCount > 0 {
+		text += "\n" + DescribeRackLoad(plan.HighestRackLoad, plan.ParityCount)
+	}
+	return text
+}
+
+// FormatRemovalPlan describes the effect of `skerry cluster remove`.
+func FormatRemovalPlan(plan admin.ResizePlan) string {
+	return fmt.Sprintf("This removes %s with %s, and moves %s of raw data to the remaining %s. It cannot be undone.",
+		abbreviateServers(plan.Servers), formatQuantity(len(plan.Sets), "set"), formatBytes(plan.MovedBytes), formatQuantity(plan.SetCount, "set"))
+}
+
+// FormatResizeProgress adds the reasons for a delay to DescribeResizing.
+func FormatResizeProgress(status *health.ClusterStatus) string {
+	if status.ReportedBy == "" {
+		return "Waiting: no server answers\n"
+	}
+	var d document
+	d.addLine("Resizing: %s", DescribeResizing(status.Layout))
+	if status.State == health.Degraded || status.State == health.Unavailable {
+		d.addLine("  the cluster is %s; see `skerry status`", status.State)
+	}
+	for _, move := range status.Layout.Moves {
+		if move.Cause != "" {
+			d.addLine("  set %d to set %d: %s", move.Source, move.Destination, move.Cause)
+		}
+	}
+	return d.String()
+}
+
+// FormatSettledLayout ends `skerry cluster wait`.
+func FormatSettledLayout(layout health.LayoutStatus) string {
+	if len(layout.RetiredServers) == 0 {
+		return "No data has to move.\n"
+	}
+	return "No data has to move. Removed, and safe to switch off: " + strings.Join(layout.RetiredServers, " ") + "\n"
 }
