@@ -8,9 +8,8 @@ import (
 	"time"
 
 	"skerry/internal/kv/lock"
-	"skerry/internal/maintenance/membership"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
-	"skerry/internal/object/access"
 )
 
 // maxLockLimit bounds the locks in one report.
@@ -84,9 +83,9 @@ func (s *Service) listLocalLocks(_ context.Context, request LockRequest) (LockRe
 		}
 		if name, ok := object.ParseName(held.Key.Name); ok {
 			entry.Resource, entry.Bucket, entry.Key = name.String(), name.Bucket, name.Key
-		} else if held.Key.Name == access.TableRecordName {
+		} else if held.Key.Name == record.KeyTableName {
 			entry.Resource = "access key table"
-		} else if held.Key.Name == membership.RecordName {
+		} else if held.Key.Name == record.LayoutName {
 			entry.Resource = "cluster layout"
 		}
 		report.Locks = append(report.Locks, entry)

@@ -111,6 +111,8 @@ func summarizeLargeCluster(t *testing.T, now time.Time) *health.ClusterStatus {
 	servers[20].Disks[1].Full = true
 	servers[20].Disks[1].FreeBytes = 0
 	servers[40].Time = now.Add(10 * time.Minute)
+	require.NoError(t, layout.StartMove(0, 1, []topology.Slot{0}))
+	servers[0].Moves = []health.MoveProgress{{Number: layout.Epoch, CopiedObjects: 1200, Cause: "<b>waiting</b>"}}
 	status := health.Summarize(layout, servers, now)
 	status.ReportedBy = "server0"
 	return status
@@ -131,6 +133,8 @@ func TestConsoleOfLargeClusterWithClockSkew(t *testing.T) {
 	b.waitForCount(".disk[data-tone=online]", 574)
 	b.waitForText("#problems", "server40its clock is 10m0s ahead")
 	b.waitForText("#summary", "35% full")
+	b.waitForText("#summary", "48 without a rack label")
+	b.waitForText("#resizing:not([hidden]) .item", "1,200 objects, 0 B copied<b>waiting</b>")
 	b.waitForText("#healing .item:has(progress:indeterminate)", "ETA unknown")
 	b.runActions(chromedp.Click(chromedp.CSS(".disk[data-tone=full]")))
 	b.waitForText("#disk-details", "100% full")

@@ -84,7 +84,7 @@ func (c *commit) sendWrites() {
 		Key: k.key.Name, Scope: k.key.Scope(), PurgeEpoch: c.lock.purgeEpoch, Record: c.state.Encode(k.key.Name, dataShards),
 		Process: k.holder.locks.BootID(), Base: c.base, BaseReaders: c.baseReaders,
 	}
-	if c.appliedCount == 0 {
+	if c.appliedCount == 0 || k.key.IsClusterMetadata() {
 		request.Record.Flags |= disk.Essential // Reads depend on a rewrite, also on full disks.
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])

@@ -16,9 +16,6 @@ import (
 	"skerry/internal/kv/record"
 )
 
-// RecordName names the layout record. It belongs to no slot.
-const RecordName = "T"
-
 const (
 	minConflictDelay = 5 * time.Millisecond
 	maxConflictDelay = 500 * time.Millisecond
@@ -45,7 +42,7 @@ func (r *Record) Refresh(ctx context.Context) (*topology.Topology, error) {
 func (r *Record) readNewest(ctx context.Context) (layout *topology.Topology, unchanged record.Condition, err error) {
 	for {
 		known := r.Layout.Current()
-		value, err := r.Records.Get(ctx, record.Key{Set: known.RecordSet, Name: RecordName}, true)
+		value, err := r.Records.Get(ctx, record.Key{Set: known.RecordSet, Name: record.LayoutName}, true)
 		switch {
 		case errors.Is(err, record.ErrNotFound):
 			// No update has followed the one that named this set, so that one is known.
@@ -106,6 +103,6 @@ func (r *Record) writeDraft(ctx context.Context, set int, draft *topology.Topolo
 	if err != nil {
 		return err
 	}
-	_, err = r.Records.Write(ctx, record.Key{Set: set, Name: RecordName}, record.Write{ETag: rand.Text(), Data: encoded, Condition: condition})
+	_, err = r.Records.Write(ctx, record.Key{Set: set, Name: record.LayoutName}, record.Write{ETag: rand.Text(), Data: encoded, Condition: condition})
 	return err
 }

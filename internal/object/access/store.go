@@ -16,11 +16,7 @@ import (
 	"skerry/internal/kv/record"
 )
 
-const (
-	// TableRecordName names the record that holds a copy of the key table.
-	TableRecordName = "K"
-	copyTimeout     = 10 * time.Second
-)
+const copyTimeout = 10 * time.Second
 
 // store keeps the key table in several sets. An update needs a majority of the
 // copies, and a read merges enough copies to intersect every majority.
@@ -111,7 +107,7 @@ func (s *store) gatherCopies(ctx, operationContext context.Context, sets []int, 
 }
 
 func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
-	value, err := s.records.Get(ctx, record.Key{Set: set, Name: TableRecordName}, true)
+	value, err := s.records.Get(ctx, record.Key{Set: set, Name: record.KeyTableName}, true)
 	if errors.Is(err, record.ErrNotFound) {
 		return tableCopy{}, nil
 	}
@@ -169,7 +165,7 @@ func (s *store) updateCopy(ctx context.Context, set int, minLayoutEpoch uint64, 
 		if epoch := max(current.layoutEpoch, minLayoutEpoch); epoch > 0 {
 			write.Meta = wire.AppendUvarint(nil, epoch)
 		}
-		_, err = s.records.Write(ctx, record.Key{Set: set, Name: TableRecordName}, write)
+		_, err = s.records.Write(ctx, record.Key{Set: set, Name: record.KeyTableName}, write)
 		if !errors.Is(err, record.ErrPreconditionFailed) {
 			return err
 		}
