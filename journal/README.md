@@ -69,6 +69,8 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Encryption at rest](disk-encryption.md)
 - [Draining, and testing the manual](drain-and-procedures.md)
 - [Where the cluster's format version lives](format-versions.md)
+- [Moving a server to new hardware](hardware-replacement.md)
+- [The layout as data](layout-as-data.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
 - [Rotating the root key and the cluster secret](secret-rotation.md)
