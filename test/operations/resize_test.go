@@ -1,10 +1,8 @@
 package operations_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -78,18 +76,14 @@ func TestImpossibleResizingChangesNothing(t *testing.T) {
 	assert.Contains(t, f.requireCommand("cluster", "wait", "--json"), `"epoch": 1,`)
 }
 
-func TestAdditionOfHostsCanBeCanceled(t *testing.T) {
-	f := newFixture(t, cluster.New(t, cluster.Options{ExtraConfig: "s3: {allow_http: true}\n"}))
-	port := cluster.ReservePorts(t, 2)
-	f.RunProcedure(cluster.Procedure{Page: layoutPage, Heading: "Add servers", Replacements: []string{
-		"node{49...64}.example.org'", "127.0.0.{2...5}' --yes --base-port " + strconv.Itoa(port),
-	}})
-	added := f.loadConfig().Servers[7]
-	assert.Len(t, added.Disks, 12)
-	reported := f.getStatus().Servers[7]
-	assert.Equal(t, fmt.Sprint("127.0.0.5:", port+1), reported.Address)
-	assert.Equal(t, "rack4", reported.Rack)
-
-	f.requireCommand("cluster", "remove", "server4", "server5", "127.0.0.4", "127.0.0.5", "--yes")
-	assert.Contains(t, f.requireCommand("cluster", "wait"), "server4 server5 server6 server7")
+// The plan is declined, because the servers would otherwise dial the hosts.
+func TestPlanForRealHosts(t *testing.T) {
+	c := cluster.New(t, cluster.Options{ExtraConfig: "s3: {allow_http: true}\n"})
+	output := c.RunProcedure(cluster.Procedure{
+		Page: layoutPage, Heading: "Add servers", Replacements: []string{"example.org", "invalid"},
+		Prelude: `skerry() { echo n | "$SKERRY_TEST_BINARY" "$@" 2>&1 || true; }`,
+	})
+	assert.Contains(t, output, "This adds 16 servers (server4, server5, ... server19) with 48 sets")
+	assert.Contains(t, output, "the loss of any one rack is survived")
+	assert.Contains(t, output, "not confirmed")
 }

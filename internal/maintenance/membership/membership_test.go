@@ -26,24 +26,6 @@ func startCluster(t *testing.T, disksPerServer int) *testnode.Cluster {
 
 func keepDraft(*topology.Topology) error { return nil }
 
-// settleEmptyCluster ends all moves at once, which is correct only while no slot has a key.
-func settleEmptyCluster(t *testing.T, c *testnode.Cluster) {
-	c.WaitForStatus(func(status *health.ClusterStatus) bool {
-		_, err := c.GetRunningNode().LayoutRecord.Update(t.Context(), func(draft *topology.Topology) error {
-			if planned := draft.PlanMoves(); len(planned) > 0 {
-				require.NoError(t, draft.StartMove(planned[0].Source, planned[0].Destination, planned[0].Slots))
-				draft.Moves = nil
-			}
-			for set := range draft.Sets {
-				_ = draft.MarkDrained(set) // It refuses the sets that are not drained.
-			}
-			return nil
-		})
-		require.NoError(t, err)
-		return status.Layout.Settled
-	})
-}
-
 func TestConcurrentUpdatesSurviveHandoversOfTheRecord(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const updatesPerServer, updatesPerHandover = 6, 8
@@ -98,10 +80,10 @@ func TestNewGroupReplacesTheInitialOne(t *testing.T) {
 		key, err := c.Nodes[0].Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.ReadOnly})
 		require.NoError(t, err)
 		added := c.AddServers(groupSize, 3)
-		settleEmptyCluster(t, c)
+		c.WaitUntilSettled()
 		outdatedImage := c.FS(added[0]).CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, c.RemoveServers(0, 1, 2, 3))
-		settleEmptyCluster(t, c)
+		c.WaitUntilSettled()
 		_, err = c.Nodes[1].Keys.LookupKey(t.Context(), key.ID)
 		require.NoError(t, err, "a retired server serves its clients until it is stopped")
 
@@ -163,7 +145,7 @@ func TestAddedServerChangesItsAddressAndRack(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := startCluster(t, 1)
 		id := c.AddServers(groupSize, 1)[1]
-		settleEmptyCluster(t, c)
+		c.WaitUntilSettled()
 		c.Stop(id)
 		edited, err := c.Config.WithServers(nil)
 		require.NoError(t, err)
