@@ -11,9 +11,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"time"
 
 	"skerry/internal/cli/bench"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 )
 
@@ -49,6 +52,7 @@ type benchRunCommand struct {
 	RangeSize bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
 	AuditKeys int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
 	Seed      uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
+	OnlyDisk  string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
 
 	Rate          float64       `group:"Load" help:"Operations per second of all processes together, in an open loop. Without it, the loop is closed."`
 	Clients       int           `group:"Load" help:"Clients of the closed loop in this process. The default depends on the workload."`
@@ -106,6 +110,11 @@ func (c *benchRunCommand) resolveTarget(options *bench.Options) (err error) {
 		}
 		options.LocateSet = cluster.Topology.LocateSet
 	}
+	if c.OnlyDisk != "" {
+		if options.OnlySet, err = findSetOfDisk(cluster, c.OnlyDisk); err != nil {
+			return fmt.Errorf("only-disk=%q: %w", c.OnlyDisk, err)
+		}
+	}
 	if len(options.Endpoints) == 0 {
 		for _, server := range cluster.Servers {
 			options.Endpoints = append(options.Endpoints, server.S3URL)
@@ -119,6 +128,24 @@ func (c *benchRunCommand) resolveTarget(options *bench.Options) (err error) {
 		options.TLS, err = loadBenchTLS(c.CACertificate)
 	}
 	return err
+}
+
+// findSetOfDisk returns the erasure set of the disk SERVER:PATH.
+func findSetOfDisk(cluster *config.Config, name string) (*int, error) {
+	serverName, path, hasPath := strings.Cut(name, ":")
+	if !hasPath || cluster.Topology == nil {
+		return nil, errors.New("expected SERVER:PATH, and --config")
+	}
+	server, err := cluster.FindServer(serverName)
+	if err != nil {
+		return nil, err
+	}
+	disk := slices.Index(cluster.Servers[server].Disks, path)
+	if disk < 0 {
+		return nil, fmt.Errorf("server=%s has no disk with path=%q", serverName, path)
+	}
+	set, _ := cluster.Topology.LocateDisk(topology.DiskRef{Server: server, Disk: disk})
+	return &set, nil
 }
 
 func loadBenchTLS(certificateFile string) (*tls.Config, error) {

@@ -81,6 +81,8 @@ type Options struct {
 	Windows []Interval
 	// LocateSet, if not nil, enables statistics per erasure set.
 	LocateSet func(bucket, key string) int
+	// OnlySet, if not nil, makes PhaseLoad skip the keys of other sets. It requires LocateSet.
+	OnlySet *int
 	// ServerPIDs lists local processes whose CPU time is reported.
 	ServerPIDs []int
 }
@@ -194,6 +196,7 @@ func (o *Options) validate(w *workload) error {
 	require(o.Sizes.min <= o.Sizes.max, "size minimum=%d exceeds maximum=%d", o.Sizes.min, o.Sizes.max)
 	require(w.dataSet != manifestsOnly || o.Sizes.min >= stampSize,
 		"size=%d is below the %d bytes that identify a version in workload %s", o.Sizes.min, stampSize, w.name)
+	require(o.OnlySet == nil || o.Phase == PhaseLoad, "only-disk needs phase=load, because a run needs all keys")
 	require(w.dataSet != filesOnly || o.Sizes.min > 0, "size must be positive in workload %s", w.name)
 	require(o.FileSize > 0 && o.RangeSize > 0, "file-size=%d and range-size=%d must be positive", o.FileSize, o.RangeSize)
 	require(o.PartSize*maxPartCount >= max(o.Sizes.max, o.FileSize, 1), "part-size=%d needs more than %d parts", o.PartSize, maxPartCount)

@@ -145,6 +145,11 @@ type loadedKeys struct {
 	count       int
 	sizes       SizeRange
 	write, read func(c *client, index int) error
+	formatKey   func(index int) string
+}
+
+func (s *objectSet) describeKeys(name string) loadedKeys {
+	return loadedKeys{name: name, count: s.count, sizes: s.sizes, write: s.loadObject, read: s.headObject, formatKey: s.formatKey}
 }
 
 func (r *runner) listLoadedKeys() (parts []loadedKeys) {
@@ -156,9 +161,13 @@ func (r *runner) listLoadedKeys() (parts []loadedKeys) {
 		return err
 	}
 	for _, part := range []loadedKeys{
-		{"files", r.files.count, r.files.sizes, r.files.loadObject, r.files.headObject},
-		{"objects", r.objects.count, r.objects.sizes, r.objects.loadObject, r.objects.headObject},
-		{"manifests", len(r.manifests.manifests), r.manifests.sizes, r.manifests.overwriteManifest, readManifest},
+		r.files.describeKeys("files"),
+		r.objects.describeKeys("objects"),
+		{
+			name: "manifests", count: len(r.manifests.manifests), sizes: r.manifests.sizes,
+			write: r.manifests.overwriteManifest, read: readManifest,
+			formatKey: func(index int) string { return r.manifests.manifests[index].key },
+		},
 	} {
 		if part.count > 0 {
 			parts = append(parts, part)
@@ -176,11 +185,19 @@ func (r *runner) loadDataSet(ctx context.Context) error {
 	for _, part := range r.listLoadedKeys() {
 		startTime := time.Now()
 		count := (part.count - first + stride - 1) / stride
-		err := r.runUntimed(ctx, count, part.sizes, func(c *client, index int) error { return part.write(c, first+index*stride) })
+		var writtenCount atomic.Int64
+		err := r.runUntimed(ctx, count, part.sizes, func(c *client, offset int) error {
+			index := first + offset*stride
+			if only := r.options.OnlySet; only != nil && r.options.LocateSet(r.options.Bucket, part.formatKey(index)) != *only {
+				return nil
+			}
+			writtenCount.Add(1)
+			return part.write(c, index)
+		})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(r.progress, "loaded %d %s in %.1f s\n", count, part.name, time.Since(startTime).Seconds())
+		fmt.Fprintf(r.progress, "loaded %d %s in %.1f s\n", writtenCount.Load(), part.name, time.Since(startTime).Seconds())
 	}
 	return nil
 }
