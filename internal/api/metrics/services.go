@@ -44,6 +44,7 @@ func collectExtents(e emitter, stats extent.Stats) {
 
 func collectPeer(e emitter, stats transport.PeerStats) {
 	e.emitBoolean("skerry_peer_responsive", stats.Responsive, "1 if the peer is connected and answers in time.")
+	e.emitGauge("skerry_peer_holder_share_ratio", stats.HolderShare, "Fraction of its keys that the peer gets; below 1 after an outage or overload.")
 	e.emitGauge("skerry_peer_round_trip_seconds", stats.RoundTrip.Seconds(), "Moving average of the round trip of a ping.")
 	e.emitCounter("skerry_peer_connections_total", stats.ConnectCount, "Connections established.")
 	for class := range transport.Class(transport.ClassCount) {

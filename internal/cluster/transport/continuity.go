@@ -77,7 +77,7 @@ func (t *Transport) awaitContinuity(restarted *peerState) {
 		}
 	}
 	deadline := time.Now().Add(continuityTimeout)
-	for hasOtherWitness && time.Duration(t.confirmedAt.Load()) < start {
+	for hasOtherWitness && t.getConfirmedTime() < start {
 		if time.Now().After(deadline) {
 			// Nor can any tell whether it was frozen, so it must assume that it was.
 			t.assumeFreeze(start)
@@ -92,14 +92,20 @@ func (t *Transport) awaitContinuity(restarted *peerState) {
 func (t *Transport) assumeFreeze(unconfirmedTime time.Duration) {
 	t.confirmationMutex.Lock()
 	defer t.confirmationMutex.Unlock()
-	if time.Duration(t.confirmedAt.Load()) < unconfirmedTime {
+	if t.confirmedAt < unconfirmedTime {
 		t.stalls.AdvanceTo(t.stalls.Now() + assumedFreezeDuration)
-		t.confirmedAt.Store(int64(t.stalls.Now()))
+		t.confirmedAt = t.stalls.Now()
 	}
 }
 
 func (t *Transport) advanceConfirmedTime(echo time.Duration) {
 	t.confirmationMutex.Lock()
 	defer t.confirmationMutex.Unlock()
-	t.confirmedAt.Store(max(t.confirmedAt.Load(), int64(echo)))
+	t.confirmedAt = max(t.confirmedAt, echo)
+}
+
+func (t *Transport) getConfirmedTime() time.Duration {
+	t.confirmationMutex.Lock()
+	defer t.confirmationMutex.Unlock()
+	return t.confirmedAt
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -16,6 +15,9 @@ const (
 	// idlePingInterval exceeds the interval of lease refreshes, whose writes
 	// therefore carry all pings of a healthy cluster.
 	idlePingInterval = 350 * time.Millisecond
+	// stallTimeout is the silence after which requests avoid a peer. A false alarm costs only a
+	// change of holders, which takes less time than that.
+	stallTimeout = 150 * time.Millisecond
 	// silenceTimeout applies to an unanswered ping when nothing else arrives, and
 	// pongTimeout when other frames do, as in a one-way partition.
 	silenceTimeout    = 250 * time.Millisecond
@@ -43,6 +45,7 @@ const (
 	healthResponsive peerHealth = "responsive"
 	healthSlow       peerHealth = "slow"
 	healthStuttering peerHealth = "stuttering"
+	healthStalled    peerHealth = "stalled"
 	healthSilent     peerHealth = "silent"
 	healthDead       peerHealth = "dead"
 )
@@ -75,7 +78,8 @@ type probe struct {
 // calls pending a reply is expected anyway, so the pong needs no extra write.
 func (p *probe) takePing(now time.Duration, hasCalls bool) bool {
 	if p.state == pingAnswered && hasCalls && now-p.lastPongAt >= piggybackPingInterval {
-		p.state, p.stateAge = pingRequested, 0
+		p.state = pingRequested
+		p.stateAge = 0
 	}
 	if p.state != pingRequested {
 		return false
@@ -112,7 +116,8 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 			p.missingPongCount = recoveryPongCount
 		}
 	}
-	p.countStalls(p.state != pingAnswered && p.silenceAge >= 2*slowMargin && p.silenceAge >= 2*slowFactor*medianRoundTrip)
+	isStalled := p.state != pingAnswered && p.silenceAge >= 2*slowMargin && p.silenceAge >= 2*slowFactor*medianRoundTrip
+	p.countStalls(isStalled)
 	if p.slowAge >= slowDuration {
 		limit -= limit / 4
 	}
@@ -132,6 +137,8 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 		return healthSlow
 	case p.stallCount >= stutterStallCount:
 		return healthStuttering
+	case isStalled && p.silenceAge >= stallTimeout && p.stateAge > stallTimeout: // The first tick began before the ping.
+		return healthStalled
 	default:
 		return healthResponsive
 	}
@@ -163,8 +170,9 @@ func (t *Transport) monitorPeers() {
 		case <-ticker.C:
 		}
 		t.stalls.Now() // The absence of these readings is a stall.
-		t.updateSlowStart()
 		median := t.computeMedianRoundTrip(roundTrips)
+		t.updateOverload(median, roundTrips)
+		t.updateSlowStart()
 		for _, peer := range t.listPeers() {
 			t.updateHealth(peer, median)
 		}
@@ -178,11 +186,7 @@ func (t *Transport) computeMedianRoundTrip(scratch []time.Duration) time.Duratio
 			scratch = append(scratch, t.RoundTrip(index))
 		}
 	}
-	if len(scratch) == 0 {
-		return 0
-	}
-	slices.Sort(scratch)
-	return scratch[(len(scratch)-1)/2]
+	return computeLowerMedian(scratch)
 }
 
 func (t *Transport) updateHealth(peer *peerState, medianRoundTrip time.Duration) {

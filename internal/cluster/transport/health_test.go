@@ -12,11 +12,16 @@ import (
 func TestPausedPeerBecomesUnresponsiveAndRecovers(t *testing.T) {
 	for _, pauseDuration := range []time.Duration{time.Second, 30 * time.Second} {
 		runCluster(t, 4, func(t *testing.T, c *testCluster) {
+			time.Sleep(healthTick / 2)
 			c.network.Pause(c.addresses[1])
 			c.startCall(1, Small, methodEcho, 0, nil)
-			time.Sleep(150 * time.Millisecond)
-			require.True(t, c.servers[0].IsResponsive(1))
-			time.Sleep(160 * time.Millisecond)
+			pauseTime := time.Now()
+			<-c.servers[0].WatchUnresponsive(1)
+			require.Equal(t, 175*time.Millisecond, time.Since(pauseTime))
+			require.False(t, c.servers[0].IsResponsive(1))
+			require.False(t, c.servers[0].IsSilent(1))
+			time.Sleep(135 * time.Millisecond)
+			require.True(t, c.servers[0].IsSilent(1))
 			require.False(t, c.servers[0].IsResponsive(1))
 
 			time.Sleep(pauseDuration)

@@ -19,11 +19,12 @@ type peerState struct {
 	// server is the entry of the newest layout.
 	server atomic.Pointer[topology.Server]
 
-	// mutex guards lastError, duplicate and duplicateTime, and serializes changes of session and responsive.
-	mutex      sync.Mutex
-	session    atomic.Pointer[session] // nil while disconnected
-	responsive atomic.Bool
-	lastError  string
+	// mutex guards onUnresponsive, lastError, duplicate and duplicateTime, and serializes changes of session and responsive.
+	mutex          sync.Mutex
+	session        atomic.Pointer[session] // nil while disconnected
+	responsive     atomic.Bool
+	onUnresponsive chan struct{} // nil without watchers
+	lastError      string
 	// duplicate describes the second process with this name that was refused at duplicateTime.
 	duplicate     string
 	duplicateTime time.Time
@@ -31,7 +32,7 @@ type peerState struct {
 	announcedAddress     atomic.Pointer[string]
 	failedHandshakeCount atomic.Int32 // since the last successful one
 
-	withheldShare atomic.Int32 // FullShare minus SlowStartShare
+	isInSlowStart atomic.Bool
 	roundTrip     atomic.Int64
 	connectCount  atomic.Uint64
 	writeCount    atomic.Uint64
@@ -51,7 +52,7 @@ func (p *peerState) attachSession(s *session) {
 		p.mutex.Lock()
 	}
 	p.session.Store(s)
-	p.responsive.Store(true)
+	p.setResponsiveLocked(true)
 	p.lastError = ""
 	p.connectCount.Add(1)
 }
@@ -60,7 +61,7 @@ func (p *peerState) detachSession(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastError = cause.Error()
-	p.responsive.Store(false)
+	p.setResponsiveLocked(false)
 	close(p.session.Swap(nil).detached)
 }
 
@@ -68,7 +69,27 @@ func (p *peerState) detachSession(cause error) {
 func (p *peerState) setResponsive(s *session, responsive bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.session.Load() == s && p.responsive.Swap(responsive) != responsive
+	return p.session.Load() == s && p.setResponsiveLocked(responsive)
+}
+
+func (p *peerState) setResponsiveLocked(responsive bool) (hasChanged bool) {
+	hasChanged = p.responsive.Swap(responsive) != responsive
+	if !responsive && p.onUnresponsive != nil {
+		close(p.onUnresponsive)
+		p.onUnresponsive = nil
+	}
+	return hasChanged
+}
+
+// WatchUnresponsive returns a channel that is closed when IsResponsive(peer) next becomes false.
+func (t *Transport) WatchUnresponsive(peer int) <-chan struct{} {
+	p := t.getPeer(peer)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.onUnresponsive == nil {
+		p.onUnresponsive = make(chan struct{})
+	}
+	return p.onUnresponsive
 }
 
 // recordError notes why an attempt to connect failed, unless another has succeeded meanwhile.
@@ -121,6 +142,8 @@ type PeerStats struct {
 	Connected  bool
 	Responsive bool
 	RoundTrip  time.Duration
+	// HolderShare is the fraction of its keys that this server sends to the peer.
+	HolderShare float64
 	// LastError states why the peer is disconnected, if that is known.
 	LastError string
 	// Protocol is the connection's negotiated version.
@@ -144,6 +167,9 @@ func (t *Transport) PeerStats() []PeerStats {
 	stats := make([]PeerStats, t.CountServers())
 	for index, peer := range t.listPeers() {
 		stats[index] = peer.collectStats()
+		if stats[index].Responsive {
+			stats[index].HolderShare = float64(t.SlowStartShare(index)) / FullShare
+		}
 	}
 	return stats
 }

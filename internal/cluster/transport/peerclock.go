@@ -29,6 +29,8 @@ type clockSample struct {
 	// receivedCount is the number of samples that the sender's process has received from the receiver.
 	receivedCount uint64
 	uptime        time.Duration // see Transport.getUptime
+	// medianRoundTrip is the median of the sender's round trips to its peers.
+	medianRoundTrip time.Duration
 }
 
 func (c clockSample) encode() []byte {
@@ -37,7 +39,8 @@ func (c clockSample) encode() []byte {
 	b = wire.AppendUint64(b, uint64(c.timestamp))
 	b = wire.AppendUint64(b, uint64(c.echo))
 	b = wire.AppendUint64(b, c.receivedCount)
-	return wire.AppendUint64(b, uint64(c.uptime))
+	b = wire.AppendUint64(b, uint64(c.uptime))
+	return wire.AppendUint64(b, uint64(c.medianRoundTrip))
 }
 
 func decodeClockSample(payload []byte) (clockSample, error) {
@@ -49,6 +52,7 @@ func decodeClockSample(payload []byte) (clockSample, error) {
 	c.echo = time.Duration(d.Uint64())
 	c.receivedCount = d.Uint64()
 	c.uptime = time.Duration(d.Uint64())
+	c.medianRoundTrip = time.Duration(d.Uint64())
 	return c, d.Err()
 }
 
@@ -124,12 +128,13 @@ func (c *peerClock) getLatest() (processID uint64, sample clockSample) {
 // encodeClockFrameLocked returns a clock frame for the next batch.
 func (s *sender) encodeClockFrameLocked(now time.Duration) []byte {
 	payload := clockSample{
-		monotonic:     now,
-		wall:          s.session.transport.options.ReadWallClock(),
-		timestamp:     s.session.transport.stalls.Now(),
-		echo:          s.peerTimestamp,
-		receivedCount: s.session.peer.clock.getReceivedCount(),
-		uptime:        s.session.transport.getUptime(),
+		monotonic:       now,
+		wall:            s.session.transport.options.ReadWallClock(),
+		timestamp:       s.session.transport.stalls.Now(),
+		echo:            s.peerTimestamp,
+		receivedCount:   s.session.peer.clock.getReceivedCount(),
+		uptime:          s.session.transport.getUptime(),
+		medianRoundTrip: time.Duration(s.session.transport.overload.medianRoundTrip.Load()),
 	}.encode()
 	h := header{kind: kindClock, length: len(payload), size: len(payload), argument: s.clockArgument}
 	s.clockArgument = 0
@@ -160,6 +165,7 @@ func (s *session) handleClockFrame(h header, payload []byte) {
 	}
 	stalls := s.transport.stalls
 	stalls.AdvanceTo(s.peer.clock.recordSample(sample, stalls.Now()))
+	s.transport.classifyUptime(s.peer, sample.uptime)
 	s.transport.detectEarlyFreeze(sample)
 	s.transport.advanceConfirmedTime(sample.echo)
 	s.sender.setPeerTimestamp(sample.timestamp)

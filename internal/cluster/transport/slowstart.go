@@ -21,10 +21,22 @@ const (
 	startSkew = 2 * time.Second
 )
 
-// getUptime returns how long this server has run without a stall while it reached most of its peers.
+// getUptime returns how long this server has run without a stall or overload while it reached most of its peers.
 func (t *Transport) getUptime() time.Duration {
 	now := t.stalls.Now()
-	return now - max(t.stalls.FindLatestStallEnd(minOutage), time.Duration(t.lastIsolatedAt.Load()))
+	outageEnd := max(t.stalls.FindLatestStallEnd(minOutage), time.Duration(t.lastIsolatedAt.Load()))
+	return max(0, now-max(outageEnd, time.Duration(t.overload.sheddingEnd.Load())))
+}
+
+// getPeerUptime returns the getUptime of peer, or 0 while it is disconnected.
+func (t *Transport) getPeerUptime(peer *peerState) time.Duration {
+	switch {
+	case peer.index == t.Self():
+		return t.getUptime()
+	case peer.session.Load() == nil:
+		return 0
+	}
+	return peer.clock.getUptime(t.stalls.Now())
 }
 
 // updateSlowStart runs at each health tick.
@@ -36,9 +48,9 @@ func (t *Transport) updateSlowStart() {
 	var countedIndexes []int
 	connectedCount := 0
 	for index, peer := range peers {
+		uptimes[index] = t.getPeerUptime(peer)
 		isConnected := peer.session.Load() != nil
 		if isConnected {
-			uptimes[index] = peer.clock.getUptime(now)
 			connectedCount++
 		}
 		if isConnected || peer.server.Load().State.IsServing() {
@@ -48,23 +60,27 @@ func (t *Transport) updateSlowStart() {
 	if 2*connectedCount <= len(countedIndexes) {
 		t.lastIsolatedAt.Store(int64(now))
 	}
-	uptimes[t.Self()] = t.getUptime()
 	slices.SortFunc(countedIndexes, func(a, b int) int { return cmp.Compare(uptimes[a], uptimes[b]) })
-	median := uptimes[countedIndexes[len(countedIndexes)/2]]
+	t.medianUptime.Store(int64(uptimes[countedIndexes[len(countedIndexes)/2]]))
 	for index, peer := range peers {
-		peer.withheldShare.Store(FullShare - computeSlowStartShare(uptimes[index], median))
+		t.classifyUptime(peer, uptimes[index])
 	}
 }
 
-func computeSlowStartShare(uptime, medianUptime time.Duration) int32 {
-	if uptime >= medianUptime-startSkew {
-		return FullShare
-	}
-	elapsed := min(max(uptime-slowStartDelay, 0), slowStartDuration)
-	return int32(FullShare * elapsed / slowStartDuration)
+func (t *Transport) classifyUptime(peer *peerState, uptime time.Duration) {
+	hasReturnedLate := uptime < time.Duration(t.medianUptime.Load())-startSkew
+	peer.isInSlowStart.Store(hasReturnedLate && uptime < slowStartDelay+slowStartDuration)
 }
 
 // SlowStartShare returns the part of its usual work, from 0 to FullShare, that peer should get now.
+//
+// It follows the clock instead of the health ticks, so that all gateways move a key within
+// a one-way delay of each other. Until they agree, two holders compete for its lock.
 func (t *Transport) SlowStartShare(peer int) int {
-	return FullShare - int(t.getPeer(peer).withheldShare.Load())
+	state := t.getPeer(peer)
+	if !state.isInSlowStart.Load() {
+		return FullShare
+	}
+	elapsed := min(max(t.getPeerUptime(state)-slowStartDelay, 0), slowStartDuration)
+	return int(FullShare * elapsed / slowStartDuration)
 }

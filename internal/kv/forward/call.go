@@ -57,6 +57,7 @@ func startCall[T *Reply | []byte](set *quorum.Set, holder int, request *Request,
 func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 	ticker := time.NewTicker(holderCheckInterval)
 	defer ticker.Stop()
+	var unresponsive <-chan struct{} // Timely calls do not contend for this shared channel.
 	for {
 		byteCount := c.transport.CountReceivedBytes(c.server)
 		select {
@@ -65,6 +66,10 @@ func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-ticker.C:
+		case <-unresponsive:
+		}
+		if c.wasResponsive {
+			unresponsive = c.transport.WatchUnresponsive(c.server)
 		}
 		switch {
 		case len(c.results) > 0:

@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A server that lacks CPU time delays all its messages, long before a peer would call it slow.
+// It recognizes that by comparing its median round trip with those that its peers announce, and
+// then announces an uptime of 0, which moves its keys to other holders. Only the server itself
+// decides, because gateways that disagreed about a holder would compete for its locks.
+// See journal/overloaded-holders.md.
+const (
+	// A round trip is excessive above overloadPercent of the typical server's plus overloadMargin.
+	overloadPercent = 150
+	// overloadMargin covers the flush delay, which any busy server adds.
+	overloadMargin = 3 * time.Millisecond
+	// A tick with an excessive round trip adds excessWeight to the score, and any other subtracts 1.
+	// The score therefore grows while more than a third of the ticks are excessive.
+	excessWeight  = 2
+	overloadScore = excessWeight * int(time.Second/healthTick)
+	// sheddingDuration is long, because the round trip may be normal only thanks to the shedding.
+	sheddingDuration = 30 * time.Second
+	// At most 1/maxSheddingDivisor of the servers shed their keys, so that the others can carry them.
+	maxSheddingDivisor = 4
+)
+
+// overloadDetector decides when this server sheds its keys. It performs no I/O.
+type overloadDetector struct {
+	score int // belongs to the health monitor
+
+	medianRoundTrip atomic.Int64
+	sheddingEnd     atomic.Int64 // by Transport.stalls
+}
+
+// clusterLoad summarizes the latest clock samples of the connected peers.
+type clusterLoad struct {
+	typicalRoundTrip time.Duration // median of their median round trips
+	peerCount        int
+	sheddingCount    int
+}
+
+func (d *overloadDetector) isShedding(now time.Duration) bool {
+	return now < time.Duration(d.sheddingEnd.Load())
+}
+
+// advanceTick accounts for one healthTick, and reports whether shedding starts.
+func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load clusterLoad) (startsShedding bool) {
+	d.medianRoundTrip.Store(int64(medianRoundTrip))
+	limit := load.typicalRoundTrip*time.Duration(overloadPercent)/100 + overloadMargin
+	if medianRoundTrip > limit {
+		d.score = min(d.score+excessWeight, overloadScore)
+	} else {
+		d.score = max(d.score-1, 0)
+	}
+	wasShedding := d.isShedding(now)
+	hasSpareCapacity := load.sheddingCount < (load.peerCount+1)/maxSheddingDivisor
+	if d.score < overloadScore || !hasSpareCapacity {
+		return false
+	}
+	d.sheddingEnd.Store(int64(now + sheddingDuration))
+	return !wasShedding
+}
+
+// updateOverload runs at each health tick.
+func (t *Transport) updateOverload(medianRoundTrip time.Duration, scratch []time.Duration) {
+	load := t.measureClusterLoad(scratch)
+	if !t.overload.advanceTick(t.stalls.Now(), medianRoundTrip, load) {
+		return
+	}
+	t.options.Logger.Warn("server is overloaded, and moves its keys to other holders",
+		"round_trip", medianRoundTrip, "typical_round_trip", load.typicalRoundTrip)
+	for _, peer := range t.listPeers() {
+		if s := peer.session.Load(); s != nil && !s.isLocal() {
+			s.sender.sendClockSample(0)
+		}
+	}
+}
+
+func (t *Transport) measureClusterLoad(roundTrips []time.Duration) (load clusterLoad) {
+	for _, peer := range t.listPeers() {
+		if s := peer.session.Load(); s == nil || s.isLocal() {
+			continue
+		}
+		_, sample := peer.clock.getLatest()
+		roundTrips = append(roundTrips, sample.medianRoundTrip)
+		if sample.uptime == 0 {
+			load.sheddingCount++
+		}
+	}
+	load.peerCount = len(roundTrips)
+	load.typicalRoundTrip = computeLowerMedian(roundTrips)
+	return load
+}
+
+// computeLowerMedian sorts durations. It returns 0 if there are none.
+func computeLowerMedian(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[(len(durations)-1)/2]
+}
+
+// IsOverloaded reports whether this server has moved its keys to other holders because it is slower than its peers.
+func (t *Transport) IsOverloaded() bool { return t.overload.isShedding(t.stalls.Now()) }

@@ -1,0 +1,42 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverloadDetector(t *testing.T) {
+	const normal, excessive = 10 * time.Millisecond, 11 * time.Millisecond
+	for name, test := range map[string]struct {
+		// The round trip is excessive in the first excessiveTickCount of each 60 ticks.
+		excessiveTickCount int
+		peerCount          int
+		sheddingCount      int
+		expectedStartCount int
+	}{
+		"normal":                 {peerCount: 15},
+		"continuous":             {excessiveTickCount: 60, peerCount: 15, sheddingCount: 3, expectedStartCount: 1},
+		"short bursts":           {excessiveTickCount: 15, peerCount: 15},
+		"long bursts":            {excessiveTickCount: 25, peerCount: 15, expectedStartCount: 1},
+		"a quarter is shedding":  {excessiveTickCount: 60, peerCount: 15, sheddingCount: 4},
+		"too few servers remain": {excessiveTickCount: 60, peerCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			load := clusterLoad{typicalRoundTrip: 5 * time.Millisecond, peerCount: test.peerCount, sheddingCount: test.sheddingCount}
+			var detector overloadDetector
+			startCount := 0
+			for tick := range 2000 {
+				roundTrip := normal
+				if tick%60 < test.excessiveTickCount {
+					roundTrip = excessive
+				}
+				if detector.advanceTick(time.Duration(tick)*healthTick, roundTrip, load) {
+					startCount++
+				}
+			}
+			require.Equal(t, test.expectedStartCount, startCount)
+		})
+	}
+}
