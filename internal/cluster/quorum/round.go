@@ -377,14 +377,20 @@ func (r *Round) sendRequests(targets Mask, rank int) {
 	defer buffer.Put(scratch)
 	prefix := r.set.AppendPrefix(scratch[:0])
 	timeout := cmp.Or(r.plan.Timeout, defaultReplyTimeout)
+	deferred := r.set.selectDeferred(targets, r.plan.Minimum)
 	for _, position := range r.set.preference {
 		if !targets.Has(position) {
 			continue
 		}
 		head, tail := r.exchange.AppendRequest(prefix, position, rank)
 		rank++
-		call := r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout,
-			func(payload transport.Payload, err error) { r.handleReply(position, payload, err) }, head, tail)
+		done := func(payload transport.Payload, err error) { r.handleReply(position, payload, err) }
+		var call transport.CallHandle
+		if deferred.Has(position) {
+			call = r.set.Transport.GoLazy(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout, done, head, tail)
+		} else {
+			call = r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout, done, head, tail)
+		}
 		if r.plan.HedgeCount > 0 || r.plan.isGather {
 			r.addCall(call)
 		}

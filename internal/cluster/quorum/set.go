@@ -74,8 +74,8 @@ func (s *Set) ResponsivePositions() (responsive Mask) {
 	return responsive
 }
 
-// findFastPositions returns the disks whose round trip is not clearly above the
-// median. Ranking them exactly would spread validations to disks without the key in memory.
+// findFastPositions returns the disks whose round trip is not clearly above the median, on servers that are
+// not overloaded or returning. Ranking them exactly would spread validations to disks without the key in memory.
 func (s *Set) findFastPositions() (fast Mask) {
 	const selectionsPerUpdate, margin = 16, 2 * time.Millisecond
 	if s.selectionCount.Add(1)%selectionsPerUpdate != 1 {
@@ -87,8 +87,9 @@ func (s *Set) findFastPositions() (fast Mask) {
 	}
 	sorted := roundTrips
 	slices.Sort(sorted[:len(s.Servers)])
-	for position := range s.Servers {
-		if roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
+	for position, server := range s.Servers {
+		hasFullShare := s.Transport.SlowStartShare(server) == transport.FullShare
+		if position == s.Position || hasFullShare && roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
 			fast |= MaskOf(position)
 		}
 	}
@@ -122,6 +123,22 @@ func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) 
 		}
 	}
 	return selected
+}
+
+// selectDeferred returns the targets whose requests may wait to share a packet, because their servers are
+// overloaded or have just returned. The other responsive targets still outnumber the requiredCount replies.
+func (s *Set) selectDeferred(targets Mask, requiredCount int) (deferred Mask) {
+	if targets != s.AllPositions() || requiredCount < s.WriteQuorum() {
+		return 0 // Only writes ask every disk although they need no particular one.
+	}
+	responsive := s.ResponsivePositions()
+	for position := range responsive.Positions() {
+		hasSpare := (responsive &^ deferred).Count() > requiredCount+1
+		if hasSpare && s.Transport.SlowStartShare(s.Servers[position]) < transport.FullShare {
+			deferred |= MaskOf(position)
+		}
+	}
+	return deferred
 }
 
 // Notify sends a one-way message that starts with AppendPrefix to each of targets.

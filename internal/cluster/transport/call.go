@@ -12,6 +12,17 @@ import (
 // possibly before it returns. It copies parts and never blocks: without a
 // connection or credit, the error is ErrNotSent. A timeout of 0 means none.
 func (t *Transport) Go(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
+	return t.startCall(peer, class, method, timeout, flushSoon, done, parts)
+}
+
+// GoLazy is like Go, but the request waits up to 20 ms to share a write with other traffic.
+func (t *Transport) GoLazy(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
+	return t.startCall(peer, class, method, timeout, flushLazily, done, parts)
+}
+
+func (t *Transport) startCall(
+	peer int, class Class, method Method, timeout time.Duration, urgency flushUrgency, done func(Payload, error), parts [][]byte,
+) CallHandle {
 	h := header{kind: kindRequest, class: class, method: method, size: sumLengths(parts)}
 	call := pendingCall{done: done, class: class, size: h.size, deadline: noDeadline}
 	if timeout != 0 {
@@ -26,7 +37,7 @@ func (t *Transport) Go(peer int, class Class, method Method, timeout time.Durati
 		done(Payload{}, err)
 		return CallHandle{}
 	}
-	s.sendCopy(h, flushSoon, parts)
+	s.sendCopy(h, urgency, parts)
 	return CallHandle{session: s, id: h.id}
 }
 
