@@ -26,7 +26,10 @@ var (
 func newBenchmarkFixture(b *testing.B) *fixture {
 	cache := pebble.NewCache(64 << 20)
 	b.Cleanup(cache.Unref)
-	return newFixture(b, func(options *Options) { *options = Options{FS: vfs.Default, Directory: b.TempDir(), Cache: cache} })
+	return newFixture(b, func(options *Options) {
+		// Close waits for the running compaction, which covers gigabytes after a bulk load.
+		*options = Options{FS: vfs.Default, Directory: b.TempDir(), Cache: cache, IOTimeout: 10 * time.Minute}
+	})
 }
 
 func getProcessCPUTime(b *testing.B) time.Duration {
