@@ -1,12 +1,13 @@
 // The race detector multiplies the running time of these tests, which use one processor.
 //go:build !race
 
-package faults
+package lagging
 
 import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,41 +32,41 @@ type laggingScenario struct {
 	// unhealthyServers are exempt from maxP99Ratio. They receive requests only with sendsToUnhealthy.
 	unhealthyServers []int
 	sendsToUnhealthy bool
-	start            func(*virtualFixture) (end func())
+	start            func(*fixture) (end func())
 }
 
 func TestLaggingPeers(t *testing.T) {
 	for name, scenario := range listLaggingScenarios() {
 		t.Run(name, func(t *testing.T) {
-			virtualtime.Test(t, func(t *testing.T) { startVirtualFixture(t).checkLatency(scenario) })
+			virtualtime.Test(t, func(t *testing.T) { startFixture(t).checkLatency(scenario) })
 		})
 	}
 }
 
 func listLaggingScenarios() map[string]laggingScenario {
-	onServer := func(start func(*virtualFixture) func()) laggingScenario {
+	onServer := func(start func(*fixture) func()) laggingScenario {
 		return laggingScenario{[]int{laggingServer}, false, start}
 	}
 	return map[string]laggingScenario{
-		"slow server":     onServer(func(f *virtualFixture) func() { return f.delayServer(200 * time.Millisecond) }),
-		"late grants":     onServer(func(f *virtualFixture) func() { return f.delayServer(3 * time.Second) }),
-		"dropped packets": onServer(func(f *virtualFixture) func() { return f.cutLinks(f.listPeers()...) }),
-		"paused server":   onServer((*virtualFixture).pauseServer),
-		"long stutter": onServer(func(f *virtualFixture) func() {
+		"slow server":     onServer(func(f *fixture) func() { return f.delayServer(200 * time.Millisecond) }),
+		"late grants":     onServer(func(f *fixture) func() { return f.delayServer(3 * time.Second) }),
+		"dropped packets": onServer(func(f *fixture) func() { return f.cutLinks(f.listPeers()...) }),
+		"paused server":   onServer((*fixture).pauseServer),
+		"long stutter": onServer(func(f *fixture) func() {
 			return f.repeatFault(f.pauseServer, 500*time.Millisecond, 500*time.Millisecond)
 		}),
-		"short stutter": onServer(func(f *virtualFixture) func() {
+		"short stutter": onServer(func(f *fixture) func() {
 			return f.repeatFault(f.pauseServer, 150*time.Millisecond, 350*time.Millisecond)
 		}),
-		"slow disk": {[]int{laggingServer}, true, func(f *virtualFixture) func() { return f.delayDisk(laggingServer, time.Second) }},
-		"flapping link": {[]int{laggingServer, 1}, true, func(f *virtualFixture) func() {
+		"slow disk": {[]int{laggingServer}, true, func(f *fixture) func() { return f.delayDisk(laggingServer, time.Second) }},
+		"flapping link": {[]int{laggingServer, 1}, true, func(f *fixture) func() {
 			return f.repeatFault(func() func() { return f.cutLinks(1) }, time.Second, time.Second)
 		}},
-		"disagreeing holders": {[]int{laggingServer, 1, 2}, true, func(f *virtualFixture) func() { return f.cutLinks(1, 2) }},
+		"disagreeing holders": {[]int{laggingServer, 1, 2}, true, func(f *fixture) func() { return f.cutLinks(1, 2) }},
 	}
 }
 
-func (f *virtualFixture) checkLatency(scenario laggingScenario) {
+func (f *fixture) checkLatency(scenario laggingScenario) {
 	allServers := append(f.listPeers(), laggingServer)
 	gateways := slices.DeleteFunc(slices.Clone(allServers), func(server int) bool {
 		return !scenario.sendsToUnhealthy && slices.Contains(scenario.unhealthyServers, server)
@@ -94,7 +95,7 @@ func (f *virtualFixture) checkLatency(scenario laggingScenario) {
 	assert.NoError(f, f.recorder.Check())
 }
 
-func (f *virtualFixture) listPeers() (peers []int) {
+func (f *fixture) listPeers() (peers []int) {
 	for server := laggingServer + 1; server < len(f.Nodes); server++ {
 		peers = append(peers, server)
 	}
@@ -102,7 +103,7 @@ func (f *virtualFixture) listPeers() (peers []int) {
 }
 
 // delayServer delays everything that laggingServer sends.
-func (f *virtualFixture) delayServer(delay time.Duration) (end func()) {
+func (f *fixture) delayServer(delay time.Duration) (end func()) {
 	setLinks := func(link memnet.Link) {
 		for _, peer := range f.listPeers() {
 			f.Network.SetLink(f.Address(laggingServer), f.Address(peer), link)
@@ -115,13 +116,13 @@ func (f *virtualFixture) delayServer(delay time.Duration) (end func()) {
 	}
 }
 
-func (f *virtualFixture) pauseServer() (end func()) {
+func (f *fixture) pauseServer() (end func()) {
 	f.Network.Pause(f.Address(laggingServer))
 	return f.Network.ClearFaults
 }
 
 // cutLinks drops the packets between laggingServer and peers.
-func (f *virtualFixture) cutLinks(peers ...int) (end func()) {
+func (f *fixture) cutLinks(peers ...int) (end func()) {
 	for _, peer := range peers {
 		f.Network.SetBlackhole(f.Address(laggingServer), f.Address(peer), true)
 		f.Network.SetBlackhole(f.Address(peer), f.Address(laggingServer), true)
@@ -129,8 +130,10 @@ func (f *virtualFixture) cutLinks(peers ...int) (end func()) {
 	return f.Network.ClearFaults
 }
 
-func (f *virtualFixture) repeatFault(start func() (end func()), faultTime, normalTime time.Duration) (end func()) {
-	return startTasks(f.T, 1, func(ctx context.Context, _ int) {
+func (f *fixture) repeatFault(start func() (end func()), faultTime, normalTime time.Duration) (end func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	var task sync.WaitGroup
+	task.Go(func() {
 		for ctx.Err() == nil {
 			endFault := start()
 			time.Sleep(faultTime)
@@ -138,4 +141,8 @@ func (f *virtualFixture) repeatFault(start func() (end func()), faultTime, norma
 			time.Sleep(normalTime)
 		}
 	})
+	return func() {
+		cancel()
+		task.Wait()
+	}
 }

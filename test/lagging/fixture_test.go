@@ -1,9 +1,10 @@
 //go:build !race
 
-package faults
+package lagging
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -25,7 +26,15 @@ import (
 	"skerry/test/history"
 )
 
+var (
+	serverCount = flag.Int("lagging.servers", 8, "number of servers")
+	seed        = flag.Uint64("lagging.seed", 1, "seed of the workload and of the network's jitter")
+)
+
 const (
+	bucket          = "faults"
+	inlineSize      = 4 << 10
+	extentSize      = 2 << 20
 	linkDelay       = 200 * time.Microsecond
 	diskDelay       = 4 * time.Millisecond
 	requestInterval = 4 * time.Millisecond
@@ -35,19 +44,20 @@ const (
 	segmentSize = 1 << 20
 )
 
-// virtualFixture is one erasure set that serves S3 in virtual time, where only links and disks take time.
-type virtualFixture struct {
+// fixture is one erasure set that serves S3 in virtual time, where only links and disks take time.
+type fixture struct {
 	*testing.T
 	*testnode.Cluster
-	recorder *history.Recorder
-	disks    []*faultfs.FS
-	random   *rand.Rand
-	samples  []sample // of all calls of runLoad
+	recorder  *history.Recorder
+	disks     []*faultfs.FS
+	random    *rand.Rand
+	indexKeys []string
+	samples   []sample // of all calls of runLoad
 }
 
-func startVirtualFixture(t *testing.T) *virtualFixture {
-	f := &virtualFixture{T: t, disks: make([]*faultfs.FS, *serverCount), random: rand.New(rand.NewPCG(*faultSeed, 0))}
-	f.Cluster = testnode.Start(t, testnode.Options{ServerCount: *serverCount, Seed: *faultSeed, Configure: func(options *server.NodeOptions) {
+func startFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, disks: make([]*faultfs.FS, *serverCount), random: rand.New(rand.NewPCG(*seed, 0))}
+	f.Cluster = testnode.Start(t, testnode.Options{ServerCount: *serverCount, Seed: *seed, Configure: func(options *server.NodeOptions) {
 		options.Store.SegmentSize = segmentSize
 		fs := faultfs.New(options.Store.FS)
 		f.disks[options.Self], options.Store.FS = fs, fs
@@ -87,16 +97,24 @@ func modelDiskLatency(fs *faultfs.FS) {
 	}
 }
 
-func (f *virtualFixture) delayDisk(server int, delay time.Duration) (end func()) {
+func (f *fixture) delayDisk(server int, delay time.Duration) (end func()) {
 	return f.disks[server].Inject(faultfs.Fault{Operations: hookfs.Read | hookfs.Sync, Delay: delay})
 }
 
-func (f *virtualFixture) loadObjects() {
+func (f *fixture) loadObjects() {
 	require.NoError(f, f.recorder.CreateBucket(f.Context()))
 	require.NoError(f, f.recorder.Put(0, history.Write{Key: "file", Size: extentSize}).Err)
-	for _, key := range slices.Concat(formatKeys("index/", indexCount), formatKeys("manifest/", manifestCount)) {
+	f.indexKeys = f.putInlineObjects("index/", indexCount)
+	f.putInlineObjects("manifest/", manifestCount)
+}
+
+func (f *fixture) putInlineObjects(prefix string, count int) (keys []string) {
+	for index := range count {
+		key := fmt.Sprint(prefix, index)
 		require.NoError(f, f.recorder.Put(0, history.Write{Key: key, Size: inlineSize}).Err)
+		keys = append(keys, key)
 	}
+	return keys
 }
 
 // sample is the result of one request.
@@ -108,7 +126,7 @@ type sample struct {
 }
 
 // chooseRequest returns one of the operations of the pipeline workload, each with equal probability.
-func (f *virtualFixture) chooseRequest(server int) (name string, send func() error) {
+func (f *fixture) chooseRequest(server int) (name string, send func() error) {
 	const rangeSize = 64 << 10
 	r, number := f.recorder, f.random.Int()
 	manifest, newKey := fmt.Sprint("manifest/", number%manifestCount), fmt.Sprint("new/", number)
@@ -124,12 +142,12 @@ func (f *virtualFixture) chooseRequest(server int) (name string, send func() err
 	case 4:
 		return "range", func() error { return r.GetRange(server, "file", number%(extentSize-rangeSize), rangeSize).Err }
 	default:
-		return "list", func() error { return r.List(server, "index/", formatKeys("index/", indexCount)) }
+		return "list", func() error { return r.List(server, "index/", f.indexKeys) }
 	}
 }
 
 // runLoad sends requests to gateways in an open loop for duration, and waits for the responses.
-func (f *virtualFixture) runLoad(gateways []int, duration time.Duration) []sample {
+func (f *fixture) runLoad(gateways []int, duration time.Duration) []sample {
 	samples := make([]sample, duration/requestInterval)
 	var requests sync.WaitGroup
 	for index := range samples {
