@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/erasure"
@@ -103,14 +106,8 @@ func (s *Service) VerifyShards(ctx context.Context, set int, cursor string, maxB
 	if err != nil {
 		return VerifyResult{}, err
 	}
-	v := shardVerifier{store: store, buffer: buffer.Get(verifyStepSize), shardIndexes: map[disk.ExtentID]int{}}
-	defer buffer.Put(v.buffer)
-	for _, info := range infos {
-		if err := v.addShard(ctx, info); err != nil {
-			return VerifyResult{}, err
-		}
-	}
-	if err := v.verifyPendingReads(ctx); err != nil {
+	v := shardVerifier{store: store, shardIndexes: map[disk.ExtentID]int{}}
+	if err := v.verifyShards(ctx, infos); err != nil {
 		return VerifyResult{}, err
 	}
 	result := VerifyResult{NextCursor: next}
@@ -130,35 +127,55 @@ func (s *Service) VerifyShards(ctx context.Context, set int, cursor string, maxB
 // verifyStepSize bounds the stored bytes of one read. The disk's scheduler lets clients interrupt it.
 const verifyStepSize = 128 * storedBlockSize
 
-// shardVerifier collects the blocks of consecutive shards into large reads.
+// shardVerifier checks the blocks of consecutive shards, which it collects into large reads.
 type shardVerifier struct {
 	store *disk.Store
-	// The pending reads use the first pendingSize bytes of buffer.
-	buffer      []byte
-	pending     []disk.ExtentRead
-	pendingSize int
 	// shardIndexes holds the index that matches the checksum of each shard's first block.
 	shardIndexes map[disk.ExtentID]int
 	damagedIDs   []disk.ExtentID
 }
 
-func (v *shardVerifier) addShard(ctx context.Context, info disk.ExtentInfo) error {
-	for offset := int64(0); offset < info.Size; offset += verifyStepSize {
-		size := int(min(verifyStepSize, info.Size-offset))
-		if v.pendingSize+size > len(v.buffer) {
-			if err := v.verifyPendingReads(ctx); err != nil {
-				return err
-			}
-		}
-		v.pending = append(v.pending, disk.ExtentRead{ID: info.ID, Offset: offset, Buffer: v.buffer[v.pendingSize:][:size]})
-		v.pendingSize += size
+// verifyShards checks each step while it reads the next, so that the disk does not wait for the CPU.
+func (v *shardVerifier) verifyShards(ctx context.Context, infos []disk.ExtentInfo) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(1)
+	for reads, pooled := range splitIntoVerifySteps(infos) {
+		v.store.ReadExtents(ctx, reads, disk.Scrub)
+		checks.Go(func() error {
+			defer buffer.Put(pooled)
+			return v.checkReads(reads)
+		})
 	}
-	return nil
+	return checks.Wait()
 }
 
-func (v *shardVerifier) verifyPendingReads(ctx context.Context) error {
-	v.store.ReadExtents(ctx, v.pending, disk.Scrub)
-	for _, read := range v.pending {
+// splitIntoVerifySteps yields the reads of each step, and their memory from buffer.Get.
+func splitIntoVerifySteps(infos []disk.ExtentInfo) iter.Seq2[[]disk.ExtentRead, []byte] {
+	return func(yield func([]disk.ExtentRead, []byte) bool) {
+		var reads []disk.ExtentRead
+		pooled := buffer.Get(verifyStepSize)
+		unassigned := pooled
+		for _, info := range infos {
+			for offset := int64(0); offset < info.Size; offset += verifyStepSize {
+				size := int(min(verifyStepSize, info.Size-offset))
+				if size > len(unassigned) {
+					if !yield(reads, pooled) {
+						return
+					}
+					reads = nil
+					pooled = buffer.Get(verifyStepSize)
+					unassigned = pooled
+				}
+				reads = append(reads, disk.ExtentRead{ID: info.ID, Offset: offset, Buffer: unassigned[:size]})
+				unassigned = unassigned[size:]
+			}
+		}
+		yield(reads, pooled)
+	}
+}
+
+func (v *shardVerifier) checkReads(reads []disk.ExtentRead) error {
+	for _, read := range reads {
 		switch {
 		case IsDamage(read.Err), errors.Is(read.Err, io.EOF):
 			v.damagedIDs = append(v.damagedIDs, read.ID)
@@ -169,8 +186,6 @@ func (v *shardVerifier) verifyPendingReads(ctx context.Context) error {
 			v.damagedIDs = append(v.damagedIDs, read.ID)
 		}
 	}
-	v.pending = v.pending[:0]
-	v.pendingSize = 0
 	return nil
 }
 

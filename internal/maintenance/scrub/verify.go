@@ -3,6 +3,7 @@ package scrub
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const (
 	recordCost = 1 << 10
 	// stepBytes is the amount of verified data after which a step ends, so that
 	// the position is stored and the schedule consulted.
-	stepBytes = 32 << 20
+	stepBytes = 64 << 20
 )
 
 type stage uint8
@@ -172,14 +173,21 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 	return ctx.Err()
 }
 
-func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
-	var names []string
+// listRecordsWithExtents returns those of the current page in log order, in which their layouts are
+// neighbours on the peers too.
+func (v *verifier) listRecordsWithExtents(p *pass) ([]string, error) {
+	positions := map[string]uint64{}
 	err := v.Store.Scan(p.nextName, p.pageEnd, func(name string, versions []disk.Record) (string, bool) {
 		if local.HasExtents(versions) {
-			names = append(names, strings.Clone(name))
+			positions[strings.Clone(name)] = versions[0].Location.Position
 		}
 		return "", true
 	})
+	return slices.SortedFunc(maps.Keys(positions), func(a, b string) int { return cmp.Compare(positions[a], positions[b]) }), err
+}
+
+func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
+	names, err := v.listRecordsWithExtents(p)
 	if err != nil {
 		return err
 	}
@@ -188,7 +196,6 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 		layouts := v.ReadLayouts(ctx, batch)
 		v.ThrottleSince(ctx, startTime)
 		for index, name := range batch {
-			p.nextName = name
 			if err := v.verifyExtents(ctx, p, name, layouts[index]); err != nil {
 				return err
 			}
