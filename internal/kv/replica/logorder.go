@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
@@ -18,7 +19,12 @@ import (
 // order that follows copies whatever it missed. Any peer's log will do, and so will none.
 const (
 	// maxLogPagesPerStep bounds the memory of one step.
-	maxLogPagesPerStep = 32
+	maxLogPagesPerStep = 256
+	// logStepDuration is how long the next poll waits. The batches in flight drain before each poll,
+	// and the pacer ignores the disks' reports once they are 5 s old.
+	logStepDuration = 3 * time.Second
+	// prefetchedLogPageCount lets the reads of the log overlap the waits for the pacer.
+	prefetchedLogPageCount = 2
 	// A peer is abandoned after logAttemptCount failed or late reads of one page. One failure is
 	// tolerated, because the next peer's log must be read from its start.
 	logAttemptCount = 2
@@ -43,28 +49,46 @@ func (f *follower) copyInLogOrder(ctx context.Context) error {
 		pass.isInLogOrder = false
 		return nil
 	}
+	pages := make(chan *replicapb.ScanLogReply, prefetchedLogPageCount)
+	var reader errgroup.Group
+	reader.Go(func() error {
+		defer close(pages)
+		return f.readLogPages(ctx, pages)
+	})
 	copier := f.newPacedCopier()
 	last := &replicapb.ScanLogReply{NextPosition: pass.logPosition}
 	seen := map[string]bool{}
-	for range maxLogPagesPerStep {
-		page, err := f.readLogPage(ctx, pass.logPeer, last.NextPosition)
-		if err != nil {
-			f.logger.Debug("rebuild continues with another peer's log", "position", pass.logPeer, "cause", err)
-			f.failedLogPeers |= quorum.MaskOf(pass.logPeer)
-			break
-		}
-		last = page
-		keys := f.listAbsentKeys(page.Keys, seen)
-		copier.startCopies(ctx, keys, len(page.Keys)-len(keys))
-		if page.IsLast || !time.Now().Before(f.nextPoll) {
-			break
-		}
+	for last = range pages {
+		keys := f.listAbsentKeys(last.Keys, seen)
+		copier.startCopies(ctx, keys, len(last.Keys)-len(keys))
+	}
+	if err := reader.Wait(); err != nil {
+		f.logger.Debug("rebuild continues with another peer's log", "position", pass.logPeer, "cause", err)
+		f.failedLogPeers |= quorum.MaskOf(pass.logPeer)
 	}
 	if err := copier.wait(); err != nil {
 		return err
 	}
 	pass.logPosition = last.NextPosition
 	pass.isInLogOrder = !last.IsLast
+	return nil
+}
+
+// readLogPages sends the pages of one step.
+func (f *follower) readLogPages(ctx context.Context, pages chan<- *replicapb.ScanLogReply) error {
+	startTime := time.Now()
+	position := f.comparison.logPosition
+	for range maxLogPagesPerStep {
+		page, err := f.readLogPage(ctx, f.comparison.logPeer, position)
+		if err != nil {
+			return err
+		}
+		pages <- page
+		if page.IsLast || time.Since(startTime) >= logStepDuration {
+			break
+		}
+		position = page.NextPosition
+	}
 	return nil
 }
 

@@ -24,8 +24,8 @@ const (
 	fetchConcurrency = 4
 	verifyBatchSize  = 64
 	busyRetryDelay   = 10 * time.Millisecond
-	// The number of overlapping batches rises from the minimum to the maximum with the duty cycle.
-	minCopyConcurrency, maxCopyConcurrency = 3, 8
+	// copyConcurrency lets a copy keep its paced rate when a batch takes several hundred milliseconds.
+	copyConcurrency = 8
 )
 
 var errTooFewShards = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
@@ -83,8 +83,7 @@ type pacedCopier struct {
 
 func (r *replica) newPacedCopier() *pacedCopier {
 	c := &pacedCopier{replica: r}
-	dutyCycle := r.service.options.Pacer.DutyCycle(r.set.Index)
-	c.copies.SetLimit(minCopyConcurrency + int((maxCopyConcurrency-minCopyConcurrency)*dutyCycle))
+	c.copies.SetLimit(copyConcurrency)
 	return c
 }
 

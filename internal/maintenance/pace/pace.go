@@ -50,8 +50,8 @@ type Pacer struct {
 func New() *Pacer {
 	limits := DefaultLimits()
 	return &Pacer{
-		records:  newRateLimit(recordRate, recordBurst, minRecordBatchSize, rotatingRecordBatchSize),
-		bytes:    newRateLimit(byteRate, byteBurst, ByteBatchUnit, rotatingByteBatchSize),
+		records:  newRateLimit(recordRate, minRecordBatchSize, rotatingRecordBatchSize),
+		bytes:    newRateLimit(byteRate, ByteBatchUnit, rotatingByteBatchSize),
 		limits:   limits,
 		requests: requestController{dutyCycle: limits.MinDutyCycle, lastUpdate: time.Now()},
 		sets:     map[int]setController{},

@@ -29,10 +29,9 @@ const (
 	MaxBatchBytes         = 18 * ByteBatchUnit
 	flashBatchBytes       = 1 << 20
 
-	// These bound the budget that accumulates while no worker takes any. That of bytes makes up
-	// for the pauses in which a rebuild waits for a stalled source, so that the rate holds on average.
-	recordBurst = 200 * time.Millisecond
-	byteBurst   = time.Second
+	// maxBurst bounds the budget that accumulates while no worker takes any. It makes up for the pauses
+	// in which a rebuild polls its peers or waits for a stalled source, so that the rate holds on average.
+	maxBurst = time.Second
 )
 
 // rateLimit limits one kind of work to baseRate * dutyCycle / (1 - dutyCycle).
@@ -45,10 +44,10 @@ type rateLimit struct {
 	microseconds                    *rate.Limiter
 }
 
-func newRateLimit(baseRate float64, burst time.Duration, minBatchSize, rotatingBatchSize int) rateLimit {
+func newRateLimit(baseRate float64, minBatchSize, rotatingBatchSize int) rateLimit {
 	return rateLimit{
 		baseRate: baseRate, minBatchSize: minBatchSize, rotatingBatchSize: rotatingBatchSize,
-		microseconds: rate.NewLimiter(rate.Every(time.Microsecond), int(burst.Microseconds())),
+		microseconds: rate.NewLimiter(rate.Every(time.Microsecond), int(maxBurst.Microseconds())),
 	}
 }
 
