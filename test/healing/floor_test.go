@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
+	"skerry/internal/server"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -29,13 +30,12 @@ func (f *fixture) putEqualObjects(count, size int) {
 	})
 }
 
-// measureRateAtFloor rebuilds a disk whose syncs are slow. It returns the rate at
-// which getDone rises from its first step to total.
-func (f *fixture) measureRateAtFloor(roundTrip time.Duration, total uint64, getDone func() uint64) float64 {
+// measureRateAtFloor rebuilds a disk with slow syncs. It returns the rate at which
+// getDone rises from its first step to total.
+func (f *fixture) measureRateAtFloor(total uint64, getDone func() uint64) float64 {
 	floor := pace.DefaultLimits().MinDutyCycle
 	pacer := f.cluster.Nodes[damagedServer].Pacer
 	require.NoError(f, pacer.SetLimits(pace.Limits{MinDutyCycle: floor, MaxDutyCycle: floor}))
-	f.cluster.Network.SetDefaultLink(memnet.Link{Delay: roundTrip / 2})
 	f.slowDownDisk(damagedServer)
 	f.cluster.ReplaceDisk(damagedServer, 0)
 	f.waitUntil(time.Minute, "the rebuild starts", func() bool { return getDone() > 0 })
@@ -50,19 +50,23 @@ func TestRebuildOfRecordsDeliversFloorRate(t *testing.T) {
 	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
 		const recordCount = 16_000
 		f.putEqualObjects(recordCount, 100)
+		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 50 * time.Millisecond})
 		replicas := f.cluster.Nodes[damagedServer].Replicas
-		rate := f.measureRateAtFloor(100*time.Millisecond, recordCount, func() uint64 { return replicas.Status(0).RepairedCount })
+		rate := f.measureRateAtFloor(recordCount, func() uint64 { return replicas.Status(0).RepairedCount })
 		assert.GreaterOrEqual(f, rate, float64(floorRecordsPerSecond))
 	})
 }
 
 func TestRebuildOfExtentsDeliversFloorRate(t *testing.T) {
-	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
+	// The fixture's small segments would make every few shards wait for the creation of a container.
+	configure := func(options *server.NodeOptions) { options.Store.SegmentSize = 2 << 20 }
+	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, func(f *fixture) {
 		f.putEqualObjects(200, 1400<<10)
+		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 5 * time.Millisecond})
+		time.Sleep(15 * time.Second) // The links' flow control has then measured the new round trip.
 		extents := f.cluster.Nodes[damagedServer].Extents
 		total := 200 * uint64(f.readLayout("0")[0].ShardSize())
-		// Flow control limits the bytes in flight on a link, so a longer round trip would limit the rate.
-		rate := f.measureRateAtFloor(10*time.Millisecond, total, func() uint64 { return extents.Stats().RepairedBytes })
+		rate := f.measureRateAtFloor(total, func() uint64 { return extents.Stats().RepairedBytes })
 		assert.GreaterOrEqual(f, rate, floorBytesPerSecond)
 	})
 }

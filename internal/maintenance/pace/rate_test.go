@@ -12,8 +12,17 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-// floorByteRate is the rate that docs/healing.md states for the default floor.
-const floorByteRate = 62.2e6
+// docs/healing.md states these rates for the default floor.
+const (
+	floorRecordRate = 3300
+	floorByteRate   = 62e6
+)
+
+func assertFloorRate(t *testing.T, documented, actual float64) {
+	t.Helper()
+	assert.GreaterOrEqual(t, actual, documented)
+	assert.Less(t, actual, 1.02*documented)
+}
 
 func newPacerAtFloor(t *testing.T) *pace.Pacer {
 	pacer, floor := pace.New(), pace.DefaultLimits().MinDutyCycle
@@ -36,7 +45,7 @@ func TestBatchSizeKeepsFloorRateAtAnySourceLatency(t *testing.T) {
 		for latency, maxBatchSize := range map[time.Duration]int{time.Millisecond: 64, 100 * time.Millisecond: 384} {
 			pacer := newPacerAtFloor(t)
 			rate, batchSize := measureAdmission(latency, func() int { return pacer.AdmitRecords(t.Context(), 0, 1024) })
-			assert.InEpsilon(t, 3333, rate, 0.02, "latency=%v", latency)
+			assertFloorRate(t, floorRecordRate, rate)
 			assert.LessOrEqual(t, batchSize, maxBatchSize, "latency=%v", latency)
 
 			rate, _ = measureAdmission(latency, func() int {
@@ -44,7 +53,7 @@ func TestBatchSizeKeepsFloorRateAtAnySourceLatency(t *testing.T) {
 				require.Zero(t, size%pace.ByteBatchUnit)
 				return size
 			})
-			assert.InEpsilon(t, floorByteRate, rate, 0.02, "latency=%v", latency)
+			assertFloorRate(t, floorByteRate, rate)
 		}
 	})
 }

@@ -38,7 +38,7 @@ func TestHardDisksGetLargeBatchesAtFloorRate(t *testing.T) {
 		pacer := pace.New()
 		pacer.ObserveSet(0, pace.SetLoad{TailLatency: time.Second, LostDiskCount: 1, IsRotating: true})
 		rate, batchSize := measureAdmission(time.Millisecond, func() int { return pacer.AdmitBytes(t.Context(), 0, 16<<20) })
-		assert.InEpsilon(t, floorByteRate, rate, 0.02)
+		assertFloorRate(t, floorByteRate, rate)
 		assert.GreaterOrEqual(t, batchSize, 2<<20)
 	})
 }
