@@ -26,6 +26,9 @@ const (
 	// minFaultCount is the number of page faults after which another pass is worthwhile.
 	minFaultCount = 4 * hugePageSize / basePageSize
 	checkInterval = time.Second
+	// pauseFactor limits the copying to 5% of a core, in calls of at most maxRangeSize.
+	pauseFactor  = 19
+	maxRangeSize = 16 * hugePageSize
 
 	settingPath = "/sys/kernel/mm/transparent_hugepage/enabled"
 )
@@ -45,7 +48,7 @@ func Run(ctx context.Context) {
 		faultCount := countPageFaults()
 		if faultCount-previousFaultCount >= minFaultCount {
 			previousFaultCount = faultCount
-			collapseMemory()
+			collapseMemory(ctx)
 		}
 	}
 }
@@ -58,11 +61,15 @@ func countPageFaults() int64 {
 
 // collapseMemory ignores errors, which only leave base pages in use: Linux before 6.1 lacks
 // MADV_COLLAPSE, GODEBUG=disablethp=1 forbids it, and free memory can be too fragmented.
-func collapseMemory() {
+func collapseMemory(ctx context.Context) {
 	mappings, _ := listAnonymousMappings()
 	for _, mapping := range mappings {
 		for _, dense := range findDenseRanges(mapping) {
+			startedAt := time.Now()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, dense.start, dense.end-dense.start, unix.MADV_COLLAPSE)
+			if !clock.Sleep(ctx, pauseFactor*time.Since(startedAt)) {
+				return
+			}
 		}
 	}
 }
@@ -94,7 +101,9 @@ func findDenseRanges(mapping addressRange) []addressRange {
 		if countResidentPages(start) < minResidentPages {
 			continue
 		}
-		if len(ranges) == 0 || ranges[len(ranges)-1].end != start {
+		last := len(ranges) - 1
+		extendsLast := last >= 0 && ranges[last].end == start && start-ranges[last].start < maxRangeSize
+		if !extendsLast {
 			ranges = append(ranges, addressRange{start: start})
 		}
 		ranges[len(ranges)-1].end = start + hugePageSize
