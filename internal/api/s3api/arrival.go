@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -71,13 +70,8 @@ func (c *connection) readTCPInfo() (info unix.TCPInfo) {
 
 // controlSocket calls control unless the connection is closed or is no TCP socket.
 func (c *connection) controlSocket(control func(descriptor uintptr)) error {
-	socket, isTCP := c.Conn.(*net.TCPConn)
-	if !isTCP {
+	if c.raw == nil {
 		return nil
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return raw.Control(control)
+	return c.raw.Control(control)
 }

@@ -6,13 +6,16 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/rawsocket"
 	"skerry/internal/base/stall"
 )
 
@@ -38,6 +41,11 @@ const (
 // net/http splits a response at 4 KiB, and TLS writes each record separately.
 type connection struct {
 	net.Conn
+	// raw, reader and writer are nil unless Conn is a TCP connection.
+	raw    syscall.RawConn
+	reader *rawsocket.Reader
+	writer *rawsocket.Writer
+
 	listener *limitedListener
 	// idleSince is a duration since the listener started, connectionActive or connectionEvicted.
 	idleSince     atomic.Int64
@@ -51,6 +59,17 @@ type connection struct {
 	writeMutex   sync.Mutex // protects batch and writtenBytes; TLS can write alerts from the reading goroutine
 	batch        []byte     // nil outside a batch
 	writtenBytes int64
+}
+
+func newConnection(socket net.Conn, listener *limitedListener) *connection {
+	c := &connection{Conn: socket, listener: listener}
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+		c.raw, _ = tcpSocket.SyscallConn() // fails only for a nil socket
+		c.reader = rawsocket.NewReader(c.raw)
+		c.writer = rawsocket.NewWriter(c.raw)
+	}
+	c.limitUnsentBytes(initialUnsentBytes)
+	return c
 }
 
 type connectionKey struct{}
@@ -103,6 +122,13 @@ func (c *connection) endBatch() (err error) {
 	return err
 }
 
+func (c *connection) Read(p []byte) (int, error) {
+	if c.reader == nil {
+		return c.Conn.Read(p)
+	}
+	return c.reader.Read(p)
+}
+
 func (c *connection) Write(p []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
@@ -122,7 +148,22 @@ func (c *connection) writeSocket(p []byte) (int, error) {
 	}
 	batched := c.batch
 	c.batch = c.batch[:0]
-	writtenCount := 0
+	acceptedCount := 0
+	if c.writer != nil {
+		acceptedCount, _ = c.writer.TryWrite(batched, p) // writeWithTimeout repeats a failed write
+	}
+	if acceptedCount == len(batched)+len(p) {
+		return len(p), nil
+	}
+	acceptedFromBatch := min(acceptedCount, len(batched))
+	laterCount, err := c.writeWithTimeout(net.Buffers{batched[acceptedFromBatch:], p[acceptedCount-acceptedFromBatch:]})
+	return max(0, acceptedCount+laterCount-len(batched)), err
+}
+
+// writeWithTimeout waits until the client has accepted vector, or nothing for downloadStallTimeout.
+func (c *connection) writeWithTimeout(vector net.Buffers) (writtenCount int, err error) {
+	vector = slices.DeleteFunc(vector, func(data []byte) bool { return len(data) == 0 })
+	defer c.clearImplicitDeadline()
 	// The stall is counted in attempts, so that a pause of this process is not charged to the client.
 	var stallDuration time.Duration
 	for {
@@ -132,9 +173,8 @@ func (c *connection) writeSocket(p []byte) (int, error) {
 				return writtenCount, err
 			}
 		}
-		n, err := c.writeVector(batched, p[writtenCount:])
-		writtenCount += max(0, n-len(batched))
-		batched = batched[min(n, len(batched)):]
+		n, err := vector.WriteTo(c.Conn)
+		writtenCount += int(n)
 		if n > 0 {
 			stallDuration = 0
 		}
@@ -145,13 +185,11 @@ func (c *connection) writeSocket(p []byte) (int, error) {
 	}
 }
 
-func (c *connection) writeVector(first, second []byte) (int, error) {
-	if len(first) == 0 {
-		return c.Conn.Write(second)
+// clearImplicitDeadline keeps the deadline of writeWithTimeout from failing a later TryWrite.
+func (c *connection) clearImplicitDeadline() {
+	if !c.hasExplicitDeadline.Load() {
+		_ = c.Conn.SetWriteDeadline(time.Time{}) // fails only for a closed socket
 	}
-	vector := net.Buffers{first, second}
-	n, err := vector.WriteTo(c.Conn)
-	return int(n), err
 }
 
 func (c *connection) SetWriteDeadline(deadline time.Time) error {

@@ -11,12 +11,14 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/rawsocket"
 	"skerry/internal/base/stall"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/virtualtime"
@@ -108,6 +110,16 @@ func (c countingConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+type countingRawConn struct {
+	syscall.RawConn
+	writeCount *atomic.Int64
+}
+
+func (c countingRawConn) Write(write func(descriptor uintptr) bool) error {
+	c.writeCount.Add(1)
+	return c.RawConn.Write(write)
+}
+
 func startBodyServer(t testing.TB, body []byte, useTLS bool, attach func(context.Context, net.Conn) context.Context) *httptest.Server {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		assert.NoError(t, newRequest(nil, w, r).writeEncodedXML(http.StatusOK, body))
@@ -136,7 +148,9 @@ func TestTLSResponseIsOneSocketWrite(t *testing.T) {
 	body := strings.Repeat("0123456789", 6500)
 	server := startBodyServer(t, []byte(body), true, func(ctx context.Context, conn net.Conn) context.Context {
 		ctx = attachConnection(ctx, conn, stall.NewMonitor())
-		findConnection(ctx).Conn = countingConn{findConnection(ctx).Conn, &writeCount}
+		accepted := findConnection(ctx)
+		accepted.Conn = countingConn{Conn: accepted.Conn, writeCount: &writeCount}
+		accepted.writer = rawsocket.NewWriter(countingRawConn{RawConn: accepted.raw, writeCount: &writeCount})
 		return ctx
 	})
 	downloadBody(t, server, io.Discard)

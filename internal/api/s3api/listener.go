@@ -81,8 +81,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &connection{Conn: socket, listener: l}
-	conn.limitUnsentBytes(initialUnsentBytes)
+	conn := newConnection(socket, l)
 	defer l.isFull.Store(false)
 	for !l.tryAddConnection(conn) {
 		if l.evictIdleConnections() > 0 {

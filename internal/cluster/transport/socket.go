@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/rawsocket"
 )
 
 const (
@@ -27,8 +25,8 @@ const (
 // system call per record. It passes I/O through until startBuffering.
 type socket struct {
 	net.Conn
-	// reader and writer are nil unless Conn is a TCP connection.
-	reader, writer *rawOperation
+	reader io.Reader
+	writer *rawsocket.Writer // nil unless Conn is a TCP connection
 	// received is set by every read and cleared by the health monitor.
 	received atomic.Bool
 
@@ -47,7 +45,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) (*socket, error) {
-	s := &socket{Conn: conn}
+	s := &socket{Conn: conn, reader: conn}
 	tcpConn, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
 		return s, nil
@@ -63,8 +61,8 @@ func newSocket(conn net.Conn) (*socket, error) {
 	if err := errors.Join(err, optionErr); err != nil {
 		return nil, fmt.Errorf("set TCP_NOTSENT_LOWAT=%d: %w", maxUnsentBytes, err)
 	}
-	s.reader = newRawOperation(unix.SYS_READ, raw.Read)
-	s.writer = newRawOperation(unix.SYS_WRITE, raw.Write)
+	s.reader = rawsocket.NewReader(raw)
+	s.writer = rawsocket.NewWriter(raw)
 	return s, nil
 }
 
@@ -85,7 +83,7 @@ func (s *socket) Read(b []byte) (int, error) {
 	}
 	if len(s.input) == 0 {
 		s.sender.uncork()
-		size, err := s.readConnection()
+		size, err := s.reader.Read(s.inputBuffer)
 		if size == 0 {
 			return 0, err
 		}
@@ -96,17 +94,6 @@ func (s *socket) Read(b []byte) (int, error) {
 	size := copy(b, s.input)
 	s.input = s.input[size:]
 	return size, nil
-}
-
-func (s *socket) readConnection() (int, error) {
-	if s.reader == nil {
-		return s.Conn.Read(s.inputBuffer)
-	}
-	size, err := s.reader.transfer(s.inputBuffer)
-	if size == 0 && err == nil {
-		return 0, io.EOF
-	}
-	return size, err
 }
 
 func (s *socket) Write(b []byte) (int, error) {
@@ -154,7 +141,7 @@ func (s *socket) markSent(size int) {
 func (s *socket) tryFlush() bool {
 	unsent := s.takeUnsent()
 	if s.writer != nil {
-		size, _ := s.writer.transfer(unsent)
+		size, _ := s.writer.TryWrite(unsent, nil)
 		s.markSent(size)
 	}
 	return !s.hasUnsent()
@@ -169,45 +156,4 @@ func (s *socket) flush() error {
 	size, err := s.Conn.Write(unsent)
 	s.markSent(size)
 	return err
-}
-
-// rawOperation is read(2) or write(2) on a non-blocking descriptor. A read waits
-// in the network poller; a write returns EAGAIN. Neither can block in the kernel,
-// so they bypass the scheduler's system call hooks, which would wake other threads.
-type rawOperation struct {
-	trap     uintptr
-	poll     func(func(fd uintptr) bool) error
-	callback func(fd uintptr) bool // attempt, bound once to avoid an allocation per call
-
-	data  []byte
-	size  uintptr
-	errno syscall.Errno
-}
-
-func newRawOperation(trap uintptr, poll func(func(fd uintptr) bool) error) *rawOperation {
-	o := &rawOperation{trap: trap, poll: poll}
-	o.callback = o.attempt
-	return o
-}
-
-func (o *rawOperation) attempt(fd uintptr) (done bool) {
-	for {
-		o.size, _, o.errno = syscall.RawSyscall(o.trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(o.data))), uintptr(len(o.data)))
-		if o.errno != unix.EINTR {
-			return o.errno != unix.EAGAIN || o.trap == unix.SYS_WRITE
-		}
-	}
-}
-
-func (o *rawOperation) transfer(data []byte) (int, error) {
-	o.data = data
-	err := o.poll(o.callback)
-	o.data = nil
-	if err != nil {
-		return 0, err
-	}
-	if o.errno != 0 {
-		return 0, os.NewSyscallError("socket I/O", o.errno)
-	}
-	return int(o.size), nil
 }
