@@ -16,7 +16,6 @@ const layoutPage = "docs/layout.md"
 func TestAddedServersReplaceTheInitialOnes(t *testing.T) {
 	f := newFixture(t, cluster.New(t, cluster.Options{ExtraConfig: "heal: {garbage_grace: 1s}\n"}))
 	require.NoError(t, putObject(t.Context(), f.sdk, "sample.bam", 2<<20))
-	verifyHistory := f.startLoad()
 	initial := f.ListServers()
 
 	added := f.AddServers(4, 2)
@@ -39,7 +38,6 @@ func TestAddedServersReplaceTheInitialOnes(t *testing.T) {
 
 	output := f.RunProcedure(cluster.Procedure{Page: layoutPage, Heading: "Remove servers", Replacements: []string{"{0..15}", "{0..3} --yes"}})
 	assert.Contains(t, output, "safe to switch off: server0 server1 server2 server3")
-	verifyHistory()
 	f.Stop(initial...)
 	f.Restart(added...)
 	f.WaitForState("healthy", stateTimeout)

@@ -1,5 +1,7 @@
 package topology
 
+import "slices"
+
 // ComputeTargetSlotCounts returns how many slots each set should own, by set index: shares in
 // proportion to the capacity of the active sets. While a capacity is unknown, nothing should move.
 //
@@ -49,6 +51,9 @@ func (t *Topology) PlanMoves() []Move {
 	surpluses := t.CountSlots()
 	for index, target := range t.ComputeTargetSlotCounts() {
 		surpluses[index] -= target
+	}
+	if slices.Max(surpluses) == 0 {
+		return nil
 	}
 	departing := make([][]Slot, len(t.Sets))
 	for slot, owner := range t.slotSets {

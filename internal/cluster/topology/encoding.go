@@ -15,8 +15,11 @@ import (
 // maxDecodedBytes exceeds the size of a layout with MaxServerCount servers of MaxDisksPerServer disks.
 const maxDecodedBytes = 128 << 20
 
-// Encode returns the stored form of t. It contains no secret.
+// Encode returns the stored form of t. It contains no secret, and must not be modified.
 func (t *Topology) Encode() ([]byte, error) {
+	if t.encoded != nil {
+		return t.encoded, nil
+	}
 	serialized, err := proto.Marshal(t.toMessage())
 	if err != nil {
 		return nil, fmt.Errorf("encode layout epoch=%d: %w", t.Epoch, err)
@@ -71,11 +74,16 @@ func (t *Topology) toMessage() *topologypb.Layout {
 
 // Decode returns the layout that Encode stored. base is any layout of the same cluster.
 func Decode(encoded []byte, base *Topology) (*Topology, error) {
+	if base.encoded != nil && bytes.Equal(encoded, base.encoded) {
+		return base, nil
+	}
 	message, err := decompressMessage(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("decode layout: %w", err)
 	}
 	t := convertMessage(message, base)
+	t.slotCounts = countSlots(t.slotSets)
+	t.encoded = bytes.Clone(encoded)
 	if err := t.Validate(); err != nil {
 		return nil, fmt.Errorf("decode layout: %w", err)
 	}

@@ -75,6 +75,7 @@ func (t *Topology) StartMove(source, destination int, slots []Slot) error {
 	for _, slot := range slots {
 		t.slotSets[slot] = uint16(destination)
 	}
+	t.slotCounts = countSlots(t.slotSets)
 	t.Moves = append(t.Moves, Move{Number: t.Epoch, Source: source, Destination: destination, Slots: slots, Phase: MoveImporting})
 	return nil
 }

@@ -151,7 +151,7 @@ func TestLayoutWithManyMovesIsSmallAndSurvivesEncoding(t *testing.T) {
 	assert.Less(t, len(encoded), 8<<10)
 	decoded, err := Decode(encoded, initial)
 	require.NoError(t, err)
-	require.Equal(t, layout, decoded)
+	require.Equal(t, layout.NewDraft(), decoded.NewDraft())
 	_, err = Decode(encoded[:len(encoded)-1], initial)
 	assert.Error(t, err)
 	_, err = Decode(encoded, newLayout(t, 8, 1))

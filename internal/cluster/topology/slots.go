@@ -46,6 +46,7 @@ func (t *Topology) AssignSlots(ranges []SlotRange) error {
 	}
 	t.slotSets = slotSets
 	t.initialSlotSets = slotSets
+	t.slotCounts = countSlots(slotSets)
 	return nil
 }
 
@@ -77,7 +78,16 @@ func (t *Topology) LocateInitialSet(bucket, key string) int {
 // CountSlots returns the number of slots that each set owns, by set index.
 func (t *Topology) CountSlots() []int {
 	counts := make([]int, len(t.Sets))
-	for _, set := range t.slotSets {
+	copy(counts, t.slotCounts)
+	return counts
+}
+
+func countSlots(slotSets []uint16) []int {
+	var counts []int
+	for _, set := range slotSets {
+		for int(set) >= len(counts) {
+			counts = append(counts, 0)
+		}
 		counts[set]++
 	}
 	return counts

@@ -113,6 +113,9 @@ type Topology struct {
 	hashKey                   [2]uint64
 	serverOrder               []int // of StrideSets
 	slotSets, initialSlotSets []uint16
+	slotCounts                []int // by set; it may omit added sets
+	// encoded is what Decode read, so that a server stores and forwards a layout without encoding it again.
+	encoded []byte
 }
 
 // NewDraft returns a copy of t with the next epoch. It shares the disks of servers and sets, the
@@ -120,6 +123,7 @@ type Topology struct {
 func (t *Topology) NewDraft() *Topology {
 	draft := *t
 	draft.Epoch++
+	draft.encoded = nil
 	draft.Servers = slices.Clone(t.Servers)
 	draft.Sets = slices.Clone(t.Sets)
 	draft.Moves = slices.Clone(t.Moves)

@@ -56,9 +56,10 @@ func (t *Topology) validateReferences() error {
 	if len(t.slotSets) != SlotCount {
 		return fmt.Errorf("slotCount=%d, expected %d", len(t.slotSets), SlotCount)
 	}
-	for slot, owner := range t.slotSets {
-		if !t.isServingSet(int(owner)) || t.Sets[owner].IsDrained {
-			return fmt.Errorf("slot=%d has owner=%d, which cannot hold data", slot, owner)
+	for set, slotCount := range t.slotCounts {
+		canHoldData := t.isServingSet(set) && !t.Sets[set].IsDrained
+		if slotCount > 0 && !canHoldData {
+			return fmt.Errorf("set=%d has slotCount=%d, but cannot hold data", set, slotCount)
 		}
 	}
 	if len(t.KeyTableSets) == 0 {

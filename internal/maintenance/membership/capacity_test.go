@@ -33,7 +33,7 @@ func TestFullClusterMovesToLargerDisks(t *testing.T) {
 		c.WaitUntilSettled()
 		require.Equal(t, []int{topology.SlotCount / 4, topology.SlotCount * 3 / 4}, c.Nodes[0].Layout.Current().CountSlots())
 		require.NoError(t, c.RemoveServers(0, 1, 2, 3))
-		c.WaitUntilSettled()
+		settleEmptyCluster(t, c)
 		c.WaitUntilHealthy()
 	})
 }

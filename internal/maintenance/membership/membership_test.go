@@ -26,6 +26,20 @@ func startCluster(t *testing.T, disksPerServer int) *testnode.Cluster {
 
 func keepDraft(*topology.Topology) error { return nil }
 
+// settleEmptyCluster takes a few epochs where the movers take hundreds. That is correct only while no slot has a key.
+func settleEmptyCluster(t *testing.T, c *testnode.Cluster) {
+	_, err := c.GetRunningNode().LayoutRecord.Update(t.Context(), func(draft *topology.Topology) error {
+		draft.Moves = nil
+		for _, move := range draft.PlanMoves() {
+			require.NoError(t, draft.StartMove(move.Source, move.Destination, move.Slots))
+			draft.Moves = nil
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	c.WaitUntilSettled()
+}
+
 func TestConcurrentUpdatesSurviveHandoversOfTheRecord(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const updatesPerServer, updatesPerHandover = 6, 8
@@ -80,10 +94,10 @@ func TestNewGroupReplacesTheInitialOne(t *testing.T) {
 		key, err := c.Nodes[0].Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.ReadOnly})
 		require.NoError(t, err)
 		added := c.AddServers(groupSize, 3)
-		c.WaitUntilSettled()
+		settleEmptyCluster(t, c)
 		outdatedImage := c.FS(added[0]).CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, c.RemoveServers(0, 1, 2, 3))
-		c.WaitUntilSettled()
+		settleEmptyCluster(t, c)
 		_, err = c.Nodes[1].Keys.LookupKey(t.Context(), key.ID)
 		require.NoError(t, err, "a retired server serves its clients until it is stopped")
 
@@ -145,7 +159,7 @@ func TestAddedServerChangesItsAddressAndRack(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := startCluster(t, 1)
 		id := c.AddServers(groupSize, 1)[1]
-		c.WaitUntilSettled()
+		settleEmptyCluster(t, c)
 		c.Stop(id)
 		edited, err := c.Config.WithServers(nil)
 		require.NoError(t, err)

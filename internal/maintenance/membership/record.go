@@ -84,10 +84,10 @@ func (r *Record) Update(ctx context.Context, edit func(draft *topology.Topology)
 		} else if err != nil {
 			return nil, err
 		}
-		err = r.writeDraft(ctx, newest.RecordSet, draft, unchanged)
+		published, err := r.writeDraft(ctx, newest.RecordSet, draft, unchanged)
 		if err == nil {
-			r.Layout.Install(draft)
-			return draft, nil
+			r.Layout.Install(published)
+			return published, nil
 		}
 		if !errors.Is(err, record.ErrPreconditionFailed) || !backoff.Sleep(ctx) {
 			return nil, fmt.Errorf("publish layout epoch=%d: %w", draft.Epoch, err)
@@ -95,14 +95,16 @@ func (r *Record) Update(ctx context.Context, edit func(draft *topology.Topology)
 	}
 }
 
-func (r *Record) writeDraft(ctx context.Context, set int, draft *topology.Topology, condition record.Condition) error {
-	if err := draft.Validate(); err != nil {
-		return err
-	}
+func (r *Record) writeDraft(ctx context.Context, set int, draft *topology.Topology, condition record.Condition) (*topology.Topology, error) {
 	encoded, err := draft.Encode()
 	if err != nil {
-		return err
+		return nil, err
+	}
+	// A record that fails validation could never be read or replaced.
+	layout, err := topology.Decode(encoded, draft)
+	if err != nil {
+		return nil, err
 	}
 	_, err = r.Records.Write(ctx, record.Key{Set: set, Name: record.LayoutName}, record.Write{ETag: rand.Text(), Data: encoded, Condition: condition})
-	return err
+	return layout, err
 }
