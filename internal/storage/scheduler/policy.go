@@ -31,6 +31,9 @@ const (
 	// particular disk, so it overtakes the other classes until they are this late. They thus never
 	// wait for the whole backlog of an overloaded disk.
 	clientLead = 40 * time.Millisecond
+	// While the oldest Client call has waited for overloadDelay, the newest runs first. In arrival order
+	// every read would be late, and the hedges and retries of late reads would sustain the overload.
+	overloadDelay = 200 * time.Millisecond
 	// anticipationTime is how long the disk stays idle after a foreground call, unless a background
 	// call is due. The next commit usually arrives within it.
 	anticipationTime = 2 * time.Millisecond
@@ -56,7 +59,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 	}
 	for class := range ClassCount {
 		for len(s.queues[class]) > 0 && s.runningCounts[class] < policies[class].flashConcurrency {
-			s.startFirstLocked(class)
+			s.startNextLocked(class, now)
 		}
 	}
 }
@@ -74,12 +77,12 @@ func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
 	anticipationEnd := foregroundEnd.Add(anticipationTime)
 	switch {
 	case foreground.precedes(background):
-		s.startFirstLocked(foreground.class)
+		s.startNextLocked(foreground.class, now)
 	case !background.exists():
 	case now.Before(anticipationEnd) && anticipationEnd.Before(background.deadline):
 		s.dispatchLaterLocked(anticipationEnd.Sub(now))
 	default:
-		s.startFirstLocked(background.class)
+		s.startNextLocked(background.class, now)
 	}
 }
 
@@ -110,11 +113,16 @@ func (s *Scheduler) computeDeadlineLocked(class Class, now time.Time) time.Time 
 	return getLater(s.queues[class][0].arrivalTime, s.endTimes[class]).Add(policies[class].delay)
 }
 
-func (s *Scheduler) startFirstLocked(class Class) {
-	first := s.queues[class][0]
-	s.queues[class] = slices.Delete(s.queues[class], 0, 1)
+func (s *Scheduler) startNextLocked(class Class, now time.Time) {
+	queue := s.queues[class]
+	index := 0
+	if class == Client && now.Sub(queue[0].arrivalTime) > overloadDelay {
+		index = len(queue) - 1
+	}
+	next := queue[index]
+	s.queues[class] = slices.Delete(queue, index, index+1)
 	s.runningCounts[class]++
-	first.result <- nil
+	next.result <- nil
 }
 
 func (s *Scheduler) dispatchLaterLocked(delay time.Duration) {

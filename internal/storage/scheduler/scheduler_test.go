@@ -170,3 +170,33 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 		require.Equal(t, Load{IsRotating: true}, f.GetLoad())
 	})
 }
+
+// Each late read is replaced by four, as when a body is decoded from shards. That exceeds the disk's capacity.
+func TestDiskRecoversFromStallDespiteHedges(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		const readCount = 1200
+		read := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return errors.Join(f.occupyDisk(ctx, Client, seekTime), ctx.Err())
+		}
+		f.startCall(Commit, 3*time.Second, make(chan Class, 1))
+		errs := make([]error, readCount)
+		for index := range errs {
+			f.callers.Go(func() {
+				errs[index] = read()
+				if errs[index] == nil {
+					return
+				}
+				for range 4 {
+					f.callers.Go(func() { _ = read() })
+				}
+			})
+			time.Sleep(3 * seekTime)
+		}
+		f.callers.Wait()
+		for index := readCount / 2; index < readCount; index++ {
+			require.NoError(t, errs[index], "index=%d", index)
+		}
+	})
+}
