@@ -71,6 +71,13 @@ func NewRepairer(d *local.Disk) *Repairer {
 	return &Repairer{Disk: d, running: map[disk.ExtentID]*missingShard{}}
 }
 
+// HasBacklog reports whether a rebuild or a catch-up has found shards that it has yet to repair.
+func (r *Repairer) HasBacklog() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.backlog.ShardCount > 0
+}
+
 // inspectRecords fills in the missing shards of jobs, and returns those that need repair.
 func (r *Repairer) inspectRecords(ctx context.Context, jobs []*job) []*job {
 	r.admitRecords(ctx, len(jobs))
