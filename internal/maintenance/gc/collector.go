@@ -93,8 +93,14 @@ func (c *Collector) isPending(id disk.ExtentID) bool {
 // addCandidates blocks while the Collector is full.
 func (c *Collector) addCandidates(ctx context.Context, candidates []*candidate) {
 	now := time.Now()
+	// The extents of an object are due together, so that they share the commits of each phase.
+	delays := map[string]time.Duration{}
 	for _, added := range candidates {
-		added.dueTime = now.Add(max(minCandidateAge, minExtentAge-max(0, now.Sub(added.Created))))
+		age := max(0, now.Sub(added.Created))
+		delays[added.objectName] = max(delays[added.objectName], minCandidateAge, minExtentAge-age)
+	}
+	for _, added := range candidates {
+		added.dueTime = now.Add(delays[added.objectName])
 		for !c.tryAddCandidate(added) {
 			if !clock.Sleep(ctx, collectInterval) {
 				return
