@@ -10,6 +10,13 @@ import (
 	"skerry/internal/storage/log"
 )
 
+// A rotating disk postpones a periodic checkpoint for up to maxPostponedIntervals, while its backlog is
+// below 1/postponedBacklogDivisor of the thresholds. A start replays that much in a fraction of a second.
+const (
+	maxPostponedIntervals   = 30
+	postponedBacklogDivisor = 8
+)
+
 type checkpointRequest struct {
 	discardsRecords bool
 	// obsolete lists compacted segments, which are deleted after the checkpoint.
@@ -40,6 +47,7 @@ func (s *Store) requestCheckpoint(request checkpointRequest) error {
 func (s *Store) runCheckpointer() {
 	timer := time.NewTimer(s.drawCheckpointInterval())
 	defer timer.Stop()
+	lastCheckpointTime := time.Now()
 	for {
 		request := checkpointRequest{result: make(chan error, 1)}
 		select {
@@ -48,11 +56,35 @@ func (s *Store) runCheckpointer() {
 		case request = <-s.checkpointRequests:
 		case <-s.checkpointSignal:
 		case <-timer.C:
+			if s.canPostponeCheckpoint(time.Since(lastCheckpointTime)) {
+				timer.Reset(s.drawCheckpointInterval())
+				notify(s.compactionSignal)
+				continue
+			}
 		}
+		lastCheckpointTime = time.Now()
 		request.result <- errors.Join(s.writeCheckpoint(request), s.trimSegments())
 		timer.Reset(s.drawCheckpointInterval())
 		notify(s.compactionSignal)
 	}
+}
+
+// canPostponeCheckpoint reports whether a rotating disk has too few changes to be worth the seeks of a
+// periodic checkpoint. age is the time since the previous one.
+func (s *Store) canPostponeCheckpoint(age time.Duration) bool {
+	if !s.IsRotating() || s.space.isLow() || age >= maxPostponedIntervals*s.options.CheckpointInterval {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasFewKeys := s.active.keyCount < s.options.CheckpointKeyCount/postponedBacklogDivisor
+	hasShortLog := int64(s.log.getEnd()-s.activeStart) < s.options.CheckpointBytes/postponedBacklogDivisor
+	return hasFewKeys && hasShortLog && !s.isCountingLocked()
+}
+
+// isCountingLocked reports whether checkpoints are still adding existing records to the accounts.
+func (s *Store) isCountingLocked() bool {
+	return s.getMeasureFunc() != nil && s.summary.hasUncountedRecords()
 }
 
 // drawCheckpointInterval is longer on a rotating disk, where a checkpoint costs about ten seeks. It is
@@ -71,8 +103,7 @@ func (s *Store) writeCheckpoint(request checkpointRequest) error {
 	s.mutex.Lock()
 	s.sealGroupLocked() // later padding would need another checkpoint
 	position := s.log.getEnd()
-	isCounting := s.getMeasureFunc() != nil && s.summary.hasUncountedRecords()
-	if position == s.summary.position && !isCounting && !request.discardsRecords && len(request.obsolete) == 0 {
+	if position == s.summary.position && !s.isCountingLocked() && !request.discardsRecords && len(request.obsolete) == 0 {
 		s.mutex.Unlock()
 		return nil
 	}

@@ -35,6 +35,8 @@ type Store struct {
 	space    space
 	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
+	// verifiedIdentity is used only by checkHealth.
+	verifiedIdentity verifiedFile
 
 	containers   containerState
 	accountCache accountCache
@@ -215,7 +217,7 @@ func (s *Store) runHealthChecks() {
 }
 
 func (s *Store) checkHealth() error {
-	err := s.verifyIdentity()
+	err := s.checkIdentity()
 	if errors.Is(err, syscall.EIO) {
 		err = s.replaceUnreadableIdentity()
 	}
