@@ -53,9 +53,19 @@ type request struct {
 	chunks      []Chunk
 	class       scheduler.Class
 	size        int
+	delay       Delay
 	arrivalTime time.Time
 	err         error
 	done        chan struct{} // closed once err is final
+}
+
+func (r *request) isDone() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // Writer writes chunks durably. Calls that wait for the disk together share one fdatasync, which on
@@ -80,7 +90,20 @@ func NewWriter(device Device) *Writer {
 // Write returns when all chunks are durable, which one flush achieves. It cannot be cancelled,
 // because a reservation must not be released while a write to it is pending.
 func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
-	own := &request{chunks: chunks, class: class, arrivalTime: time.Now(), done: make(chan struct{})}
+	return w.WriteAfter(Delay{}, class, chunks...)
+}
+
+// Delay makes a write part of a batch. The zero value denotes no delay.
+type Delay struct {
+	Duration time.Duration
+	// OnDurable, if set, runs after the flush and before any write of that flush returns, so that the
+	// log entries of a batch precede its first commit. Its result is that of the write.
+	OnDurable func() error
+}
+
+// WriteAfter is Write, but starts no flush before delay has passed. It shares an earlier one.
+func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) error {
+	own := &request{chunks: chunks, class: class, delay: delay, arrivalTime: time.Now(), done: make(chan struct{})}
 	for _, chunk := range chunks {
 		if chunk.Offset < 0 || chunk.Offset+int64(len(chunk.Data)) > chunk.Reservation.Size {
 			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
@@ -90,12 +113,22 @@ func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
 	w.mutex.Lock()
 	w.queue = append(w.queue, own)
 	w.mutex.Unlock()
+	if delay.Duration > 0 {
+		select {
+		case <-own.done:
+			return own.err
+		case <-time.After(delay.Duration):
+		}
+	}
 	for {
 		select {
 		case <-own.done:
 			return own.err
 		case w.flushing <- struct{}{}:
-			w.flushOldestRequests()
+			// A request that has just been served must not start the flush of a delayed one.
+			if !own.isDone() {
+				w.flushOldestRequests()
+			}
 			<-w.flushing
 		}
 	}
@@ -103,10 +136,7 @@ func (w *Writer) Write(class scheduler.Class, chunks ...Chunk) error {
 
 func (w *Writer) flushOldestRequests() {
 	oldest, _ := w.inspectQueue()
-	if oldest == nil {
-		return
-	}
-	if oldest.class == scheduler.Bulk && w.device.IsRotating() {
+	if oldest.class == scheduler.Bulk && oldest.delay.Duration == 0 && w.device.IsRotating() {
 		w.waitForFurtherRequests()
 	}
 	var batch []*request
@@ -121,6 +151,11 @@ func (w *Writer) flushOldestRequests() {
 	w.wasShared = len(batch) > 1
 	for _, finished := range batch {
 		finished.err = errors.Join(finished.err, err)
+		if finished.err == nil && finished.delay.OnDurable != nil {
+			finished.err = finished.delay.OnDurable()
+		}
+	}
+	for _, finished := range batch {
 		close(finished.done)
 	}
 }

@@ -37,8 +37,9 @@ const (
 
 // containerState is what a Store keeps in memory about its containers.
 type containerState struct {
-	// Store.mutex protects allocator and smallWriteCount.
+	// Store.mutex protects allocator, cadence and smallWriteCount.
 	allocator container.Allocator
+	cadence   container.Cadence
 	// smallWriteCount counts the awaited writes of records without extents since the last isServingClients.
 	smallWriteCount int
 
@@ -157,12 +158,12 @@ func (s *Store) createContainerFile(path string) error {
 	})
 }
 
-// writeChunks returns when chunks are durable.
-func (s *Store) writeChunks(priority Priority, chunks ...container.Chunk) error {
+// writeChunks returns when chunks are durable. Their flush starts within delay.
+func (s *Store) writeChunks(priority Priority, delay container.Delay, chunks ...container.Chunk) error {
 	if len(chunks) == 0 {
 		return nil
 	}
-	return s.classifyWriteError(s.containers.writer.Write(max(priority, Bulk), chunks...))
+	return s.classifyWriteError(s.containers.writer.WriteAfter(delay, max(priority, Bulk), chunks...))
 }
 
 // classifyWriteError fails only the request for a lack of space or of another resource. Any

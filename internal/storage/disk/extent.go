@@ -16,6 +16,8 @@ const (
 	// maxLoggedExtentSize is the largest shard that is stored in the log, where it shares the seek
 	// of a commit. A hard disk transfers it in a sixth of a seek.
 	maxLoggedExtentSize = 256 << 10
+	// minBatchedExtentSize is the smallest shard in a container, and so the smallest hole.
+	minBatchedExtentSize = 64 << 10
 	// maxBusyRetries makes a change of an extent fail after about 5 s of ErrBusy. Checkpoints can be
 	// impossible for longer, such as without descriptors, and a request must not wait for ever.
 	maxBusyRetries = 1000

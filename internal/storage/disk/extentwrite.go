@@ -24,6 +24,8 @@ type NewShard struct {
 
 	// source is set for a copy of a shard, which is dropped if that shard has since been replaced or removed.
 	source *storedExtent
+	// isBatched is set if the shard shares a container flush with other uploads.
+	isBatched bool
 }
 
 func (n *NewShard) getSequence() container.Sequence {
@@ -79,7 +81,7 @@ func (s *Store) newExtentWriter(shard NewShard, maxSize int64, priority Priority
 	}
 	w := &ExtentWriter{store: s, shard: shard, maxSize: maxSize, priority: priority}
 	w.stored.ExtentInfo = ExtentInfo{ID: shard.ID, Owner: bytes.Clone(shard.Owner)}
-	w.stored.placement = s.choosePlacement(maxSize)
+	w.stored.placement = s.choosePlacement(maxSize, shard.isBatched)
 	var err error
 	switch {
 	case w.stored.placement == placedInContainer:
@@ -103,7 +105,7 @@ func (s *Store) newExtentWriter(shard NewShard, maxSize int64, priority Priority
 }
 
 // choosePlacement leaves version1WriterCount incremented if it returns placedByVersion1.
-func (s *Store) choosePlacement(maxSize int64) placement {
+func (s *Store) choosePlacement(maxSize int64, isBatched bool) placement {
 	if s.FormatVersion() == format.Version1 {
 		// The converter reads the version and then the count, so it cannot miss this writer.
 		s.containers.version1WriterCount.Add(1)
@@ -112,7 +114,9 @@ func (s *Store) choosePlacement(maxSize int64) placement {
 		}
 		s.containers.version1WriterCount.Add(-1)
 	}
-	if maxSize <= maxLoggedExtentSize {
+	// The flush of a batch happens anyway, and each MiB of log costs two seeks to pre-write.
+	joinsBatch := isBatched && maxSize >= minBatchedExtentSize
+	if maxSize <= maxLoggedExtentSize && !joinsBatch {
 		return placedInLog
 	}
 	return placedInContainer
@@ -132,7 +136,7 @@ func (w *ExtentWriter) WriteAt(b []byte, offset int64) (int, error) {
 	case w.file != nil:
 		err = w.file.writeAt(b, offset)
 	case w.reserved.Size > 0:
-		err = w.store.writeChunks(w.priority, chunk)
+		err = w.store.writeChunks(w.priority, container.Delay{}, chunk)
 	default:
 		copy(w.loggedData[offset:], b)
 	}
@@ -261,7 +265,9 @@ func (s *Store) PutExtents(priority Priority, shards ...WholeShard) error {
 	}()
 	var chunks []container.Chunk
 	totalSize := 0
+	flushDelay := s.observeUpload(priority)
 	for _, shard := range shards {
+		shard.isBatched = flushDelay > 0
 		w, err := s.newExtentWriter(shard.NewShard, int64(len(shard.Data)), priority)
 		if err != nil {
 			return err
@@ -279,17 +285,29 @@ func (s *Store) PutExtents(priority Priority, shards ...WholeShard) error {
 			w.loggedData = shard.Data
 		}
 	}
-	if err := s.writeChunks(priority, chunks...); err != nil {
+	batch := &extentBatch{store: s}
+	publishOnce := sync.OnceValue(func() error { return batch.publishShards(writers) })
+	var delay container.Delay
+	if flushDelay > 0 {
+		delay = container.Delay{Duration: flushDelay, OnDurable: publishOnce}
+	}
+	if err := s.writeChunks(priority, delay, chunks...); err != nil {
 		return err
 	}
-	batch := &extentBatch{store: s}
-	for _, w := range writers {
-		if err := w.publish(batch); err != nil {
-			return errors.Join(err, batch.commit())
-		}
+	if err := publishOnce(); err != nil {
+		return errors.Join(err, batch.commit())
 	}
 	if totalSize == 0 && len(batch.obsoletePaths) == 0 {
 		return nil
 	}
 	return batch.commit()
+}
+
+func (b *extentBatch) publishShards(writers []*ExtentWriter) error {
+	for _, w := range writers {
+		if err := w.publish(b); err != nil {
+			return err
+		}
+	}
+	return nil
 }

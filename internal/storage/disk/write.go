@@ -33,19 +33,21 @@ func (s *Store) Put(key string, record Record, shard []byte, done func(error)) (
 	record.Header = bytes.Clone(record.Header)
 	put := log.NewPutEntry(log.RecordTable, key, record, shard)
 
+	isDelayed := false
 	s.mutex.Lock()
 	if err = s.appendLocked(&put); err == nil {
 		position = put.Location.GetEnd()
 		s.changes.add(newLoggedChange(&put))
 		if done != nil {
 			s.waiters = append(s.waiters, waiter{position: position, done: done})
+			isDelayed = s.tryDelayCommitLocked(record.Flags)
 		}
 		if done != nil && record.Flags&HasExtents == 0 {
 			s.containers.smallWriteCount++
 		}
 	}
 	s.mutex.Unlock()
-	if done != nil {
+	if done != nil && !isDelayed {
 		notify(s.commitSignal)
 	}
 	return position, err

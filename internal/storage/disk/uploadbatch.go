@@ -1,0 +1,29 @@
+package disk
+
+import "time"
+
+// observeUpload notes the arrival of a whole shard, and returns how long it waits for others.
+func (s *Store) observeUpload(priority Priority) (flushDelay time.Duration) {
+	if priority != Bulk || !s.IsRotating() {
+		return 0
+	}
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.containers.cadence.ObserveArrival(now)
+	return s.containers.cadence.ComputeFlushDelay(now)
+}
+
+// tryDelayCommitLocked requests a later commit for a record with flags, if that belongs to a batch of
+// uploads. Any earlier commit includes the record, so a disk with small writes delays nothing.
+func (s *Store) tryDelayCommitLocked(flags Flags) bool {
+	if flags&HasExtents == 0 || !s.IsRotating() {
+		return false
+	}
+	delay := s.containers.cadence.ComputeCommitDelay(time.Now())
+	if delay == 0 {
+		return false
+	}
+	time.AfterFunc(delay, func() { notify(s.commitSignal) })
+	return true
+}
