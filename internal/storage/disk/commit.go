@@ -17,6 +17,8 @@ import (
 const (
 	// lazyCommitDelay bounds how long an entry waits for a Put whose fsync it can share.
 	lazyCommitDelay = 500 * time.Millisecond
+	// rotatingLazyCommitDelay lets a write's mark and the cursors that follow it share one seek.
+	rotatingLazyCommitDelay = 5 * time.Second
 	// pathCheckInterval bounds how long writes to an unlinked segment are acknowledged.
 	pathCheckInterval = 20 * time.Millisecond
 )
@@ -86,9 +88,16 @@ func (s *Store) runCommitter() {
 	}
 }
 
+func (s *Store) getLazyCommitDelay() time.Duration {
+	if s.IsRotating() {
+		return rotatingLazyCommitDelay
+	}
+	return lazyCommitDelay
+}
+
 func (s *Store) scheduleLazyCommitLocked() {
 	if s.lazyTimer == nil {
-		s.lazyTimer = time.AfterFunc(lazyCommitDelay, s.commitLazyEntries)
+		s.lazyTimer = time.AfterFunc(s.getLazyCommitDelay(), s.commitLazyEntries)
 	}
 }
 
@@ -101,8 +110,8 @@ func (s *Store) commitLazyEntries() {
 		return
 	}
 	// The request covers all groups. A sealed one can be lazy too, at the end of a segment.
-	if age := time.Since(s.log.groups[0].openTime); age < lazyCommitDelay {
-		s.lazyTimer = time.AfterFunc(lazyCommitDelay-age, s.commitLazyEntries)
+	if remaining := s.getLazyCommitDelay() - time.Since(s.log.groups[0].openTime); remaining > 0 {
+		s.lazyTimer = time.AfterFunc(remaining, s.commitLazyEntries)
 	} else {
 		notify(s.commitSignal)
 	}

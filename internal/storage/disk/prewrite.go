@@ -28,6 +28,8 @@ const (
 	maxSmallGroupSize = 512 << 10
 	// prewriteScore is the excess of slow, small commits over the others at which pre-writing starts.
 	prewriteScore = 32
+	// rotatingPrewriteScore is lower, because reads have already shown that the disk seeks.
+	rotatingPrewriteScore = 4
 
 	// The first spare file has 1/firstSpareDivisor of Options.SegmentSize, and each later one twice the
 	// previous size, so a disk with few writes holds little unused space.
@@ -62,7 +64,8 @@ func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
 	} else {
 		next.score = max(next.score-1, 0)
 	}
-	if next.state != spareAbsent || next.score < prewriteScore || s.FormatVersion() < format.Version2 || s.space.isLow() {
+	isWorthwhile := next.score >= prewriteScore || next.score >= rotatingPrewriteScore && s.IsRotating()
+	if next.state != spareAbsent || !isWorthwhile || s.FormatVersion() < format.Version2 || s.space.isLow() {
 		return
 	}
 	// The disks of a set fill their segments together. A quorum conceals the delay if few of them

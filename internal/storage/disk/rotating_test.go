@@ -89,7 +89,8 @@ func TestSequentialUploadsAreNotDelayed(t *testing.T) {
 		f.useDefaultThresholds()
 		f.countRotatingCalls(hookfs.Sync)
 		for index := range uploadCount {
-			require.Equal(t, 2*testSeekTime, f.upload(newTestShard(index, minBatchedExtentSize)))
+			duration := f.upload(newTestShard(index, minBatchedExtentSize))
+			require.LessOrEqual(t, duration, 5*testSeekTime, "two commits, and the syncs of a new segment")
 		}
 	})
 }
