@@ -109,9 +109,13 @@ func (c *testCluster) startServer(layout *topology.Topology, position int, memor
 		locks.Close()
 		peers.Close()
 		_ = server.store.Close() // A test may have closed it already.
+		// Close does not wait for a call that has timed out, and virtual time stops when the test ends.
+		time.Sleep(stallPollInterval)
 	})
 	return server
 }
+
+const stallPollInterval = 100 * time.Millisecond
 
 // stallingFS blocks every operation while stalled is set.
 type stallingFS struct {
@@ -123,7 +127,7 @@ func newStallingFS() *stallingFS {
 	fs := &stallingFS{}
 	fs.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
 		for fs.stalled.Load() {
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(stallPollInterval)
 		}
 		return nil
 	}))
