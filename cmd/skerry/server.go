@@ -35,7 +35,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 			cancel()
 		}()
 	}
-	server.TuneRuntime(ctx, cluster.CountColocatedServers(self), len(cluster.Servers[self].Disks))
+	server.TuneRuntime(ctx, cluster.CountColocatedServers(self))
 	err = server.Run(ctx, server.Options{
 		Config: cluster, Self: self, Version: getVersion(), Logger: logger,
 	})

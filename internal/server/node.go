@@ -36,6 +36,7 @@ import (
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
 )
@@ -217,7 +218,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))
-	options.Store.FS = cmp.Or(options.Store.FS, vfs.Default)
+	options.Store.FS = blockingfs.Wrap(cmp.Or(options.Store.FS, vfs.Default))
 	options.Store.Cache, options.Store.Logger = n.indexCache, options.Logger
 	options.Store.MeasureRecord = object.MeasureRecord
 	n.Disks = localdisk.NewManager(localdisk.Options{

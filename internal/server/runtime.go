@@ -29,10 +29,10 @@ const (
 )
 
 // TuneRuntime adapts the Go runtime until ctx ends, for a process that is one
-// of colocatedCount servers on its host and has diskCount disks. GOMAXPROCS and GOGC take precedence.
-func TuneRuntime(ctx context.Context, colocatedCount, diskCount int) {
+// of colocatedCount servers on its host. GOMAXPROCS and GOGC take precedence.
+func TuneRuntime(ctx context.Context, colocatedCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(computeProcessorCount(runtime.GOMAXPROCS(0), colocatedCount, diskCount))
+		runtime.GOMAXPROCS(computeProcessorCount(runtime.GOMAXPROCS(0), colocatedCount))
 	}
 	if os.Getenv("GOGC") == "" {
 		go adjustGCPercent(ctx)
@@ -40,11 +40,9 @@ func TuneRuntime(ctx context.Context, colocatedCount, diskCount int) {
 	go hugepage.Run(ctx)
 }
 
-func computeProcessorCount(hostCount, colocatedCount, diskCount int) int {
+func computeProcessorCount(hostCount, colocatedCount int) int {
 	if colocatedCount == 1 {
-		// A goroutine keeps its Go processor for most of a short fsync. Without one
-		// more for each disk, requests wait for a processor while the cores are idle.
-		return hostCount + diskCount
+		return max(minProcessorCount, hostCount)
 	}
 	return max(minProcessorCount, (oversubscriptionFactor*hostCount+colocatedCount-1)/colocatedCount)
 }

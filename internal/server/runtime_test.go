@@ -7,11 +7,11 @@ import (
 )
 
 func TestProcessorsAreDividedAmongColocatedServers(t *testing.T) {
-	assert.Equal(t, 16, computeProcessorCount(4, 1, 12))
-	assert.Equal(t, 32, computeProcessorCount(32, 2, 4))
-	assert.Equal(t, 8, computeProcessorCount(32, 8, 4))
-	assert.Equal(t, 6, computeProcessorCount(32, 12, 4))
-	assert.Equal(t, 2, computeProcessorCount(2, 16, 4))
+	assert.Equal(t, 4, computeProcessorCount(4, 1))
+	assert.Equal(t, 32, computeProcessorCount(32, 2))
+	assert.Equal(t, 8, computeProcessorCount(32, 8))
+	assert.Equal(t, 6, computeProcessorCount(32, 12))
+	assert.Equal(t, 2, computeProcessorCount(2, 16))
 }
 
 func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {

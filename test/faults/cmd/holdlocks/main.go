@@ -48,7 +48,7 @@ func (c *command) runScenario() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), c.SetupTimeout+c.Duration)
 	defer cancel()
-	server.TuneRuntime(ctx, cluster.CountColocatedServers(self), len(cluster.Servers[self].Disks))
+	server.TuneRuntime(ctx, cluster.CountColocatedServers(self))
 	m, err := startMember(cluster, self)
 	if err != nil {
 		return err
