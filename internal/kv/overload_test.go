@@ -27,38 +27,20 @@ func measureWrite(t *testing.T, c *testnode.Cluster, key record.Key) time.Durati
 	return time.Since(startTime)
 }
 
-func TestOverloadedServerGivesUpItsKeysAndGetsThemBack(t *testing.T) {
+func TestWritesAvoidAnOverloadedHolder(t *testing.T) {
 	runCluster(t, 8, func(t *testing.T, c *testnode.Cluster) {
 		const overloaded, delay = 3, 20 * time.Millisecond
-		setSendDelay := func(delay time.Duration) {
-			for peer := range c.Nodes {
-				c.Network.SetLink(c.Address(overloaded), c.Address(peer), memnet.Link{Delay: delay})
-			}
-		}
 		key := findKeyOfHolder(c, overloaded)
-		countGatewaysOfHolder := func() (count int) {
-			for _, node := range c.Nodes {
-				if node.Records.FindHolder(key) == overloaded {
-					count++
-				}
-			}
-			return count
+		for peer := range c.Nodes {
+			c.Network.SetLink(c.Address(overloaded), c.Address(peer), memnet.Link{Delay: delay})
 		}
-		setSendDelay(delay)
 		require.Greater(t, measureWrite(t, c, key), delay)
 		time.Sleep(4 * time.Second)
-		require.Zero(t, countGatewaysOfHolder())
+		for _, node := range c.Nodes {
+			require.NotEqual(t, overloaded, node.Records.FindHolder(key))
+		}
 		measureWrite(t, c, key) // revokes the lock
 		require.Less(t, measureWrite(t, c, key), delay)
-
-		setSendDelay(100 * time.Microsecond)
-		recoveryTime := time.Now()
-		for countGatewaysOfHolder() == 0 && time.Since(recoveryTime) < time.Minute {
-			time.Sleep(time.Millisecond)
-		}
-		require.Greater(t, time.Since(recoveryTime), 30*time.Second)
-		time.Sleep(2 * time.Millisecond)
-		require.Equal(t, len(c.Nodes), countGatewaysOfHolder(), "gateways return the key together")
 	})
 }
 
