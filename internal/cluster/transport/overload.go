@@ -103,5 +103,7 @@ func computeLowerMedian(durations []time.Duration) time.Duration {
 	return durations[(len(durations)-1)/2]
 }
 
-// IsOverloaded reports whether this server has moved its keys to other holders because it is slower than its peers.
-func (t *Transport) IsOverloaded() bool { return t.overload.isShedding(t.stalls.Now()) }
+// MedianRoundTrip returns the median of the round trips to the connected peers.
+func (t *Transport) MedianRoundTrip() time.Duration {
+	return time.Duration(t.overload.medianRoundTrip.Load())
+}

@@ -134,7 +134,7 @@ func (s *sender) encodeClockFrameLocked(now time.Duration) []byte {
 		echo:            s.peerTimestamp,
 		receivedCount:   s.session.peer.clock.getReceivedCount(),
 		uptime:          s.session.transport.getUptime(),
-		medianRoundTrip: time.Duration(s.session.transport.overload.medianRoundTrip.Load()),
+		medianRoundTrip: s.session.transport.MedianRoundTrip(),
 	}.encode()
 	h := header{kind: kindClock, length: len(payload), size: len(payload), argument: s.clockArgument}
 	s.clockArgument = 0

@@ -65,6 +65,7 @@ type committer struct {
 	file          vfs.File
 	lastPathCheck time.Time
 	completed     []waiter
+	lastDuration  time.Duration
 }
 
 func (s *Store) runCommitter() {
@@ -76,6 +77,7 @@ func (s *Store) runCommitter() {
 			return
 		case <-s.commitSignal:
 		}
+		s.waitForCommitInterval(c.lastDuration)
 		// Groups that are opened later either send another signal or wait for the lazy timer.
 		s.mutex.Lock()
 		groupCount := len(s.log.groups)
@@ -140,6 +142,7 @@ func (c *committer) commitGroup() error {
 	if err != nil {
 		return err
 	}
+	c.lastDuration = duration
 	c.completeGroup(&oldest, duration)
 	buffer.Put(oldest.data)
 	for _, completed := range c.completed {

@@ -42,6 +42,8 @@ type Options struct {
 	IOTimeout time.Duration
 	// MeasureRecord enables ReadAccounts, from format version 2.
 	MeasureRecord MeasureFunc
+	// GetRoundTrip returns the typical round trip to other servers, by which commits are paced. Default: no pacing.
+	GetRoundTrip func() time.Duration
 }
 
 func (o Options) withDefaults() Options {

@@ -1,0 +1,33 @@
+package disk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
+)
+
+func TestCommitsArePacedByTheRoundTrip(t *testing.T) {
+	for name, test := range map[string]struct{ roundTrip, syncTime, expectedInterval time.Duration }{
+		"fast network":   {roundTrip: 300 * time.Microsecond, syncTime: 500 * time.Microsecond, expectedInterval: 500 * time.Microsecond},
+		"busy network":   {roundTrip: 5500 * time.Microsecond, syncTime: 500 * time.Microsecond, expectedInterval: 6 * time.Millisecond},
+		"slow network":   {roundTrip: time.Second, syncTime: 500 * time.Microsecond, expectedInterval: 8 * time.Millisecond},
+		"slow device":    {roundTrip: 6 * time.Millisecond, syncTime: 7 * time.Millisecond, expectedInterval: 12 * time.Millisecond},
+		"without device": {roundTrip: 6 * time.Millisecond, syncTime: time.Microsecond, expectedInterval: time.Microsecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				defer f.faults.Inject(faultfs.Fault{Operations: hookfs.Sync, Delay: test.syncTime})()
+				for index := range 3 {
+					require.NoError(t, f.putKey(index, 1))
+				}
+				startTime := time.Now()
+				require.NoError(t, f.putKey(3, 1))
+				require.Equal(t, test.expectedInterval, time.Since(startTime))
+			}, func(options *Options) { options.GetRoundTrip = func() time.Duration { return test.roundTrip } })
+		})
+	}
+}
