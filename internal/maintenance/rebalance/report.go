@@ -39,12 +39,13 @@ func (s *Service) handleReportSet(request *transport.Request) {
 func (m *mover) buildReport() *rebalancepb.SetReport {
 	load := m.MeasureLoad()
 	stats := m.Store.Stats()
+	usableBytes := stats.FreeBytes + stats.UsedBytes // Other files may share the filesystem.
 	return &rebalancepb.SetReport{
 		TailLatencyNanoseconds: int64(load.TailLatency),
 		IsRotating:             load.IsRotating,
 		LostDiskCount:          uint32(load.LostDiskCount),
 		ServingDiskCount:       uint32(m.FindServingDisks().Count()),
-		IsAlmostFull:           float64(stats.FreeBytes) < minFreeFraction*float64(stats.CapacityBytes),
+		IsAlmostFull:           stats.CapacityBytes > 0 && float64(stats.FreeBytes) <= minFreeFraction*float64(usableBytes),
 	}
 }
 

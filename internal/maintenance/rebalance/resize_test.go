@@ -172,7 +172,7 @@ type sizedFS struct {
 func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const capacityBytes = 1 << 40
 	if fs.isFull() {
-		return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes / 50}, nil
+		return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: 256 << 20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes}, nil
 }
