@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/worker"
@@ -23,6 +24,7 @@ type mover struct {
 	layoutRecord topology.Updater
 	progress     progressTracker
 	stop         func()
+	droppedEpoch atomic.Uint64
 
 	// These fields belong to runMoveStep.
 	pass       *importPass // nil between moves
@@ -69,12 +71,13 @@ func (m *mover) runMoveStep(ctx context.Context, layout *topology.Topology) (del
 	isElected := m.isElected()
 	if move == nil || !isElected {
 		m.pass = nil
-		m.progress.reset()
 	}
 	switch {
 	case layout.Epoch == topology.InitialEpoch || layout.IsSettled():
+		m.progress.reset()
 		return idleInterval, nil
 	case !isElected:
+		m.progress.reset()
 		return pollInterval, nil
 	case move == nil:
 		err = m.startMove(ctx, layout)
@@ -108,6 +111,7 @@ func (m *mover) planMove(layout *topology.Topology) (move topology.Move, found b
 func (m *mover) startMove(ctx context.Context, layout *topology.Topology) error {
 	checked, found := m.planMove(layout)
 	if !found {
+		m.progress.reset()
 		return nil
 	}
 	if err := m.checkSets(ctx, layout, checked.Destination); err != nil {
@@ -162,7 +166,7 @@ func (m *mover) finishMove(ctx context.Context, layout *topology.Topology, move 
 	}
 	// Leftover records matter only if a slot returns. A retiring set can therefore be emptied with failed disks.
 	if layout.Sets[move.Source].State != topology.Retiring || m.FindServingDisks() == m.Set.AllPositions() {
-		if err := m.Replicas.ConfirmDrop(ctx, move.Source, layout.Epoch); err != nil {
+		if err := m.confirmDrop(ctx, layout, move); err != nil {
 			return fmt.Errorf("wait for all disks of set %d to drop the moved records: %w", move.Source, err)
 		}
 	}
@@ -172,13 +176,31 @@ func (m *mover) finishMove(ctx context.Context, layout *topology.Topology, move 
 	return err
 }
 
+// confirmDrop asks the disks first, because even a purge that fails costs each of them a checkpoint.
+func (m *mover) confirmDrop(ctx context.Context, layout *topology.Topology, move *topology.Move) error {
+	for position, server := range m.Set.Servers {
+		report, err := fetchReport(ctx, m.Set, position)
+		if err != nil {
+			return err
+		}
+		if report.GetDroppedEpoch() <= move.Number {
+			return fmt.Errorf("%s has not finished", topology.FormatServerName(server))
+		}
+	}
+	return m.Replicas.ConfirmDrop(ctx, move.Source, layout.Epoch)
+}
+
 // runDropStep removes the local records of slots that have moved. Garbage collection removes their extents.
 func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (time.Duration, error) {
 	isDropping := func(move topology.Move) bool { return m.isSource(move) && move.Phase == topology.MoveDropping }
 	if !slices.ContainsFunc(layout.Moves, isDropping) {
 		return idleInterval, nil
 	}
-	return idleInterval, m.Replicas.DropForeignRecords(ctx, m.Set.Index)
+	if err := m.Replicas.DropForeignRecords(ctx, m.Set.Index); err != nil {
+		return 0, err
+	}
+	m.droppedEpoch.Store(layout.Epoch)
+	return pollInterval, nil // Each incarnation of the disk must drop again.
 }
 
 // markIfDrained lets a retiring set go once garbage collection has removed all its extents.

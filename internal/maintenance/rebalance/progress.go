@@ -8,23 +8,32 @@ import (
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 )
 
-// progressTracker counts the work of one move. It is safe for concurrent use.
+// progressTracker counts the work of a mover. It is safe for concurrent use.
 type progressTracker struct {
 	mutex   sync.Mutex
 	current health.MoveProgress
-	// resumed holds the counts at resumedAt, since which the rates are averaged.
-	resumed   health.MoveProgress
-	resumedAt time.Time
+	// The rates are averages over all consecutive moves since startTime, with their drops and pauses.
+	startTime                time.Time
+	totalObjects, totalBytes float64
 }
 
-func (t *progressTracker) reset() { t.resume(&rebalancepb.Cursor{}) }
+// reset follows the mover's last move.
+func (t *progressTracker) reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.current = health.MoveProgress{}
+	t.startTime = time.Time{}
+	t.totalObjects = 0
+	t.totalBytes = 0
+}
 
 func (t *progressTracker) resume(cursor *rebalancepb.Cursor) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.current = health.MoveProgress{Number: cursor.GetMoveNumber(), CopiedObjects: cursor.GetCopiedObjects(), CopiedBytes: cursor.GetCopiedBytes()}
-	t.resumed = t.current
-	t.resumedAt = time.Now()
+	if t.startTime.IsZero() {
+		t.startTime = time.Now()
+	}
 }
 
 func (t *progressTracker) addCopies(objectCount int, size int64) {
@@ -32,13 +41,17 @@ func (t *progressTracker) addCopies(objectCount int, size int64) {
 	defer t.mutex.Unlock()
 	t.current.CopiedObjects += uint64(objectCount)
 	t.current.CopiedBytes += uint64(size)
+	t.totalObjects += float64(objectCount)
+	t.totalBytes += float64(size)
 }
 
-// setCause records the result of the latest step of a move.
+// setCause records the result of the latest step of a move, or with moveNumber 0 of the attempt to start one.
 func (t *progressTracker) setCause(moveNumber uint64, cause error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.current.Number = moveNumber
+	if t.current.Number != moveNumber {
+		t.current = health.MoveProgress{Number: moveNumber}
+	}
 	t.current.Cause = ""
 	if cause != nil {
 		t.current.Cause = cause.Error()
@@ -49,8 +62,10 @@ func (t *progressTracker) getSnapshot() health.MoveProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	snapshot := t.current
-	seconds := max(time.Since(t.resumedAt), time.Second).Seconds()
-	snapshot.ObjectsPerSecond = float64(snapshot.CopiedObjects-t.resumed.CopiedObjects) / seconds
-	snapshot.BytesPerSecond = float64(snapshot.CopiedBytes-t.resumed.CopiedBytes) / seconds
+	if snapshot.Number != 0 {
+		seconds := max(time.Since(t.startTime), time.Second).Seconds()
+		snapshot.ObjectsPerSecond = t.totalObjects / seconds
+		snapshot.BytesPerSecond = t.totalBytes / seconds
+	}
 	return snapshot
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
@@ -45,19 +46,18 @@ func (m *mover) buildReport() *rebalancepb.SetReport {
 		IsRotating:             load.IsRotating,
 		LostDiskCount:          uint32(load.LostDiskCount),
 		ServingDiskCount:       uint32(m.FindServingDisks().Count()),
+		DroppedEpoch:           m.droppedEpoch.Load(),
 		IsAlmostFull:           stats.CapacityBytes > 0 && float64(stats.FreeBytes) <= minFreeFraction*float64(usableBytes),
 	}
 }
 
-// fetchReport asks a random responsive server of set.
-func (m *mover) fetchReport(ctx context.Context, setIndex int) (*rebalancepb.SetReport, error) {
+func fetchReport(ctx context.Context, set *quorum.Set, position int) (*rebalancepb.SetReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	set := m.Replicas.Sets().Get(setIndex)
-	server := set.Servers[protocol.SelectHolder(rand.Uint64(), set.ResponsivePositions())]
-	reply, err := set.Transport.Call(ctx, server, transport.Heal, methodReportSet, wire.AppendInt(nil, setIndex))
+	server := set.Servers[position]
+	reply, err := set.Transport.Call(ctx, server, transport.Heal, methodReportSet, wire.AppendInt(nil, set.Index))
 	if err != nil {
-		return nil, fmt.Errorf("ask %s about set %d: %w", topology.FormatServerName(server), setIndex, err)
+		return nil, fmt.Errorf("ask %s about set %d: %w", topology.FormatServerName(server), set.Index, err)
 	}
 	report := &rebalancepb.SetReport{}
 	return report, proto.Unmarshal(reply, report)
@@ -66,7 +66,8 @@ func (m *mover) fetchReport(ctx context.Context, setIndex int) (*rebalancepb.Set
 // checkSets returns the reason, if any, for which no data should move to destination
 // now. It also tells the pacer the load of that set, in which this server may have no disk.
 func (m *mover) checkSets(ctx context.Context, layout *topology.Topology, destination int) error {
-	report, err := m.fetchReport(ctx, destination)
+	set := m.Replicas.Sets().Get(destination)
+	report, err := fetchReport(ctx, set, protocol.SelectHolder(rand.Uint64(), set.ResponsivePositions()))
 	if err != nil {
 		return err
 	}

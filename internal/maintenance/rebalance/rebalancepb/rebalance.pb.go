@@ -100,8 +100,10 @@ type SetReport struct {
 	// Disks that answer and have their records.
 	ServingDiskCount uint32 `protobuf:"varint,4,opt,name=serving_disk_count,json=servingDiskCount,proto3" json:"serving_disk_count,omitempty"`
 	IsAlmostFull     bool   `protobuf:"varint,5,opt,name=is_almost_full,json=isAlmostFull,proto3" json:"is_almost_full,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The disk has dropped the slots that had left its set in this layout epoch.
+	DroppedEpoch  uint64 `protobuf:"varint,6,opt,name=dropped_epoch,json=droppedEpoch,proto3" json:"dropped_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetReport) Reset() {
@@ -169,6 +171,13 @@ func (x *SetReport) GetIsAlmostFull() bool {
 	return false
 }
 
+func (x *SetReport) GetDroppedEpoch() uint64 {
+	if x != nil {
+		return x.DroppedEpoch
+	}
+	return 0
+}
+
 var File_maintenance_rebalance_rebalancepb_rebalance_proto protoreflect.FileDescriptor
 
 const file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDesc = "" +
@@ -179,14 +188,15 @@ const file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDesc = "" +
 	"moveNumber\x12\x1b\n" +
 	"\tnext_name\x18\x02 \x01(\fR\bnextName\x12%\n" +
 	"\x0ecopied_objects\x18\x03 \x01(\x04R\rcopiedObjects\x12!\n" +
-	"\fcopied_bytes\x18\x04 \x01(\x04R\vcopiedBytes\"\xe2\x01\n" +
+	"\fcopied_bytes\x18\x04 \x01(\x04R\vcopiedBytes\"\x87\x02\n" +
 	"\tSetReport\x128\n" +
 	"\x18tail_latency_nanoseconds\x18\x01 \x01(\x03R\x16tailLatencyNanoseconds\x12\x1f\n" +
 	"\vis_rotating\x18\x02 \x01(\bR\n" +
 	"isRotating\x12&\n" +
 	"\x0flost_disk_count\x18\x03 \x01(\rR\rlostDiskCount\x12,\n" +
 	"\x12serving_disk_count\x18\x04 \x01(\rR\x10servingDiskCount\x12$\n" +
-	"\x0eis_almost_full\x18\x05 \x01(\bR\fisAlmostFullB3Z1skerry/internal/maintenance/rebalance/rebalancepbb\x06proto3"
+	"\x0eis_almost_full\x18\x05 \x01(\bR\fisAlmostFull\x12#\n" +
+	"\rdropped_epoch\x18\x06 \x01(\x04R\fdroppedEpochB3Z1skerry/internal/maintenance/rebalance/rebalancepbb\x06proto3"
 
 var (
 	file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescOnce sync.Once
