@@ -22,8 +22,10 @@ const cursorRecordName = "M"
 
 const (
 	pageSize = 128
-	// importConcurrency records share a commit, which costs a seek on every disk of the destination.
-	importConcurrency = 16
+	// maxBatchSize records are imported at once at a duty cycle of 1.
+	maxBatchSize = 32
+	// minRotatingBatchSize records share a commit, which costs a seek on every hard disk of the destination.
+	minRotatingBatchSize = 16
 	// relocationConcurrency overlaps the reads of the source with the writes of the destination.
 	relocationConcurrency = 4
 	// cursorInterval bounds the work that the next mover repeats.
@@ -86,10 +88,10 @@ func (p *importPass) importPage(ctx context.Context) error {
 }
 
 func (p *importPass) moveRecords(ctx context.Context, names []string) error {
-	for batch := range slices.Chunk(names, importConcurrency) {
+	for batch := range slices.Chunk(names, p.selectBatchSize()) {
 		startTime := time.Now()
 		needsRelocation := make([]bool, len(batch))
-		err := forEachRecord(batch, importConcurrency, func(index int) (err error) {
+		err := forEachRecord(batch, len(batch), func(index int) (err error) {
 			needsRelocation[index], err = p.Objects.ImportRecord(ctx, batch[index])
 			return err
 		})
@@ -132,6 +134,15 @@ func (p *importPass) selectBusierSet() int {
 		return p.move.Destination
 	}
 	return p.move.Source
+}
+
+// selectBatchSize keeps the bursts small while clients are active, because each import costs as much as a PUT.
+func (p *importPass) selectBatchSize() int {
+	size := max(1, int(maxBatchSize*p.Pacer.DutyCycle(p.selectBusierSet())))
+	if p.MeasureLoad().IsRotating {
+		return max(size, minRotatingBatchSize)
+	}
+	return size
 }
 
 func (p *importPass) admitCopy(ctx context.Context, size int64) {
