@@ -35,6 +35,8 @@ func DescribeResizing(layout health.LayoutStatus) string {
 	switch {
 	case layout.Settled:
 		return "no data has to move"
+	case layout.Cause != "" && len(layout.Moves) == 0:
+		return formatQuantity(layout.RemainingSlots, "slot") + " cannot move yet: " + layout.Cause
 	case layout.RemainingSlots > 0:
 		return fmt.Sprintf("%s and about %s left to move, at %s objects/s and %s/s, ETA %s",
 			formatQuantity(layout.RemainingSlots, "slot"), formatQuantity(layout.RemainingObjects, "object"),

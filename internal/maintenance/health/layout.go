@@ -111,15 +111,15 @@ func (c *ClusterStatus) summarizeLayout(layout *topology.Topology) LayoutStatus 
 		})
 	}
 	for _, move := range slices.Concat(layout.Moves, layout.PlanMoves()) {
+		progress := c.findMoveProgress(move.Number)
+		status.ObjectsPerSecond += progress.ObjectsPerSecond
+		status.BytesPerSecond += progress.BytesPerSecond
 		if move.Phase == topology.MoveDropping {
 			continue
 		}
-		progress := c.findMoveProgress(move.Number)
 		objectCount := spaces[move.Source].RecordCount * uint64(len(move.Slots)) / uint64(storedSlotCounts[move.Source])
 		status.RemainingSlots += len(move.Slots)
 		status.RemainingObjects += objectCount - min(objectCount, progress.CopiedObjects)
-		status.ObjectsPerSecond += progress.ObjectsPerSecond
-		status.BytesPerSecond += progress.BytesPerSecond
 	}
 	if status.ObjectsPerSecond > 0 {
 		const maxETA = 10 * 365 * 24 * time.Hour // prevents an overflow

@@ -37,8 +37,8 @@ var moveMutations = []mutation{
 		original: "outdated < 0", replacement: "true", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "epoch-check-of-disks", directory: "kv/replica", function: "findRole",
-		original: "!role.IsCurrent", replacement: "false && !role.IsCurrent",
+		name: "epoch-in-replies", directory: "cluster/quorum", function: "ReadSetState",
+		original: "s.LayoutEpoch = ", replacement: "",
 		violations: "linearizability", schedule: "rolledBackSource",
 	},
 	{
@@ -74,6 +74,10 @@ var moveMutations = []mutation{
 	{
 		name: "scan-of-exported-parts", directory: "kv/client", function: "listScanSets",
 		original: "move.Source, ", replacement: "", violations: "listing", schedule: "completionDuringMove",
+	},
+	{
+		name: "scopes-of-all-sets", directory: "object", function: "closeScopes",
+		original: "layout.ListServingSets()", replacement: "layout.ListServingSets()[:1]", violations: "linearizability",
 	},
 	{
 		name: "relocation-condition", directory: "object", function: "swapBatch",
