@@ -101,7 +101,7 @@ func TestAnotherServerContinuesFromTheCursor(t *testing.T) {
 		}
 		f.Network.SetDefaultLink(memnet.Link{Delay: 5 * time.Millisecond})
 		for _, node := range f.Nodes {
-			require.NoError(f, node.Pacer.SetLimits(pace.Limits{MinDutyCycle: 0.02, MaxDutyCycle: 0.02}))
+			require.NoError(f, node.Pacer.SetLimits(pace.Limits{MinDutyCycle: 0.1, MaxDutyCycle: 0.1}))
 		}
 		f.startMove(keys...)
 		f.startMovers()
