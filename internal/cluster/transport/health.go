@@ -126,7 +126,9 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 		p.slowAge = 0
 	}
 
-	suspected := p.missingPongCount > 0 || p.slowAge > 0 || p.stallCount >= stutterStallCount
+	// Only a ping that is sent early in a stall reveals it. With occasional pings, servers
+	// would disagree for many seconds about a peer that stutters.
+	suspected := p.missingPongCount > 0 || p.slowAge > 0 || p.stallCount > 0
 	if p.state == pingAnswered && (suspected || p.stateAge >= idlePingInterval) {
 		p.state, p.stateAge = pingRequested, 0
 	}
