@@ -22,18 +22,21 @@ const (
 	settlingTickCount = 5
 )
 
-// faultReport is what a server sends to all others while it has a slow disk or a silent peer.
+// faultReport is what a server sends to all others while it has a slow disk, or a peer that is silent or stutters.
 type faultReport struct {
-	slowSets      []int // those of the sender's slow disks
-	silentServers []int
+	slowSets          []int // those of the sender's slow disks
+	silentServers     []int
+	stutteringServers []int
 }
 
 func (r faultReport) append(b []byte) []byte {
-	return appendIndexes(appendIndexes(b, r.slowSets), r.silentServers)
+	b = appendIndexes(b, r.slowSets)
+	b = appendIndexes(b, r.silentServers)
+	return appendIndexes(b, r.stutteringServers)
 }
 
 func readFaultReport(d *wire.Decoder) faultReport {
-	return faultReport{slowSets: readIndexes(d), silentServers: readIndexes(d)}
+	return faultReport{slowSets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -68,8 +71,8 @@ func (p *peerFaults) canRelayTo(server int) bool {
 	return !p.isSilent && p.isSettled() && !reportsSilence
 }
 
-// FaultReporter exchanges the two facts that a server cannot learn quickly from its own requests. It
-// sends too few to any one disk to notice that the disk is slow, and it cannot tell a stopped peer from
+// FaultReporter exchanges the facts that a server cannot learn quickly from its own requests. It sends
+// too few to any one disk or peer to notice that it is slow, and it cannot tell a stopped peer from
 // a broken link. Reports affect only routing, and a cluster without faults sends none.
 type FaultReporter struct {
 	transport       *transport.Transport
@@ -115,7 +118,12 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 	slices.Sort(servers)
 	servers = slices.Compact(servers)
 	report.silentServers = r.trackSilence(servers)
-	if len(report.slowSets) == 0 && len(report.silentServers) == 0 {
+	for _, server := range servers {
+		if r.transport.IsStuttering(server) {
+			report.stutteringServers = append(report.stutteringServers, server)
+		}
+	}
+	if len(report.slowSets)+len(report.silentServers)+len(report.stutteringServers) == 0 {
 		return
 	}
 	message := report.append(nil)
@@ -176,6 +184,11 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	report := readFaultReport(d)
 	if d.Err() != nil {
 		return
+	}
+	for _, server := range report.stutteringServers {
+		if server < r.transport.CountServers() {
+			r.transport.WatchForStalls(server) // The fault may be the sender's, so this server judges for itself.
+		}
 	}
 	sets := r.sets.ListAll()
 	for _, index := range report.slowSets {

@@ -72,6 +72,8 @@ type probe struct {
 
 	stallCount int
 	stallAge   time.Duration // since the end of the latest stall
+
+	remainingWatchTime time.Duration // see WatchForStalls
 }
 
 // takePing reports whether the batch being written must include a ping. With
@@ -128,7 +130,8 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 
 	// Only a ping that is sent early in a stall reveals it. With occasional pings, servers
 	// would disagree for many seconds about a peer that stutters.
-	suspected := p.missingPongCount > 0 || p.slowAge > 0 || p.stallCount > 0
+	suspected := p.missingPongCount > 0 || p.slowAge > 0 || p.stallCount > 0 || p.remainingWatchTime > 0
+	p.remainingWatchTime = max(0, p.remainingWatchTime-healthTick)
 	if p.state == pingAnswered && (suspected || p.stateAge >= idlePingInterval) {
 		p.state, p.stateAge = pingRequested, 0
 	}
