@@ -7,6 +7,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
 - [Writes that arrive late](late-writes.md)
+- [The cost of a listing, and 480 servers](listing-cost.md)
 - [Listing after many deletions](listing-tombstones.md)
 - [Per-key locks or range locks](lock-granularity.md)
 - [Majority locks instead of a consensus log](locks-not-consensus.md)
@@ -79,6 +80,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 ## Fault tests
 
 - [Faults that the generators lacked](fault-generators.md)
+- [Sharing what one server knows about a fault](fault-reports.md)
 - [Independent promise check](promise-check.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)

@@ -11,7 +11,7 @@ import (
 const idleIteratorLifetime = time.Second
 
 // idleIterator keeps one iterator of a snapshot between scans. A new one opens
-// a table of each level, which is most of the cost of a short scan.
+// a table of each level, which is a fifth of the cost of a short scan.
 type idleIterator struct {
 	mutex    sync.Mutex
 	iterator *pebble.Iterator
