@@ -12,7 +12,6 @@
 # Environment:
 #   SKERRY          binary to use; by default `start` builds the working tree
 #   SERVER_FLAGS    additional flags for each server
-#   CPUS_PER_SERVER bind each server to this many adjacent CPUs; by default all share all CPUs
 #   EXTRA_CONFIG    start: YAML to append to cluster.yaml
 #   PHASE_SECONDS   fault, rebuild: length of the healthy and of the fault window (30)
 #   PAUSED_SERVER   fault: index of the paused server (1), or "holder" for the
@@ -77,21 +76,12 @@ is_server_ready() {
   curl --silent --fail --noproxy '*' --max-time 5 --output /dev/null "http://$(format_address "$1")$path"
 }
 
-# Binds the calling subshell to the CPUs of server $1.
-bind_cpus() {
-  [[ -n ${CPUS_PER_SERVER:-} ]] || return 0
-  local first=$(($1 * CPUS_PER_SERVER % $(nproc)))
-  taskset --cpu-list --pid "$first-$((first + CPUS_PER_SERVER - 1))" $BASHPID >/dev/null
-}
-
 exec_skerry() {
-  bind_cpus "$1"
   exec "$skerry" server --config "$config_file" --name "server$1" ${SERVER_FLAGS:-}
 }
 
 exec_minio() {
   local disk server urls=()
-  bind_cpus "$1"
   # Ordered by disk and then by server, so that each set spans the servers.
   for ((disk = 0; disk < disk_count; disk++)); do
     for ((server = 0; server < server_count; server++)); do
@@ -132,7 +122,7 @@ create_cluster() {
   if [[ -n ${SKERRY:-} ]]; then
     cp "$SKERRY" "$directory/skerry"
   else
-    CGO_ENABLED=0 go build -C "$(dirname "$0")/.." -trimpath -o "$directory/skerry" ./cmd/skerry
+    CGO_ENABLED=0 go build -C "$(dirname "$0")/.." -o "$directory/skerry" ./cmd/skerry
   fi
   load_settings
   if [[ $product == skerry ]]; then
