@@ -8,9 +8,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"slices"
-
-	"skerry/internal/base/buffer"
 )
 
 // ReadAll returns the body after verifying its size and digests. The caller must bound Reader.
@@ -89,81 +86,4 @@ func (r *bodyReader) verifyInline(data []byte) (Info, error) {
 		checksumHash.Write(data)
 	}
 	return r.verifyDigests(md5Sum[:], checksumHash)
-}
-
-const (
-	hashChunkBytes  = 256 << 10
-	hashQueueLength = 4
-)
-
-// hashingReader hashes a large body on other goroutines while its consumer encodes
-// and sends it. It returns io.EOF only if the digests are as expected.
-type hashingReader struct {
-	body         bodyReader
-	source       io.Reader
-	md5Hash      hash.Hash
-	checksumHash hash.Hash
-	chunks       chan<- []byte // input of the first hashing stage; nil after stopHashing
-	hashed       <-chan []byte // closed when the last stage has finished
-	info         Info          // valid after io.EOF
-	err          error
-}
-
-// newHashingReader returns a reader of head followed, unless isComplete, by the
-// rest of body. The caller must call stopHashing.
-func newHashingReader(body bodyReader, head []byte, isComplete bool) *hashingReader {
-	chunks := make(chan []byte, hashQueueLength)
-	r := &hashingReader{body: body, source: bytes.NewReader(head), md5Hash: md5.New(), checksumHash: body.Algorithm.newHash(), chunks: chunks}
-	if !isComplete {
-		r.source = io.MultiReader(r.source, &r.body)
-	}
-	r.hashed = startHashStage(r.md5Hash, chunks, r.checksumHash == nil)
-	if r.checksumHash != nil {
-		r.hashed = startHashStage(r.checksumHash, r.hashed, true)
-	}
-	return r
-}
-
-// startHashStage writes each chunk of input to digest, then forwards it, or recycles it if isLast.
-func startHashStage(digest hash.Hash, input <-chan []byte, isLast bool) <-chan []byte {
-	output := make(chan []byte, 1)
-	go func() {
-		defer close(output)
-		for chunk := range input {
-			digest.Write(chunk)
-			if isLast {
-				buffer.Put(chunk)
-			} else {
-				output <- chunk
-			}
-		}
-	}()
-	return output
-}
-
-func (r *hashingReader) Read(p []byte) (count int, err error) {
-	if r.err != nil {
-		return 0, r.err
-	}
-	count, r.err = r.source.Read(p)
-	// The consumer may reuse p at once, so the stages receive copies.
-	for chunk := range slices.Chunk(p[:count], hashChunkBytes) {
-		r.chunks <- append(buffer.Get(len(chunk))[:0], chunk...)
-	}
-	if isEndOfStream(r.err) {
-		r.stopHashing()
-		if r.info, err = r.body.verifyDigests(r.md5Hash.Sum(nil), r.checksumHash); err != nil {
-			r.err = err
-		}
-	}
-	return count, r.err
-}
-
-// stopHashing waits for the hashing stages to exit. It is idempotent.
-func (r *hashingReader) stopHashing() {
-	if r.chunks != nil {
-		close(r.chunks)
-		r.chunks = nil
-	}
-	<-r.hashed
 }

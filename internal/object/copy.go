@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -102,11 +103,20 @@ func (o *Object) openBody(ctx context.Context) (body Body, closeBody func()) {
 	reader, writer := io.Pipe()
 	var group sync.WaitGroup
 	group.Go(func() { writer.CloseWithError(o.WriteBody(ctx, writer)) })
-	return Body{Reader: reader, Size: o.Length}, func() {
+	return Body{Reader: reader, Size: o.Length, knownMD5: o.findMD5()}, func() {
 		cancel()
 		reader.Close()
 		group.Wait()
 	}
+}
+
+// findMD5 returns the MD5 of the selected bytes, or nil if the ETag is something else.
+func (o *Object) findMD5() []byte {
+	sum, err := hex.DecodeString(o.ETag) // A multipart ETag has a suffix.
+	if err != nil || o.Length != o.Size {
+		return nil
+	}
+	return sum
 }
 
 func (r *CopyRequest) mergeMetadata(source Metadata) Metadata {

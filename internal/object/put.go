@@ -124,7 +124,6 @@ func (s *Service) storeBody(ctx context.Context, target destination, body Body, 
 }
 
 func (s *Service) storeExtents(ctx context.Context, target destination, reader *hashingReader, metadata Metadata) (Info, error) {
-	defer reader.stopHashing()
 	release := s.extents.Protect(target.key.Set, target.dataID)
 	defer release()
 	extents, err := s.extents.Write(ctx, extent.WriteRequest{

@@ -57,6 +57,9 @@ type Body struct {
 	// GetExpectedChecksum is optional. It is called after io.EOF, when a trailer
 	// is available, and returns the expected binary value of Algorithm or nil.
 	GetExpectedChecksum func() ([]byte, error)
+
+	// knownMD5, if set, comes from the source of a copy and need not be computed.
+	knownMD5 []byte
 }
 
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
