@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -149,16 +150,23 @@ func (c *Controller) activateJoining(ctx context.Context) error {
 		}
 	}
 	spaces := c.options.GetStatus(ctx).MeasureSets()
+	// The error spaces the next status requests, and is logged if it persists.
+	if err := activateSets(layout.NewDraft(), spaces); err != nil {
+		return err
+	}
 	return c.applyEdit(ctx, func(draft *topology.Topology) bool {
-		isIncomplete := func(set topology.Set) bool {
-			return set.State == topology.Joining && spaces[set.Index].VotingCount < draft.Geometry.DiskCount
-		}
-		if !draft.HasSets(topology.Joining) || slices.ContainsFunc(draft.Sets, isIncomplete) {
-			return false
-		}
-		draft.ActivateJoining()
-		return recordCapacities(draft, spaces) == nil
+		return draft.HasSets(topology.Joining) && activateSets(draft, spaces) == nil
 	})
+}
+
+func activateSets(draft *topology.Topology, spaces map[int]health.SetSpace) error {
+	for _, set := range draft.Sets {
+		if votingCount := spaces[set.Index].VotingCount; set.State == topology.Joining && votingCount < len(set.Disks) {
+			return fmt.Errorf("joining set=%d has votingCount=%d, expected %d", set.Index, votingCount, len(set.Disks))
+		}
+	}
+	draft.ActivateJoining()
+	return recordCapacities(draft, spaces)
 }
 
 func (c *Controller) completeKeyTableHandover(ctx context.Context) error {
