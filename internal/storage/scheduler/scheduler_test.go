@@ -171,32 +171,28 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 	})
 }
 
-// Each late read is replaced by four, as when a body is decoded from shards. That exceeds the disk's capacity.
+// Each late read is hedged by four, as when a body is decoded from shards. That exceeds the disk's capacity.
 func TestDiskRecoversFromStallDespiteHedges(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
 		const readCount = 1200
-		read := func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		read := func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			return errors.Join(f.occupyDisk(ctx, Client, seekTime), ctx.Err())
+			_ = f.occupyDisk(ctx, Client, seekTime)
 		}
 		f.startCall(Commit, 3*time.Second, make(chan Class, 1))
-		errs := make([]error, readCount)
-		for index := range errs {
+		for index := range readCount {
 			f.callers.Go(func() {
-				errs[index] = read()
-				if errs[index] == nil {
-					return
-				}
-				for range 4 {
-					f.callers.Go(func() { _ = read() })
-				}
+				hedge := time.AfterFunc(750*time.Millisecond, func() {
+					for range 4 {
+						f.callers.Go(read)
+					}
+				})
+				read()
+				isTimely := hedge.Stop()
+				assert.True(t, isTimely || index < readCount/2, "index=%d", index)
 			})
 			time.Sleep(3 * seekTime)
-		}
-		f.callers.Wait()
-		for index := readCount / 2; index < readCount; index++ {
-			require.NoError(t, errs[index], "index=%d", index)
 		}
 	})
 }
