@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +20,10 @@ const (
 	// batchingStep, and at most maxBatchingDelay from the arrival of the oldest.
 	batchingStep     = 25 * time.Millisecond
 	maxBatchingDelay = 150 * time.Millisecond
+
+	// MaxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends nine
+	// tenths of its time transferring.
+	MaxIdleFlushSize = 64 << 20
 )
 
 // ErrSyncFailed reports a failed fdatasync. The kernel may have dropped the unwritten pages of any
@@ -54,6 +59,7 @@ type request struct {
 	class       scheduler.Class
 	size        int
 	delay       Delay
+	isWritten   bool // the chunks only need a sync
 	arrivalTime time.Time
 	err         error
 	done        chan struct{} // closed once err is final
@@ -77,6 +83,8 @@ type Writer struct {
 	flushing chan struct{}
 	// wasShared is set if the latest flush served several requests. The holder of flushing owns it.
 	wasShared bool
+	// wasIdle is set if the latest flush could have had MaxIdleFlushSize.
+	wasIdle atomic.Bool
 
 	mutex sync.Mutex
 	queue []*request
@@ -109,6 +117,16 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 			panic(fmt.Sprintf("offset=%d, size=%d is outside range=%+v", chunk.Offset, len(chunk.Data), chunk.Reservation.Range))
 		}
 		own.size += len(chunk.Data)
+	}
+	// A rebuild encrypts and copies its data during the previous flush, so that the disk never waits for
+	// the CPU. A sync writes all such data, so this is only for a disk on which it delays no client.
+	if class == scheduler.Heal && w.wasIdle.Load() {
+		files := openFiles{device: w.device}
+		defer files.closeAll() // after the sync, so that the kernel keeps any writeback error for it
+		if err := files.writeRequest(own); err != nil {
+			return err
+		}
+		own.isWritten = true
 	}
 	w.mutex.Lock()
 	w.queue = append(w.queue, own)
@@ -143,6 +161,7 @@ func (w *Writer) flushOldestRequests() {
 	err := w.device.ScheduleFlush(oldest.class, func(maxSize int) error {
 		// Taking the batch this late includes the requests that arrived while the disk was busy.
 		batch = w.takeBatch(maxSize)
+		w.wasIdle.Store(maxSize >= MaxIdleFlushSize)
 		return w.writeBatch(batch)
 	})
 	if batch == nil {
@@ -201,33 +220,55 @@ type openContainer struct {
 	file vfs.File
 }
 
-// writeBatch sets the error of each request whose own write fails, and returns the error of a sync.
-func (w *Writer) writeBatch(batch []*request) error {
-	var opened []openContainer
-	writeChunk := func(chunk Chunk) error {
-		id := chunk.Reservation.Container
-		index := slices.IndexFunc(opened, func(candidate openContainer) bool { return candidate.id == id })
-		if index >= 0 {
-			return chunk.writeTo(opened[index].file)
+// openFiles holds the containers of some requests.
+type openFiles struct {
+	device     Device
+	containers []openContainer
+}
+
+func (f *openFiles) openContainer(id ID) (vfs.File, error) {
+	index := slices.IndexFunc(f.containers, func(candidate openContainer) bool { return candidate.id == id })
+	if index >= 0 {
+		return f.containers[index].file, nil
+	}
+	file, err := f.device.OpenContainer(id)
+	if err == nil {
+		f.containers = append(f.containers, openContainer{id: id, file: file})
+	}
+	return file, err
+}
+
+// writeRequest only opens the containers of a request that is already written.
+func (f *openFiles) writeRequest(pending *request) error {
+	for _, chunk := range pending.chunks {
+		file, err := f.openContainer(chunk.Reservation.Container)
+		if err == nil && !pending.isWritten {
+			err = chunk.writeTo(file)
 		}
-		file, err := w.device.OpenContainer(id)
 		if err != nil {
 			return err
 		}
-		opened = append(opened, openContainer{id: id, file: file})
-		return chunk.writeTo(file)
 	}
+	return nil
+}
+
+func (f *openFiles) closeAll() {
+	for _, opened := range f.containers {
+		f.device.CloseContainer(opened.file)
+	}
+}
+
+// writeBatch sets the error of each request whose own write fails, and returns the error of a sync.
+func (w *Writer) writeBatch(batch []*request) (syncErr error) {
+	files := openFiles{device: w.device}
+	defer files.closeAll()
 	for _, pending := range batch {
-		for index := 0; index < len(pending.chunks) && pending.err == nil; index++ {
-			pending.err = writeChunk(pending.chunks[index])
-		}
+		pending.err = files.writeRequest(pending)
 	}
-	var syncErr error
-	for _, written := range opened {
+	for _, written := range files.containers {
 		if err := written.file.SyncData(); err != nil {
 			syncErr = fmt.Errorf("%w: %w", ErrSyncFailed, err)
 		}
-		w.device.CloseContainer(written.file)
 	}
 	return syncErr
 }

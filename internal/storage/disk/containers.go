@@ -25,9 +25,6 @@ const (
 	// segmentsPerContainer relates the size of a container to Options.SegmentSize. The default of
 	// 1 GiB gives a 20 TB disk 20,000 files, whose inodes stay cached.
 	segmentsPerContainer = 128
-	// maxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends three
-	// quarters of its time transferring.
-	maxIdleFlushSize = 32 << 20
 	// maxHealFlushSize lets a disk that serves clients receive a rebuild at its floor rate. A larger
 	// flush puts the reads that wait behind it into the p99.
 	maxHealFlushSize = 6 << 20
@@ -214,7 +211,7 @@ func (d containerDevice) IsRotating() bool { return d.store.IsRotating() }
 
 func (d containerDevice) ScheduleFlush(class scheduler.Class, flush func(maxSize int) error) error {
 	s := d.store
-	maxSize := maxIdleFlushSize
+	maxSize := container.MaxIdleFlushSize
 	if s.isServingClients() {
 		maxSize = scheduler.MaxTransferSize
 		if class == scheduler.Heal {
