@@ -95,13 +95,16 @@ check_mutation() {
     echo "detected $1 after $(sort -n "$OUTPUT_DIRECTORY/detections" | head -n 1)"
   else
     echo "MISSED $1 in $MAX_MUTATION_SEED_COUNT seeds" >&2
-    missed_count=$((missed_count + 1))
+    return 1
   fi
 }
 
 # Arguments: names of mutations, or none for all.
 check_mutations() {
-  local table names name violations first_seed missed_count=0
+  local table names name violations first_seed pid pids=() missed_count=0
+  # A build leaves most cores idle, so mutations overlap.
+  local parallel_count=$(((JOBS + 7) / 8))
+  local JOBS=$((parallel_count > 1 ? JOBS / 2 : JOBS))
   local -x SCHEDULE
   table=$(go run ./test/simulation/cmd/mutate)
   case $* in
@@ -111,7 +114,12 @@ check_mutations() {
   esac
   for name in $names; do
     read -r _ violations first_seed SCHEDULE <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
-    check_mutation "$name" "$violations" "$first_seed"
+    while [[ $(jobs -pr | wc -l) -ge $parallel_count ]]; do sleep 0.2; done
+    check_mutation "$name" "$violations" "$first_seed" &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do
+    wait "$pid" || missed_count=$((missed_count + 1))
   done
   [[ $missed_count -eq 0 ]]
 }
