@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clusters import DATA_SHARD_COUNT
-from processes import BenchmarkError, sleep
+from processes import BenchmarkError, poll_condition, sleep
 from scenarios import KIB, MIB, REPLACED_SERVER, divide_counters, enable_delay, subtract_counters, sum_counters
 
 OBJECT_COUNT, SAMPLE_COUNT, CLIENT_COUNT = 1500, 150, 10
@@ -86,8 +86,16 @@ class Packer:
             total = sum_counters(subtract_counters(self.cluster.get_counters(), before))
         return divide_counters(total, object_count) | {"seconds": round((time.monotonic() - start_time) / object_count, 3)}
 
-    def measure_state(self, initial_free_bytes):
-        space = (initial_free_bytes - self.cluster.get_free_bytes()) / sum(self.sizes)
+    def is_idle(self):
+        before = self.cluster.get_counters()
+        sleep(3)
+        return sum_counters(subtract_counters(self.cluster.get_counters(), before))["read_bytes"] < MIB
+
+    def measure_state(self):
+        poll_condition(self.is_idle, 30)
+        # The size excludes the filesystem's speculative preallocation, and the block count excludes holes.
+        files = [path.stat() for disk in self.cluster.disks for pattern in ("log/*.log", "extents/*/*") for path in disk.mount_point.glob(pattern)]
+        space = sum(min(status.st_size, 512 * status.st_blocks) for status in files) / sum(self.sizes)
         # One client, so that no other read separates the ranges that a real implementation would request together.
         get = self.measure_calls(self.get_object, range(SAMPLE_COUNT), 1, SAMPLE_COUNT)
         self.cluster.evict_all_files()
@@ -105,11 +113,11 @@ class Packer:
 
 
 def run_packing(cluster, _):
-    packer, initial_free_bytes = Packer(cluster), cluster.get_free_bytes()
+    packer = Packer(cluster)
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(packer.put_object, range(OBJECT_COUNT)))
-    results = {"narrow": packer.measure_state(initial_free_bytes)}
+    results = {"narrow": packer.measure_state()}
     results["packing"] = packer.measure_calls(packer.write_pack, range(0, len(packer.shards), DATA_SHARD_COUNT), 4, OBJECT_COUNT)
     results["collection"] = packer.measure_calls(sleep, [COLLECTION_SECONDS], 1, OBJECT_COUNT)
-    results["packed"] = packer.measure_state(initial_free_bytes)
+    results["packed"] = packer.measure_state()
     return {"rates": results}
