@@ -1,8 +1,6 @@
 package extent
 
 import (
-	"math"
-
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
@@ -11,11 +9,12 @@ import (
 
 // journal/extent-medium-objects.md has the seeks and the space of other values.
 const (
-	// objectShardSize bounds the shards of an object, so that one of 8 MiB gets 12 data shards.
-	objectShardSize = 11 * blockSize
-	// A seek is a fixed cost, and parity is inversely proportional to the data shard count, so the best
-	// count for small objects is the square root of their size in units of objectSizeScale.
-	objectSizeScale = 3 * blockSize
+	// objectShardSize bounds the shards of an object.
+	objectShardSize = 12 * blockSize
+	// Each data shard costs a read one seek, but the first few save most of the parity. So up to
+	// smallObjectDataShards, an object gets one for each smallObjectShardSize.
+	smallObjectDataShards = 4
+	smallObjectShardSize  = 5 * blockSize
 	// minObjectDataShards avoids replication, which would take ParityCount+2 times the space.
 	minObjectDataShards = 2
 	// wideShardSize applies where space counts more than seeks: to parts, which are most of the
@@ -51,8 +50,12 @@ func chooseDataShards(geometry topology.Geometry, size int, isWide bool) int {
 	if isWide {
 		return max(geometry.InlineDataShards(), divideRoundingUp(size, wideShardSize))
 	}
-	balancedCount := int(math.Ceil(math.Sqrt(float64(size) / objectSizeScale)))
-	return max(minObjectDataShards, balancedCount, divideRoundingUp(size, objectShardSize))
+	smallCount := min(smallObjectDataShards, divideRoundingUp(size, smallObjectShardSize))
+	largeCount := divideRoundingUp(size, objectShardSize)
+	if largeCount+geometry.ParityCount+spareShardCount == geometry.DiskCount {
+		largeCount += spareShardCount // an extent that occupies every disk needs no spare
+	}
+	return max(minObjectDataShards, smallCount, largeCount)
 }
 
 // planExtent returns the writer's extent with the shape that a next stripe of size bytes gives it.
