@@ -50,6 +50,8 @@ type Plan struct {
 
 	// Latency, if set, makes the round replace stalled disks, and gives the hedge delay.
 	Latency *LatencyEstimator
+	// MinHedgeDelay, if set, raises the lower bound of the hedge delay.
+	MinHedgeDelay time.Duration
 	// HedgeCount further disks are asked after each hedge delay, within the set's hedge budget.
 	// Such a round reads the disks: it cancels the reads that it no longer needs.
 	HedgeCount int
@@ -149,7 +151,7 @@ func (r *Round) begin(preferred Mask) step {
 	}
 	if r.plan.Latency != nil {
 		r.startTime = time.Now()
-		r.hedgeDelay = min(r.plan.Latency.ComputeHedgeDelay(minHedgeDelay), stallDelay)
+		r.hedgeDelay = min(r.plan.Latency.ComputeHedgeDelay(max(minHedgeDelay, r.plan.MinHedgeDelay)), stallDelay)
 		if r.plan.HedgeCount == 0 {
 			r.hedgeDelay = stallDelay
 		}

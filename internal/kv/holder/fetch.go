@@ -3,6 +3,7 @@ package holder
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
@@ -73,6 +74,10 @@ func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.
 	return state, nil
 }
 
+// minRotatingHedgeDelay is about the time that the slowest of InlineDataShards hard disks needs for a
+// shard. An earlier hedge of a body read would cost their seeks and still lose.
+const minRotatingHedgeDelay = 30 * time.Millisecond
+
 // expectsLocalBody reports whether one read of this server's disk is likely to return the key's Data promptly.
 func (k *keyState) expectsLocalBody() bool {
 	return k.holder.replicas.KeepsBody(k.key) && k.set.ReadablePositions().Has(k.set.Position)
@@ -86,6 +91,9 @@ func (k *keyState) loadData(held *heldLock) error {
 	if held.hasLocalBody && k.expectsLocalBody() {
 		// A round asks the local disk first.
 		plan = quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
+		if store := h.replicas.Store(k.set.Index); store != nil && store.IsRotating() {
+			plan.MinHedgeDelay = minRotatingHedgeDelay
+		}
 	}
 	plan.ShardReaderCount = plan.Initial
 	state, err := h.fetchVersion(context.Background(), record.Key{Set: held.dataSet, Name: k.key.Name}, held.latest.Version, plan)
