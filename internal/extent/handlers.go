@@ -77,6 +77,9 @@ func (s *Service) registerHandlers() {
 	}
 	for method, handler := range map[transport.Method]diskHandler{methodBatch: s.serveBatch, methodPut: servePut} {
 		s.transport.Handle(method, func(request *transport.Request) {
+			if method == methodPut && s.tryServePlaceholder(request) {
+				return
+			}
 			if err := s.dispatchRequest(request, handler); err != nil {
 				request.Fail(err)
 			}

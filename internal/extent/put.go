@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
 
@@ -67,6 +68,24 @@ func (w *stripeWriter) tryPutConfirmed(ctx context.Context, data stripeData, sou
 	}
 	w.extent = e
 	w.isConfirmed = true
+	return true
+}
+
+// tryServePlaceholder answers a put of a placeholder on the transport's read loop. Most disks of a
+// narrow extent get one, and a goroutine would cost more than the entry.
+func (s *Service) tryServePlaceholder(request *transport.Request) bool {
+	body := wire.NewDecoder(request.Payload.Bytes)
+	set, viewDigest, err := quorum.ReadPrefix(body, s.sets)
+	header := readWriteHeader(body)
+	if err != nil || len(body.Bytes()) > 0 || body.Err() != nil {
+		return false
+	}
+	store, err := s.findStore(set.Index)
+	epochs := set.View.LocalEpochs()
+	if err != nil || store.PutPlaceholder(header.ID, header.Owner) != nil {
+		return false
+	}
+	request.Reply(set.AppendReplyPrefix(nil, viewDigest, epochs, errcode.OK))
 	return true
 }
 

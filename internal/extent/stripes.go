@@ -116,7 +116,7 @@ func (w *stripeWriter) sendPlaceholders() {
 	header := writeHeader{NewShard: disk.NewShard{ID: w.extent.ID, Owner: w.owner}, commit: true}
 	request := header.appendTo(s.newRequest(w.set), 0)
 	for position := range (s.sets.Get(w.set).AllPositions() &^ w.extent.Members).Positions() {
-		s.transport.Notify(s.findServer(w.set, position), transport.Small, methodWrite, request)
+		s.transport.NotifyLazy(s.findServer(w.set, position), transport.Small, methodPut, request)
 	}
 }
 
