@@ -52,3 +52,19 @@ and `maxFlushDelay` in `flusher.go` set the trade-off; they were not tuned under
 A connection with 128 KiB ready bypasses the flusher and encrypts on its own goroutine, straight from the
 caller's slices. With 256 KiB and 1 MiB requests the mesh moved 8.5 and 11.4 GiB/s (9.5 with `GOMAXPROCS=32`),
 at 2.3 CPU seconds per GiB: AES-GCM 36%, user-space copies 15%, kernel copies 7%.
+
+## A budget that follows the round trip
+
+The holder of one hot key exhausted its budget of 8,000 writes a second while the other servers were idle, and its flush delay became most of
+each request. 16 x 4 on tmpfs on a busy host; the variants alternated every 2 s in one run, and each cell is the mean of 3 to 5 seconds.
+
+| Writes a second | `counter`, 300 clients, updates/s | `hot-key`, overwrites/s | `pipeline`, saturated |
+|---|--:|--:|--:|
+| 8,000 | 206 | 43,600 | 45,700 |
+| 33,000 | 375 | 53,800 | 40,700 |
+| | | | |
+| 8,000 | 202 | 43,900 | 51,300 |
+| **24 per round trip of the typical server, from 8,000 to 33,000** | 353 | 50,400 | 48,500 |
+
+On 48 machines the round trip keeps the budget at 8,000. Raising it there added 0.2 to 2.5 ms to the median GET in five comparisons, and
+a flush delay of 6 ms added 6 ms. Neither changed the p99 beyond the noise, nor did a delay of 1.5 ms or dropping the exemption of quiet links.

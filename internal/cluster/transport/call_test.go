@@ -148,7 +148,9 @@ func TestLazyNotificationsShareOneWrite(t *testing.T) {
 
 func TestWritesAreImmediateWhenIdleAndCoalescedUnderLoad(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
-		const callCount = 5000
+		const callCount, roundTrip = 5000, writesPerRoundTrip * maxWriteInterval
+		c.network.SetDefaultLink(memnet.Link{Delay: roundTrip / 2})
+		time.Sleep(10 * time.Second)
 		for range callCount {
 			c.startCall(1, Small, methodDiscard, 0, nil)
 			time.Sleep(10 * time.Microsecond)
@@ -158,7 +160,7 @@ func TestWritesAreImmediateWhenIdleAndCoalescedUnderLoad(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		start := time.Now()
 		require.NoError(t, (<-c.startCall(1, Small, methodDiscard, 0, nil)).err)
-		require.Equal(t, time.Millisecond, time.Since(start))
+		require.Equal(t, roundTrip, time.Since(start))
 	})
 }
 

@@ -10,10 +10,14 @@ import (
 // A socket write costs far more CPU than the small frames in it, so writes are
 // rate-limited by a token bucket. See journal/transport-flushing.md.
 const (
-	// writeInterval is the inverse of the sustained write rate over all peers.
-	writeInterval = 125 * time.Microsecond
+	// The write interval is the inverse of the sustained write rate over all peers. Within these bounds, it
+	// allows writesPerRoundTrip in the round trip of a typical server. Short round trips show idle CPUs, and
+	// would make the flush delay of one busy holder most of its requests' latency.
+	minWriteInterval   = 30 * time.Microsecond
+	maxWriteInterval   = 125 * time.Microsecond
+	writesPerRoundTrip = 24
 	// writeBurst is the capacity of the bucket: an idle server sends this much at once.
-	writeBurst = 128 * writeInterval
+	writeBurst = 128 * maxWriteInterval
 	// maxFlushDelay bounds the delay under load. It overrides the write rate.
 	maxFlushDelay  = 3 * time.Millisecond
 	lazyFlushDelay = 20 * time.Millisecond
@@ -27,7 +31,8 @@ type flusher struct {
 	clock  monotonicClock
 	wakeup chan struct{}
 	// budgetTime is the time from which the write budget permits another write.
-	budgetTime atomic.Int64
+	budgetTime       atomic.Int64
+	typicalRoundTrip atomic.Int64 // set by the health monitor
 	// throttled is set from a round that exhausts the budget to one that does not.
 	throttled atomic.Bool
 
@@ -69,6 +74,7 @@ func (f *flusher) hasBudget() bool { return !f.throttled.Load() && f.getDelay() 
 
 func (f *flusher) chargeWrite() {
 	now := f.clock.now()
+	writeInterval := min(max(time.Duration(f.typicalRoundTrip.Load())/writesPerRoundTrip, minWriteInterval), maxWriteInterval)
 	for {
 		previous := f.budgetTime.Load()
 		next := min(max(time.Duration(previous), now-writeBurst)+writeInterval, now+maxFlushDelay)

@@ -66,6 +66,7 @@ func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load 
 // updateOverload runs at each health tick.
 func (t *Transport) updateOverload(medianRoundTrip time.Duration, scratch []time.Duration) {
 	load := t.measureClusterLoad(scratch)
+	t.flusher.typicalRoundTrip.Store(int64(load.typicalRoundTrip))
 	if !t.overload.advanceTick(t.stalls.Now(), medianRoundTrip, load) {
 		return
 	}
