@@ -17,6 +17,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 ## Disk storage
 
+- [Disk calls and the Go scheduler](blocking-disk-calls.md)
 - [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
@@ -45,6 +46,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 ## Peer transport
 
+- [Moving keys away from overloaded and stalled servers](overloaded-holders.md)
 - [An own peer transport](own-transport.md)
 - [Addresses, DNS and duplicate processes](peer-handshake.md)
 - [When the transport writes](transport-flushing.md)
