@@ -100,6 +100,9 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 	if !f.IsVoting() {
 		return searchInterval, nil
 	}
+	// The parts of one object can span several chunks, and are due together only if added together.
+	var garbage []*candidate
+	defer func() { f.collector.addCandidates(ctx, garbage) }()
 	for names := range slices.Chunk(f.takeChangedNames(), maxBatchObjects) {
 		startTime := time.Now()
 		shards := ownedShards{}
@@ -108,9 +111,12 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 				return 0, err
 			}
 		}
-		garbage := f.findGarbage(ctx, shards)
+		garbage = append(garbage, f.findGarbage(ctx, shards)...)
 		f.ThrottleSince(ctx, startTime)
-		f.collector.addCandidates(ctx, garbage)
+		if len(garbage) >= maxBatchExtents {
+			f.collector.addCandidates(ctx, garbage)
+			garbage = nil
+		}
 	}
 	return searchInterval, nil
 }
