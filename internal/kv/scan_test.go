@@ -14,6 +14,9 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/server"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -75,6 +78,40 @@ func TestEmptyListingProvesItsBucketInOneRoundTrip(t *testing.T) {
 		require.NoError(t, c.Nodes[1].Objects.DeleteBucket(t.Context(), "bucket"))
 		c.Network.Resume(c.Address(0))
 		require.ErrorIs(t, list(), object.ErrNoSuchBucket)
+	})
+}
+
+// The hung disk withholds the replies of all disks of its server.
+func TestHungDiskDelaysOnlyTheFirstScan(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		var faults *faultfs.FS
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 4, Configure: func(node *server.NodeOptions) {
+			node.Config = new(*node.Config)
+			node.Config.Memory.IndexCache = 1
+			node.Store.CheckpointInterval = time.Second
+			if node.Self == 1 {
+				faults = faultfs.New(node.Store.FS)
+				node.Store.FS = faults
+			}
+		}})
+		for index := range 400 {
+			_, err := c.Nodes[0].Records.Write(t.Context(), record.Key{Set: index % 4, Name: fmt.Sprint("K", index)}, record.Write{Meta: make([]byte, 2000)})
+			require.NoError(t, err)
+		}
+		time.Sleep(5 * time.Second)
+		defer faults.Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: testnode.DiskPath(2), Hang: true})()
+		scan := func() {
+			entries, _, err := c.Nodes[0].Records.Scan(t.Context(), record.ScanRequest{Prefix: "K2", Limit: 1})
+			require.NoError(t, err)
+			require.Len(t, entries, 1)
+		}
+		start := time.Now()
+		scan()
+		require.Greater(t, time.Since(start), 5*time.Millisecond, "the scan did not meet the hung disk")
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+		start = time.Now()
+		scan()
+		require.Less(t, time.Since(start), 5*time.Millisecond)
 	})
 }
 
