@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 )
 
@@ -61,8 +62,10 @@ func (s *Store) syncTo(ctx context.Context, position uint64) error {
 
 // committer is the state of the commit goroutine.
 type committer struct {
-	store         *Store
-	file          vfs.File
+	store *Store
+	file  vfs.File
+	// isDirect is set if file bypasses the page cache.
+	isDirect      bool
 	lastPathCheck time.Time
 	completed     []waiter
 	lastDuration  time.Duration
@@ -199,9 +202,14 @@ func (c *committer) openSegment(next segment) error {
 	}
 	return s.device.RunCritical("open segment", func() (err error) {
 		c.closeFile()
-		if next.isPrewritten() {
+		// A direct write needs a fifth less CPU time. Where a miss costs a seek, cached entries are worth more.
+		c.isDirect = next.isPrewritten() && !s.IsRotating()
+		switch {
+		case c.isDirect:
+			c.file, err = fs.OpenReadWrite(next.path, vfs.WriteCategoryUnspecified, pagecache.Direct)
+		case next.isPrewritten():
 			c.file, err = fs.OpenReadWrite(next.path, vfs.WriteCategoryUnspecified)
-		} else {
+		default:
 			c.file, err = fs.Create(next.path, vfs.WriteCategoryUnspecified)
 		}
 		if err != nil {
@@ -216,7 +224,7 @@ func (c *committer) openSegment(next segment) error {
 
 func (c *committer) writeGroup(g *group) error {
 	offset := int64(g.start - g.segment.Start)
-	if _, err := c.file.WriteAt(g.data, offset); err != nil {
+	if err := c.writeAt(g.data, offset); err != nil {
 		return err
 	}
 	if err := c.file.SyncData(); err != nil || time.Since(c.lastPathCheck) < pathCheckInterval {
@@ -231,6 +239,14 @@ func (c *committer) writeGroup(g *group) error {
 		return fmt.Errorf("segment path=%q has size=%d after a write up to offset=%d: %w", g.segment.path, info.Size(), expected, ErrDamaged)
 	}
 	return nil
+}
+
+func (c *committer) writeAt(data []byte, offset int64) error {
+	if c.isDirect {
+		return pagecache.WriteDirect(c.file, data, offset)
+	}
+	_, err := c.file.WriteAt(data, offset)
+	return err
 }
 
 func (c *committer) closeFile() {

@@ -13,7 +13,8 @@ import (
 	"skerry/internal/storage/pagecache"
 )
 
-// A sync after an append also commits the filesystem's journal, which costs one or two more seeks.
+// A sync after an append also commits the filesystem's journal, which costs one or two more seeks on a
+// hard disk, and almost half of the commit's duration and CPU time on flash.
 // A pre-written segment was filled with zeros and synced before its first entry, so a commit changes
 // no metadata. Its file is always new: recovery recognizes a torn group by sectors of zeros, and would
 // take the stale bytes of a recycled file for damage.
@@ -26,6 +27,10 @@ const (
 	minSlowCommitDuration = time.Millisecond
 	// maxSmallGroupSize is written in a third of the seek that pre-writing saves.
 	maxSmallGroupSize = 512 << 10
+	// A commit below minDeviceCommitDuration has not waited for a device. One below minSlowCommitDuration
+	// went to flash, where zeros for up to maxSmallFlashGroupSize cost less than the journal.
+	minDeviceCommitDuration = 150 * time.Microsecond
+	maxSmallFlashGroupSize  = 64 << 10
 	// prewriteScore is the excess of slow, small commits over the others at which pre-writing starts.
 	prewriteScore = 32
 	// rotatingPrewriteScore is lower, because reads have already shown that the disk seeks.
@@ -59,7 +64,7 @@ type spare struct {
 // observeCommitLocked requests a spare file if commits would gain from one.
 func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
 	next := &s.log.spare
-	if duration >= minSlowCommitDuration && groupSize <= maxSmallGroupSize {
+	if gainsFromPrewriting(groupSize, duration) {
 		next.score = min(next.score+1, 2*prewriteScore)
 	} else {
 		next.score = max(next.score-1, 0)
@@ -79,6 +84,13 @@ func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
 	next.size = pagecache.RoundUp(size)
 	next.state = spareRequested
 	notify(s.prewriteSignal)
+}
+
+func gainsFromPrewriting(groupSize int, duration time.Duration) bool {
+	if duration >= minSlowCommitDuration {
+		return groupSize <= maxSmallGroupSize
+	}
+	return duration >= minDeviceCommitDuration && groupSize <= maxSmallFlashGroupSize
 }
 
 // assignSpareLocked makes the active segment pre-written if it is empty and a spare file is ready.

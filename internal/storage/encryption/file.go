@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/pagecache"
 )
 
 // sectorSize is the smallest unit that a filesystem leaves unwritten.
@@ -48,9 +49,10 @@ func (f *file) Write(data []byte) (int, error) {
 	return size, err
 }
 
+// WriteAt aligns the ciphertext in memory, which a direct write requires.
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
-	ciphertext := buffer.Get(len(data))
-	defer buffer.Put(ciphertext)
+	ciphertext, pooled := pagecache.GetAlignedBuffer(len(data))
+	defer buffer.Put(pooled)
 	f.applyKeyStream(ciphertext, data, offset)
 	return f.File.WriteAt(ciphertext, offset)
 }

@@ -60,7 +60,7 @@ func ReadDirect(file vfs.File, b []byte, offset int64) error {
 	}
 	skippedSize := int(offset % BlockSize)
 	requiredSize := skippedSize + len(b)
-	aligned, pooled := getAlignedBuffer(int(RoundUp(int64(requiredSize))))
+	aligned, pooled := GetAlignedBuffer(int(RoundUp(int64(requiredSize))))
 	defer buffer.Put(pooled)
 	readSize, err := file.ReadAt(aligned, offset-int64(skippedSize))
 	if readSize >= requiredSize {
@@ -73,9 +73,18 @@ func ReadDirect(file vfs.File, b []byte, offset int64) error {
 	return err
 }
 
+// WriteDirect writes b to a file that was opened with Direct. offset and len(b) are aligned.
+func WriteDirect(file vfs.File, b []byte, offset int64) error {
+	aligned, pooled := GetAlignedBuffer(len(b))
+	defer buffer.Put(pooled)
+	copy(aligned, b)
+	_, err := file.WriteAt(aligned, offset)
+	return err
+}
+
 // WriteZeros writes size zeros to a file that was opened with Direct. offset and size are aligned.
 func WriteZeros(file vfs.File, offset int64, size int) error {
-	aligned, pooled := getAlignedBuffer(size)
+	aligned, pooled := GetAlignedBuffer(size)
 	defer buffer.Put(pooled)
 	clear(aligned)
 	_, err := file.WriteAt(aligned, offset)
@@ -85,8 +94,8 @@ func WriteZeros(file vfs.File, offset int64, size int) error {
 // RoundUp returns the smallest multiple of BlockSize that is not below size.
 func RoundUp(size int64) int64 { return (size + BlockSize - 1) / BlockSize * BlockSize }
 
-// getAlignedBuffer returns size bytes at an aligned address within pooled, which is from buffer.Get.
-func getAlignedBuffer(size int) (aligned, pooled []byte) {
+// GetAlignedBuffer returns size bytes at an aligned address within pooled, which is from buffer.Get.
+func GetAlignedBuffer(size int) (aligned, pooled []byte) {
 	pooled = buffer.Get(size + BlockSize)
 	misalignment := int(uintptr(unsafe.Pointer(&pooled[0])) % BlockSize)
 	return pooled[BlockSize-misalignment:][:size], pooled
