@@ -45,6 +45,8 @@ type ServerGroup struct {
 	S3Port   int      `yaml:"s3_port,omitempty"`
 	PeerPort int      `yaml:"peer_port,omitempty"`
 	Disks    Patterns `yaml:"disks,flow"`
+	// Flash is a directory for the indexes and the newest log segments of all disks.
+	Flash string `yaml:"flash,omitempty"`
 	// Racks divides the hosts, in order, into equal parts with these labels.
 	Racks Patterns `yaml:"racks,omitempty,flow"`
 }

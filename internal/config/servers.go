@@ -26,6 +26,8 @@ type Server struct {
 	S3Port int
 	// S3BindAddress and PeerBindAddress are where it listens.
 	S3BindAddress, PeerBindAddress string
+	// FlashDirectory is "" if the server has no flash device.
+	FlashDirectory string
 }
 
 // ListMachines returns the Machine of each server, by ID.
@@ -220,6 +222,10 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host, rack
 			return err
 		}
 	}
+	flashDirectory, err := b.claimFlash(path+".flash", group.Flash, host, disks)
+	if err != nil {
+		return err
+	}
 	b.servers = append(b.servers, Server{
 		Name: topology.FormatServerName(len(b.servers)),
 		Machine: topology.Machine{
@@ -229,11 +235,26 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host, rack
 			Rack:        rack,
 			Disks:       disks,
 		},
+		FlashDirectory:  flashDirectory,
 		S3Port:          group.S3Port,
 		S3BindAddress:   joinHostPort(bindHost, group.S3Port),
 		PeerBindAddress: joinHostPort(bindHost, group.PeerPort),
 	})
 	return nil
+}
+
+// claimFlash returns the resolved directory.
+func (b *serverListBuilder) claimFlash(path, directory, host string, disks []string) (string, error) {
+	if directory == "" {
+		return "", nil
+	}
+	directory = resolvePath(b.baseDirectory, directory)
+	for _, disk := range disks {
+		if strings.HasPrefix(directory+"/", disk+"/") {
+			return "", rejectField(path, "%s is inside disk %s", directory, disk)
+		}
+	}
+	return directory, b.claimResource(path, "flash "+directory+" on "+identifyMachine(host))
 }
 
 func (b *serverListBuilder) claimPort(path, host string, port int) error {

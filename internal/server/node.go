@@ -215,6 +215,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	owner.Gate = n.Gate
 	owner.Layout = n.Layout
 	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
+	options.Store.FlashDirectory = options.Config.Servers[owner.Index].FlashDirectory
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))

@@ -42,8 +42,13 @@ type Device struct {
 	FS vfs.FS
 	// MaintenanceFS is FS for checkpoints and other work that no request waits for.
 	MaintenanceFS vfs.FS
-	Scheduler     scheduler.Scheduler
-	Handles       HandleCache
+	// StoredFS is FS without encryption.
+	StoredFS vfs.FS
+	// Scheduler orders the calls for the disk, and flashScheduler those for the files that flash contains.
+	Scheduler      scheduler.Scheduler
+	flashScheduler scheduler.Scheduler
+	flash          FlashFS
+	Handles        HandleCache
 	// probePath is a file that always exists.
 	probePath string
 
@@ -65,10 +70,19 @@ type Device struct {
 	counters
 }
 
+// FlashFS is a filesystem that keeps some files of a disk on another device.
+type FlashFS interface {
+	vfs.FS
+	// Contains reports whether the file at path is on that device.
+	Contains(path string) bool
+}
+
 // New returns an online device that keeps up to handleCapacity files open for reads.
-func New(fs vfs.FS, probePath string, handleCapacity int) *Device {
-	d := &Device{probePath: probePath, Stopped: make(chan struct{}), Failed: make(chan struct{}), Hung: make(chan struct{})}
+// fs wraps stored.
+func New(fs vfs.FS, stored FlashFS, probePath string, handleCapacity int) *Device {
+	d := &Device{flash: stored, probePath: probePath, Stopped: make(chan struct{}), Failed: make(chan struct{}), Hung: make(chan struct{})}
 	d.FS = hookfs.Wrap(fs, d.observeCall)
+	d.StoredFS = hookfs.Wrap(stored, d.observeCall)
 	d.MaintenanceFS = hookfs.Wrap(d.FS, d.scheduleMaintenanceCall)
 	d.Handles = HandleCache{fs: d.FS, capacity: handleCapacity}
 	return d
@@ -126,6 +140,7 @@ func (d *Device) Stop(cause error) error {
 			close(d.Failed)
 		}
 		d.Scheduler.Stop(d.GetError())
+		d.flashScheduler.Stop(d.GetError())
 		close(d.Stopped)
 	})
 	return d.GetError()
@@ -165,12 +180,27 @@ func (d *Device) RunQueued(ctx context.Context, priority scheduler.Class, call f
 	return convertSchedulerError(d.Scheduler.Run(ctx, priority, call))
 }
 
+// RunQueuedForFile is RunQueued for a call that accesses the file at path, which may be on flash.
+func (d *Device) RunQueuedForFile(ctx context.Context, path string, priority scheduler.Class, call func() error) error {
+	return convertSchedulerError(d.selectScheduler(path).Run(ctx, priority, call))
+}
+
+// IsFileRotating reports whether an uncached read of the file at path costs a seek.
+func (d *Device) IsFileRotating(path string) bool { return d.selectScheduler(path).IsRotating() }
+
+func (d *Device) selectScheduler(path string) *scheduler.Scheduler {
+	if d.flash.Contains(path) {
+		return &d.flashScheduler
+	}
+	return &d.Scheduler
+}
+
 // scheduleMaintenanceCall queues a sync. The calls before it only modify the kernel's caches.
 func (d *Device) scheduleMaintenanceCall(call hookfs.Call) (int, error) {
 	if call.Operation != hookfs.Sync {
 		return call.Run()
 	}
-	return 0, d.RunQueued(context.Background(), scheduler.Maintenance, func() error {
+	return 0, d.RunQueuedForFile(context.Background(), call.Path, scheduler.Maintenance, func() error {
 		_, err := call.Run()
 		return err
 	})

@@ -17,7 +17,8 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 		return err
 	}
 	// Scrub verifies the medium. Every other read of cached bytes need not wait for the device.
-	isRotating := d.Scheduler.IsRotating()
+	queue := d.selectScheduler(path)
+	isRotating := queue.IsRotating()
 	if isRotating && priority != scheduler.Scrub && d.IsCached(path, offset, len(b)) {
 		return d.ReadRange(HandleKey{Path: path}, b, offset)
 	}
@@ -30,7 +31,7 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 		}
 		return index - int((offset+int64(index))%pagecache.BlockSize)
 	}
-	err := d.Scheduler.Read(ctx, priority, len(b), func(start, end int) error {
+	err := queue.Read(ctx, priority, len(b), func(start, end int) error {
 		start = alignBoundary(start)
 		end = alignBoundary(end)
 		return d.ReadRange(key, b[start:end], offset+int64(start))

@@ -133,7 +133,7 @@ func (c *committer) commitGroup() error {
 	}
 	var duration time.Duration
 	err := s.device.RunCritical("commit log", func() error {
-		return s.device.RunQueued(context.Background(), scheduler.Commit, func() error {
+		return s.device.RunQueuedForFile(context.Background(), oldest.segment.path, scheduler.Commit, func() error {
 			// Sealing only now includes the entries that arrived while the commit was queued.
 			oldest = s.sealOldestGroup()
 			startTime := time.Now()
@@ -203,7 +203,7 @@ func (c *committer) openSegment(next segment) error {
 	return s.device.RunCritical("open segment", func() (err error) {
 		c.closeFile()
 		// A direct write needs a fifth less CPU time. Where a miss costs a seek, cached entries are worth more.
-		c.isDirect = next.isPrewritten() && !s.IsRotating()
+		c.isDirect = next.isPrewritten() && !s.device.IsFileRotating(next.path)
 		switch {
 		case c.isDirect:
 			c.file, err = fs.OpenReadWrite(next.path, vfs.WriteCategoryUnspecified, pagecache.Direct)
@@ -216,8 +216,8 @@ func (c *committer) openSegment(next segment) error {
 			return err
 		}
 		s.device.Handles.Preload(next.path)
-		return s.device.RunQueued(context.Background(), scheduler.Commit, func() error {
-			return device.SyncDirectory(fs, fs.PathDir(next.path))
+		return s.device.RunQueuedForFile(context.Background(), next.path, scheduler.Commit, func() error {
+			return device.SyncDirectory(fs, fs.PathDir(s.flash.Resolve(next.path)))
 		})
 	})
 }

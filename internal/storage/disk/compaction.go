@@ -45,7 +45,7 @@ func (s *Store) runCompactor() {
 		// Reclaiming space comes first, because a damaged segment may have no garbage.
 		reclaimErr := c.compactSegments(c.selectSegments())
 		replaceErr := c.compactSegments(s.listDamagedSegments())
-		if err := errors.Join(reclaimErr, replaceErr); err != nil && s.Err() == nil {
+		if err := errors.Join(reclaimErr, replaceErr, s.moveSegmentsToDisk()); err != nil && s.Err() == nil {
 			s.options.Logger.Warn("log compaction failed", "error", err)
 		}
 	}

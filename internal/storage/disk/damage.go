@@ -130,7 +130,7 @@ func (s *Store) readFileAroundBadBlocks(ctx context.Context, path string, b []by
 		return err
 	}
 	// One queued call keeps the reads sequential.
-	return s.device.RunQueued(ctx, priority, func() error { return s.readEachBlock(path, b, offset) })
+	return s.device.RunQueuedForFile(ctx, path, priority, func() error { return s.readEachBlock(path, b, offset) })
 }
 
 func (s *Store) readEachBlock(path string, b []byte, offset int64) error {

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
+	"skerry/internal/storage/flash"
 	"skerry/internal/storage/log"
 )
 
@@ -20,12 +21,12 @@ import (
 // never creates a directory, so it cannot write into an emptied or unmounted mount point.
 const (
 	identityFile         = "identity"
-	logDirectory         = "log"
+	logDirectory         = flash.LogDirectory
 	catalogFile          = "log/catalog"
 	nextIdentityFile     = "log/identity" + temporarySuffix
 	lockFile             = "log/lock"
 	ballastFile          = "log/ballast"
-	indexDirectory       = "index"
+	indexDirectory       = flash.IndexDirectory
 	indexDamagedFile     = "index/damaged"
 	extentDirectory      = "extents"
 	extentDirectoryCount = 16

@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/flash"
 	"skerry/internal/storage/log"
 )
 
 const (
-	segmentNameFormat = "%016x.log"
+	segmentNameFormat = "%016x" + flash.SegmentSuffix
 	// A segment holds 1/targetSegmentCount of the log, within the bounds of Options.SegmentSize.
 	targetSegmentCount = 64
 	maxSegmentGrowth   = 32
@@ -152,7 +153,7 @@ func (s *Store) computeSegmentSizeLocked() int64 {
 	minSize := s.options.SegmentSize
 	size := min(max(s.log.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize)
 	// The reserve must hold a copy of any segment, so that a full disk can compact it.
-	return min(size, s.space.reserve.Load()/8)
+	return min(size, s.space.reserve.Load()/8, s.flashSpace.reserve.Load()/8)
 }
 
 // readLog fills b from one segment. It returns ErrNotFound if compaction has deleted it.

@@ -227,7 +227,7 @@ func (m *modelRun) runUntilCrash() {
 	_ = m.Close()
 	rebuildsIndex := m.random.IntN(4) == 0 && !m.history.logIncomplete
 	if rebuildsIndex {
-		require.NoError(m.t, image.RemoveAll(m.resolvePath(indexDirectory)))
+		require.NoError(m.t, image.RemoveAll(m.flash.Resolve(m.resolvePath(indexDirectory))))
 	}
 
 	// A second crash interrupts the recovery.
@@ -256,7 +256,7 @@ func TestModel(t *testing.T) { runModel(t, nil) }
 
 func TestModelWithEncryption(t *testing.T) { runModel(t, [][]byte{make([]byte, encryption.KeySize)}) }
 
-func runModel(t *testing.T, masterKeys [][]byte) {
+func runModel(t *testing.T, masterKeys [][]byte, configure ...func(*Options)) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runInEachLogLayout(t, func(t *testing.T, f *fixture) {
@@ -272,6 +272,9 @@ func runModel(t *testing.T, masterKeys [][]byte) {
 			}, func(options *Options) {
 				options.CheckpointKeyCount = 16
 				options.MasterKeys = masterKeys
+				for _, apply := range configure {
+					apply(options)
+				}
 			})
 		})
 	}

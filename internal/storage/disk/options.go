@@ -3,6 +3,7 @@ package disk
 import (
 	"cmp"
 	"log/slog"
+	"path"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +17,12 @@ const DefaultMaxOpenFiles = 3072
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// FlashDirectory is an existing directory, which several disks may share, for the index and the newest
+	// log segments. Open moves them if they are elsewhere. It takes all commits off a hard disk, and is
+	// empty by default because it needs another device. journal/disk-flash.md has the gain.
+	FlashDirectory string
+	// AcceptsFlashLoss lets Open continue with the older segments instead of returning ErrFlashMissing.
+	AcceptsFlashLoss bool
 	// MasterKeys has the encryption key, followed during a rotation by the previous one.
 	MasterKeys [][]byte
 	// RequireEncryption refuses a disk that was formatted without a master key.
@@ -51,6 +58,9 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler)).With("directory", o.Directory)
+	if o.FlashDirectory != "" {
+		o.FlashDirectory = path.Clean(o.FlashDirectory)
+	}
 	o.SegmentSize = cmp.Or(o.SegmentSize, 8<<20)
 	o.CheckpointKeyCount = cmp.Or(o.CheckpointKeyCount, 32<<10)
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 128<<20)

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/format"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/flash"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/pagecache"
 )
@@ -22,7 +23,7 @@ import (
 // Pre-writing doubles the written bytes and pads each group, so a disk uses it only while its commits
 // are slow and small. journal/disk-prewritten-log.md has the measurements.
 const (
-	spareFile = "log/spare"
+	spareFile = logDirectory + "/" + flash.SpareName
 
 	minSlowCommitDuration = time.Millisecond
 	// maxSmallGroupSize is written in a third of the seek that pre-writing saves.
@@ -69,8 +70,8 @@ func (s *Store) observeCommitLocked(groupSize int, duration time.Duration) {
 	} else {
 		next.score = max(next.score-1, 0)
 	}
-	isWorthwhile := next.score >= prewriteScore || next.score >= rotatingPrewriteScore && s.IsRotating()
-	if next.state != spareAbsent || !isWorthwhile || s.FormatVersion() < format.Version2 || s.space.isLow() {
+	isWorthwhile := next.score >= prewriteScore || next.score >= rotatingPrewriteScore && s.device.IsFileRotating(s.log.getActiveSegment().path)
+	if next.state != spareAbsent || !isWorthwhile || s.FormatVersion() < format.Version2 || s.isLogSpaceLow() {
 		return
 	}
 	// The disks of a set fill their segments together. A quorum conceals the delay if few of them
@@ -112,7 +113,7 @@ func (s *Store) runPrewriter() {
 		s.mutex.Lock()
 		size := s.log.spare.size
 		s.mutex.Unlock()
-		err := s.space.allocate(int(size), false)
+		err := s.allocateLogSpace(int(size), false)
 		if err == nil {
 			err = s.classifyWriteError(s.writeSpare(size))
 		}
@@ -143,7 +144,7 @@ func (s *Store) writeSpare(size int64) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	_ = hookfs.Allocate(file, 0, size) // only makes the file contiguous
 	for offset := int64(0); offset < size; offset += device.MaintenanceWriteSize {
-		err := s.device.RunQueued(context.Background(), Maintenance, func() error {
+		err := s.device.RunQueuedForFile(context.Background(), s.resolvePath(spareFile), Maintenance, func() error {
 			if err := pagecache.WriteZeros(file, offset, int(min(size-offset, device.MaintenanceWriteSize))); err != nil {
 				return err
 			}
@@ -184,7 +185,8 @@ func (s *Store) takeOversizedSegments() (oversized []segment) {
 	for index := range len(s.log.segments) - 1 {
 		sealed := &s.log.segments[index]
 		unusedSize := sealed.fileSize - sealed.Size()
-		if sealed.End <= s.log.durableEnd && unusedSize > sealed.fileSize/segmentSlackDivisor {
+		// The move from flash, which may be running, omits the unused end.
+		if !s.flash.Contains(sealed.path) && sealed.End <= s.log.durableEnd && unusedSize > sealed.fileSize/segmentSlackDivisor {
 			sealed.fileSize = sealed.Size()
 			oversized = append(oversized, *sealed)
 		}

@@ -25,7 +25,7 @@ type recovery struct {
 func (s *Store) recoverDirectory() error {
 	r := &recovery{Store: s}
 	for _, step := range []func() error{
-		r.removeSpare, r.manageSpace, r.repairIdentity, r.loadCatalog, r.loadSegments, r.loadIndex,
+		r.removeSpare, r.manageSpace, r.repairIdentity, r.loadCatalog, r.bindFlash, r.loadSegments, r.loadIndex,
 		r.discardTornTail, r.replayLog, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {

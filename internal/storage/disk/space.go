@@ -44,23 +44,65 @@ func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// measureSpace refreshes s.space. A filesystem that reports no usage has no limit.
-func (s *Store) measureSpace() error {
-	usage, err := s.device.FS.GetDiskUsage(s.options.Directory)
-	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
-		s.space.free.Store(math.MaxInt64)
-		s.space.reserve.Store(maxReserveBytes)
-		return nil
+// update records a measurement, of which pendingSize bytes are promised. A filesystem that reports no
+// usage has no limit.
+func (s *space) update(usage vfs.DiskUsage, pendingSize int64) {
+	capacity := int64(usage.TotalBytes)
+	if capacity == 0 {
+		s.free.Store(math.MaxInt64)
+		s.reserve.Store(maxReserveBytes)
+		return
 	}
+	s.capacity.Store(capacity)
+	s.reserve.Store(min(max(capacity/50, minReserveBytes), maxReserveBytes, capacity/4))
+	s.free.Store(int64(usage.AvailBytes) - pendingSize)
+}
+
+// allocateLogSpace charges both devices, because each segment on flash moves to the disk.
+func (s *Store) allocateLogSpace(size int, mayUseReserve bool) error {
+	if s.flashSpace.getAvailable(mayUseReserve) < int64(size) {
+		return ErrFull
+	}
+	if err := s.space.allocate(size, mayUseReserve); err != nil {
+		return err
+	}
+	s.flashSpace.free.Add(-int64(size))
+	return nil
+}
+
+func (s *Store) isLogSpaceLow() bool { return s.space.isLow() || s.flashSpace.isLow() }
+
+// readUsage returns the zero value if directory is "", or if its filesystem reports no usage.
+func (s *Store) readUsage(directory string) (vfs.DiskUsage, error) {
+	if directory == "" {
+		return vfs.DiskUsage{}, nil
+	}
+	usage, err := s.device.FS.GetDiskUsage(directory)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return vfs.DiskUsage{}, nil
+	}
+	return usage, err
+}
+
+// measureSpace refreshes s.space and s.flashSpace.
+func (s *Store) measureSpace() error {
+	usage, err := s.readUsage(s.options.Directory)
 	if err != nil {
 		return err
 	}
-	capacity := int64(usage.TotalBytes)
-	s.space.capacity.Store(capacity)
-	s.space.reserve.Store(min(max(capacity/50, minReserveBytes), maxReserveBytes, capacity/4))
+	flashUsage, err := s.readUsage(s.flash.Directory())
+	if err != nil {
+		return err
+	}
 	s.mutex.Lock()
-	s.space.free.Store(int64(usage.AvailBytes) - s.log.getPendingSize())
-	s.mutex.Unlock()
+	defer s.mutex.Unlock()
+	pendingSize := s.log.getPendingSize()
+	s.flashSpace.update(flashUsage, pendingSize)
+	var unmovedSize int64
+	for _, unmoved := range s.listFlashSegmentsLocked() {
+		unmovedSize += unmoved.Size()
+	}
+	s.space.update(usage, max(pendingSize, unmovedSize))
 	return nil
 }
 

@@ -28,6 +28,9 @@ func (s *Store) Stats() Stats {
 		LogIncomplete:  s.damage.hasUnreportedKeys(),
 	}
 	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
+	if s.flashSpace.getAvailable(false) <= 0 {
+		stats.FreeBytes = 0
+	}
 	return stats
 }
 

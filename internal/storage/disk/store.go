@@ -14,6 +14,7 @@ import (
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
+	"skerry/internal/storage/flash"
 	"skerry/internal/storage/index"
 )
 
@@ -25,6 +26,8 @@ type Store struct {
 	// encryption lies below device.FS. wrappedKey is its data key as in the identity file.
 	encryption *encryption.FS
 	wrappedKey string
+	// flash lies below encryption.
+	flash *flash.FS
 
 	options  Options
 	label    label
@@ -33,6 +36,8 @@ type Store struct {
 	device   *device.Device
 	index    *index.Index
 	space    space
+	// flashSpace has no limit if the disk uses no flash.
+	flashSpace space
 	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
 	isBallastSettled bool
 	// verifiedIdentity is used only by checkHealth.
@@ -69,12 +74,14 @@ type Store struct {
 // the log. If any record may have been lost, it durably deletes the values of SetState.
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
-	encrypted := encryption.NewFS(options.FS)
-	d := device.New(encrypted, options.FS.PathJoin(options.Directory, identityFile), options.getHandleCapacity())
+	stored := flash.NewFS(options.FS, options.Directory)
+	encrypted := encryption.NewFS(stored)
+	d := device.New(encrypted, stored, options.FS.PathJoin(options.Directory, identityFile), options.getHandleCapacity())
 	s := &Store{
 		options:            options,
 		runID:              rand.Uint64() | 1,
 		encryption:         encrypted,
+		flash:              stored,
 		device:             d,
 		commitSignal:       make(chan struct{}, 1),
 		checkpointSignal:   make(chan struct{}, 1),

@@ -108,7 +108,7 @@ func (s *Store) admitLocked(e *log.Entry) error {
 		notify(s.commitSignal)
 		return ErrBusy
 	}
-	return s.space.allocate(e.GetMaxSize(), isEssential)
+	return s.allocateLogSpace(e.GetMaxSize(), isEssential)
 }
 
 // hasBacklogLocked reports whether the active overlay has reached factor checkpoint thresholds.

@@ -82,13 +82,13 @@ func isMediumError(err error) bool {
 
 // scheduleRead queues a read that needs a seek. Most index reads are served by the page cache.
 func (x *Index) scheduleRead(call hookfs.Call) (size int, err error) {
-	needsSeek := x.device.Scheduler.IsRotating() && call.File.Fd() != vfs.InvalidFd &&
+	needsSeek := x.device.IsFileRotating(call.Path) && call.File.Fd() != vfs.InvalidFd &&
 		!pagecache.Contains(call.File, call.Offset, len(call.Data))
 	if !needsSeek {
 		return call.Run()
 	}
 	for {
-		err = x.device.RunQueued(context.Background(), scheduler.Client, func() (err error) {
+		err = x.device.RunQueuedForFile(context.Background(), call.Path, scheduler.Client, func() (err error) {
 			size, err = call.Run()
 			return err
 		})
@@ -102,13 +102,14 @@ func (x *Index) scheduleRead(call hookfs.Call) (size int, err error) {
 // indexFile is a file that Pebble writes.
 type indexFile struct {
 	vfs.File
+	path   string
 	device *device.Device
 }
 
 // SyncTo is called after every maintenanceWriteSize bytes. On a rotating disk it syncs them,
 // because commits would otherwise wait for the transfer of a whole table.
 func (f indexFile) SyncTo(int64) (fullSync bool, err error) {
-	if !f.device.Scheduler.IsRotating() {
+	if !f.device.IsFileRotating(f.path) {
 		return false, nil
 	}
 	return true, f.SyncData()
@@ -132,7 +133,7 @@ func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		// An error takes the device offline.
 		_ = fs.device.RunCritical("sync index directory", func() error { return device.SyncDirectory(fs.FS, fs.PathDir(path)) })
 	}
-	return indexFile{File: file, device: fs.device}, nil
+	return indexFile{File: file, path: path, device: fs.device}, nil
 }
 
 func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

@@ -54,6 +54,7 @@ type supervisor struct {
 	failureCount     uint64
 	storeFailure     error // why the last open store was closed
 	wasAutoFormatted bool
+	acceptsFlashLoss bool
 }
 
 func (s *supervisor) run(ctx context.Context) {
@@ -117,6 +118,8 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 	case err == nil && s.wasAutoFormatted && s.status.State == Open:
 		s.wasAutoFormatted = false
 		return nil
+	case err == nil && errors.Is(s.status.Cause, disk.ErrFlashMissing):
+		return s.replaceFlash(ctx)
 	case err == nil:
 		return fmt.Errorf("%s holds a formatted disk; mount a new disk there or empty the directory first", s.path)
 	case !errors.Is(err, disk.ErrUnformatted):
@@ -131,6 +134,14 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 		s.recordOpenFailure(err)
 	}
 	return err
+}
+
+// replaceFlash opens a disk without its lost directory on flash.
+func (s *supervisor) replaceFlash(ctx context.Context) error {
+	s.acceptsFlashLoss = true
+	s.probeDisk(ctx)
+	s.acceptsFlashLoss = false
+	return s.status.Cause
 }
 
 func (s *supervisor) readIdentity() (disk.Identity, error) {
@@ -198,6 +209,7 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 func (s *supervisor) openStore() error {
 	options := s.manager.options.Store
 	options.Directory = s.path
+	options.AcceptsFlashLoss = s.acceptsFlashLoss
 	store, err := disk.Open(options)
 	if err != nil {
 		return err
