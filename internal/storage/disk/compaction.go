@@ -19,6 +19,9 @@ const (
 	// minGarbageLimit exceeds the padding of compaction's own groups, which must not start another.
 	minGarbageLimit  = 2 * pagecache.BlockSize
 	maxCachedLookups = 16 << 10
+	// These bound the entries that compaction holds in memory to sort them.
+	maxRelocationBatchSize  = 16 << 20
+	maxRelocationBatchCount = 64 << 10
 )
 
 // compactor reclaims log space. It copies to the end of the log whatever a replay of the remaining

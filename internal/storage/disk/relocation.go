@@ -1,9 +1,14 @@
 package disk
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,6 +27,9 @@ type segmentCompaction struct {
 	// lookups caches records for frequently overwritten keys. A stale result is safe: it can only
 	// overstate what must be copied, and relocateRecord checks again.
 	lookups map[string][]Record
+	// batch holds the entries that wait for copyBatch, and batchSize their size in the log.
+	batch     []*log.Entry
+	batchSize int
 }
 
 // copyEntries returns ErrCorrupt if the source has live shards that could not be copied.
@@ -32,14 +40,15 @@ func (c *segmentCompaction) copyEntries() error {
 		case log.KindDamaged, log.KindTruncated:
 			c.damageEnd = e.Location.GetEnd()
 		case log.KindPadding:
-		case log.KindRemove:
-			copyErr = c.copyRemoval(e)
 		default:
-			copyErr = c.copyVersion(e)
+			copyErr = c.addToBatch(e)
 		}
 		return copyErr == nil
 	})
 	if err := errors.Join(scanErr, copyErr); err != nil {
+		return err
+	}
+	if err := c.copyBatch(); err != nil {
 		return err
 	}
 	for t := log.Table(0); t < log.TableCount && c.damageEnd > 0; t++ {
@@ -54,6 +63,48 @@ func (c *segmentCompaction) copyEntries() error {
 		c.reportDroppedEntries()
 	}
 	return nil
+}
+
+func (c *segmentCompaction) addToBatch(e *log.Entry) error {
+	cloned := *e
+	cloned.Header = bytes.Clone(e.Header)
+	cloned.Shard = bytes.Clone(e.Shard)
+	c.batch = append(c.batch, &cloned)
+	c.batchSize += int(e.Location.Size)
+	if c.batchSize < maxRelocationBatchSize && len(c.batch) < maxRelocationBatchCount {
+		return nil
+	}
+	return c.copyBatch()
+}
+
+// copyBatch visits the keys in order, so that it reads each block of the index once.
+func (c *segmentCompaction) copyBatch() error {
+	slices.SortFunc(c.batch, func(a, b *log.Entry) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), strings.Compare(a.Key, b.Key), cmp.Compare(a.Location.Position, b.Location.Position))
+	})
+	for _, e := range c.batch {
+		copyEntry := c.copyVersion
+		if e.Kind == log.KindRemove {
+			copyEntry = c.copyRemoval
+		}
+		startTime := time.Now()
+		if err := copyEntry(e); err != nil {
+			return err
+		}
+		c.store.paceIndexLookup(time.Since(startTime))
+	}
+	c.batch = nil
+	c.batchSize = 0
+	return nil
+}
+
+// paceIndexLookup delays background work after a lookup that needed a seek. The scheduler cannot tell
+// its reads from those of clients, so consecutive ones would saturate the disk.
+func (s *Store) paceIndexLookup(duration time.Duration) {
+	const minSeekDuration, pauseDuration = 4 * time.Millisecond, 60 * time.Millisecond
+	if duration >= minSeekDuration && !s.space.isLow() && s.device.IsFileRotating(s.resolvePath(indexDirectory)) {
+		s.sleepWhileOnline(pauseDuration)
+	}
 }
 
 // restoreRecords calls restoreRecord for the records of t that are left in the source after its valid

@@ -34,7 +34,7 @@ func (v *view) getIndexed(t log.Table, key string) ([]Record, error) {
 	if v.isHidden(t) {
 		return nil, nil
 	}
-	value, err := index.GetValue(v.Reader, appendIndexKey(make([]byte, 0, 1+len(key)), t, key))
+	value, err := v.GetValue(appendIndexKey(make([]byte, 0, 1+len(key)), t, key))
 	if err != nil {
 		return nil, v.Index.CheckError(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -140,7 +141,12 @@ func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	if file, err := fs.memory.Open(fs.PathBase(path)); err == nil {
 		return file, nil
 	}
-	return fs.FS.Open(path, options...)
+	file, err := fs.FS.Open(path, options...)
+	// Pebble opens a table again with this option for each sequential reader.
+	if err == nil && slices.Contains(options, vfs.SequentialReadsOption) && fs.device.IsFileRotating(path) {
+		return &readAheadFile{File: file}, nil
+	}
+	return file, err
 }
 
 // Lock needs no file: the Store has locked the whole directory.

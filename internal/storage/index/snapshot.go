@@ -12,6 +12,7 @@ type Snapshot struct {
 	Reader         *pebble.Snapshot
 	referenceCount atomic.Int32
 	idle           idleIterator
+	idleLookup     idleIterator
 }
 
 // NewSnapshot returns the current state, with one reference.
@@ -29,6 +30,7 @@ func (n *Snapshot) Acquire() { n.referenceCount.Add(1) }
 func (n *Snapshot) Release() {
 	if n != nil && n.referenceCount.Add(-1) == 0 {
 		n.idle.close()
+		n.idleLookup.close()
 		_ = n.Reader.Close() // always nil
 		n.Index.openSnapshots.Done()
 	}

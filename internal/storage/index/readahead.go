@@ -1,0 +1,37 @@
+package index
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// readAheadSize is transferred in less time than a seek takes.
+const readAheadSize = 1 << 20
+
+// readAheadFile serves a sequential reader of a table, such as a compaction, from large reads. On a
+// busy rotating disk each block would otherwise cost a seek. It is not safe for concurrent use.
+type readAheadFile struct {
+	vfs.File
+	buffered []byte
+	offset   int64 // of buffered
+}
+
+func (f *readAheadFile) ReadAt(data []byte, offset int64) (int, error) {
+	isBuffered := offset >= f.offset && offset+int64(len(data)) <= f.offset+int64(len(f.buffered))
+	if !isBuffered {
+		window := make([]byte, max(len(data), readAheadSize))
+		size, err := f.File.ReadAt(window, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		f.buffered = window[:size]
+		f.offset = offset
+	}
+	size := copy(data, f.buffered[offset-f.offset:])
+	if size < len(data) {
+		return size, io.EOF
+	}
+	return size, nil
+}
