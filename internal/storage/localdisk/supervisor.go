@@ -118,7 +118,7 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 	case err == nil && s.wasAutoFormatted && s.status.State == Open:
 		s.wasAutoFormatted = false
 		return nil
-	case err == nil && errors.Is(s.status.Cause, disk.ErrFlashMissing):
+	case err == nil && s.status.State == Failed && s.usesFlash():
 		return s.replaceFlash(ctx)
 	case err == nil:
 		return fmt.Errorf("%s holds a formatted disk; mount a new disk there or empty the directory first", s.path)
@@ -136,7 +136,12 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 	return err
 }
 
-// replaceFlash opens a disk without its lost directory on flash.
+func (s *supervisor) usesFlash() bool {
+	directory, err := disk.ReadFlashDirectory(s.manager.options.Store.FS, s.path)
+	return err == nil && directory != ""
+}
+
+// replaceFlash opens a disk even if its directory on flash is missing.
 func (s *supervisor) replaceFlash(ctx context.Context) error {
 	s.acceptsFlashLoss = true
 	s.probeDisk(ctx)
