@@ -76,6 +76,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [The layout as data](layout-as-data.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
+- [Huge pages for the heap](huge-pages.md)
 - [Rotating the root key and the cluster secret](secret-rotation.md)
 - [What `healthy` means](status-healthy.md)
 
@@ -92,6 +93,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Baseline](baseline.md)
 - [The load generator's CPU cost and checks](bench-generator.md)
 - [MinIO on one host](bench-minio.md)
+- [Where the CPU time of one host goes](one-host-cpu.md)
 - [Measurements of the first storage format](first-format-results.md)
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
 - [Latency and faults on separate machines](separate-machines.md)

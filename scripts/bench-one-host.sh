@@ -25,7 +25,7 @@ run_measurement() {
   SKERRY=${GENERATOR:-$directory/skerry} "$cluster" bench "$directory" "$@" \
     --warm-up 3s --duration "${DURATION:-30s}" --audit-keys 100 --json 2>"$directory/bench.log" |
     jq -r --arg name "$name" '.total.all as $all
-      | "\($name): \($all.rate | round)/s, "
+      | "\($name): \($all.rate * 10 | round / 10)/s, "
       + if $all.conflicts > 0 then "\($all.rate * (1 - $all.conflicts / $all.count) | round)/s without conflicts, " else "" end
       + "p99 \(.total.worst_p99_ms | round) ms, "
       + "CPU \(.cpu.server_us_per_operation | round)+\(.cpu.generator_us_per_operation | round) us"
