@@ -10,6 +10,8 @@ const (
 	// A lightly loaded disk meets it at any rebuild rate. It is absolute, unlike the target for
 	// requests: one healing read already doubles the p99 of an otherwise idle hard disk.
 	targetDiskLatency = 45 * time.Millisecond
+	// maxFlashLatency is less than a seek.
+	maxFlashLatency = 4 * time.Millisecond
 	// These bound one adjustment. A report covers the past 2 s, so larger steps would overshoot.
 	minSetAdjustment, maxSetAdjustment = 0.5, 1.5
 )
@@ -30,11 +32,15 @@ type setController struct {
 	dutyCycle float64
 }
 
-// adjust returns the controller after one more report. The first load after an idle
-// period starts from the floor, since the peak may return at once.
+// adjust returns the controller after one more report. On hard disks, the first load after an idle
+// period starts from the floor, since the peak may return at once. Flash starts from the maximum,
+// because a rebuild's own index reads also count as load.
 func (c setController) adjust(load SetLoad, limits Limits) setController {
 	if load.TailLatency == 0 {
 		return setController{load: load}
+	}
+	if c.load.TailLatency == 0 && load.TailLatency < maxFlashLatency {
+		c.dutyCycle = limits.MaxDutyCycle
 	}
 	ratio := float64(targetDiskLatency) / float64(load.TailLatency)
 	// Latency rises far more slowly than the rate, hence the square.

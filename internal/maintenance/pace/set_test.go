@@ -42,3 +42,11 @@ func TestHardDisksGetLargeBatchesAtFloorRate(t *testing.T) {
 		assert.GreaterOrEqual(t, batchSize, 2<<20)
 	})
 }
+
+func TestOnlyHardDisksStartAtFloorAfterIdlePeriod(t *testing.T) {
+	pacer := pace.New()
+	pacer.ObserveSet(0, pace.SetLoad{TailLatency: time.Millisecond})
+	assert.EqualValues(t, 1, pacer.DutyCycle(0))
+	pacer.ObserveSet(1, pace.SetLoad{TailLatency: 45 * time.Millisecond, IsRotating: true})
+	assert.InDelta(t, pace.DefaultLimits().MinDutyCycle, pacer.DutyCycle(1), 1e-9)
+}
