@@ -22,6 +22,12 @@ const (
 	floorBytesPerSecond   = 62e6
 )
 
+// With the fixture's small segments, the slow syncs that create segments and containers would limit the rate.
+func runWithLargeSegments(t *testing.T, test func(*fixture)) {
+	configure := func(options *server.NodeOptions) { options.Store.SegmentSize = 2 << 20 }
+	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, test)
+}
+
 func (f *fixture) putEqualObjects(count, size int) {
 	content := f.generateData(size)
 	worker.RunConcurrently(make([]struct{}, count), 64, func(index int, _ struct{}) {
@@ -31,14 +37,14 @@ func (f *fixture) putEqualObjects(count, size int) {
 }
 
 // measureRateAtFloor rebuilds a disk with slow syncs. It returns the rate at which
-// getDone rises from its first step to total.
+// getDone rises to total, from the copy of the first record on.
 func (f *fixture) measureRateAtFloor(total uint64, getDone func() uint64) float64 {
 	floor := pace.DefaultLimits().MinDutyCycle
 	pacer := f.cluster.Nodes[damagedServer].Pacer
 	require.NoError(f, pacer.SetLimits(pace.Limits{MinDutyCycle: floor, MaxDutyCycle: floor}))
 	f.slowDownDisk(damagedServer)
 	f.cluster.ReplaceDisk(damagedServer, 0)
-	f.waitUntil(time.Minute, "the rebuild starts", func() bool { return getDone() > 0 })
+	f.waitUntil(time.Minute, "the rebuild starts", func() bool { return f.getHealStatus(damagedServer).RepairedObjects > 0 })
 	startTime := time.Now()
 	f.waitUntil(time.Minute, "the rebuild ends", func() bool { return getDone() >= total })
 	rate := float64(total) / time.Since(startTime).Seconds()
@@ -47,8 +53,8 @@ func (f *fixture) measureRateAtFloor(total uint64, getDone func() uint64) float6
 }
 
 func TestRebuildOfRecordsDeliversFloorRate(t *testing.T) {
-	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
-		const recordCount = 16_000
+	runWithLargeSegments(t, func(f *fixture) {
+		const recordCount = 21_000 // lasts beyond a poll, and long enough to make up for it
 		f.putEqualObjects(recordCount, 100)
 		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 50 * time.Millisecond})
 		replicas := f.cluster.Nodes[damagedServer].Replicas
@@ -58,9 +64,7 @@ func TestRebuildOfRecordsDeliversFloorRate(t *testing.T) {
 }
 
 func TestRebuildOfExtentsDeliversFloorRate(t *testing.T) {
-	// The fixture's small segments would make every few shards wait for the creation of a container.
-	configure := func(options *server.NodeOptions) { options.Store.SegmentSize = 2 << 20 }
-	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, func(f *fixture) {
+	runWithLargeSegments(t, func(f *fixture) {
 		f.putEqualObjects(200, 1400<<10)
 		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 5 * time.Millisecond})
 		time.Sleep(15 * time.Second) // The links' flow control has then measured the new round trip.
