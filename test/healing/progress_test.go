@@ -40,7 +40,7 @@ func (f *fixture) putMixedSizes() {
 	content := f.generateData(fileExtentSize)
 	sizes := make([]int, mixedObjectCount)
 	for index := range sizes {
-		sizes[index] = 1 + random.IntN(1000)
+		sizes[index] = 1 + random.IntN(inlineSize)
 		if random.IntN(60) == 0 {
 			sizes[index] = loggedExtentSize + random.IntN(fileExtentSize-loggedExtentSize)
 		}

@@ -67,6 +67,7 @@ func (f facts) sumDoneWork() work {
 		copiedRecords: float64(f.records.RepairedCount),
 		comparedKeys:  float64(f.records.ComparedCount),
 		inlineBytes:   float64(f.records.RepairedBytes),
+		traversalCost: float64(f.extents.TraversedCost),
 		extents:       f.extents.Repaired,
 	}
 }
@@ -76,6 +77,7 @@ func (h *healer) estimateRemainingWork(f facts) work {
 	remaining := work{
 		copiedRecords: float64(f.records.Backlog.CopyCount) + float64(f.records.QueuedCount),
 		comparedKeys:  float64(f.records.Backlog.CompareCount),
+		traversalCost: float64(f.extents.RemainingTraversalCost),
 		extents:       f.extents.Backlog,
 	}
 	remaining.inlineBytes = remaining.copiedRecords * float64(f.records.RepairedBytes) / float64(max(1, f.records.RepairedCount))

@@ -24,14 +24,14 @@ const (
 
 // work is an amount of healing.
 type work struct {
-	copiedRecords, comparedKeys, inlineBytes float64
-	extents                                  repair.Amount
+	copiedRecords, comparedKeys, inlineBytes, traversalCost float64
+	extents                                                 repair.Amount
 }
 
 // computeCost converts all phases to one unit, at the ratios at which the pacer admits them.
 func (w work) computeCost() float64 {
 	recordCount := w.copiedRecords + w.comparedKeys/replica.ComparisonsPerCopy + float64(w.extents.ShardCount)
-	return recordCount*pace.RecordCost + float64(w.extents.ByteCount)
+	return recordCount*pace.RecordCost + float64(w.extents.ByteCount) + w.traversalCost
 }
 
 func (w work) countObjects() float64 { return w.copiedRecords + float64(w.extents.ObjectCount) }
@@ -44,6 +44,7 @@ func (w work) subtract(other work) work {
 		copiedRecords: max(0, w.copiedRecords-other.copiedRecords),
 		comparedKeys:  max(0, w.comparedKeys-other.comparedKeys),
 		inlineBytes:   max(0, w.inlineBytes-other.inlineBytes),
+		traversalCost: max(0, w.traversalCost-other.traversalCost),
 		extents:       w.extents.Subtract(other.extents),
 	}
 }

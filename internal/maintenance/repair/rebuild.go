@@ -13,6 +13,7 @@ import (
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
 )
 
@@ -29,6 +30,9 @@ const (
 type Status struct {
 	// Found is all that the Rebuilder has found missing, and Backlog the part that still is.
 	Found, Backlog, Repaired Amount
+	// The repair position has to pass all records of the backlog, even if their shards are already
+	// repaired. These measure that work in extent bytes of the same duration.
+	TraversedCost, RemainingTraversalCost int64
 	// IsBehind means that Backlog omits records that the inspection has yet to reach, and
 	// IsScanning that it reads them from the index, in key order.
 	IsBehind, IsScanning bool
@@ -54,6 +58,10 @@ type Rebuilder struct {
 
 	observeChanges            func([]disk.Change)
 	inspection, repair, saved traversal
+	// These count the changes and the records with extents between the two positions.
+	pendingChangeCount, pendingRecordCount int
+	// scannedCost is the part of a scan that lies before the repair position.
+	scannedCost int64
 	// RunStep sets isPhysicalPassPending once for a large backlog, and RunPhysicalStep clears it.
 	hasRequestedPhysicalPass bool
 	isPhysicalPassPending    atomic.Bool
@@ -103,7 +111,10 @@ func (b *Rebuilder) markComplete(copiedRecordCount uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.backlog = Amount{}
-	b.status = Status{Found: b.status.Found, IsComplete: true, CopiedRecordCount: copiedRecordCount, completeStep: b.stepCount.Load()}
+	b.status = Status{
+		Found: b.status.Found, TraversedCost: b.status.TraversedCost,
+		IsComplete: true, CopiedRecordCount: copiedRecordCount, completeStep: b.stepCount.Load(),
+	}
 }
 
 // RunStep inspects one page of records, and then repairs one page of the backlog.
@@ -115,6 +126,7 @@ func (b *Rebuilder) RunStep(ctx context.Context) (time.Duration, error) {
 		return catchUpInterval, nil
 	}
 	delay, err := b.advance(ctx, records)
+	b.reportTraversal(0)
 	if err == nil {
 		err = b.savePosition()
 	}
@@ -186,7 +198,10 @@ func (b *Rebuilder) advanceInspection(ctx context.Context) (isAtHead bool, err e
 		}
 	}
 	b.moveInspection(page)
-	if !hasBacklog {
+	if hasBacklog {
+		b.pendingChangeCount += len(page.changes)
+		b.pendingRecordCount += len(page.names)
+	} else {
 		b.repair = page.next
 	}
 	return page.isLast, nil
@@ -252,25 +267,59 @@ func (b *Rebuilder) advanceRepair(ctx context.Context) error {
 		b.PhysicalWakeup.Send()
 		return nil
 	}
-	startTime := time.Now()
 	page, err := b.repair.shorten(b.Store).readPage(ctx, b.Store)
 	if err != nil {
 		return err
-	}
-	if !page.isLast {
-		b.ThrottleSince(ctx, startTime)
 	}
 	for names := range slices.Chunk(page.names, recordBatchSize) {
 		if err := b.repairJobs(ctx, b.inspectRecords(ctx, newJobs(names))); err != nil {
 			return err
 		}
 	}
+	b.moveRepair(page)
+	if !page.isLast {
+		b.admitBatch(ctx, int(page.cost))
+	}
+	return nil
+}
+
+func (b *Rebuilder) moveRepair(page traversalPage) {
 	b.repair = page.next
+	b.pendingChangeCount = max(0, b.pendingChangeCount-len(page.changes))
+	b.pendingRecordCount = max(0, b.pendingRecordCount-len(page.names))
+	if page.next.isScanning {
+		b.scannedCost += page.cost
+		b.pendingChangeCount = 0
+	} else {
+		b.scannedCost = 0
+	}
 	if page.isLast {
 		// The repair has passed the inspection, which must still observe every change.
 		b.repair = b.inspection
+		b.pendingChangeCount = 0
+		b.pendingRecordCount = 0
 	}
-	return nil
+	b.reportTraversal(page.cost + int64(len(page.names))*pace.RecordCost)
+}
+
+func (b *Rebuilder) reportTraversal(traversedCost int64) {
+	remainingCost := b.estimateTraversalCost()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.status.TraversedCost += traversedCost
+	b.status.RemainingTraversalCost = remainingCost
+}
+
+func (b *Rebuilder) estimateTraversalCost() int64 {
+	if b.repair == b.inspection {
+		return 0
+	}
+	recordCost := int64(b.pendingRecordCount) * pace.RecordCost
+	position := b.repair.shorten(b.Store)
+	if position.isScanning || position == (traversal{}) {
+		return recordCost + max(0, computeScanCost(b.Store)-b.scannedCost)
+	}
+	return recordCost + int64(max(0, b.pendingChangeCount-traversalPageSize))*changeCost // The last page is not paced.
 }
 
 // startScan starts a scan that finds the records which the repair queue had no room for.

@@ -10,8 +10,13 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// traversalPageSize is the number of changes or index keys in one page.
-const traversalPageSize = 2048
+const (
+	// traversalPageSize is the number of changes or index keys in one page.
+	traversalPageSize = 2048
+	// The cost of a traversal is in bytes of the log: about these for a key of the index and for a change.
+	scannedKeyCost = 1 << 10
+	changeCost     = 2 << 10
+)
 
 // traversal is a position in the sequence of a disk's records that have extents:
 // an optional scan of the whole index, followed by the change log from the
@@ -31,11 +36,18 @@ func decodeTraversal(d *wire.Decoder) traversal {
 	return traversal{cursor: disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}, isScanning: d.Bool(), nextName: d.Text()}
 }
 
+func (t traversal) computeLogCost(store *disk.Store) int64 {
+	return max(0, int64(store.Head().Position)-int64(t.cursor.Position))
+}
+
+func computeScanCost(store *disk.Store) int64 {
+	return scannedKeyCost * int64(store.Stats().RecordCount)
+}
+
 // shorten returns a new scan if the index is much smaller than the rest of the log, which also holds the inline shards.
 func (t traversal) shorten(store *disk.Store) traversal {
-	const maxIndexBytesPerRecord, minScanSaving = 1 << 10, 16 << 20
-	logBytes := store.Head().Position - min(store.Head().Position, t.cursor.Position)
-	if !t.isScanning && logBytes > minScanSaving+maxIndexBytesPerRecord*store.Stats().RecordCount {
+	const minScanSaving = 16 << 20
+	if !t.isScanning && t.computeLogCost(store) > minScanSaving+computeScanCost(store) {
 		return traversal{}
 	}
 	return t
@@ -47,6 +59,7 @@ type traversalPage struct {
 	changes []disk.Change // of all records; empty during a scan
 	next    traversal
 	isLast  bool
+	cost    int64
 }
 
 func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPage, error) {
@@ -67,6 +80,7 @@ func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPa
 		changes: changes,
 		next:    traversal{cursor: disk.Cursor{Run: head.Run, Position: position}},
 		isLast:  position >= head.Position,
+		cost:    int64(len(changes)) * changeCost,
 	}
 	for _, change := range changes {
 		if change.Flags&disk.HasExtents != 0 {
@@ -87,5 +101,6 @@ func (t traversal) scanIndex(store *disk.Store) (traversalPage, error) {
 		}
 		return "", !page.next.isScanning
 	})
+	page.cost = int64(visitedCount) * scannedKeyCost
 	return page, err
 }

@@ -83,8 +83,7 @@ func (s *Sweeper) computeProgress(p pass) float64 {
 // RunScheduledStep advances the periodic sweep if it is behind its schedule.
 func (s *Sweeper) RunScheduledStep(ctx context.Context) (time.Duration, error) {
 	// A sweep would report a rebuild's backlog as damage, whose repair costs seeks for every shard.
-	isRebuilding := s.FindLostDisks().Has(s.Set.Position) && s.repairer.HasBacklog()
-	if !s.IsVoting() || isRebuilding {
+	if !s.IsVoting() || s.repairer.HasBacklog() {
 		return votingPollInterval, nil
 	}
 	current := s.getSchedule()
