@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 
 	"skerry/internal/base/buffer"
@@ -127,12 +128,23 @@ func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
 			if request.IsListing {
 				reply = appendListedVersion(reply, records[len(records)-1], seekTo != "")
 			} else {
-				reply = appendVersions(reply, records, nil)
+				reply = appendComparedVersions(reply, records)
 			}
 			return seekTo, true
 		})
 	reply = wire.AppendString(wire.AppendBool(reply, false), nextKey)
 	return wire.AppendBool(reply, r.scopes.get(record.Key{Name: request.Prefix}.Scope()).IsOpen), err
+}
+
+// appendComparedVersions omits disk.HasBody, so that up-to-date disks send equal replies, which are decoded once.
+func appendComparedVersions(b []byte, records []disk.Record) []byte {
+	if slices.ContainsFunc(records, func(stored disk.Record) bool { return stored.Flags&disk.HasBody != 0 }) {
+		records = slices.Clone(records)
+		for index := range records {
+			records[index].Flags &^= disk.HasBody
+		}
+	}
+	return appendVersions(b, records, nil)
 }
 
 // appendListedVersion omits what differs between the disks that hold newest, and what a common prefix does not need.
