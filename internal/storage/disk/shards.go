@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/pagecache"
 )
 
 const (
@@ -170,12 +171,16 @@ func (s *Store) VerifyLog(ctx context.Context, from uint64, maxSize int) (result
 // visitLogEntries passes the valid entries in about maxSize bytes to visit, until that returns false.
 func (s *Store) visitLogEntries(ctx context.Context, from uint64, maxSize int, priority Priority, visit func(*log.Entry) bool) (next uint64, done bool, err error) {
 	logEnd := s.findSegment(math.MaxUint64).End
+	reader := s.newLogReader(ctx, priority)
+	reader.FindBlockStart = func(position uint64) uint64 {
+		return position - (position-s.findSegment(position).Start)%pagecache.BlockSize
+	}
 	scannedSize := 0
 	hasCapacity := true
 	for next = from; next < logEnd && hasCapacity; {
 		source := s.findSegment(next)
 		next = max(next, source.Start)
-		err = s.newLogReader(ctx, priority).Scan(log.Span{Start: next, End: source.End}, func(e *log.Entry) bool {
+		err = reader.Scan(log.Span{Start: next, End: source.End}, func(e *log.Entry) bool {
 			if e.Kind.IsValid() {
 				hasCapacity = visit(e)
 			} else {

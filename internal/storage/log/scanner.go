@@ -17,6 +17,9 @@ type Reader struct {
 	Salt uint64
 	// Read fills b from position on, within one segment. It replaces unreadable bytes by any but zeros.
 	Read func(b []byte, position uint64) error
+	// FindBlockStart, if set, returns the start of the device block that holds position. Two direct
+	// reads that shared a block would cost a hard disk a rotation.
+	FindBlockStart func(position uint64) uint64
 }
 
 // scanner decodes consecutive entries of one segment.
@@ -48,7 +51,11 @@ func (c *scanner) peek(position uint64, size int) ([]byte, error) {
 	remaining := int(c.end - position)
 	size = min(size, remaining)
 	if position+uint64(size) > c.windowStart+uint64(len(c.window)) {
-		window := buffer.Get(min(max(size, ScanWindowSize), remaining))
+		windowEnd := position + ScanWindowSize
+		if windowEnd < c.end && c.reader.FindBlockStart != nil {
+			windowEnd = c.reader.FindBlockStart(windowEnd)
+		}
+		window := buffer.Get(min(max(size, int(windowEnd-position)), remaining))
 		copiedSize := copy(window, c.window[min(position-c.windowStart, uint64(len(c.window))):])
 		buffer.Put(c.window)
 		c.window = window
