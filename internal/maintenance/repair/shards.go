@@ -16,7 +16,7 @@ const (
 	maxBatchShards = 256
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
 	// batches share its flushes. Package extent bounds their memory.
-	batchConcurrency = 48
+	batchConcurrency = 64
 )
 
 // Amount measures extent shards.
