@@ -31,12 +31,8 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// TestSimulationWithMoves uses the geometry with 4 disks, which is the cheapest.
-func TestSimulationWithMoves(t *testing.T) {
-	for _, seed := range []uint64{firstMoveSeed, firstMoveSeed + 5, firstMoveSeed + 7, firstMoveSeed + 8} {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { checkSeed(t, seed) })
-	}
-}
+// TestSimulationWithMoves runs one short scenario. scripts/simulate.sh runs the others.
+func TestSimulationWithMoves(t *testing.T) { checkSeed(t, firstMoveSeed+5) }
 
 func checkSeed(t *testing.T, seed uint64) {
 	random := newGenerator(seed)
