@@ -34,6 +34,7 @@ type cluster struct {
 	hosts          []*host
 	layout         *topology.Tracker
 	hasRandomMoves atomic.Bool
+	isRecovering   atomic.Bool // no fault may start, which includes the delay of a layout
 	// background counts abandoned requests, fault timers and processes that are closing.
 	background sync.WaitGroup
 

@@ -91,6 +91,8 @@ func (in *injector) injectRandomFaults(duration time.Duration) {
 
 // waitForRecovery lets the active faults end, and reports whether the cluster becomes healthy.
 func (in *injector) waitForRecovery() bool {
+	in.isRecovering.Store(true)
+	defer in.isRecovering.Store(false)
 	in.superviseHosts(max(0, time.Until(in.lastFaultEnd))+2*supervisionInterval, nil)
 	return in.checkHealthy()
 }

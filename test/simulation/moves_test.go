@@ -75,7 +75,7 @@ func (c *cluster) followLayouts(p *process, tracker *topology.Tracker) {
 			offerEvent(c.layoutChanges, p.host.index)
 		}
 		// The Tracker's mutex is held, and a goroutine that waits for a mutex stops the standard virtual clock.
-		mayLag := hasProcessClocks && c.hasRandomMoves.Load() && layout.Epoch > topology.InitialEpoch
+		mayLag := hasProcessClocks && c.hasRandomMoves.Load() && !c.isRecovering.Load() && layout.Epoch > topology.InitialEpoch
 		if mayLag && random.drawBool(c.plan.moves.lagProbability) {
 			c.addCount("delayedLayouts", 1)
 			clock.Sleep(p.lifetime, random.drawDuration(10*time.Millisecond, 6*time.Second))
