@@ -74,6 +74,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Where the cluster's format version lives](format-versions.md)
 - [Moving a server to new hardware](hardware-replacement.md)
 - [The layout as data](layout-as-data.md)
+- [Moving slots between sets](slot-moves.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
 - [Huge pages for the heap](huge-pages.md)

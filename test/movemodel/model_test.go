@@ -1,0 +1,171 @@
+package movemodel
+
+import (
+	"flag"
+	"testing"
+)
+
+var (
+	seedCount    = flag.Uint64("seeds", 200, "number of schedules of each model")
+	searchesSeed = flag.Bool("search", false, "search -seeds schedules for the first that detects each removed rule")
+)
+
+type rule string
+
+// docs/protocol.md explains the rules.
+const (
+	diskChecksEpoch            rule = "a disk needs the layout of its view"
+	diskRaisesEpochBeforeDrop  rule = "a disk raises its view before it hides a key"
+	joinLearnsEpoch            rule = "a joining disk learns the fenced epoch"
+	writeChecksOwnerLast       rule = "a write checks the owner after it is stored"
+	validationChecksOwner      rule = "a validation checks the owner"
+	exportChecksRole           rule = "only an exporter answers an import"
+	purgeSkipsMovingSlots      rule = "a purge skips moving slots"
+	dropEndsWithPurge          rule = "a drop ends with a purge"
+	dropEpochIsNewToken        rule = "the purge epoch of a drop is a new token"
+	dropWaitsForWrites         rule = "a drop waits for running writes"
+	dropPrecedesEpochAdoption  rule = "a disk drops before it adopts a purge epoch"
+	holderFencesSource         rule = "a holder fences the source"
+	holderFencesDestination    rule = "a holder fences the destination"
+	holderChecksEpoch          rule = "a holder needs the layout of its grants"
+	tokensExceedSource         rule = "tokens exceed those of the source"
+	lateImportsFail            rule = "the lock precedes the export or completion fences the destination"
+	importRewritesUnmarked     rule = "an unmarked import is rewritten"
+	importKeepsRequests        rule = "an import keeps the request list"
+	completionRaisesTokenFloor rule = "completion raises the token floor"
+	tokenFloorsAreTransitive   rule = "a fence token includes the token floor of its set"
+	scanChecksEpoch            rule = "a scan needs the layout of its replies"
+	scanAsksImporter           rule = "a scan asks the holder about exported keys"
+
+	uploadCommitsInItsSet       rule = "an upload commits only in the set of its extents"
+	completionChecksParts       rule = "a multipart completion checks its parts again"
+	moverVisitsObjectOfParts    rule = "the mover visits the object of each part"
+	relocationChecksVersion     rule = "a relocation is a compare-and-swap"
+	collectorAsksOwner          rule = "the collector asks the owner"
+	onlyCollectorRemovesExtents rule = "only the collector removes extents"
+	importChecksSourceScope     rule = "an unmarked import needs an open scope in the source"
+	deletionRefreshesLayout     rule = "a bucket deletion reads the newest layout"
+)
+
+var models = map[string]struct {
+	run func(*scheduler) (epochCount int)
+	// detectingSeeds has, for each rule, a schedule that fails without it. -search finds them.
+	detectingSeeds map[rule]uint64
+}{
+	"records": {run: func(s *scheduler) int { return runRecordModel(s, 2) }, detectingSeeds: map[rule]uint64{
+		diskChecksEpoch:            8,
+		joinLearnsEpoch:            8,
+		writeChecksOwnerLast:       1994,
+		validationChecksOwner:      29,
+		exportChecksRole:           277,
+		purgeSkipsMovingSlots:      17,
+		dropEndsWithPurge:          10,
+		holderFencesSource:         419,
+		holderFencesDestination:    763,
+		holderChecksEpoch:          58,
+		tokensExceedSource:         139,
+		lateImportsFail:            45678,
+		importRewritesUnmarked:     742,
+		importKeepsRequests:        11,
+		completionRaisesTokenFloor: 15,
+		dropEpochIsNewToken:        8273,
+		dropWaitsForWrites:         7525,
+		dropPrecedesEpochAdoption:  4280,
+		scanChecksEpoch:            6,
+		scanAsksImporter:           6,
+	}},
+	"three sets": {run: func(s *scheduler) int { return runRecordModel(s, 3) }, detectingSeeds: map[rule]uint64{
+		tokenFloorsAreTransitive: 562,
+	}},
+	"objects": {run: runObjectModel, detectingSeeds: map[rule]uint64{
+		uploadCommitsInItsSet:       2,
+		completionChecksParts:       3,
+		moverVisitsObjectOfParts:    8,
+		relocationChecksVersion:     1438,
+		collectorAsksOwner:          3755,
+		onlyCollectorRemovesExtents: 299,
+		importChecksSourceScope:     849,
+		deletionRefreshesLayout:     0,
+	}},
+}
+
+func TestProtocolIsSafe(t *testing.T) {
+	for name, model := range models {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			epochCount := 0
+			for seed := range *seedCount {
+				s := newScheduler(seed, "")
+				epochCount += model.run(s)
+				if s.violation != nil {
+					t.Fatalf("seed=%d: %v", seed, s.violation)
+				}
+			}
+			const epochsPerMove = 3
+			if moveCount := uint64(epochCount / epochsPerMove); moveCount < *seedCount {
+				t.Errorf("moveCount=%d, expected at least one for each of %d schedules", moveCount, *seedCount)
+			}
+		})
+	}
+}
+
+func TestEveryRuleIsNecessary(t *testing.T) {
+	for _, model := range models {
+		for removedRule, detectingSeed := range model.detectingSeeds {
+			t.Run(string(removedRule), func(t *testing.T) {
+				t.Parallel()
+				firstSeed, endSeed := detectingSeed, detectingSeed+1
+				if *searchesSeed {
+					firstSeed, endSeed = 0, *seedCount
+				}
+				for seed := firstSeed; seed < endSeed; seed++ {
+					s := newScheduler(seed, removedRule)
+					model.run(s)
+					if s.violation != nil {
+						t.Logf("seed=%d: %v", seed, s.violation)
+						return
+					}
+				}
+				t.Errorf("no violation in seeds %d to %d; after a change of the model, run with -search", firstSeed, endSeed-1)
+			})
+		}
+	}
+}
+
+// Random schedules hardly ever have a whole validation quorum drop the key before the mover's fence.
+func TestListingThatSpansAMoveNeedsTheEpochOfTheDrop(t *testing.T) {
+	for removedRule, expectsLostKey := range map[rule]bool{"": false, diskRaisesEpochBeforeDrop: true} {
+		s := newScheduler(0, removedRule)
+		s.pausePercent = 0
+		m := newRecordModel(s, 2)
+		m.lossPercent = 0
+		g := &gateway{recordModel: m, holder: m.newHolder()}
+		s.startActor(func() {
+			g.writeKey(1)
+			m.newHolder().advanceMove()
+			g.refreshLayouts()
+		})
+		s.runActors(func() {})
+
+		s.startActor(func() {
+			value, isAnswered := g.listKey()
+			if isLost := isAnswered && value == 0; isLost != expectsLostKey {
+				t.Errorf("without rule=%q: isLost=%v, expected %v", removedRule, isLost, expectsLostKey)
+			}
+		})
+		stepCount := 0
+		s.runActors(func() {
+			stepCount++
+			if hasReadDestination := stepCount == 1+validationQuorum; !hasReadDestination {
+				return
+			}
+			s.running.wakeTime += recordEndTime
+			s.startActor(func() {
+				m.newHolder().advanceMove()
+				for _, d := range m.disks[0] {
+					m.learnLayout(&d.process, m.layouts.getNewest().epoch)
+				}
+			})
+		})
+	}
+}
