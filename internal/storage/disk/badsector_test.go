@@ -269,3 +269,17 @@ func TestOpenWithBadSectorsAtBothEndsOfTheOnlySegment(t *testing.T) {
 		require.GreaterOrEqual(t, f.Stats().RecordCount, uint64(12))
 	})
 }
+
+func TestScanContinuesAfterManyUnreadableSegments(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const unreadableCount = 6
+		for index := range unreadableCount + 1 {
+			f.reopen() // starts a segment
+			require.NoError(t, f.putKey(index, 1))
+		}
+		for index := range unreadableCount {
+			f.badSectors.Add(f.findSegment(f.getRecord(index).Location.Position).path, 0)
+		}
+		require.Contains(t, f.scanWholeLog(), formatKey(unreadableCount))
+	})
+}

@@ -170,16 +170,17 @@ func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
 }
 
 // probeLog returns an error if the log has other blocks than that at offset of path, and a sample
-// of them is unreadable too.
+// of them is unreadable too. The sample covers every segment on the same device: compaction keeps damaged
+// segments, so any fixed selection may come to hold only those.
 func (s *Store) probeLog(path string, offset int64) (err error) {
-	const maxSampledSegments, samplesPerSegment = 4, 16
+	const samplesPerSegment = 16
 	s.mutex.Lock()
-	segments := slices.Clone(s.log.segments[:min(len(s.log.segments), maxSampledSegments)])
+	segments := slices.Clone(s.log.segments)
 	durableEnd := s.log.durableEnd
 	s.mutex.Unlock()
-	for _, sampled := range segments {
-		if sampled.Start >= durableEnd {
-			break
+	for _, sampled := range slices.Backward(segments) {
+		if sampled.Start >= durableEnd || s.flash.Contains(sampled.path) != s.flash.Contains(path) {
+			continue
 		}
 		size := int64(min(sampled.End, durableEnd) - sampled.Start)
 		stride := pagecache.RoundUp(size/samplesPerSegment + 1)
