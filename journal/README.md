@@ -33,6 +33,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
+- [The seeks of uploads and deletions](extent-write-seeks.md)
 - [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 
 ## Healing
