@@ -19,6 +19,9 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 - [Disk calls and the Go scheduler](blocking-disk-calls.md)
 - [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
+- [Disk: the CPU time of a commit](disk-commit-cost.md)
+- [Disk: optional flash](disk-flash.md)
+- [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)

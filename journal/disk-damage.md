@@ -20,6 +20,16 @@ One case keeps the old behaviour. If the index is rebuilt from a damaged log, th
 while an older put was not. The order of a compacted log says nothing about age, so the epoch is deleted. That takes two faults, or the
 loss of a whole segment or of the catalog.
 
+Deleting it is the safe choice. The disk is then below the set's floor, so it does not vote, and it discards its records only after a sufficient round of
+current peers. It counts as one replaced disk that keeps its extents. `TestIndexRebuiltFromDamagedLogDoesNotRestorePurgedObject` checks that.
+
+## A bad sector in the index
+
+It used to take the disk offline for a replay of the whole log. Rebuilding only one table needs the same replay, because the log is not
+ordered by key. But the index is normally in the page cache, where lookups never meet the sector, and the sweep's direct read finds it first. The sweep now
+validates the cached table and writes it over itself. The ciphertext is identical, so that is safe for counter mode, readers and crashes. A copy under a
+new inode would leave Pebble's open descriptor on the bad sector. A damaged block that is not cached still costs the whole rebuild.
+
 ## Unreadable sectors
 
 A scan that fails reads its window again block by block, and substitutes `0xff` for unreadable blocks. Zeros would look like a torn write.

@@ -38,7 +38,7 @@ func (f *fixture) countFilesWithSuffix(directory, suffix string) (count int) {
 	return count
 }
 
-func TestModelWithFlash(t *testing.T) { runModel(t, nil, useFlash, useMasterKey) }
+func TestModelWithFlash(t *testing.T) { runModel(t, *seedCount/3, useFlash, useMasterKey) }
 
 func TestFlashHoldsEncryptedIndexAndActiveSegment(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {

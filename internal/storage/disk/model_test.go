@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
@@ -252,12 +251,12 @@ func (m *modelRun) runUntilCrash() {
 	require.NoError(m.t, m.verifyChanges())
 }
 
-func TestModel(t *testing.T) { runModel(t, nil) }
+func TestModel(t *testing.T) { runModel(t, *seedCount) }
 
-func TestModelWithEncryption(t *testing.T) { runModel(t, [][]byte{make([]byte, encryption.KeySize)}) }
+func TestModelWithEncryption(t *testing.T) { runModel(t, *seedCount, useMasterKey) }
 
-func runModel(t *testing.T, masterKeys [][]byte, configure ...func(*Options)) {
-	for seed := range uint64(*seedCount) {
+func runModel(t *testing.T, seedCount int, configure ...func(*Options)) {
+	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 				m := &modelRun{
@@ -271,7 +270,6 @@ func runModel(t *testing.T, masterKeys [][]byte, configure ...func(*Options)) {
 				}
 			}, func(options *Options) {
 				options.CheckpointKeyCount = 16
-				options.MasterKeys = masterKeys
 				for _, apply := range configure {
 					apply(options)
 				}

@@ -1,0 +1,36 @@
+# Disk: optional flash
+
+At the peak load, commits take 90 of a hard disk's 106 seeks per second, and each lookup in an index that exceeds memory adds one.
+
+## Choices
+
+The alternatives were rejected by argument and not built.
+
+| Question | Options | Choice |
+|---|---|---|
+| What flash holds | A second copy of the log's end; or the only one | The only one, in whole segments. A filesystem wrapper below encryption maps the paths, so recovery is unchanged |
+| Binding | Set and position; the disk ID; a random name | A random name, recorded on the disk. The others would accept an earlier directory of the same disk |
+| A missing directory | Continue without it; or stay closed | Stay closed until `skerry disk replace`. One wrong mount table on all servers would otherwise discard acknowledged writes everywhere |
+| An accepted loss | Format the disk; or keep its older segments | Keep them. It is the existing case of a missing segment, and saves rebuilding the containers |
+| The catalog | On flash; or on the disk | On the disk, for a few seeks per checkpoint. It then detects an older image of the flash directory |
+| A replaced disk's directory | Delete; or keep | Keep and log it, since the disk may have been removed by mistake |
+
+The test with real processes found that each `skerry disk replace` restarted the delay before a reopen. Repeating the command therefore kept it from
+ever seeing the error that it waited for. It now reads the binding itself.
+
+## Gain
+
+`test/harddisk --flash /dev/shm` at e918c3e, without encryption, two runs of 30 s on a busy host. Flash had no delay. p99 in ms:
+
+| Scenario | PUT | GET of an index | Range GET | `If-Match` | Write seeks/s | Disks busy | Rebuild, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `cold` | 10, 8 | 27, 24 | 44, 35 | **1,196**, 9 | 0.8, 1.3 | 16%, 18% | |
+| `fault` | 8, 10 | 85, 51 | **180**, 98 | 11, 10 | 3.8, 4.6 | 66%, 64% | 63, 64 |
+
+Without flash, `cold` keeps the disks 90% busy. The stall of `If-Match` did not recur and is unexplained.
+
+We expected the queueing model's 37 ms in the fault. Writes beat that, but range reads gain nothing: the median second of the second run had a worst p99 of 57 ms,
+and four had 174 to 201 ms. Their cause was not traced.
+
+On an 8-core machine, which this benchmark saturates, the worst p99 with and without flash was 51 and 154 ms for `cold`, and 182 and 221 ms
+for `fault`, at 35 and 22 MB/s. Other machines of that size gave 59 and 71 ms for `cold` without flash, so these figures say little.
