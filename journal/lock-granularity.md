@@ -50,6 +50,10 @@ Conditional writes and large objects still take the key's lock. Since the range 
 Four rules each have a directed test in `internal/kv` that fails without it: the fence, the scope's token, the check of the base, and the merge
 in recovery.
 
+Wrong guess: that a process's own tokens need no fence because they increase. The independent check evicted a key that still had a queued
+write. The key's new state took a lock, the evicted state then speculated above it and failed, and a later acknowledged write was lost.
+An evicted state no longer speculates. The simulation has too few keys to evict one.
+
 ## net/http
 
 In a `pipeline` profile at 35,000/s, net/http outside our handler took 10% of server CPU, including its socket reads.

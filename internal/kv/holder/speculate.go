@@ -56,6 +56,11 @@ func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
 	if !op.Ticket.Authorizes(token) {
 		return nil
 	}
+	// The range lock does not fence this process's own locks. After an eviction, the key's new state may have
+	// one with a lower token, and keep committing below a speculative version that has failed.
+	if cached, _ := k.holder.keys.Get(k.key); cached != k {
+		return nil
+	}
 	responsive := k.set.ResponsivePositions()
 	grantors := k.holder.findRangeGrantors(k.set, token) & responsive
 	if grantors.Count() < k.set.LockQuorum() || responsive.Count() < k.set.WriteQuorum() {

@@ -92,6 +92,8 @@ func (r *report) check(c *command, grantsPerLock int) error {
 	}
 	expect(r.saturated.HeldCount >= c.LockCount && r.saturated.GrantedCount >= c.LockCount*grantsPerLock,
 		"expected %d locks with %d grants each after the saturation", c.LockCount, grantsPerLock)
+	expect(r.saturated.GrantedCount >= r.withLocks.GrantedCount,
+		"grantedCount fell from %d to %d during the saturation", r.withLocks.GrantedCount, r.saturated.GrantedCount)
 	expiryCount := r.reuse.TotalExpiryCount - r.withoutLocks.TotalExpiryCount
 	expect(expiryCount == 0, "%d leases expired", expiryCount)
 	reacquiredCount := r.reuse.TotalAcquisitionCount - r.saturated.TotalAcquisitionCount
