@@ -65,8 +65,9 @@ list_running_pids() {
   done
 }
 
-are_servers_stopped() {
-  [[ -z $(list_running_pids) ]]
+# A process loses its command line early in its exit, but holds its ports until its last thread has ended.
+has_exited() {
+  ! grep -qs '^State:.[^ZX]' /proc/"$1"/task/*/status
 }
 
 is_server_ready() {
@@ -107,9 +108,10 @@ start_servers() {
 }
 
 stop_servers() {
-  local pid
-  for pid in $(list_running_pids); do kill "-$1" "$pid"; done
-  wait_until $EXIT_TIMEOUT_SECONDS are_servers_stopped
+  local pid pids
+  pids=$(list_running_pids)
+  for pid in $pids; do kill "-$1" "$pid"; done
+  for pid in $pids; do wait_until $EXIT_TIMEOUT_SECONDS has_exited "$pid"; done
 }
 
 create_cluster() {
