@@ -36,6 +36,26 @@ holders of hot keys.
 Client sockets now bypass the scheduler's system call hooks, as peer sockets did (`c0af215`). The monitor thread that those hooks wake
 was 4% of a profile of cached GETs. That is an estimate of the gain; it was not measured by itself.
 
+### The floor
+
+Server CPU per operation at 20,000/s on a **busy** host, in two alternating runs. Batches are smaller than at saturation, so only the ratios matter.
+
+| Program | µs |
+|---|--:|
+| `test/messagemodel -pattern empty`: net/http and the bodies | 215; 224 |
+| `-pattern ranges -flush-delay 2ms`: also the peer messages, TLS and log writes | 679; 670 |
+| Skerry | 849; 876 |
+
+Everything that the model omits is a fifth of the cost, and the goal needs two fifths less. That takes fewer messages per request, or a
+cheaper HTTP server and transport than the model's. None of these was built.
+
+### Optional features
+
+With encryption, the audit log, a policy, a quota, lifecycle and CORS rules, saturated `pipeline` took 396 µs against 377 µs with none of
+them (`de3f462`, idle host): 5% more. The generator sends no `Origin`, so no CORS rule is evaluated. For 64 MiB objects, one pair on a busy host gave
+241 against 214 ms for a GET and 671 against 506 ms for a PUT. The profiles below attribute only 5% to encryption. Three more pairs
+were unusable, and one had timeouts, at a load average above 200.
+
 ## Large objects
 
 Flat profiles of 64 MiB transfers by 16 clients, in % of the busy time:
