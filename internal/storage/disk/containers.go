@@ -27,7 +27,7 @@ const (
 	segmentsPerContainer = 128
 	// maxHealFlushSize lets a disk that serves clients receive a rebuild at its floor rate. A larger
 	// flush puts the reads that wait behind it into the p99.
-	maxHealFlushSize = 6 << 20
+	maxHealFlushSize = 13 << 19 // two batches
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
 	minServingUtilization = 0.02
 )
