@@ -86,7 +86,10 @@ func decodeCatalog(body []byte) (catalog, error) {
 
 func (s *Store) writeCatalog(c *catalog) error {
 	return s.device.RunCritical("write catalog", func() error {
-		return writeMetafile(s.device.MaintenanceFS, s.resolvePath(catalogFile), c.encode())
+		if err := writeMetafile(s.device.MaintenanceFS, s.resolvePath(catalogFile), c.encode()); err != nil {
+			return err
+		}
+		return s.recordCatalogEnd(c.getEnd())
 	})
 }
 

@@ -176,3 +176,30 @@ func TestFormatVersion1IgnoresFlash(t *testing.T) {
 		require.Zero(t, f.countFilesWithSuffix(testFlashRoot, ""))
 	})
 }
+
+func TestOlderImageOfDiskDoesNotOpenWithCurrentFlash(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		older := f.cloneDurableFiles()
+		f.putKeys(3, 1)
+		require.NoError(t, f.Checkpoint())
+		require.NoError(t, older.RemoveAll(testFlashRoot))
+		_, err := vfs.Clone(f.cloneDurableFiles(), older, testFlashRoot, testFlashRoot)
+		require.NoError(t, err)
+		f.setFilesystem(older)
+		_, err = Open(f.options)
+		require.ErrorIs(t, err, ErrFlashMissing)
+		f.options.AcceptsFlashLoss = true
+		f.openImage(older)
+		require.Zero(t, f.Stats().RecordCount)
+	}, useFlash)
+}
+
+func TestBadSectorInFlashFileLosesNothing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putKeys(10, 1)
+		f.badSectors.Add(f.resolvePath(flashFile), 0)
+		f.reopen()
+		f.requireKeys(10, 1)
+		require.Empty(t, f.badSectors.List())
+	}, useFlash)
+}

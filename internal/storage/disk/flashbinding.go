@@ -6,10 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/base/wire"
 	"skerry/internal/format"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/flash"
@@ -20,6 +23,8 @@ const (
 	// flashFile holds the path of the disk's directory on flash. That directory's name is random, so no
 	// other disk's directory, and no earlier one of this disk, can pass for it.
 	flashFile = "log/flash"
+	// catalogEndName is a file in the directory on flash. It holds the end of a catalog that was durable on the disk.
+	catalogEndName = "catalog-end"
 	// lostPositionCount exceeds the log that a disk writes between two checkpoints.
 	lostPositionCount = 1 << 36
 )
@@ -37,7 +42,11 @@ func ReadFlashDirectory(fs vfs.FS, directory string) (string, error) {
 // first copies the files, and takes effect with the atomic change of flashFile.
 func (r *recovery) bindFlash() error {
 	current, err := r.findFlashDirectory()
+	if err == nil && current != "" {
+		err = r.checkCatalogEnd(current)
+	}
 	if errors.Is(err, ErrFlashMissing) && r.options.AcceptsFlashLoss {
+		current = ""
 		err = r.abandonFlash(err)
 	}
 	if err != nil {
@@ -67,6 +76,9 @@ func (r *recovery) bindFlash() error {
 func (r *recovery) findFlashDirectory() (string, error) {
 	fs := r.device.StoredFS
 	recorded, err := ReadFlashDirectory(fs, r.options.Directory)
+	if errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
+		recorded, err = r.searchFlashDirectory(err)
+	}
 	if err != nil || recorded == "" {
 		return "", err
 	}
@@ -82,6 +94,38 @@ func (r *recovery) findFlashDirectory() (string, error) {
 	}
 	// An unmounted device looks the same as a lost one, and may be so on every server at once.
 	return "", fmt.Errorf("%w: path=%q", ErrFlashMissing, recorded)
+}
+
+// searchFlashDirectory replaces an unreadable flashFile. Each start deletes the disk's other directories,
+// so a single one with its prefix is the current one.
+func (r *recovery) searchFlashDirectory(readErr error) (string, error) {
+	names, _ := r.device.StoredFS.List(r.options.FlashDirectory) // an error leaves no candidate
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, r.formatFlashPrefix()) })
+	if len(names) != 1 {
+		return "", fmt.Errorf("%w: %w", ErrFlashMissing, readErr)
+	}
+	return path.Join(r.options.FlashDirectory, names[0]), nil
+}
+
+// recordCatalogEnd must follow the durable write of a catalog that ends at position.
+func (s *Store) recordCatalogEnd(position uint64) error {
+	if s.flash.Directory() == "" {
+		return nil
+	}
+	return writeMetafile(s.device.StoredFS, path.Join(s.flash.Directory(), catalogEndName), wire.AppendUint64(nil, position))
+}
+
+// checkCatalogEnd refuses a flash directory that is newer than the disk. Its index would list shards
+// that the disk's containers lack.
+func (r *recovery) checkCatalogEnd(directory string) error {
+	body, err := readMetafile(r.device.StoredFS, path.Join(directory, catalogEndName))
+	// Without this file or the catalog, only a sweep can find such shards.
+	isComparable := err == nil && !r.catalog.lossDetected
+	if expected := wire.NewDecoder(body).Uint64(); isComparable && r.catalog.getEnd() < expected {
+		return fmt.Errorf("%w: path=%q belongs to a newer image of the disk, whose catalog ends at position=%d, not %d",
+			ErrFlashMissing, directory, expected, r.catalog.getEnd())
+	}
+	return nil
 }
 
 // abandonFlash records that the end of the log is lost.

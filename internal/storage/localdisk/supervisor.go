@@ -138,7 +138,7 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 
 func (s *supervisor) usesFlash() bool {
 	directory, err := disk.ReadFlashDirectory(s.manager.options.Store.FS, s.path)
-	return err == nil && directory != ""
+	return directory != "" || err != nil // The file exists, but is unreadable.
 }
 
 // replaceFlash opens a disk even if its directory on flash is missing.
