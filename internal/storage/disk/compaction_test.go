@@ -48,7 +48,8 @@ func TestCompactionKeepsCorruptionVisible(t *testing.T) {
 				require.NoError(t, f.putKey(99, 1))
 				require.NoError(t, f.SetState("name", []byte("value")))
 				path := f.findSegment(0).path
-				require.NoError(t, faultfs.FlipByte(f.memory, path, offset))
+				// The converter's state value may precede the record.
+				require.NoError(t, faultfs.FlipByte(f.memory, path, int64(f.getRecord(99).Location.Position)+offset))
 				f.putKeys(40, 1)
 				f.putKeys(40, 2)
 				waitForMaintenance()
