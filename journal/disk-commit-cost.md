@@ -39,3 +39,13 @@ and 26 (18-42) ms. Three earlier pairs gave +7%, -12% and -7% of CPU time. The c
 
 Only the lookup was changed (8967253): it reuses an iterator and consults the last level's filter. Not tried: sorting the overlay only when a scan
 or a checkpoint needs it.
+
+Server CPU per request in µs, with 4 servers of 4 disks on tmpfs and 8 cores, in three alternating rounds. The machine's speed varied by 25% between runs.
+
+| Workload | 586ee3e, not encrypted | Without 8967253 | With it |
+|---|--:|--:|--:|
+| 4 KiB PUT | 397, 488, 471 | 436, 385, 483 | 418, 371, 477 |
+| `pipeline` | 243, 223, 194 | | 255, 237, 218 |
+
+PUT gained 1 to 4%, and cannot be told from 586ee3e. `pipeline` still completed 4 to 9% fewer requests than 586ee3e, and 16% fewer in one earlier pair.
+Encryption is 2% of its profile.

@@ -34,3 +34,9 @@ and four had 174 to 201 ms. Their cause was not traced.
 
 On an 8-core machine, which this benchmark saturates, the worst p99 with and without flash was 51 and 154 ms for `cold`, and 182 and 221 ms
 for `fault`, at 35 and 22 MB/s. Other machines of that size gave 59 and 71 ms for `cold` without flash, so these figures say little.
+
+## Later findings
+
+An independent check restored an older image of a hard disk beside its current flash. The index then listed shards that the containers lacked, and the state stayed
+`healthy`. Flash now records the end of the disk's catalog, and such a disk stays closed. An image from after the last checkpoint still passes, until a sweep.
+The same check found that one bad sector in `log/flash` closed the disk for good; the directory is now found by its prefix.
