@@ -53,6 +53,10 @@ The goal allows each disk 16 seeks in the 43 s of the measurement. The same time
 in two runs, mostly for the journal and the metadata of XFS. The deletion itself needs commits for the tombstone, the fence, the rewrites of the parts
 (3 to 17, as they arrive) and of the object, their marks, and the removal, and a journal commit for the hole. Skipping the parts' rewrites would change the proof that an extent is unreferenced, and was not tried.
 
+The last row's reads equal one `identity` read a second on four disks. They probably stopped counting as rotating while the benchmark uploaded
+without delays, which would also restore their checkpoints. A detector that needs 48 fast reads instead of 12 showed no such reads in one overloaded run, too little
+evidence to keep it.
+
 ## Result
 
 One encrypted run of d3f77c7 on a quiet 32-core host with `--rebuild-gib 1`. The earlier figures are medians of three with 4 GiB, after other scenarios.
