@@ -87,9 +87,31 @@ func (w *auditedWrite) checkDurability() {
 	require.NoError(w.t, err)
 	newest := slices.MaxFunc(records, func(a, b disk.Record) int { return a.Version.Compare(b.Version) })
 	w.addCount("auditedWrites", 1)
-	for _, finding := range w.auditShards(map[record.Key]disk.Record{key: newest}, w.isDurable) {
+	findings := w.auditShards(map[record.Key]disk.Record{key: newest}, w.isDurable)
+	if len(findings) > 0 && w.hasDurableRewrite(key, newest.Version) {
+		return
+	}
+	for _, finding := range findings {
 		w.reportViolation("durability: version=%v was acknowledged, but %s", newest.Version, finding)
 	}
+}
+
+// hasDurableRewrite reports whether a version above written is durable. Another holder may have resolved
+// the write by a rewrite, which the gateway's disk need not have received. Nothing else writes the key.
+func (w *auditedWrite) hasDurableRewrite(key record.Key, written disk.Version) bool {
+	for _, p := range w.listProcesses() {
+		store := p.Replicas.Store(key.Set)
+		if store == nil {
+			continue
+		}
+		records, _ := store.Get(key.Name) // The other disks supply the versions of one that fails.
+		for _, stored := range records {
+			if stored.Version.Compare(written) > 0 && len(w.auditShards(map[record.Key]disk.Record{key: stored}, w.isDurable)) == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // replaceDiskDuringCommit delays a record on its way to the other disks. ParityCount
