@@ -20,7 +20,11 @@ import (
 // GetStatus gathers the state of every server, within StatusTimeout.
 func (s *Service) GetStatus(ctx context.Context) (status *health.ClusterStatus) {
 	s.repeatWhileReconnecting(ctx, func() bool {
+		layout := s.options.Layout.Current()
 		status = s.gatherStatus(ctx)
+		if epoch := health.FindEpochWithMoreSets(layout, status.Servers); epoch != 0 && s.waitForEpoch(ctx, epoch) {
+			status = s.gatherStatus(ctx)
+		}
 		return status.CountProblems()[health.ProblemServerUnreachable] == 0
 	})
 	return status
@@ -75,6 +79,9 @@ func (s *Service) GetLocalStatus() health.ServerStatus {
 		RotatingSecrets:     cluster.IsRotatingSecrets(),
 		RootKeyFingerprints: fingerprintRootKeys(cluster), DuplicatePeers: s.listDuplicatePeers(),
 	}
+	layout := s.options.Layout.Current()
+	status.LayoutEpoch = layout.Epoch
+	status.SetCount = len(layout.Sets)
 	if describe := s.describeCertificate.Load(); describe != nil {
 		status.Certificate = (*describe)()
 	}
@@ -197,4 +204,11 @@ func summarizeCluster(clusterID string, layout *topology.Topology, serversByID [
 		servers[index].RootKeyFingerprints = nil // They would let a holder of the placement key test guesses.
 	}
 	return status
+}
+
+func (s *Service) waitForEpoch(ctx context.Context, epoch uint64) (hasArrived bool) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	_, err := s.options.Layout.WaitForEpoch(ctx, epoch)
+	return err == nil
 }

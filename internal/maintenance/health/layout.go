@@ -148,3 +148,14 @@ func listServerNames(layout *topology.Topology, state topology.State) []string {
 	}
 	return names
 }
+
+// FindEpochWithMoreSets returns the epoch of a server that knows sets which layout
+// lacks, or 0. A status from layout then covers only a part of the cluster.
+func FindEpochWithMoreSets(layout *topology.Topology, servers []ServerStatus) uint64 {
+	for _, server := range servers {
+		if server.SetCount > len(layout.Sets) {
+			return server.LayoutEpoch
+		}
+	}
+	return 0
+}

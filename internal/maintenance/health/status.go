@@ -118,6 +118,9 @@ type ServerStatus struct {
 	Rack     string      `json:"rack,omitempty"`
 	// Moves are those that this server runs.
 	Moves []MoveProgress `json:"moves,omitempty"`
+	// LayoutEpoch and SetCount describe the layout that the server has.
+	LayoutEpoch uint64 `json:"layout_epoch,omitempty"`
+	SetCount    int    `json:"set_count,omitempty"`
 	// Time is the server's clock when it described itself.
 	Time time.Time `json:"time,omitzero"`
 	// Certificate is nil for a server without HTTPS.

@@ -47,6 +47,9 @@ func Summarize(layout *topology.Topology, servers []ServerStatus, now time.Time)
 		c.State = selectWorseState(c.State, set.State)
 		c.FailureTolerance = min(c.FailureTolerance, set.FailureTolerance)
 	}
+	if FindEpochWithMoreSets(layout, servers) != 0 {
+		c.State = selectWorseState(c.State, Degraded)
+	}
 	c.sumHealing()
 	c.sumCapacity()
 	c.Layout = c.summarizeLayout(layout)
