@@ -63,6 +63,8 @@ type probe struct {
 	state      pingState
 	lastPongAt time.Duration
 	roundTrip  time.Duration // smoothed
+	// hasUnprobedCall is set if calls were sent too soon after a pong to carry a ping.
+	hasUnprobedCall bool
 
 	stateAge   time.Duration // since the last pong, or the start of the unanswered ping
 	silenceAge time.Duration // with an unanswered ping and no input
@@ -84,10 +86,22 @@ func (p *probe) takePing(now time.Duration, hasCalls bool) bool {
 		p.stateAge = 0
 	}
 	if p.state != pingRequested {
+		p.hasUnprobedCall = hasCalls
 		return false
 	}
 	p.state = pingSent
+	p.hasUnprobedCall = false
 	return true
+}
+
+// probePendingCalls precedes advanceTick. Without further traffic, a stall would otherwise
+// delay such calls until the next idle ping.
+func (p *probe) probePendingCalls(hasCalls bool) {
+	if p.state == pingAnswered && hasCalls && p.hasUnprobedCall {
+		p.state = pingRequested
+		p.stateAge = 0
+		p.silenceAge = -healthTick // The ping leaves at the end of this tick.
+	}
 }
 
 func (p *probe) recordPong(sample, now time.Duration) {

@@ -91,3 +91,19 @@ func TestPeriodicCallsCarryAllPings(t *testing.T) {
 		require.Equal(t, writeCount+2*roundCount, c.servers[0].PeerStats()[1].WriteCount)
 	})
 }
+
+func TestStallIsDetectedWhateverPrecededTheCall(t *testing.T) {
+	for offset := time.Millisecond; offset < 2*healthTick; offset += 7 * time.Millisecond {
+		runCluster(t, 2, func(t *testing.T, c *testCluster) {
+			time.Sleep(offset)
+			require.NoError(t, (<-c.startCall(1, Small, methodEcho, 0, nil)).err)
+			time.Sleep(offset / 2)
+			c.network.Pause(c.addresses[1])
+			c.startCall(1, Small, methodEcho, 0, nil)
+			pauseTime := time.Now()
+			<-c.servers[0].WatchUnresponsive(1)
+			require.GreaterOrEqual(t, time.Since(pauseTime), stallTimeout, "offset=%v", offset)
+			require.LessOrEqual(t, time.Since(pauseTime), stallTimeout+healthTick, "offset=%v", offset)
+		})
+	}
+}

@@ -130,8 +130,10 @@ func (s *sender) handlePong(sentAt time.Duration) {
 
 // checkHealth advances the probe by one tick and sends a ping if one is due.
 func (s *sender) checkHealth(medianRoundTrip time.Duration) peerHealth {
+	hasCalls := s.session.calls.countCalls() > 0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.probe.probePendingCalls(hasCalls)
 	health := s.probe.advanceTick(s.socket.received.Swap(false), medianRoundTrip)
 	if s.probe.state == pingRequested {
 		s.requestFlushLocked(flushSoon)
