@@ -14,8 +14,9 @@ var errReplaced = errors.New("replaced by a new connection")
 
 // peerState is what a Transport knows about one server, across connections.
 type peerState struct {
-	index int
-	clock peerClock
+	index   int
+	clock   peerClock
+	limiter callLimiter
 	// server is the entry of the newest layout.
 	server atomic.Pointer[topology.Server]
 
