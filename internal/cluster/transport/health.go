@@ -221,6 +221,4 @@ func (t *Transport) updateHealth(peer *peerState, medianRoundTrip time.Duration)
 	if peer.setResponsive(s, health == healthResponsive) {
 		t.options.Logger.Info("peer health changed", "peer", peer.index, "health", health, "round_trip", t.RoundTrip(peer.index))
 	}
-	isCongested := t.RoundTrip(peer.index) > congestionMargin+congestionFactor*medianRoundTrip
-	peer.limiter.advanceTick(health == healthResponsive, isCongested)
 }

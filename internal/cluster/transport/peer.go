@@ -14,9 +14,8 @@ var errReplaced = errors.New("replaced by a new connection")
 
 // peerState is what a Transport knows about one server, across connections.
 type peerState struct {
-	index   int
-	clock   peerClock
-	limiter callLimiter
+	index int
+	clock peerClock
 	// server is the entry of the newest layout.
 	server atomic.Pointer[topology.Server]
 

@@ -56,14 +56,9 @@ func (c *Client) FindHolder(key record.Key) int {
 	return r.set.Servers[r.holder]
 }
 
-// selectHolder chooses the set and the holder of the next attempt.
+// selectHolder prefers the servers that respond and have not failed this call.
 func (r *route) selectHolder() {
 	r.relocate()
-	r.selectHolderInSet()
-}
-
-// selectHolderInSet prefers the servers that respond and have not failed this call.
-func (r *route) selectHolderInSet() {
 	r.responsive = r.set.ResponsivePositions()
 	if r.responsive == 0 {
 		r.responsive = r.set.AllPositions()
@@ -145,11 +140,6 @@ func (r *route) call(ctx context.Context, request *forward.Request) forward.Repl
 
 // send forwards request once, to the selected holder.
 func (r *route) send(ctx context.Context, request *forward.Request) forward.Reply {
-	server, err := r.admitCall(ctx)
-	if err != nil {
-		return forward.Reply{Err: err, Outcome: protocol.NotApplied}
-	}
-	defer r.set.Transport.ReleaseCall(server)
 	request.Key = r.key
 	request.IsForced = r.failureCount > immediateRetryCount
 	request.RelayTargets = 0
