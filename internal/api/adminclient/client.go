@@ -83,8 +83,7 @@ func Connect(ctx context.Context, endpoint string, key config.Credentials) (*Cli
 
 func newClient(transport *http.Transport, key config.Credentials, region string) *Client {
 	addresses := resolver.NewCache(context.Background(), net.DefaultResolver.LookupHost)
-	// A probe has the time to try a second address of the host.
-	dial := addresses.WrapDial(resolver.LimitDial(resolver.DialTCP, probeTimeout/2))
+	dial := addresses.WrapDial(resolver.LimitDial(resolver.DialTCP, dialTimeout))
 	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
 	return &Client{
 		resolver: addresses,

@@ -14,7 +14,10 @@ import (
 
 const (
 	// probeTimeout bounds one health check. A paused server accepts connections but never answers.
-	probeTimeout = 3 * time.Second
+	// Probes overlap, so it delays a command only if no server answers. An overloaded cluster must not seem stopped.
+	probeTimeout = 10 * time.Second
+	// dialTimeout leaves a probe the time to try further addresses of the host.
+	dialTimeout = 1500 * time.Millisecond
 	// probeStagger is the wait for one server's answer before the next is probed as well.
 	probeStagger = 25 * time.Millisecond
 	// readyServerWait is how long a ready server is still sought after one that is not ready has answered.
