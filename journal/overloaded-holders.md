@@ -39,8 +39,8 @@ Costs: a cold small GET at the second choice reads four shards instead of one bo
 host, `pipeline` ran at 45,700/s with the rule and 42,700/s without, which is within the noise.
 
 Not built: failing the readiness check while overloaded. The remaining tail is mostly the requests that enter through such a server. One with
-half of its CPU time stolen was the gateway of 38% of all forwards above 55 ms. A load balancer that weighs by connections already avoids it,
-and the benchmark's clients choose at random.
+half of its CPU time stolen was the gateway of 38% of all forwards above 55 ms. A load balancer that weighs by connections should avoid it,
+but the benchmark's clients choose at random.
 
 ## Stalled holders
 
@@ -51,3 +51,6 @@ Our first version made the silence count from the ping instead of from the tick 
 and `TestLaggingPeers` no longer detected a server that stutters for 150 ms. Only the new state has that correction now.
 
 A returning server's share used to grow at each gateway's own 50 ms tick, so a key had two holders for up to that long. It now follows the clock.
+
+The failover test then failed in 5 of 30 runs, at 450 ms. A call within 25 ms of a pong carries no ping, so a quiet server probed only with its
+next lease refresh. A tick now sends that ping if the call is still pending, and 240 runs passed.

@@ -103,3 +103,59 @@ Discarded attempts:
   generator, against 6,319 for 586ee3e.
 - In another, three of six generators began to load before the servers had started, and failed. The run then reported 404 for their half of
   the keys as wrong answers.
+
+## Was it a regression?
+
+Mostly not. Alternating runs of 15 s on one set of 48 machines, without a fault; p99 in ms. The model ran once after them.
+
+| | GET | PUT of a new key | GET + `If-Match` PUT |
+|---|--:|--:|--:|
+| b0d81b0, from the time of the good single runs | 58; 50 | 89; 78 | 109; 90 |
+| b9a7241, with encryption and all later changes | 62; 65 | 95; 93 | 111; 105 |
+| With range locks, [keys moved from overloaded servers](overloaded-holders.md) and [new disk calls](blocking-disk-calls.md) | 46; 50 | 62; 71 | 90; 94 |
+| Model `ranges` | 44 | 46 | 73 |
+
+The machines explain more than the commits. Within one hour on them, the model's figure ranged from 68 to 103 ms at the median generator. That comparison
+was also unequal, because Skerry's percentiles cover all generators. Merged in the same way, the model's three later runs gave 127, 73 and 97 ms.
+
+Switching all sockets between BBR and CUBIC every 4 s gave 181 against 160 ms. Each switch restarts BBR, so we drew no conclusion.
+
+## Single runs with the changes up to e5d3d42
+
+| 48 machines, 40,000/s | GET | Slowest single request | GET + `If-Match` PUT |
+|---|--:|--:|--:|
+| Healthy | 49 | 63 | 87 |
+| The fault; the rebuild reached 22% and ran at 11 MiB/s | 57 | 89 | 103 |
+| After the resume | 57 | 93 | 116 |
+| Beside 0.8 GiB/s of offered uploads, directly after that run | 100 | 154 | 193 |
+| 1,440 IOPS a machine; an earlier build, 6 s, without direct commits | 58 | 133 | 144 |
+
+A manifest was unwritable for at most 0.31 s in the fault, and no answer was wrong. An earlier fault run, without the new disk calls and with
+one machine that had lost half of its CPU time, gave 154, 205 and 203 ms, and 0.89 s.
+
+## Saturation
+
+The same 96 servers and 24 generators ran as one, two and six clusters, with 400 closed-loop clients and 2,000 indexes per server.
+
+| Servers | Operations/s | Per server | Failed operations in 15 s |
+|--:|--:|--:|--:|
+| 16 | 44,800 to 48,500 in five clusters; 32,100 in one | 2,760 | 0; 1,148 |
+| 48 | 99,000; 75,400 | 1,820 | 23,000; 58,000 |
+| 96 | **34,200** | 360 | 61,000 |
+
+Beyond saturation the cluster collapses, without a wrong answer. The hottest manifest gets 5% of all requests, so in a large cluster its holder
+saturates first, and thousands of clients queue there. The logs then show that holder as stalled or stuttering at some gateways only, full queues of the
+hot manifests, and canceled lock requests. We infer that failovers and resolutions multiply the load. The earlier 122,000/s had a quarter of
+these clients; we did not repeat that case.
+
+Single runs on 48 servers with 19,200 clients:
+
+| Variant | Operations/s | Failed |
+|---|--:|--:|
+| As committed | 125,300 | 0 |
+| Overloaded servers keep their keys, and a stall counts after 250 ms, as before | 106,000 | 13,300 |
+| A gateway limits its calls to a holder with a long round trip (23f4850) | 92,800 | 30,900 |
+| That limit, and overloaded servers keep their keys | 112,400 | 0 |
+
+The limit showed no gain and is reverted. The collapse is unsolved. The next candidate is to combine a hot key's concurrent reads and
+unconditional writes at each gateway, which would bound the holder's load by the number of gateways.
