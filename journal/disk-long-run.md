@@ -6,15 +6,17 @@ Runs of a minute end before compaction or a purge starts. `test/harddisk soak` r
 ## Cached index
 
 The only idle machines had 8 cores. The benchmark used 92% of them: plain `cold` has a worst p99 of 59 ms there, against 36 on 32 cores, and
-a HEAD, which needs no disk, took 6 ms at the median. They also swapped in the last minutes. **The goal was missed there, and is not measured on a
+a HEAD, which needs no disk, took 6 ms at the median. The first run also swapped in its last minutes. **The goal was missed there, and is not measured on a
 machine that is large enough.**
 
 | Run | Median window, ms | Worst window | Checkpoints | Compacted segments | Verified MB | Purged tombstones | Removed extents |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Before 8967253 | 86 | 254 | 74 | 92 | 746 | 975 | 55 |
+| With it | 87 | 319 | 68 | 90 | 4,780 | 1,000 | 55 |
 
 Counters are per disk. No request failed and no answer was wrong. In the first run the windows before the first compaction (72-129 ms) were no
-better than the later ones, and the worst were in the last three minutes.
+better than the later ones, and the worst were in the last three minutes. In the second they were in minutes 4 to 7, so background work is not
+ruled out as a cause. Of 180 windows, 56 and 67 exceeded 100 ms.
 
 ## Half of the index cached
 
