@@ -19,3 +19,7 @@ Ratios compare scans at random keys with scans of 50,000 records: alternating, e
 
 **Choice.** 16 KiB: most of the gain, at half the allocation per cache miss of 32 KiB. A full page meets the target. Short pages
 do not: each pays a block cache miss per level, while the small index fits in the cache. Log and index together take 302 B per record.
+
+**Repeated later,** on a busy host, with no change to the block sizes. Right after the bulk load, the ratio for 100 keys was 3.8 in two
+runs, at load averages over 170. After a reopening it was 1.2, 1.3 and 1.4 (112 to 137 µs), and 2.9 to 3.9 for 20 keys. The runs do not
+separate the backlog of compactions from the host's load. The baseline is slow per key, because 60% of its records are in the overlay.
