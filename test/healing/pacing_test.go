@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -18,7 +20,7 @@ func TestDutyCycleFollowsDiskLatencyOfClientsOnly(t *testing.T) {
 		floor := pace.DefaultLimits().MinDutyCycle
 		slowServers := []int{0, 1, 2}
 		for _, index := range slowServers {
-			f.slowDownDisk(index)
+			f.faults[index].Inject(faultfs.Fault{Operations: hookfs.Sync, Delay: 60 * time.Millisecond}) // 5 ms above the target
 		}
 		time.Sleep(5 * time.Second)
 		for range 10 {

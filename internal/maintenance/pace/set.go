@@ -6,10 +6,10 @@ const (
 	// SetLoadInterval is the period of Pacer.ObserveSet.
 	SetLoadInterval = time.Second
 
-	// targetDiskLatency lets a client's I/O on a hard disk wait for one healing read and one commit.
+	// targetDiskLatency lets a client's I/O on a hard disk wait for one healing read and two small calls.
 	// A lightly loaded disk meets it at any rebuild rate. It is absolute, unlike the target for
 	// requests: one healing read already doubles the p99 of an otherwise idle hard disk.
-	targetDiskLatency = 45 * time.Millisecond
+	targetDiskLatency = 55 * time.Millisecond
 	// maxFlashLatency is less than a seek.
 	maxFlashLatency = 4 * time.Millisecond
 	// These bound one adjustment. A report covers the past 2 s, so larger steps would overshoot.

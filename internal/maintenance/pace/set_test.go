@@ -25,7 +25,7 @@ func TestDutyCycleFollowsDisksOfSet(t *testing.T) {
 	floor := pace.DefaultLimits().MinDutyCycle
 	assert.InDelta(t, floor, convergeSet(pacer, 60*time.Millisecond, 1), 1e-9, "peak")
 	assert.EqualValues(t, 1, pacer.DutyCycle(1), "another set")
-	assert.InDelta(t, 0.5, convergeSet(pacer, 30*time.Millisecond, 1), 0.02, "moderate load")
+	assert.InDelta(t, 0.5, convergeSet(pacer, 40*time.Millisecond, 1), 0.02, "moderate load")
 	assert.EqualValues(t, 1, convergeSet(pacer, 10*time.Millisecond, 1), "off-peak")
 	assert.InDelta(t, 3*floor, convergeSet(pacer, 60*time.Millisecond, 3), 1e-9, "peak with three lost disks")
 
@@ -47,6 +47,6 @@ func TestOnlyHardDisksStartAtFloorAfterIdlePeriod(t *testing.T) {
 	pacer := pace.New()
 	pacer.ObserveSet(0, pace.SetLoad{TailLatency: time.Millisecond})
 	assert.EqualValues(t, 1, pacer.DutyCycle(0))
-	pacer.ObserveSet(1, pace.SetLoad{TailLatency: 45 * time.Millisecond, IsRotating: true})
+	pacer.ObserveSet(1, pace.SetLoad{TailLatency: 55 * time.Millisecond, IsRotating: true})
 	assert.InDelta(t, pace.DefaultLimits().MinDutyCycle, pacer.DutyCycle(1), 1e-9)
 }
