@@ -47,6 +47,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Pacing background work](heal-pacing.md)
 - [Rebuilding hard disks at the peak load](heal-physical-order.md)
 - [Pacing a rebuild by rate](heal-rebuild-rate.md)
+- [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
 
 ## Peer transport
 

@@ -1,0 +1,91 @@
+# Client reads beside a rebuild, and the last gaps in its rate
+
+## Problem
+
+At 2c3c5c8, with encryption on a quiet host, `test/harddisk/run fault` gave a worst p99 of 108, 84 and 85 ms at 51, 58 and 61 MB/s. The goal is
+100 ms at 55 MB/s in every run. An idle rebuild gave 97 to 126 MB/s (goal: 140), and a sweep 108 MB/s (goal: 130).
+
+## Method
+
+A temporary build logged the class, caller, wait and service time of each scheduler call. *Busy* figures are single runs on a host with a load
+average of 140 to 350, without encryption unless stated. *Quiet* ones come from an idle 32-core host, with encryption.
+
+## The fault
+
+| Busy; each change added to those above | Commit | Worst p99, ms | MB/s | Wait of a small read on a source, p50/p90, ms |
+|---|---|--:|--:|--:|
+| Start | | 91 | 57 | 24/43 |
+| Small reads overtake other classes; the pass never drains | e8f79bd, 6e76c56 | 74 | 57 | 9/24 |
+| Batches of 3.25 MiB that end between groups of parts | 0370b1c | 86; 77 | 56; 62 | 11/29; 10/26 |
+| Reads overtake for 60 instead of 40 ms; a later build and older data | Not kept | 133 (ranges 98) | 53 | 9/23 |
+
+- **Deadlines had made the scheduler a round robin.** A healing read was due 5 ms after the previous one, so a client read waited for a
+  commit and a whole further healing read.
+- **Removing the drain alone gained no rate.** It had halved the rate for 2 s in 20, but the sources were the limit. Each healing call alternates with
+  a commit, and 6 of 24 calls a second read a single shard. Ending batches between groups halved those.
+- The run with 86 ms had a third more small reads on every disk. A repeat with counters for hedges did not show that again.
+- A lead of 60 ms also failed `TestNoClassStarvesUnderOverload`.
+
+Quiet, the result was 89, 78 and 90 ms at 57, 56 and 59 MB/s. In the last run the target disk was 90% busy, so it is probably the limit: two batches per
+flush cost three seeks, and it serves 24 reads a second. Larger flushes would lengthen those reads. Not tried: keeping client reads off that disk.
+
+## An overload that did not end
+
+In the first whole rebuild under load, the host stalled for seconds. From then on, every small read waited for its timeout of 5 s, and 27,613
+requests failed in 55 s. In arrival order each read was late, so it was hedged by four more and retried by the client.
+A disk now serves the newest read first while the oldest has waited for 200 ms (f5c7934). The next whole rebuild had a worst p99 of 73 ms, but no such stall,
+so only the unit test shows the effect. Pausing all servers for 5 s without a rebuild did not reproduce the overload.
+The first version of that test passed without the fix.
+
+## Idle rebuild
+
+| Change | Commit | MB/s |
+|---|---|--:|
+| Start, busy: without and with encryption | | 143, 134; 129 |
+| Data is written during the previous flush; flushes of 64 MiB; 48 batches in flight. Busy | 2b2941b | 146 |
+| 64 batches in flight. Quiet, all extents of a whole rebuild | 12a5db0 | 112 |
+| The emulator touches its memory in advance. Quiet, the same measure | 0618dda | 138 |
+
+**The wrong guess was that encryption cost CPU time.** Most of its effect was in the benchmark: the emulator stores a uniform block in one byte, but took a
+page fault for each block of ciphertext while its modelled disk was idle. The last row is thus no gain of the product.
+
+On tmpfs, 100,000 small objects were rebuilt at 29,000 to 34,000 a second, against 35,000 to 39,000 at 586ee3e (busy). The flag for a whole body made each disk's scan reply
+differ, so all 16 were decoded. Without it (356d197), a second host with contended CPUs gave 42,000 to 43,000, against 22,000 to 30,000.
+The first rebuild after loading is slower for both: 18,700 against 14,300.
+
+## Sweep
+
+| Change | Commit | MB/s |
+|---|---|--:|
+| The log is read once. Busy | 1d4113e | 114 |
+| Verification overlaps reading; layouts in log order. Busy, encrypted, half as many extents | e126bf3 | 118 |
+| Reads of the log end at block boundaries. Quiet | f0d319f | 131 |
+
+Extents are verified at about 160 MB/s. A fifth of the time goes to multipart layouts, which each disk reads from four peers. The benchmark's files have
+only 64 MiB, so larger ones would lower that share.
+
+## Pacing
+
+| Busy, no paused server | MB/s | Worst p99, ms |
+|---|--:|--:|
+| 200 requests/s, target disk latency 45 ms, 10 s | 63 | 54 |
+| The same with 55 ms (6798266), 12 s | 79 | 61 |
+| Peak load, two replaced disks: the rate of one of them | 14 | 80 |
+
+The higher floor for two lost disks cannot be delivered at the peak: the disks were 92% busy, and each target reads the same shards separately. Why this
+target got less than half of one rebuild's rate was not found.
+
+On 48 machines, records were copied at 600 a second against a floor of 3,300. Reading a page, waiting for the pacer and draining before each poll were
+sequential. They now overlap (23ac5ae), and a test requires the floor at a round trip of 100 ms. That test first failed at random, because the fixture's 64 KiB
+segments cost two slow syncs each. On emulated disks at the peak, busy runs copied 1,200 to 2,800 records a second, so the floor is not shown there.
+
+## Progress and ETA
+
+Progress is now shown only once it is durable (ba202e3). It fell in none of these runs.
+
+| Run | ETA over the truth, from 10% on | Note |
+|---|--:|---|
+| Idle rebuild, quiet | 0.49-1.65; 0.58-1.37 | Before and after 0618dda |
+| Return of a killed server, busy | 0.15-0.90 | The last pass over the records was not counted; ee2ea11 counts it. Worst p99: 55 ms |
+| The same afterwards, at a load average above 300 | 1.8-6.8 | The load ended before the healing did |
+| Rebuild under load, at a load average above 300 | 0.85-3.3 | Likewise |
