@@ -21,3 +21,5 @@ The limit is ten times the conflict rate of the hottest manifest in `pipeline` a
 
 Wrong guess: that the winner's cycle would drop to 1 ms without the losers. One client alone needs 4 to 5 ms on this host, for two HTTP
 requests, two forwards, a validation and a commit. Fairness between clients was not measured.
+
+With a write budget that rises while round trips are short (ab87967), three runs of 30 s on an idle host gave 465, 476 and 484 updates a second.

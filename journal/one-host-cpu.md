@@ -98,3 +98,16 @@ Operations/s at `b402922`, which encrypts at rest. Other tenants took 11 to 18% 
 
 On another machine, 16 clients read 95 objects of 64 MiB a second, and 108 from MinIO. The losses against the baseline are where many bytes are
 encrypted per request: an unaligned range decrypts two blocks of 64 KiB, and an inline object is stored at four times its size.
+
+## Before these changes
+
+Three runs each, alternating with 586ee3e, on an idle host.
+Clients run in a closed loop for 30 s. Measured at commit `2c3c5c8`; no request failed and no answer was wrong.
+
+| Measure | Skerry | Baseline | Goal |
+|---|--:|--:|--:|
+| `pipeline`, 1,000 clients, requests/s | **58,700 (55,600-59,900)** | 62,500 (45,500-65,300) | 100,000 |
+| Its server CPU per request, µs | 444 (434-453) | 404 (389-528) | |
+| 4 KiB PUT of new keys, 300 clients, requests/s | 18,600 (15,800-18,900) | 19,400 (13,900-19,500) | |
+
+In the first pair of runs, other tenants took CPU time, mostly from the baseline.
