@@ -5,11 +5,10 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 ## Locks and records
 
-- [Disk calls and the Go scheduler](blocking-disk-calls.md)
 - [Many clients that update one key conditionally](conditional-updates.md)
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
 - [Writes that arrive late](late-writes.md)
-- [The cost of a listing](listing-cost.md)
+- [The cost of a listing, and 480 servers](listing-cost.md)
 - [Listing after many deletions](listing-tombstones.md)
 - [Per-key locks or range locks](lock-granularity.md)
 - [Majority locks instead of a consensus log](locks-not-consensus.md)
@@ -19,12 +18,13 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 
 ## Disk storage
 
-- [Disk: the CPU time of a commit](disk-commit-cost.md)
+- [Disk calls and the Go scheduler](blocking-disk-calls.md)
 - [Disk: bad sectors, lost entries and exhausted resources](disk-damage.md)
+- [Disk: the CPU time of a commit](disk-commit-cost.md)
 - [Disk: optional flash](disk-flash.md)
+- [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
-- [Disk: 30 minutes with all background work](disk-long-run.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)
 - [Disk: compaction, index rebuilds and damage](disk-recovery.md)
@@ -37,8 +37,8 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [A disk that fails during an upload or a read](extent-failover.md)
 - [Extent layout: unit size, shard count and throughput](extent-layout.md)
 - [Objects of 128 KiB to 8 MiB](extent-medium-objects.md)
-- [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 - [The seeks of uploads and deletions](extent-write-seeks.md)
+- [Slow clients, paused gateways and absent servers](extent-slow-clients.md)
 
 ## Healing
 
@@ -47,11 +47,12 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [One repair queue, and healing that nothing single can stop](heal-one-queue.md)
 - [Pacing background work](heal-pacing.md)
 - [Rebuilding hard disks at the peak load](heal-physical-order.md)
-- [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
 - [Pacing a rebuild by rate](heal-rebuild-rate.md)
+- [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
 
 ## Peer transport
 
+- [Moving keys away from overloaded and stalled servers](overloaded-holders.md)
 - [An own peer transport](own-transport.md)
 - [Addresses, DNS and duplicate processes](peer-handshake.md)
 - [When the transport writes](transport-flushing.md)
@@ -78,12 +79,12 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Draining, and testing the manual](drain-and-procedures.md)
 - [Where the cluster's format version lives](format-versions.md)
 - [Moving a server to new hardware](hardware-replacement.md)
-- [Huge pages for the heap](huge-pages.md)
 - [The layout as data](layout-as-data.md)
+- [Moving slots between sets](slot-moves.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
+- [Huge pages for the heap](huge-pages.md)
 - [Rotating the root key and the cluster secret](secret-rotation.md)
-- [Moving slots between sets](slot-moves.md)
 - [What `healthy` means](status-healthy.md)
 
 ## Fault tests
@@ -99,7 +100,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Baseline](baseline.md)
 - [The load generator's CPU cost and checks](bench-generator.md)
 - [MinIO on one host](bench-minio.md)
-- [Measurements of the first storage format](first-format-results.md)
 - [Where the CPU time of one host goes](one-host-cpu.md)
+- [Measurements of the first storage format](first-format-results.md)
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
 - [Latency and faults on separate machines](separate-machines.md)

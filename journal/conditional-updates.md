@@ -23,3 +23,6 @@ Wrong guess: that the winner's cycle would drop to 1 ms without the losers. One 
 requests, two forwards, a validation and a commit. Fairness between clients was not measured.
 
 With a write budget that rises while round trips are short (ab87967), three runs of 30 s on an idle host gave 465, 476 and 484 updates a second.
+
+The delay made the linearizability check of the 300-client fault test run for minutes without a result: each refusal now overlaps dozens of versions.
+The checker now omits a refusal that returned after the acknowledgment of the write that replaced its ETag, which implies it.

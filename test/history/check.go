@@ -74,9 +74,14 @@ func CheckKey(operations []*Operation) error {
 // during one interval. If that overlaps the read that returned first and the read
 // that was called last, it overlaps every read of the ETag. Likewise, of the
 // writes that were refused for one IfMatch, the first to return implies the others.
+// So does an earlier acknowledgment of the write that replaced that ETag.
 func selectConstraints(operations []*Operation) (selected []*Operation) {
 	firstRead, lastRead, firstRefusal := map[string]*Operation{}, map[string]*Operation{}, map[string]*Operation{}
+	isReplaced := map[string]bool{}
 	for _, op := range sortByReturn(operations) {
+		if op.Outcome == Succeeded && op.IsWrite() && op.IfMatch != "" && op.ETag != op.IfMatch {
+			isReplaced[op.IfMatch] = true
+		}
 		switch {
 		case op.Outcome == Failed:
 		case op.Outcome == Succeeded && !op.IsWrite() && op.ETag != absent:
@@ -86,7 +91,7 @@ func selectConstraints(operations []*Operation) (selected []*Operation) {
 				lastRead[op.ETag] = op
 			}
 		case op.Outcome == PreconditionFailed && op.IfMatch != "":
-			if firstRefusal[op.IfMatch] == nil {
+			if firstRefusal[op.IfMatch] == nil && !isReplaced[op.IfMatch] {
 				firstRefusal[op.IfMatch], selected = op, append(selected, op)
 			}
 		default:
