@@ -34,7 +34,7 @@ func (in *injector) addBadSector(h *host, path string, offset int64) {
 // damageFiles damages the bytes that selectOffsets chooses in each file under directory.
 func (in *injector) damageFiles(target *host, directory string, damage fileDamage, selectOffsets func(fs vfs.FS, path string) []int) {
 	target = in.selectDamageTarget(target)
-	if p := target.process.Load(); p != nil && p.isPaused {
+	if p := target.process.Load(); p != nil && p.isPaused.Load() {
 		return // The paused process may hold a mutex of the filesystem.
 	}
 	in.faults[target.index].hasBitRot = true

@@ -94,14 +94,14 @@ func (in *injector) pauseServer(target *host) { in.pauseFor(target, in.drawFault
 // pauseFor stops a process like SIGSTOP, or together with its clock like a suspended virtual machine.
 func (in *injector) pauseFor(target *host, duration time.Duration) {
 	p := target.process.Load()
-	if p == nil || p.isPaused {
+	if p == nil || p.isPaused.Load() {
 		return
 	}
 	started := &pause{isClockFrozen: in.random.drawBool(0.5)}
 	started.endTime.Store(math.MaxInt64)
 	p.runInProcess(func() { started.lastClockReading = p.Transport.Stalls().Now() })
 	p.latestPause.Store(started)
-	p.isPaused = true
+	p.isPaused.Store(true)
 	var frozenTime time.Duration
 	if started.isClockFrozen {
 		frozenTime = duration
@@ -269,7 +269,7 @@ func (in *injector) loseDataAfterLag(target *host) {
 func (in *injector) declareLoss(target *host) {
 	in.loseData(target, func(h *host, _ *hostFaults) {
 		in.logEvent("declare lost server=%d", h.index)
-		for _, p := range slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused }) {
+		for _, p := range slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused.Load() }) {
 			for _, set := range p.Layout.Current().Sets {
 				position, isMember := set.FindPosition(h.index)
 				if !isMember {

@@ -141,10 +141,10 @@ func (in *injector) superviseHost(h *host, state *hostFaults) {
 		if !time.Now().Before(state.restartTime) {
 			in.startHost(h)
 		}
-	case p.isPaused:
+	case p.isPaused.Load():
 		if !time.Now().Before(state.resumeTime) {
 			in.logEvent("resume server=%d", h.index)
-			p.isPaused = false
+			p.isPaused.Store(false)
 			p.latestPause.Load().endTime.Store(int64(in.getElapsed()))
 			p.resumeGoroutines()
 			in.network.Resume(h.address)
@@ -195,7 +195,7 @@ func (in *injector) hasCaughtUp(p *process) bool {
 }
 
 func (in *injector) takeSnapshot(h *host) {
-	if p := h.process.Load(); p == nil || !p.isPaused {
+	if p := h.process.Load(); p == nil || !p.isPaused.Load() {
 		state := &in.faults[h.index]
 		state.snapshots = append(state.snapshots, h.fs.CrashClone(vfs.CrashCloneCfg{}))
 		in.logEvent("snapshot server=%d index=%d", h.index, len(state.snapshots)-1)

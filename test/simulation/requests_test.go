@@ -41,7 +41,7 @@ func (c *client) releaseIdleLocks(objectKey) {
 		return
 	}
 	for _, p := range c.listProcesses() {
-		if !p.isPaused {
+		if !p.isPaused.Load() {
 			p.runInProcess(p.Records.ReleaseIdleLocks)
 		}
 	}

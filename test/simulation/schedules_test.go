@@ -112,7 +112,7 @@ func (in *injector) overwriteAndRead(key objectKey, delay time.Duration) {
 	endTime := time.Now().Add(delay)
 	in.superviseHosts(reorderingLimit+time.Millisecond, nil)
 	writer := in.load.newClient()
-	writer.gateway = drawElement(in.random, slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused })...)
+	writer.gateway = drawElement(in.random, slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused.Load() })...)
 	writer.startWrites(key)
 	in.superviseHosts(time.Until(endTime), nil)
 	for range 2 {
