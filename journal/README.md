@@ -81,6 +81,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Moving a server to new hardware](hardware-replacement.md)
 - [The layout as data](layout-as-data.md)
 - [Moving slots between sets](slot-moves.md)
+- [Adding and retiring servers on separate machines](resize-separate-machines.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
 - [Huge pages for the heap](huge-pages.md)
