@@ -60,7 +60,7 @@ type process struct {
 	listener    *processListener
 	faults      *faultfs.FS
 	closeNode   func()
-	isPaused    atomic.Bool // used only by the injector
+	isPaused    atomic.Bool // set only by the injector
 	latestPause atomic.Pointer[pause]
 	// dialFaultCount is the number of active faults that keep the process from opening connections.
 	dialFaultCount atomic.Int32
