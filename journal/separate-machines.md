@@ -91,7 +91,20 @@ because all 576 disks took their checkpoints 10 s apart. With random intervals t
 
 ## Three alternating runs at b9a7241
 
-`docs/performance.md` has the table. The single runs above did not hold: the worst p99 in the fault was 131 to 137 ms, against 139 to 147 for
+| Measure | Skerry | Baseline | Goal | Result |
+|---|--:|--:|--:|---|
+| Worst p99 without a fault, ms | 121 (116-127) | 137 (127-141) | | |
+| **Worst p99 in the fault, ms** | **137 (131-137)** | 141 (139-147) | 72 | **Missed** |
+| Worst p99 after the resume, ms | 154 (137-156) | 154 (143-178) | 139 | **Missed** |
+| p99 in the fault: GET of an index | 67 (65-76) | 71 (70-72) | 50 | **Missed** |
+| Range GET | 72 (70-83) | 92 (92-101) | 50 | **Missed** |
+| DELETE | 78 (76-86) | 141 (139-147) | 50 | **Missed** |
+| Overwrite of a manifest | 88 (88-93) | 102 (99-106) | 50 | **Missed** |
+| PUT of a new key | 110 (109-118) | 121 (118-124) | 50 | **Missed** |
+| GET, then PUT with `If-Match` | 137 (131-137) | 133 (130-139) | 72 | **Missed** |
+| Longest time that a manifest was unwritable, s | 0.45 (0.38-0.47) | 0.45 (0.41-0.45) | 0.4 | **Missed** |
+
+The rebuild ended before the pause did. The single runs above did not hold: the worst p99 in the fault was 131 to 137 ms, against 139 to 147 for
 586ee3e and 64 to 85 for the model. DELETE, ranges and overwrites gained. GET plus `If-Match` PUT did not, and a manifest's GET is slower in
 the fault (75-80 against 69-73 ms). The earlier runs were within about 1.3 times the model; these are twice it. They ran on other
 machines, without a fault, and before later changes. Whether that is a regression is not known. Bisecting it on one set of machines is the next step.
@@ -159,3 +172,8 @@ Single runs on 48 servers with 19,200 clients:
 
 The limit showed no gain and is reverted. The collapse is unsolved. The next candidate is to combine a hot key's concurrent reads and
 unconditional writes at each gateway, which would bound the holder's load by the number of gateways.
+
+## Alternating runs at 5e9fed6
+
+`docs/performance.md` has the table. Skerry's second run of three has no result: our timetable restarted the servers while one generator was
+still loading, and the generators missed their start time. In the third, the longest unwritable time came 5 s after the resume, while keys were returning.
