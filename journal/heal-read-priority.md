@@ -89,3 +89,19 @@ Progress is now shown only once it is durable (ba202e3). It fell in none of thes
 | Return of a killed server, busy | 0.15-0.90 | The last pass over the records was not counted; ee2ea11 counts it. Worst p99: 55 ms |
 | The same afterwards, at a load average above 300 | 1.8-6.8 | The load ended before the healing did |
 | Rebuild under load, at a load average above 300 | 0.85-3.3 | Likewise |
+
+## Final runs
+
+Three runs each, on 32-core hosts that ran nothing else, with encryption. Many changes lie between the two commits.
+
+| Measure | 2c3c5c8 | 5e9fed6 |
+|---|---|---|
+| `cold`; `bulk`: worst p99, ms | 38, 35, 36; 46, 45, 45 | 32, 32, 31; 50, 47, 52 |
+| `fault`: worst p99, ms; MB/s | 108, 84, 85; 51, 58, 61 | 72, 71, 70; 63, 62, 62 |
+| Idle rebuild, MB/s | 97, 116, 126 | 151, 142, 153 |
+| Sweep, MB/s | | 90, 89, 124 |
+| Median read seeks: small GET, range, medium GET, download | 1.23, 1.15, 4.1, 8.3 | 1.09, 1.09, 3.7, 4.9 |
+| Median write seeks: medium PUT, part, deletion | 23, 29, 3.6 | 8.1, 8.7, 1.5 |
+
+The fault improved on the 78 to 90 ms above, and the cause was not isolated. The sweep missed its goal. These sweeps directly followed the fault, unlike the one of
+131 MB/s, and the virtual CPUs waited far longer for their host. Neither was tested as the cause.
