@@ -123,3 +123,17 @@ the largest p99 ratio was 1.25 and the slowest request took 608 ms.
   objective excludes it. Without this correction, a creation through that server takes 2.96 s in `late grants`.
 - Independently of the corrections, the ratio excludes the fault's first 5 s and both endpoints of a cut link, and each p99 has
   only about 150 to 250 samples.
+
+## Range locks, slot moves and flash
+
+A second model that wrote none of this code checked commits 2b2941b to 73f0a86. It ran about 3,900 simulation seeds without moves and 580 with, 20 minutes of
+random faults on 16 servers (138,554 operations), and real processes with flash and with a growth, a `disk copy` and a retirement.
+
+| Finding | State |
+|---|---|
+| An evicted key's speculative write replaced a later acknowledged one | Fixed in 6e39cbc |
+| Probing only four log segments stopped the sweep and compaction for good | Fixed in 8819dd9 |
+| One bad sector in `log/flash` kept a disk failed | Fixed in 36f5924 |
+| An older hard-disk image beside current flash is `healthy` without its shards | Fixed for images before the last checkpoint. **Open** for later ones, which only a sweep finds. |
+| A running disk whose whole log of two blocks is unreadable stays `healthy`, with a stuck sweep | **Open**; 1 seed in 4,500. Probing a newly written block would decide it. |
+| The simulation's durability audit now accepts a higher version without comparing its ETag (1877434) | **Open** |
