@@ -41,6 +41,8 @@ func (fs cachedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	return fs.cache.Open(path, options...)
 }
 
+// The number and sizes of the tables depend on the order of Pebble's flushes and compactions,
+// so the test damages each table. The last sector of a table is usually partial.
 func TestBadSectorInCachedIndexIsRepairedOnline(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.options.FS = cachedFS{FS: f.faults, cache: f.memory}
@@ -49,18 +51,28 @@ func TestBadSectorInCachedIndexIsRepairedOnline(t *testing.T) {
 		waitForMaintenance()
 		paths, err := f.ListIndexTables()
 		require.NoError(t, err)
-		storedPath, err := f.encryption.FindStoredPath(paths[0])
-		require.NoError(t, err)
-		expected, err := readFile(f.memory, storedPath)
-		require.NoError(t, err)
-		f.badSectors.Add(storedPath, 0)
-
-		require.NoError(t, f.VerifyIndexTable(paths[0]))
-		require.Positive(t, f.badSectors.GetFailedReadCount())
-		require.Empty(t, f.badSectors.List())
-		actual, err := readFile(f.cloneDurableFiles(), storedPath)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			f.requireRepairOfFirstAndLastSector(path)
+		}
 		f.requireKeys(500, 1)
 	}, useMasterKey, func(options *Options) { options.CheckpointKeyCount = 1000 })
+}
+
+func (f *fixture) requireRepairOfFirstAndLastSector(tablePath string) {
+	storedPath, err := f.encryption.FindStoredPath(tablePath)
+	require.NoError(f.t, err)
+	expected, err := readFile(f.memory, storedPath)
+	require.NoError(f.t, err)
+	for _, offset := range []int64{0, int64(len(expected)) - 1} {
+		failedReadCount := f.badSectors.GetFailedReadCount()
+		f.badSectors.Add(storedPath, offset)
+
+		require.NoError(f.t, f.VerifyIndexTable(tablePath), "offset=%d", offset)
+		require.Greater(f.t, f.badSectors.GetFailedReadCount(), failedReadCount)
+		require.Empty(f.t, f.badSectors.List())
+		actual, err := readFile(f.cloneDurableFiles(), storedPath)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, actual)
+	}
 }

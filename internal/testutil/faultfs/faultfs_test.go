@@ -41,6 +41,19 @@ func TestBadSectorFailsOverlappingReadsUntilOverwritten(t *testing.T) {
 	require.Equal(t, 2, fs.BadSectors.GetFailedReadCount())
 }
 
+func TestWriteToEndOfFileOverwritesItsLastSector(t *testing.T) {
+	fs := New(vfs.NewMem())
+	file := openFile(t, fs, "/file")
+	writeZeros(t, file, 0, SectorSize+100)
+	fs.BadSectors.Add("/file", SectorSize)
+
+	writeZeros(t, file, SectorSize, 99)
+	writeZeros(t, file, SectorSize+1, 99)
+	require.ErrorIs(t, readRange(file, SectorSize, 100), syscall.EIO)
+	writeZeros(t, file, SectorSize, 100)
+	require.NoError(t, readRange(file, SectorSize, 100))
+}
+
 func TestBadSectorFollowsItsFile(t *testing.T) {
 	fs := New(vfs.NewMem())
 	require.NoError(t, fs.MkdirAll("/directory", 0o700))

@@ -20,8 +20,9 @@ type Sector struct {
 }
 
 // BadSectors is a set of unreadable sectors. A read that overlaps one fails with EIO, until one
-// write covers the whole sector or the file is removed or replaced. A sector follows its file
-// through a rename. The zero value is empty. It is deterministic and safe for concurrent use.
+// write covers all of the file's bytes in the sector, or the file is removed or replaced. A sector
+// follows its file through a rename. The zero value is empty. It is deterministic and safe for
+// concurrent use.
 type BadSectors struct {
 	mutex           sync.Mutex
 	sectors         []Sector
@@ -93,10 +94,7 @@ func (b *BadSectors) applyModification(call hookfs.Call) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if call.Operation == hookfs.Write {
-		end := call.Offset + int64(len(call.Data))
-		b.sectors = slices.DeleteFunc(b.sectors, func(sector Sector) bool {
-			return sector.Path == call.Path && call.Offset <= sector.Offset && sector.Offset+SectorSize <= end
-		})
+		b.sectors = slices.DeleteFunc(b.sectors, func(sector Sector) bool { return overwritesSector(call, sector) })
 	}
 	if call.Operation == hookfs.Remove || call.ReplacesFile {
 		b.clearLocked(call.Path)
@@ -106,4 +104,19 @@ func (b *BadSectors) applyModification(call hookfs.Call) {
 			b.sectors[index].Path = call.Path
 		}
 	}
+}
+
+// overwritesSector reports whether the completed write replaces sector. The kernel pads the last
+// page of a file with zeros, so a write that reaches the end of the file fills its last sector.
+func overwritesSector(write hookfs.Call, sector Sector) bool {
+	end := write.Offset + int64(len(write.Data))
+	coversSectorStart := write.Path == sector.Path && write.Offset <= sector.Offset && sector.Offset < end
+	if !coversSectorStart {
+		return false
+	}
+	if end >= sector.Offset+SectorSize {
+		return true
+	}
+	info, err := write.File.Stat()
+	return err == nil && end == info.Size()
 }
