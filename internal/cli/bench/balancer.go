@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -30,8 +31,12 @@ type balancer struct {
 func newBalancer(options *Options) (*balancer, error) {
 	b := &balancer{}
 	maxIdleCount := max(1, options.MaxInFlight/len(options.Endpoints))
+	dial := options.dial
+	if dial == nil {
+		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
 	for _, rawURL := range options.Endpoints {
-		e, err := newEndpoint(rawURL, options.TLS, maxIdleCount)
+		e, err := newEndpoint(rawURL, dial, options.TLS, maxIdleCount)
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +92,7 @@ func (b *balancer) isMostlyAvailable() bool {
 }
 
 func monitorEndpoint(ctx context.Context, e *endpoint) {
-	transport := &http.Transport{TLSClientConfig: e.tls, MaxConnsPerHost: 1, TLSHandshakeTimeout: probeTimeout}
+	transport := &http.Transport{DialContext: e.dial, TLSClientConfig: e.tls, MaxConnsPerHost: 1, TLSHandshakeTimeout: probeTimeout}
 	defer transport.CloseIdleConnections()
 	for {
 		responseCount := e.responseCount.Load()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -19,12 +20,16 @@ import (
 // restarts, so that one timeout suits objects of any size.
 const deadlineRenewalBytes = 4 << 20
 
+// dialFunc opens a connection that implements syscall.Conn.
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
 // endpoint is one S3 server and its idle connections. http.Transport would add
 // two goroutines per connection and four context switches per request.
 type endpoint struct {
 	url     string
 	host    string
 	address string
+	dial    dialFunc
 	tls     *tls.Config // nil for HTTP
 
 	responseCount atomic.Uint64
@@ -35,14 +40,14 @@ type endpoint struct {
 	idle         []*connection
 }
 
-func newEndpoint(rawURL string, tlsConfig *tls.Config, maxIdleCount int) (*endpoint, error) {
+func newEndpoint(rawURL string, dial dialFunc, tlsConfig *tls.Config, maxIdleCount int) (*endpoint, error) {
 	rawURL = strings.TrimSuffix(rawURL, "/")
 	parsed, err := url.Parse(rawURL)
 	if err != nil || parsed.Host == "" || rawURL != "http://"+parsed.Host && rawURL != "https://"+parsed.Host {
 		return nil, fmt.Errorf("endpoint %q: expected http://HOST[:PORT] or https://HOST[:PORT]", rawURL)
 	}
 	e := &endpoint{
-		url: rawURL, host: parsed.Host, maxIdleCount: maxIdleCount,
+		url: rawURL, host: parsed.Host, dial: dial, maxIdleCount: maxIdleCount,
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
 	}
 	if parsed.Scheme == "https" {
@@ -83,12 +88,14 @@ func (e *endpoint) acquireConnection(timeout time.Duration) (*connection, error)
 }
 
 func (e *endpoint) dialConnection(deadline time.Time) (*connection, error) {
-	socket, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", e.address)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	socket, err := e.dial(ctx, "tcp", e.address)
 	if err != nil {
 		return nil, err
 	}
 	c := &connection{socket: socket}
-	c.rawSocket, err = socket.(*net.TCPConn).SyscallConn()
+	c.rawSocket, err = socket.(syscall.Conn).SyscallConn()
 	if err == nil && e.tls != nil {
 		tlsSocket := tls.Client(socket, e.tls)
 		c.socket = tlsSocket

@@ -85,6 +85,9 @@ type Options struct {
 	OnlySet *int
 	// ServerPIDs lists local processes whose CPU time is reported.
 	ServerPIDs []int
+
+	// dial replaces TCP in tests that run in virtual time.
+	dial dialFunc
 }
 
 // Interval is a named range of offsets from the end of the warm-up.

@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -264,28 +263,6 @@ func TestOneDataSetServesSeveralRuns(t *testing.T) {
 	for _, options.Phase = range []Phase{PhaseAll, PhaseRun, PhaseAll} {
 		runWithoutWrongAnswers(t, options, io.Discard)
 	}
-}
-
-func TestPausedEndpointIsEjectedAndReportedSeparately(t *testing.T) {
-	server := newMockServer(noDefect)
-	var blockedCount atomic.Int64
-	paused := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if server.isMeasuring.Load() {
-			if r.URL.Path != probePath {
-				blockedCount.Add(1)
-			}
-			<-r.Context().Done()
-		}
-		server.ServeHTTP(w, r)
-	})
-	options := newTestOptions(t, "get", server, paused)
-	options.Rate, options.MaxOperations, options.Timeout = 100, 300, 3*time.Second
-	report := runWithoutWrongAnswers(t, options, server)
-	assert.Positive(t, report.Total.Caught.Count)
-	assert.Equal(t, blockedCount.Load(), report.Total.Caught.Count)
-	assert.Less(t, report.Total.Caught.Count, int64(110), "without ejection, about 150 operations are caught")
-	assert.EqualValues(t, 300, report.Total.All.Completed+report.Total.Caught.Completed)
-	assert.Zero(t, report.Total.All.Retried)
 }
 
 func TestOpenLoopLatencyIncludesQueueing(t *testing.T) {
