@@ -87,6 +87,9 @@ func TestReadErrors(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.putKeys(1, 1)
 		record := f.getRecord(0)
+		// The first read error would start a compaction, whose reads meet the faults too.
+		f.postponeCompaction(f.findSegment(record.Location.Position).Start)
+		synctest.Wait()
 		for _, fault := range []faultfs.Fault{faultfs.NewIOError(hookfs.Read), {FlipsBit: true}} {
 			clearFault := f.faults.Inject(fault)
 			_, err := f.ReadShard(f.t.Context(), formatKey(0), record, Client)
