@@ -35,6 +35,7 @@ func startBrowser(t *testing.T) browser {
 	t.Cleanup(cancelTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1440, 1200),
+		chromedp.WSURLReadTimeout(2*time.Minute), // The first start competes with the builds of all other packages.
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.IgnoreCertErrors, // The servers of the tests have self-signed certificates.
@@ -79,6 +80,26 @@ func (b browser) waitForCount(selector string, expectedCount int) {
 func (b browser) waitForText(selector, expected string) {
 	b.t.Helper()
 	b.waitForTexts(selector, func(t *assert.CollectT, texts []string) { assert.Contains(t, strings.Join(texts, "\n"), expected) })
+}
+
+// waitForOnlineDisks expects the tone "online", or "slow" for exactly the disks that cluster reports
+// as slow. A scheduling delay during a disk's last call raises its measured latency.
+func (b browser) waitForOnlineDisks(cluster *testnode.Cluster, expectedCount int) {
+	b.t.Helper()
+	require.EventuallyWithT(b.t, func(t *assert.CollectT) {
+		var expected []string
+		for disk := range cluster.GetStatus().AllDisks() {
+			tone := "online"
+			if disk.Slow {
+				tone = "slow"
+			}
+			expected = append(expected, tone)
+		}
+		actual, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](`[...document.querySelectorAll(".disk")].map(cell => cell.dataset.tone)`))
+		require.NoError(t, err)
+		assert.Len(t, actual, expectedCount)
+		assert.Equal(t, expected, actual)
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func (b browser) requireNoOverflow() {
@@ -131,7 +152,7 @@ func TestConsoleInChromium(t *testing.T) {
 	e.createContention(t, hostileKeys)
 	b.submitLogin(testnode.AccessKey, testnode.SecretKey)
 	b.waitForText("#state", "healthy")
-	b.waitForCount(".disk[data-tone=online]", 8)
+	b.waitForOnlineDisks(cluster, 8)
 	b.waitForCount(".set .segment.filled", 2)
 
 	t.Log("hostile keys remain text")

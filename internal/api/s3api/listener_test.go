@@ -35,7 +35,8 @@ func TestIdleConnectionsDoNotLockOutClients(t *testing.T) {
 	const maxConnections = 8
 	f := newLimitedFixture(t, maxConnections)
 	large := generateData(16 << 20)
-	f.putObject("large", large)
+	// The client's timeout is a limit for the small requests below, and this upload only prepares them.
+	f.readResponse(f.client.Transport.RoundTrip(f.buildRequest("PUT /bucket/large", large))).expectStatus("200")
 	download, err := http.ReadResponse(bufio.NewReader(f.sendPartially(f.buildRequest("GET /bucket/large", ""), 0)), nil)
 	require.NoError(t, err)
 	for _, sent := range []string{

@@ -213,7 +213,8 @@ func (m *modelRun) runUntilCrash() {
 	fault := faultfs.NewIOError(hookfs.Write | hookfs.Sync | hookfs.Create | hookfs.Modify | hookfs.Remove)
 	fault.SkipCount = m.random.Int64N(1000)
 	m.faults.Inject(fault)
-	m.faults.Inject(faultfs.Fault{Delay: time.Duration(m.random.IntN(2)) * time.Millisecond})
+	const maxCallDelay = time.Millisecond
+	m.faults.Inject(faultfs.Fault{Delay: time.Duration(m.random.IntN(2)) * maxCallDelay})
 	for range 400 {
 		if err := m.runStep(); err != nil {
 			require.ErrorIs(m.t, err, fault.Err)
@@ -224,6 +225,7 @@ func (m *modelRun) runUntilCrash() {
 	crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * m.random.IntN(3), RNG: m.random}
 	image := m.memory.CrashClone(crash)
 	_ = m.Close()
+	time.Sleep(maxCallDelay) // Close does not wait for a directory listing, which must not outlive the bubble.
 	rebuildsIndex := m.random.IntN(4) == 0 && !m.history.logIncomplete
 	if rebuildsIndex {
 		require.NoError(m.t, image.RemoveAll(m.flash.Resolve(m.resolvePath(indexDirectory))))
