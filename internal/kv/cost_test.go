@@ -97,6 +97,15 @@ func TestWriteDoesNotWaitForThePreviousCommitOfItsKey(t *testing.T) {
 	})
 }
 
+func countReceivedBytes(c *testnode.Cluster, server int) (total uint64) {
+	for _, peer := range c.Nodes[server].Transport.PeerStats() {
+		for _, byteCount := range peer.ReceivedBytes {
+			total += byteCount
+		}
+	}
+	return total
+}
+
 func TestListingSendsNoTombstones(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		const deletedCount = 1000
@@ -106,20 +115,12 @@ func TestListingSendsNoTombstones(t *testing.T) {
 			require.NoError(t, err)
 		}
 		time.Sleep(3 * time.Second)
-		countReceivedBytes := func() (total uint64) {
-			for _, peer := range c.Nodes[0].Transport.PeerStats() {
-				for _, byteCount := range peer.ReceivedBytes {
-					total += byteCount
-				}
-			}
-			return total
-		}
 		for liveCount := range 3 {
-			initialBytes := countReceivedBytes()
+			initialBytes := countReceivedBytes(c, 0)
 			entries, _, err := records.Scan(t.Context(), record.ScanRequest{Prefix: "Key", Limit: 10})
 			require.NoError(t, err)
 			require.Len(t, entries, liveCount)
-			require.Less(t, countReceivedBytes()-initialBytes, uint64(4*deletedCount))
+			require.Less(t, countReceivedBytes(c, 0)-initialBytes, uint64(4*deletedCount))
 			writeText(t, records, record.Key{Name: fmt.Sprint("Key", 500+liveCount)}, "live")
 		}
 	})

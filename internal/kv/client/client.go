@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/combine"
 	"skerry/internal/base/growing"
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
@@ -27,6 +28,9 @@ type Client struct {
 	sets  *quorum.Sets
 	clock *stall.Monitor
 
+	reads      *combine.Group[readKey, readResult]
+	overwrites *combine.Group[record.Key, writeResult]
+
 	values  *lru.Cache[record.Key, record.Value]
 	pending *pendingWrites
 	// A ticket starts at the first token that its key's request list is expected to cover: the absence
@@ -43,6 +47,8 @@ func New(sets *quorum.Sets, clock *stall.Monitor, cacheBytes int64) *Client {
 	return &Client{
 		sets:              sets,
 		clock:             clock,
+		reads:             combine.NewGroup[readKey, readResult](maxCallsPerKey, maxCombiningDelay),
+		overwrites:        combine.NewGroup[record.Key, writeResult](maxCallsPerKey, maxCombiningDelay),
 		values:            lru.New[record.Key, record.Value](cacheBytes, nil),
 		pending:           newPendingWrites(),
 		firstListedTokens: lru.New[record.Key, uint64](cachedTokenCount, nil),
@@ -51,6 +57,10 @@ func New(sets *quorum.Sets, clock *stall.Monitor, cacheBytes int64) *Client {
 
 // Get returns the newest version of key. It fails with record.ErrNotFound only if a quorum confirms the absence.
 func (c *Client) Get(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
+	return c.combineRead(ctx, key, withData)
+}
+
+func (c *Client) sendRead(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
 	var cached record.Value
 	if withData {
 		cached, _ = c.values.Get(key)

@@ -70,6 +70,12 @@ func findWriteWindow(ctx context.Context, key record.Key) *writeWindow {
 	return window
 }
 
+// isWriteLate reports whether the request of ctx is too old to replace any version of key.
+func isWriteLate(ctx context.Context, key record.Key) bool {
+	window := findWriteWindow(ctx, key)
+	return window != nil && window.arrival.Age() >= maxWriteAge
+}
+
 func (c *Client) readPredecessor(ctx context.Context, window *writeWindow) {
 	route := c.newRoute(window.key)
 	reply := route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor, Key: window.key})

@@ -25,6 +25,13 @@ func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) 
 		return modTime, fmt.Errorf("record has metaSize=%d dataSize=%d, limits are %d and %d",
 			len(write.Meta), len(write.Data), record.MaxMetaSize, record.MaxDataSize)
 	}
+	if write.IsPlainOverwrite() {
+		return c.combineOverwrite(ctx, key, write)
+	}
+	return c.sendWrite(ctx, key, write)
+}
+
+func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
 	route := c.newRoute(key)
 	// The hash omits the set, so that a write still finds those that began before its slot moved.
 	request := forward.Request{Kind: forward.Write, Key: key, Identity: c.pending.begin(xxh3.HashString(key.Name)), Write: &write}

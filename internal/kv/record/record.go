@@ -121,6 +121,13 @@ type Write struct {
 	OpenScope func(context.Context) error
 }
 
+// IsPlainOverwrite reports whether w depends on no earlier version or token, and has no effect but to store its value.
+func (w *Write) IsPlainOverwrite() bool {
+	dependsOnVersion := w.Condition != Condition{} || w.KeepModTime || w.SkipsAbsentKey
+	dependsOnToken := w.Confirm != nil || w.HasExtents
+	return !dependsOnVersion && !dependsOnToken && !w.Delete && !w.ResetsScope
+}
+
 // ScanRequest selects live records by name.
 type ScanRequest struct {
 	Sets []int // nil for all
