@@ -27,6 +27,7 @@ func listSchedules() []schedule {
 		{name: "replacementDuringUpload", run: (*injector).replaceDiskDuringUpload},
 		{name: "readDuringCatchUp", run: (*injector).readDuringCatchUp},
 		{name: "isolatedSpeculation", run: (*injector).isolateSpeculativeWrite},
+		{name: "hotKey", run: (*injector).overloadKey},
 		{name: "memoryRestore", run: (*injector).restoreWithMemory},
 	}
 }

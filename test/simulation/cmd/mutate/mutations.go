@@ -25,6 +25,13 @@ var mutations = []mutation{
 		replacement: "return true", violations: "linearizability",
 	},
 	{
+		name: "combining-with-later-calls", directory: "base/combine", function: "runCall",
+		original: "g.endCall(key)",
+		replacement: "g.mutex.Lock(); calls := g.keys[key]; followers = append(followers, calls.waiters...); " +
+			"calls.waiters = nil; g.keys[key] = calls; g.mutex.Unlock(); g.endCall(key)",
+		violations: "linearizability", schedule: "hotKey",
+	},
+	{
 		name: "recovery-rewrite", directory: "kv/protocol", function: "RecoverVersion",
 		original: "case report.IsDecodable:", replacement: "case report.IsDecodable: return Choice{Action: Use, Index: index}",
 		violations: "linearizability",
