@@ -43,6 +43,9 @@ type keyState struct {
 	commits     []*commit // in flight under lock, oldest first
 	commitEnded sync.Cond
 
+	validationCount int          // in flight
+	unvalidated     []*operation // submitted again when a validation ends
+
 	reservedUntil     time.Time
 	awaitedWriteCount int // tokens reported during the reservation and not yet used
 	isRevoked         bool
@@ -55,18 +58,27 @@ func newKeyState(h *Holder, set *quorum.Set, key record.Key) *keyState {
 	return k
 }
 
-// submit validates a read or a failed condition under a cached lock at once, even
+// submit validates reads and failed conditions under a cached lock, even
 // during a commit, and queues everything else.
-func (k *keyState) submit(op *operation) {
+func (k *keyState) submit(operations ...*operation) {
 	held, current := k.getCurrent()
-	if current == nil || !op.evaluateAsRead(current) {
-		k.enqueue(op)
+	reads := operations[:0]
+	for _, op := range operations {
+		if current != nil && op.evaluateAsRead(current) {
+			reads = append(reads, op)
+		} else {
+			k.enqueue(op)
+		}
+	}
+	if len(reads) == 0 || k.tryDeferValidation(reads) {
 		return
 	}
-	if op.Kind == forward.Write {
-		k.consumeReservation()
+	for _, op := range reads {
+		if op.Kind == forward.Write {
+			k.consumeReservation()
+		}
 	}
-	k.validate(held, current, op)
+	k.validate(held, current, reads)
 }
 
 // getCurrent returns the usable lock and its committed version. Either may be nil.
