@@ -43,9 +43,6 @@ type keyState struct {
 	commits     []*commit // in flight under lock, oldest first
 	commitEnded sync.Cond
 
-	validationCount int          // in flight
-	unvalidated     []*operation // submitted again when a validation ends
-
 	reservedUntil     time.Time
 	awaitedWriteCount int // tokens reported during the reservation and not yet used
 	isRevoked         bool
@@ -58,27 +55,18 @@ func newKeyState(h *Holder, set *quorum.Set, key record.Key) *keyState {
 	return k
 }
 
-// submit validates reads and failed conditions under a cached lock, even
+// submit validates a read or a failed condition under a cached lock at once, even
 // during a commit, and queues everything else.
-func (k *keyState) submit(operations ...*operation) {
+func (k *keyState) submit(op *operation) {
 	held, current := k.getCurrent()
-	reads := operations[:0]
-	for _, op := range operations {
-		if current != nil && op.evaluateAsRead(current) {
-			reads = append(reads, op)
-		} else {
-			k.enqueue(op)
-		}
-	}
-	if len(reads) == 0 || k.tryDeferValidation(reads) {
+	if current == nil || !op.evaluateAsRead(current) {
+		k.enqueue(op)
 		return
 	}
-	for _, op := range reads {
-		if op.Kind == forward.Write {
-			k.consumeReservation()
-		}
+	if op.Kind == forward.Write {
+		k.consumeReservation()
 	}
-	k.validate(held, current, reads)
+	k.validate(held, current, op)
 }
 
 // getCurrent returns the usable lock and its committed version. Either may be nil.

@@ -10,12 +10,8 @@ import (
 	"skerry/internal/kv/replica"
 )
 
-const (
-	// spareValidatorCount disks are asked beyond the quorum, so that the slowest reply does not count.
-	spareValidatorCount = 1
-	// Beyond maxValidationsInFlight rounds for one key, reads accumulate and share the next.
-	maxValidationsInFlight = 8
-)
+// spareValidatorCount disks are asked beyond the quorum, so that the slowest reply does not count.
+const spareValidatorCount = 1
 
 // validation collects the votes of protocol.IsCachedVersionValid, after its operations arrived.
 type validation struct {
@@ -27,38 +23,13 @@ type validation struct {
 }
 
 // validate answers batch from a committed state, or queues it again for a new lock. It does not block.
-func (k *keyState) validate(held *heldLock, state *record.State, batch []*operation) {
-	k.mutex.Lock()
-	k.validationCount++
-	k.mutex.Unlock()
+func (k *keyState) validate(held *heldLock, state *record.State, batch ...*operation) {
 	v := &validation{key: k, lock: held, state: state, batch: batch}
 	voteCount := k.set.ValidationQuorum()
 	v.round.Start(k.set, quorum.Plan{
 		Class: transport.Control, Method: replica.MethodValidate, Initial: voteCount + spareValidatorCount, Minimum: voteCount,
 		Fatal: errcode.NewerVersion, Latency: &k.holder.latency.validate,
 	}, v, v.finish)
-}
-
-func (k *keyState) tryDeferValidation(reads []*operation) bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.validationCount < maxValidationsInFlight {
-		return false
-	}
-	k.unvalidated = append(k.unvalidated, reads...)
-	return true
-}
-
-// endValidation starts a new round for the deferred reads. The round that has ended began before they arrived.
-func (k *keyState) endValidation() {
-	k.mutex.Lock()
-	k.validationCount--
-	deferred := k.unvalidated
-	k.unvalidated = nil
-	k.mutex.Unlock()
-	if len(deferred) > 0 {
-		k.submit(deferred...)
-	}
 }
 
 // validateLatest answers a batch that was evaluated against held.latest. That version may never
@@ -75,7 +46,7 @@ func (k *keyState) validateLatest(held *heldLock, batch []*operation) {
 	switch {
 	case isInFlight:
 	case isCommitted:
-		k.validate(held, held.latest, batch)
+		k.validate(held, held.latest, batch...)
 	default:
 		k.retryUnderNewLock(held, batch)
 	}
@@ -98,7 +69,6 @@ func (v *validation) ReadReply(int, *wire.Decoder) {}
 func (v *validation) IsComplete(quorum.Mask) bool  { return true }
 
 func (v *validation) finish(result quorum.Result) {
-	v.key.endValidation()
 	if result.Err != nil {
 		v.key.retryUnderNewLock(v.lock, v.batch)
 		return
