@@ -9,7 +9,6 @@
 package encryption
 
 import (
-	"crypto/aes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -18,6 +17,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/base/aesctr"
 )
 
 // FS passes all calls through until Enable.
@@ -58,11 +59,7 @@ func (fs *FS) openFile(path, nonce string, open func(storedPath string) (vfs.Fil
 	if nonce == "" {
 		return open(path)
 	}
-	key, err := hkdf.Expand(sha256.New, fs.dataKey, "skerry file "+nonce, KeySize)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
+	key, err := hkdf.Expand(sha256.New, fs.dataKey, "skerry file "+nonce, aesctr.KeySize)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +67,7 @@ func (fs *FS) openFile(path, nonce string, open func(storedPath string) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: stored, block: block}, nil
+	return &file{File: stored, cipher: aesctr.New([aesctr.KeySize]byte(key))}, nil
 }
 
 // assignNonce removes any file at path, and returns the nonce of its successor. A name can recur, for
