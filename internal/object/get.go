@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -21,7 +22,7 @@ type Object struct {
 	BodyChecksum   Checksum // checksum of exactly the selected bytes, if one is stored
 
 	version     disk.Version
-	prefetched  []byte // the selected bytes of an object with extents, if they were read already
+	prefetch    *rangePrefetch // nil unless it has read the selected bytes
 	body        []byte
 	layout      layout
 	bucket, key string
@@ -42,8 +43,8 @@ func (s *Service) GetObject(ctx context.Context, request GetRequest) (Object, er
 		return Object{}, err
 	}
 	o, err := s.openObject(&stored, &request)
-	if err == nil && prefetch != nil {
-		o.prefetched = prefetch.awaitData(&stored, &o)
+	if err == nil && prefetch != nil && prefetch.awaitData(&stored, &o) {
+		o.prefetch = prefetch
 	}
 	return o, err
 }
@@ -100,10 +101,11 @@ func (s *Service) GetObjectParts(ctx context.Context, bucket, key string) (Info,
 	return o.Info, parts, nil
 }
 
-// WriteBody writes the selected bytes of a GetObject result to w.
+// WriteBody writes the selected bytes of a GetObject result to w. Calls must not be concurrent.
 func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
-	if o.prefetched != nil {
-		_, err := w.Write(o.prefetched)
+	if data := o.prefetch.takeData(); data != nil {
+		defer buffer.Put(data)
+		_, err := w.Write(data)
 		return err
 	}
 	offset, end := o.Offset, o.Offset+o.Length

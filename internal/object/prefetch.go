@@ -3,6 +3,8 @@ package object
 import (
 	"bytes"
 	"context"
+
+	"skerry/internal/base/buffer"
 )
 
 // rangePrefetch reads a small range from the layout that this server has cached, while the
@@ -13,7 +15,7 @@ type rangePrefetch struct {
 
 	cancel context.CancelFunc
 	done   chan struct{}
-	data   []byte // nil after an error
+	data   []byte // from buffer.Get; nil after an error or takeData
 }
 
 // startPrefetch returns nil unless request selects a small range of a cached layout.
@@ -38,7 +40,7 @@ func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *range
 	ctx, p.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(p.done)
-		data := bytes.NewBuffer(make([]byte, 0, o.Length))
+		data := bytes.NewBuffer(buffer.Get(int(o.Length))[:0])
 		if o.WriteBody(ctx, data) == nil {
 			p.data = data.Bytes()
 		}
@@ -46,13 +48,23 @@ func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *range
 	return p
 }
 
-// awaitData returns the bytes that o selects from the validated record stored, or nil. Extents
+// awaitData reports whether p has the bytes that o selects from the validated record stored. Extents
 // are immutable, so the same layout has the same bytes. Any other layout's bytes and errors are discarded.
-func (p *rangePrefetch) awaitData(stored *storedObject, o *Object) []byte {
+func (p *rangePrefetch) awaitData(stored *storedObject, o *Object) bool {
 	isSameRange := stored.hasLayout && o.Offset == p.offset && o.Length == p.length
 	if !isSameRange || !bytes.Equal(stored.content, p.encodedLayout) {
-		return nil
+		return false
 	}
 	<-p.done
-	return p.data
+	return p.data != nil
+}
+
+// takeData passes the ownership of the buffer to its first caller, and returns nil to later ones. p may be nil.
+func (p *rangePrefetch) takeData() []byte {
+	if p == nil {
+		return nil
+	}
+	data := p.data
+	p.data = nil
+	return data
 }

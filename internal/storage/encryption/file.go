@@ -79,7 +79,8 @@ func (f *file) decrypt(data []byte, offset int64) {
 func skipSectors(data []byte, fileOffset int64, index int, areZeros bool) int {
 	for index < len(data) {
 		end := min(len(data), index+sectorSize-int((fileOffset+int64(index))%sectorSize))
-		if bytes.Equal(data[index:end], zeroSector[:end-index]) != areZeros {
+		isZeros := data[index] == 0 && bytes.Equal(data[index:end], zeroSector[:end-index])
+		if isZeros != areZeros {
 			break
 		}
 		index = end
