@@ -1,11 +1,14 @@
 #!/usr/bin/env bash
-# Prints the rates and the CPU cost of 16 servers x 4 disks on this host, a line per measurement.
+# Prints the rates and the CPU cost of a cluster on this host, a line per measurement.
 #
 #   bench-one-host.sh DIRECTORY [skerry|minio] [NAME_PATTERN]
 #
 # Environment, besides that of local-cluster.sh:
 #   DURATION   length of each measurement (30s)
-#   BASE_PORT  first of 32 ports (9000)
+#   SERVERS    number of servers (16)
+#   DISKS      disks of each server (4)
+#   KEYS       objects that get-4KiB, head and list-one read (100000)
+#   BASE_PORT  first port; each server uses two (9000)
 #   GENERATOR  binary that generates the load, if not the servers' own
 #   RATE       operations/s of the measurement "fixed-rate" (40000); the others are saturated
 #   FEATURES   default: encryption at rest; none: without it;
@@ -16,6 +19,7 @@ cluster=$(dirname "$0")/local-cluster.sh
 directory=$(realpath -m -- "${1:?a directory for the cluster, which is deleted afterwards}")
 name_pattern=${3:-.}
 base_port=${BASE_PORT:-9000}
+key_count=${KEYS:-100000}
 features=${FEATURES:-default}
 
 run_measurement() {
@@ -69,14 +73,16 @@ all) export EXTRA_CONFIG="audit: {directory: '$directory/audit'}" ;;
   exit 2
   ;;
 esac
-"$cluster" start "$directory" "${2:-skerry}" 16 4 "$base_port" >/dev/null
+"$cluster" start "$directory" "${2:-skerry}" "${SERVERS:-16}" "${DISKS:-4}" "$base_port" >/dev/null
 trap '"$cluster" stop "$directory"' EXIT
 [[ $features != all ]] || enable_bucket_features
 
 run_measurement pipeline pipeline --clients 1000
 run_measurement fixed-rate pipeline --rate "${RATE:-40000}"
 run_measurement put-4KiB put --size 4KiB
-run_measurement get-4KiB get --size 4KiB
+run_measurement get-4KiB get --size 4KiB --keys "$key_count"
+run_measurement head head --keys "$key_count"
+run_measurement list-one list-one --keys "$key_count"
 run_measurement hot-key hot-key
 run_measurement counter counter
 # The limits on operations keep the data within the memory of a tmpfs.
@@ -90,3 +96,5 @@ run_measurement put-8MiB put --size 8MiB --clients 32 --max-operations 1000
 run_measurement get-8MiB get --size 8MiB --clients 32 --keys 200
 run_measurement put-64MiB put --size 64MiB --clients 16 --max-operations 256
 run_measurement get-64MiB get --size 64MiB --clients 16 --keys 32
+run_measurement range range
+run_measurement single-download download --clients 1
