@@ -6,6 +6,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 ## Locks and records
 
 - [Many clients that update one key conditionally](conditional-updates.md)
+- [Combining a hot key's requests](hot-key-combining.md)
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
 - [Writes that arrive late](late-writes.md)
 - [The cost of a listing, and 480 servers](listing-cost.md)
