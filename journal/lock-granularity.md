@@ -47,6 +47,9 @@ and 9 messages fewer. A wrong guess takes the existing path for an unknown outco
 Conditional writes and large objects still take the key's lock. Since the range lock exists anyway, a cold read now asks only
 5 disks for its key's read lock, which is the pattern measured above.
 
+Its own gain, in virtual time on 16 servers with round trips of 5 ms: a PUT of a new key takes 9.5 ms on average, and 14.5 with speculation
+switched off by a temporary patch. In the same setting, a read sent to a holder that has just stalled takes 60 ms with its hedge, and 179 to 203 ms without.
+
 Four rules each have a directed test in `internal/kv` that fails without it: the fence, the scope's token, the check of the base, and the merge
 in recovery.
 

@@ -2,7 +2,7 @@
 // It opens the data directories in testdata, which earlier releases wrote. To add one that the
 // current tree writes, or the binary in $SKERRY_TEST_BINARY, run
 //
-//	go test ./test/compatibility -run TestCreateArchive -archive NAME
+//	go test ./test/compatibility -run TestCreate -archive NAME
 package compatibility_test
 
 import (
@@ -43,10 +43,7 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 
 func TestOpenArchives(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob(filepath.Join("testdata", "*"+archiveSuffix))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	for _, path := range listArchives(t, "testdata") {
 		buckets := []string{indexedBucket, tailBucket, degradedBucket}
 		if filepath.Base(path) == "v1"+archiveSuffix {
 			buckets = buckets[:2] // This archive predates degradedBucket.
@@ -100,21 +97,37 @@ func verifyHealedDisks(t *testing.T, c *cluster.Cluster, buckets []string) {
 	c.WaitForState("healthy", time.Minute)
 }
 
-func TestCreateArchive(t *testing.T) {
+func listArchives(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"+archiveSuffix))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	return paths
+}
+
+func removeLogs(t *testing.T, c *cluster.Cluster) {
+	for server := range serverCount {
+		require.NoError(t, os.Remove(c.LogPath(server)))
+	}
+}
+
+// chooseArchivePath skips the test unless -archive is set.
+func chooseArchivePath(t *testing.T, directory string) string {
 	if *archiveName == "" {
 		t.Skip("generator; set -archive to run it")
 	}
-	path := filepath.Join("testdata", *archiveName+archiveSuffix)
+	path := filepath.Join(directory, *archiveName+archiveSuffix)
 	require.NoFileExists(t, path, "an archive is never replaced")
+	return path
+}
 
-	c := cluster.New(t, cluster.Options{ServerCount: serverCount, ExtraConfig: slowHealing})
+func TestCreateArchive(t *testing.T) {
+	path := chooseArchivePath(t, "testdata")
+	// Encrypted shards do not compress, so TestCreateEncryptedArchive stores less data.
+	c := cluster.New(t, cluster.Options{ServerCount: serverCount, ExtraConfig: slowHealing, Environment: []string{"SKERRY_ENCRYPTION=false"}})
 	indexed := openBucket(t, c, indexedBucket)
 	indexed.writeContents()
 	indexed.putObject(deletedInTailObject)
-	storedKey, err := c.RunCommand("key", "create", "--config", c.ConfigFile, "--json",
-		"--role", "read-only", "--bucket", indexedBucket)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, storedKeyFile), storedKey, 0o600))
+	createStoredKey(t, c, "--role", "read-only", "--bucket", indexedBucket)
 	c.Stop(c.ListServers()...)
 
 	startAllServers(c)
@@ -122,9 +135,7 @@ func TestCreateArchive(t *testing.T) {
 	indexed.deleteObject(deletedInTailObject.key)
 	openBucket(t, c, tailBucket).writeContents()
 	interruptRebuild(t, c)
-	for server := range serverCount {
-		require.NoError(t, os.Remove(c.LogPath(server)))
-	}
+	removeLogs(t, c)
 	for server := range rebuildingServer {
 		catalog, err := os.Stat(filepath.Join(c.DiskPath(server, 0), "log", "catalog"))
 		require.NoError(t, err)
@@ -192,6 +203,11 @@ func verifyAndModifyContents(t *testing.T, c *cluster.Cluster, buckets []string)
 		b.verifyContents()
 		b.modifyContents()
 	}
+}
+
+func createStoredKey(t *testing.T, c *cluster.Cluster, flags ...string) {
+	output := runCommand(t, c, append([]string{"key", "create", "--json"}, flags...)...)
+	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, storedKeyFile), []byte(output), 0o600))
 }
 
 func verifyStoredKey(t *testing.T, c *cluster.Cluster) {
