@@ -2,12 +2,15 @@ package cluster
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -17,6 +20,10 @@ import (
 // binaryVariable names the environment variable with the path of the binary
 // under test. Set it to test a prebuilt binary, such as one built with -race.
 const binaryVariable = "SKERRY_TEST_BINARY"
+
+// maxParallelTests bounds the memory and the processes of one package, which runs beside
+// all others. The flag -parallel overrides it.
+const maxParallelTests = 8
 
 // Main builds the skerry binary once, runs the tests and exits. Call it from
 // the TestMain of every package that uses this one.
@@ -32,6 +39,9 @@ func Main(m *testing.M) {
 var buildDirectory string
 
 func runWithBinary(m *testing.M) (exitCode int, err error) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTests))); err != nil {
+		return 1, err
+	}
 	buildDirectory, err = os.MkdirTemp("", "skerry-binary-")
 	if err != nil {
 		return 1, err

@@ -57,8 +57,7 @@ type Options struct {
 	InjectsFaults bool
 }
 
-// Cluster is a set of server processes that end with the test. Its data is
-// under $TMPDIR.
+// Cluster is a set of server processes that end with the test.
 type Cluster struct {
 	Binary     string
 	Directory  string
@@ -95,7 +94,7 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	transport := &http.Transport{MaxIdleConnsPerHost: 512}
 	c := &Cluster{
 		Binary:     cmp.Or(options.Binary, FindBinary(t)),
-		Directory:  t.TempDir(),
+		Directory:  createDataDirectory(t),
 		AccessKey:  rand.Text()[:20],
 		SecretKey:  rand.Text(),
 		HTTPClient: &http.Client{Transport: transport},

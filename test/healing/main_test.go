@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,19 +15,10 @@ import (
 	"skerry/test/cluster"
 )
 
-const (
-	// maxParallelTests bounds memory. The flag -parallel overrides it.
-	maxParallelTests = 8
-	// subprocessVariable holds the name of the test that a subprocess runs.
-	subprocessVariable = "SKERRY_TEST_SUBPROCESS"
-)
+// subprocessVariable holds the name of the test that a subprocess runs.
+const subprocessVariable = "SKERRY_TEST_SUBPROCESS"
 
-func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTests))); err != nil {
-		panic(err)
-	}
-	cluster.Main(m)
-}
+func TestMain(m *testing.M) { cluster.Main(m) }
 
 // runInSubprocess runs test in a new process of the test binary, in parallel
 // with other tests. Virtual time limits a whole process to one processor.
