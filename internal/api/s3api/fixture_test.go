@@ -131,6 +131,8 @@ func dialServer(t testing.TB, address string) net.Conn {
 	conn, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
+	// The kernel may grow an automatic buffer to 32 MiB, so a client that stops reading would not block the server.
+	require.NoError(t, conn.(*net.TCPConn).SetReadBuffer(1<<20))
 	return conn
 }
 

@@ -139,7 +139,11 @@ func listFiles(t testing.TB, fs vfs.FS, directory string) (paths []string, total
 
 // runWithFixture runs test in a synctest bubble, which also detects leaked goroutines.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture), configure ...func(*Options)) {
-	virtualtime.Test(t, func(t *testing.T) { test(t, newFixture(t, configure...)) })
+	virtualtime.Test(t, func(t *testing.T) {
+		f := newFixture(t, configure...)
+		synctest.Wait() // The converter's state value would otherwise have a varying position in the log.
+		test(t, f)
+	})
 }
 
 // waitForMaintenance advances the bubble's clock until checkpoints and compaction have finished.
