@@ -34,9 +34,11 @@ const (
 
 // containerState is what a Store keeps in memory about its containers.
 type containerState struct {
-	// Store.mutex protects allocator, cadence and smallWriteCount.
+	// Store.mutex protects allocator, cadence, createdCount and smallWriteCount.
 	allocator container.Allocator
 	cadence   container.Cadence
+	// createdCount is the number of containers that this run has activated.
+	createdCount int
 	// smallWriteCount counts the awaited writes of records without extents since the last isServingClients.
 	smallWriteCount int
 
@@ -79,6 +81,7 @@ func (s *Store) reserveContainerSpace(size int64, sequence container.Sequence) (
 	for {
 		s.mutex.Lock()
 		reservation, found := s.containers.allocator.Reserve(size, sequence, time.Now())
+		createdCount := s.containers.createdCount
 		s.mutex.Unlock()
 		if found && s.containerExists(reservation.Container) {
 			s.space.free.Add(reservation.Size - reservation.Preallocation.Size)
@@ -87,7 +90,7 @@ func (s *Store) reserveContainerSpace(size int64, sequence container.Sequence) (
 		if found {
 			s.abandonContainer(reservation.Range)
 		}
-		_, err, _ := s.containers.creation.Do("", func() (any, error) { return nil, s.createContainer(size) })
+		_, err, _ := s.containers.creation.Do("", func() (any, error) { return nil, s.createContainerAfter(createdCount, size) })
 		if err != nil {
 			return container.Reservation{}, err
 		}
@@ -113,6 +116,17 @@ func (s *Store) finishReservation(reserved container.Range, usedSize int64) {
 	s.containers.allocator.Finish(reserved, usedSize)
 }
 
+// createContainerAfter creates a container unless another call has done so since the caller read createdCount.
+func (s *Store) createContainerAfter(createdCount int, minSize int64) error {
+	s.mutex.Lock()
+	isCreated := s.containers.createdCount > createdCount
+	s.mutex.Unlock()
+	if isCreated {
+		return nil
+	}
+	return s.createContainer(minSize)
+}
+
 // createContainer durably creates and activates a container with room for minSize bytes. A run never
 // appends to a container of an earlier run, whose end may be torn.
 func (s *Store) createContainer(minSize int64) error {
@@ -133,6 +147,7 @@ func (s *Store) createContainer(minSize int64) error {
 	}
 	size := min(segmentsPerContainer*s.options.SegmentSize, container.MaxSize)
 	s.containers.allocator.Activate(id, max(size, minSize))
+	s.containers.createdCount++
 	return nil
 }
 
