@@ -93,7 +93,11 @@ func TestDeletedOrTruncatedFile(t *testing.T) {
 		f.createCrashImage()
 		require.NoError(t, f.Close())
 		original := f.cloneDurableFiles()
-		for _, path := range append(f.listPaths(logDirectory), f.listPaths(indexDirectory)...) {
+		// The image may lack the output of a compaction that Close has cancelled.
+		logPaths, _ := listFiles(t, original, f.resolvePath(logDirectory))
+		require.Equal(t, f.listPaths(logDirectory), logPaths)
+		indexPaths, _ := listFiles(t, original, f.resolvePath(indexDirectory))
+		for _, path := range append(logPaths, indexPaths...) {
 			data, err := readFile(original, path)
 			require.NoError(t, err)
 			for _, size := range []int{-1, 0, len(data) / 3} {
