@@ -1,8 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -24,17 +27,30 @@ type Task struct {
 	// Wakeup, if not nil, ends the delay of a Step that succeeded.
 	Wakeup Wakeup
 	Logger *slog.Logger
+	// Failure, if not nil, tells other goroutines whether the task is failing.
+	Failure *Failure
+}
+
+// Failure holds the latest error of a Task whose steps have all failed for failureReportDelay.
+type Failure struct{ err atomic.Pointer[error] }
+
+// GetError returns nil while the task advances.
+func (f *Failure) GetError() error {
+	if err := f.err.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // Run calls Step until ctx ends.
 func (t Task) Run(ctx context.Context) {
 	var firstFailure time.Time
-	isReported := false
+	failure := cmp.Or(t.Failure, &Failure{})
 	for ctx.Err() == nil {
 		delay, err := t.Step(ctx)
 		if err == nil {
 			firstFailure = time.Time{}
-			isReported = false
+			failure.err.Store(nil)
 			t.Backoff.Reset()
 			t.Wakeup.wait(ctx, delay)
 			continue
@@ -42,9 +58,11 @@ func (t Task) Run(ctx context.Context) {
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		if !isReported && time.Since(firstFailure) > failureReportDelay && ctx.Err() == nil {
-			t.Logger.Warn("background task is failing and will be retried", "task", t.Name, "cause", err)
-			isReported = true
+		if time.Since(firstFailure) > failureReportDelay && ctx.Err() == nil {
+			previous := failure.err.Swap(new(fmt.Errorf("%s: %w", t.Name, err)))
+			if previous == nil {
+				t.Logger.Warn("background task is failing and will be retried", "task", t.Name, "cause", err)
+			}
 		}
 		t.Backoff.Sleep(ctx)
 	}

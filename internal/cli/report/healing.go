@@ -42,10 +42,14 @@ func formatETA(eta time.Duration) string {
 }
 
 func describePhase(disk *health.DiskStatus) string {
-	if disk.Heal.Phase == heal.PhaseIdle {
+	switch {
+	case disk.Heal.StallCause != "":
+		return "stalled"
+	case disk.Heal.Phase == heal.PhaseIdle:
 		return "behind its peers"
+	default:
+		return string(disk.Heal.Phase)
 	}
-	return string(disk.Heal.Phase)
 }
 
 // formatProgressBar stays below 100%, because it shows only unfinished work.

@@ -26,6 +26,9 @@ type healer struct {
 	collector *gc.Collector
 	expirer   *gc.Expirer
 
+	// failures belong to the tasks that find or repair damage. The others affect only free space.
+	failures []*worker.Failure
+
 	progressMutex sync.Mutex // keeps the samples of concurrent callers in order
 	progress      progressTracker
 	lastIdle      facts
@@ -52,11 +55,11 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		cancel:    cancel,
 	}
 	for _, task := range []worker.Task{
-		{Name: "extent healing", Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup},
+		{Name: "extent healing", Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup, Failure: h.trackFailure()},
 		{Name: "extent healing in physical order", Step: h.rebuilder.RunPhysicalStep, Wakeup: h.rebuilder.PhysicalWakeup},
-		{Name: "repair queue", Step: repairer.RunQueueStep},
-		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep},
-		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup},
+		{Name: "repair queue", Step: repairer.RunQueueStep, Failure: h.trackFailure()},
+		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep, Failure: h.trackFailure()},
+		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup, Failure: h.trackFailure()},
 		{Name: "garbage search", Step: finder.RunChangesStep},
 		{Name: "garbage scan", Step: finder.RunScanStep},
 		{Name: "search for moved extents", Step: gc.NewForeignFinder(finder).RunStep},
@@ -72,6 +75,22 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		h.tasks.Go(func() { task.Run(ctx) })
 	}
 	return h
+}
+
+func (h *healer) trackFailure() *worker.Failure {
+	failure := &worker.Failure{}
+	h.failures = append(h.failures, failure)
+	return failure
+}
+
+// findStallCause returns "" unless a sweep or a repair keeps failing.
+func (h *healer) findStallCause() string {
+	for _, failure := range h.failures {
+		if err := failure.GetError(); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 func (h *healer) stopOnDiskFailure(step worker.Step) worker.Step {

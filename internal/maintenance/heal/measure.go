@@ -172,6 +172,7 @@ func loadProgress(store *disk.Store) *healpb.Progress {
 
 func (h *healer) getStatus() Status {
 	status := h.measureProgress()
+	status.StallCause = h.findStallCause()
 	status.Sweep = h.sweeper.GetStatus()
 	status.Space = SpaceStatus{
 		PendingExtents:   h.collector.CountPending(),

@@ -23,6 +23,8 @@ const (
 type Status struct {
 	Set   int   `json:"set"`
 	Phase Phase `json:"phase"`
+	// StallCause is the error of a sweep or a repair that keeps failing. The disk is not complete meanwhile.
+	StallCause string `json:"stall_cause,omitempty"`
 	// IsRebuild is set from the time at which the disk starts empty until it is idle.
 	IsRebuild bool `json:"is_rebuild,omitempty"`
 	// Progress is the completed fraction of all phases. It never falls before the disk is idle.

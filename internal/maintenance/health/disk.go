@@ -19,7 +19,8 @@ const (
 // Classify sets the state and the flags of an open disk from its own measurements. now is its server's time.
 func (d *DiskStatus) Classify(now time.Time, sweepCycle time.Duration) {
 	d.State = DiskHealing
-	if d.Voting && d.Heal.Phase == heal.PhaseIdle && d.Heal.UnrepairableCount == 0 {
+	hasFailingWork := d.Heal.UnrepairableCount > 0 || d.Heal.StallCause != ""
+	if d.Voting && d.Heal.Phase == heal.PhaseIdle && !hasFailingWork {
 		d.State = DiskOnline
 	}
 	free, capacity := float64(d.FreeBytes), float64(d.CapacityBytes)

@@ -25,6 +25,7 @@ const (
 	ProblemCertificateInvalid ProblemKind = "certificate_invalid"
 	ProblemServerUnreachable  ProblemKind = "server_unreachable"
 	ProblemDiskOutOfService   ProblemKind = "disk_out_of_service"
+	ProblemHealingStalled     ProblemKind = "healing_stalled"
 	ProblemDiskFull           ProblemKind = "disk_full"
 	ProblemDiskAlmostFull     ProblemKind = "disk_almost_full"
 	ProblemDiskSlow           ProblemKind = "disk_slow"
@@ -77,6 +78,7 @@ var problemClasses = []problemClass{
 	{kind: ProblemServerUnreachable, severity: Critical, listLimit: 12},
 	{kind: ProblemDiskOutOfService, severity: Critical, listLimit: 24},
 	{kind: ProblemDiskFull, severity: Critical, listLimit: 3},
+	{kind: ProblemHealingStalled, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskAlmostFull, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskSlow, severity: Warning, listLimit: 12},
 	{kind: ProblemDiskErrors, severity: Warning, listLimit: 12},
@@ -172,6 +174,9 @@ func (d diagnosis) examineOpenDisk(subject string, disk *DiskStatus) {
 	}
 	if count := disk.Heal.UnrepairableCount; count > 0 {
 		d.add(ProblemUnrepairable, subject, english.Plural(count, "object", "")+"; `skerry heal` lists the keys and causes")
+	}
+	if disk.Heal.StallCause != "" {
+		d.add(ProblemHealingStalled, subject, disk.Heal.StallCause)
 	}
 	if disk.Slow {
 		const precision = 100 * time.Microsecond

@@ -26,7 +26,7 @@ const (
 
 // RunQueueStep attempts one batch of each kind of queued repair.
 func (r *Repairer) RunQueueStep(ctx context.Context) (delay time.Duration, err error) {
-	r.queueLostKeys()
+	r.queueLostShards()
 	records := r.Queue.ListDue(repairqueue.Record, queuedRecordBatchSize)
 	shards := r.Queue.ListDue(repairqueue.Shard, recordBatchSize)
 	extents := r.Queue.ListDue(repairqueue.Extents, recordBatchSize)
@@ -39,15 +39,20 @@ func (r *Repairer) RunQueueStep(ctx context.Context) (delay time.Duration, err e
 	return delay, err
 }
 
-// queueLostKeys moves to the queue, as far as it has room, the keys whose inline shards the store has lost.
-func (r *Repairer) queueLostKeys() {
+// queueLostShards moves to the queue, as far as it has room, the shards that the store has lost from its log.
+func (r *Repairer) queueLostShards() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.lostKeys) == 0 {
-		r.lostKeys = r.Store.TakeLostKeys()
+	if len(r.lostShards) == 0 {
+		for _, key := range r.Store.TakeLostKeys() {
+			r.lostShards = append(r.lostShards, repairqueue.Item{Kind: repairqueue.Record, Key: key})
+		}
+		for _, id := range r.Store.TakeLostExtents() {
+			r.lostShards = append(r.lostShards, repairqueue.Item{Kind: repairqueue.Shard, Key: string(id[:])})
+		}
 	}
-	for len(r.lostKeys) > 0 && r.Queue.Add(repairqueue.Item{Kind: repairqueue.Record, Key: r.lostKeys[0]}, repairqueue.Selection{}) {
-		r.lostKeys = r.lostKeys[1:]
+	for len(r.lostShards) > 0 && r.Queue.Add(r.lostShards[0], repairqueue.Selection{}) {
+		r.lostShards = r.lostShards[1:]
 	}
 }
 
@@ -55,7 +60,7 @@ func (r *Repairer) queueLostKeys() {
 func (r *Repairer) HasUnqueuedDamage() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.lostKeys) > 0 || r.Store.Stats().LogIncomplete
+	return len(r.lostShards) > 0 || r.Store.Stats().LogIncomplete
 }
 
 // ReportExtents queues damaged extent shards of a record. While the queue is full, it makes

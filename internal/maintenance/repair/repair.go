@@ -62,8 +62,8 @@ type Repairer struct {
 	repaired Amount
 	// backlog is what the Rebuilder has found missing, less what has been repaired since.
 	backlog Amount
-	// lostKeys wait for room in the queue.
-	lostKeys []string
+	// lostShards wait for room in the queue.
+	lostShards []repairqueue.Item
 }
 
 // NewRepairer returns the Repairer of d.

@@ -39,6 +39,8 @@ type damagedSegment struct {
 type logDamage struct {
 	segments []damagedSegment
 	lostKeys map[string]bool
+	// lostExtents have their shards in the log.
+	lostExtents []ExtentID
 }
 
 func (d *logDamage) findSegment(start uint64) *damagedSegment {
@@ -62,9 +64,10 @@ func (d *logDamage) removeSegment(start uint64) {
 	d.segments = slices.DeleteFunc(d.segments, func(damaged damagedSegment) bool { return damaged.start == start })
 }
 
-// hasUnreportedKeys reports whether TakeLostKeys will, or may, return keys for the known damage.
+// hasUnreportedKeys reports whether TakeLostKeys or TakeLostExtents will, or may, have a result for the known damage.
 func (d *logDamage) hasUnreportedKeys() bool {
-	return len(d.lostKeys) > 0 || slices.ContainsFunc(d.segments, func(damaged damagedSegment) bool { return damaged.retryTime.IsZero() })
+	hasUnexaminedSegment := slices.ContainsFunc(d.segments, func(damaged damagedSegment) bool { return damaged.retryTime.IsZero() })
+	return hasUnexaminedSegment || len(d.lostKeys) > 0 || len(d.lostExtents) > 0
 }
 
 // reportDamagedSegment has the segment that contains position compacted.
@@ -98,6 +101,23 @@ func (s *Store) listDamagedSegments() (due []log.Span) {
 	return due
 }
 
+// reportLostShard notes that compaction cannot copy the shard of key from the segment at start.
+func (s *Store) reportLostShard(start uint64, t log.Table, key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t == log.RecordTable {
+		s.damage.addLostKey(key)
+		return
+	}
+	// An extent shard stays intact, and is not rewritten, if only its entry's header is damaged.
+	// Reporting it again would interrupt the state healthy at each retry.
+	damaged := s.damage.findSegment(start)
+	isRetry := damaged != nil && !damaged.retryTime.IsZero()
+	if !isRetry && len(s.damage.lostExtents) < maxLostKeys {
+		s.damage.lostExtents = append(s.damage.lostExtents, ExtentID([]byte(key)))
+	}
+}
+
 func (d *logDamage) addLostKey(key string) {
 	if d.lostKeys == nil {
 		d.lostKeys = map[string]bool{}
@@ -116,6 +136,15 @@ func (s *Store) TakeLostKeys() []string {
 	keys := slices.Sorted(maps.Keys(s.damage.lostKeys))
 	s.damage.lostKeys = nil
 	return keys
+}
+
+// TakeLostExtents is TakeLostKeys for extent shards. The caller verifies them before it repairs them.
+func (s *Store) TakeLostExtents() []ExtentID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := s.damage.lostExtents
+	s.damage.lostExtents = nil
+	return ids
 }
 
 // readLogAroundBadBlocks is readLog, except that it fills unreadable blocks with unreadableFillByte.
@@ -167,34 +196,6 @@ func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
 		block[index] = unreadableFillByte
 	}
 	return nil
-}
-
-// probeLog returns an error if the log has other blocks than that at offset of path, and a sample
-// of them is unreadable too. The sample covers every segment on the same device: compaction keeps damaged
-// segments, so any fixed selection may come to hold only those.
-func (s *Store) probeLog(path string, offset int64) (err error) {
-	const samplesPerSegment = 16
-	s.mutex.Lock()
-	segments := slices.Clone(s.log.segments)
-	durableEnd := s.log.durableEnd
-	s.mutex.Unlock()
-	for _, sampled := range slices.Backward(segments) {
-		if sampled.Start >= durableEnd || s.flash.Contains(sampled.path) != s.flash.Contains(path) {
-			continue
-		}
-		size := int64(min(sampled.End, durableEnd) - sampled.Start)
-		stride := pagecache.RoundUp(size/samplesPerSegment + 1)
-		for sampledOffset := int64(0); sampledOffset < size; sampledOffset += stride {
-			if sampled.path == path && sampledOffset/pagecache.BlockSize == offset/pagecache.BlockSize {
-				continue
-			}
-			err = s.device.ReadRange(device.HandleKey{Path: sampled.path, IsDirect: true}, make([]byte, 1), sampledOffset)
-			if ignoreNotFound(err) == nil {
-				return nil
-			}
-		}
-	}
-	return err
 }
 
 // replaceUnreadableIdentity moves the identity file to another sector, and verifies it there.

@@ -130,21 +130,12 @@ func (c *segmentCompaction) restoreRecord(t log.Table, key string, record Record
 	if t == log.StateTable {
 		shard = s.State(key)
 	} else if record.ShardSize > 0 && record.Flags&NoShard == 0 {
-		c.reportLostShard(t, key)
+		c.lostShardCount++
+		s.reportLostShard(c.source.Start, t, key)
 		return nil
 	}
 	_, err := c.appendCopy(log.Entry{Table: t, Key: key, Shard: shard, ShardChecksum: xxh3.Hash(shard)}, record)
 	return err
-}
-
-// reportLostShard leaves the shard of an extent to the scrub, which reads all of them.
-func (c *segmentCompaction) reportLostShard(t log.Table, key string) {
-	c.lostShardCount++
-	if t == log.RecordTable {
-		c.store.mutex.Lock()
-		defer c.store.mutex.Unlock()
-		c.store.damage.addLostKey(key)
-	}
 }
 
 // reportDroppedEntries handles the invalid bytes of the source. They may have held a change, or a

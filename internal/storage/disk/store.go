@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
@@ -45,6 +46,7 @@ type Store struct {
 
 	containers   containerState
 	accountCache accountCache
+	logProbes    singleflight.Group
 
 	commitSignal, checkpointSignal, compactionSignal chan struct{}
 	prewriteSignal                                   chan struct{}

@@ -124,7 +124,7 @@ type Stats struct {
 	CorruptCount uint64
 	// ReclaimedBytes counts log bytes freed by compaction.
 	ReclaimedBytes uint64
-	// LogIncomplete is set from the detection of damage in the log until TakeLostKeys has returned
-	// the affected keys. ScanLog may omit them meanwhile.
+	// LogIncomplete is set from the detection of damage in the log until TakeLostKeys and TakeLostExtents
+	// have returned the affected keys. ScanLog may omit them meanwhile.
 	LogIncomplete bool
 }

@@ -62,12 +62,17 @@ function describeRate(progress) {
   return `${formatNumber(progress.objects_per_second)} objects/s, ${formatBytes(progress.bytes_per_second)}/s · ETA ${eta}`;
 }
 
+function describePhase(heal) {
+  if (heal.stall_cause) return "stalled";
+  return heal.phase === "idle" ? "behind its peers" : heal.phase;
+}
+
 function createHealingItem({ server, path, set, heal }) {
   // A progress element without a value is indeterminate.
   const value = heal.progress === undefined ? {} : { value: heal.progress };
   return createElement("div", { class: "item" },
     createRow(createElement("span", {}, createElement("b", {}, server), ` ${path} · set ${set}`),
-      createBadge("healing", heal.phase === "idle" ? "behind its peers" : heal.phase)),
+      createBadge("healing", describePhase(heal))),
     createElement("progress", { ...value, "aria-label": "Healing progress" }),
     createRow(createNote(describeBacklog(heal)),
       createNote(describeRate(heal))));
