@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/flash"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/pagecache"
 )
@@ -44,19 +45,18 @@ func checkFileName(name string) error {
 	return nil
 }
 
-func listImageFiles(fs vfs.FS, directory string) ([]File, error) {
+// listImageFiles merges the files below roots. An earlier root has precedence.
+func listImageFiles(fs vfs.FS, roots ...string) ([]File, error) {
 	var files []File
 	start := time.Now()
 	for _, subdirectory := range disk.ListImageDirectories() {
-		names, err := fs.List(fs.PathJoin(directory, subdirectory))
+		names, err := listNames(fs, roots, subdirectory)
 		if err != nil {
 			return nil, err
 		}
-		// Names start with a log position, so this is close to the order on the disk.
-		slices.Sort(names)
 		for _, name := range names {
 			name = path.Join(subdirectory, name)
-			info, err := fs.Stat(fs.PathJoin(directory, name))
+			info, err := fs.Stat(locateFile(fs, roots, name))
 			if errors.Is(err, os.ErrNotExist) || !disk.IsImageFile(name) {
 				continue
 			} else if err != nil {
@@ -68,13 +68,53 @@ func listImageFiles(fs vfs.FS, directory string) ([]File, error) {
 	return files, nil
 }
 
+func listNames(fs vfs.FS, roots []string, subdirectory string) (names []string, err error) {
+	if subdirectory != flash.LogDirectory && subdirectory != flash.IndexDirectory {
+		roots = roots[:1]
+	}
+	for _, root := range roots {
+		listed, err := fs.List(fs.PathJoin(root, subdirectory))
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, listed...)
+	}
+	// Names start with a log position, so this is close to the order on the disk.
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+// locateFile returns the path of name below the first of roots that has it, or else below the last.
+func locateFile(fs vfs.FS, roots []string, name string) (filePath string) {
+	for _, root := range roots {
+		filePath = fs.PathJoin(root, name)
+		if _, err := fs.Stat(filePath); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return filePath
+}
+
+// listRoots returns the disk's directory, and then its directory on flash if it has one.
+func (s *Source) listRoots(local localdisk.Status) ([]string, error) {
+	flashDirectory, err := disk.ReadFlashDirectory(s.FS, local.Path)
+	if flashDirectory == "" {
+		return []string{local.Path}, err
+	}
+	return []string{local.Path, flashDirectory}, err
+}
+
 // ListFiles returns the files of the disk with the given index.
 func (s *Source) ListFiles(index int) ([]File, error) {
 	local, err := s.accessDisk(index)
 	if err != nil {
 		return nil, err
 	}
-	return listImageFiles(s.FS, local.Path)
+	roots, err := s.listRoots(local)
+	if err != nil {
+		return nil, err
+	}
+	return listImageFiles(s.FS, roots...)
 }
 
 // accessDisk is findDisk for a copy in progress.
@@ -98,7 +138,11 @@ func (s *Source) SendFile(ctx context.Context, index int, name string, output io
 	if err != nil {
 		return err
 	}
-	file, err := s.FS.Open(s.FS.PathJoin(local.Path, name))
+	roots, err := s.listRoots(local)
+	if err != nil {
+		return err
+	}
+	file, err := s.FS.Open(locateFile(s.FS, roots, name))
 	if err != nil {
 		return err
 	}

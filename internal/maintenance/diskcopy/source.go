@@ -170,9 +170,5 @@ func (s *Source) findDisk(index int) (localdisk.Status, error) {
 	if local.State != localdisk.Open && local.State != localdisk.Suspended {
 		return local, fmt.Errorf("%s is %s", local.Path, local.State)
 	}
-	flashDirectory, err := disk.ReadFlashDirectory(s.FS, local.Path)
-	if flashDirectory != "" {
-		return local, fmt.Errorf("%s has files in %s; remove `flash` from this server's configuration and restart it first", local.Path, flashDirectory)
-	}
-	return local, err
+	return local, nil
 }

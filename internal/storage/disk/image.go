@@ -41,8 +41,9 @@ func ReadID(fs vfs.FS, directory string) (uint64, error) {
 func ListImageDirectories() []string { return listSubdirectories(vfs.Default, "") }
 
 // IsImageFile reports whether a file in one of those directories belongs in an image. Open creates the others.
+// The image of a disk with flash has the files of both devices, and is bound to no flash.
 func IsImageFile(name string) bool {
-	return !slices.Contains([]string{lockFile, ballastFile}, name)
+	return !slices.Contains([]string{lockFile, ballastFile, flashFile}, name)
 }
 
 // IsExtentFile reports whether a file of an image holds the shards of large objects.
