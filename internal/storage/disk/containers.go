@@ -175,6 +175,9 @@ func (s *Store) writeChunks(priority Priority, delay container.Delay, chunks ...
 	if len(chunks) == 0 {
 		return nil
 	}
+	if s.flash.Directory() != "" {
+		delay.OnDurable = s.prepareWriteEntry(chunks, delay.OnDurable)
+	}
 	return s.classifyWriteError(s.containers.writer.WriteAfter(delay, max(priority, Bulk), chunks...))
 }
 
@@ -182,7 +185,7 @@ func (s *Store) writeChunks(priority Priority, delay container.Delay, chunks ...
 // other error takes the disk offline.
 func (s *Store) classifyWriteError(err error) error {
 	switch {
-	case err == nil, errors.Is(err, ErrOffline), errors.Is(err, ErrBusy), errors.Is(err, ErrNotFound):
+	case err == nil, errors.Is(err, ErrOffline), errors.Is(err, ErrBusy), errors.Is(err, ErrFull), errors.Is(err, ErrNotFound):
 		return err
 	case isOutOfSpace(err):
 		return fmt.Errorf("%w: %w", ErrFull, err)

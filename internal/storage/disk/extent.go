@@ -122,8 +122,13 @@ func (b *extentBatch) update(id ExtentID, change func(key string, current *store
 		current.ID = id
 		return change(key, &current)
 	}
+	return repeatWhileBusy(func() error { return b.store.tryUpdateKey(log.ExtentTable, key, apply) })
+}
+
+// repeatWhileBusy repeats mutate after ErrBusy, up to maxBusyRetries times.
+func repeatWhileBusy(mutate func() error) error {
 	for retryCount := 0; ; retryCount++ {
-		err := b.store.tryUpdateKey(log.ExtentTable, key, apply)
+		err := mutate()
 		if !errors.Is(err, ErrBusy) || retryCount == maxBusyRetries {
 			return err
 		}

@@ -116,7 +116,7 @@ func (s *Store) recordCatalogEnd(position uint64) error {
 }
 
 // checkCatalogEnd refuses a flash directory that is newer than the disk. Its index would list shards
-// that the disk's containers lack.
+// that the disk's containers lack. dropRolledBackShards handles a disk that has the latest catalog.
 func (r *recovery) checkCatalogEnd(directory string) error {
 	body, err := readMetafile(r.device.StoredFS, path.Join(directory, catalogEndName))
 	// Without this file or the catalog, only a sweep can find such shards.

@@ -26,7 +26,7 @@ func (s *Store) recoverDirectory() error {
 	r := &recovery{Store: s}
 	for _, step := range []func() error{
 		r.removeSpare, r.manageSpace, r.repairIdentity, r.loadCatalog, r.bindFlash, r.loadSegments, r.loadIndex,
-		r.discardTornTail, r.replayLog, r.recoverState, r.startRun,
+		r.discardTornTail, r.replayLog, r.dropRolledBackShards, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {
 			return err

@@ -17,7 +17,7 @@ func (s *Store) observeUpload(priority Priority) (flushDelay time.Duration) {
 // tryDelayCommitLocked requests a later commit for a record with flags, if that belongs to a batch of
 // uploads. Any earlier commit includes the record, so a disk with small writes delays nothing.
 func (s *Store) tryDelayCommitLocked(flags Flags) bool {
-	if flags&HasExtents == 0 || !s.IsRotating() {
+	if flags&HasExtents == 0 || !s.device.IsFileRotating(s.log.getActiveSegment().path) {
 		return false
 	}
 	delay := s.containers.cadence.ComputeCommitDelay(time.Now())
