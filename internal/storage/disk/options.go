@@ -49,6 +49,8 @@ type Options struct {
 	IOTimeout time.Duration
 	// MeasureRecord enables ReadAccounts, from format version 2.
 	MeasureRecord MeasureFunc
+	// OnIndexRebuild, if not nil, receives the replayed fraction of the log while Open rebuilds the index.
+	OnIndexRebuild func(fraction float64)
 	// GetRoundTrip returns the typical round trip to other servers, by which commits are paced. Default: no pacing.
 	GetRoundTrip func() time.Duration
 }

@@ -147,7 +147,12 @@ func (r *recovery) openVerifiedIndex() error {
 // replayLog moves the entries after the index's position into the index.
 func (r *recovery) replayLog() error {
 	start := r.summary.position
+	var replayedSize int64
 	for _, source := range r.log.segments {
+		if r.catalog.rebuildingIndex && r.options.OnIndexRebuild != nil {
+			r.options.OnIndexRebuild(float64(replayedSize) / float64(max(1, r.log.size)))
+		}
+		replayedSize += source.Size()
 		var replayErr error
 		scanErr := r.newLogReader(context.Background(), Maintenance).Scan(log.Span{Start: max(start, source.Start), End: source.End}, func(e *log.Entry) bool {
 			replayErr = r.replayEntry(e)

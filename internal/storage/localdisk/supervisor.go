@@ -215,7 +215,7 @@ func (s *supervisor) openStore() error {
 	options := s.manager.options.Store
 	options.Directory = s.path
 	options.AcceptsFlashLoss = s.acceptsFlashLoss
-	store, err := disk.Open(options)
+	store, err := s.openAndReportRebuild(options)
 	if err != nil {
 		return err
 	}
@@ -226,6 +226,31 @@ func (s *supervisor) openStore() error {
 	s.publishStatus(Open, store, nil)
 	s.logger.Info("disk opened", "set", store.Identity().Set)
 	return nil
+}
+
+// openAndReportRebuild is disk.Open. An index rebuild can take an hour, for which the state failed
+// would have the operator replace a disk that is about to return.
+func (s *supervisor) openAndReportRebuild(options disk.Options) (store *disk.Store, err error) {
+	fractions := make(chan float64)
+	opened := make(chan struct{})
+	options.OnIndexRebuild = func(fraction float64) {
+		select {
+		case fractions <- fraction:
+		case <-opened:
+		}
+	}
+	go func() {
+		defer close(opened)
+		store, err = disk.Open(options)
+	}()
+	for {
+		select {
+		case fraction := <-fractions:
+			s.publishStatus(Opening, nil, fmt.Errorf("rebuilding its index, %.0f%% of the log read; it returns to service by itself", 100*fraction))
+		case <-opened:
+			return store, err
+		}
+	}
 }
 
 // closeStore takes an open store out of service, because of cause unless that is nil.
@@ -279,7 +304,7 @@ func classifyCause(cause error) State {
 
 func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) {
 	status := s.status
-	isFault := cause != nil && state != Retired && state != Suspended && state != Replaced
+	isFault := state == Failed || state == Unformatted || state == Foreign
 	staysUnformatted := state == Unformatted && status.State == Unformatted
 	if isFault && !staysUnformatted && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
 		s.logger.Error("disk is out of service", "state", state, "cause", cause)

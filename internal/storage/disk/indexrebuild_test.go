@@ -1,0 +1,23 @@
+package disk
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// BenchmarkIndexRebuild opens a disk with -disk.records records and no index.
+func BenchmarkIndexRebuild(b *testing.B) {
+	f := newBenchmarkFixture(b)
+	f.loadRecords(b, 0, *benchmarkRecordCount, 16)
+	require.NoError(b, f.Close())
+	startCPUTime := getProcessCPUTime(b)
+	for b.Loop() {
+		require.NoError(b, f.options.FS.RemoveAll(f.resolvePath(indexDirectory)))
+		f.open()
+		require.NoError(b, f.Close())
+	}
+	recordCount := float64(*benchmarkRecordCount)
+	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N)/recordCount, "cpu-ns/record")
+	b.ReportMetric(float64(f.Stats().WrittenBytes)/recordCount, "written-bytes/record")
+}
