@@ -38,5 +38,26 @@ for `fault`, at 35 and 22 MB/s. Other machines of that size gave 59 and 71 ms fo
 ## Later findings
 
 An independent check restored an older image of a hard disk beside its current flash. The index then listed shards that the containers lacked, and the state stayed
-`healthy`. Flash now records the end of the disk's catalog, and such a disk stays closed. An image from after the last checkpoint still passes, until a sweep.
+`healthy`. Flash now records the end of the disk's catalog, and such a disk stays closed.
 The same check found that one bad sector in `log/flash` closed the disk for good; the directory is now found by its prefix.
+
+## An image from after the last checkpoint
+
+Such a disk has the right catalog. It can lack moved segments, which the catalog reveals, and container writes, which nothing did. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A counter on both devices, raised by each container flush | One more seek per flush |
+| Compare each container's size with the index | Misses preallocated space and shards that are written out of order |
+| Verify all shards since the checkpoint | Up to 5 minutes of writes are read after every crash |
+| Search the newest shard for blocks of zeros | The newest log entry need not be the newest write. Unencrypted zeros would be dropped on all disks after a power loss |
+| **Log the checksums of each write on flash, and verify them backwards** | No seek while serving. A start without a rollback reads one write, or those that overlapped it |
+
+Each entry has the log position from before its write began. One intact chunk thus proves every write that was logged below that position. Only a missing file,
+a short file or a wrong checksum drops a shard. A read error does not, because it may be transient and on many disks. With real processes, three of three such rollbacks
+were detected, and `skerry locate --verify` found every shard at the first `healthy`.
+
+## `skerry disk copy`
+
+Moving the files off flash before the last pass would have added a copy of the whole index to the time for which the disks are closed. The source instead lists both
+devices as one directory and omits `log/flash`. A segment that moves between two passes is copied twice.

@@ -134,6 +134,6 @@ random faults on 16 servers (138,554 operations), and real processes with flash 
 | An evicted key's speculative write replaced a later acknowledged one | Fixed in 6e39cbc |
 | Probing only four log segments stopped the sweep and compaction for good | Fixed in 8819dd9 |
 | One bad sector in `log/flash` kept a disk failed | Fixed in 36f5924 |
-| An older hard-disk image beside current flash is `healthy` without its shards | Fixed for images before the last checkpoint. **Open** for later ones, which only a sweep finds. |
-| A running disk whose whole log of two blocks is unreadable stays `healthy`, with a stuck sweep | **Open**; 1 seed in 4,500. Probing a newly written block would decide it. |
+| An older hard-disk image beside current flash is `healthy` without its shards | [Fixed](disk-flash.md#an-image-from-after-the-last-checkpoint) |
+| A running disk whose whole log of two blocks is unreadable stays `healthy`, with a stuck sweep | [Fixed](status-healthy.md#work-that-cannot-advance); 1 seed in 4,500 |
 | The simulation's durability audit now accepts a higher version without comparing its ETag (1877434) | **Open** |

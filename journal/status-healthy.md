@@ -57,3 +57,22 @@ one slow disk would delay every status.
 
 "Fewer complete disks than the write quorum" would be a simpler rule for failing reads, but is true of every set after a restart of the cluster,
 when all reads succeed. Only disks that are away, being rebuilt or damaged count, because a write never relied on the disks that missed it.
+
+## Work that cannot advance
+
+One simulation seed in 4,500 put bad sectors into both blocks of a running disk's log. A block is skipped only if another one is readable, so the sweep
+failed at every attempt. It logged that once, and the state stayed `healthy`, because only queued repairs counted.
+
+| Option | Result |
+|---|---|
+| Take the disk offline | Not built. It would need an operator, and a disk with flash would reopen and fail in a loop |
+| Append to the log and read that | Not built. The probe runs inside a scheduled call, which must not wait for a commit, and with flash it would test the wrong device |
+| Write, sync and read a new file beside the segment | Chosen, while the disk runs. Skipping is then harmless, because the segment stays until its shards are repaired. A start still requires a readable block of the log |
+
+The general rule is separate: a sweep or repair task whose steps have all failed for 20 s makes its disk `healing`. A single failure does not, because
+those are normal while peers restart. An overdue sweep stays a warning, since it depends on the wall clock.
+
+The search for other cases found two:
+
+- Compaction reported the lost shards of records, but left those of extents to the next sweep, up to 14 days later. They are now queued too.
+- A disk that rebuilt its index was `failed` throughout, with the old error, and the manual says to replace such a disk. It is now `opening`, with its progress.
