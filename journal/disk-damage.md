@@ -59,3 +59,15 @@ closed every second), new segments and index tables are opened ahead of their fi
 
 The first test with `ENOMEM` on reads never ended: Pebble repeats the loading of table statistics without a delay. The wrapper now
 sleeps 5 ms after such an error.
+
+## The duration of an index rebuild
+
+`BenchmarkIndexRebuild` on tmpfs, one run each. The host had a load average above 200, so only the CPU time and the bytes mean anything.
+
+| Records | CPU per record | Bytes written per record |
+|--:|--:|--:|
+| 2 million | 13.4 µs | 196 |
+| 10 million | 17.1 µs | 541 |
+
+50 million were not run. Extrapolated, they take 21 µs and 900 bytes each. Reading the log and indexing it alternate, so overlapping them could save a third
+of the hour. That was not built: meanwhile the set only lacks one disk, as during a reboot.

@@ -28,7 +28,9 @@ func TestDiskWithBadIndexSectorReportsItsRebuildAndReturns(t *testing.T) {
 		_, err := f.cluster.Nodes[damagedServer].Healer.StartSweep(heal.SweepRequest{})
 		require.NoError(f, err)
 
-		f.cluster.WaitForStatus(func(status *health.ClusterStatus) bool { return status.Servers[damagedServer].Disks[0].State == "opening" })
+		f.cluster.WaitForStatus(func(status *health.ClusterStatus) bool {
+			return status.Servers[damagedServer].Disks[0].State == "opening"
+		})
 		status := f.cluster.GetStatus()
 		require.Equal(f, health.Degraded, status.State)
 		require.Regexp(f, `^opening: rebuilding its index, \d+% of the log read`, status.Problems[0].Detail)
