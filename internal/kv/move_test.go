@@ -64,7 +64,7 @@ func (m *slotMove) startMove(source, destination int) {
 func (m *slotMove) finishMove() {
 	t, ctx, node, move := m.t, m.t.Context(), m.Nodes[0], m.layout.Moves[0]
 	t.Helper()
-	highestToken, err := node.Replicas.FenceEpoch(ctx, move.Source, move.Number)
+	highestToken, err := node.Replicas.FenceMove(ctx, &move, move.Number)
 	require.NoError(t, err)
 	entries, next, err := node.Records.ScanMove(ctx, &move, "", 100)
 	require.NoError(t, err)

@@ -171,6 +171,9 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Replicas = replica.NewService(replica.Options{
 		GetStoredEpoch: func() uint64 { return n.Disks.GetStoredEpoch() },
+		WaitForStoredEpoch: func(ctx context.Context, epoch uint64, timeout time.Duration) {
+			n.Disks.WaitForStoredEpoch(ctx, epoch, timeout)
+		},
 
 		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})

@@ -17,8 +17,7 @@ const (
 	// activationTimeout lets a removal directly follow the start of added servers.
 	activationTimeout = 15 * time.Second
 	// layoutCopyTimeout bounds the wait for a local disk to store a published layout.
-	layoutCopyTimeout      = 2 * time.Second
-	layoutCopyPollInterval = 10 * time.Millisecond
+	layoutCopyTimeout = 2 * time.Second
 )
 
 // AddRequest describes a group of new servers.
@@ -161,10 +160,9 @@ func (s *Service) changeLayout(ctx context.Context, isDryRun bool, edit func(dra
 	if err != nil {
 		return nil, err
 	}
-	// After a power cut, servers that know only the initial layout would not look for the record.
-	deadline := time.Now().Add(layoutCopyTimeout)
-	for !isDryRun && s.options.Disks.GetStoredEpoch() < published.Epoch && time.Now().Before(deadline) {
-		time.Sleep(layoutCopyPollInterval)
+	if !isDryRun {
+		// After a power cut, servers that know only the initial layout would not look for the record.
+		s.options.Disks.WaitForStoredEpoch(ctx, published.Epoch, layoutCopyTimeout)
 	}
 	return edited, nil
 }

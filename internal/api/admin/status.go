@@ -22,8 +22,10 @@ func (s *Service) GetStatus(ctx context.Context) (status *health.ClusterStatus) 
 	s.repeatWhileReconnecting(ctx, func() bool {
 		layout := s.options.Layout.Current()
 		status = s.gatherStatus(ctx)
-		if epoch := health.FindEpochWithMoreSets(layout, status.Servers); epoch != 0 && s.waitForEpoch(ctx, epoch) {
-			status = s.gatherStatus(ctx)
+		if epoch := health.FindEpochWithMoreSets(layout, status.Servers); epoch != 0 {
+			if _, err := s.options.Layout.WaitForEpoch(ctx, epoch, queryTimeout); err == nil {
+				status = s.gatherStatus(ctx)
+			}
 		}
 		return status.CountProblems()[health.ProblemServerUnreachable] == 0
 	})
@@ -204,11 +206,4 @@ func summarizeCluster(clusterID string, layout *topology.Topology, serversByID [
 		servers[index].RootKeyFingerprints = nil // They would let a holder of the placement key test guesses.
 	}
 	return status
-}
-
-func (s *Service) waitForEpoch(ctx context.Context, epoch uint64) (hasArrived bool) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	_, err := s.options.Layout.WaitForEpoch(ctx, epoch)
-	return err == nil
 }

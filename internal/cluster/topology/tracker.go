@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // ErrUnchanged is how the edit function of Updater.Update declines to change the layout.
@@ -62,10 +63,15 @@ func (t *Tracker) ExpectEpoch(epoch uint64) {
 // GetAwaitedEpoch returns the highest argument of ExpectEpoch.
 func (t *Tracker) GetAwaitedEpoch() uint64 { return t.awaitedEpoch.Load() }
 
-// WaitForEpoch calls ExpectEpoch, and returns the layout once it has at least that epoch.
-func (t *Tracker) WaitForEpoch(ctx context.Context, epoch uint64) (*Topology, error) {
+// WaitForEpoch returns the layout once it has at least epoch, which must have been published.
+func (t *Tracker) WaitForEpoch(ctx context.Context, epoch uint64, timeout time.Duration) (*Topology, error) {
+	if layout := t.Current(); layout.Epoch >= epoch {
+		return layout, nil
+	}
 	t.ExpectEpoch(epoch)
-	return t.WaitForSuccessor(ctx, max(epoch, InitialEpoch)-1)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return t.WaitForSuccessor(ctx, epoch-1)
 }
 
 // WaitForSuccessor returns the layout once its epoch exceeds the given one, which may never happen.

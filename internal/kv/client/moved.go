@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,20 +72,11 @@ func (c *Client) ScanPage(ctx context.Context, request record.ScanRequest) (reco
 		if outdated < 0 {
 			return page, err
 		}
-		if err := c.waitForEpoch(ctx, c.sets.Get(sets[outdated]).View.State().LayoutEpoch); err != nil {
-			return record.ScanPage{}, err
+		epoch := c.sets.Get(sets[outdated]).View.State().LayoutEpoch
+		if _, err := c.sets.Layout.WaitForEpoch(ctx, epoch, retryTimeout); err != nil {
+			return record.ScanPage{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this server has not received layout epoch=%d", record.ErrUnavailable, epoch))
 		}
 	}
-}
-
-func (c *Client) waitForEpoch(ctx context.Context, epoch uint64) error {
-	waitContext, cancel := context.WithTimeout(ctx, retryTimeout)
-	defer cancel()
-	_, err := c.sets.Layout.WaitForEpoch(waitContext, epoch)
-	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w: this server has not received layout epoch=%d", record.ErrUnavailable, epoch)
-	}
-	return ctx.Err()
 }
 
 // ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source

@@ -3,8 +3,6 @@ package holder
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
@@ -31,25 +29,12 @@ func (k *keyState) prepareLayout() (layout *topology.Topology, importing *topolo
 	case protocol.Owner, protocol.Fixed:
 		return layout, nil, nil
 	case protocol.Importer:
-		return layout, move, k.fenceMove(move)
+		sourceToken, err := k.holder.replicas.FenceMove(context.Background(), move, move.Number)
+		k.set.View.ObserveToken(sourceToken)
+		return layout, move, err
 	default:
 		return nil, nil, errcode.SlotMoved
 	}
-}
-
-// fenceMove costs a round only once per process and move. The source's fence ends its writes.
-// The destination's keeps a disk with an older layout from skipping or purging imported keys.
-func (k *keyState) fenceMove(move *topology.Move) error {
-	ctx := context.Background()
-	var group errgroup.Group
-	for _, set := range []int{move.Source, move.Destination} {
-		group.Go(func() error {
-			highestToken, err := k.holder.replicas.FenceEpoch(ctx, set, move.Number)
-			k.set.View.ObserveToken(highestToken)
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 // export reads a key from the fenced source of its move. It needs no lock, because nothing commits there any more.

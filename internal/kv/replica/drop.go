@@ -116,9 +116,9 @@ func (s *Service) ConfirmDrop(ctx context.Context, set int, epoch uint64) error 
 }
 
 func (r *replica) checkDropped(epoch uint64) error {
-	layout, err := r.service.waitForEpoch(epoch)
-	if err == nil && !r.hasDroppedAll(layout) {
+	layout, err := r.service.sets.Layout.WaitForEpoch(context.Background(), epoch, layoutTimeout)
+	if err != nil || !r.hasDroppedAll(layout) {
 		return errcode.DropPending
 	}
-	return err
+	return nil
 }

@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/format/errcode"
 )
 
 // epochFence is what this server knows about the fences of one set.
@@ -22,12 +20,20 @@ type epochFence struct {
 	rounds singleflight.Group
 }
 
-// FenceEpoch returns once W disks of set have durably adopted the layout epoch, which this server must have.
-// highestToken is at least every token under which the set can have stored a key that it no longer serves in that epoch.
-func (s *Service) FenceEpoch(ctx context.Context, setIndex int, epoch uint64) (highestToken uint64, err error) {
-	set, fence := s.sets.Get(setIndex), s.fences.At(setIndex)
-	if fence.epoch.Load() < epoch {
-		results := fence.rounds.DoChan(strconv.FormatUint(epoch, 10), func() (any, error) { return nil, fence.runRound(set, epoch) })
+// FenceMove returns once W disks of both sets of move have durably adopted the layout epoch, which this server must
+// have. That costs a round once per process and epoch. The source's fence ends its writes, and the destination's
+// keeps a disk with an older layout from skipping or purging imported keys.
+//
+// sourceToken is at least every token under which the source can have stored a key of move.
+func (s *Service) FenceMove(ctx context.Context, move *topology.Move, epoch uint64) (sourceToken uint64, err error) {
+	var rounds []<-chan singleflight.Result
+	for _, set := range []int{move.Source, move.Destination} {
+		if fence := s.fences.At(set); fence.epoch.Load() < epoch {
+			runRound := func() (any, error) { return nil, fence.runRound(s.sets.Get(set), epoch) }
+			rounds = append(rounds, fence.rounds.DoChan(strconv.FormatUint(epoch, 10), runRound))
+		}
+	}
+	for _, results := range rounds {
 		select {
 		case <-ctx.Done():
 			return 0, ctx.Err()
@@ -37,8 +43,8 @@ func (s *Service) FenceEpoch(ctx context.Context, setIndex int, epoch uint64) (h
 			}
 		}
 	}
-	// The TokenFloor covers the sets that had the slots earlier, even if this one never took a lock.
-	return max(set.View.HighestToken(), s.sets.Layout.Current().Sets[setIndex].TokenFloor), nil
+	// The TokenFloor covers the sets that had the slots earlier, even if the source never took a lock.
+	return max(s.sets.Get(move.Source).View.HighestToken(), s.sets.Layout.Current().Sets[move.Source].TokenFloor), nil
 }
 
 func (f *epochFence) runRound(set *quorum.Set, epoch uint64) error {
@@ -68,15 +74,12 @@ func (r *replica) handleFenceEpoch(c call, body []byte) error {
 
 // syncLayoutEpoch returns once the disk has durably adopted epoch.
 func (r *replica) syncLayoutEpoch(ctx context.Context, epoch uint64) error {
-	const pollInterval = 5 * time.Millisecond
 	if r.durableLayoutEpoch.Load() >= epoch {
 		return nil
 	}
-	r.service.sets.Layout.ExpectEpoch(epoch)
-	for deadline := time.Now().Add(layoutTimeout); r.adoptLayoutEpoch(epoch) != nil; clock.Sleep(ctx, pollInterval) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return errcode.LayoutOutdated
-		}
+	r.service.options.WaitForStoredEpoch(ctx, epoch, layoutTimeout)
+	if err := r.adoptLayoutEpoch(epoch); err != nil {
+		return err
 	}
 	return r.syncMembership(ctx)
 }

@@ -17,16 +17,7 @@ const layoutTimeout = time.Second
 
 // WaitForLayout returns a layout that is current for set, or errcode.SlotMoved.
 func (s *Service) WaitForLayout(set *quorum.Set) (*topology.Topology, error) {
-	return s.waitForEpoch(set.View.State().LayoutEpoch)
-}
-
-func (s *Service) waitForEpoch(epoch uint64) (*topology.Topology, error) {
-	if layout := s.sets.Layout.Current(); layout.Epoch >= epoch {
-		return layout, nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), layoutTimeout)
-	defer cancel()
-	layout, err := s.sets.Layout.WaitForEpoch(ctx, epoch)
+	layout, err := s.sets.Layout.WaitForEpoch(context.Background(), set.View.State().LayoutEpoch, layoutTimeout)
 	if err != nil {
 		return nil, errcode.SlotMoved
 	}

@@ -50,8 +50,10 @@ type Options struct {
 	Locks     *lock.Service
 	// GetStoredEpoch returns the epoch of the newest layout that is durable on this server.
 	GetStoredEpoch func() uint64
-	Pacer          Pacer
-	Logger         *slog.Logger
+	// WaitForStoredEpoch returns once GetStoredEpoch has reached epoch, or after timeout.
+	WaitForStoredEpoch func(ctx context.Context, epoch uint64, timeout time.Duration)
+	Pacer              Pacer
+	Logger             *slog.Logger
 }
 
 // attachment is an open disk. It runs one replica after another, one per incarnation.

@@ -61,7 +61,7 @@ func TestConcurrentUpdatesSurviveHandoversOfTheRecord(t *testing.T) {
 		}
 		require.NoError(t, updates.Wait())
 		const updateCount = groupSize * updatesPerServer
-		layout, err := c.Nodes[2].Layout.WaitForEpoch(t.Context(), topology.InitialEpoch+updateCount)
+		layout, err := c.Nodes[2].Layout.WaitForEpoch(t.Context(), topology.InitialEpoch+updateCount, time.Hour)
 		require.NoError(t, err)
 		require.EqualValues(t, updateCount, layout.Sets[0].TokenFloor)
 		require.Equal(t, 3, layout.RecordSet)

@@ -127,17 +127,9 @@ func (m *mover) startMove(ctx context.Context, layout *topology.Topology) error 
 	return err
 }
 
-// fenceSets returns a bound of the tokens under which the source has stored the keys of move.
-func (m *mover) fenceSets(ctx context.Context, move *topology.Move, epoch uint64) (sourceToken uint64, err error) {
-	if _, err := m.Replicas.FenceEpoch(ctx, move.Destination, epoch); err != nil {
-		return 0, err
-	}
-	return m.Replicas.FenceEpoch(ctx, move.Source, epoch)
-}
-
 // advanceImport imports one page of keys, and completes the move after the last.
 func (m *mover) advanceImport(ctx context.Context, layout *topology.Topology, move *topology.Move) error {
-	sourceToken, err := m.fenceSets(ctx, move, move.Number)
+	sourceToken, err := m.Replicas.FenceMove(ctx, move, move.Number)
 	if err != nil {
 		return err
 	}
@@ -161,7 +153,7 @@ func (m *mover) advanceImport(ctx context.Context, layout *topology.Topology, mo
 func (m *mover) finishMove(ctx context.Context, layout *topology.Topology, move *topology.Move) error {
 	startTime := time.Now()
 	// Afterwards no server imports or lists the source's keys, however old its layout is.
-	if _, err := m.fenceSets(ctx, move, layout.Epoch); err != nil {
+	if _, err := m.Replicas.FenceMove(ctx, move, layout.Epoch); err != nil {
 		return err
 	}
 	// Leftover records matter only if a slot returns. A retiring set can therefore be emptied with failed disks.

@@ -151,7 +151,7 @@ func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
 		needsRelocation, err := f.getObjects().ImportRecord(f.ctx, f.getObjects().LocateObject(bucket, "key").Name)
 		require.NoError(f, err)
 		require.True(f, needsRelocation)
-		token, err := f.Nodes[0].Replicas.FenceEpoch(f.ctx, move.Source, move.Number)
+		token, err := f.Nodes[0].Replicas.FenceMove(f.ctx, &move, move.Number)
 		require.NoError(f, err)
 		f.updateLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, token+1) })
 

@@ -121,7 +121,7 @@ func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
 	if len(value.Meta) > 0 {
 		current.layoutEpoch = wire.NewDecoder(value.Meta).Uvarint()
 	}
-	if _, err := s.layout.WaitForEpoch(ctx, current.layoutEpoch); err != nil {
+	if _, err := s.layout.WaitForEpoch(ctx, current.layoutEpoch, copyTimeout); err != nil {
 		return tableCopy{}, err
 	}
 	current.keys, err = s.keyring.decryptTable(value.Data)

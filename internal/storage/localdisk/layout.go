@@ -92,3 +92,14 @@ func (m *Manager) GetStoredEpoch() (epoch uint64) {
 	}
 	return epoch
 }
+
+// WaitForStoredEpoch returns once GetStoredEpoch has reached a published epoch, after timeout, or when ctx ends.
+func (m *Manager) WaitForStoredEpoch(ctx context.Context, epoch uint64, timeout time.Duration) {
+	const pollInterval = 5 * time.Millisecond
+	m.options.Layout.ExpectEpoch(epoch)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for m.GetStoredEpoch() < epoch && ctx.Err() == nil {
+		clock.Sleep(ctx, pollInterval)
+	}
+}

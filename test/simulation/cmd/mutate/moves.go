@@ -21,7 +21,7 @@ var moveMutations = []mutation{
 		original: "found.hasNoVersion()", replacement: "false", violations: "linearizability",
 	},
 	{
-		name: "source-fence", directory: "kv/holder", function: "fenceMove",
+		name: "source-fence", directory: "kv/replica", function: "FenceMove",
 		original: "move.Source, ", replacement: "", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
