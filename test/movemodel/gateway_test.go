@@ -124,7 +124,13 @@ func (g *gateway) listKey() (value int, isAnswered bool) {
 	needsHolder := newest.token != 0 && !newest.isMarked
 	if newest.value == 0 && used.phase == importing {
 		newest = readSet(used.getSource())
-		needsHolder = needsHolder || newest.token != 0 && !newest.isMarked || newest.value != 0 && g.hasRule(scanAsksImporter)
+		needsHolder = needsHolder || newest.token != 0 && !newest.isMarked
+		if !needsHolder && newest.value != 0 && g.hasRule(scanAsksImporter) {
+			if imported := readSet(used.owner); imported.token != 0 {
+				newest = imported
+				needsHolder = !imported.isMarked
+			}
+		}
 	}
 	if isValid && needsHolder {
 		return g.holder.readKey(used.owner)

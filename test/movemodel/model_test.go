@@ -35,7 +35,7 @@ const (
 	completionRaisesTokenFloor rule = "completion raises the token floor"
 	tokenFloorsAreTransitive   rule = "a fence token includes the token floor of its set"
 	scanChecksEpoch            rule = "a scan needs the layout of its replies"
-	scanAsksImporter           rule = "a scan asks the holder about exported keys"
+	scanAsksImporter           rule = "a scan reads exported keys in the destination"
 
 	uploadCommitsInItsSet       rule = "an upload commits only in the set of its extents"
 	completionChecksParts       rule = "a multipart completion checks its parts again"
@@ -56,21 +56,21 @@ var models = map[string]struct {
 		diskChecksEpoch:            8,
 		joinLearnsEpoch:            8,
 		writeChecksOwnerLast:       1994,
-		validationChecksOwner:      29,
-		exportChecksRole:           277,
-		purgeSkipsMovingSlots:      17,
+		validationChecksOwner:      6,
+		exportChecksRole:           1225,
+		purgeSkipsMovingSlots:      18,
 		dropEndsWithPurge:          10,
-		holderFencesSource:         419,
-		holderFencesDestination:    763,
+		holderFencesSource:         778,
+		holderFencesDestination:    20,
 		holderChecksEpoch:          58,
-		tokensExceedSource:         139,
-		lateImportsFail:            45678,
-		importRewritesUnmarked:     742,
-		importKeepsRequests:        11,
+		tokensExceedSource:         486,
+		lateImportsFail:            29511,
+		importRewritesUnmarked:     513,
+		importKeepsRequests:        6,
 		completionRaisesTokenFloor: 15,
-		dropEpochIsNewToken:        8273,
+		dropEpochIsNewToken:        7567,
 		dropWaitsForWrites:         7525,
-		dropPrecedesEpochAdoption:  4280,
+		dropPrecedesEpochAdoption:  5744,
 		scanChecksEpoch:            6,
 		scanAsksImporter:           6,
 	}},

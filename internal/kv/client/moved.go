@@ -79,6 +79,35 @@ func (c *Client) ScanPage(ctx context.Context, request record.ScanRequest) (reco
 	}
 }
 
+// readImportedVersions replaces the versions of each exported key of the page by those of its destination, if that
+// has any. It costs one round for each move. The destination's own page does not suffice, since it omits tombstones.
+//
+// The round follows the source's. If it shows no version, the destination had acknowledged no write of the key
+// when the source was read. A tombstone is purged only after the move, which ScanPage detects by the epoch.
+func (c *Client) readImportedVersions(ctx context.Context, scan *setScan) error {
+	for _, move := range scan.layout.Moves {
+		if move.Source != scan.set.Index {
+			continue
+		}
+		var exported []*replica.ScannedKey
+		for _, key := range scan.keys {
+			if slot, _ := record.FindSlot(scan.layout, key.Key); move.HasSlot(slot) && scan.isExported(key) {
+				exported = append(exported, key)
+			}
+		}
+		versions, err := c.readVersions(ctx, c.sets.Get(move.Destination), exported)
+		if err != nil {
+			return err
+		}
+		for index, key := range exported {
+			if len(versions[index]) > 0 {
+				key.Candidates = versions[index]
+			}
+		}
+	}
+	return nil
+}
+
 // ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source
 // must be fenced. Each Value is the source's newest, which may be unmarked, deleted or already replaced.
 func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt string, limit int) (entries []record.ScanEntry, next string, err error) {

@@ -52,46 +52,65 @@ func (s *setScan) findRole(key *replica.ScannedKey) protocol.Role {
 	return role
 }
 
-// needsHolder reports whether the newest version of key is unmarked, or another set may have imported key.
+func (s *setScan) isExported(key *replica.ScannedKey) bool {
+	return len(key.Candidates) > 0 && s.findRole(key) == protocol.Exporter
+}
+
+// needsHolder reports whether the newest version of key is unmarked, or may be in a set that the scan does not read.
 func (s *setScan) needsHolder(key *replica.ScannedKey) bool {
 	role := s.findRole(key)
 	if len(key.Candidates) == 0 || role == protocol.Foreign {
 		return false
 	}
-	return !key.Candidates[0].IsMarked() || role == protocol.Exporter
+	return !key.Candidates[0].IsMarked() || role == protocol.Exporter && !s.readsImporters
 }
 
 func (s *setScan) needsFurtherRound(key *replica.ScannedKey) bool {
-	return s.isDisputed(key) || s.needsHolder(key)
+	return s.isDisputed(key) || s.needsHolder(key) || s.readsImporters && s.isExported(key)
 }
 
 // isLikelyLive is certain for a key that needs no further round.
 func (s *setScan) isLikelyLive(key *replica.ScannedKey) bool {
-	return len(key.Candidates) > 0 && key.Candidates[0].Flags&disk.Tombstone == 0 && s.findRole(key).IsServing()
+	return len(key.Candidates) > 0 && key.Candidates[0].Flags&disk.Tombstone == 0 && s.findRole(key) != protocol.Foreign
 }
 
 // completeVersions leaves each key of the page with the newest version of V voting disks.
 func (c *Client) completeVersions(ctx context.Context, scan *setScan) error {
-	set := scan.set
 	var disputed []*replica.ScannedKey
-	request := replica.ReadRequest{Detail: replica.DetailVersions}
 	for _, key := range scan.keys {
 		if scan.isDisputed(key) {
 			disputed = append(disputed, key)
-			request.Keys = append(request.Keys, key.Key)
 		}
 	}
-	if len(disputed) == 0 {
-		return nil
+	versions, err := c.readVersions(ctx, scan.set, disputed)
+	if err != nil {
+		return err
 	}
-	return c.retryRound(ctx, set, func(bool) error {
-		r := &versionRound{set: set, request: request.Append(nil), keys: make([]replica.Candidates, len(disputed))}
+	for index, key := range disputed {
+		key.Candidates = versions[index]
+	}
+	return nil
+}
+
+// readVersions returns the versions of each key on V voting disks of set, tombstones included.
+func (c *Client) readVersions(ctx context.Context, set *quorum.Set, keys []*replica.ScannedKey) ([]replica.Candidates, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	request := replica.ReadRequest{Detail: replica.DetailVersions}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, key.Key)
+	}
+	versions := make([]replica.Candidates, len(keys))
+	err := c.retryRound(ctx, set, func(bool) error {
+		r := &versionRound{set: set, request: request.Append(nil), keys: make([]replica.Candidates, len(keys))}
 		result := r.round.Run(set, c.planScan(replica.MethodRead, set.ValidationQuorum()), r)
-		for index, key := range disputed {
-			key.Candidates = r.keys[index].Filter(result.Accepted)
+		for index := range keys {
+			versions[index] = r.keys[index].Filter(result.Accepted)
 		}
 		return result.Err
 	})
+	return versions, err
 }
 
 // resolveKeys returns the value of each key of the page, or the zero Value if it is absent.

@@ -21,6 +21,8 @@ type setScan struct {
 	layout  *topology.Topology
 	request replica.ScanRequest // StartAt is the first name not yet covered
 	isDone  bool
+	// readsImporters resolves exported keys by readImportedVersions instead of through their holders.
+	readsImporters bool
 
 	// These describe the latest page.
 	keys        []*replica.ScannedKey
@@ -33,8 +35,10 @@ type setScan struct {
 // scanSets is one attempt of ScanPage.
 func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets []int, request record.ScanRequest) (page record.ScanPage, err error) {
 	scans := make([]*setScan, len(sets))
+	// ScanPage checks the epoch of a destination only if that set is scanned. A strict scan must rewrite exported keys.
+	readsImporters := len(layout.Moves) > 0 && request.Sets == nil && !request.Strict
 	for index, set := range sets {
-		scans[index] = &setScan{set: c.sets.Get(set), layout: layout, request: replica.ScanRequest{
+		scans[index] = &setScan{set: c.sets.Get(set), layout: layout, readsImporters: readsImporters, request: replica.ScanRequest{
 			Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
 		}}
 	}
@@ -133,6 +137,11 @@ func (c *Client) resolvePages(ctx context.Context, scans []*setScan, isStrict bo
 func (c *Client) resolvePage(ctx context.Context, scan *setScan, isStrict bool) error {
 	if err := c.completeVersions(ctx, scan); err != nil {
 		return err
+	}
+	if scan.readsImporters {
+		if err := c.readImportedVersions(ctx, scan); err != nil {
+			return err
+		}
 	}
 	values, err := c.resolveKeys(ctx, scan, isStrict)
 	if err != nil {

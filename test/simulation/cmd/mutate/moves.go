@@ -46,8 +46,8 @@ var moveMutations = []mutation{
 		replacement: "return role.IsServing()", violations: "linearizability", schedule: "purgeDuringImport",
 	},
 	{
-		name: "listing-of-exported-keys", directory: "kv/client", function: "needsHolder",
-		original: "role == protocol.Exporter", replacement: "false", violations: "linearizability", schedule: "purgeDuringImport",
+		name: "listing-of-exported-keys", directory: "kv/client", function: "readImportedVersions",
+		replacement: "return nil", violations: "linearizability", schedule: "purgeDuringImport",
 	},
 	{
 		name: "imported-request-list", directory: "kv/holder", function: "importVersion",
