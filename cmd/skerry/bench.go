@@ -84,7 +84,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	if c.StartAt != 0 {
 		options.StartTime = time.Unix(c.StartAt, 0)
 	}
-	if err := c.resolveTarget(&options); err != nil {
+	if err := c.resolveTarget(ctx, &options); err != nil {
 		return err
 	}
 	debug.SetGCPercent(benchGCPercent)
@@ -99,25 +99,29 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 }
 
 // resolveTarget fills in the target from the flags, or else from --config.
-func (c *benchRunCommand) resolveTarget(options *bench.Options) (err error) {
+func (c *benchRunCommand) resolveTarget(ctx context.Context, options *bench.Options) (err error) {
 	if options.Endpoints, err = config.Patterns(c.Endpoint).Expand(); err != nil {
 		return err
 	}
 	cluster := &config.Config{}
+	var layout *topology.Topology
 	if c.Config != "" {
 		if cluster, err = config.Load(c.Config); err != nil {
 			return err
 		}
-		options.LocateSet = cluster.Topology.LocateSet
+		layout = c.fetchLayout(ctx, cluster)
+		options.LocateSet = layout.LocateSet
 	}
 	if c.OnlyDisk != "" {
-		if options.OnlySet, err = findSetOfDisk(cluster, c.OnlyDisk); err != nil {
+		if options.OnlySet, err = findSetOfDisk(cluster, layout, c.OnlyDisk); err != nil {
 			return fmt.Errorf("only-disk=%q: %w", c.OnlyDisk, err)
 		}
 	}
 	if len(options.Endpoints) == 0 {
-		for _, server := range cluster.Servers {
-			options.Endpoints = append(options.Endpoints, server.S3URL)
+		for id, server := range cluster.Servers {
+			if id >= len(layout.Servers) || layout.Servers[id].State != topology.Retired {
+				options.Endpoints = append(options.Endpoints, server.S3URL)
+			}
 		}
 	}
 	if options.AccessKey == "" {
@@ -130,10 +134,22 @@ func (c *benchRunCommand) resolveTarget(options *bench.Options) (err error) {
 	return err
 }
 
+// fetchLayout returns the initial layout if the cluster reports none, as the first release does.
+func (c *benchRunCommand) fetchLayout(ctx context.Context, cluster *config.Config) *topology.Topology {
+	const timeout = 5 * time.Second
+	flags := adminFlags{configFlag: configFlag{Config: c.Config}, Timeout: timeout}
+	layout, err := sendRequest(ctx, flags, func(ctx context.Context, s *session) (*topology.Topology, error) { return s.GetLayout(ctx) })
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "assuming the initial erasure sets: %v\n", err)
+		return cluster.Topology
+	}
+	return layout
+}
+
 // findSetOfDisk returns the erasure set of the disk SERVER:PATH.
-func findSetOfDisk(cluster *config.Config, name string) (*int, error) {
+func findSetOfDisk(cluster *config.Config, layout *topology.Topology, name string) (*int, error) {
 	serverName, path, hasPath := strings.Cut(name, ":")
-	if !hasPath || cluster.Topology == nil {
+	if !hasPath || layout == nil {
 		return nil, errors.New("expected SERVER:PATH, and --config")
 	}
 	server, err := cluster.FindServer(serverName)
@@ -141,10 +157,10 @@ func findSetOfDisk(cluster *config.Config, name string) (*int, error) {
 		return nil, err
 	}
 	disk := slices.Index(cluster.Servers[server].Disks, path)
-	if disk < 0 {
+	if disk < 0 || server >= len(layout.Servers) {
 		return nil, fmt.Errorf("server=%s has no disk with path=%q", serverName, path)
 	}
-	set, _ := cluster.Topology.LocateDisk(topology.DiskRef{Server: server, Disk: disk})
+	set, _ := layout.LocateDisk(topology.DiskRef{Server: server, Disk: disk})
 	return &set, nil
 }
 
