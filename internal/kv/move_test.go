@@ -29,17 +29,20 @@ type slotMove struct {
 
 func runSlotMove(t *testing.T, test func(*testing.T, *slotMove)) {
 	t.Helper()
-	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
-		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), moveBucket))
-		for _, node := range c.Nodes {
-			node.Mover.Close() // The tests take each step themselves.
-		}
-		m := &slotMove{Cluster: c, t: t, layout: c.Nodes[0].Layout.Current(), outdatedServer: -1}
-		for index := 0; m.key.Name == "" || m.key.Set != 0 || c.Nodes[0].Records.FindHolder(m.key) == 0; index++ {
-			m.key = c.Nodes[0].Objects.LocateObject(moveBucket, fmt.Sprint(index))
-		}
-		test(t, m)
-	})
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) { test(t, newSlotMove(t, c)) })
+}
+
+func newSlotMove(t *testing.T, c *testnode.Cluster) *slotMove {
+	t.Helper()
+	require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), moveBucket))
+	for _, node := range c.Nodes {
+		node.Mover.Close() // The tests take each step themselves.
+	}
+	m := &slotMove{Cluster: c, t: t, layout: c.Nodes[0].Layout.Current(), outdatedServer: -1}
+	for index := 0; m.key.Name == "" || m.key.Set != 0 || c.Nodes[0].Records.FindHolder(m.key) == 0; index++ {
+		m.key = c.Nodes[0].Objects.LocateObject(moveBucket, fmt.Sprint(index))
+	}
+	return m
 }
 
 func (m *slotMove) publishLayout(edit func(*topology.Topology) error) {
@@ -77,7 +80,7 @@ func (m *slotMove) finishMove() {
 	m.publishLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, highestToken+1) })
 	require.Error(t, node.Replicas.ConfirmDrop(ctx, move.Source, m.layout.Epoch))
 	for _, node := range m.Nodes {
-		require.NoError(t, node.Replicas.DropForeignRecords(ctx, move.Source))
+		require.NoError(t, node.Replicas.DropForeignRecords(ctx, move.Source, func(string, disk.Record) {}))
 	}
 	require.NoError(t, node.Replicas.ConfirmDrop(ctx, move.Source, m.layout.Epoch))
 	m.publishLayout(func(draft *topology.Topology) error { return draft.RemoveMove(move.Number) })

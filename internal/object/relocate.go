@@ -15,6 +15,8 @@ import (
 const (
 	// swapBatchBytes bounds the copying that a crash can waste. Each swap writes the object's whole layout.
 	swapBatchBytes = 1 << 30
+	// copyPieceBytes is the unit of pacing. A whole extent would occupy a core for up to a second.
+	copyPieceBytes = 1 << 20
 	// maxCompletionWait bounds how long a stalled completion delays the relocation of a part.
 	maxCompletionWait = 4 * takeoverTimeout
 )
@@ -50,8 +52,33 @@ func (s *Service) confirmInOwner(ctx context.Context, target destination, extent
 	return s.extents.Confirm(ctx, owner, extents)
 }
 
-// AdmitCopy returns once an extent of size bytes may be copied, or ctx has ended.
+// AdmitCopy returns once the next size bytes of an extent may be copied, or ctx has ended.
 type AdmitCopy func(ctx context.Context, size int64)
+
+// pacedReader calls admitBytes before each piece of copyPieceBytes.
+type pacedReader struct {
+	source                         io.Reader
+	admitBytes                     func(size int64)
+	admittedBytes, unadmittedBytes int64
+}
+
+func (r *pacedReader) admitPiece() {
+	r.admittedBytes = min(copyPieceBytes, r.unadmittedBytes)
+	r.unadmittedBytes -= r.admittedBytes
+	r.admitBytes(r.admittedBytes)
+}
+
+func (r *pacedReader) Read(p []byte) (int, error) {
+	if r.admittedBytes == 0 && r.unadmittedBytes > 0 {
+		r.admitPiece()
+	}
+	if r.admittedBytes > 0 {
+		p = p[:min(int64(len(p)), r.admittedBytes)]
+	}
+	count, err := r.source.Read(p)
+	r.admittedBytes -= int64(count)
+	return count, err
+}
 
 // relocation copies extents of one record to the set that owns its key.
 type relocation struct {
@@ -90,14 +117,15 @@ func (r *relocation) copyExtent(ctx context.Context, e extent.Extent, partNumber
 	if r.releasePin == nil {
 		r.releasePin = extents.Protect(set, dataID)
 	}
-	r.admitCopy(ctx, e.Size)
 
 	ctx, cancel := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
+	body := &pacedReader{source: reader, unadmittedBytes: e.Size, admitBytes: func(size int64) { r.admitCopy(ctx, size) }}
+	body.admitPiece() // before the source is read
 	var reading sync.WaitGroup
 	reading.Go(func() { writer.CloseWithError(extents.Read(ctx, r.initialSet, []extent.Extent{e}, 0, e.Size, writer)) })
 	r.copies[e.ID], err = extents.Write(ctx, extent.WriteRequest{
-		Set: set, DataID: dataID, Owner: []byte(r.target.key.Name), PartNumber: partNumber, Body: reader, Size: e.Size,
+		Set: set, DataID: dataID, Owner: []byte(r.target.key.Name), PartNumber: partNumber, Body: body, Size: e.Size,
 	})
 	cancel()
 	reader.Close()
@@ -180,7 +208,7 @@ func (s *Service) ImportRecord(ctx context.Context, recordName string) (needsRel
 }
 
 // RelocateRecord replaces each extent of a record that is in another set by a copy in the
-// record's owner. Clients see no change. It calls admitCopy before each copy.
+// record's owner. Clients see no change. It calls admitCopy before each piece of a copy.
 func (s *Service) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy) error {
 	if err := s.yieldToCompletion(ctx, recordName); err != nil {
 		return err

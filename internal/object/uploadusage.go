@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,9 +41,9 @@ func (s *Service) MeasureUploads(ctx context.Context) (map[string]UploadUsage, e
 	usageByBucket := make(map[string]UploadUsage)
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(usageScanConcurrency)
-	for _, set := range s.layout.Current().ListServingSets() {
+	for _, sets := range s.listIndependentScans() {
 		scans.Go(func() error {
-			uploads, err := s.measureUploadsOfSet(ctx, set, buckets)
+			uploads, err := s.measureUploadsOfSets(ctx, sets, buckets)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for ref, usage := range uploads {
@@ -52,6 +53,15 @@ func (s *Service) MeasureUploads(ctx context.Context) (map[string]UploadUsage, e
 		})
 	}
 	return usageByBucket, scans.Wait()
+}
+
+// listIndependentScans divides the sets into scans that share no key. Both sets of a move list its keys.
+func (s *Service) listIndependentScans() [][]int {
+	layout := s.layout.Current()
+	if len(layout.Moves) > 0 {
+		return [][]int{nil}
+	}
+	return slices.Collect(slices.Chunk(layout.ListServingSets(), 1))
 }
 
 // scanBucketIdentities returns the existing buckets by name.
@@ -68,9 +78,9 @@ func (s *Service) scanBucketIdentities(ctx context.Context) (map[string]bucketId
 	return identities, nil
 }
 
-func (s *Service) measureUploadsOfSet(ctx context.Context, set int, buckets map[string]bucketIdentity) (map[UploadRef]UploadUsage, error) {
+func (s *Service) measureUploadsOfSets(ctx context.Context, sets []int, buckets map[string]bucketIdentity) (map[UploadRef]UploadUsage, error) {
 	uploads := make(map[UploadRef]UploadUsage)
-	scan := record.ScanRequest{Sets: []int{set}, Prefix: string(KindUpload), Limit: MaxPageEntries}
+	scan := record.ScanRequest{Sets: sets, Prefix: string(KindUpload), Limit: MaxPageEntries}
 	for upload, err := range s.scanUploads(ctx, scan) {
 		if err != nil {
 			return nil, err

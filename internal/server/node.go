@@ -125,6 +125,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		return nil, err
 	}
 	n.Layout.AddPreparer(func(layout *topology.Topology) { n.Transport.SetServers(layout.Servers) })
+	n.Layout.AddPreparer(func(layout *topology.Topology) { n.Pacer.SetHasMoves(len(layout.Moves) > 0) })
 	n.Upgrade.InformPeers = n.Transport.RenewHandshakes
 	if err := n.createServices(cluster, options.Logger); err != nil {
 		n.Transport.Close()
@@ -136,7 +137,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
 		},
-		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress,
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Logger: options.Logger,

@@ -29,6 +29,7 @@ import (
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
 )
 
@@ -42,6 +43,7 @@ type Options struct {
 	Layout       *topology.Tracker
 	LayoutRecord topology.Updater
 	ListMoves    func() []health.MoveProgress
+	ReadAccounts func(context.Context, *disk.Store) (map[string]disk.Totals, error)
 	Transport    *transport.Transport
 	Disks        *localdisk.Manager
 	Replicas     *replica.Service

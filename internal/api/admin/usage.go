@@ -137,7 +137,7 @@ func (s *Service) readLocalUsage(ctx context.Context, request setUsageRequest) (
 	if store == nil || !replicas.Status(request.Set).Voting {
 		return nil, errors.New("the disk is offline or catching up")
 	}
-	accounts, err := store.ReadAccounts(ctx)
+	accounts, err := s.options.ReadAccounts(ctx, store)
 	all := object.SumAccounts(accounts)
 	if request.Buckets == nil {
 		return all, err

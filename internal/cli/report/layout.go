@@ -38,9 +38,12 @@ func DescribeResizing(layout health.LayoutStatus) string {
 	case layout.Cause != "" && len(layout.Moves) == 0:
 		return formatQuantity(layout.RemainingSlots, "slot") + " cannot move yet: " + layout.Cause
 	case layout.RemainingSlots > 0:
-		return fmt.Sprintf("%s and about %s left to move, at %s objects/s and %s/s, ETA %s",
-			formatQuantity(layout.RemainingSlots, "slot"), formatQuantity(layout.RemainingObjects, "object"),
-			formatCount(layout.ObjectsPerSecond), formatBytes(layout.BytesPerSecond), formatETA(layout.ETA))
+		backlog := formatQuantity(layout.RemainingSlots, "slot")
+		if layout.RemainingObjects > 0 {
+			backlog += " and about " + formatQuantity(layout.RemainingObjects, "object")
+		}
+		return fmt.Sprintf("%s left to move, at %s objects/s and %s/s, ETA %s",
+			backlog, formatCount(layout.ObjectsPerSecond), formatBytes(layout.BytesPerSecond), formatETA(layout.ETA))
 	case len(layout.JoiningServers) > 0:
 		return "waiting until all disks of " + abbreviateServers(layout.JoiningServers) + " are in service"
 	default:

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
+	"skerry/internal/storage/disk"
 )
 
 // relocate makes the route follow its key to the set that serves it now, and reports whether that changed.
@@ -108,9 +109,14 @@ func (c *Client) readImportedVersions(ctx context.Context, scan *setScan) error 
 	return nil
 }
 
-// ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source
-// must be fenced. Each Value is the source's newest, which may be unmarked, deleted or already replaced.
-func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt string, limit int) (entries []record.ScanEntry, next string, err error) {
+// ExportedEntry is the source's newest version of a key, which may be unmarked, deleted or already replaced.
+type ExportedEntry struct {
+	record.ScanEntry
+	Newest disk.Record
+}
+
+// ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source must be fenced.
+func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt string, limit int) (entries []ExportedEntry, next string, err error) {
 	scan := &setScan{
 		set:     c.sets.Get(move.Source),
 		request: replica.ScanRequest{StartAt: startAt, LiveKeyLimit: limit, IsListing: true, MoveNumber: move.Number},
@@ -126,7 +132,8 @@ func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt stri
 		}
 		value, parseErr := record.ParseValue(candidates[0].Record)
 		err = errors.Join(err, parseErr)
-		entries = append(entries, record.ScanEntry{Key: record.Key{Set: move.Destination, Name: key.Key}, Value: value})
+		entry := record.ScanEntry{Key: record.Key{Set: move.Destination, Name: key.Key}, Value: value}
+		entries = append(entries, ExportedEntry{ScanEntry: entry, Newest: candidates[0].Record})
 	}
 	return entries, scan.nextKey, err
 }

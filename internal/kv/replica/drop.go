@@ -13,9 +13,12 @@ import (
 	"skerry/internal/storage/disk"
 )
 
+// DropObserver is called after the removal of each key.
+type DropObserver func(key string, newest disk.Record)
+
 // DropForeignRecords removes from this server's disk of set the records of the slots that have left
 // it in the current layout. It returns at once if this incarnation of the disk has already done so.
-func (s *Service) DropForeignRecords(ctx context.Context, set int) error {
+func (s *Service) DropForeignRecords(ctx context.Context, set int, observeDrop DropObserver) error {
 	r, err := s.findVotingReplica(set)
 	if err != nil {
 		return err
@@ -24,7 +27,7 @@ func (s *Service) DropForeignRecords(ctx context.Context, set int) error {
 	if r.hasDroppedAll(layout) {
 		return nil
 	}
-	return r.dropForeignRecords(ctx, layout)
+	return r.dropForeignRecords(ctx, layout, observeDrop)
 }
 
 // dropBeforeAdopting prepares a disk to adopt a purgeEpoch that it did not confirm itself. That purge may be
@@ -34,17 +37,17 @@ func (r *replica) dropBeforeAdopting(ctx context.Context, purgeEpoch uint64) err
 	if err != nil || layout.Epoch == topology.InitialEpoch || purgeEpoch <= r.purgeEpoch.Load() {
 		return err
 	}
-	return r.dropForeignRecords(ctx, layout)
+	return r.dropForeignRecords(ctx, layout, func(string, disk.Record) {})
 }
 
-func (r *replica) dropForeignRecords(ctx context.Context, layout *topology.Topology) (err error) {
+func (r *replica) dropForeignRecords(ctx context.Context, layout *topology.Topology, observeDrop DropObserver) (err error) {
 	// After a restart with an older layout, the disk must not report the removed keys as absent.
 	if err := r.syncLayoutEpoch(ctx, layout.Epoch); err != nil {
 		return err
 	}
 	r.table.Load().WaitForWrites() // Later ones see the layout, so the scan misses no record.
 	for startAt, hasMore := "", true; hasMore; hasMore = startAt != "" {
-		if startAt, err = r.dropPage(ctx, layout, startAt); err != nil {
+		if startAt, err = r.dropPage(ctx, layout, startAt, observeDrop); err != nil {
 			return err
 		}
 	}
@@ -68,8 +71,8 @@ func (r *replica) hasDroppedAll(layout *topology.Topology) bool {
 }
 
 // dropPage returns the start of the next page, or "" after the last.
-func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, startAt string) (nextKey string, err error) {
-	var foreign []disk.Change
+func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, startAt string, observeDrop DropObserver) (nextKey string, err error) {
+	var foreign []disk.ShardRef
 	remainingCount := ComparisonsPerCopy * r.service.options.Pacer.AdmitRecords(ctx, r.set.Index, MaxScanKeyCount/ComparisonsPerCopy)
 	err = r.store.Scan(startAt, "", func(key string, records []disk.Record) (string, bool) {
 		if remainingCount == 0 {
@@ -78,7 +81,9 @@ func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, start
 		}
 		remainingCount--
 		if r.mayDrop(layout, key) {
-			foreign = append(foreign, disk.Change{Key: strings.Clone(key), Version: records[len(records)-1].Version})
+			newest := records[len(records)-1]
+			newest.Header = slices.Clone(newest.Header)
+			foreign = append(foreign, disk.ShardRef{Key: strings.Clone(key), Record: newest})
 		}
 		return "", true
 	})
@@ -86,9 +91,10 @@ func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, start
 		return "", err
 	}
 	for _, newest := range foreign {
-		if err := r.removeVersions(ctx, newest); err != nil {
+		if err := r.removeVersions(ctx, disk.Change{Key: newest.Key, Version: newest.Record.Version}); err != nil {
 			return "", err
 		}
+		observeDrop(newest.Key, newest.Record)
 	}
 	return nextKey, nil
 }

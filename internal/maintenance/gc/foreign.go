@@ -98,7 +98,9 @@ func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate)
 			names = append(names, b.ListReferrers(due.Owner)...)
 		}
 	}
-	admitCopy := func(ctx context.Context, size int64) { b.Pacer.WaitForBytes(ctx, b.Set.Index, size) }
+	admitCopy := func(ctx context.Context, size int64) {
+		b.Pacer.WaitForMoveBytes(ctx, b.Pacer.DutyCycle(b.Set.Index), size)
+	}
 	for _, name := range local.RemoveDuplicates(names) {
 		if err := b.Objects.RelocateRecord(ctx, name, admitCopy); err != nil {
 			return err

@@ -17,7 +17,7 @@ type LayoutStatus struct {
 	RetiringServers []string `json:"retiring_servers"`
 	// RetiredServers can be switched off.
 	RetiredServers []string `json:"retired_servers"`
-	// RemainingSlots counts the slots that are being copied or wait for it. RemainingObjects is an estimate.
+	// RemainingSlots counts the slots that are being copied or wait for it. RemainingObjects is an estimate, and 0 if it is unknown.
 	RemainingSlots   int     `json:"remaining_slots"`
 	RemainingObjects uint64  `json:"remaining_objects"`
 	ObjectsPerSecond float64 `json:"objects_per_second"`
@@ -33,10 +33,13 @@ type LayoutStatus struct {
 type MoveProgress struct {
 	// Number is 0 for a move that has yet to start.
 	Number           uint64  `json:"number"`
+	Source           int     `json:"source"`
 	CopiedObjects    uint64  `json:"copied_objects"`
 	CopiedBytes      uint64  `json:"copied_bytes"`
 	ObjectsPerSecond float64 `json:"objects_per_second"`
 	BytesPerSecond   float64 `json:"bytes_per_second"`
+	// ObjectsPerSlot is the mean of the source's earlier moves, or 0 if this server ran none.
+	ObjectsPerSlot float64 `json:"objects_per_slot"`
 	// Cause says why the move is not advancing, if that is known.
 	Cause string `json:"cause,omitempty"`
 }
@@ -44,7 +47,6 @@ type MoveProgress struct {
 // MoveStatus describes a move in progress.
 type MoveStatus struct {
 	MoveProgress
-	Source      int    `json:"source"`
 	Destination int    `json:"destination"`
 	SlotCount   int    `json:"slot_count"`
 	Phase       string `json:"phase"`
@@ -99,43 +101,106 @@ func (c *ClusterStatus) summarizeLayout(layout *topology.Topology) LayoutStatus 
 	if status.Settled {
 		return status
 	}
-	status.Cause = c.findMoveProgress(0).Cause
-	spaces := c.MeasureSets()
-	// A source keeps the records of a slot until the move ends.
-	storedSlotCounts := layout.CountSlots()
 	for _, move := range layout.Moves {
-		storedSlotCounts[move.Source] += len(move.Slots)
 		status.Moves = append(status.Moves, MoveStatus{
-			MoveProgress: c.findMoveProgress(move.Number),
-			Source:       move.Source, Destination: move.Destination, SlotCount: len(move.Slots), Phase: move.Phase.String(),
+			MoveProgress: c.findMoveProgress(move), Destination: move.Destination, SlotCount: len(move.Slots), Phase: move.Phase.String(),
 		})
 	}
-	for _, move := range slices.Concat(layout.Moves, layout.PlanMoves()) {
-		progress := c.findMoveProgress(move.Number)
-		status.ObjectsPerSecond += progress.ObjectsPerSecond
-		status.BytesPerSecond += progress.BytesPerSecond
-		if move.Phase == topology.MoveDropping {
-			continue
+	isCountKnown := true
+	var remainingSeconds float64
+	for _, source := range c.listMoveSources(layout) {
+		status.Cause = cmp.Or(status.Cause, source.startCause)
+		status.ObjectsPerSecond += source.ObjectsPerSecond
+		status.BytesPerSecond += source.BytesPerSecond
+		status.RemainingSlots += source.remainingSlots
+		objectCount, isKnown := source.estimateRemainingObjects()
+		status.RemainingObjects += objectCount
+		isCountKnown = isCountKnown && isKnown
+		if objectCount > 0 {
+			// The sources move independently, so the slowest decides. Without a rate, the result is infinite.
+			remainingSeconds = max(remainingSeconds, float64(objectCount)/source.ObjectsPerSecond)
 		}
-		objectCount := spaces[move.Source].RecordCount * uint64(len(move.Slots)) / uint64(storedSlotCounts[move.Source])
-		status.RemainingSlots += len(move.Slots)
-		status.RemainingObjects += objectCount - min(objectCount, progress.CopiedObjects)
 	}
-	if status.ObjectsPerSecond > 0 {
-		const maxETA = 10 * 365 * 24 * time.Hour // prevents an overflow
-		status.ETA = time.Duration(min(float64(status.RemainingObjects)/status.ObjectsPerSecond*float64(time.Second), float64(maxETA)))
+	const maxETA = 10 * 365 * 24 * time.Hour
+	if !isCountKnown {
+		status.RemainingObjects = 0
+	} else if remainingSeconds < maxETA.Seconds() {
+		status.ETA = time.Duration(remainingSeconds * float64(time.Second))
 	}
 	return status
 }
 
-// findMoveProgress returns the most advanced report, because two servers may run a move for a while.
-func (c *ClusterStatus) findMoveProgress(number uint64) MoveProgress {
-	var reports []MoveProgress
+// moveSource describes the running and planned moves from one set.
+type moveSource struct {
+	// MoveProgress is the report of the set's mover, if there is one.
+	MoveProgress
+	// startCause says why the set's next move cannot start.
+	startCause string
+	space      SetSpace
+	// storedSlots includes those of running moves, whose records a source keeps.
+	storedSlots, remainingSlots int
+	// importedObjects is the part of the objects of remainingSlots that is already copied.
+	importedObjects uint64
+}
+
+// listMoveSources returns an element for each set.
+func (c *ClusterStatus) listMoveSources(layout *topology.Topology) []moveSource {
+	sources := make([]moveSource, len(layout.Sets))
+	spaces := c.MeasureSets()
+	for set, slotCount := range layout.CountSlots() {
+		source := &sources[set]
+		source.space = spaces[set]
+		source.storedSlots = slotCount
+		for _, report := range c.listMoveReports(set) {
+			if report.ObjectsPerSecond >= source.ObjectsPerSecond {
+				source.MoveProgress = report
+			}
+			if report.Number == 0 {
+				source.startCause = cmp.Or(source.startCause, report.Cause)
+			}
+		}
+	}
+	for _, move := range layout.Moves {
+		source := &sources[move.Source]
+		source.startCause = ""
+		source.storedSlots += len(move.Slots)
+		if move.Phase == topology.MoveImporting {
+			source.remainingSlots += len(move.Slots)
+			source.importedObjects += c.findMoveProgress(move).CopiedObjects
+		}
+	}
+	for _, move := range layout.PlanMoves() {
+		sources[move.Source].remainingSlots += len(move.Slots)
+	}
+	return sources
+}
+
+// estimateRemainingObjects prefers what the mover has counted. A disk's record count
+// includes tombstones, and reflects a drop only after the next checkpoint.
+func (s *moveSource) estimateRemainingObjects() (objectCount uint64, isKnown bool) {
+	switch {
+	case s.remainingSlots == 0:
+	case s.ObjectsPerSlot > 0:
+		objectCount = uint64(s.ObjectsPerSlot * float64(s.remainingSlots))
+	case s.space.VotingCount > 0:
+		objectCount = s.space.RecordCount * uint64(s.remainingSlots) / uint64(s.storedSlots)
+	default:
+		return 0, false
+	}
+	return objectCount - min(objectCount, s.importedObjects), true
+}
+
+func (c *ClusterStatus) listMoveReports(source int) (reports []MoveProgress) {
 	for _, server := range c.Servers {
 		reports = append(reports, server.Moves...)
 	}
-	reports = slices.DeleteFunc(reports, func(report MoveProgress) bool { return report.Number != number })
-	reports = append(reports, MoveProgress{Number: number})
+	return slices.DeleteFunc(reports, func(report MoveProgress) bool { return report.Source != source })
+}
+
+// findMoveProgress returns the most advanced report, because two servers may run a move for a while.
+func (c *ClusterStatus) findMoveProgress(move topology.Move) MoveProgress {
+	reports := slices.DeleteFunc(c.listMoveReports(move.Source), func(report MoveProgress) bool { return report.Number != move.Number })
+	reports = append(reports, MoveProgress{Number: move.Number, Source: move.Source})
 	return slices.MaxFunc(reports, func(a, b MoveProgress) int { return cmp.Compare(a.CopiedObjects, b.CopiedObjects) })
 }
 

@@ -111,10 +111,15 @@ func (p *Pacer) DutyCycle(set int) float64 {
 
 // Throttle pauses a worker of set whose last batch took worked, or until ctx ends.
 func (p *Pacer) Throttle(ctx context.Context, set int, worked time.Duration) {
+	p.ThrottleToShare(ctx, worked, func() float64 { return p.DutyCycle(set) })
+}
+
+// ThrottleToShare is Throttle for a worker that has its own duty cycle.
+func (p *Pacer) ThrottleToShare(ctx context.Context, worked time.Duration, getDutyCycle func() float64) {
 	startTime := time.Now()
 	p.recordWork(worked)
 	for {
-		dutyCycle := p.DutyCycle(set)
+		dutyCycle := getDutyCycle()
 		pause := min(maxPause, time.Duration(float64(worked)*(1-dutyCycle)/dutyCycle))
 		remaining := pause - time.Since(startTime)
 		if remaining <= 0 || !clock.Sleep(ctx, min(remaining, controlInterval)) {

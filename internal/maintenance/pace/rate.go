@@ -63,13 +63,6 @@ func (p *Pacer) AdmitBytes(ctx context.Context, set, maxCount int) int {
 	return p.admitBatch(ctx, set, p.bytes, maxCount)
 }
 
-// WaitForBytes returns once AdmitBytes has admitted size bytes, or ctx has ended.
-func (p *Pacer) WaitForBytes(ctx context.Context, set int, size int64) {
-	for remaining := int(size); remaining > 0 && ctx.Err() == nil; {
-		remaining -= p.AdmitBytes(ctx, set, remaining)
-	}
-}
-
 // SelectBatchBytes returns the shard bytes that a rebuild of set should read from a source at once.
 func (p *Pacer) SelectBatchBytes(set int) int64 {
 	switch {
@@ -89,7 +82,7 @@ func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCou
 		if p.isRotating(set) {
 			unit = limit.rotatingBatchSize
 		}
-		countPerMicrosecond := limit.baseRate * dutyCycle / (1 - dutyCycle) / 1e6
+		countPerMicrosecond := limit.computeCountPerMicrosecond(dutyCycle)
 		availableCount := int(limit.microseconds.Tokens() * countPerMicrosecond)
 		count = min(max(availableCount/unit, 1)*unit, maxCount)
 		limit.waitForBudget(ctx, int(float64(count)/countPerMicrosecond))
@@ -97,6 +90,10 @@ func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCou
 	// Work at the rate of a duty cycle counts as at least that share of the time.
 	p.recordWork(time.Duration(float64(count) / limit.baseRate * float64(time.Second)))
 	return count
+}
+
+func (l rateLimit) computeCountPerMicrosecond(dutyCycle float64) float64 {
+	return l.baseRate * dutyCycle / (1 - dutyCycle) / 1e6
 }
 
 func (l rateLimit) waitForBudget(ctx context.Context, microseconds int) {

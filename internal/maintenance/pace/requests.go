@@ -39,6 +39,7 @@ type requestController struct {
 	dutyCycle float64
 	baseline  histogram.Histogram
 	activity  float64 // smoothed worker time per unit of time
+	moves     moveController
 
 	lastUpdate, lastSample, lastBaseline, lastCalibration time.Time
 }
@@ -47,9 +48,11 @@ func (c *requestController) isCalibrating(now time.Time) bool {
 	return now.Sub(c.lastCalibration) < calibrationDuration
 }
 
+func (c *requestController) isIdle(now time.Time) bool { return now.Sub(c.lastSample) >= idleTimeout }
+
 func (c *requestController) selectDutyCycle(now time.Time, limits Limits) float64 {
 	switch {
-	case now.Sub(c.lastSample) >= idleTimeout:
+	case c.isIdle(now):
 		return limits.MaxDutyCycle
 	case c.isCalibrating(now):
 		return limits.MinDutyCycle
@@ -76,6 +79,7 @@ func (c *requestController) update(now time.Time, limits Limits) {
 		return
 	}
 	c.lastSample = now
+	c.moves.addWindow(window, now.Add(-elapsed), now, limits)
 	if wasInactive {
 		// Latency says nothing about a duty cycle that no worker has used.
 		c.dutyCycle = limits.clamp(1.25 * limits.MinDutyCycle)
@@ -96,9 +100,12 @@ func (c *requestController) update(now time.Time, limits Limits) {
 // computeAdjustment is an integral controller whose equilibrium has
 // 1-tailQuantile of the samples above the target latency.
 func (c *requestController) computeAdjustment(window histogram.Histogram) (factor float64) {
-	target := max(minTargetLatency, time.Duration(latencyTolerance*float64(c.baseline.Quantile(tailQuantile))))
-	excessRatio := window.CountAbove(target) / (window.Count() * (1 - tailQuantile))
+	excessRatio := window.CountAbove(computeTargetLatency(c.baseline.Quantile(tailQuantile))) / (window.Count() * (1 - tailQuantile))
 	return math.Exp(max(-maxDecrease, maxIncrease*(1-excessRatio)))
+}
+
+func computeTargetLatency(baseline time.Duration) time.Duration {
+	return max(minTargetLatency, time.Duration(latencyTolerance*float64(baseline)))
 }
 
 func computeDecay(elapsed, timeConstant time.Duration) float64 {

@@ -8,14 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/rebalance/rebalancepb"
+	"skerry/internal/storage/disk"
 )
 
 // movesPerShare divides a set's share of the slots into moves. Each move reads the index of its source
-// once, so it must be large. Its keys cost a second round, and count twice towards quotas, so it must be small.
+// once, so it must be large. Its keys cost a second round, and their space twice, so it must be small.
 const movesPerShare = 16
 
 // mover runs on a disk of the set from which it moves slots.
@@ -25,10 +29,12 @@ type mover struct {
 	progress     progressTracker
 	stop         func()
 	droppedEpoch atomic.Uint64
+	dropped      dropCounter
 
-	// These fields belong to runMoveStep.
-	pass       *importPass // nil between moves
-	observedAt time.Time   // of the destination's latest report to the pacer
+	destinationReport atomic.Pointer[rebalancepb.SetReport]
+	reportLimiter     *rate.Limiter
+
+	pass *importPass // belongs to runMoveStep; nil between moves
 }
 
 // repeatOnNewLayout returns a step that ends its delay early when the layout changes.
@@ -142,6 +148,7 @@ func (m *mover) advanceImport(ctx context.Context, layout *topology.Topology, mo
 	if err := m.checkSets(ctx, layout, move.Destination); err != nil {
 		return err
 	}
+	m.progress.setCause(move.Number, nil) // A page can take hours.
 	if !m.pass.isDone {
 		return m.pass.importPage(ctx)
 	}
@@ -185,10 +192,12 @@ func (m *mover) confirmDrop(ctx context.Context, layout *topology.Topology, move
 // runDropStep removes the local records of slots that have moved. Garbage collection removes their extents.
 func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (time.Duration, error) {
 	isDropping := func(move topology.Move) bool { return m.isSource(move) && move.Phase == topology.MoveDropping }
-	if !slices.ContainsFunc(layout.Moves, isDropping) {
+	index := slices.IndexFunc(layout.Moves, isDropping)
+	if index < 0 {
 		return idleInterval, nil
 	}
-	if err := m.Replicas.DropForeignRecords(ctx, m.Set.Index); err != nil {
+	countDrop := func(name string, newest disk.Record) { m.dropped.addRecord(layout.Moves[index].Number, name, newest) }
+	if err := m.Replicas.DropForeignRecords(ctx, m.Set.Index, countDrop); err != nil {
 		return 0, err
 	}
 	m.droppedEpoch.Store(layout.Epoch)

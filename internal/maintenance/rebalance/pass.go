@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 	"skerry/internal/object"
@@ -22,49 +23,78 @@ const cursorRecordName = "M"
 
 const (
 	pageSize = 128
-	// maxBatchSize records are imported at once at a duty cycle of 1.
-	maxBatchSize = 32
-	// minRotatingBatchSize records share a commit, which costs a seek on every hard disk of the destination.
-	minRotatingBatchSize = 16
 	// relocationConcurrency overlaps the reads of the source with the writes of the destination.
 	relocationConcurrency = 4
-	// cursorInterval bounds the work that the next mover repeats.
-	cursorInterval = 5 * time.Second
 )
 
 // importPass visits the keys of a move in name order.
 type importPass struct {
 	*mover
-	move     *topology.Move
-	nextName string
-	isDone   bool
-	savedAt  time.Time
+	move   *topology.Move
+	cursor *rebalancepb.Cursor
+	isDone bool
 }
 
-// resumePass continues from the stored cursor, which any mover may have written.
-func (m *mover) resumePass(ctx context.Context, move *topology.Move) (*importPass, error) {
-	value, err := m.Records.Get(ctx, m.MakeKey(cursorRecordName), false)
+// loadCursor returns the stored cursor, which any mover may have written, or that of the start of move.
+func (m *mover) loadCursor(ctx context.Context, move *topology.Move) (*rebalancepb.Cursor, error) {
+	value, err := m.Records.Get(ctx, m.MakeKey(cursorRecordName), true)
 	if err != nil && !errors.Is(err, record.ErrNotFound) {
 		return nil, err
 	}
 	cursor := &rebalancepb.Cursor{}
-	if proto.Unmarshal(value.Meta, cursor) != nil || cursor.GetMoveNumber() != move.Number {
+	if proto.Unmarshal(value.Data, cursor) != nil || cursor.GetMoveNumber() != move.Number {
 		cursor = &rebalancepb.Cursor{MoveNumber: move.Number}
 	}
+	return cursor, nil
+}
+
+// saveCursor needs no condition, since an older cursor only repeats work. A failure
+// does not stop the move, which may be what frees the space of a full source.
+func (p *importPass) saveCursor(ctx context.Context) {
+	if _, err := p.Records.Write(ctx, p.MakeKey(cursorRecordName), record.Write{Data: wire.AppendMessage(nil, p.cursor)}); err != nil {
+		p.Logger.Debug("the cursor of a move was not stored", "move", p.move.Number, "cause", err)
+	}
+}
+
+func (m *mover) resumePass(ctx context.Context, move *topology.Move) (*importPass, error) {
+	cursor, err := m.loadCursor(ctx, move)
+	if err != nil {
+		return nil, err
+	}
 	m.progress.resume(cursor)
-	return &importPass{mover: m, move: move, nextName: string(cursor.GetNextName()), savedAt: time.Now()}, nil
+	return &importPass{mover: m, move: move, cursor: cursor}, nil
 }
 
 // importPage repeats the page after an error. A record that cannot be read therefore stops the
 // move, with all data of the source intact, until it is healed, replaced or deleted.
 func (p *importPass) importPage(ctx context.Context) error {
 	startTime := time.Now()
-	entries, nextName, err := p.Records.ScanMove(ctx, p.move, p.nextName, pageSize)
+	entries, nextName, err := p.Records.ScanMove(ctx, p.move, string(p.cursor.GetNextName()), pageSize)
 	if err != nil {
 		return err
 	}
-	p.ThrottleSince(ctx, startTime)
+	p.throttleWork(ctx, time.Since(startTime), p.getDutyCycle)
+	if err := p.importEntries(ctx, entries); err != nil {
+		return err
+	}
+	progress := p.progress.getSnapshot()
+	p.cursor.CopiedObjects = progress.CopiedObjects
+	p.cursor.CopiedBytes = progress.CopiedBytes
+	p.cursor.NextName = []byte(nextName)
+	p.isDone = nextName == ""
+	if p.isDone {
+		p.progress.completePass(len(p.move.Slots))
+	}
+	return nil
+}
 
+func (p *importPass) importEntries(ctx context.Context, entries []client.ExportedEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	// The entries leave the source's usage before they enter the destination's.
+	countExportedEntries(p.cursor, entries)
+	p.saveCursor(ctx)
 	var names, objectsOfParts []string
 	var inlineBytes int64
 	for _, entry := range entries {
@@ -82,34 +112,32 @@ func (p *importPass) importPage(ctx context.Context) error {
 		return err
 	}
 	p.progress.addCopies(len(entries), inlineBytes)
-	p.nextName = nextName
-	p.isDone = nextName == ""
-	return p.saveCursor(ctx)
+	return nil
 }
 
 func (p *importPass) moveRecords(ctx context.Context, names []string) error {
-	for batch := range slices.Chunk(names, p.selectBatchSize()) {
+	needsRelocation := make([]bool, len(names))
+	for start := 0; start < len(names); {
+		batch := names[start:min(start+p.selectBatchSize(), len(names))]
 		startTime := time.Now()
-		needsRelocation := make([]bool, len(batch))
 		err := forEachRecord(batch, len(batch), func(index int) (err error) {
-			needsRelocation[index], err = p.Objects.ImportRecord(ctx, batch[index])
+			needsRelocation[start+index], err = p.Objects.ImportRecord(ctx, batch[index])
 			return err
 		})
-		p.Pacer.Throttle(ctx, p.selectBusierSet(), time.Since(startTime))
+		p.throttleImports(ctx, len(batch), time.Since(startTime))
 		if err != nil {
 			return err
 		}
-		err = forEachRecord(batch, relocationConcurrency, func(index int) error {
-			if !needsRelocation[index] {
-				return nil
-			}
-			return p.Objects.RelocateRecord(ctx, batch[index], p.admitCopy)
-		})
-		if err != nil {
-			return err
-		}
+		start += len(batch)
 	}
-	return nil
+	return forEachRecord(names, relocationConcurrency, func(index int) error {
+		if !needsRelocation[index] {
+			return nil
+		}
+		throttleCopy := p.newCopyThrottle()
+		defer throttleCopy(ctx, 0) // for the last piece
+		return p.Objects.RelocateRecord(ctx, names[index], throttleCopy)
+	})
 }
 
 // forEachRecord calls visit for each index of names, and returns the first error. A
@@ -127,42 +155,4 @@ func forEachRecord(names []string, concurrency int, visit func(index int) error)
 		})
 	}
 	return group.Wait()
-}
-
-func (p *importPass) selectBusierSet() int {
-	if p.Pacer.DutyCycle(p.move.Destination) < p.Pacer.DutyCycle(p.move.Source) {
-		return p.move.Destination
-	}
-	return p.move.Source
-}
-
-// selectBatchSize keeps the bursts small while clients are active, because each import costs as much as a PUT.
-func (p *importPass) selectBatchSize() int {
-	size := max(1, int(maxBatchSize*p.Pacer.DutyCycle(p.selectBusierSet())))
-	if p.MeasureLoad().IsRotating {
-		return max(size, minRotatingBatchSize)
-	}
-	return size
-}
-
-func (p *importPass) admitCopy(ctx context.Context, size int64) {
-	p.Pacer.WaitForBytes(ctx, p.selectBusierSet(), size)
-	p.progress.addCopies(0, size)
-}
-
-// saveCursor needs no condition. An older cursor only repeats work.
-func (p *importPass) saveCursor(ctx context.Context) error {
-	if p.isDone || time.Since(p.savedAt) < cursorInterval {
-		return nil
-	}
-	p.savedAt = time.Now()
-	progress := p.progress.getSnapshot()
-	cursor := &rebalancepb.Cursor{
-		MoveNumber: p.move.Number, NextName: []byte(p.nextName), CopiedObjects: progress.CopiedObjects, CopiedBytes: progress.CopiedBytes,
-	}
-	_, err := p.Records.Write(ctx, p.MakeKey(cursorRecordName), record.Write{Meta: wire.AppendMessage(nil, cursor)})
-	if errors.Is(err, record.ErrFull) {
-		return nil // The move is what frees space.
-	}
-	return err
 }

@@ -15,6 +15,8 @@ type progressTracker struct {
 	// The rates are averages over all consecutive moves since startTime, with their drops and pauses.
 	startTime                time.Time
 	totalObjects, totalBytes float64
+	// These cover the completed passes since startTime.
+	passedObjectCount, passedSlotCount float64
 }
 
 // reset follows the mover's last move.
@@ -25,6 +27,8 @@ func (t *progressTracker) reset() {
 	t.startTime = time.Time{}
 	t.totalObjects = 0
 	t.totalBytes = 0
+	t.passedObjectCount = 0
+	t.passedSlotCount = 0
 }
 
 func (t *progressTracker) resume(cursor *rebalancepb.Cursor) {
@@ -45,6 +49,13 @@ func (t *progressTracker) addCopies(objectCount int, size int64) {
 	t.totalBytes += float64(size)
 }
 
+func (t *progressTracker) completePass(slotCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.passedObjectCount += float64(t.current.CopiedObjects)
+	t.passedSlotCount += float64(slotCount)
+}
+
 // setCause records the result of the latest step of a move, or with moveNumber 0 of the attempt to start one.
 func (t *progressTracker) setCause(moveNumber uint64, cause error) {
 	t.mutex.Lock()
@@ -62,7 +73,10 @@ func (t *progressTracker) getSnapshot() health.MoveProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	snapshot := t.current
-	if snapshot.Number != 0 {
+	if t.passedSlotCount > 0 {
+		snapshot.ObjectsPerSlot = t.passedObjectCount / t.passedSlotCount
+	}
+	if !t.startTime.IsZero() {
 		seconds := max(time.Since(t.startTime), time.Second).Seconds()
 		snapshot.ObjectsPerSecond = t.totalObjects / seconds
 		snapshot.BytesPerSecond = t.totalBytes / seconds

@@ -14,7 +14,6 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 )
 
@@ -38,16 +37,14 @@ func (s *Service) handleReportSet(request *transport.Request) {
 }
 
 func (m *mover) buildReport() *rebalancepb.SetReport {
-	load := m.MeasureLoad()
 	stats := m.Store.Stats()
 	usableBytes := stats.FreeBytes + stats.UsedBytes // Other files may share the filesystem.
 	return &rebalancepb.SetReport{
-		TailLatencyNanoseconds: int64(load.TailLatency),
-		IsRotating:             load.IsRotating,
-		LostDiskCount:          uint32(load.LostDiskCount),
-		ServingDiskCount:       uint32(m.FindServingDisks().Count()),
-		DroppedEpoch:           m.droppedEpoch.Load(),
-		IsAlmostFull:           stats.CapacityBytes > 0 && float64(stats.FreeBytes) <= minFreeFraction*float64(usableBytes),
+		DutyCycle:        m.Pacer.GetMoveDutyCycle(m.Set.Index),
+		LostDiskCount:    uint32(m.FindLostDisks().Count()),
+		ServingDiskCount: uint32(m.FindServingDisks().Count()),
+		DroppedEpoch:     m.droppedEpoch.Load(),
+		IsAlmostFull:     stats.CapacityBytes > 0 && float64(stats.FreeBytes) <= minFreeFraction*float64(usableBytes),
 	}
 }
 
@@ -63,15 +60,12 @@ func fetchReport(ctx context.Context, set *quorum.Set, position int) (*rebalance
 	return report, proto.Unmarshal(reply, report)
 }
 
-// checkSets returns the reason, if any, for which no data should move to destination
-// now. It also tells the pacer the load of that set, in which this server may have no disk.
+// checkSets returns the reason, if any, for which no data should move to destination now.
 func (m *mover) checkSets(ctx context.Context, layout *topology.Topology, destination int) error {
-	set := m.Replicas.Sets().Get(destination)
-	report, err := fetchReport(ctx, set, protocol.SelectHolder(rand.Uint64(), set.ResponsivePositions()))
+	report, err := m.fetchDestinationReport(ctx, destination)
 	if err != nil {
 		return err
 	}
-	m.observeDestination(destination, report)
 	if report.GetIsAlmostFull() {
 		return fmt.Errorf("the disks of set %d have less than %.0f%% free space", destination, 100*minFreeFraction)
 	}
@@ -81,13 +75,20 @@ func (m *mover) checkSets(ctx context.Context, layout *topology.Topology, destin
 	return checkRedundancy(layout, m.Set.Index, m.buildReport())
 }
 
-func (m *mover) observeDestination(destination int, report *rebalancepb.SetReport) {
-	hasLocalDisk := m.Replicas.Sets().Get(destination).Position >= 0
-	if hasLocalDisk || time.Since(m.observedAt) < pace.SetLoadInterval {
-		return
+func (m *mover) fetchDestinationReport(ctx context.Context, destination int) (*rebalancepb.SetReport, error) {
+	set := m.Replicas.Sets().Get(destination)
+	report, err := fetchReport(ctx, set, protocol.SelectHolder(rand.Uint64(), set.ResponsivePositions()))
+	if err == nil {
+		m.destinationReport.Store(report)
 	}
-	m.observedAt = time.Now()
-	m.Pacer.ObserveSet(destination, pace.SetLoad{TailLatency: time.Duration(report.GetTailLatencyNanoseconds()), IsRotating: report.GetIsRotating()})
+	return report, err
+}
+
+// refreshDestinationReport keeps the duty cycle current during a page, which can take hours.
+func (m *mover) refreshDestinationReport(ctx context.Context, destination int) {
+	if m.reportLimiter.Allow() {
+		_, _ = m.fetchDestinationReport(ctx, destination) // After a failure, the previous report stays in force.
+	}
 }
 
 // checkRedundancy makes moves yield to healing. For a retiring set, the move is the better repair.

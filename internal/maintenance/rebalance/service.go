@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"skerry/internal/base/clock"
 	"skerry/internal/base/growing"
 	"skerry/internal/base/worker"
@@ -18,6 +20,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
 )
 
@@ -48,7 +51,7 @@ func NewService(services local.Services, t *transport.Transport, layoutRecord to
 func (s *Service) Attach(store *disk.Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
-	m := &mover{Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord}
+	m := &mover{Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord, reportLimiter: rate.NewLimiter(rate.Every(pace.SetLoadInterval), 1)}
 	m.stop = func() {
 		cancel()
 		tasks.Wait()
@@ -82,7 +85,8 @@ func (s *Service) Close() {
 func (s *Service) ListProgress() (moves []health.MoveProgress) {
 	for set := range s.movers.List() {
 		if m := s.movers.At(set).Load(); m != nil {
-			if progress := m.progress.getSnapshot(); progress.Number != 0 || progress.Cause != "" {
+			if progress := m.progress.getSnapshot(); progress != (health.MoveProgress{}) {
+				progress.Source = set
 				moves = append(moves, progress)
 			}
 		}

@@ -28,8 +28,11 @@ type Cursor struct {
 	NextName      []byte                 `protobuf:"bytes,2,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
 	CopiedObjects uint64                 `protobuf:"varint,3,opt,name=copied_objects,json=copiedObjects,proto3" json:"copied_objects,omitempty"`
 	CopiedBytes   uint64                 `protobuf:"varint,4,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// accounts covers the source's records up to last_counted_name, which includes the page that is being imported.
+	LastCountedName []byte             `protobuf:"bytes,5,opt,name=last_counted_name,json=lastCountedName,proto3" json:"last_counted_name,omitempty"`
+	Accounts        map[string]*Totals `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -90,25 +93,92 @@ func (x *Cursor) GetCopiedBytes() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetLastCountedName() []byte {
+	if x != nil {
+		return x.LastCountedName
+	}
+	return nil
+}
+
+func (x *Cursor) GetAccounts() map[string]*Totals {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+// Totals describes the records of one account of a bucket.
+type Totals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyCount      int64                  `protobuf:"varint,1,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Totals) Reset() {
+	*x = Totals{}
+	mi := &file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Totals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Totals) ProtoMessage() {}
+
+func (x *Totals) ProtoReflect() protoreflect.Message {
+	mi := &file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
+func (*Totals) Descriptor() ([]byte, []int) {
+	return file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Totals) GetKeyCount() int64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *Totals) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // SetReport describes a set, as one of its disks sees it.
 type SetReport struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	TailLatencyNanoseconds int64                  `protobuf:"varint,1,opt,name=tail_latency_nanoseconds,json=tailLatencyNanoseconds,proto3" json:"tail_latency_nanoseconds,omitempty"`
-	IsRotating             bool                   `protobuf:"varint,2,opt,name=is_rotating,json=isRotating,proto3" json:"is_rotating,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// Disks that are being rebuilt or need a replacement.
 	LostDiskCount uint32 `protobuf:"varint,3,opt,name=lost_disk_count,json=lostDiskCount,proto3" json:"lost_disk_count,omitempty"`
 	// Disks that answer and have their records.
 	ServingDiskCount uint32 `protobuf:"varint,4,opt,name=serving_disk_count,json=servingDiskCount,proto3" json:"serving_disk_count,omitempty"`
 	IsAlmostFull     bool   `protobuf:"varint,5,opt,name=is_almost_full,json=isAlmostFull,proto3" json:"is_almost_full,omitempty"`
 	// The disk has dropped the slots that had left its set in this layout epoch.
-	DroppedEpoch  uint64 `protobuf:"varint,6,opt,name=dropped_epoch,json=droppedEpoch,proto3" json:"dropped_epoch,omitempty"`
+	DroppedEpoch uint64 `protobuf:"varint,6,opt,name=dropped_epoch,json=droppedEpoch,proto3" json:"dropped_epoch,omitempty"`
+	// The duty cycle of moves that the set's disks and this server's requests permit.
+	DutyCycle     float64 `protobuf:"fixed64,7,opt,name=duty_cycle,json=dutyCycle,proto3" json:"duty_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetReport) Reset() {
 	*x = SetReport{}
-	mi := &file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes[1]
+	mi := &file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +190,7 @@ func (x *SetReport) String() string {
 func (*SetReport) ProtoMessage() {}
 
 func (x *SetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes[1]
+	mi := &file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,21 +203,7 @@ func (x *SetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReport.ProtoReflect.Descriptor instead.
 func (*SetReport) Descriptor() ([]byte, []int) {
-	return file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *SetReport) GetTailLatencyNanoseconds() int64 {
-	if x != nil {
-		return x.TailLatencyNanoseconds
-	}
-	return 0
-}
-
-func (x *SetReport) GetIsRotating() bool {
-	if x != nil {
-		return x.IsRotating
-	}
-	return false
+	return file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SetReport) GetLostDiskCount() uint32 {
@@ -178,25 +234,39 @@ func (x *SetReport) GetDroppedEpoch() uint64 {
 	return 0
 }
 
+func (x *SetReport) GetDutyCycle() float64 {
+	if x != nil {
+		return x.DutyCycle
+	}
+	return 0
+}
+
 var File_maintenance_rebalance_rebalancepb_rebalance_proto protoreflect.FileDescriptor
 
 const file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDesc = "" +
 	"\n" +
-	"1maintenance/rebalance/rebalancepb/rebalance.proto\x12\x10skerry.rebalance\"\x90\x01\n" +
+	"1maintenance/rebalance/rebalancepb/rebalance.proto\x12\x10skerry.rebalance\"\xd7\x02\n" +
 	"\x06Cursor\x12\x1f\n" +
 	"\vmove_number\x18\x01 \x01(\x04R\n" +
 	"moveNumber\x12\x1b\n" +
 	"\tnext_name\x18\x02 \x01(\fR\bnextName\x12%\n" +
 	"\x0ecopied_objects\x18\x03 \x01(\x04R\rcopiedObjects\x12!\n" +
-	"\fcopied_bytes\x18\x04 \x01(\x04R\vcopiedBytes\"\x87\x02\n" +
-	"\tSetReport\x128\n" +
-	"\x18tail_latency_nanoseconds\x18\x01 \x01(\x03R\x16tailLatencyNanoseconds\x12\x1f\n" +
-	"\vis_rotating\x18\x02 \x01(\bR\n" +
-	"isRotating\x12&\n" +
+	"\fcopied_bytes\x18\x04 \x01(\x04R\vcopiedBytes\x12*\n" +
+	"\x11last_counted_name\x18\x05 \x01(\fR\x0flastCountedName\x12B\n" +
+	"\baccounts\x18\x06 \x03(\v2&.skerry.rebalance.Cursor.AccountsEntryR\baccounts\x1aU\n" +
+	"\rAccountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.skerry.rebalance.TotalsR\x05value:\x028\x01\";\n" +
+	"\x06Totals\x12\x1b\n" +
+	"\tkey_count\x18\x01 \x01(\x03R\bkeyCount\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xd7\x01\n" +
+	"\tSetReport\x12&\n" +
 	"\x0flost_disk_count\x18\x03 \x01(\rR\rlostDiskCount\x12,\n" +
 	"\x12serving_disk_count\x18\x04 \x01(\rR\x10servingDiskCount\x12$\n" +
 	"\x0eis_almost_full\x18\x05 \x01(\bR\fisAlmostFull\x12#\n" +
-	"\rdropped_epoch\x18\x06 \x01(\x04R\fdroppedEpochB3Z1skerry/internal/maintenance/rebalance/rebalancepbb\x06proto3"
+	"\rdropped_epoch\x18\x06 \x01(\x04R\fdroppedEpoch\x12\x1d\n" +
+	"\n" +
+	"duty_cycle\x18\a \x01(\x01R\tdutyCycleJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03B3Z1skerry/internal/maintenance/rebalance/rebalancepbb\x06proto3"
 
 var (
 	file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescOnce sync.Once
@@ -210,17 +280,21 @@ func file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescGZIP() []byte
 	return file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDescData
 }
 
-var file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_maintenance_rebalance_rebalancepb_rebalance_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_maintenance_rebalance_rebalancepb_rebalance_proto_goTypes = []any{
 	(*Cursor)(nil),    // 0: skerry.rebalance.Cursor
-	(*SetReport)(nil), // 1: skerry.rebalance.SetReport
+	(*Totals)(nil),    // 1: skerry.rebalance.Totals
+	(*SetReport)(nil), // 2: skerry.rebalance.SetReport
+	nil,               // 3: skerry.rebalance.Cursor.AccountsEntry
 }
 var file_maintenance_rebalance_rebalancepb_rebalance_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: skerry.rebalance.Cursor.accounts:type_name -> skerry.rebalance.Cursor.AccountsEntry
+	1, // 1: skerry.rebalance.Cursor.AccountsEntry.value:type_name -> skerry.rebalance.Totals
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_maintenance_rebalance_rebalancepb_rebalance_proto_init() }
@@ -234,7 +308,7 @@ func file_maintenance_rebalance_rebalancepb_rebalance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDesc), len(file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ func listAllMutations() []mutation {
 	return all
 }
 
-// moveMutations remove the rules of slot moves.
+// moveMutations remove the rules of slot moves, handovers and hardware moves. ../../README.md states each rule.
 var moveMutations = []mutation{
 	{
 		name: "import", directory: "kv/holder", function: "adoptVersion",
@@ -68,7 +68,7 @@ var moveMutations = []mutation{
 		violations: "redundancy", schedule: "uploadDuringMove",
 	},
 	{
-		name: "objects-of-parts", directory: "maintenance/rebalance", function: "importPage",
+		name: "objects-of-parts", directory: "maintenance/rebalance", function: "importEntries",
 		original: "objectName != entry.Key.Name", replacement: "false", violations: "redundancy", schedule: "completionDuringMove",
 	},
 	{
