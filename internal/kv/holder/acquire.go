@@ -192,7 +192,7 @@ func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
 	if err == nil && a.importing != nil && found.hasNoVersion() {
 		found, err = a.importVersion(held, found)
 	} else if found.chosen != nil {
-		held.hasLocalBody = found.chosen.BodyDisks.Has(k.set.Position)
+		held.hasLocalBody = k.mayHaveLocalBody(found.chosen, a.reporters)
 		if lacking := a.reporters &^ found.chosen.Holders; lacking != 0 && !a.isRecovery {
 			notifyKey(k.set, lacking, replica.MethodRepair, k.key.Name, false)
 		}

@@ -83,6 +83,15 @@ func (k *keyState) expectsLocalBody() bool {
 	return k.holder.replicas.KeepsBody(k.key) && k.set.ReadablePositions().Has(k.set.Position)
 }
 
+// mayHaveLocalBody reports whether this server's disk has the body of version. If a voting disk was only
+// too late to be among reporters, it assumes so: reading shards instead would make further disks late.
+func (k *keyState) mayHaveLocalBody(version *replica.Candidate, reporters quorum.Mask) bool {
+	if reporters.Has(k.set.Position) {
+		return version.BodyDisks.Has(k.set.Position)
+	}
+	return k.holder.replicas.Status(k.set.Index).Voting
+}
+
 // loadData completes held.latest, which is the version that the lock found.
 func (k *keyState) loadData(held *heldLock) error {
 	h := k.holder

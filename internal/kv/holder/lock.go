@@ -40,7 +40,7 @@ type heldLock struct {
 	// latest is the version on which the next write builds. It is nil if recovery could not decide.
 	latest       *record.State
 	needsRewrite bool // latest is recovery's choice, and no commit has started
-	hasLocalBody bool // this server's disk has the whole Data of the version that the lock found
+	hasLocalBody bool // this server's disk probably has the whole Data of the version that the lock found
 
 	// These fields are guarded by the key's mutex.
 	current    *record.State // newest committed version, or nil
