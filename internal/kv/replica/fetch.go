@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
@@ -62,7 +63,8 @@ func (s *Service) FetchBodies(ctx context.Context, set int, versions []disk.Shar
 		missing := &Candidate{Record: version.Record, ShardHolders: r.getPeers() & r.set.ResponsivePositions()}
 		jobs[index] = &repairJob{ScannedKey: &ScannedKey{Key: version.Key, Candidates: Candidates{missing}}, missing: Candidates{missing}}
 	}
-	worker.RunConcurrently(slices.Collect(slices.Chunk(jobs, bodyBatchSize)), fetchConcurrency, func(_ int, batch []*repairJob) {
+	incomplete := r.fetchStoredBodies(ctx, jobs)
+	worker.RunConcurrently(slices.Collect(slices.Chunk(incomplete, bodyBatchSize)), fetchConcurrency, func(_ int, batch []*repairJob) {
 		_ = r.fetchShards(ctx, batch) // The bodies stay nil.
 	})
 	for index, job := range jobs {
@@ -72,8 +74,30 @@ func (s *Service) FetchBodies(ctx context.Context, set int, versions []disk.Shar
 	return bodies
 }
 
+// fetchStoredBodies reads the version of each job from the peer that keeps its body, which costs one
+// seek instead of one for each data shard. It returns the jobs that still need shards.
+func (r *replica) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (incomplete []*repairJob) {
+	usable := r.getPeers() & r.set.ResponsivePositions() & r.set.ReadablePositions() &^ r.slowSources.list()
+	requests := shardRequests{detail: DetailBodies}
+	for _, job := range jobs {
+		position := protocol.FindRange(r.set.Index, job.Key, r.set.AllPositions())
+		if usable.Has(position) && len(requests.keys[position]) < bodyBatchSize {
+			requests.targets |= quorum.MaskOf(position)
+			requests.keys[position] = append(requests.keys[position], job.ScannedKey)
+		}
+	}
+	if requests.targets != 0 {
+		accepted, isTimeout, _ := r.readPeerShards(ctx, &requests, true) // fetchShards replaces what is missing.
+		if isTimeout {
+			r.slowSources.add(requests.targets &^ accepted)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return job.missing[0].HasData() })
+}
+
 // shardRequests holds the keys to read from each peer in one round.
 type shardRequests struct {
+	detail  Detail
 	targets quorum.Mask
 	keys    [quorum.MaxDiskCount][]*ScannedKey
 }
@@ -87,7 +111,7 @@ func (r *replica) fetchShards(ctx context.Context, jobs []*repairJob) error {
 	for {
 		slow := r.slowSources.list() | ^r.set.ReadablePositions()
 		selected := make([]quorum.Mask, len(jobs))
-		var requests shardRequests
+		requests := shardRequests{detail: DetailShards}
 		for index, job := range jobs {
 			selected[index] = job.selectSources(usable&^answered[index], slow, firstPeer)
 			requests.targets |= selected[index]
@@ -126,7 +150,7 @@ func (r *replica) readPeerShards(ctx context.Context, requests *shardRequests, h
 	replies, _ := r.set.Gather(readContext, quorum.GatherPlan{
 		Class: transport.Heal, Method: MethodRead, Targets: requests.targets,
 		BuildRequest: func(position int) []byte {
-			request := ReadRequest{Detail: DetailShards}
+			request := ReadRequest{Detail: requests.detail}
 			for _, key := range requests.keys[position] {
 				request.Keys = append(request.Keys, key.Key)
 			}

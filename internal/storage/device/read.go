@@ -10,6 +10,9 @@ import (
 	"skerry/internal/storage/scheduler"
 )
 
+// maxCachedReadSize covers the layout of a multipart object, which every disk of the set requests in a sweep.
+const maxCachedReadSize = 16 << 10
+
 // ReadFileAt fills b from a file. It returns errcode.ShardNotFound if the file is absent, errcode.ShardCorrupt if the
 // range is unreadable, and the error of ctx if that ends while the read is queued.
 func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset int64, priority scheduler.Class) error {
@@ -23,7 +26,8 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 		return d.ReadRange(HandleKey{Path: path}, b, offset)
 	}
 	// Where a miss costs a seek, large reads must not displace the index from the page cache.
-	key := HandleKey{Path: path, IsDirect: priority == scheduler.Scrub || isRotating && priority != scheduler.Client}
+	isLarge := priority != scheduler.Client && len(b) > maxCachedReadSize
+	key := HandleKey{Path: path, IsDirect: priority == scheduler.Scrub || isRotating && isLarge}
 	// Two ranges that shared a block would move the head backwards, which costs a rotation.
 	alignBoundary := func(index int) int {
 		if index == 0 || index == len(b) {

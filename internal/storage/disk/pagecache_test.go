@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"testing"
@@ -38,19 +39,29 @@ func (f *fixture) makeRotating(seekTime time.Duration) {
 	}
 }
 
-func TestRotatingDiskCachesOnlySmallClientReads(t *testing.T) {
+func TestRotatingDiskCachesOnlySmallReads(t *testing.T) {
 	f, _ := newLoopFixture(t)
 	f.faults = faultfs.New(vfs.Default)
 	f.options.FS = f.faults
 	f.reopen()
 	f.makeRotating(5 * time.Millisecond)
-	record, path := f.getRecord(1), f.findSegment(0).path
-	require.NoError(t, syncAndEvictFile(vfs.Default, path))
-	for _, priority := range []Priority{Bulk, Heal, Maintenance, Client} {
-		shard, err := f.ReadShard(t.Context(), formatKey(1), record, priority)
+	isCachedAfterRead := func(size int, priority Priority) bool {
+		expected := bytes.Repeat([]byte{1}, size)
+		_, err := f.Put("key", Record{Version: Version{Token: 1}, Flags: Marked}, expected, nil)
 		require.NoError(t, err)
-		require.Equal(t, generateShard(1, 1), shard)
-		require.Equal(t, priority == Client, f.device.IsCached(path, int64(record.Location.Position), 1))
+		require.NoError(t, f.Sync(t.Context()))
+		records, err := f.Get("key")
+		require.NoError(t, err)
+		stored := f.findSegment(records[0].Location.Position)
+		require.NoError(t, syncAndEvictFile(vfs.Default, stored.path))
+		shard, err := f.ReadShard(t.Context(), "key", records[0], priority)
+		require.NoError(t, err)
+		require.Equal(t, expected, shard)
+		return f.device.IsCached(stored.path, int64(records[0].Location.Position-stored.Start), size)
+	}
+	for _, priority := range []Priority{Bulk, Heal, Maintenance, Client} {
+		require.Equal(t, priority == Client, isCachedAfterRead(20<<10, priority))
+		require.True(t, isCachedAfterRead(1<<10, priority))
 	}
 }
 
