@@ -19,6 +19,8 @@ import (
 const (
 	// reclaimInterval lets the removals of a container share one commit of the filesystem's journal.
 	reclaimInterval = 2 * time.Second
+	// rotatingGroupExpiryInterval does the same for the few unused slots that each upload leaves.
+	rotatingGroupExpiryInterval = 10 * time.Minute
 
 	// A marker is a row of StateTable that names a container which may hold unreferenced space.
 	// It precedes, in the log, every reservation and removal in that container, and is removed only
@@ -104,9 +106,13 @@ func (s *Store) runReclaimer() {
 }
 
 func (s *Store) beginReclamations() []container.Reclamation {
+	expiryTime := time.Now()
+	if s.IsRotating() && !s.space.isLow() {
+		expiryTime = expiryTime.Truncate(rotatingGroupExpiryInterval)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.containers.allocator.ExpireGroups(time.Now())
+	s.containers.allocator.ExpireGroups(expiryTime)
 	return s.containers.allocator.BeginReclamations()
 }
 
