@@ -32,8 +32,9 @@ const (
 	// wait for the whole backlog of an overloaded disk.
 	clientLead = 40 * time.Millisecond
 	// While the oldest Client call has waited for overloadDelay, the newest runs first. In arrival order
-	// every read would be late, and the hedges and retries of late reads would sustain the overload.
-	overloadDelay = 200 * time.Millisecond
+	// every read would soon time out, and the retries would sustain the overload. This is a last resort: a
+	// request needs several disks, so each read that starves wastes those of the others.
+	overloadDelay = 3 * time.Second
 	// anticipationTime is how long the disk stays idle after a foreground call, unless a background
 	// call is due. The next commit usually arrives within it.
 	anticipationTime = 2 * time.Millisecond

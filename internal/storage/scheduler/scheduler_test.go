@@ -171,25 +171,21 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 	})
 }
 
-// Each late read is hedged by four, as when a body is decoded from shards. That exceeds the disk's capacity.
-func TestDiskRecoversFromStallDespiteHedges(t *testing.T) {
+// Each read that times out is replaced by four, which exceeds the disk's capacity. Like index reads, none is canceled.
+func TestDiskRecoversFromStallDespiteRetries(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
-		const readCount = 1200
-		read := func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			_ = f.occupyDisk(ctx, Client, seekTime)
-		}
-		f.startCall(Commit, 3*time.Second, make(chan Class, 1))
+		const readCount = 8000
+		read := func() { _ = f.occupyDisk(t.Context(), Client, seekTime) }
+		f.startCall(Commit, 10*time.Second, make(chan Class, 1))
 		for index := range readCount {
 			f.callers.Go(func() {
-				hedge := time.AfterFunc(750*time.Millisecond, func() {
+				retry := time.AfterFunc(5*time.Second, func() {
 					for range 4 {
 						f.callers.Go(read)
 					}
 				})
 				read()
-				isTimely := hedge.Stop()
+				isTimely := retry.Stop()
 				assert.True(t, isTimely || index < readCount/2, "index=%d", index)
 			})
 			time.Sleep(3 * seekTime)
