@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,6 +47,8 @@ type shardRead struct {
 
 // isExpected reports whether the data has arrived, or is likely to arrive in time.
 func (r *shardRead) isExpected() bool { return r.data != nil || !r.call.isFinished && !r.call.isLate }
+
+func (r *shardRead) isMissing() bool { return errors.Is(r.err, disk.ErrNotFound) }
 
 // diskCall is one message with reads for one disk, which serves adjacent ones with one seek.
 type diskCall struct {
@@ -133,6 +136,9 @@ func (g *gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
 // orderSources starts at a random position, to spread the load. A rebuild advances at the rate of its
 // busiest source, so it prefers the disks on which it has the fewest calls outstanding.
+//
+// Another disk that is being rebuilt has the fewest, because it refuses at once. It comes last: each
+// refusal makes it repair that shard out of order, at the cost of a seek on every source.
 func (g *gatherer) orderSources() {
 	order := g.sourceOrder[:g.set.DiskCount]
 	first := rand.IntN(len(order))
@@ -145,6 +151,9 @@ func (g *gatherer) orderSources() {
 	var callCounts [quorum.MaxDiskCount]int32
 	for position := range callCounts {
 		callCounts[position] = g.service.getLocalDisk(g.set.Index).healCallCounts[position].Load()
+		if g.set.Health[position].LacksShards() {
+			callCounts[position] = math.MaxInt32
+		}
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(callCounts[a], callCounts[b]) })
 }
@@ -217,6 +226,9 @@ func (g *gatherer) finishCall(result callResult) {
 		}
 		return
 	}
+	if g.isHealing() && slices.ContainsFunc(call.reads, (*shardRead).isMissing) {
+		g.set.Health[call.position].RecordMissingShard()
+	}
 	g.service.recordRotation(g.set.Index, call.position, isRotating)
 	g.policy.latency.AddSample(time.Since(call.startedAt))
 	g.set.Hedges.CreditRequests(1)
@@ -232,7 +244,7 @@ func (g *gatherer) recordRaces() {
 	}
 }
 
-// markLateCalls hedges within the budget, and regardless of it for a stalled disk.
+// markLateCalls hedges the calls to disks that are no longer readable, and others as far as the set admits.
 func (g *gatherer) markLateCalls(hedgeDelay time.Duration) {
 	// The other ranges of a span are already sources.
 	hedgeCost := max(1, g.spans[0].extent.DataShards+1-len(g.spans[0].ranges))
@@ -242,10 +254,10 @@ func (g *gatherer) markLateCalls(hedgeDelay time.Duration) {
 		}
 		age := min(time.Since(call.startedAt), g.waited)
 		isStalled := age >= stallTimeout+2*hedgeDelay
-		if isStalled && !g.isHealing() {
+		if isStalled && !g.isHealing() && !g.set.IsOverloaded() {
 			g.set.Health[call.position].RecordStall()
 		}
-		call.isLate = isStalled || !g.readable.Has(call.position) || age >= hedgeDelay && g.set.Hedges.TrySpend(hedgeCost)
+		call.isLate = !g.readable.Has(call.position) || age >= hedgeDelay && g.set.AdmitHedge(hedgeCost, isStalled)
 		if call.isLate {
 			g.service.counters.hedgedReads.Add(1)
 		}

@@ -146,7 +146,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if options.BeforeStart != nil {
 		options.BeforeStart(n)
 	}
-	faultReporter := quorum.NewFaultReporter(n.Transport, n.Replicas.Sets(), n.isDiskSlow)
+	faultReporter := quorum.NewFaultReporter(n.Transport, n.Replicas.Sets(), n.getDiskCondition)
 	n.Transport.Start()
 	go faultReporter.Run()
 	n.Locks.Start()
@@ -162,9 +162,12 @@ func NewNode(options NodeOptions) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) isDiskSlow(set int) bool {
+func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	store := n.Replicas.Store(set)
-	return store != nil && store.IsSlow()
+	if store == nil {
+		return quorum.DiskCondition{}
+	}
+	return quorum.DiskCondition{IsSlow: store.IsSlow(), IsBusy: store.IsBusy()}
 }
 
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {

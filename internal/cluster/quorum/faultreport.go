@@ -22,21 +22,27 @@ const (
 	settlingTickCount = 5
 )
 
-// faultReport is what a server sends to all others while it has a slow disk, or a peer that is silent or stutters.
+// faultReport is what a server sends to all others while it has a slow or busy disk, or a peer that is silent or stutters.
 type faultReport struct {
 	slowSets          []int // those of the sender's slow disks
+	busySets          []int // those of its busy ones
 	silentServers     []int
 	stutteringServers []int
 }
 
 func (r faultReport) append(b []byte) []byte {
 	b = appendIndexes(b, r.slowSets)
+	b = appendIndexes(b, r.busySets)
 	b = appendIndexes(b, r.silentServers)
 	return appendIndexes(b, r.stutteringServers)
 }
 
 func readFaultReport(d *wire.Decoder) faultReport {
-	return faultReport{slowSets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
+	return faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
+}
+
+func (r faultReport) isEmpty() bool {
+	return len(r.slowSets)+len(r.busySets)+len(r.silentServers)+len(r.stutteringServers) == 0
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -71,21 +77,29 @@ func (p *peerFaults) canRelayTo(server int) bool {
 	return !p.isSilent && p.isSettled() && !reportsSilence
 }
 
+// DiskCondition is what a server reports about one of its disks.
+type DiskCondition struct {
+	// IsSlow means that the device's calls take far longer than those of any healthy disk.
+	IsSlow bool
+	// IsBusy means that the disk has too few spare seeks for the reads that would replace another's.
+	IsBusy bool
+}
+
 // FaultReporter exchanges the facts that a server cannot learn quickly from its own requests. It sends
 // too few to any one disk or peer to notice that it is slow, and it cannot tell a stopped peer from
-// a broken link. Reports affect only routing, and a cluster without faults sends none.
+// a broken link. Reports affect only routing, and a cluster without faults or overload sends none.
 type FaultReporter struct {
-	transport       *transport.Transport
-	sets            *Sets
-	isLocalDiskSlow func(set int) bool
+	transport        *transport.Transport
+	sets             *Sets
+	getDiskCondition func(set int) DiskCondition
 
 	mutex sync.Mutex
 	peers map[int]*peerFaults // by server
 }
 
 // NewFaultReporter registers its method on t.
-func NewFaultReporter(t *transport.Transport, sets *Sets, isLocalDiskSlow func(set int) bool) *FaultReporter {
-	r := &FaultReporter{transport: t, sets: sets, isLocalDiskSlow: isLocalDiskSlow, peers: map[int]*peerFaults{}}
+func NewFaultReporter(t *transport.Transport, sets *Sets, getDiskCondition func(set int) DiskCondition) *FaultReporter {
+	r := &FaultReporter{transport: t, sets: sets, getDiskCondition: getDiskCondition, peers: map[int]*peerFaults{}}
 	t.Handle(methodReportFaults, r.handleReport)
 	return r
 }
@@ -111,8 +125,15 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 	var servers []int
 	for _, set := range sets {
 		servers = append(servers, set.Servers...)
-		if set.Position >= 0 && r.isLocalDiskSlow(set.Index) {
+		if set.Position < 0 {
+			continue
+		}
+		condition := r.getDiskCondition(set.Index)
+		if condition.IsSlow {
 			report.slowSets = append(report.slowSets, set.Index)
+		}
+		if condition.IsBusy {
+			report.busySets = append(report.busySets, set.Index)
 		}
 	}
 	slices.Sort(servers)
@@ -123,7 +144,7 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 			report.stutteringServers = append(report.stutteringServers, server)
 		}
 	}
-	if len(report.slowSets)+len(report.silentServers)+len(report.stutteringServers) == 0 {
+	if report.isEmpty() {
 		return
 	}
 	message := report.append(nil)
@@ -190,20 +211,31 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 			r.transport.WatchForStalls(server) // The fault may be the sender's, so this server judges for itself.
 		}
 	}
-	sets := r.sets.ListAll()
-	for _, index := range report.slowSets {
-		if index >= len(sets) {
-			continue // The sender has a newer layout.
-		}
-		for position := range sets[index].FindPositions(request.From).Positions() {
-			sets[index].Health[position].reportedSlow.impose(faultReportLifetime)
-		}
+	for _, health := range r.listDisks(request.From, report.slowSets) {
+		health.reportedSlow.impose(faultReportLifetime)
+	}
+	for _, health := range r.listDisks(request.From, report.busySets) {
+		health.reportedBusy.impose(faultReportLifetime)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer := r.getPeerLocked(request.From)
 	peer.silentServers = report.silentServers
 	peer.reportedAt = time.Now()
+}
+
+// listDisks returns the health of the disks that server has in the sets with setIndexes.
+func (r *FaultReporter) listDisks(server int, setIndexes []int) (disks []*DiskHealth) {
+	sets := r.sets.ListAll()
+	for _, index := range setIndexes {
+		if index >= len(sets) {
+			continue // The server has a newer layout.
+		}
+		for position := range sets[index].FindPositions(server).Positions() {
+			disks = append(disks, &sets[index].Health[position])
+		}
+	}
+	return disks
 }
 
 // GetRelays returns the positions whose servers reach the server of the disk, if this server does not.

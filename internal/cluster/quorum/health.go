@@ -14,6 +14,8 @@ const (
 	stallPenalty = 3 * time.Second
 	// slowIndexPenalty is long, because any other disk answers an index read at the same cost.
 	slowIndexPenalty = 30 * time.Second
+	// missingShardPenalty is long, because healing has spare sources, and a rebuild takes hours.
+	missingShardPenalty = 30 * time.Second
 	// maxLostRaces is the number of consecutive lost races that makes a disk slow. One lost race
 	// is usually a queue that has drained before the next read arrives.
 	maxLostRaces = 2
@@ -47,10 +49,12 @@ func (p *penalty) isActive() bool {
 type DiskHealth struct {
 	failed, stalled, slow penalty
 	slowIndex             penalty // an index read has lost its race
+	missingShard          penalty
 	lostRaceCount         atomic.Int32
 
 	// FaultReporter sets these.
 	reportedSlow penalty
+	reportedBusy penalty
 	relays       atomic.Uint32 // a Mask
 }
 
@@ -84,19 +88,44 @@ func (h *DiskHealth) RecordTimelyRead() {
 	}
 }
 
+// RecordMissingShard notes a healing read of a shard that the disk does not have.
+func (h *DiskHealth) RecordMissingShard() { h.missingShard.impose(missingShardPenalty) }
+
+// LacksShards reports whether the disk is probably being healed itself.
+func (h *DiskHealth) LacksShards() bool { return h.missingShard.isActive() }
+
 // IsSlow reports whether the disk's latest reads lost their races, or its server reports it as slow.
 func (h *DiskHealth) IsSlow() bool { return h.slow.isActive() || h.reportedSlow.isActive() }
 
+// IsOverloaded reports whether more disks are busy than faults explain. A late read then waits in a
+// queue, and the several reads that could replace it would make the next ones late.
+func (s *Set) IsOverloaded() bool {
+	busyCount := 0
+	for position := range s.Servers {
+		if s.Health[position].reportedBusy.isActive() {
+			busyCount++
+		}
+	}
+	return busyCount > s.ParityCount
+}
+
 // ReadablePositions returns the disks to read from: those that are responsive and neither stalled
 // nor slow. If more disks fail that test than parity can replace, it returns all of them: the likely
-// cause is then this server's own pause or overload, which further reads would only worsen.
+// cause is then this server's own pause or overload, which further reads would only worsen. In an
+// overloaded set, reads of any disk are late, so only its own server's report counts against one.
 func (s *Set) ReadablePositions() Mask {
 	readable := s.ResponsivePositions()
+	var late Mask
 	for position := range readable.Positions() {
 		health := &s.Health[position]
-		if health.IsSlow() || health.stalled.isActive() {
+		if health.reportedSlow.isActive() {
 			readable &^= MaskOf(position)
+		} else if health.slow.isActive() || health.stalled.isActive() {
+			late |= MaskOf(position)
 		}
+	}
+	if late != 0 && !s.IsOverloaded() {
+		readable &^= late
 	}
 	if readable.Count() < s.WriteQuorum() {
 		return s.AllPositions()

@@ -47,6 +47,15 @@ func (b *HedgeBudget) TrySpend(requestCount int) bool {
 	}
 }
 
+// AdmitHedge reports whether requestCount requests may replace one that is late, or even stalled.
+// An overloaded set reserves its budget for stalled ones, which elsewhere need none.
+func (s *Set) AdmitHedge(requestCount int, isStalled bool) bool {
+	if s.IsOverloaded() {
+		return isStalled && s.Hedges.TrySpend(requestCount)
+	}
+	return isStalled || s.Hedges.TrySpend(requestCount)
+}
+
 // LatencyEstimator derives a hedge delay from the latencies of one kind of request. The zero value
 // is ready. Concurrent samples may overwrite each other, which only slows the adaptation.
 type LatencyEstimator struct {

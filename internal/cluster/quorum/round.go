@@ -18,7 +18,7 @@ const (
 	defaultReplyTimeout = 5 * time.Second
 
 	minHedgeDelay = 10 * time.Millisecond
-	// stallDelay is the age at which a request is replaced regardless of the hedge budget.
+	// stallDelay is the age at which a request counts as stalled for Set.AdmitHedge.
 	stallDelay = 750 * time.Millisecond
 	// maxCheckInterval bounds how long a round takes to notice an unresponsive server.
 	maxCheckInterval = 100 * time.Millisecond
@@ -196,10 +196,11 @@ func (r *Round) checkDelay() step {
 	age := time.Since(r.startTime)
 	if age >= r.hedgeDelay {
 		r.hedgeDelay = age + min(age, stallDelay/3)
-		if age >= stallDelay {
-			askCount = max(askCount, r.plan.HedgeCount, 1)
-		} else if askCount == 0 && r.set.Hedges.TrySpend(r.plan.HedgeCount) {
-			askCount = r.plan.HedgeCount
+		hedgeCount := max(r.plan.HedgeCount, 1)
+		isStalled := age >= stallDelay
+		awaitsFaultyDisk := isStalled && r.asked&^r.replied&^r.set.ReadablePositions() != 0
+		if awaitsFaultyDisk || askCount == 0 && r.set.AdmitHedge(hedgeCount, isStalled) {
+			askCount = max(askCount, hedgeCount)
 		}
 	}
 	if askCount > 0 {

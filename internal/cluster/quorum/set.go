@@ -114,6 +114,9 @@ func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) 
 			healthy &^= MaskOf(position)
 		}
 	}
+	if healthy != readable && s.IsOverloaded() {
+		healthy = readable // Avoiding some disks would concentrate the load on the others.
+	}
 	for _, tier := range [...]Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
 		for _, position := range s.preference {
 			selected |= tier &^ excluded & MaskOf(position)

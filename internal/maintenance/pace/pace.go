@@ -135,8 +135,8 @@ func (p *Pacer) recordWork(worked time.Duration) {
 	p.requests.activity += float64(worked) / float64(activityTimeConstant)
 }
 
-func (p *Pacer) isRotating(set int) bool {
+func (p *Pacer) getSetLoad(set int) SetLoad {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.sets[set].load.IsRotating
+	return p.sets[set].load
 }

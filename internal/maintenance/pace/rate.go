@@ -64,11 +64,13 @@ func (p *Pacer) AdmitBytes(ctx context.Context, set, maxCount int) int {
 }
 
 // SelectBatchBytes returns the shard bytes that a rebuild of set should read from a source at once.
+// Busy hard disks can deliver the higher floor for several lost disks only in larger reads.
 func (p *Pacer) SelectBatchBytes(set int) int64 {
+	load := p.getSetLoad(set)
 	switch {
-	case p.DutyCycle(set) == 1:
+	case p.DutyCycle(set) == 1, load.IsRotating && load.LostDiskCount > 1:
 		return MaxBatchBytes
-	case p.isRotating(set):
+	case load.IsRotating:
 		return rotatingByteBatchSize
 	default:
 		return flashBatchBytes
@@ -79,7 +81,7 @@ func (p *Pacer) admitBatch(ctx context.Context, set int, limit rateLimit, maxCou
 	count = maxCount
 	if dutyCycle := p.DutyCycle(set); dutyCycle < 1 {
 		unit := limit.minBatchSize
-		if p.isRotating(set) {
+		if p.getSetLoad(set).IsRotating {
 			unit = limit.rotatingBatchSize
 		}
 		countPerMicrosecond := limit.computeCountPerMicrosecond(dutyCycle)

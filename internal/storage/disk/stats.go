@@ -45,3 +45,10 @@ func (s *Store) CountCorruption() { s.device.CorruptCount.Add(1) }
 
 // IsSlow reports whether the device's recent calls took far longer than any healthy disk needs.
 func (s *Store) IsSlow() bool { return s.device.IsSlow() }
+
+// IsBusy reports whether small reads occupy so much of a rotating disk that it could not serve twice as many.
+func (s *Store) IsBusy() bool {
+	// Commits take a further sixth of the time.
+	const minBusyUtilization = 0.4
+	return s.IsRotating() && s.GetLoad().Utilization[Client] > minBusyUtilization
+}
