@@ -24,6 +24,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Disk: the CPU time of a commit](disk-commit-cost.md)
 - [Disk: optional flash](disk-flash.md)
 - [Disk: 30 minutes with all background work](disk-long-run.md)
+- [Disk: an overload that sustained itself](disk-overload.md)
 - [Disk: index block size, and 50 million records](disk-index-blocks.md)
 - [Disk lifecycle and the cluster state](disk-lifecycle.md)
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
