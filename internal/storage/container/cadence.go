@@ -44,9 +44,12 @@ func (c *Cadence) ObserveArrival(now time.Time) {
 	// A lone client has nobody to share a flush with.
 	isConcurrent := now.Sub(c.overlapTime) < arrivalWindow
 	if isFrequent && isConcurrent {
-		c.batchingEnd = now.Add(batchingDuration)
+		c.StartBatching(now)
 	}
 }
+
+// StartBatching delays the flushes and commits of the next batchingDuration.
+func (c *Cadence) StartBatching(now time.Time) { c.batchingEnd = now.Add(batchingDuration) }
 
 // ComputeFlushDelay returns how long a shard that arrives at now waits for its flush, or 0.
 func (c *Cadence) ComputeFlushDelay(now time.Time) time.Duration {

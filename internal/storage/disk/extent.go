@@ -186,6 +186,9 @@ func (s *Store) updateExtents(ids []ExtentID, change func(batch *extentBatch, ke
 // SetExtentFences durably sets ExtentInfo.Fenced for those of ids that have a shard, with one
 // flush. Replacing a shard keeps its fence.
 func (s *Store) SetExtentFences(fenced bool, ids ...ExtentID) error {
+	if fenced {
+		defer s.expectRewrites(len(ids))
+	}
 	return s.updateExtents(ids, func(_ *extentBatch, key string, current *storedExtent) error {
 		if current.Fenced == fenced {
 			return nil

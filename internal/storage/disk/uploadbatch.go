@@ -17,7 +17,7 @@ func (s *Store) observeUpload(priority Priority) (flushDelay time.Duration) {
 // tryDelayCommitLocked requests a later commit for a record with flags, if that belongs to a batch of
 // uploads. Any earlier commit includes the record, so a disk with small writes delays nothing.
 func (s *Store) tryDelayCommitLocked(flags Flags) bool {
-	if flags&HasExtents == 0 || !s.device.IsFileRotating(s.log.getActiveSegment().path) {
+	if !isBatchedRecord(flags) || !s.device.IsFileRotating(s.log.getActiveSegment().path) {
 		return false
 	}
 	delay := s.containers.cadence.ComputeCommitDelay(time.Now())
@@ -26,4 +26,21 @@ func (s *Store) tryDelayCommitLocked(flags Flags) bool {
 	}
 	time.AfterFunc(delay, func() { notify(s.commitSignal) })
 	return true
+}
+
+// isBatchedRecord selects the records of uploads, and the tombstones that garbage collection rewrites.
+func isBatchedRecord(flags Flags) bool {
+	const rewrittenTombstone = Tombstone | Essential
+	return flags&HasExtents != 0 || flags&rewrittenTombstone == rewrittenTombstone
+}
+
+// expectRewrites follows the fencing of shardCount shards, whose records garbage collection rewrites next.
+func (s *Store) expectRewrites(shardCount int) {
+	const minBatchedRewrites = 8
+	if shardCount < minBatchedRewrites {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.containers.cadence.StartBatching(time.Now())
 }
