@@ -4,13 +4,13 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/config"
+	"skerry/internal/testutil/virtualtime"
 )
 
 // delayedHosts answers each request with 200 after the delay of its host.
@@ -24,7 +24,7 @@ func (delays delayedHosts) RoundTrip(request *http.Request) (*http.Response, err
 }
 
 func TestOverloadedServerIsSelectedWithoutWaitingForAPausedOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const overloadDelay = 5 * time.Second
 		c := newClient(&http.Transport{}, config.Credentials{}, config.DefaultRegion)
 		c.http.Transport = delayedHosts{"127.0.0.1:1": time.Hour, "127.0.0.1:2": overloadDelay}

@@ -6,11 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
 )
 
 const maxDelay = 100 * time.Millisecond
@@ -38,7 +39,7 @@ func TestRequestsGetTheResultOfALaterCall(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				group := NewGroup[string, int](1, maxDelay)
 				results := make([]int, len(test.requests))
 				var requests sync.WaitGroup
@@ -72,7 +73,7 @@ func (r request) run(ctx context.Context, group *Group[string, int], index int) 
 
 func TestCallLiesWithinEachRequestThatItAnswers(t *testing.T) {
 	type call struct{ key, startOrder int64 }
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		const requestCount = 2000
 		random := rand.New(rand.NewPCG(1, 2))
 		group := NewGroup[int64, call](2, maxDelay)

@@ -2,10 +2,11 @@ package stall
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
 )
 
 // runFor advances the time without a stall.
@@ -32,7 +33,7 @@ func TestArrivalAge(t *testing.T) {
 	}
 	for name, stallFor := range stalls {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
 				m := NewMonitor()
 				runFor(m, time.Minute)
 				before := m.Now()
@@ -59,7 +60,7 @@ func TestArrivalAge(t *testing.T) {
 }
 
 func TestOldStallsAreMergedAndStillCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		m := NewMonitor()
 		uploading := m.BeginArrival(0)
 		for range 2 * maxRecordedStalls {
@@ -72,7 +73,7 @@ func TestOldStallsAreMergedAndStillCount(t *testing.T) {
 }
 
 func TestFreezeThatIsRevealedInDistantStepsCountsAsOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		m := NewMonitor()
 		m.AdvanceTo(m.Now() + 3*time.Second)
 		runFor(m, time.Second)
@@ -83,7 +84,7 @@ func TestFreezeThatIsRevealedInDistantStepsCountsAsOne(t *testing.T) {
 }
 
 func TestRetransmissionThatArrivesDuringASecondStallCountsBoth(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		m := NewMonitor()
 		m.AdvanceTo(m.Now() + 2*time.Second)
 		runFor(m, time.Second)

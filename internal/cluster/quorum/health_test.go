@@ -2,14 +2,15 @@ package quorum
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
 )
 
 func TestDiskIsSlowAfterConsecutiveLostRaces(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		var health DiskHealth
 		health.RecordLostRace()
 		health.RecordTimelyRead()
@@ -28,7 +29,7 @@ func TestDiskIsSlowAfterConsecutiveLostRaces(t *testing.T) {
 }
 
 func TestStallAffectsWritesLongerThanReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
 		var health DiskHealth
 		health.RecordStall()
 		require.True(t, health.stalled.isActive())
