@@ -14,6 +14,9 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
 )
@@ -39,10 +42,11 @@ func (s *scenario) measurePhases(ctx context.Context) (r report, err error) {
 	}{
 		{"start", &measurement{}, s.createBucket},
 		{"without locks", &r.withoutLocks, s.stayIdle},
+		{"write", &measurement{}, s.putObjects},
 		{"acquire", &r.acquire, s.acquireLocks},
 		{"with locks", &r.withLocks, s.stayIdle},
 		{"saturated", &r.saturated, s.saturateLinks},
-		{"reuse", &r.reuse, s.accessKeys},
+		{"reuse", &r.reuse, s.readOwnKeys},
 	} {
 		slog.Info("starting", "phase", phase.name)
 		own, err := s.measurePhase(ctx, phase.run)
@@ -98,20 +102,45 @@ func (s *scenario) stayIdle(ctx context.Context) error {
 
 func (s *scenario) acquireLocks(ctx context.Context) error {
 	defer clock.Sleep(ctx, settleTime)
-	return s.accessKeys(ctx)
+	return s.readOwnKeys(ctx)
 }
 
-// accessKeys writes or reads this server's share of the keys. Their holders keep the locks.
-func (s *scenario) accessKeys(ctx context.Context) error {
+// isWritten selects the keys that get an object and a write lock. The others get a read lock.
+func (s *scenario) isWritten(keyIndex int) bool { return keyIndex < s.LockCount/2 }
+
+// putObjects writes this server's share of the objects.
+func (s *scenario) putObjects(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lockConcurrency)
-	for index := s.self; index < s.LockCount; index += len(s.cluster.Servers) {
-		group.Go(func() (err error) {
+	for index := s.self; s.isWritten(index); index += len(s.cluster.Servers) {
+		group.Go(func() error {
 			key := strconv.Itoa(index)
-			if index < s.LockCount/2 {
-				body := object.Body{Reader: strings.NewReader(key), Size: int64(len(key))}
-				_, err = s.Objects.PutObject(ctx, object.PutRequest{Bucket: bucket, Key: key, Body: body})
-			} else if _, err = s.Objects.StatObject(ctx, bucket, key); errors.Is(err, object.ErrNoSuchKey) {
+			body := object.Body{Reader: strings.NewReader(key), Size: int64(len(key))}
+			_, err := s.Objects.PutObject(ctx, object.PutRequest{Bucket: bucket, Key: key, Body: body})
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// readOwnKeys reads, under their locks, the keys whose preferred holder is this server. It bypasses the
+// gateway, which selects other holders for 7 s after a short stall although no lock was lost.
+func (s *scenario) readOwnKeys(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lockConcurrency)
+	for index := range s.LockCount {
+		key := s.Objects.LocateObject(bucket, strconv.Itoa(index))
+		set := s.Replicas.Sets().Get(key.Set)
+		if protocol.FindRange(key.Set, key.Name, set.AllPositions()) != set.Position {
+			continue
+		}
+		request := &forward.Request{Kind: forward.Read, Key: key, IsForced: true}
+		if s.isWritten(index) {
+			request.Kind = forward.ReadPredecessor
+		}
+		group.Go(func() error {
+			err := forward.Send(ctx, set, set.Position, request).Err
+			if errors.Is(err, record.ErrNotFound) && !s.isWritten(index) {
 				return nil
 			}
 			return err
