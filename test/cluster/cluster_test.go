@@ -43,6 +43,9 @@ func runBench(t *testing.T, c *cluster.Cluster, injectFaults func(), arguments .
 }
 
 func TestPipelineWithPausedServerAndReplacedDisk(t *testing.T) {
+	// Without a bound, each request that finds all connections busy starts a TLS handshake.
+	// On a busy machine these take the processors from the requests, which then time out.
+	const maxInFlightFlag = "--max-in-flight=64"
 	c := cluster.New(t, cluster.Options{ServerCount: 8, DisksPerServer: 2, HTTPS: true})
 	report := runBench(t, c, func() {
 		time.Sleep(time.Second)
@@ -50,7 +53,7 @@ func TestPipelineWithPausedServerAndReplacedDisk(t *testing.T) {
 		c.ReplaceDisk(2, 0)
 		time.Sleep(6 * time.Second)
 		c.Resume(1)
-	}, "pipeline", "--keys=1000", "--manifests=50", "--files=2", "--file-size=8MiB", "--rate=300", "--duration=10s")
+	}, "pipeline", "--keys=1000", "--manifests=50", "--files=2", "--file-size=8MiB", "--rate=300", "--duration=10s", maxInFlightFlag)
 	assert.Zero(t, report.Total.All.Failed+report.Total.Caught.Failed)
 	c.WaitForState("healthy", time.Minute)
 	c.Stop(c.ListServers()...)
