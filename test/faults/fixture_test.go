@@ -59,23 +59,25 @@ func startSerialFixture(t *testing.T, options cluster.Options, requestTimeout ti
 	f.recorder = history.NewRecorder(history.Options{
 		Endpoints: f.Endpoints, AccessKey: f.AccessKey, SecretKey: f.SecretKey, Bucket: bucket, Timeout: requestTimeout,
 	})
+	// Its removal is a cleanup, which must be registered first to run after saveLogs.
+	artifactDirectory := t.ArtifactDir()
 	t.Cleanup(func() {
 		f.admin.Close()
 		f.recorder.Close()
 		t.Log(f.recorder.FormatSummary())
 		assert.NoError(t, f.recorder.Check())
-		f.saveLogs()
+		f.saveLogs(artifactDirectory)
 	})
 	require.NoError(t, f.recorder.CreateBucket(newRecoveryContext(f.T)))
 	return f
 }
 
-// saveLogs copies the server logs to the directory that `go test -artifacts` keeps.
-func (f *fixture) saveLogs() {
+// saveLogs copies the server logs to artifactDirectory, which `go test -artifacts` keeps.
+func (f *fixture) saveLogs(artifactDirectory string) {
 	for _, server := range f.ListServers() {
 		log, err := os.ReadFile(f.LogPath(server))
 		require.NoError(f, err)
-		require.NoError(f, os.WriteFile(filepath.Join(f.ArtifactDir(), filepath.Base(f.LogPath(server))), log, 0o600))
+		require.NoError(f, os.WriteFile(filepath.Join(artifactDirectory, filepath.Base(f.LogPath(server))), log, 0o600))
 	}
 }
 
