@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/console"
+	"skerry/internal/base/clock"
 	"skerry/internal/testutil/prerequisite"
 	"skerry/internal/testutil/testclient"
 	"skerry/internal/testutil/testnode"
@@ -130,6 +131,24 @@ func (e endpoint) createContention(t *testing.T, keys []string) {
 	writers.Wait()
 }
 
+// startContention repeats createContention until stop is called, because the counts of waiting requests decay.
+func (e endpoint) startContention(t *testing.T, keys []string) (stop func()) {
+	e.createContention(t, keys)
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	task.Go(func() {
+		for clock.Sleep(ctx, time.Second) {
+			e.createContention(t, keys)
+		}
+	})
+	stop = func() {
+		cancel()
+		task.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
 func TestConsoleInChromium(t *testing.T) {
 	b := startBrowser(t)
 	cluster := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 2})
@@ -149,7 +168,7 @@ func TestConsoleInChromium(t *testing.T) {
 	b.runActions(chromedp.Navigate(server.URL + console.Path))
 	b.submitLogin(testnode.AccessKey, "wrong")
 	b.waitForText("[role=alert]", "secret key is wrong")
-	e.createContention(t, hostileKeys)
+	stopContention := e.startContention(t, hostileKeys)
 	b.submitLogin(testnode.AccessKey, testnode.SecretKey)
 	b.waitForText("#state", "healthy")
 	b.waitForOnlineDisks(cluster, 8)
@@ -161,6 +180,7 @@ func TestConsoleInChromium(t *testing.T) {
 	}
 	b.waitForCount("#contention td *", 0)
 	b.requireNoOverflow()
+	stopContention()
 
 	t.Log("plots and disk selection")
 	b.waitForCount(`#rate path[data-tone=writes][d^=M]`, 1)
