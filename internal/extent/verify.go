@@ -140,9 +140,13 @@ func (v *shardVerifier) verifyShards(ctx context.Context, infos []disk.ExtentInf
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(1)
 	for reads, pooled := range splitIntoVerifySteps(infos) {
-		v.store.ReadExtents(ctx, reads, disk.Scrub)
+		var copies []func()
+		v.store.FetchExtents(ctx, reads, disk.Scrub, func(fillBuffers func()) { copies = append(copies, fillBuffers) })
 		checks.Go(func() error {
 			defer buffer.Put(pooled)
+			for _, fillBuffers := range copies {
+				fillBuffers()
+			}
 			return v.checkReads(reads)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/pagecache"
 )
 
 const (
@@ -86,6 +87,12 @@ func (r *locatedRead) getEnd() int64 { return r.start + int64(len(r.Buffer)) }
 
 // ReadExtents is ReadExtent for many ranges, in physical order, with one read for neighbouring ones.
 func (s *Store) ReadExtents(ctx context.Context, reads []ExtentRead, priority Priority) {
+	s.FetchExtents(ctx, reads, priority, func(fillBuffers func()) { fillBuffers() })
+}
+
+// FetchExtents is ReadExtents for a caller that keeps the disk busy while it copies. It sets each Err.
+// The buffers are filled once the caller has run every function that was passed to scheduleCopy.
+func (s *Store) FetchExtents(ctx context.Context, reads []ExtentRead, priority Priority, scheduleCopy func(fillBuffers func())) {
 	readSingle := func(read *ExtentRead) {
 		_, read.Err = s.ReadExtent(ctx, read.ID, read.Buffer, read.Offset, priority)
 	}
@@ -105,12 +112,20 @@ func (s *Store) ReadExtents(ctx context.Context, reads []ExtentRead, priority Pr
 	slices.SortFunc(located, func(a, b *locatedRead) int { return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.start, b.start)) })
 	for len(located) > 0 {
 		count, end := findNeighbouringReads(located)
+		var shared *sharedRead
+		if count > 1 {
+			shared = s.readNeighbours(ctx, located[0], end, priority)
+		}
 		// After a failure, separate reads confine the error to the shards that cause it.
-		isRead := count > 1 && s.readNeighbours(ctx, located[:count], end, priority) == nil
 		for _, read := range located[:count] {
-			if !isRead || s.checkNotReclaimed(&read.stored, reclaimCount) != nil {
+			if shared != nil && s.checkNotReclaimed(&read.stored, reclaimCount) == nil {
+				shared.reads = append(shared.reads, read)
+			} else {
 				readSingle(read.ExtentRead)
 			}
+		}
+		if shared != nil {
+			scheduleCopy(shared.fillBuffers)
 		}
 		located = located[count:]
 	}
@@ -147,20 +162,34 @@ func findNeighbouringReads(reads []*locatedRead) (count int, end int64) {
 	return count, end
 }
 
-func (s *Store) readNeighbours(ctx context.Context, reads []*locatedRead, end int64, priority Priority) (err error) {
-	first := reads[0]
-	data := buffer.Get(int(end - first.start))
-	defer buffer.Put(data)
+// sharedRead holds the bytes, from start on, of neighbouring reads.
+type sharedRead struct {
+	start        int64
+	data, pooled []byte
+	reads        []*locatedRead
+}
+
+// readNeighbours reads from the start of first to end. It returns nil if that fails.
+func (s *Store) readNeighbours(ctx context.Context, first *locatedRead, end int64, priority Priority) *sharedRead {
+	// A shard in a container starts at a block, so a direct read needs no buffer of its own.
+	data, pooled := pagecache.GetAlignedBuffer(int(end - first.start))
+	var err error
 	if first.stored.isLogged() {
 		err = s.readLog(ctx, data, uint64(first.start), priority)
 	} else {
 		err = s.device.ReadFileAt(ctx, first.path, data, first.start, priority)
 	}
 	if err != nil {
-		return err
+		buffer.Put(pooled)
+		return nil
 	}
-	for _, read := range reads {
-		copy(read.Buffer, data[read.start-first.start:])
+	return &sharedRead{start: first.start, data: data, pooled: pooled}
+}
+
+// fillBuffers releases data.
+func (r *sharedRead) fillBuffers() {
+	for _, read := range r.reads {
+		copy(read.Buffer, r.data[read.start-r.start:])
 	}
-	return nil
+	buffer.Put(r.pooled)
 }

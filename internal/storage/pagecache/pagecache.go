@@ -59,12 +59,24 @@ func ReadDirect(file vfs.File, b []byte, offset int64) error {
 		return err
 	}
 	skippedSize := int(offset % BlockSize)
+	isAligned := skippedSize == 0 && len(b)%BlockSize == 0 && computeMisalignment(b) == 0
+	if isAligned {
+		return readAligned(file, b, offset, len(b))
+	}
 	requiredSize := skippedSize + len(b)
 	aligned, pooled := GetAlignedBuffer(int(RoundUp(int64(requiredSize))))
 	defer buffer.Put(pooled)
-	readSize, err := file.ReadAt(aligned, offset-int64(skippedSize))
+	if err := readAligned(file, aligned, offset-int64(skippedSize), requiredSize); err != nil {
+		return err
+	}
+	copy(b, aligned[skippedSize:])
+	return nil
+}
+
+// readAligned fills at least requiredSize bytes of aligned.
+func readAligned(file vfs.File, aligned []byte, offset int64, requiredSize int) error {
+	readSize, err := file.ReadAt(aligned, offset)
 	if readSize >= requiredSize {
-		copy(b, aligned[skippedSize:])
 		return nil
 	}
 	if readSize%BlockSize != 0 && errors.Is(err, unix.EINVAL) {
@@ -97,6 +109,9 @@ func RoundUp(size int64) int64 { return (size + BlockSize - 1) / BlockSize * Blo
 // GetAlignedBuffer returns size bytes at an aligned address within pooled, which is from buffer.Get.
 func GetAlignedBuffer(size int) (aligned, pooled []byte) {
 	pooled = buffer.Get(size + BlockSize)
-	misalignment := int(uintptr(unsafe.Pointer(&pooled[0])) % BlockSize)
-	return pooled[BlockSize-misalignment:][:size], pooled
+	return pooled[BlockSize-computeMisalignment(pooled):][:size], pooled
+}
+
+func computeMisalignment(b []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(b))) % BlockSize)
 }
