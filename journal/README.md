@@ -70,6 +70,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Long layouts, and the cost of the object layer](object-layout.md)
 - [Atomic multipart completion](object-multipart.md)
 - [Admission control](s3-admission.md)
+- [Throughput far beyond saturation](overload-collapse.md)
 - [Idle and slow connections](s3-connections.md)
 - [Inputs that are honoured or refused, and what real clients send](s3-inputs.md)
 - [One system call per response](s3-response-writes.md)

@@ -69,9 +69,14 @@ func newGate(capacity, typicalWeight int64) *gate {
 type permit struct {
 	gate   *gate
 	weight int64
+	cpu    *cpuGate // set if the permit includes one of its slots
 }
 
 func (p *permit) release() {
+	if p.cpu != nil {
+		p.cpu.release()
+		p.cpu = nil
+	}
 	if p.gate != nil {
 		p.gate.used.Add(-p.weight)
 		p.gate.semaphore.Release(p.weight)
@@ -85,7 +90,7 @@ func (g *gate) acquire(ctx context.Context, weight int64) (permit, error) {
 		return permit{}, errSlowDown
 	}
 	g.used.Add(weight)
-	return permit{g, weight}, nil
+	return permit{gate: g, weight: weight}, nil
 }
 
 func (g *gate) waitInQueue(ctx context.Context, weight int64) (acquired bool) {
@@ -135,7 +140,14 @@ func (r *request) admit() error {
 	if err := r.body.prefetch(int(size)); err != nil {
 		return err
 	}
-	return r.enterGate(r.requests, 1)
+	if err := r.enterGate(r.requests, 1); err != nil {
+		return err
+	}
+	if err := r.cpu.acquire(r.ctx); err != nil {
+		return err
+	}
+	r.permit.cpu = r.cpu
+	return nil
 }
 
 // enterGate replaces the request's permit. Holding one permit at a time rules out deadlock.

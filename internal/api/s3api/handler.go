@@ -69,6 +69,7 @@ type Handler struct {
 
 	requests, uploads, downloads, documents *gate
 	corsLookups                             *gate
+	cpu                                     *cpuGate
 	refusals                                refusalSchedule
 
 	lastErrorLogSecond atomic.Int64
@@ -79,11 +80,13 @@ func NewHandler(options Options) *Handler {
 	options.Region = cmp.Or(options.Region, sigv4.DefaultRegion)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	transferBytes := cmp.Or(options.MaxBufferedBytes, defaultMaxBufferedBytes) / 2
+	maxRequests := cmp.Or(options.MaxRequests, defaultMaxRequests)
 	return &Handler{
 		options:     options,
 		objects:     options.Objects,
 		routes:      buildRouter(),
-		requests:    newGate(int64(cmp.Or(options.MaxRequests, defaultMaxRequests)), 1),
+		requests:    newGate(int64(maxRequests), 1),
+		cpu:         newCPUGate(minRequestsPerProcessor*runtime.GOMAXPROCS(0), maxRequests, measureSchedulingDelay),
 		uploads:     newGate(transferBytes, transferReservationBytes),
 		downloads:   newGate(transferBytes, transferReservationBytes),
 		documents:   newGate(transferBytes/2, transferReservationBytes),
@@ -94,9 +97,10 @@ func NewHandler(options Options) *Handler {
 
 // Stats returns the current state of admission control.
 func (h *Handler) Stats() Stats {
+	cpuWaiterCount := int64(h.cpu.countWaiters()) // These hold slots of h.requests.
 	return Stats{
-		ActiveRequests: h.requests.used.Load(),
-		QueuedRequests: h.requests.queued.Load() + h.uploads.queued.Load() + h.downloads.queued.Load() + h.documents.queued.Load(),
+		ActiveRequests: max(h.requests.used.Load()-cpuWaiterCount, 0),
+		QueuedRequests: cpuWaiterCount + h.requests.queued.Load() + h.uploads.queued.Load() + h.downloads.queued.Load() + h.documents.queued.Load(),
 		BufferedBytes:  h.uploads.used.Load() + h.downloads.used.Load() + h.documents.used.Load(),
 	}
 }
