@@ -69,7 +69,11 @@ A hot key stays with one holder and its 16 disks. The most popular manifest of `
 | Of these, writes | 1,100 | 11,000 |
 | Bodies in and out, Gbit/s | 0.1 | 1.0 |
 
-Commits and validations are batched, so the disks see the same rate at both sizes. One key has been measured at over 50,000 overwrites/s, with 15 peers whose
-requests share system calls. With 479 peers nearly each request has its own read and write: about 1.2 cores at an assumed 50 µs. So 480 servers fit,
-with little margin. Beyond that, a gateway must combine its waiting reads of one key into one request. Successful `If-Match` updates
-do not scale at all, since each needs a client round trip and a commit.
+Commits are batched, so the disks see the same rate of them at both sizes. Each read has its own validation, which six disks answer from memory, many to a packet.
+One key has been measured at 60,000 overwrites/s or 80,000 GET/s, with 15 peers whose requests share system calls. With 479 peers nearly each request has its
+own read and write: about 1.2 cores at an assumed 50 µs. So 480 servers fit, with little margin.
+
+[Combining at the gateways](hot-key-combining.md) does not lower these figures, because each gateway still gets only 50 requests/s for the key. It bounds an overload, at about
+4 reads and 4 overwrites per gateway. At 480 servers that is 1,920 overwrites, more than a request list holds, so the limit should then be 2.
+Beyond 480, each group of 16 gateways would have to combine through one member, which costs a hop and leaves the holder 30 peers.
+Successful `If-Match` updates do not scale at all, since each needs a client round trip and a commit.
