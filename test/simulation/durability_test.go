@@ -2,10 +2,10 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
@@ -24,6 +24,8 @@ type auditedWrite struct {
 	writer           *client
 	holder, replaced *host
 	others           []*host
+	// etag is that of the latest PUT.
+	etag string
 }
 
 // prepareAuditedWrite makes the holder, which is also the gateway, take the key's lock.
@@ -45,7 +47,8 @@ func (in *injector) prepareAuditedWrite() *auditedWrite {
 }
 
 func (w *auditedWrite) putObject(size int) error {
-	content, _ := w.writer.drawContent(size)
+	content, etag := w.writer.drawContent(size)
+	w.etag = etag
 	_, err := callServer(w.writer, "PutObject", func(ctx context.Context, gateway *process) (object.Info, error) {
 		return gateway.Objects.PutObject(ctx, object.PutRequest{Bucket: auditedBucket, Key: auditedKey, Body: newBody(content)})
 	})
@@ -76,42 +79,40 @@ func (w *auditedWrite) replaceDisk(size int, unblock func()) {
 	}
 }
 
+// checkDurability requires a durable version with the acknowledged ETag, and no higher one with another. That need not be the
+// gateway's newest: another holder may have committed or rewritten the write, and a rewrite by the gateway may have failed.
 func (w *auditedWrite) checkDurability() {
 	gateway := w.writer.gateway
 	key := gateway.Objects.LocateObject(auditedBucket, auditedKey)
-	store := gateway.Replicas.Store(key.Set)
-	if store == nil || w.faults[w.holder.index].isDamaged() {
+	if gateway.Replicas.Store(key.Set) == nil || w.faults[w.holder.index].isDamaged() {
 		return
 	}
-	records, err := store.Get(key.Name)
-	require.NoError(w.t, err)
-	newest := slices.MaxFunc(records, func(a, b disk.Record) int { return a.Version.Compare(b.Version) })
 	w.addCount("auditedWrites", 1)
-	findings := w.auditShards(map[record.Key]disk.Record{key: newest}, w.isDurable)
-	if len(findings) > 0 && w.hasDurableRewrite(key, newest.Version) {
-		return
+	var findings []string
+	for _, stored := range w.listVersions(key) {
+		if value, err := record.ParseValue(stored); err != nil || stored.Flags&disk.Tombstone != 0 || value.ETag != w.etag {
+			findings = append(findings, fmt.Sprintf("version=%v has other content", stored.Version))
+			break
+		}
+		finding := w.auditShards(map[record.Key]disk.Record{key: stored}, w.isDurable)[key]
+		if finding == "" {
+			return
+		}
+		findings = append(findings, fmt.Sprintf("for version=%v %s", stored.Version, finding))
 	}
-	for _, finding := range findings {
-		w.reportViolation("durability: version=%v was acknowledged, but %s", newest.Version, finding)
-	}
+	w.reportViolation("durability: etag=%s was acknowledged, but %s", w.etag, strings.Join(findings, "; "))
 }
 
-// hasDurableRewrite reports whether a version above written is durable. Another holder may have resolved
-// the write by a rewrite, which the gateway's disk need not have received. Nothing else writes the key.
-func (w *auditedWrite) hasDurableRewrite(key record.Key, written disk.Version) bool {
+// listVersions returns the versions of key on all open disks, newest first.
+func (w *auditedWrite) listVersions(key record.Key) (versions []disk.Record) {
 	for _, p := range w.listProcesses() {
-		store := p.Replicas.Store(key.Set)
-		if store == nil {
-			continue
-		}
-		records, _ := store.Get(key.Name) // The other disks supply the versions of one that fails.
-		for _, stored := range records {
-			if stored.Version.Compare(written) > 0 && len(w.auditShards(map[record.Key]disk.Record{key: stored}, w.isDurable)) == 0 {
-				return true
-			}
+		if store := p.Replicas.Store(key.Set); store != nil {
+			records, _ := store.Get(key.Name) // The other disks supply the versions of one that fails.
+			versions = append(versions, records...)
 		}
 	}
-	return false
+	slices.SortFunc(versions, func(a, b disk.Record) int { return b.Version.Compare(a.Version) })
+	return slices.CompactFunc(versions, func(a, b disk.Record) bool { return a.Version == b.Version })
 }
 
 // replaceDiskDuringCommit delays a record on its way to the other disks. ParityCount
