@@ -63,7 +63,7 @@ func (r *machineReplacement) activateCopies(ctx context.Context) (isDone bool, e
 	if !slices.Contains(layout.ListMembers(), r.id) {
 		return false, fmt.Errorf("%s is not a member of the cluster", r.server.Name)
 	}
-	activePaths, err := diskcopy.ActivateCopies(layout, r.id, r.server.Disks)
+	activePaths, err := diskcopy.ActivateCopies(vfs.Default, layout, r.id, r.server.Disks)
 	if len(activePaths) == 0 {
 		return false, err
 	}

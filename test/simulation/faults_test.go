@@ -147,14 +147,16 @@ func (in *injector) drawOutsiders(target *host) []*host {
 
 func (in *injector) changeLinks(links []link, duration time.Duration, setFault func(from, to string, isActive bool)) {
 	var pairs [][2]int
+	var addresses [][2]string // A host may have another address when the fault ends.
 	for _, l := range links {
 		setFault(l.from.address, l.to.address, true)
+		addresses = append(addresses, [2]string{l.from.address, l.to.address})
 		pairs = append(pairs, [2]int{l.from.index, l.to.index})
 	}
 	in.logEvent("links=%v duration=%v", pairs, duration)
 	in.undoAfter(duration, func() {
-		for _, l := range links {
-			setFault(l.from.address, l.to.address, false)
+		for _, pair := range addresses {
+			setFault(pair[0], pair[1], false)
 		}
 	})
 }
@@ -237,6 +239,9 @@ func (in *injector) wipeHost(h *host, state *hostFaults) {
 	in.logEvent("wipe server=%d", h.index)
 	in.formatHost(h)
 	if state.hasBitRot {
+		if state.isBeingCopied {
+			in.hardwareMove.hadBitRot = true
+		}
 		state.hasBitRot = false
 		state.snapshots = nil
 		in.takeSnapshot(h)

@@ -22,9 +22,11 @@ type hostFaults struct {
 	restoredProcess *process
 	// hasBitRot also covers bad sectors. It lasts until a wipe, because the damage may be found at any later time.
 	hasBitRot bool
+	// isBeingCopied lasts from the start of a hardware move until its new machine starts.
+	isBeingCopied bool
 }
 
-func (f *hostFaults) isDamaged() bool { return f.hasLostData || f.hasBitRot }
+func (f *hostFaults) isDamaged() bool { return f.hasLostData || f.hasBitRot || f.isBeingCopied }
 
 // injector injects faults within the fault model: any number of servers may be
 // slow, unreachable or down, but at most ParityCount of a set are damaged at a time.
@@ -38,6 +40,9 @@ type injector struct {
 	activeFaults context.Context
 	// newestFaultEnd is when the newest fault ends, and lastFaultEnd when all have ended.
 	newestFaultEnd, lastFaultEnd time.Time
+
+	hardwareMove      *hardwareMove // nil if none is running
+	hardwareMoveCount int
 }
 
 // injectFaults returns after the scenario's faultDuration, with every host running and no fault active.
@@ -73,6 +78,9 @@ func (in *injector) injectRandomFaults(duration time.Duration) {
 		in.superviseHosts(in.random.drawDuration(20*time.Millisecond, in.plan.maxFaultInterval), nil)
 		in.takeSnapshot(drawElement(in.random, in.hosts...))
 		kind, target := kinds[in.random.drawIndex(in.plan.faultWeights)], in.waitForTrigger()
+		if in.plan.movesHardware && in.completeHardwareMove() && in.random.drawBool(0.7) {
+			in.startHardwareMove(drawElement(in.random, target, drawElement(in.random, in.hosts...)))
+		}
 		in.logEvent("fault %s server=%d", kind.name, target.index)
 		in.addCount("fault."+kind.name, 1)
 		kind.inject(in, target)
@@ -87,12 +95,14 @@ func (in *injector) injectRandomFaults(duration time.Duration) {
 			in.waitForRecovery()
 		}
 	}
+	in.waitForHardwareMove()
 }
 
 // waitForRecovery lets the active faults end, and reports whether the cluster becomes healthy.
 func (in *injector) waitForRecovery() bool {
 	in.isRecovering.Store(true)
 	defer in.isRecovering.Store(false)
+	in.waitForHardwareMove()
 	in.superviseHosts(max(0, time.Until(in.lastFaultEnd))+2*supervisionInterval, nil)
 	return in.checkHealthy()
 }
@@ -121,10 +131,12 @@ func (in *injector) waitForTrigger() *host {
 // superviseHosts restarts and resumes hosts when they are due, for duration or until events names a host.
 func (in *injector) superviseHosts(duration time.Duration, events <-chan int) *host {
 	for deadline := time.Now().Add(duration); ; {
+		// A pass can take virtual time. The last must begin after the deadline, so that it starts every host that was due by then.
+		isLastPass := !time.Now().Before(deadline)
 		for _, h := range in.hosts {
 			in.superviseHost(h, &in.faults[h.index])
 		}
-		if !time.Now().Before(deadline) {
+		if isLastPass {
 			return nil
 		}
 		select {

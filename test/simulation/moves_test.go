@@ -13,7 +13,7 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-// firstMoveSeed and all later seeds move slots during their faults.
+// The seeds from firstMoveSeed to firstHardwareSeed, and some later ones, move slots during their faults.
 const firstMoveSeed = 1_000_000
 
 // movePlan is the part of a scenario that changes the layout.
@@ -178,10 +178,14 @@ func (in *injector) waitUntilSettled() bool {
 	// An update whose server crashed may be known to no server yet.
 	operator := in.load.newClient()
 	operator.mustSucceed = true
-	_, err := callServer(operator, "RefreshLayout", func(ctx context.Context, gateway *process) (*topology.Topology, error) {
+	_, err := operator.republishLayout()
+	return err == nil && in.waitForStatus(isSettled)
+}
+
+func (c *client) republishLayout() (*topology.Topology, error) {
+	return callServer(c, "RefreshLayout", func(ctx context.Context, gateway *process) (*topology.Topology, error) {
 		return gateway.LayoutRecord.Update(ctx, func(*topology.Topology) error { return nil })
 	})
-	return err == nil && in.waitForStatus(isSettled)
 }
 
 // finishMoves waits until all data has moved, and then switches the retired servers off.

@@ -23,7 +23,8 @@ type scenario struct {
 	heal           heal.Settings
 	// A cluster that starts at format.Version1 is finalized during the faults.
 	formatVersion format.Version
-	moves         *movePlan // nil if the layout never changes
+	moves         *movePlan // nil if no slot moves
+	movesHardware bool
 
 	maxFsyncLatency    time.Duration
 	checkpointKeyCount int
@@ -120,7 +121,11 @@ func newScenario(seed uint64, random generator) *scenario {
 		plan.requestWeights = append(plan.requestWeights, kind.weight*drawElement(random, 1, 3, 9))
 	}
 	plan.faultWeights[0]++ // The total must be positive.
-	if seed >= firstMoveSeed {
+	if seed >= firstHardwareSeed {
+		plan.movesHardware = true
+		plan.formatVersion = format.Newest
+	}
+	if seed >= firstMoveSeed && (!plan.movesHardware || random.drawBool(0.1)) {
 		plan.addMoves(random)
 	}
 	return plan

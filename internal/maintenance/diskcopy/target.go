@@ -152,22 +152,22 @@ func (t *Target) completeImages(ctx context.Context, suspension Suspension) (rep
 
 // ActivateCopies turns the copies at paths to which layout has bound a position of server into
 // disks. It returns the paths that hold such a disk, and is idempotent.
-func ActivateCopies(layout *topology.Topology, server int, paths []string) (activePaths []string, err error) {
+func ActivateCopies(fs vfs.FS, layout *topology.Topology, server int, paths []string) (activePaths []string, err error) {
 	encoded, err := layout.Encode()
 	if err != nil {
 		return nil, err
 	}
 	isBound := func(diskID uint64, err error) bool { return err == nil && layout.Servers[server].IsCopyBound(diskID) }
 	for _, path := range paths {
-		if isBound(disk.ReadStagedID(vfs.Default, path)) {
-			if err := disk.WriteLayout(vfs.Default, path, encoded); err != nil {
+		if isBound(disk.ReadStagedID(fs, path)) {
+			if err := disk.WriteLayout(fs, path, encoded); err != nil {
 				return nil, err
 			}
-			if err := disk.ActivateImage(vfs.Default, path); err != nil {
+			if err := disk.ActivateImage(fs, path); err != nil {
 				return nil, err
 			}
 		}
-		if isBound(disk.ReadID(vfs.Default, path)) {
+		if isBound(disk.ReadID(fs, path)) {
 			activePaths = append(activePaths, path)
 		}
 	}
