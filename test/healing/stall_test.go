@@ -28,7 +28,7 @@ func (f *fixture) makeLogUnreadable(index int) {
 
 func TestSweepRepairsLogWithoutReadableBlock(t *testing.T) {
 	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
-		f.putObject("small", 100)
+		f.putObject("small", inlineSize)
 		f.makeLogUnreadable(damagedServer)
 		f.runSweep(damagedServer, heal.SweepRequest{})
 		f.requireFullRedundancy()

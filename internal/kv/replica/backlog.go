@@ -17,11 +17,35 @@ type Backlog struct {
 	CopyCount, CompareCount uint64
 }
 
-// logSample describes what a catch-up has read of one peer's change log. Positions are bytes, not
-// changes, so the number of missed writes ahead is extrapolated from those behind.
+// logSample describes what a catch-up has read of one peer's change log. The number of missed writes
+// ahead is extrapolated from those behind.
 type logSample struct {
 	startPosition, position, endPosition uint64
 	startCopiedCount                     uint64
+	// These count the changes from startPosition to position, and to endPosition. The latter is 0 while it is unknown.
+	readChangeCount, totalChangeCount uint64
+}
+
+// addPage moves the sample to the end of a page, which may repeat an earlier one.
+func (s *logSample) addPage(page pollReply) {
+	if page.next.Position > s.position {
+		s.readChangeCount += uint64(len(page.changes))
+	}
+	s.position = page.next.Position
+	// Later pages also count the writes since the disk joined, and no longer those that compaction has dropped.
+	total := s.readChangeCount + page.remainingChangeCount
+	if page.remainingChangeCount > 0 && (s.totalChangeCount == 0 || total < s.totalChangeCount) {
+		s.totalChangeCount = total
+	}
+}
+
+// computeRemainingRatio divides the part of the log ahead by that behind: in changes if the peer has counted them, and otherwise in bytes.
+func (s *logSample) computeRemainingRatio() float64 {
+	remainingBytes := subtractOrZero(s.endPosition, s.position)
+	if remainingBytes > 0 && s.totalChangeCount > 0 && s.readChangeCount > 0 {
+		return float64(subtractOrZero(s.totalChangeCount, s.readChangeCount)) / float64(s.readChangeCount)
+	}
+	return float64(remainingBytes) / float64(s.position-s.startPosition)
 }
 
 // sampleLogs notes pages of the peers' logs, before their lackingCount keys are copied and the cursors move.
@@ -46,7 +70,7 @@ func (f *follower) sampleLog(peer int, reply pollReply) {
 		// The disk has accepted writes since it joined, so it has missed none above the present head.
 		sample.endPosition = reply.headPosition
 	}
-	sample.position = reply.next.Position
+	sample.addPage(reply)
 }
 
 // estimateMissedWrites uses the log that has been read furthest: the others repeat its changes.
@@ -57,8 +81,7 @@ func (f *follower) estimateMissedWrites(pendingCount uint64) uint64 {
 			continue
 		}
 		copiedCount := f.counters.repairedCount.Load() + pendingCount - sample.startCopiedCount
-		remainingBytes := subtractOrZero(sample.endPosition, sample.position)
-		estimates = append(estimates, uint64(float64(copiedCount)*float64(remainingBytes)/float64(sample.position-sample.startPosition)))
+		estimates = append(estimates, uint64(float64(copiedCount)*sample.computeRemainingRatio()))
 	}
 	// Once half of the logs are exhausted, they have reported every committed write.
 	if 2*len(estimates) <= f.votingPeers.Count() {

@@ -25,6 +25,8 @@ type pollReply struct {
 	hasMore      bool
 	changes      []disk.Change
 	report       *replicapb.DiskReport
+
+	remainingChangeCount uint64
 }
 
 func encodeCursor(cursor disk.Cursor) *replicapb.Cursor {
@@ -39,6 +41,7 @@ func (r *pollReply) append(b []byte) []byte {
 	return wire.AppendMessage(b, &replicapb.PollReply{
 		TokenCeiling: r.tokenCeiling, HeadPosition: r.headPosition, Next: encodeCursor(r.next),
 		IsReset: r.isReset, HasMore: r.hasMore, Changes: appendChanges(nil, r.changes), Report: r.report,
+		RemainingChangeCount: r.remainingChangeCount,
 	})
 }
 
@@ -53,6 +56,7 @@ func decodePollReply(body []byte) (pollReply, error) {
 	reply := pollReply{
 		tokenCeiling: message.TokenCeiling, headPosition: message.HeadPosition, next: decodeCursor(message.Next),
 		isReset: message.IsReset, hasMore: message.HasMore, changes: readChanges(d), report: message.Report,
+		remainingChangeCount: message.RemainingChangeCount,
 	}
 	return reply, d.Err()
 }
@@ -100,6 +104,7 @@ func (r *replica) readLog(ctx context.Context, peer int, request *replicapb.Poll
 		reply.changes, reply.next.Position, err = r.store.ReadChanges(ctx, after, changePageSize)
 		if !errors.Is(err, disk.ErrTrimmed) {
 			reply.hasMore = reply.next.Position < head.Position
+			reply.remainingChangeCount = r.store.EstimateChangeCount(reply.next.Position)
 			return reply, err
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	catchUpInterval = idleInterval / 4
 	// maxRecordStall is how long extents wait for a copy of records that makes no progress.
 	maxRecordStall = 5 * time.Second
+	// inspectionCost is the estimate for a record with extents. It is paced like one copy, and its layout may cost seeks.
+	inspectionCost = 2 * pace.RecordCost
 )
 
 // Status describes the extent shards of a disk. The amounts start when it is attached.
@@ -299,7 +301,7 @@ func (b *Rebuilder) moveRepair(page traversalPage) {
 		b.pendingChangeCount = 0
 		b.pendingRecordCount = 0
 	}
-	b.reportTraversal(page.cost + int64(len(page.names))*pace.RecordCost)
+	b.reportTraversal(page.cost + int64(len(page.names))*inspectionCost)
 }
 
 func (b *Rebuilder) reportTraversal(traversedCost int64) {
@@ -314,7 +316,7 @@ func (b *Rebuilder) estimateTraversalCost() int64 {
 	if b.repair == b.inspection {
 		return 0
 	}
-	recordCost := int64(b.pendingRecordCount) * pace.RecordCost
+	recordCost := int64(b.pendingRecordCount) * inspectionCost
 	position := b.repair.shorten(b.Store)
 	if position.isScanning || position == (traversal{}) {
 		return recordCost + max(0, computeScanCost(b.Store)-b.scannedCost)

@@ -30,6 +30,7 @@ type recentChanges struct {
 	log.Span
 	changes  []loggedChange
 	capacity int
+	counter  changeCounter
 }
 
 func (r *recentChanges) add(change loggedChange) {
@@ -39,6 +40,7 @@ func (r *recentChanges) add(change loggedChange) {
 		r.changes = slices.Delete(r.changes, 0, droppedCount)
 	}
 	r.changes = append(r.changes, change)
+	r.counter.add(r.End)
 	r.End = change.end
 }
 

@@ -213,10 +213,12 @@ type PollReply struct {
 	IsReset bool `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	HasMore bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// In the positional encoding of the other lists of changes: a catch-up reads each from every peer.
-	Changes       []byte      `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
-	Report        *DiskReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes []byte      `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
+	Report  *DiskReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
+	// An estimate of the changes after next, or 0 if that is unknown or the changes are filtered.
+	RemainingChangeCount uint64 `protobuf:"varint,8,opt,name=remaining_change_count,json=remainingChangeCount,proto3" json:"remaining_change_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -296,6 +298,13 @@ func (x *PollReply) GetReport() *DiskReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *PollReply) GetRemainingChangeCount() uint64 {
+	if x != nil {
+		return x.RemainingChangeCount
+	}
+	return 0
 }
 
 // DiskReport lets peers pace their healing and estimate its size.
@@ -492,7 +501,7 @@ const file_kv_replica_replicapb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"NO_CHANGES\x10\x00\x12\x12\n" +
 	"\x0eMISSED_CHANGES\x10\x01\x12\x0f\n" +
-	"\vALL_CHANGES\x10\x02\"\x85\x02\n" +
+	"\vALL_CHANGES\x10\x02\"\xbb\x02\n" +
 	"\tPollReply\x12#\n" +
 	"\rtoken_ceiling\x18\x01 \x01(\x04R\ftokenCeiling\x12#\n" +
 	"\rhead_position\x18\x02 \x01(\x04R\fheadPosition\x12*\n" +
@@ -500,7 +509,8 @@ const file_kv_replica_replicapb_catchup_proto_rawDesc = "" +
 	"\bis_reset\x18\x04 \x01(\bR\aisReset\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x18\n" +
 	"\achanges\x18\x06 \x01(\fR\achanges\x122\n" +
-	"\x06report\x18\a \x01(\v2\x1a.skerry.replica.DiskReportR\x06report\"\xb1\x01\n" +
+	"\x06report\x18\a \x01(\v2\x1a.skerry.replica.DiskReportR\x06report\x124\n" +
+	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\"\xb1\x01\n" +
 	"\n" +
 	"DiskReport\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12!\n" +
