@@ -178,7 +178,7 @@ func (s *Store) findShardAt(containerID container.ID, offset int64) (ExtentID, e
 		return false
 	})
 	if found == nil {
-		return ExtentID{}, cmp.Or(err, error(ErrNotFound))
+		return ExtentID{}, cmp.Or(err, ErrNotFound)
 	}
 	return found.ID, err
 }
