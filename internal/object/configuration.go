@@ -69,7 +69,7 @@ func (s *Service) SetBucketConfiguration(ctx context.Context, bucket string, kin
 			meta := wire.AppendUvarint([]byte{formatVersion}, generation)
 			_, err = s.swapRecord(ctx, key, stored.revision, meta, document)
 			return err
-		case s.gate.Version() >= format.Version2:
+		case stored.revision != "", s.gate.Version() >= format.Version2:
 			// An absent document gets a tombstone too, which supersedes any unanswered write.
 			return s.writeIfRevision(ctx, key, stored.revision, record.Write{Delete: true})
 		default:
