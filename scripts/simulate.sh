@@ -5,7 +5,7 @@
 #   simulate.sh replay SEED                   run one seed and keep its trace
 #   simulate.sh verify [COUNT=100] [FIRST=0]  run each seed twice and compare the trace hashes
 #   simulate.sh mutate [NAME...]              remove each safety rule, and require a seed to fail
-#   simulate.sh mutate moves                  the same for the rules of slot moves, which take longer
+#   simulate.sh mutate moves                  the same for the rules of moves, some of which a Go test must detect
 #
 # Environment:
 #   JOBS              number of parallel processes (the number of cores)
@@ -99,6 +99,22 @@ check_mutation() {
   fi
 }
 
+# Arguments: name of a mutation, and DIRECTORY:NAME of the Go test that detects it.
+check_mutation_by_test() {
+  local prefix=$OUTPUT_DIRECTORY/$1 test_name=${2#*:} file
+  mkdir -p "$OUTPUT_DIRECTORY"
+  file=$(go run ./test/simulation/cmd/mutate "$1" "$prefix.go")
+  echo "{\"Replace\": {\"$PWD/$file\": \"$prefix.go\"}}" >"$prefix.json"
+  go test -count=1 -vet=off -overlay "$prefix.json" -run "^$test_name\$" "./internal/${2%:*}" >"$prefix.log" 2>&1 || true
+  # A failed build is no detection.
+  if grep -q "^--- FAIL: $test_name " "$prefix.log"; then
+    echo "detected $1 by $test_name"
+  else
+    echo "MISSED $1; see $prefix.log" >&2
+    return 1
+  fi
+}
+
 # Arguments: names of mutations, or none for all.
 check_mutations() {
   local table names name violations first_seed pid pids=() missed_count=0
@@ -115,7 +131,11 @@ check_mutations() {
   for name in $names; do
     read -r _ violations first_seed SCHEDULE <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
     while [[ $(jobs -pr | wc -l) -ge $parallel_count ]]; do sleep 0.2; done
-    check_mutation "$name" "$violations" "$first_seed" &
+    if [[ $violations == *:Test* ]]; then
+      check_mutation_by_test "$name" "$violations" &
+    else
+      check_mutation "$name" "$violations" "$first_seed" &
+    fi
     pids+=($!)
   done
   for pid in "${pids[@]}"; do

@@ -1,11 +1,12 @@
 // Command mutate removes one safety rule from a copy of a source file, for `scripts/simulate.sh mutate`.
 // Run it in the module's root directory.
 //
-//	mutate                   prints each mutation's name, the violations that detect it, and its first seed
+//	mutate                   prints each mutation's name, the violations or the test that detect it, and its first seed
 //	mutate NAME OUTPUT_FILE  writes the changed copy, and prints the path of the original
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"go/ast"
@@ -29,7 +30,7 @@ func runCommand(arguments []string) error {
 	mutations := listAllMutations()
 	if len(arguments) == 0 {
 		for _, m := range mutations {
-			fmt.Println(m.name, m.violations, m.firstSeed, m.schedule)
+			fmt.Println(m.name, cmp.Or(m.test, m.violations), m.firstSeed, m.schedule)
 		}
 		return nil
 	}

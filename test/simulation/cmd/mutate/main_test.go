@@ -1,7 +1,11 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"go/format"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,5 +20,18 @@ func TestEveryMutationApplies(t *testing.T) {
 			_, err = format.Source([]byte(source))
 			require.NoError(t, err)
 		})
+	}
+}
+
+func TestReadmeNamesEveryMoveMutationAndItsTest(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	for _, m := range moveMutations {
+		detector := "Simulation"
+		if _, testName, hasTest := strings.Cut(m.test, ":"); hasTest {
+			detector = "`" + testName + "`"
+		}
+		row := fmt.Sprintf("| `%s` | %s", m.name, detector)
+		require.True(t, bytes.Contains(readme, []byte(row)), "README.md lacks %q", row)
 	}
 }

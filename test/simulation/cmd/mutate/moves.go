@@ -83,4 +83,176 @@ var moveMutations = []mutation{
 		name: "relocation-condition", directory: "object", function: "swapBatch",
 		original: "target.condition.IfVersion = stored.version", replacement: "", violations: "linearizability",
 	},
+	{
+		name: "epoch-check-of-disks", directory: "kv/replica", function: "findRole",
+		original: "!role.IsCurrent(layout, state)", replacement: "false",
+		test: "kv:TestDiskWithoutTheFencedLayoutGrantsNoLock",
+	},
+	{
+		name: "epoch-check-of-holders", directory: "kv/holder", function: "adoptVersion",
+		original: "!role.IsCurrent(", replacement: "false && !role.IsCurrent(",
+		test: "kv:TestHolderThatMissedTwoMovesAsksTheSource",
+	},
+	{
+		name: "destination-fence", directory: "kv/replica", function: "FenceMove",
+		original: ", move.Destination", replacement: "",
+		test: "kv:TestImportFencesBothSets",
+	},
+	{
+		name: "durable-fence", directory: "kv/replica", function: "syncLayoutEpoch",
+		original: "r.syncMembership(ctx)", replacement: "nil",
+		test: "kv:TestFenceNeedsAnFsync",
+	},
+	{
+		name: "completion-fence", directory: "maintenance/rebalance", function: "finishMove",
+		original: "FenceMove(ctx, move, layout.Epoch)", replacement: "FenceMove(ctx, move, move.Number)",
+		test: "maintenance/rebalance:TestMoveEndsAfterAFenceOfItsCompletion",
+	},
+	{
+		name: "serving-check-after-fsync", directory: "kv/replica", function: "handleWrite",
+		original: "cmp.Or(err, r.checkServing(key))", replacement: "cmp.Or(err)",
+		test: "kv:TestSourceAcknowledgesNoWriteAfterItsSlotHasMoved",
+	},
+	{
+		name: "tokens-above-source", directory: "kv/holder", function: "prepareLayout",
+		original: "ObserveToken(sourceToken)", replacement: "ObserveToken(0 * sourceToken)",
+		test: "kv:TestTokensOfAnImportExceedThoseOfTheSource",
+	},
+	{
+		name: "transitive-token-floor", directory: "kv/replica", function: "FenceMove",
+		original: "s.sets.Layout.Current().Sets[move.Source].TokenFloor", replacement: "0",
+		test: "kv:TestFenceTokenCoversEarlierSourcesOfASlot",
+	},
+	{
+		name: "exporting-check", directory: "kv/replica", function: "checkExporting",
+		replacement: "return nil",
+		test:        "kv:TestSourceExportsNothingAfterTheImport",
+	},
+	{
+		name: "rewrite-of-unmarked-imports", directory: "kv/holder", function: "importVersion",
+		original: "return found, nil", replacement: "if found.chosen != nil { found.action = protocol.Use }; return found, nil",
+		test: "kv:TestReadCommitsAnUnmarkedVersionOfTheSource",
+	},
+	{
+		name: "scope-of-unmarked-imports", directory: "kv/holder", function: "importVersion",
+		original: "e.hasClosedScope", replacement: "false",
+		test: "kv:TestUnmarkedVersionIsNotImportedFromAClosedScope",
+	},
+	{
+		name: "import-by-hedged-reads", directory: "kv/holder", function: "readUnlocked",
+		original: "role.HasAllKeys()", replacement: "role.IsServing()", violations: "linearizability",
+	},
+	{
+		name: "import-under-range-locks", directory: "kv/holder", function: "newSpeculativeLock",
+		original: "role != protocol.Owner", replacement: "!role.IsServing()",
+		test: "kv:TestWriteUnderARangeLockImportsItsKey",
+	},
+	{
+		name: "epoch-before-hiding", directory: "kv/replica", function: "findRole",
+		original: "r.adoptLayoutEpoch(layout.Epoch)", replacement: "nil",
+		test: "kv:TestDiskAdoptsTheEpochBeforeItHidesAKey",
+	},
+	{
+		name: "epoch-before-drop", directory: "kv/replica", function: "dropForeignRecords",
+		original: "r.syncLayoutEpoch(ctx, layout.Epoch)", replacement: "ctx.Err()",
+		test: "kv:TestDiskAdoptsTheEpochBeforeItDropsAKey",
+	},
+	{
+		name: "drop-after-writes", directory: "kv/replica", function: "dropForeignRecords",
+		original: "r.table.Load().WaitForWrites()", replacement: "",
+		test: "kv/replica:TestDropWaitsForAWriteThatPrecedesItsLayout",
+	},
+	{
+		name: "drop-on-all-disks", directory: "kv/replica", function: "checkDropped",
+		replacement: "return nil",
+		test:        "kv:TestKeyFollowsItsSlotAwayAndBack",
+	},
+	{
+		name: "purge-epoch-of-drops", directory: "kv/replica", function: "runPurge",
+		original: "max(epoch, token)", replacement: "max(epoch)",
+		test: "kv:TestPurgeEpochOfADropIsANewToken",
+	},
+	{
+		name: "drop-before-adoption", directory: "kv/replica", function: "dropBeforeAdopting",
+		replacement: "return nil",
+		test:        "kv:TestDiskDropsBeforeItAdoptsAPurgeEpoch",
+	},
+	{
+		name: "move-after-drop", directory: "cluster/topology", function: "StartMove",
+		original: "move != nil", replacement: "false",
+		test: "kv:TestFenceTokenCoversEarlierSourcesOfASlot",
+	},
+	{
+		name: "parts-of-completions", directory: "object", function: "confirmMovingParts",
+		original: "bytes.Equal(a.content, b.content)", replacement: "bytes.Equal(nil, nil)",
+		test: "maintenance/rebalance:TestCompletionThatOverlapsARelocationLeavesNoExtentBehind",
+	},
+	{
+		name: "healing-of-exported-extents", directory: "maintenance/local", function: "IsForeign",
+		original: "role == protocol.Foreign", replacement: "!role.IsServing()", violations: "redundancy",
+	},
+	{
+		name: "collector-relocation", directory: "maintenance/gc", function: "relocateReferenced",
+		replacement: "return nil",
+		test:        "maintenance/rebalance:TestCollectorRelocatesAnExtentThatTheMoveMissed",
+	},
+	{
+		name: "pins-of-downloads", directory: "extent", function: "stream",
+		original: "defer pins.release()", replacement: "pins.release()",
+		test: "maintenance/rebalance:TestDownloadOutlastsAMove",
+	},
+	{
+		name: "layout-of-bucket-deletions", directory: "object", function: "closeScopes",
+		original: "s.layoutRecord.Refresh(ctx)", replacement: "s.layout.Current(), ctx.Err()",
+		test: "maintenance/rebalance:TestBucketDeletionByAnOutdatedServerCoversNewSets",
+	},
+	{
+		name: "layout-compare-and-swap", directory: "maintenance/membership", function: "writeDraft",
+		original: ", Condition: condition", replacement: "", violations: "linearizability",
+	},
+	{
+		name: "forwarding-pointer", directory: "maintenance/membership", function: "readNewest",
+		original: "stored.RecordSet == known.RecordSet", replacement: "true",
+		test: "maintenance/membership:TestOutdatedServerFollowsTheForwardingPointer",
+	},
+	{
+		name: "key-table-fence", directory: "object/access", function: "CopyTableToNextSets",
+		original: "set, layout.Epoch,", replacement: "set, 0,",
+		test: "object/access:TestServerThatMissedAHandoverDoesNotUseTheOldCopies",
+	},
+	{
+		name: "key-table-copy", directory: "object/access", function: "CopyTableToNextSets",
+		original: "return s.store.writeTable(ctx, keys)", replacement: "_ = keys; return nil",
+		test: "object/access:TestServerThatMissedAHandoverDoesNotUseTheOldCopies",
+	},
+	{
+		name: "key-table-majorities", directory: "object/access", function: "gatherFromLayout",
+		original: "next != nil", replacement: "false",
+		test: "object/access:TestServerThatMissedAHandoverDoesNotUseTheOldCopies",
+	},
+	{
+		name: "refusal-of-replaced-disks", directory: "kv/replica", function: "handlePoll",
+		original: "IsDiskReplaced(request.DiskId)", replacement: "IsDiskReplaced(0)",
+		test: "maintenance/membership:TestPeersRefuseAReplacedDisk",
+	},
+	{
+		name: "stop-of-replaced-disks", directory: "storage/localdisk", function: "checkInUse",
+		original: "server.IsDiskReplaced(diskID)", replacement: "false",
+		test: "maintenance/diskcopy:TestBindingActivatesTheCopyAndStopsItsOriginal",
+	},
+	{
+		name: "binding-before-activation", directory: "cluster/topology", function: "IsCopyBound",
+		replacement: "return true",
+		test:        "maintenance/diskcopy:TestBindingActivatesTheCopyAndStopsItsOriginal",
+	},
+	{
+		name: "single-binding", directory: "cluster/topology", function: "ReplaceMachine",
+		original: "server.IsDiskReplaced(replacement.Previous)", replacement: "false",
+		test: "maintenance/membership:TestPeersRefuseAReplacedDisk",
+	},
+	{
+		name: "closed-source", directory: "maintenance/diskcopy", function: "closeDisk",
+		original: "s.Disks.Suspend(ctx, index, active.ctx.Done())", replacement: "ctx.Err()",
+		test: "maintenance/diskcopy:TestSuspendedDisksReturnToServiceWithoutTheTarget",
+	},
 }

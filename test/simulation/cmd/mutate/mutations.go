@@ -13,6 +13,8 @@ type mutation struct {
 	firstSeed int
 	// schedule, if set, runs in every seed. It is for rules that hardly any other schedule depends on.
 	schedule string
+	// test, if set, detects the mutation instead of the simulation. It has the form DIRECTORY:NAME.
+	test string
 }
 
 var mutations = []mutation{

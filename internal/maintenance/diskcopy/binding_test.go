@@ -1,0 +1,45 @@
+package diskcopy_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/diskcopy"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func TestBindingActivatesTheCopyAndStopsItsOriginal(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 1})
+		node := c.Nodes[0]
+		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
+		suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
+		require.NoError(t, err)
+		closed := suspension.Disks[0]
+		machine := c.Topology.Servers[0].Machine
+		fs := vfs.NewMem()
+		require.NoError(t, disk.PrepareImage(fs, machine.Disks[0]))
+		require.NoError(t, disk.StageImageIdentity(fs, machine.Disks[0], closed.Identity))
+		activateCopies := func() []string {
+			paths, err := diskcopy.ActivateCopies(fs, node.Layout.Current(), 0, machine.Disks)
+			require.NoError(t, err)
+			return paths
+		}
+		require.Empty(t, activateCopies())
+
+		replacements := []topology.DiskReplacement{closed.DiskReplacement}
+		require.NoError(t, source.Resume(t.Context(), diskcopy.ResumeRequest{Token: suspension.Token, Machine: machine, Replacements: replacements}))
+		require.Equal(t, machine.Disks, activateCopies())
+		select {
+		case <-node.Disks.Replaced():
+		case <-time.After(time.Minute):
+			require.Fail(t, "the original has returned to service")
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package rebalance_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/object"
+	"skerry/internal/testutil/memnet"
+)
+
+// putKeysOfFirstSet stores count objects of size bytes in set 0.
+func (f *fixture) putKeysOfFirstSet(count, size int) (keys []string) {
+	for index := 0; len(keys) < count; index++ {
+		if key := fmt.Sprint(index); f.getObjects().LocateObject(bucket, key).Set == 0 {
+			keys = append(keys, key)
+			f.putObject(key, make([]byte, size))
+		}
+	}
+	f.WaitUntilHealthy()
+	return keys
+}
+
+func TestMovingObjectsCountOnce(t *testing.T) {
+	const objectCount, objectSize, partSize = 20, 1000, 300
+	runWithoutMovers(t, func(f *fixture) {
+		keys := f.putKeysOfFirstSet(objectCount, objectSize)
+		f.uploadParts(keys[0], make([]byte, partSize))
+		f.WaitUntilHealthy()
+		expected := object.Usage{ObjectCount: objectCount, ObjectBytes: objectCount * objectSize, UploadBytes: partSize}
+		// The destination is read first, so that an import between the two reads cannot count twice.
+		measureUsage := func() (usage object.Usage) {
+			node := f.Nodes[0]
+			for _, set := range []int{1, 0} {
+				accounts, err := node.Mover.ReadAccounts(f.ctx, node.Replicas.Store(set))
+				require.NoError(f, err)
+				usage = usage.Add(object.SumAccounts(accounts)[bucket])
+			}
+			return usage
+		}
+		f.Network.SetDefaultLink(memnet.Link{Delay: 5 * time.Millisecond})
+		f.startMove(keys...)
+		f.startMovers()
+		for isDropped := false; !isDropped; time.Sleep(time.Millisecond) {
+			stored, err := f.Nodes[0].Replicas.Store(0).ReadAccounts(f.ctx)
+			require.NoError(f, err)
+			isDropped = len(stored) == 0
+			usage := measureUsage()
+			require.LessOrEqual(f, usage.ObjectBytes, expected.ObjectBytes)
+			require.LessOrEqual(f, usage.UploadBytes, expected.UploadBytes)
+		}
+		f.WaitUntilSettled()
+		f.WaitUntilHealthy()
+		usage, err := f.Nodes[0].Admin.MeasureUsage(f.ctx, nil)
+		require.NoError(f, err)
+		require.Equal(f, expected, usage[bucket])
+	})
+}
+
+func TestImportedUploadCountsOnce(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		f.uploadParts("key", []byte("part"))
+		move := f.startMove("key")
+		entries, _, err := f.Nodes[0].Records.ScanMove(f.ctx, &move, "", 10)
+		require.NoError(f, err)
+		for _, entry := range entries {
+			_, err := f.getObjects().ImportRecord(f.ctx, entry.Key.Name)
+			require.NoError(f, err)
+		}
+		uploads, err := f.getObjects().MeasureUploads(f.ctx)
+		require.NoError(f, err)
+		require.Equal(f, 1, uploads[bucket].UploadCount)
+		require.EqualValues(f, len("part"), uploads[bucket].Bytes)
+	})
+}
