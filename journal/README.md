@@ -85,6 +85,8 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [The layout as data](layout-as-data.md)
 - [Moving slots between sets](slot-moves.md)
 - [Adding and retiring servers on separate machines](resize-separate-machines.md)
+- [Pacing slot moves](move-pacing.md)
+- [A failing test for each rule of moves](move-rules.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
 - [Huge pages for the heap](huge-pages.md)
