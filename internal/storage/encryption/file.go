@@ -3,10 +3,11 @@ package encryption
 import (
 	"bytes"
 	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/base/aesctr"
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/pagecache"
 )
@@ -19,7 +20,7 @@ var zeroSector [sectorSize]byte
 // file encrypts the byte at each offset with the byte of its key stream at that offset.
 type file struct {
 	vfs.File
-	cipher aesctr.Cipher
+	block  cipher.Block
 	offset int64 // of the next Read or Write
 }
 
@@ -42,7 +43,7 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 func (f *file) Write(data []byte) (int, error) {
 	ciphertext := buffer.Get(len(data))
 	defer buffer.Put(ciphertext)
-	f.cipher.XORKeyStreamAt(ciphertext, data, f.offset)
+	f.applyKeyStream(ciphertext, data, f.offset)
 	size, err := f.File.Write(ciphertext)
 	f.offset += int64(size)
 	return size, err
@@ -52,7 +53,7 @@ func (f *file) Write(data []byte) (int, error) {
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	ciphertext, pooled := pagecache.GetAlignedBuffer(len(data))
 	defer buffer.Put(pooled)
-	f.cipher.XORKeyStreamAt(ciphertext, data, offset)
+	f.applyKeyStream(ciphertext, data, offset)
 	return f.File.WriteAt(ciphertext, offset)
 }
 
@@ -68,11 +69,11 @@ func (f *file) decrypt(data []byte, offset int64) {
 		position = skipSectors(data, offset, zerosStart, true)
 		if position-zerosStart > 2*aes.BlockSize {
 			written := data[decryptedSize : zerosStart+aes.BlockSize]
-			f.cipher.XORKeyStreamAt(written, written, offset+int64(decryptedSize))
+			f.applyKeyStream(written, written, offset+int64(decryptedSize))
 			decryptedSize = position - aes.BlockSize
 		}
 	}
-	f.cipher.XORKeyStreamAt(data[decryptedSize:], data[decryptedSize:], offset+int64(decryptedSize))
+	f.applyKeyStream(data[decryptedSize:], data[decryptedSize:], offset+int64(decryptedSize))
 }
 
 // skipSectors advances index past the sectors of data that are, or are not, all zeros. data starts at fileOffset.
@@ -86,4 +87,15 @@ func skipSectors(data []byte, fileOffset int64, index int, areZeros bool) int {
 		index = end
 	}
 	return index
+}
+
+func (f *file) applyKeyStream(destination, source []byte, offset int64) {
+	if len(source) == 0 {
+		return
+	}
+	var counter, skipped [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
+	stream := cipher.NewCTR(f.block, counter[:])
+	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
+	stream.XORKeyStream(destination, source)
 }

@@ -9,6 +9,7 @@
 package encryption
 
 import (
+	"crypto/aes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -17,8 +18,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"skerry/internal/base/aesctr"
 )
 
 // FS passes all calls through until Enable.
@@ -59,7 +58,11 @@ func (fs *FS) openFile(path, nonce string, open func(storedPath string) (vfs.Fil
 	if nonce == "" {
 		return open(path)
 	}
-	key, err := hkdf.Expand(sha256.New, fs.dataKey, "skerry file "+nonce, aesctr.KeySize)
+	key, err := hkdf.Expand(sha256.New, fs.dataKey, "skerry file "+nonce, KeySize)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +70,7 @@ func (fs *FS) openFile(path, nonce string, open func(storedPath string) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: stored, cipher: aesctr.New([aesctr.KeySize]byte(key))}, nil
+	return &file{File: stored, block: block}, nil
 }
 
 // assignNonce removes any file at path, and returns the nonce of its successor. A name can recur, for

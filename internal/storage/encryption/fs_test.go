@@ -81,7 +81,7 @@ func TestByteThatEncryptsToZeroBesideUnwrittenSpaceIsKept(t *testing.T) {
 	stored := make([]byte, 5*sectorSize)
 	copy(stored[start+1:end-1], testbytes.Generate(1, sectorSize))
 	expected := make([]byte, end-start)
-	opened.(*file).cipher.XORKeyStreamAt(expected, stored[start:end], start)
+	opened.(*file).applyKeyStream(expected, stored[start:end], start)
 	_, err = opened.(*file).UnwrapFile().WriteAt(stored, 0)
 	require.NoError(t, err)
 	require.Equal(t, expected, readFile(t, fs, "/1.log")[start:end])
