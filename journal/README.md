@@ -100,6 +100,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Independent promise check](promise-check.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)
+- [Flaky in-process tests](flaky-tests.md)
 
 ## Measurements
 
