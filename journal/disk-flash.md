@@ -61,3 +61,17 @@ were detected, and `skerry locate --verify` found every shard at the first `heal
 
 Moving the files off flash before the last pass would have added a copy of the whole index to the time for which the disks are closed. The source instead lists both
 devices as one directory and omits `log/flash`. A segment that moves between two passes is copied twice.
+
+## What a commit on flash can wait for
+
+The stall of `If-Match` above is still unexplained. Its raw report was not found, and this list comes from reading the code.
+
+| Wait | Bound | Possible cause? |
+|---|---|---|
+| The hard disk's batch of uploads, for a record with extents | 80 ms; now removed with flash | No: manifests have no extents |
+| The commit interval | 8 ms | No |
+| A new segment, and the check of its path | Calls on flash only | No |
+| A checkpoint, whose catalog is on the hard disk | Writes are refused after 131,072 more keys | No: the run wrote about 7,000 |
+
+Each of these would also delay plain PUTs, whose p99 was 10 ms. A p99 of 1.2 s needs only 10 of the run's 1,000 conditional updates, which one stall
+of about 3 s of the hottest key would give. That points to the key's holder or lock, not to the disk.

@@ -66,6 +66,16 @@ a pause of 30 s, and bad sectors on 3 sources. The machine had 32 cores and was 
 
 The cluster was healthy at the first check, 7 s after the resume.
 
+Three later runs also passed, without a failed operation, a wrong answer or an undone write:
+
+| Commit | Cores | Operations | Reads of a bad sector | Worst p99 | Longest time unwritable | Running servers that HAProxy withdrew |
+|---|---|--:|--:|--:|--:|--:|
+| 0bf58cd | 20, at a load average above 500 | 189,773 | 492 | 162 ms | 5.1 s | 13 |
+| 0bf58cd | The same | 190,167 | 468 | 3,572 ms | 8.4 s | 19 |
+| 79a6ffe | 12 without other work | 190,426 | 810 | 303 ms | 2.1 s | 0 |
+
+The last run was made to tell whether the health checks had timed out because of the host's load. It indicates that they had.
+
 ## An intermittent failure of TestLaggingPeers
 
 Twice a write's p99 during the fault was 1.51 and 1.56 times its baseline, against the limit of 1.5. The test used the 64 KiB

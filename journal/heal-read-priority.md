@@ -90,6 +90,18 @@ Progress is now shown only once it is durable (ba202e3). It fell in none of thes
 | The same afterwards, at a load average above 300 | 1.8-6.8 | The load ended before the healing did |
 | Rebuild under load, at a load average above 300 | 0.85-3.3 | Likewise |
 
+Later runs had 12 cores of a busy host to themselves, no encryption, and a load that outlasted the healing. One run each; progress never fell.
+
+| ETA over the truth, from 10% on | Before | f713d5e |
+|---|--:|--:|
+| `loaded-rebuild` of 4 GiB (129 s), then of 3 GiB (108 s) | 0.45-1.54 | 0.85-1.50 |
+| `return` (23 s, then 20 s) | 1.08-2.65 | 0.84-1.54 |
+
+- The catch-up extrapolated from log bytes, and expected 94,000 records instead of 55,000. Peers now count the changes after a cursor, from a position
+  that they keep for every 256th. A cursor from before a peer's restart still uses bytes.
+- The rebuild was too optimistic only in its last 4 s, the pass over the records. A record with extents now counts twice there. That factor is fitted to this run.
+- We expected the different speeds of records and extents to be the cause, and planned a rate for each. In the common unit they ran at 54 and 57 MB/s, so that was not built.
+
 ## Final runs
 
 Three runs each, on 32-core hosts that ran nothing else, with encryption. Many changes lie between the two commits.
