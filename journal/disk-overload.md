@@ -36,3 +36,11 @@ none for a hung disk, whose ordinary hedges have just used the budget up. With r
 
 Not changed: background index lookups still have the priority of clients, because Pebble passes no context to a read. Compaction's took up to 5% of the disks' time, and
 a continuous sweep's up to 13%. Windows with compaction had a p99 of 190 to 820 ms.
+
+## On the benchmark
+
+One 8-minute `soak` with `--evict-index` and an `index_cache` of 8 MiB, on 12 cores of a busy host, had **no failed request**. The worst p99 of a 10 s window was 240 ms at the
+median and 1,688 ms at most, against 15,466 before. In the worst windows, one to three disks had a queue of 1 s for up to 10 s, mostly of index reads.
+
+Reporting such disks, so that index reads avoid them, made it worse: in virtual time the median window had a p99 of 523 instead of 145 ms. Probably
+their load moved to their successors, because all servers ask in ring order. It was not committed.
