@@ -55,6 +55,7 @@ func TestLateReadsDoNotSustainAnOverload(t *testing.T) {
 		sendRequests(requestCount, requestInterval)
 		startCount := f.countDiskReads()
 		sendRequests(requestCount, requestInterval/4)
+		assert.True(f, f.cluster.Nodes[0].Replicas.Sets().Get(0).IsOverloaded())
 		sendRequests(4*requestCount, requestInterval)
 		readsPerRequest := float64(f.countDiskReads()-startCount) / (5 * requestCount)
 		f.Logf("readsPerRequest=%.3f", readsPerRequest)
