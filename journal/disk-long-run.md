@@ -18,6 +18,9 @@ Counters are per disk. No request failed and no answer was wrong. In the first r
 better than the later ones, and the worst were in the last three minutes. In the second they were in minutes 4 to 7, so background work is not
 ruled out as a cause. Of 180 windows, 56 and 67 exceeded 100 ms.
 
+A third run, of 8c1f784, had 12 cores of a host whose other 20 had a load average of 200 to 300. 8% of the emulator's timers were over 1 ms late. The median window had 62 ms and the
+worst 5,505. The bad windows did not follow compaction: the first two minutes had none and reached 143 ms, while many windows with 20 or more compacted segments had 38 to 47.
+
 ## Half of the index cached
 
 `--evict-index` with an `index_cache` of 8 MiB, on the same machines, for 8 minutes. A first attempt ended with a 503 after 344 s. Goroutine
@@ -38,7 +41,7 @@ Reading Pebble's source showed a third cause: `Get` skips the filters of the las
 The start improved, and the rest got **worse**: the set repeatedly collapsed for 20 to 60 s. The runs also differ in a faster sweep and other changes, and
 were not repeated. In the collapses, most queued calls were clients' shard reads, many more than the load requires, and few belonged to compaction.
 Our guess is that a read which avoids a slow disk, and so costs 12 index misses and 12 shard reads, sustains the overload. Index reads also cannot be cancelled.
-That is open. At the peak load on hard disks, the index must be in memory or on [flash](disk-flash.md).
+That guess was [mostly wrong](disk-overload.md).
 
 ## Power loss
 

@@ -68,3 +68,7 @@ One encrypted run of d3f77c7 on a quiet 32-core host with `--rebuild-gib 1`. The
 | Goal | 1.2 | 1.2 | 4 | 5 | 12 | 20 | 1 |
 
 Small GETs cost 1.7 seeks on the overloaded machine, probably from hedges, so a body read on a hard disk is now hedged only after 30 ms. That gain was not measured alone.
+
+A later trace of the emulator showed 14 to 15 seeks a disk in a small data set. Four were the rewrites. Two were journal commits that freed the unused slots of earlier
+uploads. Rewrites after a fence now wait for the 80 ms tick, and a hard disk frees such slots every 10 minutes. Together they gave 0.83 seeks a part on the usual
+data set (one run, busy host): seven commits, one hole, and the writeback of XFS.

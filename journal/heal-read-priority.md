@@ -117,3 +117,28 @@ Three runs each, on 32-core hosts that ran nothing else, with encryption. Many c
 
 The fault improved on the 78 to 90 ms above, and the cause was not isolated. The sweep missed its goal. These sweeps directly followed the fault, unlike the one of
 131 MB/s, and the virtual CPUs waited far longer for their host. Neither was tested as the cause.
+
+## Two rebuilds in one set
+
+Each target preferred the other as a source, because a disk that refuses at once has the fewest calls outstanding. Each refusal also queued a single repair
+on the refusing disk. A disk that lacks a shard is now the last choice for 30 s, and batches have 4.5 MiB. We found this by reading the code, and measured only both changes together.
+
+| Busy host, peak load, one run each | MB/s of one target | Worst p99, ms |
+|---|--:|--:|
+| Before, no paused server | 14 | 80 |
+| After, with a paused server | 29 | 154 |
+
+**Their sum is still no higher than one rebuild's rate.** The 13 sources spent 45% of their time on the rebuilds, 30% on clients' reads and 19% on commits, so pacing has
+nothing left to give. The remedy is to decode both shards from one read and send one to the other target. It was not built.
+
+## The sweep again
+
+A trace of one sweep of 3 GB (busy host, 108 MB/s) divided its 28 s into 3.8 for the log, 2.2 for comparing records, 4.2 for layouts and 17.5 for extents. The duty cycle
+stayed at 1, also directly after the fault, so pacing was a wrong guess.
+
+| Change | Effect, in single runs on a busy host |
+|---|---|
+| A layout comes from the disk that keeps its body, and reads of up to 16 KiB are cached | 165 instead of 398 seeks a disk; 2.6 instead of 4.2 s. The cache helps only sweeps that run on all disks at once |
+| Aligned direct reads need no copy, and the remaining copy overlaps the next read | Not measured by itself |
+
+Skipping the layout when a disk has as many shards as the object has parts was rejected: a stale shard of a repeated part could hide a missing one.
