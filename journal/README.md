@@ -108,6 +108,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [The load generator's CPU cost and checks](bench-generator.md)
 - [MinIO on one host](bench-minio.md)
 - [Where the CPU time of one host goes](one-host-cpu.md)
+- [The CPU time of ranges and large transfers](large-transfer-cpu.md)
 - [Measurements of the first storage format](first-format-results.md)
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
 - [Latency and faults on separate machines](separate-machines.md)

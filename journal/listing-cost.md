@@ -38,6 +38,10 @@ those runs, and GET's fell from 84 and 125 ms to 63 and 65 ms.
 A third of a one-key LIST is its 15 messages; a HEAD has 5. Another third is 180 index seeks of about 6 µs. We guessed that
 iterator setup was most of a seek, but reuse removed only a fifth. The rest is searches in blocks that no CPU cache holds.
 
+We also guessed that changing the iterator's bounds discards blocks that the next scan could use. With an unbounded iterator and Pebble's limits
+instead, scans were 37.4 and 36.2% of the profile, against 38.5 and 36.1% (16 x 12, busy host). That was not kept.
+At `b802770`, on a host that ran nothing else, a one-key LIST took 3.3 to 3.6 ms and a HEAD 0.54 to 0.58 ms: **6.3 HEADs**.
+
 | Option | Why it was not built |
 |---|---|
 | Remember empty key ranges | It would remove half of the benchmark's seeks, because all its absent keys fall in one gap. Real probes are spread over millions of directories. |
