@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
@@ -11,6 +12,9 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/disk"
 )
+
+// inspectionStatTimeout bounds how long Inspect waits for the hung disk of a responsive server.
+const inspectionStatTimeout = 2 * time.Second
 
 // Locate returns, for each of ids, the disks that hold a shard, and the disks
 // that answered for all of them. A placeholder is no shard.
@@ -46,6 +50,19 @@ func (s *Service) statShards(ctx context.Context, set int, ids []disk.ExtentID) 
 	return replies
 }
 
+// statEveryShard is statShards for a report on each disk, so it also waits for the working disks beyond a quorum.
+func (s *Service) statEveryShard(ctx context.Context, set int, id disk.ExtentID) *quorum.Replies {
+	ctx, cancel := context.WithTimeout(ctx, inspectionStatTimeout)
+	defer cancel()
+	members := s.sets.Get(set)
+	plan := s.planBatch(set, actionStat, []disk.ExtentID{id}, func(replies *quorum.Replies) bool {
+		return s.hasWriteQuorum(replies) && members.WritablePositions()&^replies.Accepted == 0
+	})
+	plan.AcceptsMissedPurge = true // A purge removes no shard, so a reply that precedes one stays true.
+	replies, _ := members.Gather(ctx, plan)
+	return replies
+}
+
 // ShardState is the state of one disk's shard of an extent.
 type ShardState struct {
 	ShardIndex int // -1 for a disk that stores only a placeholder
@@ -59,7 +76,7 @@ type ShardState struct {
 func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) []ShardState {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	replies := s.statShards(ctx, set, []disk.ExtentID{e.ID})
+	replies := s.statEveryShard(ctx, set, e.ID)
 	states := make([]ShardState, s.geometry.DiskCount)
 	var verifications sync.WaitGroup
 	for position := range states {

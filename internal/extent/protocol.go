@@ -162,14 +162,18 @@ func readShardReport(d *wire.Decoder) shardReport {
 func (s *Service) gatherBatch(
 	ctx context.Context, set int, a action, ids []disk.ExtentID, isSufficient func(*quorum.Replies) bool,
 ) (*quorum.Replies, error) {
+	return s.sets.Get(set).Gather(ctx, s.planBatch(set, a, ids, isSufficient))
+}
+
+func (s *Service) planBatch(set int, a action, ids []disk.ExtentID, isSufficient func(*quorum.Replies) bool) quorum.GatherPlan {
 	request := appendBatch(nil, a, ids)
-	return s.sets.Get(set).Gather(ctx, quorum.GatherPlan{
+	return quorum.GatherPlan{
 		Class:        transport.Small,
 		Method:       methodBatch,
 		Targets:      s.sets.Get(set).AllPositions(),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: isSufficient,
-	})
+	}
 }
 
 func (s *Service) hasWriteQuorum(replies *quorum.Replies) bool {
