@@ -120,7 +120,7 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 		}
 		if appliedCount == 0 {
 			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken}
-			next.Requests = k.holder.ended.listPending(base, batch, held.token)
+			next.Requests = k.holder.ended.listPending(base, batch, held.token, k.set.Now())
 		}
 		k.applyWrite(next, op)
 		appliedCount++

@@ -26,11 +26,11 @@ type endedWrites struct {
 }
 
 // listPending returns a copy of base's request list, for a version under token, without
-// the requests that have ended as far as batch and earlier batches show.
-func (e *endedWrites) listPending(base *record.State, batch []*operation, token uint64) protocol.RequestList {
+// the requests that have ended as far as batch and earlier batches show. now is the set's time, like ModTime.
+func (e *endedWrites) listPending(base *record.State, batch []*operation, token uint64, now time.Time) protocol.RequestList {
 	list := base.Requests
 	isFull := len(list.IDs) >= maxListedRequests
-	isAbandoned := len(list.IDs) > idleListedRequests && time.Since(base.ModTime) > requestListLifetime
+	isAbandoned := len(list.IDs) > idleListedRequests && now.Sub(base.ModTime) > requestListLifetime
 	// A list covers whole tokens, so it can start again only with a new one.
 	if (isFull || isAbandoned) && base.Version.Token < token {
 		return protocol.RequestList{FirstToken: base.Version.Token + 1}
