@@ -182,8 +182,12 @@ func (t *Transport) detectEarlyFreeze(sample clockSample) {
 		return
 	}
 	t.earlyFreezeCheck.Do(func() {
-		if lag := sample.wall.Sub(t.options.ReadWallClock()); lag >= stall.MinDuration {
-			t.stalls.AdvanceTo(t.stalls.Now() + min(lag, time.Minute))
+		lag := sample.wall.Sub(t.options.ReadWallClock())
+		maxSampleAge := t.stalls.Now() - sample.echo
+		lead := -lag - maxSampleAge
+		// A clock that was ahead conceals as much of a freeze, so any difference must expire the waiting writes.
+		if difference := max(lag, lead); difference >= stall.MinDuration {
+			t.stalls.AdvanceTo(t.stalls.Now() + min(max(difference, assumedFreezeDuration), time.Minute))
 		}
 	})
 }

@@ -79,3 +79,19 @@ func TestRestoredProcessDoesNotServeARestartedPeer(t *testing.T) {
 		require.Zero(t, c.servers[1].PeerStats()[0].ConnectCount)
 	})
 }
+
+func TestAnyDifferenceOfWallClocksAtTheFirstContactCountsAsAFreeze(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, -time.Second, 0, time.Second, time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			runCluster(t, 2, func(t *testing.T, c *testCluster) {
+				c.servers[1].Close()
+				c.startServer(1, func(options *Options) {
+					options.ReadWallClock = func() time.Time { return time.Now().Add(skew) }
+				})
+				time.Sleep(2 * time.Second)
+				assumesFreeze := c.servers[1].Stalls().FindLatestStallEnd(assumedFreezeDuration) != 0
+				require.Equal(t, skew != 0, assumesFreeze)
+			})
+		})
+	}
+}
