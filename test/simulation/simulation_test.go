@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
+	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -89,7 +91,7 @@ func runScenario(c *cluster, operations *history) {
 		return
 	}
 	if c.plan.formatVersion != format.Newest && c.random.drawBool(0.5) {
-		_ = verifier.finalizeUpgrade() // The verifier reports its failures.
+		faults.finalizeAfterRecovery(verifier)
 	}
 	for _, key := range load.listKeys(temporaryGroup) {
 		verifier.getObject(key)
@@ -104,6 +106,27 @@ func runScenario(c *cluster, operations *history) {
 	}
 	verifier.putObject(objectKey{})
 	verifier.listObjects(objectKey{})
+}
+
+// finalizeAfterRecovery requires finalizing to succeed. That needs a disk on every server, and undetected
+// damage of an index can take one out of service at any time. It must then succeed once that disk has returned.
+func (in *injector) finalizeAfterRecovery(verifier *client) {
+	for index := range in.faults {
+		if !in.faults[index].hasBitRot {
+			continue
+		}
+		operator := in.load.newClient()
+		operator.timeout = requestTimeout
+		err := operator.finalizeUpgrade()
+		lacksDisk := err != nil && strings.Contains(err.Error(), upgrade.ErrNoDisk.Error())
+		if err != nil && !lacksDisk {
+			in.reportViolation("availability: FinalizeUpgrade failed: %v", err)
+		}
+		if !lacksDisk || !in.checkHealthy() {
+			return
+		}
+	}
+	_ = verifier.finalizeUpgrade() // The verifier reports its failures.
 }
 
 // loseParityCount crashes ParityCount hosts of group.
