@@ -1,8 +1,10 @@
 package s3api
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -153,11 +155,24 @@ func TestTLSResponseIsOneSocketWrite(t *testing.T) {
 		accepted.writer = rawsocket.NewWriter(countingRawConn{RawConn: accepted.raw, writeCount: &writeCount})
 		return ctx
 	})
-	downloadBody(t, server, io.Discard)
+	// An http.Client replaces its connection after a scheduling delay of 50 ms, which adds a handshake.
+	conn, err := tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
+	require.NoError(t, err)
+	defer conn.Close()
+	reader := bufio.NewReader(conn)
+	requestBody := func() string {
+		_, err := io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		received, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return string(received)
+	}
+	requestBody()
 	writeCount.Store(0) // excludes the handshake
-	var received strings.Builder
-	downloadBody(t, server, &received)
-	assert.Equal(t, body, received.String())
+	assert.Equal(t, body, requestBody())
 	assert.EqualValues(t, 1, writeCount.Load())
 }
 
