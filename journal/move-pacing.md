@@ -72,7 +72,7 @@ The model passes 100,000 schedules with two sets and with three under the new ru
 | **The cursor holds the totals of the keys that the mover has reached** | Chosen. It costs one commit per 128 keys. |
 
 The backlog came from the disks' record counts, which include tombstones and reflect a drop only after a checkpoint. It now comes from
-the objects per slot of the earlier moves. In the retirement, 50 samples 10 s apart never rose. The ETA was 15 to 20% short for most of it, because the load
+the objects per slot of the earlier moves. In the retirement, 50 samples 10 s apart never rose. The ETA was typically 10 to 20% short, because the load
 kept adding objects, and the wait for garbage collection is not part of it.
 
 ## Not measured
