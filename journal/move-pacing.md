@@ -33,16 +33,18 @@ Healing's controller was left as it is. Its bias favours a rebuild, and its figu
 | **Chosen**: the lower of two baselines, four extents at a time. Growth, 410 s | 47 | 34.8, 46.6 ms | **1.34** |
 | The same, retirement, 546 s | 48 | 27.9, 49.2 ms | **1.76** |
 | Its first 300 s | 49 | 27.9, 40.4 ms | 1.45 |
+| Retirement of half of a new cluster of 32, on other machines, 525 s | About 40 | 43.0, 69.6 ms | **1.62** |
 
 The third row was a wrong guess: we expected a longer memory to steady the baseline. The likely cause is the data set's load, which had saturated the servers
 a minute earlier. By calculation it still had a sixth of the histogram's weight, and so set the p99. Blocks of 500 requests forget such a burst at once.
 
 One extent at a time has the better p99. Four were kept because the rate is the other open problem.
 
-**The retirement misses the limit.** After about 300 s, its peers began to report one server as stalled or stuttering, 27 to 84 times a minute.
-That continued after the move, and on a new cluster on the same machines, so we attribute it to that virtual machine.
+**Both retirements miss the limit.** In the first, after about 300 s, its peers began to report one server as stalled or stuttering, 27 to 84 times a minute.
+That continued after the move, and on a new cluster on the same machines, so we attribute it to that virtual machine. We therefore expected the second to pass, and it did not.
+It had no failed request, retry or wrong answer in 262,723 operations, and was ended once all data was copied. Fewer extents at a time at the floor is the next thing to try.
 
-| Chosen variant | Growth | Retirement |
+| Chosen variant | Growth | First retirement |
 |---|--:|--:|
 | Operations; failed, retried, wrong | 204,975; 0, 0, 0 | 272,259; 0, 0, 0 |
 | p99 ratio of each operation except LIST | 1.1 to 1.7 | 1.8 to 2.1; 1.4 to 1.8 in the first 300 s |
@@ -72,7 +74,7 @@ The model passes 100,000 schedules with two sets and with three under the new ru
 | **The cursor holds the totals of the keys that the mover has reached** | Chosen. It costs one commit per 128 keys. |
 
 The backlog came from the disks' record counts, which include tombstones and reflect a drop only after a checkpoint. It now comes from
-the objects per slot of the earlier moves. In the retirement, 50 samples 10 s apart never rose. The ETA was typically 10 to 20% short, because the load
+the objects per slot of the earlier moves. In the first retirement, 50 samples 10 s apart never rose. The ETA was typically 10 to 20% short, because the load
 kept adding objects, and the wait for garbage collection is not part of it.
 
 ## Not measured
