@@ -42,7 +42,8 @@ One extent at a time has the better p99. Four were kept because the rate is the 
 
 **Both retirements miss the limit.** In the first, after about 300 s, its peers began to report one server as stalled or stuttering, 27 to 84 times a minute.
 That continued after the move, and on a new cluster on the same machines, so we attribute it to that virtual machine. We therefore expected the second to pass, and it did not.
-It had no failed request, retry or wrong answer in 262,723 operations, and was ended once all data was copied. Fewer extents at a time at the floor is the next thing to try.
+It had no failed request, retry or wrong answer in 262,723 operations, and was ended once all data was copied. It also had one server that its peers
+reported as unresponsive, 103 times, and whether the move caused that is unknown. Fewer extents at a time at the floor is the next thing to try.
 
 | Chosen variant | Growth | First retirement |
 |---|--:|--:|
