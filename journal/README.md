@@ -101,6 +101,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)
 - [Flaky in-process tests](flaky-tests.md)
+- [Flaky tests of real processes](flaky-process-tests.md)
 
 ## Measurements
 
