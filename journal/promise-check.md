@@ -136,4 +136,47 @@ random faults on 16 servers (138,554 operations), and real processes with flash 
 | One bad sector in `log/flash` kept a disk failed | Fixed in 36f5924 |
 | An older hard-disk image beside current flash is `healthy` without its shards | [Fixed](disk-flash.md#an-image-from-after-the-last-checkpoint) |
 | A running disk whose whole log of two blocks is unreadable stays `healthy`, with a stuck sweep | [Fixed](status-healthy.md#work-that-cannot-advance); 1 seed in 4,500 |
-| The simulation's durability audit now accepts a higher version without comparing its ETag (1877434) | **Open** |
+| The simulation's durability audit now accepts a higher version without comparing its ETag (1877434) | Fixed in 98d7beb |
+
+## Check of commit dc9e6e3
+
+A model that wrote none of the product read the new code, ran these checks, and labelled the results.
+
+| Run | Result |
+|---|---|
+| 10,002 simulation seeds: 9,000 plain, 600 with slot moves, 402 with hardware moves | **4 plain seeds failed**, as listed below |
+| 5,637 new seeds on e022ae5, after two fixes: 5,310, 217 and 110 of those kinds | All passed |
+| `TestRandomFaults`, 16 servers, 30 minutes, seed 1801 | Passed with 249,082 operations |
+| `checkhistory`, 16 virtual machines (3 with flash), 18 minutes | Passed with 292,740 operations |
+
+The last run had 25 power losses of all machines, 10 of them during a partition, and 5 of one machine. Each discarded unsynced writes.
+It also had 28 partitions and 16 pauses. After the last power loss, 4 servers stayed off while every key was read.
+
+| Finding | State |
+|---|---|
+| **Lost objects.** Deleting absent lifecycle rules wrote nothing. An earlier, failed write of rules was then recovered, and expired the bucket's objects. | Fixed in e432f94; `TestFailedLifecycleWriteDoesNotOutliveLaterDeletion` |
+| **Late overwrite**, seed 731863. A gateway was frozen before its first clock exchange. Its first peer's wall clock was behind, which concealed the freeze. | Fixed in c12048e |
+| **Late overwrite**, seed 733625. After such a freeze, a gateway forwarded a write 19 ms before `detectEarlyFreeze` ran. It replaced one that began 8 s later. | **Open** |
+| 503 in a failover, seed 730429. A holder discarded a request list as abandoned by its own wall clock. | Fixed in b24e05f |
+| 503 with `m` servers down, seed 731762. `assignContainerID` does not retry `ErrBusy`, so a brief backlog of the log fails a shard. | **Open** |
+| A set without quorum fails a bucket's first write to an added set, if it stores the bucket's record. | Documented in c65171a, with four other corrections of the guarantees |
+
+Seed 733625 passes on e022ae5, but its cause is unchanged, so replay it on dc9e6e3. `ConvertToPeerTime` accepts a peer's first sample,
+whereas `detectEarlyFreeze` waits for one with an echo. An untested fix is to return an expired deadline until that check has run.
+
+Three suspicions come from reading only, and have no test:
+
+- A DELETE may commit the request ID of a recovered PUT after DeleteBucket. No object remains.
+- A failed deletion by a lifecycle rule may become visible after the rule is removed.
+- A machine that was frozen with its clock may accept a revoked access key for up to 3 s after it resumes.
+
+The tests that changed from 8c1f784 to e022ae5 are as strict as before, except for these:
+
+| Test | Difference |
+|---|---|
+| `TestDiskRecoversFromStallDespiteRetries` (c3e8e53) | Permits 4,000 late reads instead of 600. `TestLateReadsDoNotSustainAnOverload` now covers hedges. |
+| `TestPipelineWithPausedServerAndReplacedDisk` (1a159bb) | Sends at most 64 concurrent requests, after it failed on overloaded processors. |
+| `TestLocksSurviveSaturatedLinks` (1581595) | Reuses a write lock by a read, not by a second PUT. |
+| `TestConsoleInChromium` | Repeats its burst of PUTs until the contended keys are displayed, and accepts a disk that the server reports as slow. |
+| The simulation (e9da4f3) | After bit rot, finalizing may fail for lack of a disk. It must succeed once the cluster is healthy. |
+| Most process tests | Store their data in tmpfs if it has room, so they no longer exercise ext4 or slow fsyncs. |
