@@ -56,6 +56,9 @@ func TestFaultTakesDiskOffline(t *testing.T) {
 						require.ErrorIs(t, f.Err(), fault.Err)
 					}
 					clearFault()
+					if fault.Hang {
+						<-f.released // Close does not wait after a hung call, and an index call may be in its retry delay.
+					}
 					synctest.Wait()
 					f.reopen()
 					f.requireKeys(acknowledgedCount, 1)
