@@ -77,7 +77,8 @@ Counts are over several commits, and include the failures above.
 | Console | 6 | 0 | 0 |
 
 Most runs of `operations` lacked MinIO, `mc` and rclone, and skipped the two tests that need them. The narrowest numeric margin seen is that of
-`TestRebuildOfRecordsDeliversFloorRate`: 3,443 to 3,784 records/s in 22 runs, against a limit of 3,300.
+`TestRebuildOfRecordsDeliversFloorRate`: 3,360 to 3,818 records/s in 347 runs, against a limit of 3,300. The slowest runs lose more
+time around a poll than the 1 s of budget that the pacer saves, so a longer measurement might not pass. It was left unchanged.
 
 ## Mistakes
 
