@@ -170,10 +170,35 @@ Single runs on 48 servers with 19,200 clients:
 | A gateway limits its calls to a holder with a long round trip (23f4850) | 92,800 | 30,900 |
 | That limit, and overloaded servers keep their keys | 112,400 | 0 |
 
-The limit showed no gain and is reverted. The collapse is unsolved. The next candidate is to combine a hot key's concurrent reads and
-unconditional writes at each gateway, which would bound the holder's load by the number of gateways.
+The limit showed no gain and is reverted. [A later entry](overload-collapse.md) has the causes.
 
 ## Alternating runs at 5e9fed6
 
-`docs/performance.md` has the table. Skerry's second run of three has no result: our timetable restarted the servers while one generator was
+The worst p99 in the fault was 100 and 94 ms, against 176 (152-178) for 586ee3e and 107 (91-115) for the model. After the resume it was 1.12 and 1.18 times
+the healthy one, and a manifest was unwritable for 0.30 and 0.46 s.
+Skerry's second run of three has no result: our timetable restarted the servers while one generator was
 still loading, and the generators missed their start time. In the third, the longest unwritable time came 5 s after the resume, while keys were returning.
+
+## The failover and the resume
+
+We changed neither. A traced run on 16 machines split the longest write of a failover, 294 ms, into 197 ms until the gateway detected the stall, 69 ms for the
+resolution and 26 ms for the retry. Some resolutions lose another 55 ms at a second choice that still relays to the stalled holder.
+
+- **The 0.46 s while keys returned** did not recur. We suspected the 300 ms for which a revoked holder awaits a retry. In 16 runs in virtual time,
+  no write took more than 76 ms in that phase.
+- **After a resume**, the p99 of all operations was 78 and 75 ms for two seconds, against about 52, while the resumed server used 1.7 instead of 1.2 cores.
+  We compared a readiness check that fails for 3 s, pacing of small catch-ups, and neither, with four resumes each on 16 two-core machines. One machine
+  lost half of its CPU time, and the p99 before the resumes already differed sevenfold between the groups. That decided nothing.
+
+## Alternating runs at dc9e6e3
+
+`docs/performance.md` has the tables. The resume and the unwritable time met their goals in all three runs, although no change aimed at them.
+The worst p99 in the fault was 121 ms beside a model of 108, after 94 to 100 beside 107 at 5e9fed6. We did not run both commits on the same machines,
+so a regression is not excluded. The same holds for the 532 ms beside uploads, whose earlier 193 ms also came from another command.
+
+- The uploads were 64 MiB each, in an open loop, and completed 794 MiB/s. The generators' send delay rose from 4 to 13 ms at p99, and they retransmitted
+  130 segments a second instead of one. Servers saw a stalled peer 104 times. Our timetable stopped the servers 3 s after the window, while one generator still
+  ran. That failed 205 reads of its audit, and presumably its 24 failed uploads.
+- With capped disk operations, each machine made 1,443 writes a second instead of 3,600, and flushed a disk about every 30 ms.
+- In two runs, `skerry heal` showed 99% with about 357 objects left. In the other it showed 28% with 338 left. The ETAs were consistent. The cause is not known.
+- Saturation at 16, 48 and 96 servers was planned. The machine time for it was used up while the 48 machines were idle.
