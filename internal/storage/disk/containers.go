@@ -152,11 +152,14 @@ func (s *Store) createContainer(minSize int64) error {
 }
 
 // assignContainerID names a container after the log position of its first marker, so IDs never repeat.
-func (s *Store) assignContainerID() (container.ID, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	id := container.ID(s.getNextVersionLocked().Token)
-	return id, s.appendMarkerLocked(id)
+func (s *Store) assignContainerID() (id container.ID, err error) {
+	err = repeatWhileBusy(func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		id = container.ID(s.getNextVersionLocked().Token)
+		return s.appendMarkerLocked(id)
+	})
+	return id, err
 }
 
 func (s *Store) createContainerFile(path string) error {

@@ -155,6 +155,18 @@ func TestExtentWriteFailsWhileCheckpointsAreImpossible(t *testing.T) {
 	})
 }
 
+func TestCreationOfAContainerOutlastsABacklogOfTheLog(t *testing.T) {
+	const maxPendingBytes = 4096
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.AfterFunc(100*time.Millisecond, f.faults.Inject(faultfs.Fault{Operations: hookfs.Sync, Hang: true}))
+		_, err := f.Put("key", Record{Version: Version{Token: 1}}, make([]byte, 2*maxPendingBytes), nil)
+		require.NoError(t, err)
+		require.ErrorIs(t, f.SetState("name", []byte("value")), ErrBusy)
+		shard := f.putShards(1, largeShardSize)[0]
+		f.requireExtent(shard.ID, shard.Data)
+	}, func(options *Options) { options.MaxPendingBytes = maxPendingBytes })
+}
+
 func TestConcurrentShardsShareFlushes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var syncCount atomic.Int64
