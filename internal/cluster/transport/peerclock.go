@@ -151,10 +151,12 @@ func (s *sender) sendClockSample(argument uint32) {
 	s.requestFlushLocked(flushNow)
 }
 
-func (s *sender) setPeerTimestamp(timestamp time.Duration) {
+func (s *sender) setPeerTimestamp(timestamp time.Duration) (isFirst bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	isFirst = s.peerTimestamp == 0
 	s.peerTimestamp = timestamp
+	return isFirst
 }
 
 func (s *session) handleClockFrame(h header, payload []byte) {
@@ -163,14 +165,14 @@ func (s *session) handleClockFrame(h header, payload []byte) {
 		s.close(fmt.Errorf("%w: clock frame: %w", errProtocol, err))
 		return
 	}
+	s.transport.detectEarlyFreeze(sample)
 	stalls := s.transport.stalls
 	stalls.AdvanceTo(s.peer.clock.recordSample(sample, stalls.Now()))
 	s.transport.classifyUptime(s.peer, sample.uptime)
-	s.transport.detectEarlyFreeze(sample)
 	s.transport.advanceConfirmedTime(sample.echo)
-	s.sender.setPeerTimestamp(sample.timestamp)
+	isFirst := s.sender.setPeerTimestamp(sample.timestamp)
 	// The first sample is answered at once, because no freeze can be detected before one has an echo.
-	if h.argument == requestsClockSample || sample.echo == 0 {
+	if h.argument == requestsClockSample || isFirst {
 		s.sender.sendClockSample(0)
 	}
 }
@@ -189,6 +191,7 @@ func (t *Transport) detectEarlyFreeze(sample clockSample) {
 		if difference := max(lag, lead); difference >= stall.MinDuration {
 			t.stalls.AdvanceTo(t.stalls.Now() + min(max(difference, assumedFreezeDuration), time.Minute))
 		}
+		t.earlyFreezeCheckedAt.Store(int64(t.stalls.Now()))
 	})
 }
 

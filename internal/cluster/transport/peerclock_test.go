@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"skerry/internal/testutil/memnet"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -94,4 +96,25 @@ func TestAnyDifferenceOfWallClocksAtTheFirstContactCountsAsAFreeze(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestDeadlineHasPassedUntilTheEarlyFreezeCheck(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		const lifetime = 3 * time.Second
+		c.network.SetDefaultLink(memnet.Link{Delay: 10 * time.Millisecond})
+		c.servers[1].Close()
+		c.startServer(1, func(options *Options) {
+			options.ReadWallClock = func() time.Time { return time.Now().Add(-time.Minute) }
+		})
+		holder, frozen := c.servers[0], c.servers[1]
+		hasPassed := func(deadline time.Duration) bool {
+			return holder.ConvertFromPeerTime(frozen.ConvertToPeerTime(0, deadline)) < holder.Stalls().Now()
+		}
+		earlyDeadline := frozen.Stalls().Now() + lifetime
+		for range 2000 {
+			require.True(t, hasPassed(earlyDeadline))
+			time.Sleep(time.Millisecond)
+		}
+		require.False(t, hasPassed(frozen.Stalls().Now()+lifetime))
+	})
 }

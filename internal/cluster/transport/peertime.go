@@ -6,7 +6,7 @@ import (
 	"skerry/internal/base/wire"
 )
 
-// PeerTime is a time of the stall.Monitor of one process.
+// PeerTime is a time of the stall.Monitor of one process. The zero value has always passed.
 type PeerTime struct {
 	processID uint64
 	time      time.Duration
@@ -32,6 +32,11 @@ func (t *Transport) ConvertToPeerTime(peer int, deadline time.Duration) PeerTime
 	c := &t.getPeer(peer).clock
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// A sample from before the check may follow a freeze that the local clock does not include yet.
+	checkedAt := time.Duration(t.earlyFreezeCheckedAt.Load())
+	if checkedAt == 0 || c.receivedAt < checkedAt {
+		return PeerTime{}
+	}
 	return PeerTime{processID: c.processID, time: c.latest.timestamp + deadline - c.receivedAt}
 }
 

@@ -106,12 +106,13 @@ type Transport struct {
 	processID uint64 // random, and never 0
 	// confirmedAt is the latest time, by stalls, that a peer has echoed. That peer would have
 	// revealed any earlier freeze of this process, or its restore from a snapshot.
-	confirmedAt       time.Duration
-	confirmationMutex sync.Mutex // guards confirmedAt
-	earlyFreezeCheck  sync.Once
-	lastIsolatedAt    atomic.Int64 // by stalls; when at most half of the servers were last connected
-	medianUptime      atomic.Int64 // of all servers, at the latest health tick
-	overload          overloadDetector
+	confirmedAt          time.Duration
+	confirmationMutex    sync.Mutex // guards confirmedAt
+	earlyFreezeCheck     sync.Once
+	earlyFreezeCheckedAt atomic.Int64 // by stalls; 0 before the check
+	lastIsolatedAt       atomic.Int64 // by stalls; when at most half of the servers were last connected
+	medianUptime         atomic.Int64 // of all servers, at the latest health tick
+	overload             overloadDetector
 	// requiredVersions is the latest argument of RenewHandshakes.
 	requiredVersions atomic.Pointer[format.Versions]
 
