@@ -6,8 +6,7 @@ Runs of a minute end before compaction or a purge starts. `test/harddisk soak` r
 ## Cached index
 
 The only idle machines had 8 cores. The benchmark used 92% of them: plain `cold` has a worst p99 of 59 ms there, against 36 on 32 cores, and
-a HEAD, which needs no disk, took 6 ms at the median. The first run also swapped in its last minutes. **The goal was missed there, and is not measured on a
-machine that is large enough.**
+a HEAD, which needs no disk, took 6 ms at the median. The first run also swapped in its last minutes. **The goal was missed there.**
 
 | Run | Median window, ms | Worst window | Checkpoints | Compacted segments | Verified MB | Purged tombstones | Removed extents |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -20,6 +19,10 @@ ruled out as a cause. Of 180 windows, 56 and 67 exceeded 100 ms.
 
 A third run, of 8c1f784, had 12 cores of a host whose other 20 had a load average of 200 to 300. 8% of the emulator's timers were over 1 ms late. The median window had 62 ms and the
 worst 5,505. The bad windows did not follow compaction: the first two minutes had none and reached 143 ms, while many windows with 20 or more compacted segments had 38 to 47.
+
+A fourth, of dc9e6e3, had all 32 cores, and 0.4% late timers. The median window had 40 ms. **Two of 180 missed the goal**, with 101 and 104 ms. Each disk did 70 checkpoints,
+compacted 90 segments and verified 11 GB. The 30 windows above 62 ms fall on a period of about 30.2 s, with and without compaction. That suggests
+the metadata writeback of XFS, which runs every 30 s outside the scheduler, and at the same time on disks that were mounted together. It was not verified.
 
 ## Half of the index cached
 

@@ -142,3 +142,14 @@ stayed at 1, also directly after the fault, so pacing was a wrong guess.
 | Aligned direct reads need no copy, and the remaining copy overlaps the next read | Not measured by itself |
 
 Skipping the layout when a disk has as many shards as the object has parts was rejected: a stale shard of a repeated part could hide a missing one.
+
+## Runs of dc9e6e3
+
+[Performance](../docs/performance.md#hard-disks) lists every run. The machine was otherwise idle, but its virtual CPUs waited for their host for 4% to 57% as long as they ran.
+
+- One of seven faults with the default pacing and no flash collapsed, with 41% late timers and a HEAD p99 of 356 ms. The other six had 69 to 95 ms. The run left no trace, so a cause in the product is not ruled out.
+  With the host's cores shared with other tests, an earlier fault had 295 ms at 41 MB/s and no failure.
+- The benchmark ended with a broken pipe after its third fault on one data set, probably because an emulator ran out of memory. That lost the point at a duty cycle of 1
+  and the third run of `costs`. A repeat of `costs` exceeded its timeout.
+- A small GET cost 1.21 and 1.22 read seeks, against 1.05 to 1.14 at 5e9fed6. The cause is unknown. In one trace with 1.22, the reads were those of bodies and shards, not of background work.
+- The run with 1.25 seeks for a deleted part and 5.3 for a download also had 2.3 read seeks per PUT, so background work was running. In a traced run, that was log compaction after the fault.
