@@ -156,13 +156,14 @@ It also had 28 partitions and 16 pauses. After the last power loss, 4 servers st
 |---|---|
 | **Lost objects.** Deleting absent lifecycle rules wrote nothing. An earlier, failed write of rules was then recovered, and expired the bucket's objects. | Fixed in e432f94; `TestFailedLifecycleWriteDoesNotOutliveLaterDeletion` |
 | **Late overwrite**, seed 731863. A gateway was frozen before its first clock exchange. Its first peer's wall clock was behind, which concealed the freeze. | Fixed in c12048e |
-| **Late overwrite**, seed 733625. After such a freeze, a gateway forwarded a write 19 ms before `detectEarlyFreeze` ran. It replaced one that began 8 s later. | **Open** |
+| **Late overwrite**, seed 733625. After such a freeze, a gateway forwarded a write 19 ms before `detectEarlyFreeze` ran. It replaced one that began 8 s later. | Fixed in a01cfcc |
 | 503 in a failover, seed 730429. A holder discarded a request list as abandoned by its own wall clock. | Fixed in b24e05f |
-| 503 with `m` servers down, seed 731762. `assignContainerID` does not retry `ErrBusy`, so a brief backlog of the log fails a shard. | **Open** |
+| 503 with `m` servers down, seed 731762. `assignContainerID` does not retry `ErrBusy`, so a brief backlog of the log fails a shard. | Fixed in 8ef36e8 |
 | A set without quorum fails a bucket's first write to an added set, if it stores the bucket's record. | Documented in c65171a, with four other corrections of the guarantees |
 
-Seed 733625 passes on e022ae5, but its cause is unchanged, so replay it on dc9e6e3. `ConvertToPeerTime` accepts a peer's first sample,
-whereas `detectEarlyFreeze` waits for one with an echo. An untested fix is to return an expired deadline until that check has run.
+`ConvertToPeerTime` accepted a peer's first sample, whereas `detectEarlyFreeze` waited for one with an echo. It now returns an expired deadline until that
+check has run. We also considered refusing every write that arrives before the first contact, which needs no wall clock. Clients that wait in the
+listen backlog of a starting server would then get 503 at every restart. The last two fixes have directed tests, but the check was not repeated after them.
 
 Three suspicions come from reading only, and have no test:
 

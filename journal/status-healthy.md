@@ -76,3 +76,9 @@ The search for other cases found two:
 
 - Compaction reported the lost shards of records, but left those of extents to the next sweep, up to 14 days later. They are now queued too.
 - A disk that rebuilt its index was `failed` throughout, with the old error, and the manual says to replace such a disk. It is now `opening`, with its progress.
+
+## Open: progress that reaches 99% too early
+
+In two of three rebuilds on 48 machines with a paused server, `skerry heal` showed 99% with about 955 MiB left. The remaining bytes and the ETA were plausible.
+Progress never falls, so one sample that underestimates the remaining work suffices. By reading, `estimateRemainingWork` omits the missing extents between the
+end of the comparison and the start of the extent scan, if records remain to be copied. Using the peers' extent bytes throughout a rebuild should close that gap. It is untested.
