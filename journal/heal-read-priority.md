@@ -153,3 +153,6 @@ Skipping the layout when a disk has as many shards as the object has parts was r
   and the third run of `costs`. A repeat of `costs` exceeded its timeout.
 - A small GET cost 1.21 and 1.22 read seeks, against 1.05 to 1.14 at 5e9fed6. The cause is unknown. In one trace with 1.22, the reads were those of bodies and shards, not of background work.
 - The run with 1.25 seeks for a deleted part and 5.3 for a download also had 2.3 read seeks per PUT, so background work was running. In a traced run, that was log compaction after the fault.
+
+Three later runs of `fault` at a01cfcc gave 70, 73 and 79 ms at 62 to 63 MB/s, without a failed request. They had 30 cores of a host whose other 2 ran tests,
+so they are not among the published figures.
