@@ -8,14 +8,14 @@ import "fmt"
 type Protocol uint32
 
 const (
-	// Protocol3 is the first version that can negotiate.
-	Protocol3 Protocol = 3
-	// Protocol4 adds an errcode.Code to error frames.
+	// Protocol4 is the version of the release that introduced format Version2.
 	Protocol4 Protocol = 4
+	// Protocol5 is the current version. docs/wire-format.md lists its changes.
+	Protocol5 Protocol = 5
 
 	// OldestProtocol and NewestProtocol bound the versions that this binary supports.
-	OldestProtocol = Protocol3
-	NewestProtocol = Protocol4
+	OldestProtocol = Protocol4
+	NewestProtocol = Protocol5
 )
 
 // NegotiateProtocol returns the highest version that both this binary and a peer support.

@@ -42,7 +42,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	c.Binary = newer
 	l.restartServers(0, 2)
 	requireProtocols(t, c, map[string]format.Protocol{"server1": format.OldestProtocol, "server2": format.NewestProtocol})
-	// The two protocol versions encode this error differently.
+	// An error keeps its code in both protocol versions.
 	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
 	requireRefusal(t, c, "only up to 1: server1, server3", "upgrade", "finalize", "--yes")
 	l.restartServers(1, 3)

@@ -14,7 +14,7 @@ import (
 
 // handshakeMarker precedes each handshake message, and never changes. Releases that cannot
 // negotiate send their only protocol version at this offset, so both sides report the mismatch.
-const handshakeMarker = byte(format.Protocol3)
+const handshakeMarker = byte(3)
 
 func writeHandshakeMessage(destination io.Writer, message proto.Message) error {
 	body, err := proto.MarshalOptions{}.MarshalAppend([]byte{handshakeMarker}, message)

@@ -3,7 +3,6 @@ package transport
 import (
 	"fmt"
 
-	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 )
 
@@ -19,16 +18,13 @@ func (e *RemoteError) Error() string { return fmt.Sprintf("server %d: %s", e.Pee
 func (e *RemoteError) Unwrap() error { return e.Code }
 
 func (s *session) encodeError(err error) []byte {
-	var payload []byte
-	if s.protocol >= format.Protocol4 {
-		payload = append(payload, byte(errcode.Classify(err, errcode.Unclassified)))
-	}
+	payload := []byte{byte(errcode.Classify(err, errcode.Unclassified))}
 	text := err.Error()
 	return append(payload, text[:min(len(text), maxErrorSize)]...)
 }
 
 func (s *session) decodeError(payload []byte) error {
-	if s.protocol < format.Protocol4 || len(payload) == 0 {
+	if len(payload) == 0 {
 		return &RemoteError{Peer: s.peer.index, Code: errcode.Unclassified, Message: string(payload)}
 	}
 	return &RemoteError{Peer: s.peer.index, Code: errcode.Code(payload[0]), Message: string(payload[1:])}
