@@ -80,21 +80,21 @@ type Node struct {
 	Records   *kv.Service
 	Extents   *extent.Service
 	Objects   *object.Service
-	Keys      *access.Service
+	Keys      *access.KeyStore
 	Pacer     *pace.Pacer
-	Healer    *heal.Service
-	Mover     *rebalance.Service
+	Healer    *heal.Supervisor
+	Mover     *rebalance.Supervisor
 	Expiry    *expiry.Scheduler
 	Quotas    *quota.Enforcer
 	Disks     *localdisk.Manager
-	Admin     *admin.Service
+	Admin     *admin.CommandServer
 	Audit     *audit.Log
 	Metrics   *metrics.Recorder
 	Traffic   *traffic.History
 
 	// Gate holds the cluster's active format version, which Upgrade raises.
 	Gate    *format.Gate
-	Upgrade *upgrade.Service
+	Upgrade *upgrade.VersionTracker
 
 	gossip     *membership.Gossip
 	controller *membership.Controller
@@ -110,7 +110,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.Layout = topology.NewTracker(cluster.Topology)
 	n.Gate = format.NewGate(cluster.InitialFormatVersion)
-	n.Upgrade = upgrade.NewService(n.Gate, options.Logger)
+	n.Upgrade = upgrade.NewVersionTracker(n.Gate, options.Logger)
 	addresses := make([]string, len(cluster.Servers))
 	for index, server := range cluster.Servers {
 		addresses[index] = server.PeerAddress
@@ -133,7 +133,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.gossip = membership.StartGossip(n.Transport, n.Layout, options.Logger)
 	n.createDiskManager(options)
-	n.Admin = admin.NewService(admin.Options{
+	n.Admin = admin.NewCommandServer(admin.Options{
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
 		},
@@ -189,7 +189,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	for _, key := range cluster.ListRootKeys() {
 		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
 	}
-	n.Keys, err = access.NewService(access.Options{
+	n.Keys, err = access.NewKeyStore(access.Options{
 		Layout: n.Layout, Records: n.Records, Gate: n.Gate, RootKeys: rootKeys,
 		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})
@@ -209,8 +209,8 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
 	}
-	n.Mover = rebalance.NewService(services, n.Transport, n.LayoutRecord)
-	n.Healer = heal.NewService(services, heal.Settings{
+	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
+	n.Healer = heal.NewSupervisor(services, heal.Settings{
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 	})

@@ -40,7 +40,7 @@ type audit struct {
 func TestHealthyIsTrueUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(*auditSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, _ *admin.Service) {
+			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, _ *admin.CommandServer) {
 				a := &audit{t: t, cluster: c, gateway: c.Nodes[0], random: rand.New(rand.NewPCG(seed, 0)), etags: map[string]string{}}
 				ctx, stopWriters := context.WithCancel(t.Context())
 				var writers sync.WaitGroup

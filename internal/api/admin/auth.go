@@ -21,7 +21,7 @@ const maxBodyBytes = 64 << 10
 var ErrBadCredentials = errors.New("the access key or secret key is wrong")
 
 // CheckSecret returns the access key id if secret is its secret key.
-func (s *Service) CheckSecret(ctx context.Context, id, secret string) (*access.Key, error) {
+func (s *CommandServer) CheckSecret(ctx context.Context, id, secret string) (*access.Key, error) {
 	key, err := s.lookUpKey(ctx, id)
 	if err == nil && subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
 		return nil, ErrBadCredentials
@@ -30,7 +30,7 @@ func (s *Service) CheckSecret(ctx context.Context, id, secret string) (*access.K
 	return key, err
 }
 
-func (s *Service) lookUpKey(ctx context.Context, id string) (*access.Key, error) {
+func (s *CommandServer) lookUpKey(ctx context.Context, id string) (*access.Key, error) {
 	audit.GetEntry(ctx).AccessKey = id
 	key, err := s.options.Keys.LookupKey(ctx, id)
 	if errors.Is(err, access.ErrUnknownKey) {
@@ -41,7 +41,7 @@ func (s *Service) lookUpKey(ctx context.Context, id string) (*access.Key, error)
 
 // RequireRole admits only requests that carry a key with role, as a SigV4
 // signature or as HTTP Basic credentials.
-func (s *Service) RequireRole(role access.Role, next http.Handler) http.Handler {
+func (s *CommandServer) RequireRole(role access.Role, next http.Handler) http.Handler {
 	var verifier sigv4.Verifier
 	// Browsers resend Basic credentials on requests that other sites trigger.
 	next = http.NewCrossOriginProtection().Handler(next)
@@ -63,7 +63,7 @@ func (s *Service) RequireRole(role access.Role, next http.Handler) http.Handler 
 }
 
 // authenticateRequest replaces a signed request's body by its verified content.
-func (s *Service) authenticateRequest(verifier *sigv4.Verifier, r *http.Request) (*access.Key, error) {
+func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Request) (*access.Key, error) {
 	if id, secret, isBasic := r.BasicAuth(); isBasic {
 		return s.CheckSecret(r.Context(), id, secret)
 	}

@@ -29,7 +29,7 @@ type DiskRequest struct {
 	Path   string `json:"path"`
 }
 
-func (s *Service) findServer(name string) (int, error) {
+func (s *CommandServer) findServer(name string) (int, error) {
 	index, err := config.FindMachine(s.listMachines(), name)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
@@ -38,7 +38,7 @@ func (s *Service) findServer(name string) (int, error) {
 }
 
 // ReplaceDisk adopts an empty disk and starts its rebuild.
-func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (health.DiskStatus, error) {
+func (s *CommandServer) ReplaceDisk(ctx context.Context, request DiskRequest) (health.DiskStatus, error) {
 	server, err := s.findServer(request.Server)
 	if err != nil {
 		return health.DiskStatus{}, err
@@ -60,7 +60,7 @@ func (s *Service) ReplaceDisk(ctx context.Context, request DiskRequest) (health.
 	return status, nil
 }
 
-func (s *Service) replaceLocalDisk(ctx context.Context, path string) (health.DiskStatus, error) {
+func (s *CommandServer) replaceLocalDisk(ctx context.Context, path string) (health.DiskStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
 	defer cancel()
 	local, err := s.options.Disks.Replace(ctx, path)
@@ -82,7 +82,7 @@ type LostDiskReport struct {
 type diskPosition struct{ Set, Position int }
 
 // DeclareLost tells a set to stop waiting for a disk that is out of service.
-func (s *Service) DeclareLost(ctx context.Context, request DiskRequest) (LostDiskReport, error) {
+func (s *CommandServer) DeclareLost(ctx context.Context, request DiskRequest) (LostDiskReport, error) {
 	server, err := s.findServer(request.Server)
 	if err != nil {
 		return LostDiskReport{}, err
@@ -113,7 +113,7 @@ func (s *Service) DeclareLost(ctx context.Context, request DiskRequest) (LostDis
 	return report, nil
 }
 
-func (s *Service) recordLostDisk(ctx context.Context, lost diskPosition) (isRecorded bool, err error) {
+func (s *CommandServer) recordLostDisk(ctx context.Context, lost diskPosition) (isRecorded bool, err error) {
 	layout := s.options.Layout.Current()
 	if uint(lost.Set) >= uint(len(layout.Sets)) || uint(lost.Position) >= uint(layout.Geometry.DiskCount) {
 		return false, fmt.Errorf("set=%d, position=%d is not in the topology", lost.Set, lost.Position)
@@ -132,7 +132,7 @@ type ThrottleReport struct {
 }
 
 // SetThrottle changes the healing limits of every reachable server until it restarts.
-func (s *Service) SetThrottle(ctx context.Context, limits pace.Limits) (ThrottleReport, error) {
+func (s *CommandServer) SetThrottle(ctx context.Context, limits pace.Limits) (ThrottleReport, error) {
 	if err := limits.Validate(); err != nil {
 		return ThrottleReport{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -140,7 +140,7 @@ func (s *Service) SetThrottle(ctx context.Context, limits pace.Limits) (Throttle
 	return ThrottleReport{Limits: limits, Failures: s.listFailures(failures)}, nil
 }
 
-func (s *Service) setLocalThrottle(_ context.Context, limits pace.Limits) (noArguments, error) {
+func (s *CommandServer) setLocalThrottle(_ context.Context, limits pace.Limits) (noArguments, error) {
 	s.options.Logger.Info("operator set the healing throttle", "min", limits.MinDutyCycle, "max", limits.MaxDutyCycle)
 	return noArguments{}, s.options.Pacer.SetLimits(limits)
 }
@@ -159,7 +159,7 @@ type SweepReport struct {
 }
 
 // StartSweep queues the verification and repair of every selected shard.
-func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepReport, error) {
+func (s *CommandServer) StartSweep(ctx context.Context, request SweepRequest) (SweepReport, error) {
 	if request.Sets != nil && len(request.Sets) == 0 {
 		return SweepReport{}, fmt.Errorf("%w: the list of sets is empty; omit it to sweep all sets", ErrInvalidRequest)
 	}
@@ -181,6 +181,6 @@ func (s *Service) StartSweep(ctx context.Context, request SweepRequest) (SweepRe
 	return report, nil
 }
 
-func (s *Service) startLocalSweep(_ context.Context, request SweepRequest) (diskCount int, err error) {
+func (s *CommandServer) startLocalSweep(_ context.Context, request SweepRequest) (diskCount int, err error) {
 	return s.options.Healer.StartSweep(heal.SweepRequest{Sets: request.Sets, Bucket: request.Bucket, Key: request.Prefix})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestContendedKeysAreRankedByRecentWaits(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond})
 		createContention := func(name string, duration time.Duration) {
 			defer startOverwrites(t, c.Nodes[0].Records, time.Millisecond, slices.Repeat([]record.Key{c.Nodes[0].Objects.LocateObject(bucket, name)}, 8)...)()

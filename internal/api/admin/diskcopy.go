@@ -16,7 +16,7 @@ import (
 )
 
 // registerCopyRoutes puts the server's name into each path, so that a request that reaches another server fails.
-func (s *Service) registerCopyRoutes(api *http.ServeMux) {
+func (s *CommandServer) registerCopyRoutes(api *http.ServeMux) {
 	source := s.options.CopySource
 	prefix := "copy/" + s.getLocalName()
 	handleQuery(api, prefix+"/files", func(_ context.Context, query url.Values) ([]diskcopy.File, error) {
@@ -42,7 +42,7 @@ func parseDiskIndex(query url.Values) (int, error) {
 }
 
 // sendDiskFile responds with an S2 stream, which has checksums and shrinks the holes of a file.
-func (s *Service) sendDiskFile(w http.ResponseWriter, r *http.Request) {
+func (s *CommandServer) sendDiskFile(w http.ResponseWriter, r *http.Request) {
 	index, err := parseDiskIndex(r.URL.Query())
 	if err != nil {
 		writeError(w, http.StatusBadRequest, err)

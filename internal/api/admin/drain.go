@@ -76,7 +76,7 @@ func (t *requestTracker) countRunning(maxNumber uint64) (count int) {
 }
 
 // TrackRequests lets a drain wait for the S3 requests that next serves.
-func (s *Service) TrackRequests(next http.Handler) http.Handler {
+func (s *CommandServer) TrackRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasPrefix(r.URL.Path, "/-/") {
 			defer s.requests.endRequest(s.requests.startRequest())
@@ -89,11 +89,11 @@ func (s *Service) TrackRequests(next http.Handler) http.Handler {
 	})
 }
 
-func (s *Service) isDraining() bool { return s.drainStart.Load() != nil }
+func (s *CommandServer) isDraining() bool { return s.drainStart.Load() != nil }
 
 // StartDraining withdraws this server's readiness and hands over its locks. It returns
 // the time at which load balancers have noticed, by s3.drain_delay. The disks keep serving their peers.
-func (s *Service) StartDraining(ctx context.Context) (withdrawnAt time.Time) {
+func (s *CommandServer) StartDraining(ctx context.Context) (withdrawnAt time.Time) {
 	start := s.drainStart.Load()
 	if start == nil {
 		start = new(time.Now())
@@ -107,7 +107,7 @@ func (s *Service) StartDraining(ctx context.Context) (withdrawnAt time.Time) {
 }
 
 // DrainServer starts or continues a drain, and reports its progress within a few seconds.
-func (s *Service) DrainServer(ctx context.Context, request DrainRequest) (DrainReport, error) {
+func (s *CommandServer) DrainServer(ctx context.Context, request DrainRequest) (DrainReport, error) {
 	server, err := s.findServer(request.Server)
 	if err != nil {
 		return DrainReport{}, err
@@ -121,7 +121,7 @@ func (s *Service) DrainServer(ctx context.Context, request DrainRequest) (DrainR
 	return report, nil
 }
 
-func (s *Service) drainLocalServer(ctx context.Context, request DrainRequest) (DrainReport, error) {
+func (s *CommandServer) drainLocalServer(ctx context.Context, request DrainRequest) (DrainReport, error) {
 	if request.Cancel {
 		s.options.Records.Resume()
 		s.drainStart.Store(nil)

@@ -37,7 +37,7 @@ var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "
 
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
-func (s *Service) RegisterRoutes(routes *http.ServeMux) {
+func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") })
 	routes.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
 		if err := s.CheckReadiness(); err != nil {

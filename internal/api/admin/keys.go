@@ -48,7 +48,7 @@ func describeKey(key *access.Key) Key {
 }
 
 // CreateKey generates and stores an access key.
-func (s *Service) CreateKey(ctx context.Context, request KeyRequest) (Key, error) {
+func (s *CommandServer) CreateKey(ctx context.Context, request KeyRequest) (Key, error) {
 	role, err := access.ParseRole(request.Role)
 	if err != nil {
 		return Key{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
@@ -70,7 +70,7 @@ func (s *Service) CreateKey(ctx context.Context, request KeyRequest) (Key, error
 }
 
 // ListKeys returns all access keys, without their secrets.
-func (s *Service) ListKeys(ctx context.Context) ([]Key, error) {
+func (s *CommandServer) ListKeys(ctx context.Context) ([]Key, error) {
 	stored, err := s.options.Keys.ListKeys(ctx)
 	keys := make([]Key, len(stored))
 	for index, key := range stored {
@@ -80,12 +80,12 @@ func (s *Service) ListKeys(ctx context.Context) ([]Key, error) {
 }
 
 // RevokeKey deletes an access key.
-func (s *Service) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
+func (s *CommandServer) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
 	return id, s.options.Keys.RevokeKey(ctx, id.AccessKey)
 }
 
 // ResetKeys discards the stored keys if their cluster secret is lost, and lists those that remain.
-func (s *Service) ResetKeys(ctx context.Context, _ struct{}) ([]Key, error) {
+func (s *CommandServer) ResetKeys(ctx context.Context, _ struct{}) ([]Key, error) {
 	if err := s.options.Keys.DiscardUnreadableTable(ctx); err != nil {
 		return nil, err
 	}

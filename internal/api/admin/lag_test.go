@@ -39,7 +39,7 @@ func startOverwrites(t *testing.T, records *kv.Service, interval time.Duration, 
 }
 
 func TestHealthyCoversMissedWriteOfKeyThatIsBeingOverwritten(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, _ *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, _ *admin.CommandServer) {
 		time.Sleep(3 * time.Second) // The marks of the bucket's creation arrive.
 		key := record.Key{Name: "Missed"}
 		holder := c.Nodes[0].Records.FindHolder(key)
@@ -59,7 +59,7 @@ func TestHealthyCoversMissedWriteOfKeyThatIsBeingOverwritten(t *testing.T) {
 
 // The last server acknowledges each version only after the next one has committed.
 func TestClusterWithoutFaultsStaysHealthyUnderOverwrites(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond, Jitter: 2 * time.Millisecond})
 		for index := range 7 {
 			c.Network.SetLink(c.Address(index), c.Address(7), memnet.Link{Delay: 25 * time.Millisecond, Jitter: 20 * time.Millisecond})
@@ -81,7 +81,7 @@ func TestClusterWithoutFaultsStaysHealthyUnderOverwrites(t *testing.T) {
 
 // A holder sends such a mark when the next version commits, and it can overtake that version in a send queue.
 func TestMarkThatOmitsASlowerDiskIsNoMissedWrite(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		time.Sleep(3 * time.Second) // The marks of the bucket's creation arrive.
 		key := record.Key{Name: "Manifest"}
 		holder := c.Nodes[0].Records.FindHolder(key)

@@ -87,7 +87,7 @@ type ExtentLocation struct {
 }
 
 // LocateObject reports where an object's shards are. It takes no lock and needs no quorum.
-func (s *Service) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
+func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
 	if object.ValidateBucketName(request.Bucket) != nil || request.Key == "" || len(request.Key) > object.MaxKeyBytes {
 		return ObjectLocation{}, fmt.Errorf("%w: expected a bucket name and a key of 1 to %d bytes",
 			ErrInvalidRequest, object.MaxKeyBytes)
@@ -150,7 +150,7 @@ func findNewestRecord(copies []replica.Copy) (newest disk.Record) {
 }
 
 // inspectRecord returns the copies of key, which are in its former set until a move has imported it.
-func (s *Service) inspectRecord(ctx context.Context, key record.Key) (record.Key, []replica.Copy) {
+func (s *CommandServer) inspectRecord(ctx context.Context, key record.Key) (record.Key, []replica.Copy) {
 	inspectSet := func(set int) []replica.Copy {
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()
@@ -180,7 +180,7 @@ func classifyCopy(diskCopy replica.Copy, version disk.Version) ShardState {
 	}
 }
 
-func (s *Service) inspectExtents(ctx context.Context, key record.Key, value record.Value, verify bool) ([]ExtentLocation, error) {
+func (s *CommandServer) inspectExtents(ctx context.Context, key record.Key, value record.Value, verify bool) ([]ExtentLocation, error) {
 	extents, err := object.ListExtents(key.Name, value)
 	if err != nil {
 		return nil, err

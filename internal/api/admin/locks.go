@@ -48,7 +48,7 @@ type LockReport struct {
 }
 
 // ListLocks gathers held locks from every server.
-func (s *Service) ListLocks(ctx context.Context, request LockRequest) (LockReport, error) {
+func (s *CommandServer) ListLocks(ctx context.Context, request LockRequest) (LockReport, error) {
 	if request.Limit < 1 || request.Limit > maxLockLimit {
 		return LockReport{}, fmt.Errorf("%w: limit %d is outside 1 to %d", ErrInvalidRequest, request.Limit, maxLockLimit)
 	}
@@ -69,7 +69,7 @@ func (s *Service) ListLocks(ctx context.Context, request LockRequest) (LockRepor
 	return report, nil
 }
 
-func (s *Service) listLocalLocks(_ context.Context, request LockRequest) (LockReport, error) {
+func (s *CommandServer) listLocalLocks(_ context.Context, request LockRequest) (LockReport, error) {
 	listLocks := s.options.Records.ListLocks
 	if request.Contended {
 		listLocks = s.options.Records.ListContendedKeys

@@ -35,12 +35,12 @@ type PeerReport struct {
 }
 
 // ListPeers gathers the state of all peer connections.
-func (s *Service) ListPeers(ctx context.Context) PeerReport {
+func (s *CommandServer) ListPeers(ctx context.Context) PeerReport {
 	links, failures := callAllServers[[]PeerLink](ctx, s, methodListPeers, noArguments{})
 	return PeerReport{Links: slices.Concat(links...), Failures: s.listFailures(failures)}
 }
 
-func (s *Service) listLocalPeers(context.Context, noArguments) ([]PeerLink, error) {
+func (s *CommandServer) listLocalPeers(context.Context, noArguments) ([]PeerLink, error) {
 	var links []PeerLink
 	members := s.options.Layout.Current().ListMembers()
 	for _, stats := range s.options.Transport.PeerStats() {

@@ -21,7 +21,7 @@ type PublicServer struct {
 }
 
 // GetPublicConfig serves the commands of operators who have a key but no configuration file.
-func (s *Service) GetPublicConfig() PublicConfig {
+func (s *CommandServer) GetPublicConfig() PublicConfig {
 	public := PublicConfig{Heal: s.options.Config.Heal.Limits()}
 	for id, server := range s.listMachines() {
 		public.Servers = append(public.Servers, PublicServer{Name: s.getServerName(id), Host: server.Host, S3URL: server.S3URL, Disks: server.Disks})
@@ -30,7 +30,7 @@ func (s *Service) GetPublicConfig() PublicConfig {
 }
 
 // listMachines uses the layout, because the configuration lacks the servers that were added after this one started.
-func (s *Service) listMachines() (machines []topology.Machine) {
+func (s *CommandServer) listMachines() (machines []topology.Machine) {
 	for _, server := range s.options.Layout.Current().Servers {
 		machines = append(machines, server.Machine)
 	}

@@ -31,7 +31,7 @@ type readiness struct {
 // CheckReadiness returns nil if this server can serve requests, or else the
 // reason. After startup one set with quorum suffices, because a load balancer
 // would otherwise remove every server when a single set fails.
-func (s *Service) CheckReadiness() error {
+func (s *CommandServer) CheckReadiness() error {
 	if s.isDraining() {
 		return errors.New("the server is draining")
 	}
@@ -47,7 +47,7 @@ func (s *Service) CheckReadiness() error {
 
 // WaitForQuorum returns once this server reaches the write quorum of every set,
 // or after startupQuorumTimeout.
-func (s *Service) WaitForQuorum(ctx context.Context) {
+func (s *CommandServer) WaitForQuorum(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startupQuorumTimeout)
 	defer cancel()
 	for {
@@ -60,7 +60,7 @@ func (s *Service) WaitForQuorum(ctx context.Context) {
 
 // countAvailableSets returns as soon as all sets have a quorum. Waiting for one stalled
 // server would delay the health checks of all the others.
-func (s *Service) countAvailableSets(ctx context.Context) (availableCount, setCount int) {
+func (s *CommandServer) countAvailableSets(ctx context.Context) (availableCount, setCount int) {
 	layout := s.options.Layout.Current()
 	setCount = len(layout.ListServingSets())
 	ctx, cancel := context.WithCancel(ctx)
@@ -81,7 +81,7 @@ func (s *Service) countAvailableSets(ctx context.Context) (availableCount, setCo
 	return availableCount, setCount
 }
 
-func (s *Service) evaluateReadiness() error {
+func (s *CommandServer) evaluateReadiness() error {
 	availableCount, setCount := s.countAvailableSets(s.ctx)
 	isStarting := !s.hasBeenReady && time.Since(s.started) < startupGrace
 	if availableCount == 0 || isStarting && availableCount < setCount {
@@ -93,7 +93,7 @@ func (s *Service) evaluateReadiness() error {
 	return nil
 }
 
-func (s *Service) hasJoiningDisk() bool {
+func (s *CommandServer) hasJoiningDisk() bool {
 	for _, local := range s.options.Disks.ListDisks() {
 		if local.State == localdisk.Opening || local.State == localdisk.Open && !s.options.Replicas.Status(local.Set).Voting {
 			return true
@@ -102,7 +102,7 @@ func (s *Service) hasJoiningDisk() bool {
 	return false
 }
 
-func (s *Service) listVotingSets(context.Context, noArguments) ([]int, error) {
+func (s *CommandServer) listVotingSets(context.Context, noArguments) ([]int, error) {
 	var sets []int
 	for _, local := range s.options.Disks.ListDisks() {
 		if s.options.Replicas.Status(local.Set).Voting {

@@ -55,7 +55,7 @@ type EncodedLayout struct {
 }
 
 // GetLayout returns the newest layout.
-func (s *Service) GetLayout(ctx context.Context) (EncodedLayout, error) {
+func (s *CommandServer) GetLayout(ctx context.Context) (EncodedLayout, error) {
 	layout, err := s.options.LayoutRecord.Refresh(ctx)
 	if err != nil {
 		return EncodedLayout{}, err
@@ -65,7 +65,7 @@ func (s *Service) GetLayout(ctx context.Context) (EncodedLayout, error) {
 }
 
 // AddServers makes servers join. Data starts to move once all their disks are in service.
-func (s *Service) AddServers(ctx context.Context, request AddRequest) (ResizePlan, error) {
+func (s *CommandServer) AddServers(ctx context.Context, request AddRequest) (ResizePlan, error) {
 	layout, err := s.changeLayout(ctx, request.DryRun, request.editDraft)
 	if err != nil {
 		return ResizePlan{}, err
@@ -94,7 +94,7 @@ func (r AddRequest) editDraft(draft *topology.Topology) error {
 }
 
 // RemoveServers starts to move all data off servers.
-func (s *Service) RemoveServers(ctx context.Context, request RemoveRequest) (ResizePlan, error) {
+func (s *CommandServer) RemoveServers(ctx context.Context, request RemoveRequest) (ResizePlan, error) {
 	if len(request.Servers) == 0 {
 		return ResizePlan{}, fmt.Errorf("%w: the list of servers is empty", ErrInvalidRequest)
 	}
@@ -121,7 +121,7 @@ func (s *Service) RemoveServers(ctx context.Context, request RemoveRequest) (Res
 }
 
 // waitForActivation gives joining servers that have connected, other than removedIDs, the time to become active.
-func (s *Service) waitForActivation(ctx context.Context, removedIDs []int) {
+func (s *CommandServer) waitForActivation(ctx context.Context, removedIDs []int) {
 	ctx, cancel := context.WithTimeout(ctx, activationTimeout)
 	defer cancel()
 	for {
@@ -141,7 +141,7 @@ func (s *Service) waitForActivation(ctx context.Context, removedIDs []int) {
 }
 
 // changeLayout returns the newest layout after edit, and publishes it unless isDryRun.
-func (s *Service) changeLayout(ctx context.Context, isDryRun bool, edit func(draft *topology.Topology) error) (*topology.Topology, error) {
+func (s *CommandServer) changeLayout(ctx context.Context, isDryRun bool, edit func(draft *topology.Topology) error) (*topology.Topology, error) {
 	if err := s.options.Gate.Require(format.Version2, "changing the servers of a cluster"); err != nil {
 		return nil, err
 	}

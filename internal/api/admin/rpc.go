@@ -52,7 +52,7 @@ var errRetired = errors.New("the server was removed from the cluster")
 type noArguments struct{}
 
 // handleMethod executes calls of method off the transport's read loop.
-func handleMethod[Request, Reply any](s *Service, method transport.Method, execute func(context.Context, Request) (Reply, error)) {
+func handleMethod[Request, Reply any](s *CommandServer, method transport.Method, execute func(context.Context, Request) (Reply, error)) {
 	s.options.Transport.Handle(method, func(call *transport.Request) {
 		var request Request
 		if err := json.Unmarshal(call.Payload.Bytes, &request); err != nil {
@@ -80,7 +80,7 @@ func handleMethod[Request, Reply any](s *Service, method transport.Method, execu
 	})
 }
 
-func callServer[Reply, Request any](ctx context.Context, s *Service, server int, method transport.Method, request Request) (Reply, error) {
+func callServer[Reply, Request any](ctx context.Context, s *CommandServer, server int, method transport.Method, request Request) (Reply, error) {
 	var reply Reply
 	encoded, err := json.Marshal(request)
 	if err != nil {
@@ -94,14 +94,14 @@ func callServer[Reply, Request any](ctx context.Context, s *Service, server int,
 }
 
 // callAllServers returns each server's reply and error, by server index.
-func callAllServers[Reply, Request any](ctx context.Context, s *Service, method transport.Method, request Request) ([]Reply, []error) {
+func callAllServers[Reply, Request any](ctx context.Context, s *CommandServer, method transport.Method, request Request) ([]Reply, []error) {
 	return runOnAllServers(ctx, s, func(ctx context.Context, server int) (Reply, error) {
 		return callServer[Reply](ctx, s, server, method, request)
 	})
 }
 
 // runOnAllServers runs call concurrently for every server, and cancels it for one that is silent.
-func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(context.Context, int) (Reply, error)) ([]Reply, []error) {
+func runOnAllServers[Reply any](ctx context.Context, s *CommandServer, call func(context.Context, int) (Reply, error)) ([]Reply, []error) {
 	servers := s.options.Layout.Current().Servers
 	serverCount := len(servers)
 	replies, failures := make([]Reply, serverCount), make([]error, serverCount)
@@ -128,7 +128,7 @@ func runOnAllServers[Reply any](ctx context.Context, s *Service, call func(conte
 	return replies, failures
 }
 
-func (s *Service) waitUntilSilent(ctx context.Context, server int) {
+func (s *CommandServer) waitUntilSilent(ctx context.Context, server int) {
 	for clock.Sleep(ctx, silentTimeout+2*s.options.Transport.RoundTrip(server)) {
 		if s.options.Transport.IsSilent(server) {
 			return
@@ -138,7 +138,7 @@ func (s *Service) waitUntilSilent(ctx context.Context, server int) {
 
 // repeatWhileReconnecting runs query once, and again if it misses servers just after a stall of this
 // one. Its peers have then closed their connections, which is indistinguishable from their outage.
-func (s *Service) repeatWhileReconnecting(ctx context.Context, query func() (reachedAll bool)) {
+func (s *CommandServer) repeatWhileReconnecting(ctx context.Context, query func() (reachedAll bool)) {
 	if query() {
 		return
 	}
@@ -161,7 +161,7 @@ type ServerFailure struct {
 	Cause  string `json:"cause"`
 }
 
-func (s *Service) listFailures(failures []error) []ServerFailure {
+func (s *CommandServer) listFailures(failures []error) []ServerFailure {
 	list := []ServerFailure{}
 	for server, err := range failures {
 		if err != nil && !errors.Is(err, errRetired) {

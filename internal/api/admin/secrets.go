@@ -22,7 +22,7 @@ type RetirementReport struct {
 }
 
 // PrepareRetirement succeeds once no server, disk or stored access key needs a previous secret.
-func (s *Service) PrepareRetirement(ctx context.Context, request RetirementRequest) (RetirementReport, error) {
+func (s *CommandServer) PrepareRetirement(ctx context.Context, request RetirementRequest) (RetirementReport, error) {
 	var report RetirementReport
 	isStopped := map[int]bool{}
 	for _, name := range request.StoppedServers {
@@ -65,6 +65,6 @@ func (s *Service) PrepareRetirement(ctx context.Context, request RetirementReque
 	return report, s.options.Keys.ReencryptTable(ctx)
 }
 
-func (s *Service) describeSecrets(context.Context, noArguments) (string, error) {
+func (s *CommandServer) describeSecrets(context.Context, noArguments) (string, error) {
 	return s.options.Config.FingerprintSecrets(), nil
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // GetStatus gathers the state of every server, within StatusTimeout.
-func (s *Service) GetStatus(ctx context.Context) (status *health.ClusterStatus) {
+func (s *CommandServer) GetStatus(ctx context.Context) (status *health.ClusterStatus) {
 	s.repeatWhileReconnecting(ctx, func() bool {
 		layout := s.options.Layout.Current()
 		status = s.gatherStatus(ctx)
@@ -34,7 +34,7 @@ func (s *Service) GetStatus(ctx context.Context) (status *health.ClusterStatus) 
 
 // gatherStatus takes two steps. The disks describe themselves only after all have confirmed their peers' writes.
 // A disk that copies a record during the first step thus reports the extent shards that it still lacks.
-func (s *Service) gatherStatus(ctx context.Context) *health.ClusterStatus {
+func (s *CommandServer) gatherStatus(ctx context.Context) *health.ClusterStatus {
 	// Servers that a later layout adds are asked, but left out of the report.
 	layout := s.options.Layout.Current()
 	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, methodFindLaggingPeers, noArguments{})
@@ -69,7 +69,7 @@ func (s *Service) gatherStatus(ctx context.Context) *health.ClusterStatus {
 }
 
 // GetLocalStatus describes this server without contacting its peers.
-func (s *Service) GetLocalStatus() health.ServerStatus {
+func (s *CommandServer) GetLocalStatus() health.ServerStatus {
 	cluster := s.options.Config
 	server := cluster.Servers[s.options.Transport.Self()]
 	versions := s.options.Upgrade.GetVersions()
@@ -97,7 +97,7 @@ func (s *Service) GetLocalStatus() health.ServerStatus {
 }
 
 // SetCertificateSource makes the status include the certificate of the S3 port.
-func (s *Service) SetCertificateSource(describe func() *health.Certificate) {
+func (s *CommandServer) SetCertificateSource(describe func() *health.Certificate) {
 	s.describeCertificate.Store(&describe)
 }
 
@@ -110,7 +110,7 @@ func fingerprintRootKeys(cluster *config.Config) (fingerprints []string) {
 	return fingerprints
 }
 
-func (s *Service) listDuplicatePeers() map[string]string {
+func (s *CommandServer) listDuplicatePeers() map[string]string {
 	diagnoses := map[string]string{}
 	for _, peer := range s.options.Transport.PeerStats() {
 		if peer.DuplicateProcess != "" {
@@ -120,16 +120,16 @@ func (s *Service) listDuplicatePeers() map[string]string {
 	return diagnoses
 }
 
-func (s *Service) describeServer(ctx context.Context, _ noArguments) (health.ServerStatus, error) {
+func (s *CommandServer) describeServer(ctx context.Context, _ noArguments) (health.ServerStatus, error) {
 	s.options.Healer.AwaitInspection(ctx)
 	return s.GetLocalStatus(), nil
 }
 
-func (s *Service) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum.Mask, error) {
+func (s *CommandServer) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum.Mask, error) {
 	return s.options.Replicas.FindLaggingPeers(ctx), nil
 }
 
-func (s *Service) describeDisk(local localdisk.Status) health.DiskStatus {
+func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	self := s.options.Transport.Self()
 	position, _ := s.options.Layout.Current().Sets[local.Set].FindPosition(self)
 	status := health.DiskStatus{

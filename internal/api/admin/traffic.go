@@ -12,7 +12,7 @@ import (
 type trafficRequest struct{ Since, Now int64 }
 
 // GetTraffic adds up the requests of all reachable servers, from the Unix time since.
-func (s *Service) GetTraffic(ctx context.Context, since int64) (report traffic.Report) {
+func (s *CommandServer) GetTraffic(ctx context.Context, since int64) (report traffic.Report) {
 	s.repeatWhileReconnecting(ctx, func() bool {
 		samples, failures := callAllServers[[]traffic.Sample](ctx, s, methodListTraffic, trafficRequest{Since: since, Now: time.Now().Unix()})
 		report = traffic.MergeSamples(slices.Concat(samples...), since)
@@ -22,6 +22,6 @@ func (s *Service) GetTraffic(ctx context.Context, since int64) (report traffic.R
 	return report
 }
 
-func (s *Service) listLocalTraffic(_ context.Context, request trafficRequest) ([]traffic.Sample, error) {
+func (s *CommandServer) listLocalTraffic(_ context.Context, request trafficRequest) ([]traffic.Sample, error) {
 	return s.options.Traffic.ListSamplesForClock(request.Since, request.Now), nil
 }

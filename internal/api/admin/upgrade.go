@@ -40,7 +40,7 @@ type ServerFormats struct {
 }
 
 // GetUpgradeStatus gathers the versions of every server.
-func (s *Service) GetUpgradeStatus(ctx context.Context) UpgradeStatus {
+func (s *CommandServer) GetUpgradeStatus(ctx context.Context) UpgradeStatus {
 	servers, failures := callAllServers[ServerFormats](ctx, s, methodDescribeFormats, noArguments{})
 	status := UpgradeStatus{FormatVersion: format.Newest, TargetVersion: format.Newest, Failures: s.listFailures(failures)}
 	highestDiskVersion := format.Oldest
@@ -56,7 +56,7 @@ func (s *Service) GetUpgradeStatus(ctx context.Context) UpgradeStatus {
 	return status
 }
 
-func (s *Service) describeFormats(context.Context, noArguments) (ServerFormats, error) {
+func (s *CommandServer) describeFormats(context.Context, noArguments) (ServerFormats, error) {
 	versions := s.options.Upgrade.GetVersions()
 	return ServerFormats{
 		Server:              s.getLocalName(),
@@ -93,7 +93,7 @@ type FinalizeRequest struct {
 
 // FinalizeUpgrade raises the cluster's format version. It keeps no state of its own, and each step
 // only raises numbers, so any server can repeat it after a failure, also concurrently.
-func (s *Service) FinalizeUpgrade(ctx context.Context, request FinalizeRequest) (UpgradeStatus, error) {
+func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeRequest) (UpgradeStatus, error) {
 	status := s.GetUpgradeStatus(ctx)
 	if err := status.CheckFinalizable(); err != nil {
 		return status, err
@@ -108,7 +108,7 @@ func (s *Service) FinalizeUpgrade(ctx context.Context, request FinalizeRequest) 
 	return s.GetUpgradeStatus(ctx), nil
 }
 
-func (s *Service) raiseFormatVersion(ctx context.Context, current, target format.Version) error {
+func (s *CommandServer) raiseFormatVersion(ctx context.Context, current, target format.Version) error {
 	// No server may send a new encoding before every server durably refuses a downgrade.
 	prepared := format.Versions{Disk: target, Cluster: current}
 	active := format.Versions{Disk: target, Cluster: target}
@@ -126,7 +126,7 @@ func (s *Service) raiseFormatVersion(ctx context.Context, current, target format
 	return nil
 }
 
-func (s *Service) recordFormats(_ context.Context, versions format.Versions) (noArguments, error) {
+func (s *CommandServer) recordFormats(_ context.Context, versions format.Versions) (noArguments, error) {
 	return noArguments{}, s.options.Upgrade.RecordVersions(versions)
 }
 

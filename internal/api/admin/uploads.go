@@ -24,7 +24,7 @@ type BucketUploads struct {
 }
 
 // MeasureUploads adds up the parts of all open multipart uploads.
-func (s *Service) MeasureUploads(ctx context.Context) (UploadReport, error) {
+func (s *CommandServer) MeasureUploads(ctx context.Context) (UploadReport, error) {
 	report := UploadReport{Buckets: []BucketUploads{}}
 	usageByBucket, err := s.options.Objects.MeasureUploads(ctx)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 
 func TestMeasuringUploadsCostsAFewScansForAnyBucketCount(t *testing.T) {
 	const bucketCount = 50
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		objects := c.Nodes[0].Objects
 		for index := range bucketCount + 2 {
 			name := fmt.Sprint("bucket", index)

@@ -39,7 +39,7 @@ type setUsageRequest struct {
 }
 
 // ReportUsage returns the usage and quota of every bucket.
-func (s *Service) ReportUsage(ctx context.Context) (UsageReport, error) {
+func (s *CommandServer) ReportUsage(ctx context.Context) (UsageReport, error) {
 	report := UsageReport{Buckets: []BucketUsage{}}
 	usage, err := s.MeasureUsage(ctx, nil)
 	if err != nil {
@@ -61,7 +61,7 @@ func (s *Service) ReportUsage(ctx context.Context) (UsageReport, error) {
 }
 
 // SetQuota stores a quota and returns the bucket's usage.
-func (s *Service) SetQuota(ctx context.Context, request QuotaRequest) (BucketUsage, error) {
+func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (BucketUsage, error) {
 	if request.QuotaBytes != nil && *request.QuotaBytes <= 0 {
 		return BucketUsage{}, fmt.Errorf("%w: a quota of %d bytes is not positive", ErrInvalidRequest, *request.QuotaBytes)
 	}
@@ -78,13 +78,13 @@ func (s *Service) SetQuota(ctx context.Context, request QuotaRequest) (BucketUsa
 	return BucketUsage{Bucket: request.Bucket, Usage: usage[request.Bucket], QuotaBytes: request.QuotaBytes}, nil
 }
 
-func (s *Service) refreshLocalQuotas(ctx context.Context, _ noArguments) (noArguments, error) {
+func (s *CommandServer) refreshLocalQuotas(ctx context.Context, _ noArguments) (noArguments, error) {
 	s.options.Quotas.Refresh(ctx)
 	return noArguments{}, nil
 }
 
 // MeasureUsage adds up the counters of one disk of each set, for buckets or, if that is nil, for all.
-func (s *Service) MeasureUsage(ctx context.Context, buckets []string) (map[string]object.Usage, error) {
+func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map[string]object.Usage, error) {
 	if err := s.options.Gate.Require(format.Version2, "bucket usage"); err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func (s *Service) MeasureUsage(ctx context.Context, buckets []string) (map[strin
 }
 
 // measureSet asks the disks in an order that all servers share, so that they share one disk's cached result.
-func (s *Service) measureSet(ctx context.Context, set *quorum.Set, buckets []string) (map[string]object.Usage, error) {
+func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets []string) (map[string]object.Usage, error) {
 	lastErr := errors.New("no server is responsive")
 	for offset := range set.DiskCount {
 		position := (set.Index + offset) % set.DiskCount
@@ -128,7 +128,7 @@ func (s *Service) measureSet(ctx context.Context, set *quorum.Set, buckets []str
 	return nil, fmt.Errorf("no disk of set %d can report its usage: %w", set.Index, lastErr)
 }
 
-func (s *Service) readLocalUsage(ctx context.Context, request setUsageRequest) (map[string]object.Usage, error) {
+func (s *CommandServer) readLocalUsage(ctx context.Context, request setUsageRequest) (map[string]object.Usage, error) {
 	replicas := s.options.Replicas
 	if request.Set < 0 || request.Set >= len(replicas.Sets().ListAll()) {
 		return nil, fmt.Errorf("%w: unknown set %d", ErrInvalidRequest, request.Set)

@@ -98,7 +98,7 @@ func (c *Client) Config() *config.Config { return c.cluster }
 // Close closes the Client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// GetStatus calls admin.Service.GetStatus. If no server answers, the state is Unavailable.
+// GetStatus calls admin.CommandServer.GetStatus. If no server answers, the state is Unavailable.
 func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 	const attemptCount = 3
 	for attempt := 1; ; attempt++ {
@@ -115,64 +115,64 @@ func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 	}
 }
 
-// ListPeers calls admin.Service.ListPeers.
+// ListPeers calls admin.CommandServer.ListPeers.
 func (c *Client) ListPeers(ctx context.Context) (admin.PeerReport, error) {
 	return sendQuery[admin.PeerReport](ctx, c, "peers", nil)
 }
 
-// ListLocks calls admin.Service.ListLocks.
+// ListLocks calls admin.CommandServer.ListLocks.
 func (c *Client) ListLocks(ctx context.Context, request admin.LockRequest) (admin.LockReport, error) {
 	return sendQuery[admin.LockReport](ctx, c, "locks",
 		url.Values{"limit": {strconv.Itoa(request.Limit)}, "contended": {strconv.FormatBool(request.Contended)}})
 }
 
-// LocateObject calls admin.Service.LocateObject.
+// LocateObject calls admin.CommandServer.LocateObject.
 func (c *Client) LocateObject(ctx context.Context, request admin.LocateRequest) (admin.ObjectLocation, error) {
 	return sendQuery[admin.ObjectLocation](ctx, c, "locate",
 		url.Values{"bucket": {request.Bucket}, "key": {request.Key}, "verify": {strconv.FormatBool(request.Verify)}})
 }
 
-// MeasureUploads calls admin.Service.MeasureUploads.
+// MeasureUploads calls admin.CommandServer.MeasureUploads.
 func (c *Client) MeasureUploads(ctx context.Context) (admin.UploadReport, error) {
 	return sendQuery[admin.UploadReport](ctx, c, "uploads", nil)
 }
 
-// ListKeys calls admin.Service.ListKeys.
+// ListKeys calls admin.CommandServer.ListKeys.
 func (c *Client) ListKeys(ctx context.Context) ([]admin.Key, error) {
 	return sendQuery[[]admin.Key](ctx, c, "keys", nil)
 }
 
-// CreateKey calls admin.Service.CreateKey.
+// CreateKey calls admin.CommandServer.CreateKey.
 func (c *Client) CreateKey(ctx context.Context, request admin.KeyRequest) (admin.Key, error) {
 	return sendCommand[admin.Key](ctx, c, "keys/create", request)
 }
 
-// RevokeKey calls admin.Service.RevokeKey.
+// RevokeKey calls admin.CommandServer.RevokeKey.
 func (c *Client) RevokeKey(ctx context.Context, id admin.KeyID) (admin.KeyID, error) {
 	return sendCommand[admin.KeyID](ctx, c, "keys/revoke", id)
 }
 
-// ReplaceDisk calls admin.Service.ReplaceDisk.
+// ReplaceDisk calls admin.CommandServer.ReplaceDisk.
 func (c *Client) ReplaceDisk(ctx context.Context, request admin.DiskRequest) (health.DiskStatus, error) {
 	return sendCommand[health.DiskStatus](ctx, c, "disk/replace", request)
 }
 
-// DrainServer calls admin.Service.DrainServer.
+// DrainServer calls admin.CommandServer.DrainServer.
 func (c *Client) DrainServer(ctx context.Context, request admin.DrainRequest) (admin.DrainReport, error) {
 	return sendCommand[admin.DrainReport](ctx, c, "drain", request)
 }
 
-// DeclareLost calls admin.Service.DeclareLost.
+// DeclareLost calls admin.CommandServer.DeclareLost.
 func (c *Client) DeclareLost(ctx context.Context, request admin.DiskRequest) (admin.LostDiskReport, error) {
 	return sendCommand[admin.LostDiskReport](ctx, c, "disk/declare-lost", request)
 }
 
-// SetThrottle calls admin.Service.SetThrottle.
+// SetThrottle calls admin.CommandServer.SetThrottle.
 func (c *Client) SetThrottle(ctx context.Context, limits pace.Limits) (admin.ThrottleReport, error) {
 	return sendCommand[admin.ThrottleReport](ctx, c, "heal/throttle", limits)
 }
 
-// StartSweep calls admin.Service.StartSweep.
+// StartSweep calls admin.CommandServer.StartSweep.
 func (c *Client) StartSweep(ctx context.Context, request admin.SweepRequest) (admin.SweepReport, error) {
 	return sendCommand[admin.SweepReport](ctx, c, "heal/sweep", request)
 }

@@ -22,12 +22,12 @@ func (c *Client) GetLayoutEpoch(ctx context.Context) (uint64, error) {
 	return layout.Epoch, err
 }
 
-// AddServers calls admin.Service.AddServers.
+// AddServers calls admin.CommandServer.AddServers.
 func (c *Client) AddServers(ctx context.Context, request admin.AddRequest) (admin.ResizePlan, error) {
 	return sendCommand[admin.ResizePlan](ctx, c, "cluster/add", request)
 }
 
-// RemoveServers calls admin.Service.RemoveServers.
+// RemoveServers calls admin.CommandServer.RemoveServers.
 func (c *Client) RemoveServers(ctx context.Context, request admin.RemoveRequest) (admin.ResizePlan, error) {
 	return sendCommand[admin.ResizePlan](ctx, c, "cluster/remove", request)
 }

@@ -6,22 +6,22 @@ import (
 	"skerry/internal/api/admin"
 )
 
-// GetUpgradeStatus calls admin.Service.GetUpgradeStatus.
+// GetUpgradeStatus calls admin.CommandServer.GetUpgradeStatus.
 func (c *Client) GetUpgradeStatus(ctx context.Context) (admin.UpgradeStatus, error) {
 	return sendQuery[admin.UpgradeStatus](ctx, c, "upgrade", nil)
 }
 
-// FinalizeUpgrade calls admin.Service.FinalizeUpgrade.
+// FinalizeUpgrade calls admin.CommandServer.FinalizeUpgrade.
 func (c *Client) FinalizeUpgrade(ctx context.Context, request admin.FinalizeRequest) (admin.UpgradeStatus, error) {
 	return sendCommand[admin.UpgradeStatus](ctx, c, "upgrade/finalize", request)
 }
 
-// PrepareRetirement calls admin.Service.PrepareRetirement.
+// PrepareRetirement calls admin.CommandServer.PrepareRetirement.
 func (c *Client) PrepareRetirement(ctx context.Context, request admin.RetirementRequest) (admin.RetirementReport, error) {
 	return sendCommand[admin.RetirementReport](ctx, c, "secrets/prepare-retirement", request)
 }
 
-// ResetKeys calls admin.Service.ResetKeys.
+// ResetKeys calls admin.CommandServer.ResetKeys.
 func (c *Client) ResetKeys(ctx context.Context) ([]admin.Key, error) {
 	return sendCommand[[]admin.Key](ctx, c, "keys/reset", struct{}{})
 }

@@ -26,8 +26,8 @@ var files embed.FS
 
 // Options holds the dependencies of the console.
 type Options struct {
-	Admin *admin.Service
-	Keys  *access.Service
+	Admin *admin.CommandServer
+	Keys  *access.KeyStore
 	// SessionKey signs sessions, so that every server accepts them.
 	SessionKey []byte
 }

@@ -12,7 +12,7 @@ import (
 const contendedKeyCount = 8
 
 // queryHandler answers the requests that the page polls.
-type queryHandler struct{ admin *admin.Service }
+type queryHandler struct{ admin *admin.CommandServer }
 
 func (q queryHandler) serveStatus(w http.ResponseWriter, r *http.Request) {
 	admin.WriteResult(w, q.admin.GetStatus(r.Context()), nil)

@@ -28,7 +28,7 @@ const maxActiveScrapes = 8
 // Sources holds the services of one server.
 type Sources struct {
 	Recorder  *Recorder
-	Admin     *admin.Service
+	Admin     *admin.CommandServer
 	Audit     *audit.Log
 	S3        *s3api.Handler
 	Transport *transport.Transport

@@ -31,7 +31,7 @@ func isFirstOnlineServer(status *health.ClusterStatus, name string) bool {
 	return index >= 0 && status.Servers[index].Name == name
 }
 
-func (c *uploadCache) collectUploads(e emitter, service *admin.Service) {
+func (c *uploadCache) collectUploads(e emitter, service *admin.CommandServer) {
 	now, refreshAt := time.Now(), c.refreshAt.Load()
 	if now.Unix() >= refreshAt && c.refreshAt.CompareAndSwap(refreshAt, now.Add(uploadRefreshInterval).Unix()) {
 		measured := make(chan struct{})
@@ -50,7 +50,7 @@ func (c *uploadCache) collectUploads(e emitter, service *admin.Service) {
 	}
 }
 
-func measureUploads(service *admin.Service) *admin.UploadReport {
+func measureUploads(service *admin.CommandServer) *admin.UploadReport {
 	ctx, cancel := context.WithTimeout(context.Background(), uploadTimeout)
 	defer cancel()
 	report, err := service.MeasureUploads(ctx)

@@ -23,7 +23,7 @@ import (
 // Options configures NewHandler.
 type Options struct {
 	Objects *object.Service
-	Keys    *access.Service
+	Keys    *access.KeyStore
 	// Region is reported as the location of every bucket. "" means us-east-1.
 	Region string
 	// Domains enables virtual-host addressing for the hosts BUCKET.DOMAIN.

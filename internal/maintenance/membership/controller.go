@@ -27,7 +27,7 @@ const (
 type ControllerOptions struct {
 	Record      *Record
 	Transport   *transport.Transport
-	Keys        *access.Service
+	Keys        *access.KeyStore
 	GetStatus   func(context.Context) *health.ClusterStatus
 	HasOpenDisk func() bool
 	// Machine is this server's entry in its own configuration.

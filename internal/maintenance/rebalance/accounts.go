@@ -70,7 +70,7 @@ func (c *dropCounter) getAccounts(moveNumber uint64) map[string]disk.Totals {
 }
 
 // ReadAccounts is store.ReadAccounts without the records that another set has imported.
-func (s *Service) ReadAccounts(ctx context.Context, store *disk.Store) (map[string]disk.Totals, error) {
+func (s *Supervisor) ReadAccounts(ctx context.Context, store *disk.Store) (map[string]disk.Totals, error) {
 	if m := s.movers.At(store.Identity().Set).Load(); m != nil {
 		if move := m.findMove(m.Replicas.Sets().Layout.Current()); move != nil && m.droppedEpoch.Load() <= move.Number {
 			return m.readAccountsWithout(ctx, move)

@@ -26,7 +26,7 @@ const (
 	minFreeFraction = 0.03
 )
 
-func (s *Service) handleReportSet(request *transport.Request) {
+func (s *Supervisor) handleReportSet(request *transport.Request) {
 	d := wire.NewDecoder(request.Payload.Bytes)
 	m := s.movers.At(d.Int(len(s.services.Replicas.Sets().ListAll()) - 1)).Load()
 	if d.Err() != nil || m == nil {

@@ -1,4 +1,4 @@
 package access
 
 // GetRefreshCount returns the number of table reads that lookups have caused.
-func (s *Service) GetRefreshCount() uint64 { return s.attemptCount.Load() }
+func (s *KeyStore) GetRefreshCount() uint64 { return s.attemptCount.Load() }

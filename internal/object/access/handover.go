@@ -14,7 +14,7 @@ import (
 // handover carries its update along, or the server finds the epoch, waits for that layout and starts again.
 
 // CopyTableToNextSets makes layout.NextKeyTableSets hold every acknowledged update, present and future.
-func (s *Service) CopyTableToNextSets(ctx context.Context, layout *topology.Topology) error {
+func (s *KeyStore) CopyTableToNextSets(ctx context.Context, layout *topology.Topology) error {
 	sets := layout.KeyTableSets
 	keys, err := s.store.gatherCopies(ctx, ctx, sets, computeWriteQuorum(len(sets)), func(ctx context.Context, set int) (fenced table, err error) {
 		err = s.store.updateCopy(ctx, set, layout.Epoch, func(current tableCopy, err error) (table, error) {

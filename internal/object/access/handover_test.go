@@ -13,12 +13,12 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-// startOutdatedService returns a Service that gets the layout of server 0 only after delay.
-func startOutdatedService(t *testing.T, cluster *testnode.Cluster, delay time.Duration) *access.Service {
+// startOutdatedKeyStore returns a KeyStore that gets the layout of server 0 only after delay.
+func startOutdatedKeyStore(t *testing.T, cluster *testnode.Cluster, delay time.Duration) *access.KeyStore {
 	node := cluster.Nodes[0]
 	layout := topology.NewTracker(cluster.Topology)
 	time.AfterFunc(delay, func() { layout.Install(node.Layout.Current()) })
-	service, err := access.NewService(access.Options{
+	service, err := access.NewKeyStore(access.Options{
 		Layout: layout, Records: node.Records, Gate: node.Gate, ClusterSecrets: cluster.Config.ListClusterSecrets(),
 		IDKey: cluster.Config.DeriveStableKey("access key IDs"), Logger: slog.New(slog.DiscardHandler),
 	})
@@ -45,10 +45,10 @@ func TestServerThatMissedAHandoverDoesNotUseTheOldCopies(t *testing.T) {
 
 		later, err := node.Keys.CreateKey(t.Context(), request)
 		require.NoError(t, err)
-		_, err = startOutdatedService(t, cluster, time.Second).LookupKey(t.Context(), later.ID)
+		_, err = startOutdatedKeyStore(t, cluster, time.Second).LookupKey(t.Context(), later.ID)
 		require.NoError(t, err)
 
-		require.NoError(t, startOutdatedService(t, cluster, time.Second).RevokeKey(t.Context(), earlier.ID))
+		require.NoError(t, startOutdatedKeyStore(t, cluster, time.Second).RevokeKey(t.Context(), earlier.ID))
 		requireLookupResult(t, cluster, earlier, access.ErrUnknownKey)
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
-// Errors of Service methods.
+// Errors of KeyStore methods.
 var (
 	ErrUnknownKey  = errors.New("access key does not exist")
 	ErrInvalidKey  = errors.New("invalid access key parameters")
@@ -81,7 +81,7 @@ func (Secret) LogValue() slog.Value { return slog.StringValue(redactedSecret) }
 // MarshalText implements encoding.TextMarshaler.
 func (Secret) MarshalText() ([]byte, error) { return []byte(redactedSecret), nil }
 
-// Key is an access key. Keys that Service returns are shared and read-only.
+// Key is an access key. Keys that KeyStore returns are shared and read-only.
 type Key struct {
 	ID          string
 	Secret      Secret
@@ -102,7 +102,7 @@ func (k *Key) Allows(required Role, bucket string) bool {
 	return k.Role.Includes(required) && (len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket))
 }
 
-// CreateRequest is the input of Service.CreateKey.
+// CreateRequest is the input of KeyStore.CreateKey.
 type CreateRequest struct {
 	Role        Role
 	Buckets     []string

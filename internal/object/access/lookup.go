@@ -39,7 +39,7 @@ func (s *snapshot) getAge(now time.Time) time.Duration {
 
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
 // It takes no lock and performs no I/O while the cached table is fresh.
-func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
+func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
 	if root, isRoot := s.roots[id]; isRoot {
 		return root, nil
 	}
@@ -50,7 +50,7 @@ func (s *Service) LookupKey(ctx context.Context, id string) (*Key, error) {
 	return key, err
 }
 
-func (s *Service) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
+func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
 	arrival, lastEarlierAttempt := time.Now(), s.attemptCount.Load()
 	for {
 		current := s.snapshot.Load()
@@ -92,7 +92,7 @@ func (s *Service) lookUpStoredKey(ctx context.Context, id string) (*Key, error) 
 }
 
 // mayBeStored reports whether a newer table than current could hold id, which current lacks.
-func (s *Service) mayBeStored(id string, current *snapshot) bool {
+func (s *KeyStore) mayBeStored(id string, current *snapshot) bool {
 	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
 	// started without that secret, so its first successful read returns all of them.
 	if current.readAt.IsZero() {
@@ -101,7 +101,7 @@ func (s *Service) mayBeStored(id string, current *snapshot) bool {
 	return s.store.keyring.verifyID(id)
 }
 
-func (s *Service) requestRefresh() {
+func (s *KeyStore) requestRefresh() {
 	select {
 	case s.refreshRequests <- struct{}{}:
 	default:
@@ -109,7 +109,7 @@ func (s *Service) requestRefresh() {
 }
 
 // serveRefreshRequests is the only writer of s.snapshot.
-func (s *Service) serveRefreshRequests(ctx context.Context) {
+func (s *KeyStore) serveRefreshRequests(ctx context.Context) {
 	for {
 		select {
 		case <-s.refreshRequests:
@@ -129,7 +129,7 @@ func (s *Service) serveRefreshRequests(ctx context.Context) {
 	}
 }
 
-func (s *Service) readSnapshot(ctx context.Context, previous *snapshot) *snapshot {
+func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapshot {
 	next := &snapshot{readAt: time.Now(), attempt: s.attemptCount.Add(1), superseded: make(chan struct{})}
 	if next.keys, next.err = s.store.readTable(ctx); next.err != nil {
 		next.keys, next.readAt = previous.keys, previous.readAt

@@ -12,7 +12,7 @@ import (
 // ReencryptTable rewrites every copy of the key table, so that each of this server's cluster
 // secrets suffices to read it. The previous secret may be removed once all servers have the current
 // one and this call has then succeeded.
-func (s *Service) ReencryptTable(ctx context.Context) error {
+func (s *KeyStore) ReencryptTable(ctx context.Context) error {
 	if err := s.store.keyring.gate.Require(format.Version2, "rotating the cluster secret"); err != nil {
 		return err
 	}
@@ -24,7 +24,7 @@ func (s *Service) ReencryptTable(ctx context.Context) error {
 
 // DiscardUnreadableTable deletes all stored keys, if they are encrypted under a cluster secret that
 // this server lacks. It must be repeated after an error.
-func (s *Service) DiscardUnreadableTable(ctx context.Context) error {
+func (s *KeyStore) DiscardUnreadableTable(ctx context.Context) error {
 	var unreadableCount atomic.Int32
 	err := s.store.updateAllCopies(ctx, func(_ tableCopy, err error) (table, error) {
 		if !errors.Is(err, ErrWrongSecret) {

@@ -25,7 +25,7 @@ const (
 	maxTableBytes = record.MaxDataSize / 2
 )
 
-// Options are the dependencies and configuration of a Service.
+// Options are the dependencies and configuration of a KeyStore.
 type Options struct {
 	Layout  *topology.Tracker
 	Records *kv.Service
@@ -39,8 +39,8 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Service manages the root key of the configuration and the keys stored in the cluster.
-type Service struct {
+// KeyStore manages the root key of the configuration and the keys stored in the cluster.
+type KeyStore struct {
 	roots  table
 	store  *store
 	logger *slog.Logger
@@ -51,8 +51,8 @@ type Service struct {
 	refreshRequests chan struct{}
 }
 
-// NewService returns a running Service. It performs no I/O until a stored key is used.
-func NewService(options Options) (*Service, error) {
+// NewKeyStore returns a running KeyStore. It performs no I/O until a stored key is used.
+func NewKeyStore(options Options) (*KeyStore, error) {
 	roots := table{}
 	for id, secret := range options.RootKeys {
 		if id == "" || secret == "" {
@@ -65,7 +65,7 @@ func NewService(options Options) (*Service, error) {
 		return nil, fmt.Errorf("derive the key table's encryption key: %w", err)
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
-	s := &Service{
+	s := &KeyStore{
 		roots: roots,
 		store: &store{
 			records: options.Records, layout: options.Layout, keyring: derivedKeys, lifetime: lifetime,
@@ -79,14 +79,14 @@ func NewService(options Options) (*Service, error) {
 	return s, nil
 }
 
-// Close stops all goroutines of the Service.
-func (s *Service) Close() {
+// Close stops all goroutines of the KeyStore.
+func (s *KeyStore) Close() {
 	s.cancel()
 	s.store.tasks.Wait()
 }
 
 // CreateKey generates and stores a key. Every server accepts it as soon as CreateKey returns.
-func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, error) {
+func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, error) {
 	if err := request.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalidKey, err)
 	}
@@ -125,7 +125,7 @@ func (s *Service) CreateKey(ctx context.Context, request CreateRequest) (*Key, e
 
 // RevokeKey permanently revokes a stored key, within MaxRevocationDelay on every
 // server. It is idempotent, and must be repeated after an error.
-func (s *Service) RevokeKey(ctx context.Context, id string) error {
+func (s *KeyStore) RevokeKey(ctx context.Context, id string) error {
 	if s.roots[id] != nil {
 		return fmt.Errorf("%w: the root key is replaced with `skerry secret rotate root-key`", ErrInvalidKey)
 	}
@@ -146,7 +146,7 @@ func (s *Service) RevokeKey(ctx context.Context, id string) error {
 }
 
 // ListKeys returns the root key and the valid stored keys, oldest first, without their secrets.
-func (s *Service) ListKeys(ctx context.Context) ([]*Key, error) {
+func (s *KeyStore) ListKeys(ctx context.Context) ([]*Key, error) {
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-// Package admin implements the operator's view of a cluster: a Service on each
+// Package admin implements the operator's view of a cluster: a CommandServer on each
 // server that gathers state over the peer transport, and its HTTP API.
 package admin
 
@@ -50,19 +50,19 @@ type Options struct {
 	Records      *kv.Service
 	Extents      *extent.Service
 	Objects      *object.Service
-	Keys         *access.Service
-	Healer       *heal.Service
+	Keys         *access.KeyStore
+	Healer       *heal.Supervisor
 	Pacer        *pace.Pacer
 	Traffic      *traffic.History
-	Upgrade      *upgrade.Service
+	Upgrade      *upgrade.VersionTracker
 	Gate         *format.Gate
 	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
 	Logger       *slog.Logger
 }
 
-// Service answers for the whole cluster. It runs nothing between requests.
-type Service struct {
+// CommandServer answers for the whole cluster. It runs nothing between requests.
+type CommandServer struct {
 	options Options
 	started time.Time
 	// drainStart is nil unless the server is draining.
@@ -83,9 +83,9 @@ type Service struct {
 	hasBeenReady    bool
 }
 
-// NewService registers the admin methods; call it before the transport starts.
-func NewService(options Options) *Service {
-	s := &Service{options: options, started: time.Now()}
+// NewCommandServer registers the admin methods; call it before the transport starts.
+func NewCommandServer(options Options) *CommandServer {
+	s := &CommandServer{options: options, started: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.requests.running = map[uint64]struct{}{}
 	s.calls.SetLimit(maxActiveCalls)
@@ -109,14 +109,14 @@ func NewService(options Options) *Service {
 }
 
 // Close cancels the calls that this server is executing and waits for them.
-func (s *Service) Close() {
+func (s *CommandServer) Close() {
 	s.mutex.Lock()
 	s.cancel()
 	s.mutex.Unlock()
 	_ = s.calls.Wait() // Calls report their errors to their callers.
 }
 
-func (s *Service) startCall(execute func()) (isStarted bool) {
+func (s *CommandServer) startCall(execute func()) (isStarted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.ctx.Err() == nil && s.calls.TryGo(func() error {
@@ -125,6 +125,6 @@ func (s *Service) startCall(execute func()) (isStarted bool) {
 	})
 }
 
-func (s *Service) getServerName(index int) string { return topology.FormatServerName(index) }
+func (s *CommandServer) getServerName(index int) string { return topology.FormatServerName(index) }
 
-func (s *Service) getLocalName() string { return s.getServerName(s.options.Transport.Self()) }
+func (s *CommandServer) getLocalName() string { return s.getServerName(s.options.Transport.Self()) }

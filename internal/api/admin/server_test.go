@@ -27,7 +27,7 @@ import (
 const bucket = "bucket"
 
 // runWithCluster passes the service of server0 in one set of 8 disks.
-func runWithCluster(t *testing.T, test func(*testing.T, *testnode.Cluster, *admin.Service)) {
+func runWithCluster(t *testing.T, test func(*testing.T, *testnode.Cluster, *admin.CommandServer)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{})
 		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), bucket))
@@ -44,7 +44,7 @@ func putObject(t *testing.T, c *testnode.Cluster, key string, size int) {
 	require.NoError(t, err)
 }
 
-func requireAllShards(t *testing.T, service *admin.Service, key string, extentCount int) {
+func requireAllShards(t *testing.T, service *admin.CommandServer, key string, extentCount int) {
 	t.Helper()
 	location, err := service.LocateObject(t.Context(), admin.LocateRequest{Bucket: bucket, Key: key, Verify: true})
 	require.NoError(t, err)
@@ -76,7 +76,7 @@ func TestHealthyImpliesFullRedundancy(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 				disrupt(c, func() {
 					putObject(t, c, "large", 2<<20)
 					putObject(t, c, "small", 1000)
@@ -90,7 +90,7 @@ func TestHealthyImpliesFullRedundancy(t *testing.T) {
 }
 
 func TestStatusAttributesACorruptExtentToItsDisk(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		putObject(t, c, "large", 4<<20)
 		for index := range 16 {
 			directory := fmt.Sprintf("%s/extents/%x/", testnode.DiskPath(0), index)
@@ -112,7 +112,7 @@ func TestStatusAttributesACorruptExtentToItsDisk(t *testing.T) {
 }
 
 func TestStatusDoesNotWaitForAPausedServer(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Network.Pause(c.Address(5))
 		start := time.Now()
 		status := service.GetStatus(t.Context())
@@ -130,7 +130,7 @@ func TestStatusDoesNotWaitForAPausedServer(t *testing.T) {
 func TestStatusRetriesOnlyAfterALongStall(t *testing.T) {
 	for stallDuration, expectsRetries := range map[time.Duration]bool{time.Millisecond: false, 10 * time.Second: true} {
 		t.Run(stallDuration.String(), func(t *testing.T) {
-			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 				c.Network.Pause(c.Address(5))
 				stalls := c.Nodes[0].Transport.Stalls()
 				stalls.AdvanceTo(stalls.Now() + stallDuration)
@@ -145,7 +145,7 @@ func TestStatusRetriesOnlyAfterALongStall(t *testing.T) {
 }
 
 func TestReadinessDoesNotWaitForAPausedServer(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Network.Pause(c.Address(5))
 		start := time.Now()
 		require.NoError(t, service.CheckReadiness())
@@ -154,7 +154,7 @@ func TestReadinessDoesNotWaitForAPausedServer(t *testing.T) {
 }
 
 func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Stop(6)
 		c.Stop(7)
 		require.NoError(t, service.CheckReadiness())
@@ -171,7 +171,7 @@ func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
 }
 
 func TestReplaceDiskWaitsForAStartingServer(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		request := admin.DiskRequest{Server: "server4", Path: testnode.DiskPath(0)}
 		c.Stop(4)
 		require.NoError(t, c.FS(4).RemoveAll(request.Path))
@@ -192,7 +192,7 @@ func TestReplaceDiskWaitsForAStartingServer(t *testing.T) {
 }
 
 func TestDeclareLostNeedsADiskOutOfService(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		request := admin.DiskRequest{Server: "server4", Path: testnode.DiskPath(0)}
 		_, err := service.DeclareLost(t.Context(), request)
 		require.ErrorIs(t, err, admin.ErrInvalidRequest)
@@ -206,7 +206,7 @@ func TestDeclareLostNeedsADiskOutOfService(t *testing.T) {
 }
 
 func TestLockIsListedAtItsHolder(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		time.Sleep(time.Second)
 		putObject(t, c, "manifest", 10)
 		location, locateErr := service.LocateObject(t.Context(), admin.LocateRequest{Bucket: bucket, Key: "manifest"})
@@ -220,7 +220,7 @@ func TestLockIsListedAtItsHolder(t *testing.T) {
 }
 
 func TestMeasureUploads(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		objects := c.Nodes[1].Objects
 		for _, size := range []int{1000, 234} {
 			upload, err := objects.CreateUpload(t.Context(), object.CreateUploadRequest{Bucket: bucket, Key: "key"})
@@ -236,7 +236,7 @@ func TestMeasureUploads(t *testing.T) {
 }
 
 func TestThrottleReachesEveryServer(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Stop(2)
 		limits := pace.Limits{MinDutyCycle: 0.3, MaxDutyCycle: 0.4}
 		report, err := service.SetThrottle(t.Context(), limits)
@@ -248,7 +248,7 @@ func TestThrottleReachesEveryServer(t *testing.T) {
 }
 
 func TestRoutesRequireAnAdminKey(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, _ *testnode.Cluster, service *admin.Service) {
+	runWithCluster(t, func(t *testing.T, _ *testnode.Cluster, service *admin.CommandServer) {
 		routes := http.NewServeMux()
 		service.RegisterRoutes(routes)
 		writer, err := service.CreateKey(t.Context(), admin.KeyRequest{Role: "read-write"})

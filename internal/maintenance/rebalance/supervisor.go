@@ -33,22 +33,22 @@ const (
 	idleInterval = time.Hour
 )
 
-// Service runs the moves from the sets of one server's disks.
-type Service struct {
+// Supervisor runs the moves from the sets of one server's disks.
+type Supervisor struct {
 	services     local.Services
 	layoutRecord topology.Updater
 	movers       growing.Array[atomic.Pointer[mover]] // by set
 }
 
-// NewService registers a method on t, so it must precede Transport.Start.
-func NewService(services local.Services, t *transport.Transport, layoutRecord topology.Updater) *Service {
-	s := &Service{services: services, layoutRecord: layoutRecord}
+// NewSupervisor registers a method on t, so it must precede Transport.Start.
+func NewSupervisor(services local.Services, t *transport.Transport, layoutRecord topology.Updater) *Supervisor {
+	s := &Supervisor{services: services, layoutRecord: layoutRecord}
 	t.Handle(methodReportSet, s.handleReportSet)
 	return s
 }
 
 // Attach starts the tasks of store, which must already be attached to the replica service.
-func (s *Service) Attach(store *disk.Store) {
+func (s *Supervisor) Attach(store *disk.Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	m := &mover{Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord, reportLimiter: rate.NewLimiter(rate.Every(pace.SetLoadInterval), 1)}
@@ -68,21 +68,21 @@ func (s *Service) Attach(store *disk.Store) {
 }
 
 // Detach stops the tasks of this server's disk of set, if any, and waits for them.
-func (s *Service) Detach(set int) {
+func (s *Supervisor) Detach(set int) {
 	if m := s.movers.At(set).Swap(nil); m != nil {
 		m.stop()
 	}
 }
 
 // Close detaches every disk.
-func (s *Service) Close() {
+func (s *Supervisor) Close() {
 	for set := range s.movers.List() {
 		s.Detach(set)
 	}
 }
 
 // ListProgress describes the moves that this server runs or cannot start. It does no I/O.
-func (s *Service) ListProgress() (moves []health.MoveProgress) {
+func (s *Supervisor) ListProgress() (moves []health.MoveProgress) {
 	for set := range s.movers.List() {
 		if m := s.movers.At(set).Load(); m != nil {
 			if progress := m.progress.getSnapshot(); progress != (health.MoveProgress{}) {

@@ -45,8 +45,8 @@ func (s Settings) applyDefaults() Settings {
 	}
 }
 
-// Service runs the healers of one server's disks.
-type Service struct {
+// Supervisor runs the healers of one server's disks.
+type Supervisor struct {
 	services local.Services
 	settings Settings
 	healers  growing.Array[atomic.Pointer[healer]] // by set
@@ -54,9 +54,9 @@ type Service struct {
 	sweepRequests growing.Array[atomic.Pointer[scrub.Requests]]
 }
 
-// NewService registers the repair-on-read handler of services.Extents.
-func NewService(services local.Services, settings Settings) *Service {
-	s := &Service{services: services, settings: settings.applyDefaults()}
+// NewSupervisor registers the repair-on-read handler of services.Extents.
+func NewSupervisor(services local.Services, settings Settings) *Supervisor {
+	s := &Supervisor{services: services, settings: settings.applyDefaults()}
 	services.Replicas.Sets().Layout.AddPreparer(func(layout *topology.Topology) {
 		for set := range layout.Sets {
 			s.sweepRequests.At(set).CompareAndSwap(nil, scrub.NewRequests())
@@ -71,30 +71,30 @@ func NewService(services local.Services, settings Settings) *Service {
 }
 
 // Settings returns the settings in effect, with defaults applied.
-func (s *Service) Settings() Settings { return s.settings }
+func (s *Supervisor) Settings() Settings { return s.settings }
 
 // Attach starts healing store, which must already be attached to the replica service.
-func (s *Service) Attach(store *disk.Store) {
+func (s *Supervisor) Attach(store *disk.Store) {
 	set := store.Identity().Set
 	s.healers.At(set).Store(startHealer(local.NewDisk(s.services, store), s.settings, s.sweepRequests.At(set).Load()))
 }
 
 // Detach stops the healer of set, if any, and waits for its goroutines.
-func (s *Service) Detach(set int) {
+func (s *Supervisor) Detach(set int) {
 	if h := s.healers.At(set).Swap(nil); h != nil {
 		h.stop()
 	}
 }
 
 // Close detaches every disk.
-func (s *Service) Close() {
+func (s *Supervisor) Close() {
 	for set := range s.healers.List() {
 		s.Detach(set)
 	}
 }
 
 // AwaitInspection returns once Status covers the extents of the records that the disks held before the call.
-func (s *Service) AwaitInspection(ctx context.Context) {
+func (s *Supervisor) AwaitInspection(ctx context.Context) {
 	var inspections sync.WaitGroup
 	for set := range s.healers.List() {
 		if h := s.healers.At(set).Load(); h != nil {
@@ -105,7 +105,7 @@ func (s *Service) AwaitInspection(ctx context.Context) {
 }
 
 // Status returns the state of this server's disk of set. It does no I/O.
-func (s *Service) Status(set int) Status {
+func (s *Supervisor) Status(set int) Status {
 	if h := s.healers.At(set).Load(); h != nil {
 		return h.getStatus()
 	}
@@ -124,7 +124,7 @@ type SweepRequest struct {
 
 // StartSweep queues a sweep on each selected disk that is online, and returns
 // their number. Status.Sweep.PendingRequests reports when they have finished.
-func (s *Service) StartSweep(request SweepRequest) (startedCount int, err error) {
+func (s *Supervisor) StartSweep(request SweepRequest) (startedCount int, err error) {
 	if request.Bucket != "" || request.Key != "" {
 		if err := object.ValidateBucketName(request.Bucket); err != nil {
 			return 0, fmt.Errorf("sweep bucket=%q key=%q: %w", request.Bucket, request.Key, err)

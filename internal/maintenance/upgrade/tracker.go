@@ -16,10 +16,10 @@ import (
 // ErrNoDisk means that a server cannot record a format version.
 var ErrNoDisk = errors.New("no disk is in service")
 
-// Service tracks the format versions of one server. It is safe for concurrent use.
-type Service struct {
+// VersionTracker tracks the format versions of one server. It is safe for concurrent use.
+type VersionTracker struct {
 	// InformPeers must be set before any other use. It receives the versions that a disk or a
-	// peer has revealed, which the other peers may not know. It must not block or call the Service.
+	// peer has revealed, which the other peers may not know. It must not block or call the VersionTracker.
 	InformPeers func(format.Versions)
 
 	gate   *format.Gate
@@ -32,9 +32,9 @@ type Service struct {
 	stores map[int]*disk.Store // by set
 }
 
-// NewService returns a Service that raises gate.
-func NewService(gate *format.Gate, logger *slog.Logger) *Service {
-	return &Service{
+// NewVersionTracker returns a VersionTracker that raises gate.
+func NewVersionTracker(gate *format.Gate, logger *slog.Logger) *VersionTracker {
+	return &VersionTracker{
 		gate:   gate,
 		logger: logger,
 		target: format.Versions{Disk: gate.Version(), Cluster: gate.Version()},
@@ -44,36 +44,36 @@ func NewService(gate *format.Gate, logger *slog.Logger) *Service {
 
 // Attach must precede any other use of a newly opened store. It raises a disk that missed an
 // upgrade, and raises the server if the disk records a later version.
-func (s *Service) Attach(store *disk.Store) {
-	s.mutex.Lock()
-	s.stores[store.Identity().Set] = store
-	s.mutex.Unlock()
-	s.RaiseVersions(store.Versions())
+func (t *VersionTracker) Attach(store *disk.Store) {
+	t.mutex.Lock()
+	t.stores[store.Identity().Set] = store
+	t.mutex.Unlock()
+	t.RaiseVersions(store.Versions())
 }
 
 // Detach forgets the store of set.
-func (s *Service) Detach(set int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.stores, set)
+func (t *VersionTracker) Detach(set int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.stores, set)
 }
 
 // GetVersions returns the highest versions that this server has seen.
-func (s *Service) GetVersions() format.Versions {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.target
+func (t *VersionTracker) GetVersions() format.Versions {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.target
 }
 
 // RecordVersions is RaiseVersions for a step of finalizing. It fails unless a disk has recorded
 // versions, so that the step outlasts this process.
-func (s *Service) RecordVersions(versions format.Versions) error {
+func (t *VersionTracker) RecordVersions(versions format.Versions) error {
 	if err := versions.Validate(); err != nil {
 		return err
 	}
 	// The finalizing server informs the peers.
-	s.raiseTarget(versions, func(format.Versions) {})
-	for _, store := range s.applyTarget() {
+	t.raiseTarget(versions, func(format.Versions) {})
+	for _, store := range t.applyTarget() {
 		if store.Versions().Includes(versions) {
 			return nil
 		}
@@ -82,27 +82,27 @@ func (s *Service) RecordVersions(versions format.Versions) error {
 }
 
 // RaiseVersions returns once every attached disk has durably reached minimum or is offline.
-func (s *Service) RaiseVersions(minimum format.Versions) {
-	s.raiseTarget(minimum, s.InformPeers)
-	s.applyTarget()
+func (t *VersionTracker) RaiseVersions(minimum format.Versions) {
+	t.raiseTarget(minimum, t.InformPeers)
+	t.applyTarget()
 }
 
 // raiseTarget calls onChange under the mutex, and so before any goroutine can raise the gate.
-func (s *Service) raiseTarget(minimum format.Versions, onChange func(format.Versions)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.target.Includes(minimum) {
-		s.target = s.target.Merge(minimum)
-		onChange(s.target)
+func (t *VersionTracker) raiseTarget(minimum format.Versions, onChange func(format.Versions)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.target.Includes(minimum) {
+		t.target = t.target.Merge(minimum)
+		onChange(t.target)
 	}
 }
 
 // applyTarget raises the attached stores and then the gate, and returns the stores.
-func (s *Service) applyTarget() []*disk.Store {
-	s.mutex.Lock()
-	target := s.target
-	stores := slices.Collect(maps.Values(s.stores))
-	s.mutex.Unlock()
+func (t *VersionTracker) applyTarget() []*disk.Store {
+	t.mutex.Lock()
+	target := t.target
+	stores := slices.Collect(maps.Values(t.stores))
+	t.mutex.Unlock()
 
 	var writes sync.WaitGroup
 	for _, store := range stores {
@@ -111,14 +111,14 @@ func (s *Service) applyTarget() []*disk.Store {
 		}
 		writes.Go(func() {
 			if err := store.RaiseVersions(target); err != nil {
-				s.logger.Warn("disk did not record the format version", "set", store.Identity().Set, "cause", err)
+				t.logger.Warn("disk did not record the format version", "set", store.Identity().Set, "cause", err)
 			}
 		})
 	}
 	writes.Wait()
-	if target.Cluster > s.gate.Version() {
-		s.gate.Raise(target.Cluster)
-		s.logger.Info("cluster format version is active", "format_version", target.Cluster)
+	if target.Cluster > t.gate.Version() {
+		t.gate.Raise(target.Cluster)
+		t.logger.Info("cluster format version is active", "format_version", target.Cluster)
 	}
 	return stores
 }
