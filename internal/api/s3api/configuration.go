@@ -11,7 +11,6 @@ import (
 	"skerry/internal/api/cors"
 	"skerry/internal/base/strictxml"
 	"skerry/internal/object"
-	"skerry/internal/object/access/policy"
 	"skerry/internal/object/lifecycle"
 )
 
@@ -22,6 +21,8 @@ type bucketConfiguration[Document any] struct {
 	absentCode string // the S3 error code for a bucket without the document
 	maxBytes   int64
 	parse      func([]byte) (*Document, error)
+	// authorize, if set, checks that the request's access key may cause the effects of a new document.
+	authorize func(*request, *Document) error
 }
 
 var (
@@ -31,7 +32,7 @@ var (
 	}
 	lifecycleConfiguration = bucketConfiguration[lifecycle.Configuration]{
 		kind: object.KindLifecycle, rootName: "LifecycleConfiguration", absentCode: "NoSuchLifecycleConfiguration",
-		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse,
+		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse, authorize: (*request).authorizeLifecycleRules,
 	}
 )
 
@@ -71,24 +72,21 @@ func (c bucketConfiguration[Document]) servePut(r *request) error {
 	if err := decodeXML(data, new(struct{})); err != nil {
 		return err
 	}
-	_, err = c.parse(data)
+	document, err := c.parse(data)
 	if errors.Is(err, strictxml.ErrUnknownElement) {
 		return newUnsupportedError("%v", err)
 	}
 	if err != nil {
 		return err
 	}
+	if c.authorize != nil {
+		if err := c.authorize(r, document); err != nil {
+			return err
+		}
+	}
 	return r.writeEmpty(http.StatusOK, r.objects.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data))
 }
 
 func (c bucketConfiguration[Document]) serveDelete(r *request) error {
 	return r.writeEmpty(http.StatusNoContent, r.objects.SetBucketConfiguration(r.ctx, r.bucket, c.kind, nil))
-}
-
-// putLifecycleRules keeps a key that may not delete the bucket's objects from deleting them through a rule.
-func (r *request) putLifecycleRules() error {
-	if err := r.checkAction(policy.DeleteObject, r.bucket, "*"); err != nil {
-		return err
-	}
-	return lifecycleConfiguration.servePut(r)
 }

@@ -109,3 +109,26 @@ func TestKeyThatCannotDeleteCannotStoreLifecycleRules(t *testing.T) {
 	}
 	f.withPolicy(allowAll).sendRequest("PUT /bucket?lifecycle", lifecycleDocument).expectStatus("200")
 }
+
+func TestLifecycleRuleCannotOverrideADeny(t *testing.T) {
+	owner := newFixture(t, s3api.Options{})
+	f := owner.withPolicy(`{"Effect": "Allow", "Action": "s3:*", "Resource": "*"},
+		{"Effect": "Deny", "Action": ["s3:DeleteObject", "s3:PutObject", "s3:Abort*"], "Resource": "arn:aws:s3:::bucket/raw/*"}`)
+	uploadDocument := strings.NewReplacer("Expiration", "AbortIncompleteMultipartUpload", "Days", "DaysAfterInitiation").Replace(lifecycleDocument)
+	for _, document := range []string{lifecycleDocument, uploadDocument} {
+		f.sendRequest("PUT /bucket?lifecycle", document).expectStatus("200")
+		for _, prefix := range []string{"", "r", "raw/", "raw/2027/"} {
+			f.sendRequest("PUT /bucket?lifecycle", strings.Replace(document, "tmp/", prefix, 1)).expectStatus("403 AccessDenied")
+		}
+		f.sendRequest("GET /bucket?lifecycle", "").expectTexts("Prefix", "tmp/")
+	}
+
+	const expiryTag = "<Tag><Key>temporary</Key><Value>true</Value></Tag>"
+	const tagging = "<Tagging><TagSet>" + expiryTag + "</TagSet></Tagging>"
+	owner.sendRequest("PUT /bucket?lifecycle", strings.Replace(lifecycleDocument, "<Prefix>tmp/</Prefix>", expiryTag, 1)).expectStatus("200")
+	owner.putObject("raw/sample", "data")
+	owner.putObject("tmp/sample", "data")
+	f.sendRequest("PUT /bucket/raw/sample?tagging", tagging).expectStatus("403 AccessDenied")
+	f.sendRequest("PUT /bucket/raw/sample?tagging", strings.Replace(tagging, "true", "false", 1)).expectStatus("200")
+	f.sendRequest("PUT /bucket/tmp/sample?tagging", tagging).expectStatus("200")
+}

@@ -75,7 +75,7 @@ func addRuleOperations(routes *router) {
 	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", lifecycleConfiguration.serveGet,
 		acceptParameters("withUpdatedAt"))
 	// The minimum size concerns transitions, which no stored rule has.
-	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", (*request).putLifecycleRules,
+	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", lifecycleConfiguration.servePut,
 		bodyInputs, acceptHeaders("X-Amz-Transition-Default-Minimum-Object-Size"))
 	routes.addOperation(newRoute(http.MethodDelete, "lifecycle"), "DeleteBucketLifecycle", lifecycleConfiguration.serveDelete)
 }

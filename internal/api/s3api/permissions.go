@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/lifecycle"
 )
 
 // operationActions lists the policy actions that each operation needs on its bucket or object.
@@ -120,5 +121,40 @@ func (r *request) restrictCopiedTags(copyRequest *object.CopyRequest) error {
 	// Tags that are added from now on must not be copied either.
 	copyRequest.ReplaceTags = true
 	copyRequest.Metadata.Tags = nil
+	return nil
+}
+
+// authorizeLifecycleRules keeps a key from deleting through a rule what it may not delete itself.
+func (r *request) authorizeLifecycleRules(rules *lifecycle.Configuration) error {
+	return cmp.Or(
+		r.checkPrefixes(policy.DeleteObject, rules.ListObjectPrefixes()),
+		r.checkPrefixes(policy.AbortMultipartUpload, rules.ListUploadPrefixes()))
+}
+
+func (r *request) checkPrefixes(action policy.Action, prefixes []string) error {
+	for _, prefix := range prefixes {
+		if r.accessKey.Policy != nil && !r.accessKey.Policy.AllowsPrefix(action, r.bucket, prefix) {
+			return newError(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on every key that starts with %q",
+				r.accessKey.ID, action, r.bucket+"/"+prefix)
+		}
+	}
+	return nil
+}
+
+// authorizeObjectTags keeps a key that may neither delete nor overwrite an object from making it expire.
+func (r *request) authorizeObjectTags(tags []tag) error {
+	denial := r.checkAction(policy.DeleteObject, r.bucket, r.key)
+	if denial == nil || r.checkAction(policy.PutObject, r.bucket, r.key) == nil {
+		return nil
+	}
+	rules, err := lifecycleConfiguration.loadDocument(r.ctx, r.objects, r.bucket)
+	if rules == nil {
+		return err
+	}
+	for _, added := range tags {
+		if rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
+			return newError(http.StatusForbidden, "AccessDenied", "a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
+		}
+	}
 	return nil
 }

@@ -48,11 +48,13 @@ func (r *request) putTagging() error {
 	for _, element := range document.TagSet.Tag {
 		tags = append(tags, object.Pair(element))
 	}
-	status := http.StatusOK
 	if r.key == "" {
-		status = http.StatusNoContent
+		return r.writeEmpty(http.StatusNoContent, r.storeTags(tags))
 	}
-	return r.writeEmpty(status, r.storeTags(tags))
+	if err := r.authorizeObjectTags(document.TagSet.Tag); err != nil {
+		return err
+	}
+	return r.writeEmpty(http.StatusOK, r.storeTags(tags))
 }
 
 func (r *request) deleteTagging() error {

@@ -29,6 +29,14 @@ func (c *Configuration) IsUploadExpired(key string, initiated, now time.Time) bo
 	})
 }
 
+// IsExpiryTag reports whether tag is in the filter of a rule that can delete the object at key.
+func (c *Configuration) IsExpiryTag(key string, tag Tag) bool {
+	return slices.ContainsFunc(c.Rules, func(rule Rule) bool {
+		predicates := rule.getPredicates()
+		return rule.expiresObjects() && strings.HasPrefix(key, predicates.getPrefix()) && slices.Contains(predicates.Tags, tag)
+	})
+}
+
 // ListObjectPrefixes returns disjoint key prefixes, in order, that cover all objects that can expire.
 func (c *Configuration) ListObjectPrefixes() []string { return c.listPrefixes((*Rule).expiresObjects) }
 

@@ -63,6 +63,21 @@ func (list *oneOrMore[Element]) UnmarshalJSONFrom(decoder *jsontext.Decoder) err
 // Parse validates a document. It refuses every element that it does not implement, because ignoring
 // one could grant more than the author intended.
 func Parse(document []byte) (*Policy, error) {
+	p, err := compileDocument(document)
+	if err != nil {
+		return nil, err
+	}
+	for index, s := range p.statements {
+		if err := s.checkDenyProtectsObjects(); err != nil {
+			return nil, fmt.Errorf("policy element /Statement/%d: %w", index, err)
+		}
+	}
+	return p, nil
+}
+
+// compileDocument is the part of Parse that also applies to stored documents.
+// It must accept every document that an earlier release accepted.
+func compileDocument(document []byte) (*Policy, error) {
 	compact := jsontext.Value(bytes.TrimPrefix(document, []byte("\ufeff"))).Clone()
 	// Unlike encoding/json, this decoder refuses duplicate names, of which one would be ignored.
 	if err := compact.Format(); err != nil {
@@ -112,7 +127,10 @@ func (s statementSyntax) compile() (compiled statement, err error) {
 		return compiled, errors.New("needs an Action and a Resource")
 	}
 	compiled.isDeny = s.Effect == "Deny"
-	if compiled.resources, err = s.compileResources(); err != nil {
+	if compiled.resourcePatterns, err = s.listResourcePatterns(); err != nil {
+		return compiled, err
+	}
+	if compiled.resources, err = compileAlternatives(compiled.resourcePatterns, translateWildcards); err != nil {
 		return compiled, err
 	}
 	for _, pattern := range s.Action {
@@ -133,7 +151,7 @@ func (s statementSyntax) compile() (compiled statement, err error) {
 	return compiled, err
 }
 
-func (s statementSyntax) compileResources() (*regexp.Regexp, error) {
+func (s statementSyntax) listResourcePatterns() ([]string, error) {
 	var patterns []string
 	for _, resource := range s.Resource {
 		pattern, isARN := strings.CutPrefix(resource, resourcePrefix)
@@ -144,7 +162,7 @@ func (s statementSyntax) compileResources() (*regexp.Regexp, error) {
 		}
 		patterns = append(patterns, pattern)
 	}
-	return compileAlternatives(patterns, translateWildcards)
+	return patterns, nil
 }
 
 // expandAction also refuses an action that can match none of the resources. IAM ignores it, which

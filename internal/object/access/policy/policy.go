@@ -16,8 +16,10 @@ type statement struct {
 	isDeny  bool
 	actions []Action
 	// resources matches "BUCKET", "BUCKET/KEY", and "" for the service.
-	resources  *regexp.Regexp
-	conditions []condition
+	resources *regexp.Regexp
+	// resourcePatterns are the alternatives of resources, with their wildcards.
+	resourcePatterns []string
+	conditions       []condition
 }
 
 type condition struct {
@@ -79,7 +81,7 @@ func Load(document []byte) *Policy {
 	if len(document) == 0 {
 		return nil
 	}
-	parsed, err := Parse(document)
+	parsed, err := compileDocument(document)
 	if err != nil {
 		return &Policy{document: document}
 	}

@@ -1,0 +1,75 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// AllowsPrefix reports whether action is allowed on every possible key of bucket that starts with prefix.
+func (p *Policy) AllowsPrefix(action Action, bucket, prefix string) bool {
+	prefix = bucket + "/" + prefix
+	isAllowed := false
+	for _, s := range p.statements {
+		if !slices.Contains(s.actions, action) {
+			continue
+		}
+		for _, pattern := range s.resourcePatterns {
+			if s.isDeny && matchesAnyWithPrefix(pattern, prefix) {
+				return false
+			}
+			if !s.isDeny && !isAllowed {
+				isAllowed = matchesAllWithPrefix(pattern, prefix)
+			}
+		}
+	}
+	return isAllowed
+}
+
+// matchesAnyWithPrefix reports whether pattern matches at least one resource that starts with prefix.
+func matchesAnyWithPrefix(pattern, prefix string) bool {
+	characters := []rune(pattern)
+	for index, character := range []rune(prefix) {
+		switch {
+		case index == len(characters):
+			return false
+		case characters[index] == '*':
+			return true // It matches the rest of prefix, and a suitable suffix matches the rest of pattern.
+		case characters[index] != '?' && characters[index] != character:
+			return false
+		}
+	}
+	return true
+}
+
+// matchesAllWithPrefix reports whether pattern matches prefix, and has a final wildcard for any suffix.
+func matchesAllWithPrefix(pattern, prefix string) bool {
+	if !strings.HasSuffix(pattern, "*") || !matchesAnyWithPrefix(pattern, prefix) {
+		return false
+	}
+	expression, err := compileAlternatives([]string{pattern}, translateWildcards)
+	return err == nil && expression.MatchString(prefix)
+}
+
+// checkDenyProtectsObjects refuses a Deny that has an object action, and names a bucket but none of
+// its objects. IAM accepts it, and its author believes that the objects are protected.
+func (s statement) checkDenyProtectsObjects() error {
+	actionIndex := slices.IndexFunc(s.actions, func(action Action) bool { return slices.Contains(objectActions, action) })
+	if !s.isDeny || actionIndex < 0 {
+		return nil
+	}
+	for _, bucket := range s.resourcePatterns {
+		namesObjectsOfBucket := func(pattern string) bool {
+			return isObjectPattern(pattern) && matchesAnyWithPrefix(pattern, bucket+"/")
+		}
+		if !isObjectPattern(bucket) && !slices.ContainsFunc(s.resourcePatterns, namesObjectsOfBucket) {
+			return fmt.Errorf("denies %s, but Resource %[2]s is a bucket and matches none of its objects; "+
+				"add %[2]s/*, or name only bucket actions", s.actions[actionIndex], resourcePrefix+bucket)
+		}
+	}
+	return nil
+}
+
+func isObjectPattern(pattern string) bool {
+	return strings.Contains(pattern, "/") || strings.HasSuffix(pattern, "*")
+}
