@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/api/s3api"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/storage/localdisk"
@@ -109,12 +109,12 @@ func chooseConnectionLimit(resources hostResources, options Options) (int, error
 	if configuredCount > availableCount {
 		options.Logger.Warn("the limit of open files is too low for s3.max_connections", "configured", configuredCount, "effective", availableCount)
 	}
-	return min(cmp.Or(configuredCount, s3api.DefaultMaxConnections), availableCount), nil
+	return min(cmp.Or(configuredCount, httpserver.DefaultMaxConnections), availableCount), nil
 }
 
-func newHTTPServer(node *Node, options Options, maxConnections int) (*s3api.Server, error) {
+func newHTTPServer(node *Node, options Options, maxConnections int) (*httpserver.Server, error) {
 	settings := options.Config.S3
-	return s3api.NewServer(s3api.ServerOptions{
+	return httpserver.New(httpserver.Options{
 		Handler:         node.NewHTTPHandler(options.Config, options.Logger),
 		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
 		MaxConnections: maxConnections, Stalls: node.Transport.Stalls(), Logger: options.Logger,
@@ -123,12 +123,12 @@ func newHTTPServer(node *Node, options Options, maxConnections int) (*s3api.Serv
 
 // drainServer withdraws readiness, hands over the locks, and completes the
 // active requests. The disks serve their peers throughout.
-func drainServer(node *Node, httpServer *s3api.Server, options Options) {
+func drainServer(node *Node, httpServer *httpserver.Server, options Options) {
 	time.Sleep(time.Until(node.Admin.StartDraining(context.Background())))
 	stopHTTPServer(httpServer, options.Config.S3.DrainTimeout, options.Logger)
 }
 
-func stopHTTPServer(httpServer *s3api.Server, timeout time.Duration, logger *slog.Logger) {
+func stopHTTPServer(httpServer *httpserver.Server, timeout time.Duration, logger *slog.Logger) {
 	requestContext, cancelRequests := context.WithTimeout(context.Background(), timeout)
 	defer cancelRequests()
 	if err := httpServer.Shutdown(requestContext); err != nil {

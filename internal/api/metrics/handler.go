@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/admission"
 	"skerry/internal/api/audit"
-	"skerry/internal/api/s3api"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
@@ -30,7 +30,7 @@ type Sources struct {
 	Recorder  *Recorder
 	Admin     *admin.CommandServer
 	Audit     *audit.Log
-	S3        *s3api.Handler
+	Admission *admission.Controller
 	Transport *transport.Transport
 	Locks     *lock.Service
 	Records   *kv.Service
@@ -68,7 +68,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 		collectServer(e, server)
 	}
 	e.emitCounter("skerry_audit_dropped_lines_total", c.Audit.GetDroppedCount(), "Audit log lines that could not be written.")
-	collectAdmission(e, c.S3.Stats())
+	collectAdmission(e, c.Admission.Stats())
 	collectRecords(e, c.Records.Stats())
 	collectLeases(e, c.Locks.Stats())
 	collectExtents(e, c.Extents.Stats())

@@ -1,14 +1,14 @@
 package metrics
 
 import (
-	"skerry/internal/api/s3api"
+	"skerry/internal/api/admission"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
 )
 
-func collectAdmission(e emitter, stats s3api.Stats) {
+func collectAdmission(e emitter, stats admission.Stats) {
 	e.emitGauge("skerry_s3_active_requests", float64(stats.ActiveRequests), "Small requests that are executing.")
 	e.emitGauge("skerry_s3_queued_requests", float64(stats.QueuedRequests), "Requests that wait for admission.")
 	e.emitGauge("skerry_s3_buffered_bytes", float64(stats.BufferedBytes), "Memory reserved by bulk transfers.")

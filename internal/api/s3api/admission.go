@@ -1,132 +1,16 @@
 package s3api
 
 import (
-	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"skerry/internal/api/admission"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/object"
 )
 
-// Admission control has independent gates. A small request holds a slot of the
-// request gate only while the cluster works on it: its body is read before, and
-// its response is written after. A streamed transfer holds bytes of the upload or
-// download gate instead, unless its client is slow. A large XML body holds bytes
-// of the document gate. Slow clients therefore cannot starve the others.
-const (
-	defaultMaxRequests      = 1024
-	defaultMaxBufferedBytes = 2 << 30
-
-	// maxSmallBytes is the largest body that needs no transfer gate. The
-	// connection limit bounds the memory of such bodies.
-	maxSmallBytes = object.MaxInlineBytes
-	// transferReservationBytes covers the buffers that one transfer holds outside
-	// the shared read-ahead and stripe budgets of package extent.
-	transferReservationBytes = 1 << 20
-
-	// A queue takes burstQueueFactor times the gate's concurrency for up to
-	// burstDuration, which outlasts a failover. A queue that has not drained by
-	// then indicates overload, where waiting only adds latency, so it shrinks to
-	// the concurrency divided by overloadQueueDivisor.
-	burstQueueFactor     = 4
-	burstDuration        = 3 * time.Second
-	overloadQueueDivisor = 4
-	// queueTimeout leaves time to execute within deltalake's 30-second timeout.
-	queueTimeout = 15 * time.Second
-
-	// Receiving and refusing a request costs about a quarter of serving it, so
-	// clients that retry at once can spend all CPU time on refusals. Refusals
-	// beyond this rate for each processor are delayed, which keeps their
-	// connections silent. See journal/s3-admission.md.
-	refusalsPerSecond = 500
-	maxRefusalDelay   = 3 * time.Second
-)
-
-var errSlowDown = errors.New("the server is overloaded; reduce the request rate")
-
-// gate is a weighted FIFO semaphore with a bounded queue.
-type gate struct {
-	semaphore   *semaphore.Weighted
-	capacity    int64
-	concurrency int64 // number of typical holders that fit in capacity
-
-	used, queued atomic.Int64
-	queuedSince  atomic.Pointer[time.Time] // when the queue last became non-empty
-}
-
-func newGate(capacity, typicalWeight int64) *gate {
-	capacity = max(capacity, typicalWeight)
-	g := &gate{semaphore: semaphore.NewWeighted(capacity), capacity: capacity, concurrency: capacity / typicalWeight}
-	g.queuedSince.Store(new(time.Now()))
-	return g
-}
-
-// permit is a held share of a gate. The zero value holds nothing.
-type permit struct {
-	gate   *gate
-	weight int64
-	cpu    *cpuGate // set if the permit includes one of its slots
-}
-
-func (p *permit) release() {
-	if p.cpu != nil {
-		p.cpu.release()
-		p.cpu = nil
-	}
-	if p.gate != nil {
-		p.gate.used.Add(-p.weight)
-		p.gate.semaphore.Release(p.weight)
-		p.gate = nil
-	}
-}
-
-func (g *gate) acquire(ctx context.Context, weight int64) (permit, error) {
-	weight = min(weight, g.capacity)
-	if !g.semaphore.TryAcquire(weight) && !g.waitInQueue(ctx, weight) {
-		return permit{}, errSlowDown
-	}
-	g.used.Add(weight)
-	return permit{gate: g, weight: weight}, nil
-}
-
-func (g *gate) waitInQueue(ctx context.Context, weight int64) (acquired bool) {
-	queueLength := g.queued.Add(1)
-	defer g.queued.Add(-1)
-	if queueLength == 1 {
-		g.queuedSince.Store(new(time.Now()))
-	}
-	maxLength := g.concurrency * burstQueueFactor
-	if time.Since(*g.queuedSince.Load()) > burstDuration {
-		maxLength = g.concurrency / overloadQueueDivisor
-	}
-	if queueLength > maxLength {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	return g.semaphore.Acquire(ctx, weight) == nil
-}
-
-// refusalSchedule spaces SlowDown responses by interval, up to maxRefusalDelay.
-type refusalSchedule struct {
-	interval time.Duration
-
-	mutex sync.Mutex
-	next  time.Time
-}
-
-func (s *refusalSchedule) reserveDelay() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := time.Now()
-	delay := min(max(s.next.Sub(now), 0), maxRefusalDelay)
-	s.next = now.Add(delay + s.interval)
-	return delay
-}
+// maxSmallBytes is the largest body that is not streamed. The
+// connection limit bounds the memory of such bodies.
+const maxSmallBytes = object.MaxInlineBytes
 
 // admit waits until the request may execute.
 func (r *request) admit() error {
@@ -135,33 +19,62 @@ func (r *request) admit() error {
 	}
 	size := r.http.ContentLength
 	if size < 0 || size > maxSmallBytes {
-		return r.startTransfer(r.uploads, transferReservationBytes)
+		return r.startTransfer(admission.Uploads, admission.TransferReservationBytes)
 	}
 	if err := r.body.prefetch(int(size)); err != nil {
 		return err
 	}
-	if err := r.enterGate(r.requests, 1); err != nil {
-		return err
-	}
-	if err := r.cpu.acquire(r.ctx); err != nil {
-		return err
-	}
-	r.permit.cpu = r.cpu
-	return nil
+	return r.ticket.AdmitRequest(r.ctx)
 }
 
-// enterGate replaces the request's permit. Holding one permit at a time rules out deadlock.
-func (r *request) enterGate(g *gate, weight int64) (err error) {
-	r.releasePermit()
-	r.observation.Bulk = g != r.requests
-	r.permit, err = g.acquire(r.ctx, weight)
+// reserveBuffers replaces what the request holds with byteCount bytes of pool.
+func (r *request) reserveBuffers(pool admission.Pool, byteCount int64) error {
+	r.releaseTicket()
+	r.observation.Bulk = true
+	return r.ticket.ReserveBuffers(r.ctx, pool, byteCount)
+}
+
+// startTransfer is reserveBuffers for a body that is streamed at the rate of the client.
+func (r *request) startTransfer(pool admission.Pool, byteCount int64) (err error) {
+	r.releaseTicket()
+	r.observation.Bulk = true
+	if r.connection != nil {
+		if err := r.connection.StartTransfer(); err != nil {
+			return err
+		}
+		r.isConnectionStreaming = true
+	}
+	r.transfer, err = r.ticket.StartTransfer(r.ctx, pool, byteCount)
+	r.body.transfer = r.transfer
 	return err
 }
 
-func (r *request) releasePermit() {
-	r.permit.release()
-	if r.transfer != nil {
-		r.transfer.finish()
-		r.transfer = nil
+func (r *request) releaseTicket() {
+	r.ticket.Release()
+	r.transfer = nil
+	if r.isConnectionStreaming {
+		r.isConnectionStreaming = false
+		r.connection.FinishTransfer()
 	}
+}
+
+func (r *request) activateConnection() error {
+	if r.connection == nil {
+		return nil
+	}
+	err := r.connection.Activate()
+	r.isConnectionActive = err == nil
+	return err
+}
+
+func (r *request) deactivateConnection() {
+	if r.isConnectionActive {
+		r.isConnectionActive = false
+		r.connection.Deactivate()
+	}
+}
+
+// isRefusal reports whether err means that this server refused a request because of its load.
+func isRefusal(err error) bool {
+	return errors.Is(err, admission.ErrSlowDown) || errors.Is(err, httpserver.ErrConnectionLimit)
 }

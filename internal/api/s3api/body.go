@@ -8,18 +8,23 @@ import (
 	"os"
 	"time"
 
+	"skerry/internal/api/admission"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/stall"
 	"skerry/internal/object"
 )
 
+// uploadProgressBytes is how much of a body a client must send in each httpserver.UploadTimeout.
+const uploadProgressBytes = 64 << 10
+
 // bodyReader reads an undecoded request body and enforces a minimum rate. Only
 // the time spent waiting for the client counts, not the server's backpressure.
 type bodyReader struct {
 	source        io.Reader
-	connection    *connection
-	transfer      *transfer // nil for a small body
-	prefetched    []byte    // the whole body, if it is small
+	connection    *httpserver.Connection
+	transfer      *admission.Transfer // nil for a small body
+	prefetched    []byte              // the whole body, if it is small
 	receivedBytes int64
 	waited        time.Duration // since receivedBytes last passed a multiple of uploadProgressBytes
 	err           error
@@ -35,9 +40,9 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	}
 	started := time.Now()
 	if b.connection != nil && b.source != http.NoBody {
-		_ = b.connection.SetReadDeadline(started.Add(uploadStallTimeout - b.waited)) // a closed socket fails the read
+		_ = b.connection.SetReadDeadline(started.Add(httpserver.UploadTimeout - b.waited)) // a closed socket fails the read
 	}
-	n, err := b.transfer.trackClientIO(b.source.Read, p)
+	n, err := b.transfer.TrackClientIO(b.source.Read, p)
 	b.waited += time.Since(started)
 	if b.receivedBytes%uploadProgressBytes+int64(n) >= uploadProgressBytes {
 		b.waited = 0
@@ -50,7 +55,7 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	case err == nil || errors.Is(err, io.EOF):
 		b.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		b.err = newError(http.StatusBadRequest, "RequestTimeout", "the client sent less than %d bytes in %v", uploadProgressBytes, uploadStallTimeout)
+		b.err = newError(http.StatusBadRequest, "RequestTimeout", "the client sent less than %d bytes in %v", uploadProgressBytes, httpserver.UploadTimeout)
 	default:
 		b.err = fmt.Errorf("%w: reading failed after %d bytes: %v", object.ErrIncompleteBody, b.receivedBytes, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
@@ -86,7 +87,7 @@ func (r *request) admitCopy() (object.CopySource, error) {
 	if err := r.authorize(access.ReadOnly, source.Bucket); err != nil {
 		return source, err
 	}
-	return source, r.enterGate(r.uploads, transferReservationBytes)
+	return source, r.reserveBuffers(admission.Uploads, admission.TransferReservationBytes)
 }
 
 // parseCopySource decodes "+" as a space, as S3 does and s5cmd requires.

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// maxCORSLookups bounds the concurrent reads of CORS rules. They precede authentication, so they
-	// have their own gate, and anonymous clients cannot take the capacity of signed requests.
-	maxCORSLookups = 32
 	// corsLookupTimeout bounds the delay of a request while the set of its bucket's rules has no quorum.
 	corsLookupTimeout = 3 * time.Second
 )
@@ -51,11 +48,10 @@ func (r *request) prepareCORSHeaders() {
 func (r *request) applyCORSRules(crossOrigin cors.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, corsLookupTimeout)
 	defer cancel()
-	lookup, err := r.corsLookups.acquire(ctx, 1)
-	if err != nil {
+	if err := r.ticket.AdmitAnonymous(ctx); err != nil {
 		return err
 	}
-	defer lookup.release()
+	defer r.ticket.Release()
 	rules, err := corsConfiguration.loadDocument(ctx, r.objects, r.bucket)
 	if errors.Is(err, object.ErrNoSuchBucket) {
 		return nil // An anonymous client must not learn which buckets exist.

@@ -11,7 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/api/cors"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/strictxml"
 	"skerry/internal/extent"
@@ -52,7 +54,8 @@ var errorCodes = [...]struct {
 	status int
 	code   string
 }{
-	{errSlowDown, http.StatusServiceUnavailable, "SlowDown"},
+	{admission.ErrSlowDown, http.StatusServiceUnavailable, "SlowDown"},
+	{httpserver.ErrConnectionLimit, http.StatusServiceUnavailable, "SlowDown"},
 	{object.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
 	{object.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{object.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
@@ -135,7 +138,7 @@ func (r *request) reportError(err error) apiError {
 	if failure.status < http.StatusInternalServerError || failure.status == http.StatusNotImplemented {
 		return failure
 	}
-	if r.http.Context().Err() != nil || errors.Is(err, errClientDisconnected) {
+	if r.http.Context().Err() != nil || errors.Is(err, errClientDisconnected) || errors.Is(err, httpserver.ErrEvicted) {
 		return apiError{statusClientClosed, "ClientDisconnected", "the client closed the connection"}
 	}
 	if second := time.Now().Unix(); r.lastErrorLogSecond.Swap(second) != second {

@@ -1,7 +1,6 @@
 package s3api_test
 
 import (
-	"cmp"
 	"encoding/xml"
 	"io"
 	"log/slog"
@@ -14,11 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3api"
 	"skerry/internal/api/sigv4"
-	"skerry/internal/base/stall"
 	"skerry/internal/object/access"
 	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testhttp"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -37,27 +37,11 @@ func newFixture(t testing.TB, options s3api.Options) *fixture {
 	options.Objects, options.Keys = cluster.Nodes[0].Objects, cluster.Nodes[0].Keys
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	f := &fixture{t: t, cluster: cluster, handler: s3api.NewHandler(options)}
-	f.address = startServer(t, s3api.ServerOptions{Handler: f.handler, Stalls: cluster.Nodes[0].Transport.Stalls()})
+	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, Stalls: cluster.Nodes[0].Transport.Stalls()})
 	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
 	f = f.withKey(access.ReadWrite)
 	f.sendRequest("PUT /bucket", "").expectStatus("200")
 	return f
-}
-
-func startServer(t testing.TB, options s3api.ServerOptions) (address string) {
-	options.Logger = slog.New(slog.DiscardHandler)
-	options.Stalls = cmp.Or(options.Stalls, stall.NewMonitor())
-	server, err := s3api.NewServer(options)
-	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	served := make(chan error)
-	go func() { served <- server.Serve(listener) }()
-	t.Cleanup(func() {
-		assert.NoError(t, server.Close())
-		assert.NoError(t, <-served)
-	})
-	return listener.Addr().String()
 }
 
 // withKey returns a copy of f that signs with a new access key.

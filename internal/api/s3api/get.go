@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
 )
@@ -20,7 +21,7 @@ func (r *request) getObject() error {
 		return r.handleReadError(&result.Info, err)
 	}
 	if result.Length > maxSmallBytes {
-		if err := r.startTransfer(r.downloads, min(result.Length, transferReservationBytes)); err != nil {
+		if err := r.startTransfer(admission.Downloads, min(result.Length, admission.TransferReservationBytes)); err != nil {
 			return err
 		}
 	}

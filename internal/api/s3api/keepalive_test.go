@@ -1,10 +1,8 @@
 package s3api
 
 import (
-	"context"
 	"encoding/xml"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -13,8 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/base/stall"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/object"
+	"skerry/internal/testutil/testhttp"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -22,7 +21,7 @@ func TestOnlyALongOperationSendsWhitespace(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		for duration, expected := range map[time.Duration]string{24 * time.Second: "", 41 * time.Second: "   "} {
 			recorder := httptest.NewRecorder()
-			r := newRequest(nil, recorder, httptest.NewRequest(http.MethodPut, "/", nil))
+			r := newRequest(NewHandler(Options{}), recorder, httptest.NewRequest(http.MethodPut, "/", nil))
 			result, err := runWithKeepAlive(r, func() (string, error) {
 				time.Sleep(duration)
 				return "text", nil
@@ -37,7 +36,7 @@ func TestOnlyALongOperationSendsWhitespace(t *testing.T) {
 
 func TestFailureAfterStatus200LeavesTheResponseIncomplete(t *testing.T) {
 	headerReceived := make(chan struct{})
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, httpRequest *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, httpRequest *http.Request) {
 		r := newRequest(NewHandler(Options{}), w, httpRequest)
 		r.started = r.started.Add(-keepAliveDelay)
 		_, err := runWithKeepAlive(r, func() (string, error) {
@@ -45,14 +44,8 @@ func TestFailureAfterStatus200LeavesTheResponseIncomplete(t *testing.T) {
 			return "", object.ErrPreconditionFailed
 		})
 		r.writeError(err)
-	}))
-	server.Listener = newLimitedListener(server.Listener, 1)
-	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return attachConnection(ctx, conn, stall.NewMonitor())
-	}
-	server.Start()
-	defer server.Close()
-	response, err := server.Client().Get(server.URL)
+	})
+	response, err := http.Get("http://" + testhttp.StartServer(t, httpserver.Options{Handler: handler}))
 	close(headerReceived)
 	require.NoError(t, err)
 	defer response.Body.Close()

@@ -11,14 +11,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admission"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3api"
+	"skerry/internal/testutil/testhttp"
 )
 
 // newLimitedFixture has gates for one transfer in each direction, and opens a connection for each request.
 func newLimitedFixture(t *testing.T, maxConnections int) *fixture {
 	healthCheck := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-	f := newFixture(t, s3api.Options{Internal: healthCheck, MaxBufferedBytes: 2 << 20})
-	f.address = startServer(t, s3api.ServerOptions{Handler: f.handler, MaxConnections: maxConnections, Stalls: f.cluster.Nodes[0].Transport.Stalls()})
+	f := newFixture(t, s3api.Options{Internal: healthCheck, Admission: admission.NewController(admission.Options{MaxBufferedBytes: 2 << 20})})
+	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, MaxConnections: maxConnections, Stalls: f.cluster.Nodes[0].Transport.Stalls()})
 	f.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	return f
 }

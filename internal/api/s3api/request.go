@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"skerry/internal/api/admission"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/kv/client"
 	"skerry/internal/object"
@@ -26,23 +28,24 @@ type request struct {
 	bucket, key string
 	id          string
 	started     time.Time
-	sentAfter   time.Duration // see connection.startRequest
+	sentAfter   time.Duration // see httpserver.Connection.StartRequest
 
 	authorization sigv4.Authorization
 	accessKey     *access.Key
 	audit         auditDetails
-	permit        permit
-	transfer      *transfer // holds the permit of a streamed upload or download instead
+	ticket        admission.Ticket
+	transfer      *admission.Transfer // nil unless a body is being streamed
 	body          bodyReader
 
-	writer             http.ResponseWriter
-	connection         *connection // nil unless a Server accepted the request
-	isConnectionActive bool
-	headerValues       []string    // backs the response header's value slices
-	corsHeaders        http.Header // sent with any response
-	isKeptAlive        bool        // sendKeepAlive has sent the response header
-	bodyStatus         int         // sent with the first body bytes
-	observation        Observation // Status is 0 until the response header is sent
+	writer                http.ResponseWriter
+	connection            *httpserver.Connection // nil unless a Server accepted the request
+	isConnectionActive    bool
+	isConnectionStreaming bool
+	headerValues          []string    // backs the response header's value slices
+	corsHeaders           http.Header // sent with any response
+	isKeptAlive           bool        // sendKeepAlive has sent the response header
+	bodyStatus            int         // sent with the first body bytes
+	observation           Observation // Status is 0 until the response header is sent
 }
 
 func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *request {
@@ -51,10 +54,10 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
 		w.WriteHeader(http.StatusContinue)
 	}
-	conn := findConnection(httpRequest.Context())
+	conn := httpserver.FindConnection(httpRequest.Context())
 	var sentAfter time.Duration
 	if conn != nil {
-		sentAfter = conn.startRequest()
+		sentAfter = conn.StartRequest()
 	}
 	return &request{
 		Handler:      h,
@@ -65,6 +68,7 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 		started:      time.Now(),
 		sentAfter:    sentAfter,
 		body:         bodyReader{source: httpRequest.Body, connection: conn},
+		ticket:       h.options.Admission.NewTicket(),
 		writer:       w,
 		connection:   conn,
 		headerValues: make([]string, 0, 8),
@@ -110,7 +114,7 @@ func (r *request) serve(hostBucket string) error {
 		return err
 	}
 	if op.role != access.ReadOnly && r.connection != nil {
-		r.ctx = &disconnectContext{r.ctx, r.connection}
+		r.ctx = r.connection.WatchDisconnection(r.ctx)
 		r.trackArrival()
 	}
 	if err := r.admit(); err != nil {
@@ -149,7 +153,7 @@ func (r *request) authorize(role access.Role, bucket string) error {
 }
 
 func (r *request) releaseResources() {
-	r.releasePermit()
+	r.releaseTicket()
 	r.deactivateConnection()
 	r.body.releaseBuffer()
 }

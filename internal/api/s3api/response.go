@@ -1,11 +1,9 @@
 package s3api
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"strconv"
 	"time"
 )
@@ -26,13 +24,13 @@ func (r *request) setHeader(name, value string) {
 // writeHeader ends the work of a small request: what remains depends on the client.
 func (r *request) writeHeader(status int) {
 	if !r.observation.Bulk {
-		r.permit.release()
+		r.ticket.Release()
 	}
 	r.observation.Status = status
 	r.observation.FirstByte = time.Since(r.started)
 	r.setHeader("X-Amz-Request-Id", r.id)
 	maps.Copy(r.writer.Header(), r.corsHeaders)
-	if r.connection != nil && r.connection.listener.isFull.Load() {
+	if r.connection != nil && r.connection.IsListenerFull() {
 		r.setHeader("Connection", "close")
 	}
 	r.writer.WriteHeader(status)
@@ -63,7 +61,7 @@ func (r *request) Write(p []byte) (n int, err error) {
 	if r.observation.Status == 0 {
 		r.writeHeader(r.bodyStatus)
 	}
-	n, err = r.transfer.trackClientIO(r.writeBatch, p)
+	n, err = r.transfer.TrackClientIO(r.writeBatch, p)
 	r.observation.BytesSent += int64(n)
 	if err != nil {
 		return n, fmt.Errorf("%w: %v", errClientDisconnected, err)
@@ -75,7 +73,5 @@ func (r *request) writeBatch(p []byte) (int, error) {
 	if r.connection == nil {
 		return r.writer.Write(p)
 	}
-	r.connection.beginBatch(len(p), r.http.TLS != nil)
-	n, err := r.writer.Write(p)
-	return n, cmp.Or(err, http.NewResponseController(r.writer).Flush(), r.connection.endBatch())
+	return r.connection.WriteResponse(r.writer, p, r.http.TLS != nil)
 }

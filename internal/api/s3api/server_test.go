@@ -2,22 +2,17 @@ package s3api_test
 
 import (
 	"bufio"
-	"crypto/tls"
-	"crypto/x509"
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/api/s3api"
-	"skerry/test/cluster"
 )
 
 const (
@@ -25,41 +20,9 @@ const (
 	pollInterval = 10 * time.Millisecond
 )
 
-func TestCertificateReload(t *testing.T) {
-	t.Parallel()
-	options := s3api.ServerOptions{
-		Handler:         http.NotFoundHandler(),
-		CertificateFile: filepath.Join(t.TempDir(), "certificate.pem"),
-		KeyFile:         filepath.Join(t.TempDir(), "key.pem"),
-	}
-	_, err := s3api.NewServer(options)
-	require.ErrorIs(t, err, os.ErrNotExist)
-
-	first := cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
-	address := startServer(t, options)
-	isTrustedBy := func(roots *x509.CertPool) bool {
-		conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots})
-		return err == nil && conn.Close() == nil
-	}
-	require.NoError(t, os.WriteFile(options.KeyFile, []byte("incomplete"), 0o600))
-	time.Sleep(1100 * time.Millisecond)
-	assert.True(t, isTrustedBy(first), "an invalid key file replaced the certificate")
-
-	second := cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
-	assert.Eventually(t, func() bool { return isTrustedBy(second) }, waitTimeout, pollInterval)
-}
-
-func TestHeaderLimit(t *testing.T) {
-	conn := dialServer(t, startServer(t, s3api.ServerOptions{Handler: http.NotFoundHandler()}))
-	_, err := io.WriteString(conn, "GET / HTTP/1.1\r\nHost: "+strings.Repeat("a", 40<<10)+"\r\n\r\n")
-	require.NoError(t, err)
-	statusLine, err := bufio.NewReader(conn).ReadString('\n')
-	require.NoError(t, err)
-	assert.Contains(t, statusLine, " 431 ")
-}
-
 func TestStalledClientsDoNotBlockSmallRequests(t *testing.T) {
-	f := newFixture(t, s3api.Options{MaxRequests: 1})
+	controller := admission.NewController(admission.Options{MaxRequests: 1})
+	f := newFixture(t, s3api.Options{Admission: controller})
 	large := generateData(32 << 20)
 	f.putObject("large", large)
 	stalled := []net.Conn{
@@ -68,12 +31,12 @@ func TestStalledClientsDoNotBlockSmallRequests(t *testing.T) {
 		f.sendPartially(f.buildRequest("PUT /bucket/incomplete", large[:1000]), 1),
 		f.sendPartially(f.buildRequest("PUT /bucket/incomplete", large[:1<<20]), 1),
 	}
-	waitForStats := func(expected s3api.Stats) {
-		require.Eventually(t, func() bool { return f.handler.Stats() == expected }, waitTimeout, pollInterval)
+	waitForStats := func(expected admission.Stats) {
+		require.Eventually(t, func() bool { return controller.Stats() == expected }, waitTimeout, pollInterval)
 	}
 	download, err := http.ReadResponse(bufio.NewReader(stalled[0]), nil)
 	require.NoError(t, err)
-	waitForStats(s3api.Stats{})
+	waitForStats(admission.Stats{})
 
 	f.putObject("large", "overwritten")
 	f.sendRequest("GET /bucket/large", "").expectBody("overwritten")
@@ -82,7 +45,7 @@ func TestStalledClientsDoNotBlockSmallRequests(t *testing.T) {
 	for _, conn := range stalled {
 		require.NoError(t, conn.Close())
 	}
-	waitForStats(s3api.Stats{})
+	waitForStats(admission.Stats{})
 	f.sendRequest("HEAD /bucket/incomplete", "").expectStatus("404")
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/object"
 )
 
@@ -69,7 +70,7 @@ type documentReader struct {
 func (d *documentReader) Read(p []byte) (int, error) {
 	if d.readBytes > d.reservedBytes {
 		d.reservedBytes = 2 * d.readBytes
-		if err := d.request.enterGate(d.request.documents, d.reservedBytes); err != nil {
+		if err := d.request.reserveBuffers(admission.Documents, d.reservedBytes); err != nil {
 			return 0, err
 		}
 	}
@@ -137,8 +138,8 @@ func writeXML[Document any](r *request, rootName string, document Document) erro
 	if err := xml.NewEncoder(encoded).EncodeElement(document, root); err != nil {
 		return fmt.Errorf("encode %s: %w", rootName, err)
 	}
-	if encoded.Len() > transferReservationBytes {
-		if err := r.enterGate(r.documents, int64(encoded.Len())); err != nil {
+	if encoded.Len() > admission.TransferReservationBytes {
+		if err := r.reserveBuffers(admission.Documents, int64(encoded.Len())); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package s3api
+package httpserver
 
 import (
 	"crypto/tls"

@@ -1,10 +1,12 @@
-package s3api
+package httpserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -36,10 +38,10 @@ const (
 	writeRetryInterval = 30 * time.Second
 )
 
-// connection is a client socket below TLS. It applies downloadStallTimeout and
+// Connection is a client socket below TLS. It applies downloadTimeout and
 // merges the writes between beginBatch and endBatch into one system call:
 // net/http splits a response at 4 KiB, and TLS writes each record separately.
-type connection struct {
+type Connection struct {
 	net.Conn
 	// raw, reader and writer are nil unless Conn is a TCP connection.
 	raw    syscall.RawConn
@@ -50,7 +52,7 @@ type connection struct {
 	// idleSince is a duration since the listener started, connectionActive or connectionEvicted.
 	idleSince     atomic.Int64
 	cancelContext context.CancelFunc // cancels the requests on this connection
-	// hasExplicitDeadline is true while a caller's write deadline overrides downloadStallTimeout.
+	// hasExplicitDeadline is true while a caller's write deadline overrides downloadTimeout.
 	hasExplicitDeadline atomic.Bool
 
 	stalls           *stall.Monitor
@@ -61,8 +63,8 @@ type connection struct {
 	writtenBytes int64
 }
 
-func newConnection(socket net.Conn, listener *limitedListener) *connection {
-	c := &connection{Conn: socket, listener: listener}
+func newConnection(socket net.Conn, listener *limitedListener) *Connection {
+	c := &Connection{Conn: socket, listener: listener}
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		c.raw, _ = tcpSocket.SyscallConn() // fails only for a nil socket
 		c.reader = rawsocket.NewReader(c.raw)
@@ -78,26 +80,33 @@ func attachConnection(ctx context.Context, conn net.Conn, stalls *stall.Monitor)
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		conn = tlsConn.NetConn()
 	}
-	conn.(*connection).recordEstablishment(stalls)
-	ctx, conn.(*connection).cancelContext = context.WithCancel(ctx)
+	conn.(*Connection).recordEstablishment(stalls)
+	ctx, conn.(*Connection).cancelContext = context.WithCancel(ctx)
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
-// findConnection returns nil for a request that did not arrive through a Server.
-func findConnection(ctx context.Context) *connection {
-	conn, _ := ctx.Value(connectionKey{}).(*connection)
+// FindConnection returns nil for a request that did not arrive through a Server.
+func FindConnection(ctx context.Context) *Connection {
+	conn, _ := ctx.Value(connectionKey{}).(*Connection)
 	return conn
 }
 
-func (c *connection) limitUnsentBytes(limit int) {
+func (c *Connection) limitUnsentBytes(limit int) {
 	// Both calls fail only for a closed socket, which fails its first read too.
 	_ = c.controlSocket(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
 	})
 }
 
+// WriteResponse sends p, and the response header if w still holds it, in one system call.
+func (c *Connection) WriteResponse(w http.ResponseWriter, p []byte, isTLS bool) (int, error) {
+	c.beginBatch(len(p), isTLS)
+	n, err := w.Write(p)
+	return n, cmp.Or(err, http.NewResponseController(w).Flush(), c.endBatch())
+}
+
 // beginBatch prepares for bodySize bytes. The buffer is no larger than needed, since a blocked write keeps it.
-func (c *connection) beginBatch(bodySize int, isTLS bool) {
+func (c *Connection) beginBatch(bodySize int, isTLS bool) {
 	if !isTLS {
 		bodySize = min(bodySize, maxBatchedWriteBytes)
 	}
@@ -106,7 +115,7 @@ func (c *connection) beginBatch(bodySize int, isTLS bool) {
 	c.batch = buffer.Get(min(bodySize+batchOverheadBytes, batchBufferBytes))[:0]
 }
 
-func (c *connection) endBatch() (err error) {
+func (c *Connection) endBatch() (err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	batch := c.batch
@@ -122,14 +131,14 @@ func (c *connection) endBatch() (err error) {
 	return err
 }
 
-func (c *connection) Read(p []byte) (int, error) {
+func (c *Connection) Read(p []byte) (int, error) {
 	if c.reader == nil {
 		return c.Conn.Read(p)
 	}
 	return c.reader.Read(p)
 }
 
-func (c *connection) Write(p []byte) (int, error) {
+func (c *Connection) Write(p []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if len(p) <= min(maxBatchedWriteBytes, cap(c.batch)-len(c.batch)) {
@@ -140,7 +149,7 @@ func (c *connection) Write(p []byte) (int, error) {
 }
 
 // writeSocket sends the batched bytes and then p. It returns the count written from p.
-func (c *connection) writeSocket(p []byte) (int, error) {
+func (c *Connection) writeSocket(p []byte) (int, error) {
 	wasSustained := c.writtenBytes >= sustainedAfterBytes
 	c.writtenBytes += int64(len(c.batch) + len(p))
 	if !wasSustained && c.writtenBytes >= sustainedAfterBytes {
@@ -160,12 +169,12 @@ func (c *connection) writeSocket(p []byte) (int, error) {
 	return max(0, acceptedCount+laterCount-len(batched)), err
 }
 
-// writeWithTimeout waits until the client has accepted vector, or nothing for downloadStallTimeout.
-func (c *connection) writeWithTimeout(vector net.Buffers) (writtenCount int, err error) {
+// writeWithTimeout waits until the client has accepted vector, or nothing for downloadTimeout.
+func (c *Connection) writeWithTimeout(vector net.Buffers) (writtenCount int, err error) {
 	vector = slices.DeleteFunc(vector, func(data []byte) bool { return len(data) == 0 })
 	defer c.clearImplicitDeadline()
-	// The stall is counted in attempts, so that a pause of this process is not charged to the client.
-	var stallDuration time.Duration
+	// The time is counted in attempts, so that a pause of this process is not charged to the client.
+	var blockedDuration time.Duration
 	for {
 		hasExplicitDeadline := c.hasExplicitDeadline.Load()
 		if !hasExplicitDeadline {
@@ -176,36 +185,36 @@ func (c *connection) writeWithTimeout(vector net.Buffers) (writtenCount int, err
 		n, err := vector.WriteTo(c.Conn)
 		writtenCount += int(n)
 		if n > 0 {
-			stallDuration = 0
+			blockedDuration = 0
 		}
-		stallDuration += writeRetryInterval
-		if !errors.Is(err, os.ErrDeadlineExceeded) || hasExplicitDeadline || stallDuration >= downloadStallTimeout {
+		blockedDuration += writeRetryInterval
+		if !errors.Is(err, os.ErrDeadlineExceeded) || hasExplicitDeadline || blockedDuration >= downloadTimeout {
 			return writtenCount, err
 		}
 	}
 }
 
 // clearImplicitDeadline keeps the deadline of writeWithTimeout from failing a later TryWrite.
-func (c *connection) clearImplicitDeadline() {
+func (c *Connection) clearImplicitDeadline() {
 	if !c.hasExplicitDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Time{}) // fails only for a closed socket
 	}
 }
 
-func (c *connection) SetWriteDeadline(deadline time.Time) error {
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
 	c.hasExplicitDeadline.Store(!deadline.IsZero())
 	return c.Conn.SetWriteDeadline(deadline)
 }
 
 // CloseWrite lets net/http deliver an error response before it drops an unread request body.
-func (c *connection) CloseWrite() error {
+func (c *Connection) CloseWrite() error {
 	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
 		return socket.CloseWrite()
 	}
 	return errors.ErrUnsupported
 }
 
-func (c *connection) Close() error {
+func (c *Connection) Close() error {
 	defer c.listener.removeConnection(c)
 	return c.Conn.Close()
 }

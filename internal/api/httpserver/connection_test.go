@@ -1,4 +1,4 @@
-package s3api
+package httpserver
 
 import (
 	"bufio"
@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -26,36 +27,13 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-func TestUploadMustSustainMinimumRate(t *testing.T) {
-	for bytesPerSecond, expectTimeout := range map[int]bool{1000: true, 1200: false} {
-		virtualtime.Test(t, func(t *testing.T) {
-			client, server := net.Pipe()
-			go func() {
-				defer client.Close()
-				for range 300 {
-					time.Sleep(time.Second)
-					_, _ = client.Write(make([]byte, bytesPerSecond))
-				}
-			}()
-			_, err := io.Copy(io.Discard, &bodyReader{source: server, connection: &connection{Conn: server}})
-			if expectTimeout {
-				assert.Equal(t, "RequestTimeout", classifyError(err).code)
-			} else {
-				assert.NoError(t, err)
-			}
-			server.Close()
-			time.Sleep(time.Hour)
-		})
-	}
-}
-
 func TestStalledDownloadTimesOut(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		_, server := net.Pipe()
 		started := time.Now()
-		_, err := (&connection{Conn: server}).Write([]byte("unread"))
+		_, err := (&Connection{Conn: server}).Write([]byte("unread"))
 		assert.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		assert.Equal(t, downloadStallTimeout, time.Since(started))
+		assert.Equal(t, downloadTimeout, time.Since(started))
 	})
 }
 
@@ -65,7 +43,7 @@ func TestSlowDownloadOutlastsTheStallTimeout(t *testing.T) {
 		data := testbytes.Generate(8<<20, 8<<20)
 		go func() {
 			defer server.Close()
-			conn := &connection{Conn: server}
+			conn := &Connection{Conn: server}
 			conn.beginBatch(len(data), true)
 			for _, piece := range [][]byte{data[:1000], data[1000:]} {
 				n, err := conn.Write(piece)
@@ -92,7 +70,7 @@ func TestDisconnectIsDetectedBehindUnreadData(t *testing.T) {
 	require.NoError(t, err)
 	defer accepted.Close()
 	parent := attachConnection(t.Context(), accepted, stall.NewMonitor())
-	ctx := &disconnectContext{parent, findConnection(parent)}
+	ctx := FindConnection(parent).WatchDisconnection(parent)
 
 	_, err = io.WriteString(client, "unread request")
 	require.NoError(t, err)
@@ -124,7 +102,14 @@ func (c countingRawConn) Write(write func(descriptor uintptr) bool) error {
 
 func startBodyServer(t testing.TB, body []byte, useTLS bool, attach func(context.Context, net.Conn) context.Context) *httptest.Server {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		assert.NoError(t, newRequest(nil, w, r).writeEncodedXML(http.StatusOK, body))
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		var err error
+		if conn := FindConnection(r.Context()); conn != nil {
+			_, err = conn.WriteResponse(w, body, useTLS)
+		} else {
+			_, err = w.Write(body)
+		}
+		assert.NoError(t, err)
 	}))
 	server.Listener = newLimitedListener(server.Listener, 2)
 	server.Config.ConnContext = attach
@@ -150,7 +135,7 @@ func TestTLSResponseIsOneSocketWrite(t *testing.T) {
 	body := strings.Repeat("0123456789", 6500)
 	server := startBodyServer(t, []byte(body), true, func(ctx context.Context, conn net.Conn) context.Context {
 		ctx = attachConnection(ctx, conn, stall.NewMonitor())
-		accepted := findConnection(ctx)
+		accepted := FindConnection(ctx)
 		accepted.Conn = countingConn{Conn: accepted.Conn, writeCount: &writeCount}
 		accepted.writer = rawsocket.NewWriter(countingRawConn{RawConn: accepted.raw, writeCount: &writeCount})
 		return ctx

@@ -1,4 +1,4 @@
-package s3api_test
+package httpserver_test
 
 import (
 	"log/slog"
@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/api/s3api"
+	"skerry/internal/api/httpserver"
 	"skerry/internal/testutil/virtualtime"
 	"skerry/test/cluster"
 )
@@ -21,11 +21,11 @@ func TestExpiredCertificateDoesNotReplaceAValidOne(t *testing.T) {
 		expired, current := t.TempDir(), t.TempDir()
 		cluster.WriteCertificate(t, filepath.Join(expired, "certificate"), filepath.Join(expired, "key"))
 		time.Sleep(48 * time.Hour)
-		options := s3api.ServerOptions{
+		options := httpserver.Options{
 			CertificateFile: filepath.Join(current, "certificate"), KeyFile: filepath.Join(current, "key"), Logger: slog.New(slog.DiscardHandler),
 		}
 		cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
-		server, err := s3api.NewServer(options)
+		server, err := httpserver.New(options)
 		require.NoError(t, err)
 
 		for _, name := range []string{"certificate", "key"} {
@@ -36,7 +36,7 @@ func TestExpiredCertificateDoesNotReplaceAValidOne(t *testing.T) {
 		assert.NoError(t, certificate.CheckValidity(time.Now()))
 		assert.Contains(t, certificate.ReloadError, "expired at")
 
-		restarted, err := s3api.NewServer(options)
+		restarted, err := httpserver.New(options)
 		require.NoError(t, err, "the server's disks must return to service")
 		assert.ErrorContains(t, restarted.DescribeCertificate().CheckValidity(time.Now()), "expired at")
 	})

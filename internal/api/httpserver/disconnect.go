@@ -1,4 +1,4 @@
-package s3api
+package httpserver
 
 import (
 	"context"
@@ -12,7 +12,12 @@ import (
 // asks the kernel, so that such a request is never applied over its own retry.
 type disconnectContext struct {
 	context.Context
-	connection *connection
+	connection *Connection
+}
+
+// WatchDisconnection returns a context whose Err reports a closed connection without delay.
+func (c *Connection) WatchDisconnection(ctx context.Context) context.Context {
+	return &disconnectContext{Context: ctx, connection: c}
 }
 
 func (c *disconnectContext) Err() error {
@@ -22,7 +27,7 @@ func (c *disconnectContext) Err() error {
 	return c.Context.Err()
 }
 
-func (c *connection) hasPeerClosed() bool {
+func (c *Connection) hasPeerClosed() bool {
 	// An interrupted poll has found no event: the kernel reports events before signals.
 	descriptors := []unix.PollFd{{Events: unix.POLLRDHUP}}
 	err := c.controlSocket(func(descriptor uintptr) {

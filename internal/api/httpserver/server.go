@@ -1,4 +1,7 @@
-package s3api
+// Package httpserver is the HTTP/1.1 server of the S3 port: its listener, TLS certificate and client
+// connections. It bounds the connections without locking out new clients, and tells a handler what only
+// the socket knows: when a request arrived, and whether its client has disconnected.
+package httpserver
 
 import (
 	"cmp"
@@ -14,7 +17,7 @@ import (
 )
 
 const (
-	// DefaultMaxConnections is the default of ServerOptions.MaxConnections.
+	// DefaultMaxConnections is the default of Options.MaxConnections.
 	DefaultMaxConnections = 16384
 	// maxHeaderBytes leaves room for a percent-encoded 1,024-byte prefix, marker and delimiter.
 	maxHeaderBytes = 32 << 10
@@ -22,16 +25,15 @@ const (
 	headerTimeout = 20 * time.Second
 	// idleTimeout exceeds the idle timeouts of the SDK connection pools, so that clients close first.
 	idleTimeout = 2 * time.Minute
-	// uploadStallTimeout is the time a client has to send each uploadProgressBytes of a body.
-	uploadStallTimeout  = time.Minute
-	uploadProgressBytes = 64 << 10
-	// downloadStallTimeout limits the time in which a client accepts no byte. It is long because a
+	// UploadTimeout is the time a client has to send a body. A handler extends it while the body progresses.
+	UploadTimeout = time.Minute
+	// downloadTimeout limits the time in which a client accepts no byte. It is long because a
 	// client's kernel accepts more only after a slow program has read up to 2 MiB.
-	downloadStallTimeout = 15 * time.Minute
+	downloadTimeout = 15 * time.Minute
 )
 
-// ServerOptions configures NewServer.
-type ServerOptions struct {
+// Options configures New.
+type Options struct {
 	// Handler receives paths uncleaned. It must not be an http.ServeMux, which redirects keys such as "a//b".
 	Handler http.Handler
 	// CertificateFile and KeyFile enable HTTPS. Changes to them apply without a restart.
@@ -51,8 +53,8 @@ type Server struct {
 	maxConnections int
 }
 
-// NewServer returns a Server, or an error if the certificate cannot be loaded.
-func NewServer(options ServerOptions) (*Server, error) {
+// New returns a Server, or an error if the certificate cannot be loaded.
+func New(options Options) (*Server, error) {
 	logger := cmp.Or(options.Logger, slog.Default())
 	s := &Server{
 		maxConnections: cmp.Or(options.MaxConnections, DefaultMaxConnections),
@@ -60,7 +62,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 			Handler:           options.Handler,
 			MaxHeaderBytes:    maxHeaderBytes,
 			ReadHeaderTimeout: headerTimeout,
-			ReadTimeout:       uploadStallTimeout, // extended while an S3 upload progresses
+			ReadTimeout:       UploadTimeout,
 			IdleTimeout:       idleTimeout,
 			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 				return attachConnection(ctx, conn, options.Stalls)

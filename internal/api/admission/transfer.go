@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"sync"
@@ -13,12 +13,10 @@ const (
 	minBytesPerInterval = 256 << 10
 )
 
-// transfer is the admission of a streamed upload or download. It returns its permit as soon as
+// Transfer is the admission of a streamed upload or download. It returns its permit as soon as
 // its client proves slow, so that such clients cannot fill a gate. Package extent keeps only
-// small buffers for a slow transfer, and limitedListener.transfers bounds their number.
-type transfer struct {
-	quota *quota // nil unless a Server accepted the request
-
+// small buffers for a slow transfer, and package httpserver bounds their number.
+type Transfer struct {
 	isWaitingForClient atomic.Bool
 	intervalBytes      atomic.Int64
 
@@ -27,34 +25,14 @@ type transfer struct {
 	timer  *time.Timer
 }
 
-// startTransfer replaces the request's permit with a transfer that holds weight of g.
-func (r *request) startTransfer(g *gate, weight int64) error {
-	r.releasePermit()
-	r.observation.Bulk = true
-	started := &transfer{}
-	if r.connection != nil {
-		started.quota = &r.connection.listener.transfers
-		if !started.quota.tryAcquire() {
-			return errSlowDown
-		}
-	}
-	r.transfer = started
-	r.body.transfer = started
-	acquired, err := g.acquire(r.ctx, weight)
-	if err == nil {
-		started.holdPermit(acquired)
-	}
-	return err
-}
-
-func (t *transfer) holdPermit(acquired permit) {
+func (t *Transfer) holdPermit(acquired permit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.permit = acquired
 	t.timer = time.AfterFunc(rateCheckInterval, t.checkRate)
 }
 
-func (t *transfer) checkRate() {
+func (t *Transfer) checkRate() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	movedBytes := t.intervalBytes.Swap(0)
@@ -66,8 +44,8 @@ func (t *transfer) checkRate() {
 	}
 }
 
-// trackClientIO calls a Read or Write that may wait for the client. t may be nil.
-func (t *transfer) trackClientIO(move func([]byte) (int, error), p []byte) (int, error) {
+// TrackClientIO calls a Read or Write that may wait for the client. t may be nil.
+func (t *Transfer) TrackClientIO(move func([]byte) (int, error), p []byte) (int, error) {
 	if t == nil {
 		return move(p)
 	}
@@ -78,14 +56,11 @@ func (t *transfer) trackClientIO(move func([]byte) (int, error), p []byte) (int,
 	return n, err
 }
 
-func (t *transfer) finish() {
+func (t *Transfer) finish() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.permit.release()
 	if t.timer != nil {
 		t.timer.Stop()
-	}
-	if t.quota != nil {
-		t.quota.release()
 	}
 }

@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"sync"
@@ -75,7 +75,7 @@ func TestGateQueueTimesOut(t *testing.T) {
 		require.NoError(t, err, "a weight above the capacity must be admitted alone")
 		started := time.Now()
 		_, err = g.acquire(t.Context(), 1)
-		assert.ErrorIs(t, err, errSlowDown)
+		assert.ErrorIs(t, err, ErrSlowDown)
 		assert.Equal(t, queueTimeout, time.Since(started))
 		held.release()
 		held.release()
@@ -85,22 +85,24 @@ func TestGateQueueTimesOut(t *testing.T) {
 
 func TestTransferKeepsItsPermitUnlessTheClientIsSlow(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		r := &request{Handler: NewHandler(Options{}), ctx: t.Context()}
-		require.NoError(t, r.startTransfer(r.uploads, transferReservationBytes))
-		defer r.releaseResources()
+		controller := NewController(Options{})
+		ticket := controller.NewTicket()
+		transfer, err := ticket.StartTransfer(t.Context(), Uploads, TransferReservationBytes)
+		require.NoError(t, err)
+		defer ticket.Release()
 		receiveBlocks := func(blockSize int) {
 			for range 100 {
-				_, _ = r.transfer.trackClientIO(func([]byte) (int, error) {
+				_, _ = transfer.TrackClientIO(func([]byte) (int, error) {
 					time.Sleep(30 * time.Millisecond)
 					return blockSize, nil
 				}, nil)
 			}
 		}
 		receiveBlocks(1 << 20)
-		assert.EqualValues(t, transferReservationBytes, r.Stats().BufferedBytes, "fast client")
+		assert.EqualValues(t, TransferReservationBytes, controller.Stats().BufferedBytes, "fast client")
 		time.Sleep(time.Minute)
-		assert.EqualValues(t, transferReservationBytes, r.Stats().BufferedBytes, "slow cluster")
+		assert.EqualValues(t, TransferReservationBytes, controller.Stats().BufferedBytes, "slow cluster")
 		receiveBlocks(4 << 10)
-		assert.Zero(t, r.Stats().BufferedBytes, "slow client")
+		assert.Zero(t, controller.Stats().BufferedBytes, "slow client")
 	})
 }

@@ -1,9 +1,7 @@
-package s3api
+package admission
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -110,8 +108,8 @@ func TestCPUGateRefusesWaitersWithoutLosingSlots(t *testing.T) {
 		startTime := time.Now()
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		require.ErrorIs(t, g.acquire(canceled), errSlowDown)
-		require.ErrorIs(t, g.acquire(t.Context()), errSlowDown)
+		require.ErrorIs(t, g.acquire(canceled), ErrSlowDown)
+		require.ErrorIs(t, g.acquire(t.Context()), ErrSlowDown)
 		g.release()
 		require.NoError(t, g.acquire(t.Context()))
 		assert.Equal(t, cpuQueueTimeout, time.Since(startTime))
@@ -134,17 +132,17 @@ func TestCPUGateRecoversWhileItsSlotsAreHeld(t *testing.T) {
 
 func TestSmallRequestHoldsACPUSlot(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		h := NewHandler(Options{})
-		h.cpu, _ = newSaturatedCPUGate(t)
+		controller := NewController(Options{})
+		controller.cpu, _ = newSaturatedCPUGate(t)
 		admitAndRelease := func() error {
-			r := newRequest(h, httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/bucket/key", nil))
-			defer r.releaseResources()
-			return r.admit()
+			ticket := controller.NewTicket()
+			defer ticket.Release()
+			return ticket.AdmitRequest(t.Context())
 		}
-		require.ErrorIs(t, admitAndRelease(), errSlowDown)
-		h.cpu.release()
+		require.ErrorIs(t, admitAndRelease(), ErrSlowDown)
+		controller.cpu.release()
 		require.NoError(t, admitAndRelease())
 		require.NoError(t, admitAndRelease())
-		assert.Zero(t, h.Stats())
+		assert.Zero(t, controller.Stats())
 	})
 }

@@ -1,8 +1,9 @@
-package s3api
+package httpserver
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -17,9 +18,16 @@ const (
 	// One search for idle connections closes up to 1/evictionDivisor of the limit, to amortize its cost.
 	evictionDivisor = 64
 
-	// Values of connection.idleSince that are not times.
+	// Values of Connection.idleSince that are not times.
 	connectionActive  = -1
 	connectionEvicted = -2
+)
+
+var (
+	// ErrConnectionLimit means that too many connections carry a request or a transfer.
+	ErrConnectionLimit = errors.New("the server has too many active connections; reduce the request rate")
+	// ErrEvicted means that an idle connection was closed for a new one.
+	ErrEvicted = errors.New("the idle connection was closed at the connection limit")
 )
 
 // limitedListener bounds the number of open connections without locking out new clients.
@@ -41,7 +49,7 @@ type limitedListener struct {
 	removals chan struct{}
 
 	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	connections map[*Connection]struct{}
 }
 
 // quota is a counter with a limit. Nothing waits for it, because to wait would occupy a connection too.
@@ -71,7 +79,7 @@ func newLimitedListener(listener net.Listener, maxConnections int) *limitedListe
 		activeRequests: quota{limit: int64(maxConnections - maxConnections/8)},
 		transfers:      quota{limit: int64(maxConnections - maxConnections/4)},
 		removals:       make(chan struct{}, 1),
-		connections:    make(map[*connection]struct{}),
+		connections:    make(map[*Connection]struct{}),
 	}
 }
 
@@ -104,7 +112,7 @@ func (l *limitedListener) Close() error {
 	return l.Listener.Close()
 }
 
-func (l *limitedListener) tryAddConnection(conn *connection) bool {
+func (l *limitedListener) tryAddConnection(conn *Connection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.connections) >= l.maxConnections {
@@ -115,7 +123,7 @@ func (l *limitedListener) tryAddConnection(conn *connection) bool {
 	return true
 }
 
-func (l *limitedListener) removeConnection(conn *connection) {
+func (l *limitedListener) removeConnection(conn *Connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delete(l.connections, conn)
@@ -126,7 +134,7 @@ func (l *limitedListener) removeConnection(conn *connection) {
 }
 
 type idleConnection struct {
-	connection *connection
+	connection *Connection
 	since      int64
 }
 
@@ -155,28 +163,36 @@ func (l *limitedListener) evictIdleConnections() (evictedCount int) {
 	return evictedCount
 }
 
-func (c *connection) markIdle() { c.idleSince.Store(int64(time.Since(c.listener.startedAt))) }
+func (c *Connection) markIdle() { c.idleSince.Store(int64(time.Since(c.listener.startedAt))) }
 
-// activateConnection protects the connection of an authenticated request from eviction.
-func (r *request) activateConnection() error {
-	conn := r.connection
-	if conn == nil {
-		return nil
+// Activate protects the connection of an authenticated request from eviction. Deactivate must follow a success.
+func (c *Connection) Activate() error {
+	if !c.listener.activeRequests.tryAcquire() {
+		return ErrConnectionLimit
 	}
-	if !conn.listener.activeRequests.tryAcquire() {
-		return errSlowDown
-	}
-	r.isConnectionActive = true
-	if conn.idleSince.Swap(connectionActive) == connectionEvicted {
-		return errClientDisconnected
+	if c.idleSince.Swap(connectionActive) == connectionEvicted {
+		c.Deactivate()
+		return ErrEvicted
 	}
 	return nil
 }
 
-func (r *request) deactivateConnection() {
-	if r.isConnectionActive {
-		r.isConnectionActive = false
-		r.connection.listener.activeRequests.release()
-		r.connection.markIdle()
-	}
+// Deactivate makes the connection idle again.
+func (c *Connection) Deactivate() {
+	c.listener.activeRequests.release()
+	c.markIdle()
 }
+
+// StartTransfer counts the connection against the limit of streamed transfers. FinishTransfer must follow a success.
+func (c *Connection) StartTransfer() error {
+	if !c.listener.transfers.tryAcquire() {
+		return ErrConnectionLimit
+	}
+	return nil
+}
+
+// FinishTransfer undoes StartTransfer.
+func (c *Connection) FinishTransfer() { c.listener.transfers.release() }
+
+// IsListenerFull reports whether a new client waits for room. A response should then end its connection.
+func (c *Connection) IsListenerFull() bool { return c.listener.isFull.Load() }

@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"context"
@@ -50,7 +50,7 @@ func measureSchedulingDelay() time.Duration {
 	return time.Since(startTime)
 }
 
-// acquire returns nil once the caller has a slot, and otherwise errSlowDown.
+// acquire returns nil once the caller has a slot, and otherwise ErrSlowDown.
 func (g *cpuGate) acquire(ctx context.Context) error {
 	admitted := g.takeSlotOrEnqueue()
 	if admitted == nil {
@@ -63,7 +63,7 @@ func (g *cpuGate) acquire(ctx context.Context) error {
 	case <-time.After(cpuQueueTimeout):
 	}
 	if g.removeWaiter(admitted) {
-		return errSlowDown
+		return ErrSlowDown
 	}
 	return nil
 }
