@@ -43,6 +43,17 @@ linters:
           deny: *higher-layers
           allow: [skerry/internal/base, skerry/internal/format, skerry/internal/cluster, skerry/internal/storage,
                   skerry/internal/kv]
+        # The protocol's decisions and the record types link neither storage nor transport. Topology is
+        # under the same rule because they import it, which makes the rule hold transitively.
+        kv-protocol:
+          list-mode: lax
+          files: ["**/internal/kv/protocol/**", "**/internal/kv/record/**", "**/internal/cluster/topology/**", "!$test"]
+          deny:
+            - {pkg: skerry/, desc: the protocol performs no I/O}
+            - {pkg: github.com/cockroachdb/pebble, desc: the protocol performs no I/O}
+            - {pkg: crypto/tls, desc: the protocol performs no I/O}
+          allow: [skerry/internal/base/wire, skerry/internal/format, skerry/internal/cluster/topology,
+                  skerry/internal/kv/protocol]
         extent:
           list-mode: lax
           files: ["**/internal/extent/**", "!$test"]

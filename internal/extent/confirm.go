@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 )
 
 // maxParallelRepairs bounds the repairs or re-encodings that one commit runs at once.
@@ -159,7 +160,7 @@ func (s *Service) repairDeficits(ctx context.Context, set int, deficits []defici
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 				defer cancel()
-				_, err := s.callDisk(ctx, set, position, transport.Small, methodRepair, s.newExtentRequest(set, d.extent))
+				_, err := s.callDisk(ctx, set, position, transport.Small, rpc.RepairShard, s.newExtentRequest(set, d.extent))
 				if err != nil {
 					s.sets.Get(set).Health[position].RecordFailure()
 					return describeDiskError(position, err)

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/base/erasure"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/storage/disk"
 )
 
@@ -223,7 +224,7 @@ func readCoding(d *wire.Decoder) Coding {
 	}
 	coding.Set = d.Int(math.MaxInt32)
 	coding.UnitSize = blockSize * d.Int(repairStepSize/blockSize)
-	coding.Members = quorum.ReadMask(d)
+	coding.Members = diskset.ReadMask(d)
 	if coding.UnitSize == 0 {
 		d.Fail()
 	}

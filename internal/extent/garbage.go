@@ -9,6 +9,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -124,7 +125,7 @@ func (s *Service) Remove(ctx context.Context, set int, fenced []Fenced) error {
 	for batch := range slices.Chunk(fenced, maxBatchSize) {
 		_, err := s.sets.Get(set).Gather(ctx, quorum.GatherPlan{
 			Class:   transport.Heal,
-			Method:  methodBatch,
+			Method:  rpc.BatchShards,
 			Targets: s.sets.Get(set).AllPositions(),
 			BuildRequest: func(position int) []byte {
 				var ids []disk.ExtentID

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/base/erasure"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -200,7 +201,7 @@ func (g *gatherer) sendCalls(ctx context.Context) {
 		request := appendReadRequest(g.service.newRequest(g.set.Index), call.reads)
 		g.countHealCall(call.position, 1)
 		g.service.workers.Go(func() {
-			reply, err := g.service.callDisk(ctx, g.set.Index, call.position, g.policy.class, methodRead, request)
+			reply, err := g.service.callDisk(ctx, g.set.Index, call.position, g.policy.class, rpc.ReadShard, request)
 			g.countHealCall(call.position, -1)
 			select {
 			case g.results <- callResult{call: call, reply: reply, err: err}:

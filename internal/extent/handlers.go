@@ -14,6 +14,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -61,12 +62,12 @@ type diskHandler func(diskRequest) []byte
 
 func (s *Service) registerHandlers() {
 	for method, serve := range map[transport.Method]func(diskRequest) ([]byte, error){
-		methodWrite:    s.serveWrite,
-		methodRead:     s.serveRead,
-		methodVerify:   s.serveVerify,
-		methodRepair:   s.serveRepair,
-		methodGetOwner: serveGetOwner,
-		methodList:     serveList,
+		rpc.WriteShard:     s.serveWrite,
+		rpc.ReadShard:      s.serveRead,
+		rpc.VerifyShard:    s.serveVerify,
+		rpc.RepairShard:    s.serveRepair,
+		rpc.GetExtentOwner: serveGetOwner,
+		rpc.ListExtents:    serveList,
 	} {
 		handler := func(request diskRequest) []byte { return appendStatus(serve(request)) }
 		s.transport.Handle(method, func(request *transport.Request) {
@@ -75,9 +76,9 @@ func (s *Service) registerHandlers() {
 			}
 		})
 	}
-	for method, handler := range map[transport.Method]diskHandler{methodBatch: s.serveBatch, methodPut: servePut} {
+	for method, handler := range map[transport.Method]diskHandler{rpc.BatchShards: s.serveBatch, rpc.PutShard: servePut} {
 		s.transport.Handle(method, func(request *transport.Request) {
-			if method == methodPut && s.tryServePlaceholder(request) {
+			if method == rpc.PutShard && s.tryServePlaceholder(request) {
 				return
 			}
 			if err := s.dispatchRequest(request, handler); err != nil {

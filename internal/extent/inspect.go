@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -95,7 +96,7 @@ func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) [
 		}
 		if verify && state.Err == nil {
 			verifications.Go(func() {
-				_, state.Err = s.callDisk(ctx, set, position, transport.Small, methodVerify, s.newExtentRequest(set, e))
+				_, state.Err = s.callDisk(ctx, set, position, transport.Small, rpc.VerifyShard, s.newExtentRequest(set, e))
 			})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -15,7 +16,7 @@ func (s *Service) ListShards(ctx context.Context, set, position int, cursor stri
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	request := wire.AppendInt(wire.AppendString(s.newRequest(set), cursor), min(limit, maxBatchSize))
-	reply, err := s.callDisk(ctx, set, position, transport.Heal, methodList, request)
+	reply, err := s.callDisk(ctx, set, position, transport.Heal, rpc.ListExtents, request)
 	if err != nil {
 		return nil, "", describeDiskError(position, err)
 	}

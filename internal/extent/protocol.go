@@ -11,22 +11,13 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
-// Every request starts with the set's prefix. A reply to methodBatch or methodPut starts with
+// Every request starts with the set's prefix. A reply to rpc.BatchShards or rpc.PutShard starts with
 // the disk's epochs. The other replies end with an errcode.Code, so that the data before
 // it starts at the beginning of a pooled buffer.
-const (
-	methodWrite transport.Method = 60 + iota
-	methodRead
-	methodBatch
-	methodVerify
-	methodRepair
-	methodGetOwner
-	methodList
-	methodPut
-)
 
 var errStalled = errors.New("disk did not answer in time")
 
@@ -76,7 +67,7 @@ func readExtentID(d *wire.Decoder) (id disk.ExtentID) {
 	return id
 }
 
-// writeHeader precedes the stored blocks of a methodWrite request.
+// writeHeader precedes the stored blocks of an rpc.WriteShard request.
 type writeHeader struct {
 	disk.NewShard
 	// maxStoredSize bounds the whole shard. The disk reserves that much contiguous space.
@@ -107,7 +98,7 @@ func readWriteHeader(d *wire.Decoder) writeHeader {
 	}
 }
 
-// action is what a methodBatch request does to each of its shards.
+// action is what an rpc.BatchShards request does to each of its shards.
 type action uint8
 
 const (
@@ -169,7 +160,7 @@ func (s *Service) planBatch(set int, a action, ids []disk.ExtentID, isSufficient
 	request := appendBatch(nil, a, ids)
 	return quorum.GatherPlan{
 		Class:        transport.Small,
-		Method:       methodBatch,
+		Method:       rpc.BatchShards,
 		Targets:      s.sets.Get(set).AllPositions(),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: isSufficient,
@@ -200,7 +191,7 @@ func (s *Service) notifyDisks(set int, targets quorum.Mask, a action, ids []disk
 	for batch := range slices.Chunk(ids, maxBatchSize) {
 		request := appendBatch(s.newRequest(set), a, batch)
 		for position := range targets.Positions() {
-			s.transport.Notify(s.findServer(set, position), transport.Bulk, methodBatch, request)
+			s.transport.Notify(s.findServer(set, position), transport.Bulk, rpc.BatchShards, request)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -58,7 +59,7 @@ func (w *stripeWriter) tryPutConfirmed(ctx context.Context, data stripeData, sou
 	err := w.confirmEarly(ctx, func(context.Context) error {
 		// As in Confirm, a write quorum reveals every superseded incarnation.
 		plan := quorum.Plan{
-			Class: transport.Small, Method: methodPut, Timeout: putTimeout,
+			Class: transport.Small, Method: rpc.PutShard, Timeout: putTimeout,
 			Initial: s.geometry.DiskCount, Minimum: s.geometry.WriteQuorum(),
 		}
 		return new(quorum.Round).Run(s.sets.Get(w.set), plan, exchange).Err

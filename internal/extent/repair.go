@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/scheduler"
 )
@@ -237,7 +238,7 @@ func (s *Service) FetchOwner(ctx context.Context, set int, id disk.ExtentID) ([]
 	diskErrors := []error{ErrUnavailable}
 	for position := range s.sets.Get(set).ResponsivePositions().Positions() {
 		callContext, cancel := context.WithTimeout(ctx, stallTimeout)
-		owner, err := s.callDisk(callContext, set, position, transport.Small, methodGetOwner, s.newRequest(set), id[:])
+		owner, err := s.callDisk(callContext, set, position, transport.Small, rpc.GetExtentOwner, s.newRequest(set), id[:])
 		cancel()
 		if err == nil {
 			return owner, nil

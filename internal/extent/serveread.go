@@ -13,7 +13,7 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// A methodRead request lists ranges of shards. Its reply has the verified bytes of the ranges that
+// A rpc.ReadShard request lists ranges of shards. Its reply has the verified bytes of the ranges that
 // succeeded, then an errcode.Code for each range, and then whether the disk is rotating.
 
 // maxReadSize bounds the bytes of one request. In a degraded read, one disk can be a source for

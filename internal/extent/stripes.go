@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/erasure"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -116,7 +117,7 @@ func (w *stripeWriter) sendPlaceholders() {
 	header := writeHeader{NewShard: disk.NewShard{ID: w.extent.ID, Owner: w.owner}, commit: true}
 	request := header.appendTo(s.newRequest(w.set), 0)
 	for position := range (s.sets.Get(w.set).AllPositions() &^ w.extent.Members).Positions() {
-		s.transport.NotifyLazy(s.findServer(w.set, position), transport.Small, methodPut, request)
+		s.transport.NotifyLazy(s.findServer(w.set, position), transport.Small, rpc.PutShard, request)
 	}
 }
 
@@ -224,7 +225,7 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	}
 	ctx, cancel := context.WithTimeout(stream.ctx, quorumTimeout)
 	defer cancel()
-	_, err := s.callDisk(ctx, w.set, position, class, methodWrite, parts...)
+	_, err := s.callDisk(ctx, w.set, position, class, rpc.WriteShard, parts...)
 	switch health := &s.sets.Get(w.set).Health[position]; {
 	case err == nil && stripe.commit:
 		health.RecordDurableWrite()

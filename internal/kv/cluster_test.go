@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -150,7 +151,7 @@ func TestScopeGuardsWrites(t *testing.T) {
 		records, key := c.Nodes[0].Records, record.Key{Name: "obucket\x00key"}
 		_, err := records.Write(t.Context(), key, record.Write{})
 		require.ErrorIs(t, err, record.ErrScopeClosed)
-		_, err = records.Write(t.Context(), record.Key{Name: record.ScopeName("bucket")}, record.Write{Meta: []byte{record.ScopeOpen}})
+		_, err = records.Write(t.Context(), record.Key{Name: recordname.FormatScope("bucket")}, record.Write{Meta: []byte{record.ScopeOpen}})
 		require.NoError(t, err)
 		writeText(t, records, key, "text")
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -93,7 +94,7 @@ func (m *slotMove) finishMove() {
 // requireETags checks the listing of the bucket.
 func (m *slotMove) requireETags(expected ...string) {
 	m.t.Helper()
-	entries, _, err := m.Nodes[0].Records.Scan(m.t.Context(), record.ScanRequest{Prefix: record.ScopedKeyPrefix, Limit: 10})
+	entries, _, err := m.Nodes[0].Records.Scan(m.t.Context(), record.ScanRequest{Prefix: recordname.ScopedKeyPrefix, Limit: 10})
 	require.NoError(m.t, err)
 	var actual []string
 	for _, entry := range entries {

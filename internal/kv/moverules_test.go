@@ -13,6 +13,8 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/recordname"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -152,7 +154,7 @@ func TestDiskWithoutTheFencedLayoutGrantsNoLock(t *testing.T) {
 			node.Replicas.View(0).Merge(quorum.SetState{LayoutEpoch: m.layout.Epoch + 1})
 		}
 		set := m.Nodes[0].Replicas.Sets().Get(0)
-		plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: set.DiskCount, Minimum: 1}
+		plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: set.DiskCount, Minimum: 1}
 		request := replica.GrantRequest{Key: m.key.Name, Detail: replica.DetailVersions}
 		var round quorum.Round
 		err := round.Run(set, plan, quorum.Broadcast(request.Append(nil))).Err
@@ -255,7 +257,7 @@ func TestReadCommitsAnUnmarkedVersionOfTheSource(t *testing.T) {
 func TestUnmarkedVersionIsNotImportedFromAClosedScope(t *testing.T) {
 	runAfterInterruptedWrite(t, func(t *testing.T, m *slotMove, _ protocol.Outcome) {
 		records := m.Nodes[0].Records
-		_, err := records.Write(t.Context(), record.Key{Name: record.ScopeName(moveBucket)}, record.Write{Meta: []byte{record.ScopeOpen + 1}})
+		_, err := records.Write(t.Context(), record.Key{Name: recordname.FormatScope(moveBucket)}, record.Write{Meta: []byte{record.ScopeOpen + 1}})
 		require.NoError(t, err)
 		_, err = records.Rewrite(t.Context(), m.key)
 		require.ErrorIs(t, err, record.ErrScopeClosed)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
@@ -54,7 +55,7 @@ func decodeBucket(value record.Value) (bucketRecord, error) {
 	b := bucketRecord{state: bucketState(d.Int(int(bucketDeleting))), epoch: d.Uvarint(), encodedTags: value.Data, revision: value.ETag}
 	b.generation, b.created = d.Uvarint(), readTime(d)
 	b.unknownFields = readTaggedFields(d, nil)
-	return b, checkDecoded(d, KindBucket)
+	return b, checkDecoded(d, recordname.KindBucket)
 }
 
 // readBucketRecord reads a main or scope record. An absent one is deleted, with epoch 0.
@@ -194,7 +195,7 @@ func (s *Service) closeScopes(ctx context.Context, name string, bucket bucketRec
 }
 
 func (s *Service) checkBucketEmpty(ctx context.Context, name string, isStrict bool) error {
-	entries, _, err := s.records.Scan(ctx, record.ScanRequest{Prefix: formatObjectName(name, ""), Limit: 1, Strict: isStrict})
+	entries, _, err := s.records.Scan(ctx, record.ScanRequest{Prefix: recordname.FormatObject(name, ""), Limit: 1, Strict: isStrict})
 	// ErrScopeClosed means that the scan met a live version whose recovery was refused.
 	if len(entries) > 0 || errors.Is(err, record.ErrScopeClosed) {
 		return ErrBucketNotEmpty
@@ -215,7 +216,7 @@ func (s *Service) GetBucketTags(ctx context.Context, name string) ([]Pair, error
 		return nil, err
 	}
 	d := wire.NewDecoder(bucket.encodedTags)
-	return readPairs(d), checkDecoded(d, KindBucket)
+	return readPairs(d), checkDecoded(d, recordname.KindBucket)
 }
 
 // SetBucketTags replaces a bucket's tags.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 )
@@ -60,8 +61,8 @@ func TestRecreatedBucketInheritsNothing(t *testing.T) {
 		assert.Empty(f, tags)
 		f.requireAbsent("key")
 		f.expireUploads(time.Hour)
-		assert.Empty(f, f.scanRecords(object.KindUpload))
-		assert.Empty(f, f.scanRecords(object.KindPart))
+		assert.Empty(f, f.scanRecords(recordname.KindUpload))
+		assert.Empty(f, f.scanRecords(recordname.KindPart))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/object"
 	"skerry/internal/storage/disk"
 )
@@ -55,7 +56,7 @@ func TestCompletionAndAbortNeverBothSucceed(t *testing.T) {
 				f.requireAbsent(request.Key)
 			}
 		}
-		assert.Empty(f, f.scanRecords(object.KindPart))
+		assert.Empty(f, f.scanRecords(recordname.KindPart))
 	})
 }
 
@@ -121,7 +122,7 @@ func TestStalledCompletionIsRecovered(t *testing.T) {
 
 // findPartShards returns the set and the shard of the only part record.
 func (f *fixture) findPartShards() (int, []disk.ExtentInfo) {
-	entries := f.scanRecords(object.KindPart)
+	entries := f.scanRecords(recordname.KindPart)
 	require.Len(f, entries, 1)
 	extents, err := object.ListExtents(entries[0].Key.Name, entries[0].Value)
 	require.NoError(f, err)
@@ -169,7 +170,7 @@ func TestCompletionReencodesPartsAfterAServerStops(t *testing.T) {
 		f.cluster.Stop(3)
 		require.NoError(f, getError(f.writer.CompleteUpload(f.ctx, request)))
 		f.requireContent("key", data)
-		entry := f.scanRecords(object.KindObject)[0]
+		entry := f.scanRecords(recordname.KindObject)[0]
 		extents, err := object.ListExtents(entry.Key.Name, entry.Value)
 		require.NoError(f, err)
 		assert.Equal(f, 2, extents[0].DataShards, "3 durable shards must include 1 parity shard")

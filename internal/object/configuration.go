@@ -6,10 +6,11 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
-// configurationRecord holds one configuration document of a bucket, of KindCORS or KindLifecycle.
+// configurationRecord holds one configuration document of a bucket, of recordname.KindCORS or recordname.KindLifecycle.
 // It outlives the deletion of its bucket, and applies only to the generation that it names.
 type configurationRecord struct {
 	generation uint64
@@ -17,13 +18,13 @@ type configurationRecord struct {
 	revision   string // empty if the record is absent
 }
 
-func (s *Service) locateConfiguration(bucket string, kind Kind) record.Key {
+func (s *Service) locateConfiguration(bucket string, kind recordname.Kind) record.Key {
 	return record.Key{Set: s.locateBucket(bucket).Set, Name: string(kind) + bucket}
 }
 
 // readConfiguration returns the stored record, and the bucket's generation at a later time. In this
 // order the record cannot belong to a newer generation than the one returned.
-func (s *Service) readConfiguration(ctx context.Context, bucket string, kind Kind) (stored configurationRecord, bucketGeneration uint64, err error) {
+func (s *Service) readConfiguration(ctx context.Context, bucket string, kind recordname.Kind) (stored configurationRecord, bucketGeneration uint64, err error) {
 	if !hasBucketSyntax(bucket) {
 		return stored, 0, ErrNoSuchBucket
 	}
@@ -42,7 +43,7 @@ func (s *Service) readConfiguration(ctx context.Context, bucket string, kind Kin
 }
 
 // GetBucketConfiguration returns a bucket's read-only document of kind, or nil if it has none.
-func (s *Service) GetBucketConfiguration(ctx context.Context, bucket string, kind Kind) ([]byte, error) {
+func (s *Service) GetBucketConfiguration(ctx context.Context, bucket string, kind recordname.Kind) ([]byte, error) {
 	stored, generation, err := s.readConfiguration(ctx, bucket, kind)
 	if err != nil || stored.generation != generation {
 		return nil, err
@@ -51,7 +52,7 @@ func (s *Service) GetBucketConfiguration(ctx context.Context, bucket string, kin
 }
 
 // SetBucketConfiguration replaces a bucket's document of kind, which the caller has validated. nil deletes it.
-func (s *Service) SetBucketConfiguration(ctx context.Context, bucket string, kind Kind, document []byte) error {
+func (s *Service) SetBucketConfiguration(ctx context.Context, bucket string, kind recordname.Kind, document []byte) error {
 	if document != nil {
 		if err := s.gate.Require(format.Version2, "a CORS or lifecycle configuration"); err != nil {
 			return err
@@ -80,13 +81,13 @@ func (s *Service) SetBucketConfiguration(ctx context.Context, bucket string, kin
 
 // ListConfigurations returns, by bucket, a revision that changes with the bucket's document of kind.
 // The result may include deleted buckets.
-func (s *Service) ListConfigurations(ctx context.Context, kind Kind) (map[string]string, error) {
+func (s *Service) ListConfigurations(ctx context.Context, kind recordname.Kind) (map[string]string, error) {
 	revisions := map[string]string{}
 	for entry, err := range s.scanRecords(ctx, record.ScanRequest{Prefix: string(kind), Limit: MaxPageEntries}) {
 		if err != nil {
 			return nil, err
 		}
-		name, _ := ParseName(entry.Key.Name)
+		name, _ := recordname.Parse(entry.Key.Name)
 		revisions[name.Bucket] = entry.Value.ETag
 	}
 	return revisions, nil

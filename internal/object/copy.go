@@ -67,7 +67,7 @@ func (s *Service) CopyPart(ctx context.Context, ref UploadRef, partNumber int, s
 	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {
 		return Part{}, fmt.Errorf("%w: a copy range needs a first and a last offset in ascending order", ErrInvalidArgument)
 	}
-	ctx, endWrite := s.records.BeginClientWrite(ctx, record.Key{Set: s.locateUpload(ref).Set, Name: ref.formatPartName(partNumber)})
+	ctx, endWrite := s.records.BeginClientWrite(ctx, record.Key{Set: s.locateUpload(ref).Set, Name: ref.FormatPartName(partNumber)})
 	defer endWrite()
 	o, err := s.getCopySource(ctx, source, sourceRange)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 )
@@ -27,7 +28,7 @@ func (s *Service) ExpireUploads(ctx context.Context, set int, maxIdle time.Durat
 	if err != nil {
 		return stats, err
 	}
-	for upload, err := range s.scanUploads(ctx, record.ScanRequest{Sets: []int{set}, Prefix: string(KindUpload), Limit: MaxPageEntries}) {
+	for upload, err := range s.scanUploads(ctx, record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindUpload), Limit: MaxPageEntries}) {
 		if err == nil {
 			err = s.expireUpload(ctx, &upload, now, maxIdle, &stats)
 		}
@@ -107,7 +108,7 @@ func (s *Service) summarizeParts(ctx context.Context, ref UploadRef) (size int64
 // deleteOrphanedParts deletes the parts of uploads that are completed or absent.
 // Both states are final, because upload IDs are never reused.
 func (s *Service) deleteOrphanedParts(ctx context.Context, set int) error {
-	scan := record.ScanRequest{Sets: []int{set}, Prefix: string(KindPart), Limit: 1}
+	scan := record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindPart), Limit: 1}
 	for {
 		entries, _, err := s.records.Scan(ctx, scan)
 		if err != nil || len(entries) == 0 {
@@ -125,6 +126,6 @@ func (s *Service) deleteOrphanedParts(ctx context.Context, set int) error {
 		if err != nil || upload.state == uploadCompleted {
 			s.cleanUpParts(ctx, ref)
 		}
-		scan.StartAt = replica.ComputePrefixEnd(ref.formatName(KindPart))
+		scan.StartAt = replica.ComputePrefixEnd(ref.FormatName(recordname.KindPart))
 	}
 }

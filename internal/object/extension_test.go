@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
@@ -27,7 +28,7 @@ func TestBucketsAndUploadsKeepUnknownFieldsUnlessRequired(t *testing.T) {
 	ref := UploadRef{Bucket: "bucket", Key: "key", UploadID: newUploadID(time.Unix(1, 0))}
 	for _, state := range []uploadState{uploadOpen, uploadCompleting, uploadCompleted} {
 		checkRewrite((&uploadRecord{state: state}).encodeMeta(), func(value record.Value) ([]byte, error) {
-			upload, err := decodeUpload(record.Key{Name: ref.formatName(KindUpload)}, value)
+			upload, err := decodeUpload(record.Key{Name: ref.FormatName(recordname.KindUpload)}, value)
 			return upload.encodeMeta(), err
 		})
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
-	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -29,7 +29,7 @@ func TestFailedLifecycleWriteDoesNotOutliveLaterDeletion(t *testing.T) {
 		}})
 		ctx := t.Context()
 		require.NoError(t, c.Nodes[0].Objects.CreateBucket(ctx, bucket))
-		holder := c.Nodes[0].Records.FindHolder(record.Key{Name: string(object.KindLifecycle) + bucket})
+		holder := c.Nodes[0].Records.FindHolder(record.Key{Name: string(recordname.KindLifecycle) + bucket})
 		peers := []int{(holder + 1) % 4, (holder + 2) % 4, (holder + 3) % 4}
 		c.WaitUntilHealthy()
 
@@ -39,7 +39,7 @@ func TestFailedLifecycleWriteDoesNotOutliveLaterDeletion(t *testing.T) {
 		}
 		writeContext, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		require.Error(t, c.Nodes[holder].Objects.SetBucketConfiguration(writeContext, bucket, object.KindLifecycle, []byte(expireAllObjects)))
+		require.Error(t, c.Nodes[holder].Objects.SetBucketConfiguration(writeContext, bucket, recordname.KindLifecycle, []byte(expireAllObjects)))
 		for index := range c.Nodes {
 			c.SetFS(index, c.FS(index).CrashClone(vfs.CrashCloneCfg{}))
 		}
@@ -51,11 +51,11 @@ func TestFailedLifecycleWriteDoesNotOutliveLaterDeletion(t *testing.T) {
 			c.Restart(peer)
 		}
 		gateway := c.Nodes[peers[0]].Objects
-		require.NoError(t, gateway.SetBucketConfiguration(ctx, bucket, object.KindLifecycle, nil))
+		require.NoError(t, gateway.SetBucketConfiguration(ctx, bucket, recordname.KindLifecycle, nil))
 
 		c.Restart(holder)
 		c.WaitUntilHealthy()
-		rules, err := gateway.GetBucketConfiguration(ctx, bucket, object.KindLifecycle)
+		rules, err := gateway.GetBucketConfiguration(ctx, bucket, recordname.KindLifecycle)
 		require.NoError(t, err)
 		require.Empty(t, string(rules))
 	})

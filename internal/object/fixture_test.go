@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/testutil/memnet"
@@ -121,7 +122,7 @@ func (f *fixture) uploadText(key, text string) object.CompleteRequest {
 	return f.uploadParts(object.CreateUploadRequest{Key: key}, []byte(text))
 }
 
-func (f *fixture) scanRecords(kind object.Kind) []record.ScanEntry {
+func (f *fixture) scanRecords(kind recordname.Kind) []record.ScanEntry {
 	f.Helper()
 	entries, _, err := f.cluster.Nodes[0].Records.Scan(f.ctx, record.ScanRequest{Prefix: string(kind), Limit: 1000})
 	require.NoError(f, err)

@@ -14,6 +14,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -44,7 +45,7 @@ func TestInlineMetaHasStableEncoding(t *testing.T) {
 	stored := storedObject{content: make([]byte, 4096)}
 	stored.Size, stored.ContentType = 4096, "application/octet-stream"
 	stored.Checksum = Checksum{Algorithm: ChecksumCRC32, Value: []byte{0xaa, 0xbb, 0xcc, 0xdd}}
-	write := stored.encode(KindObject)
+	write := stored.encode(recordname.KindObject)
 	assert.Equal(t, "01802001aabbccdd000100", hex.EncodeToString(write.Meta))
 
 	write.Meta[0]++
@@ -60,7 +61,7 @@ func TestLargestObjectFitsItsRecord(t *testing.T) {
 		stored.Tags = append(stored.Tags, Pair{strings.Repeat(string('𝒜'+rune(index)), maxTagNameLength), strings.Repeat("𝒜", maxTagValueLength)})
 	}
 	require.NoError(t, stored.validate())
-	write := stored.encode(KindObject)
+	write := stored.encode(recordname.KindObject)
 	assert.LessOrEqual(t, len(write.Meta), record.MaxMetaSize)
 	assert.LessOrEqual(t, len(write.Data), record.MaxDataSize)
 	decoded, err := decodeObject(convertToValue(write))
@@ -143,26 +144,26 @@ func FuzzNamesPreserveKeysAndTheirOrder(f *testing.F) {
 	f.Add("a\x00\x00", "a\x00\x01")
 	f.Add("\x00\x01\xff", "\x00")
 	f.Fuzz(func(t *testing.T, key, otherKey string) {
-		ref := UploadRef{"bucket", key, newUploadID(time.Unix(1, 0))}
-		for recordName, expected := range map[string]Name{
-			formatObjectName("bucket", key): {Kind: KindObject, UploadRef: UploadRef{Bucket: "bucket", Key: key}},
-			ref.formatName(KindUpload):      {Kind: KindUpload, UploadRef: ref},
-			ref.formatPartName(256):         {Kind: KindPart, UploadRef: ref, PartNumber: 256},
+		ref := UploadRef{Bucket: "bucket", Key: key, UploadID: newUploadID(time.Unix(1, 0))}
+		for recordName, expected := range map[string]recordname.Name{
+			recordname.FormatObject("bucket", key): {Kind: recordname.KindObject, UploadRef: UploadRef{Bucket: "bucket", Key: key}},
+			ref.FormatName(recordname.KindUpload):  {Kind: recordname.KindUpload, UploadRef: ref},
+			ref.FormatPartName(256):                {Kind: recordname.KindPart, UploadRef: ref, PartNumber: 256},
 		} {
-			parsed, isValid := ParseName(recordName)
+			parsed, isValid := recordname.Parse(recordName)
 			assert.True(t, isValid)
 			assert.Equal(t, expected, parsed)
 		}
-		name, otherName := ref.formatName(KindUpload), UploadRef{"bucket", otherKey, ref.UploadID}.formatName(KindUpload)
+		name, otherName := ref.FormatName(recordname.KindUpload), UploadRef{Bucket: "bucket", Key: otherKey, UploadID: ref.UploadID}.FormatName(recordname.KindUpload)
 		assert.Equal(t, strings.Compare(key, otherKey), strings.Compare(name, otherName))
-		assert.Equal(t, strings.HasPrefix(key, otherKey), strings.HasPrefix(name, formatEscapedPrefix(KindUpload, "bucket", otherKey)))
+		assert.Equal(t, strings.HasPrefix(key, otherKey), strings.HasPrefix(name, recordname.FormatEscapedPrefix(recordname.KindUpload, "bucket", otherKey)))
 	})
 }
 
 func FuzzDecodeObject(f *testing.F) {
 	for _, partCount := range []int{1, 40} {
 		stored, _, _ := buildMultipartObject(partCount, 1)
-		write := stored.encode(KindObject)
+		write := stored.encode(recordname.KindObject)
 		f.Add(write.Meta, write.Data, true)
 	}
 	f.Fuzz(func(t *testing.T, meta, data []byte, hasExtents bool) {
@@ -174,9 +175,9 @@ func FuzzDecodeObject(f *testing.F) {
 			require.ErrorIs(t, err, wire.ErrMalformed)
 			return
 		}
-		decoded, err := decodeObject(convertToValue(stored.encode(KindObject)))
+		decoded, err := decodeObject(convertToValue(stored.encode(recordname.KindObject)))
 		require.NoError(t, err)
-		require.Equal(t, stored.encode(KindObject).Meta, decoded.encode(KindObject).Meta)
+		require.Equal(t, stored.encode(recordname.KindObject).Meta, decoded.encode(recordname.KindObject).Meta)
 		if parsed, err := stored.parseLayout(); err == nil && stored.Size > 0 {
 			if next, err := parsed.findSpan(stored.Size-1, 1); err == nil {
 				require.Less(t, next.offset, extent.SumSizes(next.extents))
@@ -189,7 +190,7 @@ func FuzzDecodeBucketAndUpload(f *testing.F) {
 	f.Add((&bucketRecord{state: bucketActive, epoch: 3}).encodeMeta())
 	f.Add((&uploadRecord{state: uploadCompleting, condition: Condition{IfMatch: "etag", IfNoneMatch: "*"}, unknownFields: appendTextField(nil, 100, "optional")}).encodeMeta())
 	f.Add((&uploadRecord{state: uploadCompleted, object: Info{ETag: "etag-1"}}).encodeMeta())
-	key := record.Key{Name: UploadRef{"bucket", "key", newUploadID(time.Unix(1, 0))}.formatName(KindUpload)}
+	key := record.Key{Name: UploadRef{Bucket: "bucket", Key: "key", UploadID: newUploadID(time.Unix(1, 0))}.FormatName(recordname.KindUpload)}
 	f.Fuzz(func(t *testing.T, meta []byte) {
 		if bucket, err := decodeBucket(record.Value{Meta: meta}); err == nil {
 			decoded, err := decodeBucket(record.Value{Meta: bucket.encodeMeta()})
@@ -224,11 +225,11 @@ func BenchmarkLayoutOf10000Parts(b *testing.B) {
 }
 
 func TestUnknownFieldsAreKeptUnlessRequired(t *testing.T) {
-	meta := new(storedObject).encode(KindObject).Meta
+	meta := new(storedObject).encode(recordname.KindObject).Meta
 	withOptional := appendTextField(slices.Clone(meta), 100, "optional")
 	decoded, err := decodeObject(record.Value{Meta: withOptional})
 	require.NoError(t, err)
-	require.Equal(t, withOptional, decoded.encode(KindObject).Meta)
+	require.Equal(t, withOptional, decoded.encode(recordname.KindObject).Meta)
 	_, err = decodeObject(record.Value{Meta: appendTextField(meta, 101, "required")})
 	require.ErrorIs(t, err, wire.ErrMalformed)
 }

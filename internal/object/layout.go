@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 )
 
 const (
@@ -56,7 +57,7 @@ func parseLayout(encoded []byte, partCount int, algorithm ChecksumAlgorithm) (la
 	l.groupCount = d.Count()
 	l.index = d.Fixed(max(0, l.groupCount-1) * indexEntryBytes)
 	l.groups = d.Rest()
-	return l, checkDecoded(d, KindObject)
+	return l, checkDecoded(d, recordname.KindObject)
 }
 
 // getPart returns the part at partIndex and its offset in the object.
@@ -116,7 +117,7 @@ func (l *layout) decodeGroups(firstIndex, count int) ([]extent.Extent, error) {
 	for range count - 1 {
 		extents = append(extents, extent.ReadExtents(d)...)
 	}
-	return extents, checkDecoded(d, KindObject)
+	return extents, checkDecoded(d, recordname.KindObject)
 }
 
 // span is a byte range of the concatenation of some extents.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/lifecycle"
 )
@@ -46,16 +47,16 @@ func (s *Service) BeginLifecyclePass(ctx context.Context, set int, bucket string
 		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: MaxPageEntries})
 	}
 	for _, prefix := range pass.rules.ListUploadPrefixes() {
-		addScan(formatEscapedPrefix(KindUpload, bucket, prefix))
+		addScan(recordname.FormatEscapedPrefix(recordname.KindUpload, bucket, prefix))
 	}
 	for _, prefix := range pass.rules.ListObjectPrefixes() {
-		addScan(formatObjectName(bucket, prefix))
+		addScan(recordname.FormatObject(bucket, prefix))
 	}
 	return pass, nil
 }
 
 func (p *LifecyclePass) readDocument(ctx context.Context) ([]byte, error) {
-	document, err := p.service.GetBucketConfiguration(ctx, p.bucket, KindLifecycle)
+	document, err := p.service.GetBucketConfiguration(ctx, p.bucket, recordname.KindLifecycle)
 	if errors.Is(err, ErrNoSuchBucket) {
 		return nil, nil
 	}
@@ -68,7 +69,7 @@ func (p *LifecyclePass) IsDone() bool { return len(p.scans) == 0 }
 // ExpirePage deletes the expired objects or uploads of the next page, and returns their names, also
 // together with an error. A page that cannot be read is repeated by the next call. A key that
 // cannot be decoded or deleted is left to the next pass, so that it does not block the later keys.
-func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []Name, firstErr error) {
+func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []recordname.Name, firstErr error) {
 	if p.IsDone() {
 		return nil, nil
 	}
@@ -111,8 +112,8 @@ func (p *LifecyclePass) selectExpired(entries []record.ScanEntry, now time.Time)
 }
 
 func (p *LifecyclePass) isExpired(entry record.ScanEntry, now time.Time) (bool, error) {
-	name, _ := ParseName(entry.Key.Name)
-	if name.Kind == KindUpload {
+	name, _ := recordname.Parse(entry.Key.Name)
+	if name.Kind == recordname.KindUpload {
 		// Upload.Initiated comes from one gateway's clock. The record's time was checked against the set's.
 		upload, err := decodeUpload(entry.Key, entry.Value)
 		return upload.state == uploadOpen && p.rules.IsUploadExpired(name.Key, upload.modTime, now), err
@@ -126,7 +127,7 @@ func (p *LifecyclePass) isExpired(entry record.ScanEntry, now time.Time) (bool, 
 }
 
 // deleteBatch deletes the scanned versions of entries, or returns errRulesChanged.
-func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEntry) (deleted []Name, err error) {
+func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEntry) (deleted []recordname.Name, err error) {
 	// The age limit of a client's write starts before the rules are read. A server
 	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
 	contexts := make([]context.Context, len(entries))
@@ -152,7 +153,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEn
 	})
 	for index, result := range results {
 		if result == nil {
-			name, _ := ParseName(entries[index].Key.Name)
+			name, _ := recordname.Parse(entries[index].Key.Name)
 			deleted = append(deleted, name)
 		} else if !isConditionFailure(result) {
 			err = cmp.Or(err, result)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/server"
@@ -30,7 +31,7 @@ func formatRules(filter, actions string) []byte {
 }
 
 func (f *fixture) setRules(document []byte) {
-	require.NoError(f, f.writer.SetBucketConfiguration(f.ctx, bucket, object.KindLifecycle, document))
+	require.NoError(f, f.writer.SetBucketConfiguration(f.ctx, bucket, recordname.KindLifecycle, document))
 }
 
 func (f *fixture) beginPass(key string) *object.LifecyclePass {
@@ -152,8 +153,8 @@ func TestLifecycleAgesFollowTheMajorityOfClocks(t *testing.T) {
 				for pass := f.beginPass("key"); !pass.IsDone(); {
 					require.NoError(f, getError(pass.ExpirePage(f.ctx)))
 				}
-				require.Len(f, f.scanRecords(object.KindObject), count)
-				require.Len(f, f.scanRecords(object.KindUpload), count)
+				require.Len(f, f.scanRecords(recordname.KindObject), count)
+				require.Len(f, f.scanRecords(recordname.KindUpload), count)
 			}
 			expectRemaining(2 * keyCount)
 			commonOffset.Store(int64(clockError))
@@ -189,9 +190,9 @@ func TestSchedulerAppliesRulesWithoutTheAssignedServer(t *testing.T) {
 
 func TestConfigurationNeedsFormatVersion2(t *testing.T) {
 	runTestWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version1}, func(f *fixture) {
-		err := f.writer.SetBucketConfiguration(f.ctx, bucket, object.KindLifecycle, formatRules("", expireAtOnce))
+		err := f.writer.SetBucketConfiguration(f.ctx, bucket, recordname.KindLifecycle, formatRules("", expireAtOnce))
 		assert.ErrorIs(f, err, format.ErrNotFinalized)
 		f.setRules(nil)
-		assert.Empty(f, f.scanRecords(object.KindLifecycle))
+		assert.Empty(f, f.scanRecords(recordname.KindLifecycle))
 	})
 }

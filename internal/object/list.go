@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 )
@@ -12,7 +13,7 @@ import (
 // ListObjects returns one page of a bucket's objects and common prefixes.
 func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing Listing, err error) {
 	var page record.ScanPage
-	namePrefix := formatObjectName(request.Bucket, "")
+	namePrefix := recordname.FormatObject(request.Bucket, "")
 	if hasBucketSyntax(request.Bucket) && request.Limit > 0 {
 		scan := record.ScanRequest{Prefix: namePrefix + request.Prefix, Delimiter: request.Delimiter, Limit: min(request.Limit, MaxPageEntries)}
 		scan.StartAt = namePrefix + request.After + "\x00"
@@ -62,7 +63,7 @@ func decodeSummary(key string, value *record.Value, includesMetadata bool) (Summ
 	d := newDecoder(value.Meta)
 	summary.Size, summary.Checksum = readSummary(d)
 	if !includesMetadata {
-		return summary, checkDecoded(d, KindObject)
+		return summary, checkDecoded(d, recordname.KindObject)
 	}
 	stored, err := decodeObject(*value)
 	summary.Metadata = new(stored.Metadata)
@@ -82,7 +83,7 @@ func (s *Service) ListUploads(ctx context.Context, request ListUploadsRequest) (
 		return listing, err
 	}
 	// Disks cannot group common prefixes here: names are escaped, and only some records are open uploads.
-	scan := record.ScanRequest{Prefix: formatEscapedPrefix(KindUpload, request.Bucket, request.Prefix), StartAt: request.computeStartName(), Limit: MaxPageEntries}
+	scan := record.ScanRequest{Prefix: recordname.FormatEscapedPrefix(recordname.KindUpload, request.Bucket, request.Prefix), StartAt: request.computeStartName(), Limit: MaxPageEntries}
 	var lastKey, lastUploadID string
 	for upload, err := range s.scanUploads(ctx, scan) {
 		if err != nil {
@@ -110,9 +111,9 @@ func (s *Service) ListUploads(ctx context.Context, request ListUploadsRequest) (
 // computeStartName returns the smallest upload record name after the markers.
 func (r *ListUploadsRequest) computeStartName() string {
 	if commonPrefix, found := findCommonPrefix(r.KeyMarker, r.Prefix, r.Delimiter); found {
-		return replica.ComputePrefixEnd(formatEscapedPrefix(KindUpload, r.Bucket, commonPrefix))
+		return replica.ComputePrefixEnd(recordname.FormatEscapedPrefix(recordname.KindUpload, r.Bucket, commonPrefix))
 	}
-	markerName := UploadRef{r.Bucket, r.KeyMarker, r.UploadIDMarker}.formatName(KindUpload)
+	markerName := UploadRef{Bucket: r.Bucket, Key: r.KeyMarker, UploadID: r.UploadIDMarker}.FormatName(recordname.KindUpload)
 	if r.UploadIDMarker == "" {
 		return replica.ComputePrefixEnd(markerName)
 	}
@@ -143,7 +144,7 @@ type namedBucket struct {
 
 // scanBuckets yields the records, also of deleted buckets, whose names start with prefix and sort after after.
 func (s *Service) scanBuckets(ctx context.Context, prefix, after string) iter.Seq2[namedBucket, error] {
-	const namePrefix = string(KindBucket)
+	const namePrefix = string(recordname.KindBucket)
 	entries := s.scanRecords(ctx, record.ScanRequest{Prefix: namePrefix + prefix, StartAt: namePrefix + after + "\x00", Limit: MaxPageEntries})
 	return decodeEntries(entries, func(key record.Key, value record.Value) (namedBucket, error) {
 		bucket, err := decodeBucket(value)

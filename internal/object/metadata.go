@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/recordname"
 )
 
 // formatVersion is the version of every record format of this package.
@@ -40,7 +41,7 @@ func checkFormatVersion(d *wire.Decoder) {
 	}
 }
 
-func checkDecoded(d *wire.Decoder, kind Kind) error {
+func checkDecoded(d *wire.Decoder, kind recordname.Kind) error {
 	if err := d.Err(); err != nil {
 		return fmt.Errorf("decode record of kind %q as format version %d: %w", rune(kind), formatVersion, err)
 	}

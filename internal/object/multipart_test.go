@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/object"
 )
 
@@ -30,7 +31,7 @@ func TestMultipartWithCompositeChecksum(t *testing.T) {
 		info, err := f.reader.CompleteUpload(f.ctx, request)
 		require.NoError(f, err)
 		assert.Zero(f, f.cluster.Nodes[1].Extents.Stats().WrittenBytes)
-		assert.Empty(f, f.scanRecords(object.KindPart))
+		assert.Empty(f, f.scanRecords(recordname.KindPart))
 		firstMD5, secondMD5, firstSHA, secondSHA := md5.Sum(first), md5.Sum(second), sha256.Sum256(first), sha256.Sum256(second)
 		composite := sha256.Sum256(append(firstSHA[:], secondSHA[:]...))
 		assert.Equal(f, computeETag(append(firstMD5[:], secondMD5[:]...))+"-2", info.ETag)
@@ -137,7 +138,7 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 		require.NoError(f, getError(f.writer.PutPart(f.ctx, active.UploadRef, 2, newBody([]byte("more")))))
 
 		assert.Equal(f, object.UploadStats{OpenCount: 1, OpenBytes: 8, ExpiredCount: 2}, f.expireUploads(2*time.Second))
-		assert.Len(f, f.scanRecords(object.KindPart), 2)
+		assert.Len(f, f.scanRecords(recordname.KindPart), 2)
 		assert.ErrorIs(f, getError(f.writer.CompleteUpload(f.ctx, idle)), object.ErrNoSuchUpload)
 		assert.Error(f, commitStalled())
 		assert.NoError(f, getError(f.writer.CompleteUpload(f.ctx, active)))

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/object"
 )
 
@@ -39,7 +40,7 @@ func TestPutAndGetAcrossTheInlineLimit(t *testing.T) {
 				assert.Equal(f, info, o.Info)
 				assert.Equal(f, metadata, o.Metadata)
 				assert.Equal(f, checksum[:], o.BodyChecksum.Value)
-				assert.Equal(f, size > object.MaxInlineBytes, f.scanRecords(object.KindObject)[0].Value.HasExtents)
+				assert.Equal(f, size > object.MaxInlineBytes, f.scanRecords(recordname.KindObject)[0].Value.HasExtents)
 			}
 		}
 	})
@@ -94,7 +95,7 @@ func TestPutValidatesNamesAndMetadata(t *testing.T) {
 			c.request.Body = newBody(nil)
 			assert.ErrorIs(f, getError(f.writer.PutObject(f.ctx, c.request)), c.expected)
 		}
-		assert.Empty(f, f.scanRecords(object.KindObject))
+		assert.Empty(f, f.scanRecords(recordname.KindObject))
 	})
 }
 

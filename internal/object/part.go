@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
@@ -14,11 +15,11 @@ import (
 type storedPart struct {
 	storedObject
 	key  record.Key
-	name Name
+	name recordname.Name
 }
 
 func decodePart(key record.Key, value record.Value) (storedPart, error) {
-	name, isValid := ParseName(key.Name)
+	name, isValid := recordname.Parse(key.Name)
 	if !isValid {
 		return storedPart{}, fmt.Errorf("parse part name %q: %w", key.Name, wire.ErrMalformed)
 	}
@@ -43,7 +44,7 @@ func (s *Service) PutPart(ctx context.Context, ref UploadRef, partNumber int, bo
 	if upload.Algorithm != ChecksumNone && body.Algorithm != upload.Algorithm {
 		return Part{}, fmt.Errorf("%w: checksum algorithm %v, expected the upload's %v", ErrInvalidRequest, body.Algorithm, upload.Algorithm)
 	}
-	key := record.Key{Set: upload.key.Set, Name: ref.formatPartName(partNumber)}
+	key := record.Key{Set: upload.key.Set, Name: ref.FormatPartName(partNumber)}
 	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
 	defer endWrite()
 	info, err := s.storeBody(ctx, destination{bucket: ref.Bucket, key: key, dataID: upload.dataID, partNumber: partNumber}, body, Metadata{})
@@ -78,8 +79,8 @@ func (s *Service) ListParts(ctx context.Context, ref UploadRef, afterNumber, lim
 
 func (s *Service) readParts(ctx context.Context, ref UploadRef, afterNumber, limit int) ([]storedPart, error) {
 	scan := record.ScanRequest{
-		IsSingleSlot: true, Prefix: ref.formatName(KindPart),
-		StartAt: ref.formatPartName(afterNumber + 1), Limit: min(limit, MaxPageEntries),
+		IsSingleSlot: true, Prefix: ref.FormatName(recordname.KindPart),
+		StartAt: ref.FormatPartName(afterNumber + 1), Limit: min(limit, MaxPageEntries),
 	}
 	var parts []storedPart
 	for part, err := range decodeEntries(s.scanRecords(ctx, scan), decodePart) {

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
@@ -53,10 +54,10 @@ type destination struct {
 	confirmedToken uint64
 }
 
-func (d *destination) getKind() Kind { return Kind(d.key.Name[0]) }
+func (d *destination) getKind() recordname.Kind { return recordname.Kind(d.key.Name[0]) }
 
 func (d *destination) getObjectKey() string {
-	name, _ := ParseName(d.key.Name)
+	name, _ := recordname.Parse(d.key.Name)
 	return name.Key
 }
 
@@ -111,7 +112,7 @@ func (s *Service) storeBody(ctx context.Context, target destination, body Body, 
 		return Info{}, err
 	}
 	head = head[:reader.readBytes]
-	if len(head) > MaxInlineBytes || target.getKind() == KindPart {
+	if len(head) > MaxInlineBytes || target.getKind() == recordname.KindPart {
 		return s.storeExtents(ctx, target, newHashingReader(reader, head, isComplete), metadata)
 	}
 	stored := storedObject{content: head}

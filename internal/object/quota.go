@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -39,7 +40,7 @@ func MeasureRecord(name string, newest disk.Record) (account string, size int64)
 	if !hasKey || newest.Flags&disk.Tombstone != 0 {
 		return "", 0
 	}
-	if kind := Kind(name[0]); kind != KindObject && kind != KindPart {
+	if kind := recordname.Kind(name[0]); kind != recordname.KindObject && kind != recordname.KindPart {
 		return "", 0
 	}
 	// An undecodable record counts as empty. Reads of it report the error.
@@ -54,7 +55,7 @@ func SumAccounts(accounts map[string]disk.Totals) map[string]Usage {
 	byBucket := map[string]Usage{}
 	for account, totals := range accounts {
 		usage := Usage{ObjectCount: totals.KeyCount, ObjectBytes: totals.Bytes}
-		if Kind(account[0]) == KindPart {
+		if recordname.Kind(account[0]) == recordname.KindPart {
 			usage = Usage{UploadBytes: totals.Bytes}
 		}
 		bucket := account[1:]
@@ -69,7 +70,7 @@ func (s *Service) SetQuota(ctx context.Context, bucket string, maxBytes *int64) 
 	if err := s.gate.Require(format.Version2, "a quota"); err != nil {
 		return err
 	}
-	key := s.locateConfiguration(bucket, KindQuota)
+	key := s.locateConfiguration(bucket, recordname.KindQuota)
 	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
 	defer endWrite()
 	if _, err := s.readBucket(ctx, bucket); err != nil {
@@ -89,15 +90,15 @@ func (s *Service) ListQuotas(ctx context.Context) (map[string]int64, error) {
 		return nil, nil
 	}
 	limits := map[string]int64{}
-	for entry, err := range s.scanRecords(ctx, record.ScanRequest{Prefix: string(KindQuota), Limit: MaxPageEntries}) {
+	for entry, err := range s.scanRecords(ctx, record.ScanRequest{Prefix: string(recordname.KindQuota), Limit: MaxPageEntries}) {
 		if err != nil {
 			return nil, err
 		}
-		name, _ := ParseName(entry.Key.Name)
+		name, _ := recordname.Parse(entry.Key.Name)
 		d := newDecoder(entry.Value.Meta)
 		limits[name.Bucket] = int64(d.Int(math.MaxInt))
 		readTaggedFields(d, nil)
-		if err := checkDecoded(d, KindQuota); err != nil {
+		if err := checkDecoded(d, recordname.KindQuota); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/base/worker"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -38,7 +39,7 @@ func ListExtents(name string, value record.Value) (extents []extent.Extent, err 
 
 // LocateInitialSet returns the argument of extent.Extent.ResolveSet for the extents of a record.
 func (s *Service) LocateInitialSet(recordName string) int {
-	name, _ := ParseName(recordName)
+	name, _ := recordname.Parse(recordName)
 	return s.layout.Current().LocateInitialSet(name.Bucket, name.Key)
 }
 
@@ -50,15 +51,15 @@ func (s *Service) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	if len(shards) == 0 {
 		return nil, nil
 	}
-	owner, _ := ParseName(string(shards[0].Owner))
+	owner, _ := recordname.Parse(string(shards[0].Owner))
 	objectKey := s.LocateObject(owner.Bucket, owner.Key)
 	var partNames []string
 	for _, shard := range shards {
-		name, isValid := ParseName(string(shard.Owner))
-		if !isValid || name.Kind != KindObject && name.Kind != KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key {
+		name, isValid := recordname.Parse(string(shard.Owner))
+		if !isValid || name.Kind != recordname.KindObject && name.Kind != recordname.KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key {
 			return nil, fmt.Errorf("owner %q is not record %q or one of its parts: %w", shard.Owner, objectKey.Name, wire.ErrMalformed)
 		}
-		if name.Kind == KindPart {
+		if name.Kind == recordname.KindPart {
 			partNames = append(partNames, string(shard.Owner))
 		}
 	}

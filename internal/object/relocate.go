@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -177,7 +178,7 @@ func (r *relocation) swapBatch(ctx context.Context, stored storedObject, extents
 
 // describeRecord returns the destination of a write that changes only where the record's data is.
 func (s *Service) describeRecord(recordName string) destination {
-	name, _ := ParseName(recordName)
+	name, _ := recordname.Parse(recordName)
 	key := record.Key{Set: s.layout.Current().LocateSet(name.Bucket, name.Key), Name: recordName}
 	return destination{bucket: name.Bucket, key: key, keepModTime: true, partNumber: name.PartNumber}
 }
@@ -232,8 +233,8 @@ func (s *Service) RelocateRecord(ctx context.Context, recordName string, admitCo
 // yieldToCompletion waits while the upload of a part is being completed. Each relocated part makes
 // that completion start again, so an upload with thousands of parts could otherwise never finish.
 func (s *Service) yieldToCompletion(ctx context.Context, recordName string) error {
-	name, _ := ParseName(recordName)
-	if name.Kind != KindPart {
+	name, _ := recordname.Parse(recordName)
+	if name.Kind != recordname.KindPart {
 		return nil
 	}
 	_, err := waitUntil(ctx, maxCompletionWait, func() (bool, error) {

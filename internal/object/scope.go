@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
@@ -17,7 +18,7 @@ const maxFallbackSetCount = 3
 const allKeys = ""
 
 func locateScope(bucket string, set int) record.Key {
-	return record.Key{Set: set, Name: record.ScopeName(bucket)}
+	return record.Key{Set: set, Name: recordname.FormatScope(bucket)}
 }
 
 // listScopeSets returns the sets whose scopes an operation on key may need. An unmarked
@@ -106,7 +107,7 @@ func (s *Service) RecoverRecord(ctx context.Context, key record.Key) error {
 
 // rewriteRecord is kv.Service.Rewrite, and opens the scope of key if that is necessary.
 func (s *Service) rewriteRecord(ctx context.Context, key record.Key) (value record.Value, err error) {
-	name, _ := ParseName(key.Name)
+	name, _ := recordname.Parse(key.Name)
 	err = s.runInScope(ctx, name.Bucket, name.Key, func() (err error) {
 		value, err = s.records.Rewrite(ctx, key)
 		return err

@@ -3,6 +3,7 @@ package object
 import (
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -25,7 +26,7 @@ type storedObject struct {
 
 // encode returns the write that stores o. A part's layout always stays in Meta,
 // so that one scan returns everything that completion needs.
-func (o *storedObject) encode(kind Kind) record.Write {
+func (o *storedObject) encode(kind recordname.Kind) record.Write {
 	const typicalMetaBytes = 32
 	write := record.Write{ETag: o.ETag, Data: o.content, HasExtents: o.hasLayout}
 	meta := append(make([]byte, 0, typicalMetaBytes), formatVersion)
@@ -35,7 +36,7 @@ func (o *storedObject) encode(kind Kind) record.Write {
 			meta = append(meta, o.uploadDataID[:]...)
 		}
 		var metaLayout []byte
-		if kind == KindPart || len(o.content) <= maxMetaLayoutBytes {
+		if kind == recordname.KindPart || len(o.content) <= maxMetaLayoutBytes {
 			metaLayout, write.Data = o.content, nil
 		}
 		meta = wire.AppendBytes(meta, metaLayout)
@@ -67,7 +68,7 @@ func decodeObject(value record.Value) (storedObject, error) {
 	}
 	o.Metadata = readMetadata(d)
 	o.unknownFields = readTaggedFields(d, nil)
-	return o, checkDecoded(d, KindObject)
+	return o, checkDecoded(d, recordname.KindObject)
 }
 
 func (o *storedObject) parseLayout() (layout, error) {

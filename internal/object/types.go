@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/storage/disk"
 )
 
@@ -151,7 +152,7 @@ type Listing struct {
 }
 
 // UploadRef identifies a multipart upload.
-type UploadRef struct{ Bucket, Key, UploadID string }
+type UploadRef = recordname.UploadRef
 
 // CreateUploadRequest is the input of Service.CreateUpload.
 type CreateUploadRequest struct {

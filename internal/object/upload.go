@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
@@ -69,7 +70,7 @@ func (u *uploadRecord) encodeMeta() []byte {
 }
 
 func decodeUpload(key record.Key, value record.Value) (u uploadRecord, err error) {
-	name, _ := ParseName(key.Name)
+	name, _ := recordname.Parse(key.Name)
 	u = uploadRecord{Upload: Upload{UploadRef: name.UploadRef}, key: key, revision: value.ETag, modTime: value.ModTime}
 	d := newDecoder(value.Meta)
 	if u.Initiated, u.dataID, err = parseUploadID(u.UploadID); err != nil {
@@ -95,7 +96,7 @@ func decodeUpload(key record.Key, value record.Value) (u uploadRecord, err error
 		u.object.PartCount = d.Int(MaxPartCount)
 		u.unknownFields = readTaggedFields(d, nil)
 	}
-	return u, checkDecoded(d, KindUpload)
+	return u, checkDecoded(d, recordname.KindUpload)
 }
 
 // resolveChecksumType applies the default type of algorithm and rejects combinations that S3 does not define.
@@ -128,7 +129,7 @@ func (s *Service) CreateUpload(ctx context.Context, request CreateUploadRequest)
 		return Upload{}, err
 	}
 	initiated := time.Now().Round(0)
-	ref := UploadRef{request.Bucket, request.Key, newUploadID(initiated)}
+	ref := UploadRef{Bucket: request.Bucket, Key: request.Key, UploadID: newUploadID(initiated)}
 	upload := uploadRecord{Upload: Upload{ref, initiated, request.Algorithm, checksumType}, key: s.locateUpload(ref)}
 	identity, err := s.findBucket(ctx, request.Bucket, upload.key.Set)
 	if err != nil {

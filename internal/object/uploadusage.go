@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 )
 
@@ -80,7 +81,7 @@ func (s *Service) scanBucketIdentities(ctx context.Context) (map[string]bucketId
 
 func (s *Service) measureUploadsOfSets(ctx context.Context, sets []int, buckets map[string]bucketIdentity) (map[UploadRef]UploadUsage, error) {
 	uploads := make(map[UploadRef]UploadUsage)
-	scan := record.ScanRequest{Sets: sets, Prefix: string(KindUpload), Limit: MaxPageEntries}
+	scan := record.ScanRequest{Sets: sets, Prefix: string(recordname.KindUpload), Limit: MaxPageEntries}
 	for upload, err := range s.scanUploads(ctx, scan) {
 		if err != nil {
 			return nil, err
@@ -90,7 +91,7 @@ func (s *Service) measureUploadsOfSets(ctx context.Context, sets []int, buckets 
 			uploads[upload.UploadRef] = UploadUsage{UploadCount: 1, Oldest: upload.Initiated}
 		}
 	}
-	scan.Prefix = string(KindPart)
+	scan.Prefix = string(recordname.KindPart)
 	for part, err := range decodeEntries(s.scanRecords(ctx, scan), decodePart) {
 		if err != nil {
 			return nil, err

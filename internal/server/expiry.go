@@ -4,13 +4,13 @@ import (
 	"net/http"
 
 	"skerry/internal/api/audit"
-	"skerry/internal/object"
+	"skerry/internal/format/recordname"
 )
 
-func (n *Node) observeExpiry(name object.Name) {
+func (n *Node) observeExpiry(name recordname.Name) {
 	n.Metrics.ObserveLifecycleDeletion()
 	operation := "LifecycleDeleteObject"
-	if name.Kind == object.KindUpload {
+	if name.Kind == recordname.KindUpload {
 		operation = "LifecycleAbortUpload"
 	}
 	n.Audit.RecordServerAction(&audit.Entry{Operation: operation, Bucket: name.Bucket, Key: name.Key, UploadID: name.UploadID, Status: http.StatusNoContent})

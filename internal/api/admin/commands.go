@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
+	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
@@ -47,7 +48,7 @@ func (s *CommandServer) ReplaceDisk(ctx context.Context, request DiskRequest) (h
 	defer cancel()
 	var status health.DiskStatus
 	for start := time.Now(); ; {
-		status, err = callServer[health.DiskStatus](ctx, s, server, methodReplaceDisk, request.Path)
+		status, err = callServer[health.DiskStatus](ctx, s, server, rpc.ReplaceDisk, request.Path)
 		if !errors.Is(err, transport.ErrNotSent) || time.Since(start) >= connectTimeout || !clock.Sleep(ctx, connectRetryInterval) {
 			break
 		}
@@ -100,7 +101,7 @@ func (s *CommandServer) DeclareLost(ctx context.Context, request DiskRequest) (L
 	if lost.State.IsInService() {
 		return LostDiskReport{}, fmt.Errorf("%w: %s on %s is in service", ErrInvalidRequest, lost.Path, lost.Server)
 	}
-	replies, failures := callAllServers[bool](ctx, s, methodDeclareLost, diskPosition{lost.Set, lost.Position})
+	replies, failures := callAllServers[bool](ctx, s, rpc.DeclareLost, diskPosition{lost.Set, lost.Position})
 	report := LostDiskReport{Set: lost.Set, Position: lost.Position, Failures: s.listFailures(failures)}
 	for _, isRecorded := range replies {
 		if isRecorded {
@@ -136,7 +137,7 @@ func (s *CommandServer) SetThrottle(ctx context.Context, limits pace.Limits) (Th
 	if err := limits.Validate(); err != nil {
 		return ThrottleReport{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	_, failures := callAllServers[noArguments](ctx, s, methodSetThrottle, limits)
+	_, failures := callAllServers[noArguments](ctx, s, rpc.SetThrottle, limits)
 	return ThrottleReport{Limits: limits, Failures: s.listFailures(failures)}, nil
 }
 
@@ -173,7 +174,7 @@ func (s *CommandServer) StartSweep(ctx context.Context, request SweepRequest) (S
 			return SweepReport{}, err
 		}
 	}
-	counts, failures := callAllServers[int](ctx, s, methodStartSweep, request)
+	counts, failures := callAllServers[int](ctx, s, rpc.StartSweep, request)
 	report := SweepReport{Failures: s.listFailures(failures)}
 	for _, count := range counts {
 		report.DiskCount += count

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -114,7 +115,7 @@ func (s *CommandServer) DrainServer(ctx context.Context, request DrainRequest) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockDrainTimeout+drainStepTimeout+queryTimeout)
 	defer cancel()
-	report, err := callServer[DrainReport](ctx, s, server, methodDrain, request)
+	report, err := callServer[DrainReport](ctx, s, server, rpc.Drain, request)
 	if err != nil {
 		return report, fmt.Errorf("%s does not answer: %w", request.Server, err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -94,7 +95,7 @@ func TestMarkThatOmitsASlowerDiskIsNoMissedWrite(t *testing.T) {
 
 		set := c.Nodes[holder].Replicas.Sets().Get(0)
 		mark := replica.MarkRequest{Key: key.Name, Version: records[0].Version, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
-		set.Notify(set.AllPositions(), replica.MethodMark, mark.Append(set.AppendPrefix(nil)), true)
+		set.Notify(set.AllPositions(), rpc.MarkRecord, mark.Append(set.AppendPrefix(nil)), true)
 		assert.Equal(t, health.Healthy, service.GetStatus(t.Context()).State)
 	})
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/format/recordname"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
-	"skerry/internal/kv/record"
-	"skerry/internal/object"
 )
 
 // maxLockLimit bounds the locks in one report.
@@ -52,7 +52,7 @@ func (s *CommandServer) ListLocks(ctx context.Context, request LockRequest) (Loc
 	if request.Limit < 1 || request.Limit > maxLockLimit {
 		return LockReport{}, fmt.Errorf("%w: limit %d is outside 1 to %d", ErrInvalidRequest, request.Limit, maxLockLimit)
 	}
-	replies, failures := callAllServers[LockReport](ctx, s, methodListLocks, request)
+	replies, failures := callAllServers[LockReport](ctx, s, rpc.ListLocks, request)
 	report := LockReport{Locks: []Lock{}, Failures: s.listFailures(failures)}
 	for _, reply := range replies {
 		report.HeldCount += reply.HeldCount
@@ -81,11 +81,11 @@ func (s *CommandServer) listLocalLocks(_ context.Context, request LockRequest) (
 			Holder: s.getLocalName(), Age: held.Age, ExpiresIn: max(0, lock.MaxHoldTime-held.Age),
 			WaiterCount: held.WaiterCount, TotalWaits: held.WaitCount, RecentWaits: held.RecentWaitCount,
 		}
-		if name, ok := object.ParseName(held.Key.Name); ok {
+		if name, ok := recordname.Parse(held.Key.Name); ok {
 			entry.Resource, entry.Bucket, entry.Key = name.String(), name.Bucket, name.Key
-		} else if held.Key.Name == record.KeyTableName {
+		} else if held.Key.Name == recordname.KeyTable {
 			entry.Resource = "access key table"
-		} else if held.Key.Name == record.LayoutName {
+		} else if held.Key.Name == recordname.Layout {
 			entry.Resource = "cluster layout"
 		}
 		report.Locks = append(report.Locks, entry)

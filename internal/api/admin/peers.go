@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 )
 
 // PeerLink is one server's view of its connection to another.
@@ -36,7 +37,7 @@ type PeerReport struct {
 
 // ListPeers gathers the state of all peer connections.
 func (s *CommandServer) ListPeers(ctx context.Context) PeerReport {
-	links, failures := callAllServers[[]PeerLink](ctx, s, methodListPeers, noArguments{})
+	links, failures := callAllServers[[]PeerLink](ctx, s, rpc.ListPeers, noArguments{})
 	return PeerReport{Links: slices.Concat(links...), Failures: s.listFailures(failures)}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
 )
@@ -68,7 +69,7 @@ func (s *CommandServer) countAvailableSets(ctx context.Context) (availableCount,
 	var mutex sync.Mutex
 	var votingSets [][]int
 	runOnAllServers(ctx, s, func(ctx context.Context, server int) (noArguments, error) {
-		sets, err := callServer[[]int](ctx, s, server, methodListVotingSets, noArguments{})
+		sets, err := callServer[[]int](ctx, s, server, rpc.ListVotingSets, noArguments{})
 		mutex.Lock()
 		defer mutex.Unlock()
 		votingSets = append(votingSets, sets)

@@ -13,22 +13,7 @@ import (
 	"skerry/internal/cluster/transport"
 )
 
-// The payloads of these methods are JSON, so fields can be added between releases.
-const (
-	methodDescribeServer transport.Method = iota + 100
-	methodListVotingSets
-	methodListPeers
-	methodListLocks
-	methodReplaceDisk
-	methodDeclareLost
-	methodSetThrottle
-	methodStartSweep
-	methodListTraffic
-	methodFindLaggingPeers
-	methodDrain
-	methodReadUsage
-	methodRefreshQuotas
-)
+// The payloads of this package's methods are JSON, so fields can be added between releases.
 
 const (
 	// queryTimeout bounds the wait for a server that answers pings, and

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"skerry/internal/format/rpc"
 )
 
 // RetirementRequest asks whether the previous secrets may be removed from a configuration.
@@ -33,7 +35,7 @@ func (s *CommandServer) PrepareRetirement(ctx context.Context, request Retiremen
 		isStopped[index] = true
 	}
 	var outdated []string
-	fingerprints, failures := callAllServers[string](ctx, s, methodDescribeSecrets, noArguments{})
+	fingerprints, failures := callAllServers[string](ctx, s, rpc.DescribeSecrets, noArguments{})
 	for index, err := range failures {
 		name := s.getServerName(index)
 		switch {

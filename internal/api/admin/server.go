@@ -19,6 +19,7 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/extent"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/diskcopy"
@@ -89,22 +90,22 @@ func NewCommandServer(options Options) *CommandServer {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.requests.running = map[uint64]struct{}{}
 	s.calls.SetLimit(maxActiveCalls)
-	handleMethod(s, methodDescribeServer, s.describeServer)
-	handleMethod(s, methodListVotingSets, s.listVotingSets)
-	handleMethod(s, methodDescribeFormats, s.describeFormats)
-	handleMethod(s, methodRecordFormats, s.recordFormats)
-	handleMethod(s, methodDescribeSecrets, s.describeSecrets)
-	handleMethod(s, methodListPeers, s.listLocalPeers)
-	handleMethod(s, methodListLocks, s.listLocalLocks)
-	handleMethod(s, methodReplaceDisk, s.replaceLocalDisk)
-	handleMethod(s, methodDeclareLost, s.recordLostDisk)
-	handleMethod(s, methodSetThrottle, s.setLocalThrottle)
-	handleMethod(s, methodStartSweep, s.startLocalSweep)
-	handleMethod(s, methodListTraffic, s.listLocalTraffic)
-	handleMethod(s, methodFindLaggingPeers, s.findLaggingPeers)
-	handleMethod(s, methodDrain, s.drainLocalServer)
-	handleMethod(s, methodReadUsage, s.readLocalUsage)
-	handleMethod(s, methodRefreshQuotas, s.refreshLocalQuotas)
+	handleMethod(s, rpc.DescribeServer, s.describeServer)
+	handleMethod(s, rpc.ListVotingSets, s.listVotingSets)
+	handleMethod(s, rpc.DescribeFormats, s.describeFormats)
+	handleMethod(s, rpc.RecordFormats, s.recordFormats)
+	handleMethod(s, rpc.DescribeSecrets, s.describeSecrets)
+	handleMethod(s, rpc.ListPeers, s.listLocalPeers)
+	handleMethod(s, rpc.ListLocks, s.listLocalLocks)
+	handleMethod(s, rpc.ReplaceDisk, s.replaceLocalDisk)
+	handleMethod(s, rpc.DeclareLost, s.recordLostDisk)
+	handleMethod(s, rpc.SetThrottle, s.setLocalThrottle)
+	handleMethod(s, rpc.StartSweep, s.startLocalSweep)
+	handleMethod(s, rpc.ListTraffic, s.listLocalTraffic)
+	handleMethod(s, rpc.FindLaggingPeers, s.findLaggingPeers)
+	handleMethod(s, rpc.Drain, s.drainLocalServer)
+	handleMethod(s, rpc.ReadUsage, s.readLocalUsage)
+	handleMethod(s, rpc.RefreshQuotas, s.refreshLocalQuotas)
 	return s
 }
 

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
 )
@@ -37,7 +38,7 @@ func (s *CommandServer) GetStatus(ctx context.Context) (status *health.ClusterSt
 func (s *CommandServer) gatherStatus(ctx context.Context) *health.ClusterStatus {
 	// Servers that a later layout adds are asked, but left out of the report.
 	layout := s.options.Layout.Current()
-	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, methodFindLaggingPeers, noArguments{})
+	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, rpc.FindLaggingPeers, noArguments{})
 	servers, failures := runOnAllServers(ctx, s, func(ctx context.Context, server int) (health.ServerStatus, error) {
 		if server >= len(layout.Servers) {
 			return health.ServerStatus{}, nil
@@ -45,7 +46,7 @@ func (s *CommandServer) gatherStatus(ctx context.Context) *health.ClusterStatus 
 		if lagFailures[server] != nil {
 			return health.ServerStatus{}, lagFailures[server]
 		}
-		status, err := callServer[health.ServerStatus](ctx, s, server, methodDescribeServer, noArguments{})
+		status, err := callServer[health.ServerStatus](ctx, s, server, rpc.DescribeServer, noArguments{})
 		for index, disk := range status.Disks {
 			if disk.Set < len(lagging[server]) {
 				status.Disks[index].LaggingPositions = lagging[server][disk.Set]

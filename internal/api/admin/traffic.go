@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/api/metrics/traffic"
+	"skerry/internal/format/rpc"
 )
 
 // trafficRequest has times in Unix seconds, by the clock of the server that asks.
@@ -14,7 +15,7 @@ type trafficRequest struct{ Since, Now int64 }
 // GetTraffic adds up the requests of all reachable servers, from the Unix time since.
 func (s *CommandServer) GetTraffic(ctx context.Context, since int64) (report traffic.Report) {
 	s.repeatWhileReconnecting(ctx, func() bool {
-		samples, failures := callAllServers[[]traffic.Sample](ctx, s, methodListTraffic, trafficRequest{Since: since, Now: time.Now().Unix()})
+		samples, failures := callAllServers[[]traffic.Sample](ctx, s, rpc.ListTraffic, trafficRequest{Since: since, Now: time.Now().Unix()})
 		report = traffic.MergeSamples(slices.Concat(samples...), since)
 		report.MissingServerCount = len(s.listFailures(failures))
 		return report.MissingServerCount == 0

@@ -6,14 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"skerry/internal/cluster/transport"
 	"skerry/internal/format"
-)
-
-const (
-	methodDescribeFormats transport.Method = iota + 130
-	methodRecordFormats
-	methodDescribeSecrets
+	"skerry/internal/format/rpc"
 )
 
 // UpgradeStatus describes the format versions of a cluster.
@@ -41,7 +35,7 @@ type ServerFormats struct {
 
 // GetUpgradeStatus gathers the versions of every server.
 func (s *CommandServer) GetUpgradeStatus(ctx context.Context) UpgradeStatus {
-	servers, failures := callAllServers[ServerFormats](ctx, s, methodDescribeFormats, noArguments{})
+	servers, failures := callAllServers[ServerFormats](ctx, s, rpc.DescribeFormats, noArguments{})
 	status := UpgradeStatus{FormatVersion: format.Newest, TargetVersion: format.Newest, Failures: s.listFailures(failures)}
 	highestDiskVersion := format.Oldest
 	for index, server := range servers {
@@ -118,7 +112,7 @@ func (s *CommandServer) raiseFormatVersion(ctx context.Context, current, target 
 		return fmt.Errorf("%s: %w", s.getLocalName(), err)
 	}
 	for _, step := range []format.Versions{prepared, active} {
-		_, failures := callAllServers[noArguments](ctx, s, methodRecordFormats, step)
+		_, failures := callAllServers[noArguments](ctx, s, rpc.RecordFormats, step)
 		if err := joinFailures(s.listFailures(failures)); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 	"skerry/internal/object"
 )
 
@@ -74,7 +75,7 @@ func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (Buc
 		return BucketUsage{}, err
 	}
 	// A server that misses this call reads the quota at its next measurement.
-	callAllServers[noArguments](ctx, s, methodRefreshQuotas, noArguments{})
+	callAllServers[noArguments](ctx, s, rpc.RefreshQuotas, noArguments{})
 	return BucketUsage{Bucket: request.Bucket, Usage: usage[request.Bucket], QuotaBytes: request.QuotaBytes}, nil
 }
 
@@ -118,7 +119,7 @@ func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, queryTimeout)
-		usage, err := callServer[map[string]object.Usage](callContext, s, set.Servers[position], methodReadUsage, setUsageRequest{Set: set.Index, Buckets: buckets})
+		usage, err := callServer[map[string]object.Usage](callContext, s, set.Servers[position], rpc.ReadUsage, setUsageRequest{Set: set.Index, Buckets: buckets})
 		cancel()
 		if err == nil {
 			return usage, nil

@@ -10,13 +10,14 @@ import (
 
 	"skerry/internal/api/cors"
 	"skerry/internal/base/strictxml"
+	"skerry/internal/format/recordname"
 	"skerry/internal/object"
 	"skerry/internal/object/lifecycle"
 )
 
 // bucketConfiguration is a kind of XML document that a bucket stores as the client sent it.
 type bucketConfiguration[Document any] struct {
-	kind       object.Kind
+	kind       recordname.Kind
 	rootName   string
 	absentCode string // the S3 error code for a bucket without the document
 	maxBytes   int64
@@ -27,11 +28,11 @@ type bucketConfiguration[Document any] struct {
 
 var (
 	corsConfiguration = bucketConfiguration[cors.Configuration]{
-		kind: object.KindCORS, rootName: "CORSConfiguration", absentCode: "NoSuchCORSConfiguration",
+		kind: recordname.KindCORS, rootName: "CORSConfiguration", absentCode: "NoSuchCORSConfiguration",
 		maxBytes: cors.MaxDocumentBytes, parse: cors.Parse,
 	}
 	lifecycleConfiguration = bucketConfiguration[lifecycle.Configuration]{
-		kind: object.KindLifecycle, rootName: "LifecycleConfiguration", absentCode: "NoSuchLifecycleConfiguration",
+		kind: recordname.KindLifecycle, rootName: "LifecycleConfiguration", absentCode: "NoSuchLifecycleConfiguration",
 		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse, authorize: (*request).authorizeLifecycleRules,
 	}
 )

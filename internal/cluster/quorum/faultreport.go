@@ -8,10 +8,10 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
-// methodReportFaults is one-way and takes a faultReport.
-const methodReportFaults transport.Method = 50
+// rpc.ReportFaults is one-way and takes a faultReport.
 
 const (
 	faultReportInterval = 500 * time.Millisecond
@@ -100,7 +100,7 @@ type FaultReporter struct {
 // NewFaultReporter registers its method on t.
 func NewFaultReporter(t *transport.Transport, sets *Sets, getDiskCondition func(set int) DiskCondition) *FaultReporter {
 	r := &FaultReporter{transport: t, sets: sets, getDiskCondition: getDiskCondition, peers: map[int]*peerFaults{}}
-	t.Handle(methodReportFaults, r.handleReport)
+	t.Handle(rpc.ReportFaults, r.handleReport)
 	return r
 }
 
@@ -149,7 +149,7 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 	}
 	message := report.append(nil)
 	for _, server := range servers {
-		r.transport.NotifyLazy(server, transport.Control, methodReportFaults, message)
+		r.transport.NotifyLazy(server, transport.Control, rpc.ReportFaults, message)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"skerry/internal/base/resolver"
 	"skerry/internal/base/stall"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 )
 
 // Class is a message's scheduling class. A reply travels in the class of its
@@ -42,8 +43,8 @@ func (c Class) String() string {
 	return [ClassCount]string{"control", "small", "bulk", "heal"}[c]
 }
 
-// Method selects the handler of a request.
-type Method uint8
+// Method selects the handler of a request. Package rpc lists the values.
+type Method = rpc.Method
 
 // MaxMessageSize is the largest payload of a request or reply, in bytes.
 const MaxMessageSize = 128 << 20

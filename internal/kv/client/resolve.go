@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -104,7 +105,7 @@ func (c *Client) readVersions(ctx context.Context, set *quorum.Set, keys []*repl
 	versions := make([]replica.Candidates, len(keys))
 	err := c.retryRound(ctx, set, func(bool) error {
 		r := &versionRound{set: set, request: request.Append(nil), keys: make([]replica.Candidates, len(keys))}
-		result := r.round.Run(set, c.planScan(replica.MethodRead, set.ValidationQuorum()), r)
+		result := r.round.Run(set, c.planScan(rpc.ReadRecords, set.ValidationQuorum()), r)
 		for index := range keys {
 			versions[index] = r.keys[index].Filter(result.Accepted)
 		}

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 )
@@ -65,7 +66,7 @@ func (c *Client) fetchPages(ctx context.Context, scans []*setScan, pageSize int,
 
 // fetchPagesInBatch makes one attempt, with one message per server.
 func (c *Client) fetchPagesInBatch(scans []*setScan, asksSpare bool) (failed []*setScan) {
-	plan := c.planScan(replica.MethodScan, scans[0].set.ValidationQuorum())
+	plan := c.planScan(rpc.ScanRecords, scans[0].set.ValidationQuorum())
 	if asksSpare {
 		plan.Initial++
 	}
@@ -81,7 +82,7 @@ func (c *Client) fetchPagesInBatch(scans []*setScan, asksSpare bool) (failed []*
 			pending.Done()
 		})
 	}
-	batch.Send(scans[0].set.Transport, plan.Class, replica.MethodScanBatch)
+	batch.Send(scans[0].set.Transport, plan.Class, rpc.ScanBatch)
 	pending.Wait()
 	for index, scan := range scans {
 		if rounds[index].result.Err == nil {
@@ -105,7 +106,7 @@ func (c *Client) fetchPage(ctx context.Context, scan *setScan, isStrict bool) er
 			// Also find an unacknowledged write on few disks, which cannot be resolved once its scope stays closed.
 			r.awaited = scan.set.ResponsivePositions()
 		}
-		r.result = r.round.Run(scan.set, c.planScan(replica.MethodScan, diskCount), r)
+		r.result = r.round.Run(scan.set, c.planScan(rpc.ScanRecords, diskCount), r)
 		if r.result.Err == nil {
 			scan.setPage(r)
 		}

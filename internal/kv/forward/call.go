@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -42,7 +43,7 @@ func startCall[T *Reply | []byte](set *quorum.Set, holder int, request *Request,
 		expiry = t.ConvertToPeerTime(server, request.ExpiresAt)
 	}
 	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
-	t.Go(server, transport.Small, Method, replyTimeout, func(payload transport.Payload, err error) {
+	t.Go(server, transport.Small, rpc.Forward, replyTimeout, func(payload transport.Payload, err error) {
 		if err != nil {
 			results <- callResult[T]{err: err}
 		} else {

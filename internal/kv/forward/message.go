@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -16,8 +17,7 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// Method takes a Request and returns a Reply.
-const Method transport.Method = 40
+// rpc.Forward takes a Request and returns a Reply.
 
 // Kind selects the operation of a Request.
 type Kind uint8
@@ -130,7 +130,7 @@ func readWrite(d *wire.Decoder) *record.Write {
 	return w
 }
 
-// DecodeRequest decodes the payload of Method. The result does not alias it.
+// DecodeRequest decodes the payload of rpc.Forward. The result does not alias it.
 func DecodeRequest(payload []byte, sets *quorum.Sets) (Request, error) {
 	d := wire.NewDecoder(payload)
 	set, _, err := quorum.ReadPrefix(d, sets)
@@ -146,11 +146,11 @@ func DecodeRequest(payload []byte, sets *quorum.Sets) (Request, error) {
 func readRequest(d *wire.Decoder) (r Request, expiry transport.PeerTime) {
 	r.Kind = Kind(d.Int(int(Rewrite)))
 	r.Key.Name = d.Text()
-	r.RelayTargets = quorum.ReadMask(d)
+	r.RelayTargets = diskset.ReadMask(d)
 	r.IsForced = d.Bool()
 	r.WithData = d.Bool()
 	r.CachedVersion = replica.ReadVersion(d)
-	r.SilentHolder = quorum.ReadMask(d)
+	r.SilentHolder = diskset.ReadMask(d)
 	if r.Kind == Write || r.Kind == Resolve {
 		r.Ticket.MinToken = d.Uvarint()
 		r.Ticket.MaxToken = d.Uvarint()

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
@@ -149,7 +150,7 @@ func isConflict(err error) bool {
 func (a *acquisition) planRound() quorum.Plan {
 	k := a.key
 	grantCount := a.countRequiredGrants()
-	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrant, Initial: grantCount, Minimum: grantCount}
+	plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: grantCount, Minimum: grantCount}
 	if a.isRecovery {
 		plan.Initial = k.set.DiskCount
 		return plan
@@ -176,7 +177,7 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	held.contacted = result.Asked
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, k.set.Index, held.purgeEpoch)
 	if err := a.adoptVersion(held, result); err != nil {
-		notifyKey(k.set, result.Asked, replica.MethodRelease, k.key.Name, true)
+		notifyKey(k.set, result.Asked, rpc.ReleaseLock, k.key.Name, true)
 		return nil, err
 	}
 	return held, nil
@@ -194,7 +195,7 @@ func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
 	} else if found.chosen != nil {
 		held.hasLocalBody = k.mayHaveLocalBody(found.chosen, a.reporters)
 		if lacking := a.reporters &^ found.chosen.Holders; lacking != 0 && !a.isRecovery {
-			notifyKey(k.set, lacking, replica.MethodRepair, k.key.Name, false)
+			notifyKey(k.set, lacking, rpc.RepairRecord, k.key.Name, false)
 		}
 	}
 	switch {

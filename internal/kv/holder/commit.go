@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -98,7 +99,7 @@ func (c *commit) sendWrites() {
 		}
 	}
 	c.round.Start(k.set, quorum.Plan{
-		Class: transport.Small, Method: replica.MethodWrite, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
+		Class: transport.Small, Method: rpc.WriteRecord, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
 		Fatal: errcode.NewerVersion,
 	}, c, c.finish)
 	c.request, c.shards, c.localBody = nil, nil, nil
@@ -251,6 +252,6 @@ func (c *commit) notifyMark(targets quorum.Mask) {
 	mark := replica.MarkRequest{Key: c.key.key.Name, Version: c.state.Version}
 	mark.Acknowledged, _ = c.round.GetProgress()
 	message := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
-	set.Notify(targets, replica.MethodMark, message, false)
+	set.Notify(targets, rpc.MarkRecord, message, false)
 	buffer.Put(message)
 }

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
@@ -57,7 +58,7 @@ func (f *dataFetch) IsComplete(quorum.Mask) bool {
 func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.Version, plan quorum.Plan) (*record.State, error) {
 	set := h.sets.Get(key.Set)
 	f := &dataFetch{key: key, version: version}
-	plan.Method = replica.MethodRead
+	plan.Method = rpc.ReadRecords
 	plan.Minimum = 1
 	defer context.AfterFunc(ctx, func() { f.round.Abort(ctx.Err()) })()
 	err := f.round.Run(set, plan, f).Err

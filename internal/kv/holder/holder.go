@@ -16,6 +16,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
@@ -58,8 +59,8 @@ func New(t *transport.Transport, locks *lock.Service, replicas *replica.Service,
 		keys:     lru.New[record.Key](cacheBytes, (*keyState).evict),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
-	t.Handle(forward.Method, h.handleForward)
-	t.Handle(replica.MethodRevoke, h.handleRevoke)
+	t.Handle(rpc.Forward, h.handleForward)
+	t.Handle(rpc.RevokeLock, h.handleRevoke)
 	return h
 }
 
@@ -109,7 +110,7 @@ func (h *Holder) handleRevoke(caller *transport.Request) {
 	}
 	k, found := h.keys.Get(record.Key{Set: set.Index, Name: revocation.Key})
 	if !found || !k.revoke(revocation.Requester) {
-		notifyKey(set, set.FindPositions(caller.From), replica.MethodRelease, revocation.Key, true)
+		notifyKey(set, set.FindPositions(caller.From), rpc.ReleaseLock, revocation.Key, true)
 	}
 }
 

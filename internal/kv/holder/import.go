@@ -8,6 +8,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -68,12 +69,12 @@ func (a *acquisition) importVersion(held *heldLock, local finding) (finding, err
 		request:        replica.ExportRequest{Key: k.key.Name, MoveNumber: a.importing.Number, Detail: replica.DetailVersions},
 	}
 	plan := quorum.Plan{
-		Class: transport.Small, Method: replica.MethodExport, Initial: source.ValidationQuorum(), Minimum: source.ValidationQuorum(),
+		Class: transport.Small, Method: rpc.ExportRecord, Initial: source.ValidationQuorum(), Minimum: source.ValidationQuorum(),
 		HedgeCount: grantHedgeCount, Latency: &k.holder.latency.export,
 	}
 	if a.isRecovery {
 		e.request.Detail = replica.DetailShards
-		plan = quorum.Plan{Class: transport.Small, Method: replica.MethodExport, Initial: source.DiskCount, Minimum: source.LockQuorum()}
+		plan = quorum.Plan{Class: transport.Small, Method: rpc.ExportRecord, Initial: source.DiskCount, Minimum: source.LockQuorum()}
 	}
 	result := e.round.Run(source, plan, e)
 	defer e.candidates.ReleaseShards()

@@ -9,10 +9,10 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // reservationTime is how long a revoked holder waits for the writes to which it has reported
@@ -171,7 +171,7 @@ func (k *keyState) announceRelease(detached detachedLock) {
 		detached.lastCommit.sendMark() // spares the next holder a recovery
 	}
 	isUrgent := detached.wasRevoked || k.holder.isDraining.Load()
-	notifyKey(k.set, detached.held.contacted, replica.MethodRelease, k.key.Name, isUrgent)
+	notifyKey(k.set, detached.held.contacted, rpc.ReleaseLock, k.key.Name, isUrgent)
 	k.holder.counters.heldLocks.Add(-1)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/replica"
 )
@@ -64,7 +65,7 @@ func (l *rangeLock) prepareUse(token uint64) (held *rangeGrant, mustRequest bool
 
 func (l *rangeLock) request(set *quorum.Set, request replica.RangeRequest) {
 	grant := &rangeGrant{request: request}
-	plan := quorum.Plan{Class: transport.Control, Method: replica.MethodGrantRange, Initial: set.DiskCount, Minimum: set.LockQuorum()}
+	plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantRange, Initial: set.DiskCount, Minimum: set.LockQuorum()}
 	grant.round.Start(set, plan, quorum.Broadcast(request.Append(nil)), func(result quorum.Result) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -46,7 +47,7 @@ func (h *Holder) readUnlocked(set *quorum.Set, op *operation) (*record.State, er
 	layout := h.sets.Layout.Current()
 	r := &unlockedRead{versionReports: versionReports{set: set}, key: op.Key.Name}
 	result := r.round.Run(set, quorum.Plan{
-		Class: transport.Small, Method: replica.MethodRead, Excluded: op.SilentHolder, Latency: &h.latency.unlocked,
+		Class: transport.Small, Method: rpc.ReadRecords, Excluded: op.SilentHolder, Latency: &h.latency.unlocked,
 		Initial: set.ValidationQuorum(), Minimum: set.ValidationQuorum(),
 	}, r)
 	found, err := r.conclude(h, result, 0)

@@ -5,6 +5,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -27,7 +28,7 @@ func (k *keyState) validate(held *heldLock, state *record.State, batch ...*opera
 	v := &validation{key: k, lock: held, state: state, batch: batch}
 	voteCount := k.set.ValidationQuorum()
 	v.round.Start(k.set, quorum.Plan{
-		Class: transport.Control, Method: replica.MethodValidate, Initial: voteCount + spareValidatorCount, Minimum: voteCount,
+		Class: transport.Control, Method: rpc.ValidateRecord, Initial: voteCount + spareValidatorCount, Minimum: voteCount,
 		Fatal: errcode.NewerVersion, Latency: &k.holder.latency.validate,
 	}, v, v.finish)
 }

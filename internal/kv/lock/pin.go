@@ -13,6 +13,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
 // ErrConflict reports that another pin on the name excludes the requested one.
@@ -105,7 +106,7 @@ func (s *Service) Pin(ctx context.Context, setIndex int, name string, mode Mode)
 		delete(s.pins.held, id)
 		s.pins.mutex.Unlock()
 		for _, ref := range set.Disks {
-			s.transport.NotifyLazy(ref.Server, transport.Control, methodUnpin, message)
+			s.transport.NotifyLazy(ref.Server, transport.Control, rpc.Unpin, message)
 		}
 	})
 	if err := s.requestPin(ctx, set, message); err != nil {
@@ -118,7 +119,7 @@ func (s *Service) Pin(ctx context.Context, setIndex int, name string, mode Mode)
 func (s *Service) requestPin(ctx context.Context, set *topology.Set, message []byte) error {
 	results := make(chan error, len(set.Disks))
 	for _, ref := range set.Disks {
-		s.transport.Go(ref.Server, transport.Control, methodPin, pinTimeout, func(payload transport.Payload, err error) {
+		s.transport.Go(ref.Server, transport.Control, rpc.Pin, pinTimeout, func(payload transport.Payload, err error) {
 			if err == nil && !wire.NewDecoder(payload.Bytes).Bool() {
 				err = ErrConflict
 			}
@@ -160,7 +161,7 @@ func (s *Service) handlePin(request *transport.Request) {
 	s.pins.mutex.Unlock()
 	request.Reply(wire.AppendBool(nil, len(conflicts) == 0))
 	for _, other := range conflicts {
-		s.transport.Notify(other.server, transport.Control, methodCheckPin, encodePin(name, other))
+		s.transport.Notify(other.server, transport.Control, rpc.CheckPin, encodePin(name, other))
 	}
 }
 
@@ -178,7 +179,7 @@ func (s *Service) handleCheckPin(request *transport.Request) {
 	_, isHeld := s.pins.held[pin.id]
 	s.pins.mutex.Unlock()
 	if !isHeld {
-		s.transport.Notify(request.From, transport.Control, methodUnpin, request.Payload.Bytes)
+		s.transport.Notify(request.From, transport.Control, rpc.Unpin, request.Payload.Bytes)
 	}
 }
 
@@ -212,6 +213,6 @@ func (s *Service) restorePins(server int) {
 	}
 	s.pins.mutex.Unlock()
 	for _, message := range messages {
-		s.transport.Go(server, transport.Small, methodPin, pinTimeout, func(transport.Payload, error) {}, message)
+		s.transport.Go(server, transport.Small, rpc.Pin, pinTimeout, func(transport.Payload, error) {}, message)
 	}
 }

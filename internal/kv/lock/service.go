@@ -15,13 +15,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
-)
-
-const (
-	methodRefresh transport.Method = iota + 1
-	methodPin
-	methodUnpin
-	methodCheckPin
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -97,10 +91,10 @@ func NewService(t *transport.Transport, layout *topology.Tracker, logger *slog.L
 		pins: pinState{granted: map[string][]pinGrant{}, held: map[uint64]heldPin{}},
 		stop: make(chan struct{}),
 	}
-	t.Handle(methodRefresh, s.handleRefresh)
-	t.Handle(methodPin, s.handlePin)
-	t.Handle(methodUnpin, s.handleUnpin)
-	t.Handle(methodCheckPin, s.handleCheckPin)
+	t.Handle(rpc.RefreshLeases, s.handleRefresh)
+	t.Handle(rpc.Pin, s.handlePin)
+	t.Handle(rpc.Unpin, s.handleUnpin)
+	t.Handle(rpc.CheckPin, s.handleCheckPin)
 	return s
 }
 
@@ -132,7 +126,7 @@ func (s *Service) runPeriodically(task func()) {
 func (s *Service) sendRefreshes() {
 	message, startTime := wire.AppendUint64(nil, s.bootID), time.Now()
 	for server := range s.transport.CountServers() {
-		s.transport.Go(server, transport.Control, methodRefresh, leaseIntervalCount*refreshInterval,
+		s.transport.Go(server, transport.Control, rpc.RefreshLeases, leaseIntervalCount*refreshInterval,
 			func(payload transport.Payload, err error) {
 				if err == nil {
 					s.recordRefresh(server, wire.NewDecoder(payload.Bytes).Uint64(), time.Since(startTime))

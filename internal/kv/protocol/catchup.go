@@ -1,17 +1,17 @@
 package protocol
 
 import (
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 )
 
 // Sources are the disks whose replies one round of catch-up counts, the asking disk included.
 type Sources struct {
 	Geometry topology.Geometry
-	Present  quorum.Mask
-	Voting   quorum.Mask // present and caught up
-	Blank    quorum.Mask // present, and started empty or about to discard their records
-	Lost     quorum.Mask // declared lost by the operator
+	Present  diskset.Mask
+	Voting   diskset.Mask // present and caught up
+	Blank    diskset.Mask // present, and started empty or about to discard their records
+	Lost     diskset.Mask // declared lost by the operator
 	// HasRecords distinguishes a set whose disks were emptied from a new one.
 	HasRecords bool
 }
@@ -23,7 +23,7 @@ type Sources struct {
 // fault model allows that for at most m disks at a time. This is what lets a set start after a power cut,
 // when no disk votes. If more than m are visibly blank, the model is exceeded and all of them
 // count, so that empty disks never outvote the remaining data.
-func (s Sources) CountPossibleAcks(lacking quorum.Mask) int {
+func (s Sources) CountPossibleAcks(lacking diskset.Mask) int {
 	lacking &= s.Present
 	lost := s.Lost &^ s.Present
 	stateLossCount := min((lacking&^s.Voting | lost).Count(), s.Geometry.ParityCount)
@@ -36,6 +36,6 @@ func (s Sources) CountPossibleAcks(lacking quorum.Mask) int {
 // IsSufficient reports whether the sources in subset intersect every past majority in a disk
 // that has kept its state. A disk that has copied from them knows every token that won a lock
 // and, since W is at least Q, every committed version.
-func (s Sources) IsSufficient(subset quorum.Mask) bool {
+func (s Sources) IsSufficient(subset diskset.Mask) bool {
 	return s.CountPossibleAcks(subset) < s.Geometry.LockQuorum()
 }

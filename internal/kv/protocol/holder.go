@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 )
 
 // HashKey returns the argument of SelectHolder for the key name in set.
@@ -14,7 +14,7 @@ func HashKey(set int, name string) uint64 { return xxh3.HashStringSeed(name, uin
 // SelectHolder returns the position among candidates with the highest rendezvous score. Removing a
 // candidate moves only its own keys. Servers that disagree on the candidates are slower, never wrong.
 // Changing this function loses no data, but makes the stored copies of small bodies useless.
-func SelectHolder(keyHash uint64, candidates quorum.Mask) (holder int) {
+func SelectHolder(keyHash uint64, candidates diskset.Mask) (holder int) {
 	var highestScore uint64
 	for position := range candidates.Positions() {
 		// One step of the wyrand generator.

@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 )
 
 // A move assigns slots to their destination at once. Before the destination serves one of their keys, it
@@ -33,7 +33,7 @@ func (r Role) IsServing() bool { return r.HasAllKeys() || r == Importer }
 func (r Role) HasAllKeys() bool { return r == Owner || r == Fixed }
 
 // IsCurrent reports whether r, which was found in layout, may be relied on in a set with state.
-func (r Role) IsCurrent(layout *topology.Topology, state *quorum.SetState) bool {
+func (r Role) IsCurrent(layout *topology.Topology, state *diskset.SetState) bool {
 	return r == Fixed || IsLayoutCurrent(layout, state)
 }
 
@@ -56,7 +56,7 @@ func FindRole(layout *topology.Topology, set int, slot topology.Slot) (Role, *to
 //
 // Layouts spread asynchronously. A set's fenced epoch arrives with the replies of
 // any quorum, so a test after the round detects every move that has taken effect.
-func IsLayoutCurrent(layout *topology.Topology, state *quorum.SetState) bool {
+func IsLayoutCurrent(layout *topology.Topology, state *diskset.SetState) bool {
 	return layout.Epoch >= state.LayoutEpoch
 }
 

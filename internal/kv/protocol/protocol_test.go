@@ -5,20 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/versioned"
 )
 
 var defaultGeometry = topology.Geometry{DiskCount: 16, ParityCount: 4}
 
 // firstDisks returns the positions below count.
-func firstDisks(count int) quorum.Mask { return quorum.Mask(1<<count - 1) }
+func firstDisks(count int) diskset.Mask { return diskset.Mask(1<<count - 1) }
 
 func TestChooseVersion(t *testing.T) {
-	marked := VersionReport{Version: disk.Version{Token: 2}, IsMarked: true}
-	unmarked := VersionReport{Version: disk.Version{Token: 4}, IsDecodable: true}
+	marked := VersionReport{Version: versioned.Version{Token: 2}, IsMarked: true}
+	unmarked := VersionReport{Version: versioned.Version{Token: 4}, IsDecodable: true}
 	require.Equal(t, Choice{Action: Use, Index: NoVersion}, ChooseVersion(nil))
 	require.Equal(t, Choice{Action: Use}, ChooseVersion([]VersionReport{marked}))
 	require.Equal(t, Choice{Action: Undecided}, ChooseVersion([]VersionReport{unmarked, marked}))
@@ -26,7 +26,7 @@ func TestChooseVersion(t *testing.T) {
 }
 
 func TestRecoverVersion(t *testing.T) {
-	older := VersionReport{Version: disk.Version{Token: 2}, Disks: firstDisks(9), IsMarked: true}
+	older := VersionReport{Version: versioned.Version{Token: 2}, Disks: firstDisks(9), IsMarked: true}
 	useNewest, rewriteNewest, rewriteOlder := Choice{Action: Use}, Choice{Action: Rewrite}, Choice{Action: Rewrite, Index: 1}
 	for name, test := range map[string]struct {
 		newest        VersionReport // has token 10
@@ -61,7 +61,7 @@ func listSmallGeometries() (geometries []topology.Geometry) {
 }
 
 // listSubsets returns every mask of minCount to maxCount of the geometry's disks.
-func listSubsets(geometry topology.Geometry, minCount, maxCount int) (subsets []quorum.Mask) {
+func listSubsets(geometry topology.Geometry, minCount, maxCount int) (subsets []diskset.Mask) {
 	for mask := range firstDisks(geometry.DiskCount) + 1 {
 		if mask.Count() >= minCount && mask.Count() <= maxCount {
 			subsets = append(subsets, mask)
@@ -84,15 +84,15 @@ func TestEveryMajorityRecoversEveryCommittedVersion(t *testing.T) {
 }
 
 func TestIsCachedVersionValid(t *testing.T) {
-	version := disk.Version{Token: 4, Sequence: 2}
+	version := versioned.Version{Token: 4, Sequence: 2}
 	writeLock := CachedVersion{Version: version, Token: 6, PurgeEpoch: 3}
 	readLock := CachedVersion{Version: version, PurgeEpoch: 3}
 	require.True(t, IsCachedVersionValid(readLock, version, 3))
-	require.True(t, IsCachedVersionValid(readLock, disk.Version{}, 3), "the disk missed the version")
-	require.True(t, IsCachedVersionValid(writeLock, disk.Version{Token: 6, Sequence: 1}, 3), "the holder's own write")
-	require.False(t, IsCachedVersionValid(writeLock, disk.Version{Token: 8, Sequence: 1}, 3), "a later holder's write")
-	require.False(t, IsCachedVersionValid(readLock, disk.Version{Token: 4, Sequence: 3}, 3), "an earlier holder's write")
-	require.False(t, IsCachedVersionValid(readLock, disk.Version{}, 5), "a tombstone may have been purged")
+	require.True(t, IsCachedVersionValid(readLock, versioned.Version{}, 3), "the disk missed the version")
+	require.True(t, IsCachedVersionValid(writeLock, versioned.Version{Token: 6, Sequence: 1}, 3), "the holder's own write")
+	require.False(t, IsCachedVersionValid(writeLock, versioned.Version{Token: 8, Sequence: 1}, 3), "a later holder's write")
+	require.False(t, IsCachedVersionValid(readLock, versioned.Version{Token: 4, Sequence: 3}, 3), "an earlier holder's write")
+	require.False(t, IsCachedVersionValid(readLock, versioned.Version{}, 5), "a tombstone may have been purged")
 }
 
 func TestTicketAuthorizesOnlyItsTokens(t *testing.T) {
@@ -101,25 +101,25 @@ func TestTicketAuthorizesOnlyItsTokens(t *testing.T) {
 		require.Equal(t, expected, ticket.Authorizes(token), "token=%d", token)
 	}
 	require.False(t, NewOpenTicket(0, 0).Authorizes(0), "a read lock")
-	require.True(t, NewOpenTicket(1<<40, 0).Authorizes(1<<40+quorum.TokenStep), "the next lock")
+	require.True(t, NewOpenTicket(1<<40, 0).Authorizes(1<<40+diskset.TokenStep), "the next lock")
 	require.False(t, IsTicketExpired(5, 5))
 	require.True(t, IsTicketExpired(5, 6))
 }
 
 func TestMayReplace(t *testing.T) {
-	first, second := disk.Version{Token: 2, Sequence: 1}, disk.Version{Token: 2, Sequence: 2}
+	first, second := versioned.Version{Token: 2, Sequence: 1}, versioned.Version{Token: 2, Sequence: 2}
 	present, absent := Predecessor{Version: first, Token: 4}, Predecessor{Token: 4}
 	require.True(t, MayReplace(present, first, 9))
-	require.True(t, MayReplace(present, disk.Version{}, 3), "the predecessor was a tombstone, which is purged")
-	require.True(t, MayReplace(absent, disk.Version{}, 3))
-	require.False(t, MayReplace(absent, disk.Version{}, 5), "a later tombstone may be purged")
+	require.True(t, MayReplace(present, versioned.Version{}, 3), "the predecessor was a tombstone, which is purged")
+	require.True(t, MayReplace(absent, versioned.Version{}, 3))
+	require.False(t, MayReplace(absent, versioned.Version{}, 5), "a later tombstone may be purged")
 	require.False(t, MayReplace(present, second, 0))
 	require.False(t, MayReplace(absent, first, 0))
 }
 
 func TestResolveOutcome(t *testing.T) {
 	id, other := RequestID{Origin: 1, Sequence: 1}, RequestID{Origin: 2, Sequence: 1}
-	ticket, committed := Ticket{MinToken: 4, MaxToken: 8}, disk.Version{Token: 10}
+	ticket, committed := Ticket{MinToken: 4, MaxToken: 8}, versioned.Version{Token: 10}
 	for name, test := range map[string]struct {
 		list     RequestList
 		expected Outcome
@@ -131,7 +131,7 @@ func TestResolveOutcome(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, ResolveOutcome(id, ticket, committed, test.list), name)
 	}
-	require.Panics(t, func() { ResolveOutcome(id, ticket, disk.Version{Token: 8}, RequestList{}) })
+	require.Panics(t, func() { ResolveOutcome(id, ticket, versioned.Version{Token: 8}, RequestList{}) })
 }
 
 func TestSourcesAreSufficient(t *testing.T) {
@@ -143,7 +143,7 @@ func TestSourcesAreSufficient(t *testing.T) {
 		"7 voting peers":               {sources: Sources{Present: firstDisks(8), Voting: firstDisks(7)}},
 		"W disks after a power cut":    {sources: Sources{Present: firstDisks(12), Blank: firstDisks(4), HasRecords: true}, expected: true},
 		"fewer after a power cut":      {sources: Sources{Present: firstDisks(11)}},
-		"one absent disk is lost":      {sources: Sources{Present: firstDisks(11), Lost: quorum.MaskOf(15)}, expected: true},
+		"one absent disk is lost":      {sources: Sources{Present: firstDisks(11), Lost: diskset.MaskOf(15)}, expected: true},
 		"a new set":                    {sources: Sources{Present: firstDisks(16), Blank: firstDisks(16)}, expected: true},
 		"empty disks outnumber others": {sources: Sources{Present: firstDisks(16), Blank: firstDisks(13), HasRecords: true}},
 	} {
@@ -173,27 +173,27 @@ func TestSufficientSourcesIntersectEveryMajorityInAnIntactDisk(t *testing.T) {
 }
 
 func TestPurgeRules(t *testing.T) {
-	older := disk.Record{Version: disk.Version{Token: 2}, Flags: disk.Marked}
-	tombstone := disk.Record{Version: disk.Version{Token: 4}, Flags: disk.Tombstone | disk.Marked}
-	unmarked := disk.Record{Version: tombstone.Version, Flags: disk.Tombstone}
-	newer := disk.Record{Version: disk.Version{Token: 6}}
+	older := versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Marked}
+	tombstone := versioned.Record{Version: versioned.Version{Token: 4}, Flags: versioned.Tombstone | versioned.Marked}
+	unmarked := versioned.Record{Version: tombstone.Version, Flags: versioned.Tombstone}
+	newer := versioned.Record{Version: versioned.Version{Token: 6}}
 	for name, test := range map[string]struct {
-		records                  []disk.Record
+		records                  []versioned.Record
 		isPurgeable, isConfirmed bool
 	}{
-		"committed tombstone": {records: []disk.Record{tombstone}, isPurgeable: true, isConfirmed: true},
-		"being overwritten":   {records: []disk.Record{tombstone, newer}, isConfirmed: true},
-		"not committed":       {records: []disk.Record{unmarked}},
-		"above a live one":    {records: []disk.Record{older, unmarked}},
-		"missed":              {records: []disk.Record{older}},
+		"committed tombstone": {records: []versioned.Record{tombstone}, isPurgeable: true, isConfirmed: true},
+		"being overwritten":   {records: []versioned.Record{tombstone, newer}, isConfirmed: true},
+		"not committed":       {records: []versioned.Record{unmarked}},
+		"above a live one":    {records: []versioned.Record{older, unmarked}},
+		"missed":              {records: []versioned.Record{older}},
 		"no record":           {},
 	} {
 		require.Equal(t, test.isPurgeable, IsPurgeable(test.records), name)
 		require.Equal(t, test.isConfirmed, ConfirmsTombstone(test.records, tombstone.Version), name)
 	}
-	tombstones := []disk.Change{{Version: disk.Version{Token: 8}}, {Version: disk.Version{Token: 4}}}
-	require.EqualValues(t, 9, ChoosePurgeEpoch([]quorum.DiskEpochs{{PurgeEpoch: 3}}, tombstones))
-	require.EqualValues(t, 21, ChoosePurgeEpoch([]quorum.DiskEpochs{{PurgeEpoch: 20}, {PurgeEpoch: 3}}, tombstones))
+	tombstones := []versioned.Change{{Version: versioned.Version{Token: 8}}, {Version: versioned.Version{Token: 4}}}
+	require.EqualValues(t, 9, ChoosePurgeEpoch([]diskset.DiskEpochs{{PurgeEpoch: 3}}, tombstones))
+	require.EqualValues(t, 21, ChoosePurgeEpoch([]diskset.DiskEpochs{{PurgeEpoch: 20}, {PurgeEpoch: 3}}, tombstones))
 }
 
 func TestCheckScope(t *testing.T) {

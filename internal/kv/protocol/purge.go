@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"skerry/internal/cluster/quorum"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 )
 
 // A purge removes tombstones in two phases. In the first, all n disks confirm that they durably
@@ -14,15 +14,15 @@ import (
 // epoch, and nothing below the floor is accepted.
 
 // IsPurgeable reports whether the records of a key consist of one committed tombstone.
-func IsPurgeable(records []disk.Record) bool {
-	const committedTombstone = disk.Tombstone | disk.Marked
+func IsPurgeable(records []versioned.Record) bool {
+	const committedTombstone = versioned.Tombstone | versioned.Marked
 	return len(records) == 1 && records[0].Flags&committedTombstone == committedTombstone
 }
 
 // ConfirmsTombstone reports whether a disk with the records of a key, oldest first, agrees to
 // purge tombstone. It must be the oldest, or its removal would expose a deleted version.
-func ConfirmsTombstone(records []disk.Record, tombstone disk.Version) bool {
-	return len(records) > 0 && records[0].Version == tombstone && records[0].Flags&disk.Marked != 0
+func ConfirmsTombstone(records []versioned.Record, tombstone versioned.Version) bool {
+	return len(records) > 0 && records[0].Version == tombstone && records[0].Flags&versioned.Marked != 0
 }
 
 // ChoosePurgeEpoch returns the lowest epoch above those of the disks and the tokens of the tombstones.
@@ -30,7 +30,7 @@ func ConfirmsTombstone(records []disk.Record, tombstone disk.Version) bool {
 // An absent key's request list starts at the purge epoch, since any earlier write may have been deleted
 // and purged. A lower epoch therefore lets more writes be resolved. With the newest token as
 // the epoch, each purge would leave the outcome of every running write to a new key unknown.
-func ChoosePurgeEpoch(disks []quorum.DiskEpochs, tombstones []disk.Change) uint64 {
+func ChoosePurgeEpoch(disks []diskset.DiskEpochs, tombstones []versioned.Change) uint64 {
 	var highest uint64
 	for _, epochs := range disks {
 		highest = max(highest, epochs.PurgeEpoch)

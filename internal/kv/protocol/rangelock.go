@@ -3,8 +3,8 @@ package protocol
 import (
 	"slices"
 
-	"skerry/internal/cluster/quorum"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 )
 
 // A range consists of the objects of a set that have the same preferred holder. That holder may lock
@@ -17,7 +17,7 @@ import (
 const RangeTokenCount = ticketTokenCount / 2
 
 // FindRange returns the range of the key name, which is the position of its preferred holder.
-func FindRange(set int, name string, allPositions quorum.Mask) int {
+func FindRange(set int, name string, allPositions diskset.Mask) int {
 	return SelectHolder(HashKey(set, name), allPositions)
 }
 
@@ -48,15 +48,17 @@ func (f RangeFence) Extend(process, lastToken uint64) RangeFence {
 }
 
 // IsSpeculative reports whether version was written without a key lock. The sequences under a key lock start at 1.
-func IsSpeculative(version disk.Version) bool { return version.Token != 0 && version.Sequence == 0 }
+func IsSpeculative(version versioned.Version) bool {
+	return version.Token != 0 && version.Sequence == 0
+}
 
 // ConfirmsBase is one voting disk's statement that a speculative version continues the right request list.
 // records are those of the key after the disk accepted the version, and base is what its holder found locally.
 //
 // V such disks intersect every write quorum and accept no older version any more. So no version between
 // the two is committed, or will be. Only then is the speculative version acknowledged and marked.
-func ConfirmsBase(records []disk.Record, speculative disk.Version, base CachedVersion, purgeFloor uint64) bool {
-	var newestOther disk.Version
+func ConfirmsBase(records []versioned.Record, speculative versioned.Version, base CachedVersion, purgeFloor uint64) bool {
+	var newestOther versioned.Version
 	for _, stored := range records {
 		if stored.Version != speculative {
 			newestOther = stored.Version
@@ -70,7 +72,7 @@ func ConfirmsBase(records []disk.Record, speculative disk.Version, base CachedVe
 // Its write was unconditional, so it is valid after any version. Its list is not, because the base may be
 // unconfirmed. previous is the list of the next older version, or of the absent key. It is nil if that version is
 // unmarked, which leaves the outcome of all earlier requests unknown.
-func RecoverRequestList(speculative disk.Version, own RequestList, previous *RequestList) RequestList {
+func RecoverRequestList(speculative versioned.Version, own RequestList, previous *RequestList) RequestList {
 	if previous == nil {
 		return RequestList{FirstToken: speculative.Token, IDs: own.IDs}
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/cluster/quorum"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 )
 
 // ticketTokenCount is the number of locks that a set may take between a gateway's latest reply
@@ -24,7 +24,7 @@ type Ticket struct{ MinToken, MaxToken uint64 }
 // NewOpenTicket returns a ticket that needs no round trip. It lets the holder
 // use the lock that it has, or take one, given the gateway's highestToken.
 func NewOpenTicket(minToken, highestToken uint64) Ticket {
-	return Ticket{MinToken: minToken, MaxToken: max(minToken, highestToken) + ticketTokenCount*quorum.TokenStep}
+	return Ticket{MinToken: minToken, MaxToken: max(minToken, highestToken) + ticketTokenCount*diskset.TokenStep}
 }
 
 // NewExactTicket returns a ticket for one lock.
@@ -42,7 +42,7 @@ func IsTicketExpired(expiresAt, now time.Duration) bool { return now > expiresAt
 
 // Predecessor is the version that a key had under a write lock. Every later write of the key has at least that Token.
 type Predecessor struct {
-	Version disk.Version
+	Version versioned.Version
 	Token   uint64
 }
 
@@ -50,7 +50,7 @@ type Predecessor struct {
 //
 // A key without a record may have been written, deleted and purged since. Purged tombstones
 // have tokens below purgeEpoch, so that is excluded unless the epoch has passed the predecessor's token.
-func MayReplace(predecessor Predecessor, current disk.Version, purgeEpoch uint64) bool {
+func MayReplace(predecessor Predecessor, current versioned.Version, purgeEpoch uint64) bool {
 	if current.IsZero() {
 		return purgeEpoch <= predecessor.Token
 	}
@@ -88,7 +88,7 @@ const (
 // That version supersedes all that the write can be part of, and inherits the list of the one
 // that it continues. The absence of id is proof only if the list covers the whole ticket. A purge
 // discards the list together with its tombstone, and a list that has grown too long is emptied.
-func ResolveOutcome(id RequestID, ticket Ticket, committed disk.Version, list RequestList) Outcome {
+func ResolveOutcome(id RequestID, ticket Ticket, committed versioned.Version, list RequestList) Outcome {
 	if committed.Token <= ticket.MaxToken {
 		panic(fmt.Sprintf("resolve from version=%v, expected a token above %d", committed, ticket.MaxToken))
 	}

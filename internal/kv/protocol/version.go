@@ -3,17 +3,17 @@ package protocol
 import (
 	"fmt"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 )
 
 // VersionReport is what the grants of one lock say about one version of its key.
 type VersionReport struct {
-	Version     disk.Version
-	Disks       quorum.Mask // those that have the version
-	IsMarked    bool        // some disk knows that it is committed
-	IsDecodable bool        // the grants contain enough shards
+	Version     versioned.Version
+	Disks       diskset.Mask // those that have the version
+	IsMarked    bool         // some disk knows that it is committed
+	IsDecodable bool         // the grants contain enough shards
 	IsTombstone bool
 }
 
@@ -64,7 +64,7 @@ func ChooseVersion(reports []VersionReport) Choice {
 //
 // Another majority could decide differently. Only the rewrite makes the choice final,
 // because its token is above that of every version that some other disk may still hold.
-func RecoverVersion(geometry topology.Geometry, reports []VersionReport, fenced quorum.Mask, scopeMinToken uint64) Choice {
+func RecoverVersion(geometry topology.Geometry, reports []VersionReport, fenced diskset.Mask, scopeMinToken uint64) Choice {
 	assertNewestFirst(reports)
 	if fenced.Count() < geometry.LockQuorum() {
 		panic(fmt.Sprintf("recovery from fencedCount=%d, expected at least %d", fenced.Count(), geometry.LockQuorum()))
@@ -99,7 +99,7 @@ func assertNewestFirst(reports []VersionReport) {
 
 // CachedVersion describes the version that a holder keeps with its lock.
 type CachedVersion struct {
-	Version    disk.Version
+	Version    versioned.Version
 	Token      uint64 // of the lock; 0 for a read lock
 	PurgeEpoch uint64 // of the lock
 }
@@ -110,7 +110,7 @@ type CachedVersion struct {
 // The holder's own newer writes do not count: it makes each of them current before anyone can
 // observe it. A purge does, because it may have removed the tombstone that would object. The disk
 // must read purgeFloor after newest, since a purge raises the floor before it removes anything.
-func IsCachedVersionValid(cached CachedVersion, newest disk.Version, purgeFloor uint64) bool {
+func IsCachedVersionValid(cached CachedVersion, newest versioned.Version, purgeFloor uint64) bool {
 	hasForeignWrite := newest.Compare(cached.Version) > 0 && newest.Token != cached.Token
 	return !hasForeignWrite && cached.PurgeEpoch >= purgeFloor
 }

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/storage/disk"
 )
 
 const (
@@ -38,10 +39,10 @@ func NewAbsentState(absenceToken uint64) *State {
 func (s *State) HasData() bool { return len(s.Data) == s.DataSize }
 
 // Encode returns the stored form of s, the state of the key name, and sets EncodedValue.
-func (s *State) Encode(name string, dataShards int) disk.Record {
+func (s *State) Encode(name string, dataShards int) versioned.Record {
 	header := make([]byte, 1, 64+len(s.ETag)+len(s.Meta))
 	header[0] = headerFormatVersion
-	isOpenScope := strings.HasPrefix(name, ScopeRecordPrefix) && len(s.Meta) > 0 && s.Meta[0] == ScopeOpen
+	isOpenScope := strings.HasPrefix(name, recordname.ScopeRecordPrefix) && len(s.Meta) > 0 && s.Meta[0] == ScopeOpen
 	if isOpenScope {
 		header[0] |= openScopeBit
 	}
@@ -61,24 +62,24 @@ func (s *State) Encode(name string, dataShards int) disk.Record {
 		header = wire.AppendUvarint(header, s.ScopeMinToken)
 		header = append(header, s.unknownTail...)
 	}
-	return disk.Record{Version: s.Version, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
+	return versioned.Record{Version: s.Version, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
 }
 
 // Flags returns the flags of the stored form.
-func (s *State) Flags() disk.Flags {
+func (s *State) Flags() versioned.Flags {
 	switch {
 	case !s.Exists:
-		return disk.Tombstone
+		return versioned.Tombstone
 	case s.HasExtents:
-		return disk.HasExtents
+		return versioned.HasExtents
 	}
 	return 0
 }
 
 // DecodeState decodes a stored record, without its Data. The result aliases the record's Header.
-func DecodeState(stored disk.Record) (*State, error) {
+func DecodeState(stored versioned.Record) (*State, error) {
 	d := wire.NewDecoder(stored.Header)
-	s := &State{Value: ReadValue(d, stored.Version, stored.Flags), Exists: stored.Flags&disk.Tombstone == 0}
+	s := &State{Value: ReadValue(d, stored.Version, stored.Flags), Exists: stored.Flags&versioned.Tombstone == 0}
 	s.EncodedValue = stored.Header[:len(stored.Header)-d.Len()]
 	s.Requests.FirstToken = d.Uvarint()
 	s.Requests.IDs = make([]protocol.RequestID, d.Count())
@@ -98,24 +99,24 @@ func DecodeState(stored disk.Record) (*State, error) {
 }
 
 // ParseValue decodes a stored record, without its Data. Meta aliases the record's Header.
-func ParseValue(stored disk.Record) (Value, error) {
+func ParseValue(stored versioned.Record) (Value, error) {
 	s, err := DecodeState(stored)
 	return s.Value, err
 }
 
 // ParseScope decodes a stored scope record. A malformed one is closed.
-func ParseScope(stored disk.Record) protocol.Scope {
+func ParseScope(stored versioned.Record) protocol.Scope {
 	s, err := DecodeState(stored)
 	isOpen := err == nil && stored.Header[0]&openScopeBit != 0
 	return protocol.Scope{IsKnown: true, IsOpen: isOpen, MinToken: s.ScopeMinToken}
 }
 
 // ReadValue decodes a State.EncodedValue. The result aliases the input of d.
-func ReadValue(d *wire.Decoder, version disk.Version, flags disk.Flags) Value {
+func ReadValue(d *wire.Decoder, version versioned.Version, flags versioned.Flags) Value {
 	if d.Byte()&^openScopeBit != headerFormatVersion {
 		d.Fail()
 	}
-	value := Value{Version: version, HasExtents: flags&disk.HasExtents != 0}
+	value := Value{Version: version, HasExtents: flags&versioned.HasExtents != 0}
 	value.ModTime = time.UnixMilli(int64(d.Uvarint()))
 	value.DataSize = d.Int(MaxDataSize)
 	value.ETag = d.Text()

@@ -6,18 +6,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/storage/disk"
 )
 
-func encodeExample(scopeMinToken uint64) disk.Record {
+func encodeExample(scopeMinToken uint64) versioned.Record {
 	state := State{
 		Value:         Value{ModTime: time.UnixMilli(5), ETag: "etag", Meta: []byte{ScopeOpen}, DataSize: 4},
 		Exists:        true,
 		Requests:      protocol.RequestList{FirstToken: 2, IDs: []protocol.RequestID{{Origin: 3, Sequence: 4}}},
 		ScopeMinToken: scopeMinToken,
 	}
-	return state.Encode(ScopeName("bucket"), 2)
+	return state.Encode(recordname.FormatScope("bucket"), 2)
 }
 
 func TestHeaderKeepsItsReleasedEncoding(t *testing.T) {
@@ -30,13 +31,13 @@ func TestRewritePreservesUnknownFields(t *testing.T) {
 	require.Equal(t, protocol.Scope{IsKnown: true, IsOpen: true, MinToken: 7}, ParseScope(stored))
 	state, err := DecodeState(stored)
 	require.NoError(t, err)
-	require.Equal(t, stored, state.Encode(ScopeName("bucket"), 2))
+	require.Equal(t, stored, state.Encode(recordname.FormatScope("bucket"), 2))
 }
 
 func FuzzDecodeState(f *testing.F) {
 	f.Add(encodeExample(7).Header)
 	f.Fuzz(func(t *testing.T, header []byte) {
-		decoded, err := DecodeState(disk.Record{Header: header})
+		decoded, err := DecodeState(versioned.Record{Header: header})
 		if err != nil {
 			return
 		}

@@ -4,11 +4,11 @@ package record
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 )
 
 // Errors of package kv. Its Write says which of them leave the outcome unknown.
@@ -34,19 +34,8 @@ const (
 	MaxDataSize = 2 << 20
 )
 
-// A scoped key can be written, other than deleted, only while the record of its scope in the same
-// set is open. This is how a bucket's deletion excludes writes without a bucket lookup per write.
-const (
-	// ScopedKeyPrefix starts the name of a scoped key. The scope and a NUL byte follow.
-	ScopedKeyPrefix = "o"
-	// ScopeRecordPrefix precedes a scope in the name of its record.
-	ScopeRecordPrefix = "S"
-	// ScopeOpen is the first Meta byte of a scope record that admits writes.
-	ScopeOpen = 1
-)
-
-// ScopeName returns the name of the record of scope.
-func ScopeName(scope string) string { return ScopeRecordPrefix + scope }
+// ScopeOpen is the first Meta byte of a scope record that admits writes.
+const ScopeOpen = 1
 
 // Key identifies a record. If Name has a slot, a gateway replaces Set once that slot has moved.
 type Key struct {
@@ -55,18 +44,11 @@ type Key struct {
 }
 
 // Scope returns the scope of k, or "" if it has none.
-func (k Key) Scope() string {
-	rest, isScoped := strings.CutPrefix(k.Name, ScopedKeyPrefix)
-	if !isScoped {
-		return ""
-	}
-	scope, _, _ := strings.Cut(rest, "\x00")
-	return scope
-}
+func (k Key) Scope() string { return recordname.FindScope(k.Name) }
 
 // Value is one version of a record. Its slices are shared and must not be modified.
 type Value struct {
-	Version    disk.Version
+	Version    versioned.Version
 	ModTime    time.Time // by the holder's clock; never used for ordering
 	ETag       string
 	Meta       []byte // replicated on every disk
@@ -79,7 +61,7 @@ type Value struct {
 type Condition struct {
 	IfMatch, IfNoneMatch string
 	// IfVersion can fail without an intervening write, because recovery renumbers a version.
-	IfVersion disk.Version
+	IfVersion versioned.Version
 }
 
 // Check returns ErrNotFound or ErrPreconditionFailed unless current meets c.

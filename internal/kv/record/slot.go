@@ -1,35 +1,15 @@
 package record
 
 import (
-	"strings"
-
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
-)
-
-// In the names of uploads and parts, the object's key is followed by further fields. Escaping
-// its NUL bytes makes the terminator unambiguous, and preserves key order and prefixes.
-const (
-	EscapedNUL    = "\x00\x01"
-	KeyTerminator = "\x00\x00"
 )
 
 // FindSlot returns the slot of the record name. A name without one, such as
 // a scope's, belongs to a particular set and never moves. docs/object-format.md lists the names.
 func FindSlot(layout *topology.Topology, name string) (slot topology.Slot, hasSlot bool) {
-	if name == "" {
-		return 0, false
-	}
-	bucket, key, hasKey := strings.Cut(name[1:], "\x00")
-	switch name[0] {
-	case 'o':
-		hasSlot = hasKey
-	case 'U', 'P':
-		key, _, hasSlot = strings.Cut(key, KeyTerminator)
-		key = strings.ReplaceAll(key, EscapedNUL, "\x00")
-	case 'B', 'C', 'L', 'Q':
-		hasSlot = !hasKey
-	}
+	bucket, key, hasSlot := recordname.FindSlotKey(name)
 	return layout.LocateSlot(bucket, key), hasSlot
 }
 

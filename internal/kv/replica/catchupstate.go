@@ -3,6 +3,7 @@ package replica
 import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/storage/disk"
 )
 
@@ -29,7 +30,7 @@ func (s *catchUpState) decode(d *wire.Decoder) {
 	for position := range s.cursors {
 		s.cursors[position] = readCursor(d)
 	}
-	s.gaps = quorum.ReadMask(d)
+	s.gaps = diskset.ReadMask(d)
 	s.isBlank = d.Bool()
 	s.comparison = readComparison(d)
 }

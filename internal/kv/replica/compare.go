@@ -7,6 +7,8 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/rpc"
 )
 
 // comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
@@ -31,7 +33,7 @@ func (c *comparison) append(b []byte) []byte {
 
 func readComparison(d *wire.Decoder) comparison {
 	return comparison{
-		isActive: d.Bool(), gaps: quorum.ReadMask(d), nextKey: d.Text(),
+		isActive: d.Bool(), gaps: diskset.ReadMask(d), nextKey: d.Text(),
 		isInLogOrder: d.Bool(), logPeer: d.Int(quorum.MaxDiskCount - 1), logPosition: d.Uvarint(),
 	}
 }
@@ -66,7 +68,7 @@ func (f *follower) advanceComparison(ctx context.Context) error {
 func (r *replica) comparePage(ctx context.Context, startAt string, keyLimit int) (nextKey string, keyCount int, err error) {
 	request := ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
 	encoded := request.Append(nil)
-	replies, found, err := r.gatherSources(ctx, MethodScan, func(int) []byte { return encoded })
+	replies, found, err := r.gatherSources(ctx, rpc.ScanRecords, func(int) []byte { return encoded })
 	if err != nil {
 		return "", 0, err
 	}

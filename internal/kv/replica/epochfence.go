@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
 // epochFence is what this server knows about the fences of one set.
@@ -48,7 +49,7 @@ func (s *Service) FenceMove(ctx context.Context, move *topology.Move, epoch uint
 }
 
 func (f *epochFence) runRound(set *quorum.Set, epoch uint64) error {
-	plan := quorum.Plan{Class: transport.Control, Method: methodFenceEpoch, Initial: set.DiskCount, Minimum: set.WriteQuorum()}
+	plan := quorum.Plan{Class: transport.Control, Method: rpc.FenceEpoch, Initial: set.DiskCount, Minimum: set.WriteQuorum()}
 	var round quorum.Round
 	err := round.Run(set, plan, quorum.Broadcast(wire.AppendUvarint(nil, epoch))).Err
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
@@ -148,7 +149,7 @@ func (r *replica) readPeerShards(ctx context.Context, requests *shardRequests, h
 	}
 	// An error means only that some target did not deliver.
 	replies, _ := r.set.Gather(readContext, quorum.GatherPlan{
-		Class: transport.Heal, Method: MethodRead, Targets: requests.targets,
+		Class: transport.Heal, Method: rpc.ReadRecords, Targets: requests.targets,
 		BuildRequest: func(position int) []byte {
 			request := ReadRequest{Detail: requests.detail}
 			for _, key := range requests.keys[position] {

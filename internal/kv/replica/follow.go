@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica/replicapb"
 )
@@ -124,7 +125,7 @@ func (f *follower) buildPollRequest(position int) *replicapb.PollRequest {
 // pollPeers runs one poll and acts on it. It reports whether the next poll should follow at once.
 func (f *follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	hasJoined := f.table.Load() != nil
-	replies, found, err := f.gatherSources(ctx, methodPoll, func(position int) []byte {
+	replies, found, err := f.gatherSources(ctx, rpc.PollChanges, func(position int) []byte {
 		return wire.AppendMessage(nil, f.buildPollRequest(position))
 	})
 	f.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -70,7 +71,7 @@ func (r *replica) queryPeers(ctx context.Context, targets quorum.Mask, requests 
 	startTime := time.Now()
 	// An error means only that some target did not confirm.
 	replies, _ := r.set.Gather(ctx, quorum.GatherPlan{
-		Class: transport.Small, Method: methodConfirmWrites, Targets: targets,
+		Class: transport.Small, Method: rpc.ConfirmWrites, Targets: targets,
 		BuildRequest: func(position int) []byte { return requests[position] },
 		IsSufficient: func(replies *quorum.Replies) bool {
 			mayIgnoreSilent := time.Since(startTime) >= arrivalTimeout

@@ -6,6 +6,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
 // latePolls reads the change logs of the peers that are too slow for the common poll.
@@ -40,7 +41,7 @@ func (f *follower) startLatePolls(ctx context.Context, peers quorum.Mask) {
 		request := wire.AppendMessage(nil, f.buildPollRequest(position))
 		f.late.running |= quorum.MaskOf(position)
 		f.service.workers.Go(func() {
-			body, err := f.callPeer(ctx, position, methodPoll, request)
+			body, err := f.callPeer(ctx, position, rpc.PollChanges, request)
 			result := latePollResult{position: position, err: err}
 			if err == nil {
 				result.reply, result.err = decodePollReply(body)

@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/replica/replicapb"
 	"skerry/internal/storage/disk"
 )
@@ -114,7 +115,7 @@ func (f *follower) readLogPage(ctx context.Context, peer int, position uint64) (
 	for range logAttemptCount {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		var body []byte
-		body, err = f.callPeer(attemptContext, peer, methodScanLog, request)
+		body, err = f.callPeer(attemptContext, peer, rpc.ScanLog, request)
 		cancel()
 		if err == nil {
 			page = &replicapb.ScanLogReply{}

@@ -3,45 +3,26 @@ package replica
 import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
 
 // Every request starts with quorum.Set.AppendPrefix, and every reply with AppendReplyPrefix.
-const (
-	// MethodGrant takes a GrantRequest and returns its scope's MinToken and the versions, unless DetailNone was requested.
-	MethodGrant transport.Method = iota + 10
-	// MethodRelease is one-way and takes a key.
-	MethodRelease
-	// MethodRevoke is one-way, from a disk to a holder, and takes a Revocation.
-	MethodRevoke
-	// MethodWrite takes a WriteRequest followed by AppendPayloadHead and the payload.
-	MethodWrite
-	// MethodMark is one-way and takes a MarkRequest.
-	MethodMark
-	// MethodValidate takes a ValidateRequest.
-	MethodValidate
-	// MethodRead takes a ReadRequest and returns a source state byte and each key's versions.
-	MethodRead
-	// MethodScan takes a ScanRequest and returns what ScanMerger.Add reads.
-	MethodScan
-	// MethodRepair is one-way and takes a key that the disk should repair.
-	MethodRepair
-	methodPoll
-	methodScanLog
-	methodPreparePurge
-	methodCompletePurge
-	methodConfirmWrites
-	// MethodGrantRange takes a RangeRequest.
-	MethodGrantRange
-	methodFenceEpoch
-	// MethodExport takes an ExportRequest, and returns whether the scope is open and then what MethodGrant does.
-	MethodExport
-	// MethodScanBatch takes a quorum.Batch of MethodScan requests.
-	MethodScanBatch
-)
+//
+//   - rpc.GrantLock takes a GrantRequest and returns its scope's MinToken and the versions, unless DetailNone was requested.
+//   - rpc.ReleaseLock is one-way and takes a key.
+//   - rpc.RevokeLock is one-way, from a disk to a holder, and takes a Revocation.
+//   - rpc.WriteRecord takes a WriteRequest followed by AppendPayloadHead and the payload.
+//   - rpc.MarkRecord is one-way and takes a MarkRequest.
+//   - rpc.ValidateRecord takes a ValidateRequest.
+//   - rpc.ReadRecords takes a ReadRequest and returns a source state byte and each key's versions.
+//   - rpc.ScanRecords takes a ScanRequest and returns what ScanMerger.Add reads.
+//   - rpc.RepairRecord is one-way and takes a key that the disk should repair.
+//   - rpc.GrantRange takes a RangeRequest.
+//   - rpc.ExportRecord takes an ExportRequest, and returns whether the scope is open and then what rpc.GrantLock does.
+//   - rpc.ScanBatch takes a quorum.Batch of rpc.ScanRecords requests.
 
 // Detail selects how much of a key's state a reply carries.
 type Detail uint8
@@ -100,7 +81,7 @@ func (r Revocation) append(b []byte) []byte {
 	return wire.AppendInt(b, r.Requester.Position)
 }
 
-// ReadRevocation decodes the body of a MethodRevoke message.
+// ReadRevocation decodes the body of an rpc.RevokeLock message.
 func ReadRevocation(d *wire.Decoder) Revocation {
 	return Revocation{Key: d.Text(), Requester: lock.Priority{StartTime: d.Uint64(), Position: d.Int(quorum.MaxDiskCount - 1)}}
 }
@@ -145,7 +126,7 @@ func readWriteRequest(d *wire.Decoder) (r WriteRequest) {
 	r.Record = readRecord(d)
 	if protocol.IsSpeculative(r.Record.Version) {
 		r.Base = ReadVersion(d)
-		r.BaseReaders = quorum.ReadMask(d)
+		r.BaseReaders = diskset.ReadMask(d)
 	}
 	return r
 }
@@ -163,7 +144,7 @@ func (r MarkRequest) Append(b []byte) []byte {
 }
 
 func readMarkRequest(d *wire.Decoder) MarkRequest {
-	return MarkRequest{Key: d.Text(), Version: ReadVersion(d), Acknowledged: quorum.ReadMask(d)}
+	return MarkRequest{Key: d.Text(), Version: ReadVersion(d), Acknowledged: diskset.ReadMask(d)}
 }
 
 // ValidateRequest asks whether a holder's cached version is still the newest.

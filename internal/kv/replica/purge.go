@@ -11,6 +11,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
@@ -46,9 +47,9 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 			IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == all },
 		})
 	}
-	defer r.set.Notify(all, MethodRelease, wire.AppendString(r.set.AppendPrefix(nil), purgeLockKey), false)
+	defer r.set.Notify(all, rpc.ReleaseLock, wire.AppendString(r.set.AppendPrefix(nil), purgeLockKey), false)
 	grant := GrantRequest{Key: purgeLockKey, Token: token, StartTime: uint64(time.Now().UnixNano())}
-	granted, err := askAll(MethodGrant, transport.Control, grant.Append(nil))
+	granted, err := askAll(rpc.GrantLock, transport.Control, grant.Append(nil))
 	if err != nil {
 		return 0, fmt.Errorf("take the purge lock: %w", err)
 	}
@@ -59,7 +60,7 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 	preparation := wire.AppendUvarint(nil, token)
 	preparation = wire.AppendUvarint(preparation, epoch)
 	preparation = wire.AppendUvarint(preparation, droppedEpoch)
-	prepared, err := askAll(methodPreparePurge, transport.Heal, appendChanges(preparation, tombstones))
+	prepared, err := askAll(rpc.PreparePurge, transport.Heal, appendChanges(preparation, tombstones))
 	if err != nil {
 		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
 	}
@@ -76,7 +77,7 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 	if len(confirmed) == 0 && droppedEpoch == 0 {
 		return 0, nil
 	}
-	if _, err := askAll(methodCompletePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
+	if _, err := askAll(rpc.CompletePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
 		return 0, fmt.Errorf("complete purge epoch=%d: %w", epoch, err)
 	}
 	return len(confirmed), nil

@@ -7,8 +7,8 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/kv/record"
 )
 
 // rangeContentionTime is how long a disk refuses to lock a range after another holder used one of
@@ -87,7 +87,7 @@ func (r *replica) handleGrantRange(c call, body []byte) error {
 // checkRange refuses a token for key that a range lock reserves for another process.
 // The reply then makes the sender skip the lock's tokens.
 func (r *replica) checkRange(key string, sender int, process, token uint64) error {
-	if !strings.HasPrefix(key, record.ScopedKeyPrefix) {
+	if !strings.HasPrefix(key, recordname.ScopedKeyPrefix) {
 		return nil
 	}
 	index := protocol.FindRange(r.set.Index, key, r.set.AllPositions())

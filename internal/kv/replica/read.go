@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
 
@@ -114,7 +115,7 @@ func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy 
 	set, request := s.sets.Get(setIndex), ReadRequest{[]string{key}, DetailShards}.Append(nil)
 	purgeFloor := set.View.State().PurgeFloor
 	replies, err := set.Gather(ctx, quorum.GatherPlan{
-		Class: transport.Small, Method: MethodRead, Targets: set.AllPositions(),
+		Class: transport.Small, Method: rpc.ReadRecords, Targets: set.AllPositions(),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == set.AllPositions() },
 	})

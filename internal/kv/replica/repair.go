@@ -13,6 +13,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -109,7 +110,7 @@ func (c *pacedCopier) wait() error { return c.copies.Wait() }
 func (r *replica) repairKeys(ctx context.Context, keys []string, mode repairMode) error {
 	for page := range slices.Chunk(keys, comparePageSize) {
 		request := ReadRequest{Keys: page, Detail: DetailVersions}.Append(nil)
-		replies, found, err := r.gatherSources(ctx, MethodRead, func(int) []byte { return request })
+		replies, found, err := r.gatherSources(ctx, rpc.ReadRecords, func(int) []byte { return request })
 		if err != nil {
 			return err
 		}

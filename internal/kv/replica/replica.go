@@ -11,7 +11,9 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -75,7 +77,7 @@ func openReplica(service *Service, set *quorum.Set, store *disk.Store, queue *re
 	_, err := r.loadState(membershipStateName, func(d *wire.Decoder) {
 		r.tokenCeiling.Store(d.Uvarint())
 		r.purgeEpoch.Store(d.Uvarint())
-		set.View.Merge(quorum.ReadSetState(d))
+		set.View.Merge(diskset.ReadSetState(d))
 	})
 	if err = errors.Join(err, r.loadScopes(), r.detectRecords()); err != nil {
 		return nil, err
@@ -228,7 +230,7 @@ func (r *replica) joinSet(ctx context.Context, peerCeiling uint64) error {
 		return err
 	}
 	r.table.Store(r.service.options.Locks.NewTable(r.set, floor, func(holders quorum.Mask, key string, requester lock.Priority) {
-		r.set.Notify(holders, MethodRevoke, Revocation{key, requester}.append(r.set.AppendPrefix(nil)), true)
+		r.set.Notify(holders, rpc.RevokeLock, Revocation{key, requester}.append(r.set.AppendPrefix(nil)), true)
 	}))
 	return nil
 }

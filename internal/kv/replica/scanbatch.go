@@ -15,7 +15,7 @@ import (
 // cost less than waking further threads, but the seeks of several disks must overlap.
 const parallelScanDelay = time.Millisecond
 
-// scanBatch is a request of MethodScanBatch in progress.
+// scanBatch is a request of rpc.ScanBatch in progress.
 type scanBatch struct {
 	request                     *transport.Request
 	scans                       []batchedScan

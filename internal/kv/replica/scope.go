@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -22,14 +23,14 @@ type scopeTable struct {
 
 func (r *replica) loadScopes() error {
 	r.scopes.scopes = map[string]versionedScope{}
-	return r.store.Scan(record.ScopeRecordPrefix, ComputePrefixEnd(record.ScopeRecordPrefix), func(key string, records []disk.Record) (string, bool) {
+	return r.store.Scan(recordname.ScopeRecordPrefix, ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []disk.Record) (string, bool) {
 		r.scopes.update(key, records[len(records)-1])
 		return "", true
 	})
 }
 
 func (t *scopeTable) update(key string, stored disk.Record) {
-	name, isScope := strings.CutPrefix(key, record.ScopeRecordPrefix)
+	name, isScope := strings.CutPrefix(key, recordname.ScopeRecordPrefix)
 	if !isScope {
 		return
 	}

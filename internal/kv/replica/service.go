@@ -22,6 +22,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -81,23 +82,23 @@ func NewService(options Options) *Service {
 		options: options, sets: quorum.NewSets(options.Transport, options.Layout),
 		codec: erasure.NewCodec(options.Layout.Current().Geometry.DiskCount),
 	}
-	s.handle(MethodGrant, (*replica).handleGrant)
-	s.handle(MethodGrantRange, (*replica).handleGrantRange)
-	s.handle(methodFenceEpoch, (*replica).handleFenceEpoch)
-	s.handle(MethodExport, (*replica).handleExport)
-	s.handle(MethodRelease, (*replica).handleRelease)
-	s.handle(MethodWrite, (*replica).handleWrite)
-	s.handle(MethodMark, (*replica).handleMark)
-	s.handle(MethodValidate, (*replica).handleValidate)
-	s.handle(MethodRead, (*replica).handleRead)
-	s.handle(MethodScan, (*replica).handleScan)
-	options.Transport.Handle(MethodScanBatch, s.handleScanBatch)
-	s.handle(MethodRepair, (*replica).handleRepair)
-	s.handle(methodPoll, (*replica).handlePoll)
-	s.handle(methodScanLog, (*replica).handleScanLog)
-	s.handle(methodPreparePurge, (*replica).handlePreparePurge)
-	s.handle(methodCompletePurge, (*replica).handleCompletePurge)
-	s.handle(methodConfirmWrites, (*replica).handleConfirmWrites)
+	s.handle(rpc.GrantLock, (*replica).handleGrant)
+	s.handle(rpc.GrantRange, (*replica).handleGrantRange)
+	s.handle(rpc.FenceEpoch, (*replica).handleFenceEpoch)
+	s.handle(rpc.ExportRecord, (*replica).handleExport)
+	s.handle(rpc.ReleaseLock, (*replica).handleRelease)
+	s.handle(rpc.WriteRecord, (*replica).handleWrite)
+	s.handle(rpc.MarkRecord, (*replica).handleMark)
+	s.handle(rpc.ValidateRecord, (*replica).handleValidate)
+	s.handle(rpc.ReadRecords, (*replica).handleRead)
+	s.handle(rpc.ScanRecords, (*replica).handleScan)
+	options.Transport.Handle(rpc.ScanBatch, s.handleScanBatch)
+	s.handle(rpc.RepairRecord, (*replica).handleRepair)
+	s.handle(rpc.PollChanges, (*replica).handlePoll)
+	s.handle(rpc.ScanLog, (*replica).handleScanLog)
+	s.handle(rpc.PreparePurge, (*replica).handlePreparePurge)
+	s.handle(rpc.CompletePurge, (*replica).handleCompletePurge)
+	s.handle(rpc.ConfirmWrites, (*replica).handleConfirmWrites)
 	return s
 }
 

@@ -43,7 +43,7 @@ func (r *replica) appendSourceState(b []byte) []byte { return append(b, byte(r.g
 
 func readSourceState(d *wire.Decoder) sourceState { return sourceState(d.Byte()) }
 
-// ReadIsVoting decodes the first byte of a reply to MethodRead.
+// ReadIsVoting decodes the first byte of a reply to rpc.ReadRecords.
 func ReadIsVoting(d *wire.Decoder) bool { return readSourceState(d)&sourceVoting != 0 }
 
 // sources are the disks, this one included, whose replies a round of healing counts.

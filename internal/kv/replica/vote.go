@@ -8,9 +8,9 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
 
@@ -62,7 +62,7 @@ func (r *replica) handleGrant(c call, body []byte) error {
 		if err := r.admitToken(request.Key, c.sender, request.Process, request.Token); err != nil {
 			return err
 		}
-		if strings.HasPrefix(request.Key, record.ScopeRecordPrefix) {
+		if strings.HasPrefix(request.Key, recordname.ScopeRecordPrefix) {
 			r.observeRangeTokens() // A scope's MinToken must exceed them.
 		}
 	}

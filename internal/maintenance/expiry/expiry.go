@@ -19,6 +19,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
+	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
 )
@@ -42,7 +43,7 @@ type Options struct {
 	Gate    *format.Gate
 	Pacer   *pace.Pacer
 	// ObserveDeletion is called for each object or upload that this server deletes.
-	ObserveDeletion func(object.Name)
+	ObserveDeletion func(recordname.Name)
 	Logger          *slog.Logger
 }
 
@@ -113,7 +114,7 @@ func (s *Scheduler) refreshJobs(ctx context.Context) error {
 		s.jobs = nil
 		return nil
 	}
-	revisions, err := s.options.Objects.ListConfigurations(ctx, object.KindLifecycle)
+	revisions, err := s.options.Objects.ListConfigurations(ctx, recordname.KindLifecycle)
 	if err != nil {
 		return fmt.Errorf("list the buckets with rules: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/object"
@@ -137,8 +138,8 @@ func (f *Finder) listOwnedShards(name string, shards ownedShards) error {
 	if err := listFrom(name, func(owner string) bool { return owner == name }); err != nil || name != objectName {
 		return err
 	}
-	parsed, _ := object.ParseName(name)
-	prefix := object.FormatPartPrefix(parsed.Bucket, parsed.Key)
+	parsed, _ := recordname.Parse(name)
+	prefix := recordname.FormatPartPrefix(parsed.Bucket, parsed.Key)
 	return listFrom(prefix, func(owner string) bool { return strings.HasPrefix(owner, prefix) })
 }
 

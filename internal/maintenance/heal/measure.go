@@ -11,11 +11,11 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal/healpb"
 	"skerry/internal/maintenance/repair"
-	"skerry/internal/object"
 	"skerry/internal/storage/disk"
 )
 
@@ -192,11 +192,11 @@ func (h *healer) listUnrepairable() (count int, listed []UnrepairableObject) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(failures))[:min(len(failures), maxListedObjects)] {
-		parsed, isValid := object.ParseName(name)
+		parsed, isValid := recordname.Parse(name)
 		reason := failures[name].Error()
 		if !isValid {
 			reason = fmt.Sprintf("record %q: %s", name, reason)
-		} else if parsed.Kind != object.KindObject {
+		} else if parsed.Kind != recordname.KindObject {
 			reason = fmt.Sprintf("%v: %s", parsed, reason)
 		}
 		listed = append(listed, UnrepairableObject{Bucket: parsed.Bucket, Key: parsed.Key, Reason: reason})

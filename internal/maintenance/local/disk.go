@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -95,11 +96,11 @@ func (d *Disk) SaveState(name string, value []byte) error {
 // FindObjectName returns the name of the object record that a part record or an
 // extent's owner belongs to. That record inherits the extents of completed parts.
 func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents bool) {
-	parsed, isValid := object.ParseName(name)
-	if isValid && parsed.Kind == object.KindPart {
+	parsed, isValid := recordname.Parse(name)
+	if isValid && parsed.Kind == recordname.KindPart {
 		return d.Objects.LocateObject(parsed.Bucket, parsed.Key).Name, true
 	}
-	return name, isValid && parsed.Kind == object.KindObject
+	return name, isValid && parsed.Kind == recordname.KindObject
 }
 
 // ListReferrers returns the names of the records that may reference an extent of owner.

@@ -10,11 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
-)
-
-const (
-	methodAnnounceEpoch transport.Method = iota + 140
-	methodFetchLayout
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -50,8 +46,8 @@ func StartGossip(t *transport.Transport, layout *topology.Tracker, logger *slog.
 	ctx, cancel := context.WithCancel(context.Background())
 	g := &Gossip{transport: t, layout: layout, logger: logger, offers: make(chan announcement, topology.MaxSetSize), cancel: cancel}
 	g.announced.Store(new([]byte))
-	t.Handle(methodAnnounceEpoch, g.handleAnnouncement)
-	t.Handle(methodFetchLayout, func(request *transport.Request) { request.Reply(*g.announced.Load()) })
+	t.Handle(rpc.AnnounceEpoch, g.handleAnnouncement)
+	t.Handle(rpc.FetchLayout, func(request *transport.Request) { request.Reply(*g.announced.Load()) })
 	g.goroutines.Go(func() { g.announceEpochs(ctx) })
 	for range fetcherCount {
 		g.goroutines.Go(func() { g.fetchLayouts(ctx) })
@@ -86,7 +82,7 @@ func (g *Gossip) repeatAnnouncement(ctx context.Context, epoch uint64, supersede
 	// A repetition can wait to share a write with other traffic.
 	for notify := g.transport.Notify; ; notify = g.transport.NotifyLazy {
 		for server := range g.transport.CountServers() {
-			notify(server, transport.Control, methodAnnounceEpoch, message)
+			notify(server, transport.Control, rpc.AnnounceEpoch, message)
 		}
 		select {
 		case <-time.After(announcementInterval):
@@ -128,7 +124,7 @@ func (g *Gossip) fetchLayout(ctx context.Context, offer announcement) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	encoded, err := g.transport.Call(ctx, offer.server, transport.Small, methodFetchLayout)
+	encoded, err := g.transport.Call(ctx, offer.server, transport.Small, rpc.FetchLayout)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
@@ -42,7 +43,7 @@ func (r *Record) Refresh(ctx context.Context) (*topology.Topology, error) {
 func (r *Record) readNewest(ctx context.Context) (layout *topology.Topology, unchanged record.Condition, err error) {
 	for {
 		known := r.Layout.Current()
-		value, err := r.Records.Get(ctx, record.Key{Set: known.RecordSet, Name: record.LayoutName}, true)
+		value, err := r.Records.Get(ctx, record.Key{Set: known.RecordSet, Name: recordname.Layout}, true)
 		switch {
 		case errors.Is(err, record.ErrNotFound):
 			// No update has followed the one that named this set, so that one is known.
@@ -105,6 +106,6 @@ func (r *Record) writeDraft(ctx context.Context, set int, draft *topology.Topolo
 	if err != nil {
 		return nil, err
 	}
-	_, err = r.Records.Write(ctx, record.Key{Set: set, Name: record.LayoutName}, record.Write{ETag: rand.Text(), Data: encoded, Condition: condition})
+	_, err = r.Records.Write(ctx, record.Key{Set: set, Name: recordname.Layout}, record.Write{ETag: rand.Text(), Data: encoded, Condition: condition})
 	return layout, err
 }

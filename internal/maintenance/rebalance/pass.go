@@ -12,10 +12,10 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
-	"skerry/internal/object"
 )
 
 // cursorRecordName names the record, in a move's source, that holds a rebalancepb.Cursor. It belongs to no slot.
@@ -148,7 +148,7 @@ func forEachRecord(names []string, concurrency int, visit func(index int) error)
 	for index := range names {
 		group.Go(func() error {
 			if err := visit(index); err != nil {
-				name, _ := object.ParseName(names[index])
+				name, _ := recordname.Parse(names[index])
 				return fmt.Errorf("move %v: %w", name, err)
 			}
 			return nil

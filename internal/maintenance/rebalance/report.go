@@ -13,12 +13,12 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 )
 
-// methodReportSet takes the index of a set and returns a rebalancepb.SetReport.
-const methodReportSet transport.Method = 150
+// rpc.ReportSet takes the index of a set and returns a rebalancepb.SetReport.
 
 const (
 	reportTimeout = time.Second
@@ -52,7 +52,7 @@ func fetchReport(ctx context.Context, set *quorum.Set, position int) (*rebalance
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	server := set.Servers[position]
-	reply, err := set.Transport.Call(ctx, server, transport.Heal, methodReportSet, wire.AppendInt(nil, set.Index))
+	reply, err := set.Transport.Call(ctx, server, transport.Heal, rpc.ReportSet, wire.AppendInt(nil, set.Index))
 	if err != nil {
 		return nil, fmt.Errorf("ask %s about set %d: %w", topology.FormatServerName(server), set.Index, err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/testutil/memnet"
@@ -81,7 +82,7 @@ func TestCompletionThatOverlapsARelocationLeavesNoExtentBehind(t *testing.T) {
 		for round := range 24 {
 			request := f.uploadParts(fmt.Sprint(round), []byte("part"))
 			f.startMove(request.Key)
-			parts, _, err := f.Nodes[0].Records.Scan(f.ctx, record.ScanRequest{Prefix: object.FormatPartPrefix(bucket, request.Key), Limit: 1})
+			parts, _, err := f.Nodes[0].Records.Scan(f.ctx, record.ScanRequest{Prefix: recordname.FormatPartPrefix(bucket, request.Key), Limit: 1})
 			require.NoError(f, err)
 			var completion errgroup.Group
 			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, parts[0].Key.Name, func(context.Context, int64) {

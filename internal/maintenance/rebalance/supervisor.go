@@ -18,6 +18,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/pace"
@@ -43,7 +44,7 @@ type Supervisor struct {
 // NewSupervisor registers a method on t, so it must precede Transport.Start.
 func NewSupervisor(services local.Services, t *transport.Transport, layoutRecord topology.Updater) *Supervisor {
 	s := &Supervisor{services: services, layoutRecord: layoutRecord}
-	t.Handle(methodReportSet, s.handleReportSet)
+	t.Handle(rpc.ReportSet, s.handleReportSet)
 	return s
 }
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"skerry/internal/base/worker"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/replica"
-	"skerry/internal/object"
 )
 
 const maxRequestCount = 64
@@ -61,7 +61,7 @@ func planPasses(request Request) (passes []pass) {
 	if request.Bucket == "" {
 		return []pass{{stage: stageLog}}
 	}
-	for _, prefix := range object.ListNamePrefixes(request.Bucket, request.KeyPrefix) {
+	for _, prefix := range recordname.ListPrefixes(request.Bucket, request.KeyPrefix) {
 		passes = append(passes, pass{stage: stageRecords, nextName: prefix, endName: replica.ComputePrefixEnd(prefix)})
 	}
 	return passes

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/growing"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
@@ -107,7 +108,7 @@ func (s *store) gatherCopies(ctx, operationContext context.Context, sets []int, 
 }
 
 func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
-	value, err := s.records.Get(ctx, record.Key{Set: set, Name: record.KeyTableName}, true)
+	value, err := s.records.Get(ctx, record.Key{Set: set, Name: recordname.KeyTable}, true)
 	if errors.Is(err, record.ErrNotFound) {
 		return tableCopy{}, nil
 	}
@@ -165,7 +166,7 @@ func (s *store) updateCopy(ctx context.Context, set int, minLayoutEpoch uint64, 
 		if epoch := max(current.layoutEpoch, minLayoutEpoch); epoch > 0 {
 			write.Meta = wire.AppendUvarint(nil, epoch)
 		}
-		_, err = s.records.Write(ctx, record.Key{Set: set, Name: record.KeyTableName}, write)
+		_, err = s.records.Write(ctx, record.Key{Set: set, Name: recordname.KeyTable}, write)
 		if !errors.Is(err, record.ErrPreconditionFailed) {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
@@ -50,7 +51,7 @@ type Identity struct {
 	Set, Position int
 }
 
-// Package log describes these types and flags.
+// Package versioned describes these types and flags.
 type (
 	Version = log.Version
 	Flags   = log.Flags
@@ -88,11 +89,7 @@ const (
 type Cursor struct{ Run, Position uint64 }
 
 // Change describes one Put.
-type Change struct {
-	Key     string
-	Version Version
-	Flags   Flags
-}
+type Change = versioned.Change
 
 // ExtentID names an extent.
 type ExtentID [16]byte

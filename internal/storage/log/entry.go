@@ -63,16 +63,6 @@ const (
 	maxFixedEntrySize = PrefixSize + 40
 )
 
-// Location identifies the log entry that holds a record.
-type Location struct {
-	Position uint64
-	Size     uint32
-	// HasMark is set if that entry itself has the Marked flag.
-	HasMark bool
-}
-
-func (l Location) GetEnd() uint64 { return l.Position + uint64(l.Size) }
-
 // Operation is a change to one key. KindMark and KindRemove use only Version and location.
 type Operation struct {
 	Record

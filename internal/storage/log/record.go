@@ -1,6 +1,8 @@
 package log
 
-import "cmp"
+import (
+	"skerry/internal/format/versioned"
+)
 
 // Size limits of an entry, in bytes.
 const (
@@ -9,48 +11,19 @@ const (
 	MaxShardSize  = 16 << 20
 )
 
-// Version orders the writes of one key.
-type Version struct{ Token, Sequence uint64 }
-
-// Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
-func (v Version) Compare(other Version) int {
-	if v.Token != other.Token {
-		return cmp.Compare(v.Token, other.Token)
-	}
-	return cmp.Compare(v.Sequence, other.Sequence)
-}
-
-// IsZero reports whether v is the zero Version.
-func (v Version) IsZero() bool { return v == Version{} }
-
-// Flags is a bit set of record properties.
-type Flags uint8
-
-const (
-	// Tombstone denotes a deletion.
-	Tombstone Flags = 1 << iota
-	// Marked denotes a version that is known to be committed.
-	Marked
-	// HasExtents denotes a record that references extents.
-	HasExtents
-	// NoShard denotes a version whose shard this disk does not hold.
-	NoShard
-	// Essential lets a Put use the reserve, for a copy that reads or votes depend on. It is not stored.
-	Essential
-	// HasBody denotes a version whose stored bytes are all its data shards, not one shard. It needs format.Version2.
-	HasBody
+// Package versioned describes these types and flags.
+type (
+	Version  = versioned.Version
+	Flags    = versioned.Flags
+	Record   = versioned.Record
+	Location = versioned.Location
 )
 
-// Record is one version of a key.
-type Record struct {
-	Version    Version
-	Flags      Flags
-	DataShards uint8
-	// ShardSize is set by Put to the length of the shard, unless Flags has NoShard.
-	ShardSize uint32
-	// Header is opaque to the Store. Callers must not modify a returned Header.
-	Header []byte
-
-	// Location is set when the record is appended or decoded.
-	Location Location
-}
+const (
+	Tombstone  = versioned.Tombstone
+	Marked     = versioned.Marked
+	HasExtents = versioned.HasExtents
+	NoShard    = versioned.NoShard
+	Essential  = versioned.Essential
+	HasBody    = versioned.HasBody
+)

@@ -13,12 +13,13 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
+	"skerry/internal/format/rpc"
 	"skerry/internal/server"
 )
 
 // These methods are above the range that the server uses.
 const (
-	methodDiscard transport.Method = iota + 250
+	methodDiscard = rpc.FirstTestMethod + iota
 	methodGetPublished
 )
 

@@ -37,7 +37,7 @@ var moveMutations = []mutation{
 		original: "outdated < 0", replacement: "true", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "epoch-in-replies", directory: "cluster/quorum", function: "ReadSetState",
+		name: "epoch-in-replies", directory: "format/diskset", function: "ReadSetState",
 		original: "s.LayoutEpoch = ", replacement: "",
 		violations: "linearizability", schedule: "rolledBackSource",
 	},

@@ -64,7 +64,7 @@ var mutations = []mutation{
 		replacement: "return nil", violations: "durability|redundancy",
 	},
 	{
-		name: "incarnation-check", directory: "cluster/quorum", function: "IsSuperseded",
+		name: "incarnation-check", directory: "format/diskset", function: "IsSuperseded",
 		replacement: "return false", violations: "durability|linearizability",
 	},
 	{

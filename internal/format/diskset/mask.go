@@ -1,4 +1,6 @@
-package quorum
+// Package diskset defines what messages and stored state say about the disks of an
+// erasure set: subsets of their positions, their incarnations and the set's epochs.
+package diskset
 
 import (
 	"iter"

@@ -1,0 +1,98 @@
+// Package rpc is the table of the methods that servers call on each other.
+//
+// The numbers are part of the wire format: a released one is never changed or reused.
+// The package that handles a method defines its payloads.
+package rpc
+
+// Method selects the handler of a request.
+type Method uint8
+
+// Leases and pins, in package kv/lock.
+const (
+	RefreshLeases Method = 1
+	Pin           Method = 2
+	Unpin         Method = 3
+	CheckPin      Method = 4
+)
+
+// Records on one disk, in package kv/replica.
+const (
+	GrantLock      Method = 10
+	ReleaseLock    Method = 11
+	RevokeLock     Method = 12
+	WriteRecord    Method = 13
+	MarkRecord     Method = 14
+	ValidateRecord Method = 15
+	ReadRecords    Method = 16
+	ScanRecords    Method = 17
+	RepairRecord   Method = 18
+	PollChanges    Method = 19
+	ScanLog        Method = 20
+	PreparePurge   Method = 21
+	CompletePurge  Method = 22
+	ConfirmWrites  Method = 23
+	GrantRange     Method = 24
+	FenceEpoch     Method = 25
+	ExportRecord   Method = 26
+	ScanBatch      Method = 27
+)
+
+// A gateway's request to a key's holder, in package kv/forward.
+const (
+	Forward Method = 40
+)
+
+// Reports of faulty disks and peers, in package cluster/quorum.
+const (
+	ReportFaults Method = 50
+)
+
+// Extent shards, in package extent.
+const (
+	WriteShard     Method = 60
+	ReadShard      Method = 61
+	BatchShards    Method = 62
+	VerifyShard    Method = 63
+	RepairShard    Method = 64
+	GetExtentOwner Method = 65
+	ListExtents    Method = 66
+	PutShard       Method = 67
+)
+
+// Administration, in package api/admin.
+const (
+	DescribeServer   Method = 100
+	ListVotingSets   Method = 101
+	ListPeers        Method = 102
+	ListLocks        Method = 103
+	ReplaceDisk      Method = 104
+	DeclareLost      Method = 105
+	SetThrottle      Method = 106
+	StartSweep       Method = 107
+	ListTraffic      Method = 108
+	FindLaggingPeers Method = 109
+	Drain            Method = 110
+	ReadUsage        Method = 111
+	RefreshQuotas    Method = 112
+)
+
+// Upgrades and secrets, in package api/admin.
+const (
+	DescribeFormats Method = 130
+	RecordFormats   Method = 131
+	DescribeSecrets Method = 132
+)
+
+// Layouts, in package maintenance/membership.
+const (
+	AnnounceEpoch Method = 140
+	FetchLayout   Method = 141
+)
+
+// Slot moves, in package maintenance/rebalance.
+const (
+	ReportSet Method = 150
+)
+
+// FirstTestMethod and the numbers above it are reserved for test programs.
+const FirstTestMethod Method = 250
