@@ -19,7 +19,7 @@ const (
 )
 
 func (s *Service) isResponsive(set, position int) bool {
-	return s.transport.IsResponsive(s.findServer(set, position))
+	return s.transport.Health().IsResponsive(s.findServer(set, position))
 }
 
 // selectTargets returns the disks to send a new extent to, and the subset that

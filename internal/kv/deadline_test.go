@@ -48,7 +48,7 @@ func TestWriteFromBeforeAFreezeIsRefused(t *testing.T) {
 		ctx, end := gateway.Records.BeginClientWrite(t.Context(), key)
 		defer end()
 		writeText(t, c.Nodes[1].Records, key, "newer")
-		stalls := gateway.Transport.Stalls()
+		stalls := gateway.Transport.Clock().Stalls()
 		stalls.AdvanceTo(stalls.Now() + 30*time.Second)
 		time.Sleep(3 * time.Second) // A version that is read now is no predecessor.
 		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})

@@ -42,7 +42,7 @@ func newForwardedWrite(t *testing.T, c *testnode.Cluster, key record.Key) *forwa
 
 func (w *forwardedWrite) send(kind forward.Kind, holder int) forward.Reply {
 	w.request.Kind = kind
-	w.request.ExpiresAt = w.node.Transport.Stalls().Now() + time.Hour
+	w.request.ExpiresAt = w.node.Transport.Clock().Stalls().Now() + time.Hour
 	return forward.Send(w.t.Context(), w.node.Replicas.Sets().Get(w.request.Key.Set), holder, &w.request)
 }
 

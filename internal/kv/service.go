@@ -36,7 +36,7 @@ func NewService(options Options) *Service {
 	// Every gateway caches the same popular keys, whereas the holders' caches add up.
 	clientCacheBytes := cacheBytes / 8
 	return &Service{
-		Client: client.New(options.Replicas.Sets(), options.Transport.Stalls(), clientCacheBytes),
+		Client: client.New(options.Replicas.Sets(), options.Transport.Clock().Stalls(), clientCacheBytes),
 		Holder: holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
 	}
 }

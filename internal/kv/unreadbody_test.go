@@ -19,7 +19,7 @@ func TestPredecessorIsJudgedByTheAgeOfAnUnreadBody(t *testing.T) {
 		holder := c.Nodes[0].Records.FindHolder(key)
 		gatewayIndex := (holder + 1) % len(c.Nodes)
 		gateway := c.Nodes[gatewayIndex]
-		stalls := gateway.Transport.Stalls()
+		stalls := gateway.Transport.Clock().Stalls()
 		startTime := time.Now()
 		arrival := stalls.BeginArrival(stalls.Now())
 		ctx, end := gateway.Records.BeginClientWrite(stall.WithArrival(t.Context(), arrival), key)

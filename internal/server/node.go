@@ -228,7 +228,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))
 	options.Store.FS = blockingfs.Wrap(cmp.Or(options.Store.FS, vfs.Default))
 	options.Store.Cache, options.Store.Logger = n.indexCache, options.Logger
-	options.Store.GetRoundTrip = n.Transport.MedianRoundTrip
+	options.Store.GetRoundTrip = n.Transport.Health().MedianRoundTrip
 	options.Store.MeasureRecord = object.MeasureRecord
 	n.Disks = localdisk.NewManager(localdisk.Options{
 		Server: owner, Store: options.Store, IsMountRoot: options.IsMountRoot,

@@ -117,7 +117,7 @@ func newHTTPServer(node *Node, options Options, maxConnections int) (*httpserver
 	return httpserver.New(httpserver.Options{
 		Handler:         node.NewHTTPHandler(options.Config, options.Logger),
 		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
-		MaxConnections: maxConnections, Stalls: node.Transport.Stalls(), Logger: options.Logger,
+		MaxConnections: maxConnections, Stalls: node.Transport.Clock().Stalls(), Logger: options.Logger,
 	})
 }
 

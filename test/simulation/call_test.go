@@ -25,7 +25,7 @@ type pause struct {
 
 // receiveRequest does what the HTTP server does for a request whose last byte was sent at sendTime.
 func (c *client) receiveRequest(ctx context.Context, gateway *process, sendTime time.Duration) context.Context {
-	stalls := gateway.Transport.Stalls()
+	stalls := gateway.Transport.Clock().Stalls()
 	latest := gateway.latestPause.Load()
 	wasSentDuringPause := latest != nil && int64(sendTime) <= latest.endTime.Load()
 	var sentAfter time.Duration

@@ -99,7 +99,7 @@ func (in *injector) pauseFor(target *host, duration time.Duration) {
 	}
 	started := &pause{isClockFrozen: in.random.drawBool(0.5)}
 	started.endTime.Store(math.MaxInt64)
-	p.runInProcess(func() { started.lastClockReading = p.Transport.Stalls().Now() })
+	p.runInProcess(func() { started.lastClockReading = p.Transport.Clock().Stalls().Now() })
 	p.latestPause.Store(started)
 	p.isPaused.Store(true)
 	var frozenTime time.Duration

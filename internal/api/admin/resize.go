@@ -127,7 +127,7 @@ func (s *CommandServer) waitForActivation(ctx context.Context, removedIDs []int)
 	for {
 		layout, superseded := s.options.Layout.Watch()
 		isStarting := func(id int) bool {
-			return layout.Servers[id].State == topology.Joining && !slices.Contains(removedIDs, id) && !s.options.Transport.IsSilent(id)
+			return layout.Servers[id].State == topology.Joining && !slices.Contains(removedIDs, id) && !s.options.Transport.Health().IsSilent(id)
 		}
 		if !slices.ContainsFunc(layout.ListMembers(), isStarting) {
 			return

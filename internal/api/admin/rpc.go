@@ -114,8 +114,8 @@ func runOnAllServers[Reply any](ctx context.Context, s *CommandServer, call func
 }
 
 func (s *CommandServer) waitUntilSilent(ctx context.Context, server int) {
-	for clock.Sleep(ctx, silentTimeout+2*s.options.Transport.RoundTrip(server)) {
-		if s.options.Transport.IsSilent(server) {
+	for clock.Sleep(ctx, silentTimeout+2*s.options.Transport.Health().RoundTrip(server)) {
+		if s.options.Transport.Health().IsSilent(server) {
 			return
 		}
 	}
@@ -127,7 +127,7 @@ func (s *CommandServer) repeatWhileReconnecting(ctx context.Context, query func(
 	if query() {
 		return
 	}
-	stalls := s.options.Transport.Stalls()
+	stalls := s.options.Transport.Clock().Stalls()
 	stallEnd := stalls.FindLatestStallEnd(stall.MinDuration)
 	if stallEnd == 0 {
 		return

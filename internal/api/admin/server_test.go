@@ -132,7 +132,7 @@ func TestStatusRetriesOnlyAfterALongStall(t *testing.T) {
 		t.Run(stallDuration.String(), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 				c.Network.Pause(c.Address(5))
-				stalls := c.Nodes[0].Transport.Stalls()
+				stalls := c.Nodes[0].Transport.Clock().Stalls()
 				stalls.AdvanceTo(stalls.Now() + stallDuration)
 				start := time.Now()
 				status := service.GetStatus(t.Context())

@@ -37,7 +37,7 @@ func newFixture(t testing.TB, options s3api.Options) *fixture {
 	options.Objects, options.Keys = cluster.Nodes[0].Objects, cluster.Nodes[0].Keys
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	f := &fixture{t: t, cluster: cluster, handler: s3api.NewHandler(options)}
-	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, Stalls: cluster.Nodes[0].Transport.Stalls()})
+	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, Stalls: cluster.Nodes[0].Transport.Clock().Stalls()})
 	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
 	f = f.withKey(access.ReadWrite)
 	f.sendRequest("PUT /bucket", "").expectStatus("200")

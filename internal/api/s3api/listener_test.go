@@ -21,7 +21,7 @@ import (
 func newLimitedFixture(t *testing.T, maxConnections int) *fixture {
 	healthCheck := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 	f := newFixture(t, s3api.Options{Internal: healthCheck, Admission: admission.NewController(admission.Options{MaxBufferedBytes: 2 << 20})})
-	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, MaxConnections: maxConnections, Stalls: f.cluster.Nodes[0].Transport.Stalls()})
+	f.address = testhttp.StartServer(t, httpserver.Options{Handler: f.handler, MaxConnections: maxConnections, Stalls: f.cluster.Nodes[0].Transport.Clock().Stalls()})
 	f.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	return f
 }

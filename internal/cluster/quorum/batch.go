@@ -53,7 +53,7 @@ func (b *Batch) Start(r *Round, set *Set, plan Plan, exchange Exchange, finish f
 func (b *Batch) findSharedPositions(set *Set, plan *Plan) (shared Mask) {
 	for position := range (set.ReadablePositions() &^ plan.Excluded).Positions() {
 		server := set.Servers[position]
-		if b.byServer[server] != nil && set.Transport.IsResponsive(server) && shared.Count() < plan.Initial {
+		if b.byServer[server] != nil && set.Transport.Health().IsResponsive(server) && shared.Count() < plan.Initial {
 			shared |= MaskOf(position)
 		}
 	}

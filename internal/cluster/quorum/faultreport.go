@@ -140,7 +140,7 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 	servers = slices.Compact(servers)
 	report.silentServers = r.trackSilence(servers)
 	for _, server := range servers {
-		if r.transport.IsStuttering(server) {
+		if r.transport.Health().IsStuttering(server) {
 			report.stutteringServers = append(report.stutteringServers, server)
 		}
 	}
@@ -158,7 +158,7 @@ func (r *FaultReporter) trackSilence(servers []int) (silentServers []int) {
 	defer r.mutex.Unlock()
 	for _, server := range servers {
 		peer := r.getPeerLocked(server)
-		isSilent := r.transport.IsSilent(server)
+		isSilent := r.transport.Health().IsSilent(server)
 		if isSilent != peer.isSilent {
 			peer.isSilent = isSilent
 			peer.tickCount = 0
@@ -208,7 +208,7 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	}
 	for _, server := range report.stutteringServers {
 		if server < r.transport.CountServers() {
-			r.transport.WatchForStalls(server) // The fault may be the sender's, so this server judges for itself.
+			r.transport.Health().WatchForStalls(server) // The fault may be the sender's, so this server judges for itself.
 		}
 	}
 	for _, health := range r.listDisks(request.From, report.slowSets) {

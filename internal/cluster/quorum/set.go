@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 )
@@ -67,7 +68,7 @@ func (s *Set) FindPositions(server int) Mask {
 // ResponsivePositions returns the disks whose servers answer promptly.
 func (s *Set) ResponsivePositions() (responsive Mask) {
 	for position, server := range s.Servers {
-		if position == s.Position || s.Transport.IsResponsive(server) {
+		if position == s.Position || s.Transport.Health().IsResponsive(server) {
 			responsive |= MaskOf(position)
 		}
 	}
@@ -83,12 +84,12 @@ func (s *Set) findFastPositions() (fast Mask) {
 	}
 	var roundTrips [MaxDiskCount]time.Duration
 	for position, server := range s.Servers {
-		roundTrips[position] = s.Transport.RoundTrip(server)
+		roundTrips[position] = s.Transport.Health().RoundTrip(server)
 	}
 	sorted := roundTrips
 	slices.Sort(sorted[:len(s.Servers)])
 	for position, server := range s.Servers {
-		hasFullShare := s.Transport.SlowStartShare(server) == transport.FullShare
+		hasFullShare := s.Transport.Health().SlowStartShare(server) == health.FullShare
 		if position == s.Position || hasFullShare && roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
 			fast |= MaskOf(position)
 		}
@@ -137,7 +138,7 @@ func (s *Set) selectDeferred(targets Mask, requiredCount int) (deferred Mask) {
 	responsive := s.ResponsivePositions()
 	for position := range responsive.Positions() {
 		hasSpare := (responsive &^ deferred).Count() > requiredCount+1
-		if hasSpare && s.Transport.SlowStartShare(s.Servers[position]) < transport.FullShare {
+		if hasSpare && s.Transport.Health().SlowStartShare(s.Servers[position]) < health.FullShare {
 			deferred |= MaskOf(position)
 		}
 	}

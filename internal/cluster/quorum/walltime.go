@@ -22,7 +22,7 @@ type clockCorrection struct {
 // Now returns the time to store with a write: the local one, unless that is far from the median of the set's
 // servers. One wrong clock therefore cannot make new data look old enough to be deleted.
 func (s *Set) Now() time.Time {
-	now, _ := s.Transport.WallTime(s.Transport.Self())
+	now, _ := s.Transport.Clock().WallTime(s.Transport.Self())
 	correction := s.clockCorrection.Load()
 	if correction == nil || now.Sub(correction.computedAt).Abs() > correctionLifetime {
 		correction = &clockCorrection{computedAt: now}
@@ -38,7 +38,7 @@ func (s *Set) Now() time.Time {
 func (s *Set) listWallTimes() []time.Time {
 	var times []time.Time
 	for _, server := range s.Servers {
-		if wall, isKnown := s.Transport.WallTime(server); isKnown {
+		if wall, isKnown := s.Transport.Clock().WallTime(server); isKnown {
 			times = append(times, wall)
 		}
 	}

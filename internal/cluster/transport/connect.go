@@ -100,6 +100,7 @@ func (t *Transport) serveConnection(conn *securedConn) {
 	s := newSession(t, peer)
 	s.conn = conn
 	s.protocol = conn.protocol
+	s.health = t.health.NewConnection(conn.peer, healthLink{s})
 	s.sender = newSender(s, conn.tls, conn.socket)
 	conn.socket.startBuffering(s.sender)
 	t.goroutines.Go(s.sender.runWriter)
@@ -110,12 +111,11 @@ func (t *Transport) serveConnection(conn *securedConn) {
 
 	peer.attachSession(s)
 	s.closeIfOutdated()
-	peer.clock.setProcess(conn.processID)
 	if peer.connectCount.Load() > 1 {
 		t.options.Logger.Info("peer reconnected", "peer", peer.index)
 	}
 	s.close(s.readMessages(newFrameDecoder(conn.tls, &peer.receivedBytes)))
-	peer.detachSession(context.Cause(s.ctx))
+	peer.detachSession(s, context.Cause(s.ctx))
 	s.calls.close()
 	if t.ctx.Err() == nil {
 		t.options.Logger.Warn("peer disconnected", "peer", peer.index, "error", context.Cause(s.ctx))

@@ -25,7 +25,7 @@ func TestRestartedServerReconnects(t *testing.T) {
 		c.servers[1].Close()
 		require.ErrorIs(t, (<-results).err, ErrDisconnected)
 		require.Error(t, request.Context().Err())
-		require.False(t, c.servers[0].IsResponsive(1))
+		require.False(t, c.servers[0].Health().IsResponsive(1))
 		require.ErrorIs(t, (<-c.startCall(1, Small, methodEcho, 0, nil)).err, ErrNotSent)
 
 		time.Sleep(time.Minute)
@@ -67,7 +67,7 @@ func TestHandshakeRejectsMismatch(t *testing.T) {
 				c.startServer(1, modify)
 				time.Sleep(time.Second)
 				require.Contains(t, c.servers[0].PeerStats()[1].LastError, expectedError)
-				require.False(t, c.servers[0].IsResponsive(1))
+				require.False(t, c.servers[0].Health().IsResponsive(1))
 				require.Zero(t, c.servers[1].PeerStats()[0].ConnectCount)
 			})
 		})

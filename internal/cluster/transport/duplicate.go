@@ -33,11 +33,11 @@ func (t *Transport) checkUniqueProcess(peer *peerState, processID uint64, addres
 // confirmLiveness reports whether the peer of s answers a message that is sent after the call.
 // Input alone is no evidence, because it may have been buffered before the process ended.
 func (t *Transport) confirmLiveness(s *session) bool {
-	timestamp := max(t.stalls.Now(), 1)
+	timestamp := max(t.clusterClock.Stalls().Now(), 1)
 	s.sender.sendClockSample(requestsClockSample)
 	deadline := time.Now().Add(livenessTimeout)
-	for s.peer.responsive.Load() && time.Now().Before(deadline) && clock.Sleep(s.ctx, livenessPollInterval) {
-		if _, sample := s.peer.clock.getLatest(); sample.echo >= timestamp {
+	for t.health.IsResponsive(s.peer.index) && time.Now().Before(deadline) && clock.Sleep(s.ctx, livenessPollInterval) {
+		if t.clusterClock.HasEchoed(s.peer.index, timestamp) {
 			return true
 		}
 	}

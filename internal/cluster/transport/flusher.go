@@ -28,11 +28,11 @@ const (
 // flusher writes the small frames of all connections from one goroutine:
 // immediately while the write budget lasts, and in periodic rounds under load.
 type flusher struct {
-	clock  monotonicClock
-	wakeup chan struct{}
+	clock               monotonicClock
+	getTypicalRoundTrip func() time.Duration
+	wakeup              chan struct{}
 	// budgetTime is the time from which the write budget permits another write.
-	budgetTime       atomic.Int64
-	typicalRoundTrip atomic.Int64 // set by the health monitor
+	budgetTime atomic.Int64
 	// throttled is set from a round that exhausts the budget to one that does not.
 	throttled atomic.Bool
 
@@ -41,8 +41,8 @@ type flusher struct {
 	lazyTimer *time.Timer
 }
 
-func newFlusher(clock monotonicClock) *flusher {
-	f := &flusher{clock: clock, wakeup: make(chan struct{}, 1), lazyTimer: time.NewTimer(lazyFlushDelay)}
+func newFlusher(clock monotonicClock, getTypicalRoundTrip func() time.Duration) *flusher {
+	f := &flusher{clock: clock, getTypicalRoundTrip: getTypicalRoundTrip, wakeup: make(chan struct{}, 1), lazyTimer: time.NewTimer(lazyFlushDelay)}
 	f.budgetTime.Store(int64(-writeBurst))
 	return f
 }
@@ -74,7 +74,7 @@ func (f *flusher) hasBudget() bool { return !f.throttled.Load() && f.getDelay() 
 
 func (f *flusher) chargeWrite() {
 	now := f.clock.now()
-	writeInterval := min(max(time.Duration(f.typicalRoundTrip.Load())/writesPerRoundTrip, minWriteInterval), maxWriteInterval)
+	writeInterval := min(max(f.getTypicalRoundTrip()/writesPerRoundTrip, minWriteInterval), maxWriteInterval)
 	for {
 		previous := f.budgetTime.Load()
 		next := min(max(time.Duration(previous), now-writeBurst)+writeInterval, now+maxFlushDelay)

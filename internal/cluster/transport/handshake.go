@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"skerry/internal/cluster/clock"
 	"skerry/internal/cluster/transport/transportpb"
 	"skerry/internal/format"
 )
@@ -96,7 +97,11 @@ func (t *Transport) secureSocket(socket *socket, dialedPeer int) (*securedConn, 
 	if conn.isAnnouncement {
 		return conn, nil
 	}
-	return conn, t.checkContinuity(conn.tls, peer)
+	err = t.clusterClock.CheckContinuity(t.ctx, conn.tls, conn.peer, t.requestClockSample)
+	if errors.Is(err, clock.ErrRestored) {
+		t.cancel(err)
+	}
+	return conn, err
 }
 
 // exchangeHellos writes before it reads, so both sides can report a mismatch.

@@ -53,7 +53,7 @@ func (t *Transport) newHello(acceptor int) *transportpb.Hello {
 		TopologyDigest: t.options.TopologyDigest[:],
 		SenderIndex:    uint32(t.options.Self),
 		AcceptorIndex:  uint32(acceptor),
-		ProcessId:      t.processID,
+		ProcessId:      t.clusterClock.ProcessID(),
 		Address:        t.options.Addresses[t.options.Self],
 		DiskFormat:     uint32(versions.Disk),
 		ClusterFormat:  uint32(versions.Cluster),

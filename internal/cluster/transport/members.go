@@ -11,6 +11,8 @@ import (
 func (t *Transport) SetServers(servers []topology.Server) {
 	t.membershipMutex.Lock()
 	defer t.membershipMutex.Unlock()
+	t.clusterClock.SetServerCount(len(servers))
+	t.health.SetServers(servers)
 	peers := slices.Clone(t.listPeers())
 	knownCount := len(peers)
 	for index := range servers {

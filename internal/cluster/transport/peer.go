@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 )
@@ -15,16 +16,13 @@ var errReplaced = errors.New("replaced by a new connection")
 // peerState is what a Transport knows about one server, across connections.
 type peerState struct {
 	index int
-	clock peerClock
 	// server is the entry of the newest layout.
 	server atomic.Pointer[topology.Server]
 
-	// mutex guards onUnresponsive, lastError, duplicate and duplicateTime, and serializes changes of session and responsive.
-	mutex          sync.Mutex
-	session        atomic.Pointer[session] // nil while disconnected
-	responsive     atomic.Bool
-	onUnresponsive chan struct{} // nil without watchers
-	lastError      string
+	// mutex guards lastError, duplicate and duplicateTime, and serializes changes of session.
+	mutex     sync.Mutex
+	session   atomic.Pointer[session] // nil while disconnected
+	lastError string
 	// duplicate describes the second process with this name that was refused at duplicateTime.
 	duplicate     string
 	duplicateTime time.Time
@@ -32,8 +30,6 @@ type peerState struct {
 	announcedAddress     atomic.Pointer[string]
 	failedHandshakeCount atomic.Int32 // since the last successful one
 
-	isInSlowStart atomic.Bool
-	roundTrip     atomic.Int64
 	connectCount  atomic.Uint64
 	writeCount    atomic.Uint64
 	sentBytes     [ClassCount]atomic.Uint64
@@ -52,44 +48,20 @@ func (p *peerState) attachSession(s *session) {
 		p.mutex.Lock()
 	}
 	p.session.Store(s)
-	p.setResponsiveLocked(true)
+	s.transport.clusterClock.RecordConnect(p.index, s.conn.processID)
+	s.health.Attach(s.conn.processID)
 	p.lastError = ""
 	p.connectCount.Add(1)
 }
 
-func (p *peerState) detachSession(cause error) {
+func (p *peerState) detachSession(s *session, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastError = cause.Error()
-	p.setResponsiveLocked(false)
-	close(p.session.Swap(nil).detached)
-}
-
-// setResponsive reports whether it changed the state. It ignores a stale session s.
-func (p *peerState) setResponsive(s *session, responsive bool) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.session.Load() == s && p.setResponsiveLocked(responsive)
-}
-
-func (p *peerState) setResponsiveLocked(responsive bool) (hasChanged bool) {
-	hasChanged = p.responsive.Swap(responsive) != responsive
-	if !responsive && p.onUnresponsive != nil {
-		close(p.onUnresponsive)
-		p.onUnresponsive = nil
-	}
-	return hasChanged
-}
-
-// WatchUnresponsive returns a channel that is closed when IsResponsive(peer) next becomes false.
-func (t *Transport) WatchUnresponsive(peer int) <-chan struct{} {
-	p := t.getPeer(peer)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.onUnresponsive == nil {
-		p.onUnresponsive = make(chan struct{})
-	}
-	return p.onUnresponsive
+	s.health.Detach()
+	s.transport.clusterClock.RecordDisconnect(p.index)
+	p.session.Store(nil)
+	close(s.detached)
 }
 
 // recordError notes why an attempt to connect failed, unless another has succeeded meanwhile.
@@ -101,16 +73,6 @@ func (p *peerState) recordError(err error) {
 	}
 }
 
-// IsResponsive reports whether peer is connected, answers pings, and is not far
-// slower than the median peer. It is a routing hint and costs one atomic load.
-func (t *Transport) IsResponsive(peer int) bool { return t.getPeer(peer).responsive.Load() }
-
-// IsSilent reports whether peer is disconnected or leaves pings unanswered. A slow peer is unresponsive, but not silent.
-func (t *Transport) IsSilent(peer int) bool {
-	s := t.getPeer(peer).session.Load()
-	return s == nil || s.isSilent.Load()
-}
-
 // CountReceivedBytes returns the number of bytes received from peer since the start of the process.
 func (t *Transport) CountReceivedBytes(peer int) (byteCount uint64) {
 	state := t.getPeer(peer)
@@ -118,11 +80,6 @@ func (t *Transport) CountReceivedBytes(peer int) (byteCount uint64) {
 		byteCount += state.receivedBytes[class].Load()
 	}
 	return byteCount
-}
-
-// RoundTrip returns the smoothed round-trip time to peer, or 0 if it is unknown.
-func (t *Transport) RoundTrip(peer int) time.Duration {
-	return time.Duration(t.getPeer(peer).roundTrip.Load())
 }
 
 // Protocol returns the version negotiated with peer, or format.OldestProtocol while it is
@@ -167,8 +124,10 @@ func (t *Transport) PeerStats() []PeerStats {
 	stats := make([]PeerStats, t.CountServers())
 	for index, peer := range t.listPeers() {
 		stats[index] = peer.collectStats()
+		stats[index].Responsive = t.health.IsResponsive(index)
+		stats[index].RoundTrip = t.health.RoundTrip(index)
 		if stats[index].Responsive {
-			stats[index].HolderShare = float64(t.SlowStartShare(index)) / FullShare
+			stats[index].HolderShare = float64(t.health.SlowStartShare(index)) / health.FullShare
 		}
 	}
 	return stats
@@ -179,8 +138,6 @@ func (p *peerState) collectStats() PeerStats {
 	defer p.mutex.Unlock()
 	stats := PeerStats{
 		Peer:         p.index,
-		Responsive:   p.responsive.Load(),
-		RoundTrip:    time.Duration(p.roundTrip.Load()),
 		LastError:    p.lastError,
 		ConnectCount: p.connectCount.Load(),
 		WriteCount:   p.writeCount.Load(),

@@ -40,7 +40,6 @@ type sender struct {
 
 	mutex sync.Mutex // guards the following group
 	scheduler
-	probe       probe
 	delays      [ClassCount]delaySampler
 	urgency     flushUrgency // highest among the frames queued since the last batch
 	lastBatchAt time.Duration
@@ -70,7 +69,6 @@ func newSender(s *session, encryptor io.Writer, socket *socket) *sender {
 		clock:        s.transport.clock,
 		writerWakeup: make(chan struct{}, 1),
 		scheduler:    scheduler{window: newSendWindow()},
-		probe:        probe{state: pingRequested},
 		urgency:      flushNow,
 		plaintext:    bufio.NewWriterSize(encryptor, tlsRecordSize),
 		socket:       socket,
@@ -124,21 +122,13 @@ func (s *sender) handlePong(sentAt time.Duration) {
 	defer s.mutex.Unlock()
 	now := s.clock.now()
 	s.window.observeRoundTrip(now-sentAt, time.Now())
-	s.probe.recordPong(now-sentAt, now)
-	s.session.peer.roundTrip.Store(int64(s.probe.roundTrip))
+	s.session.health.RecordPong(sentAt, now)
 }
 
-// checkHealth advances the probe by one tick and sends a ping if one is due.
-func (s *sender) checkHealth(medianRoundTrip time.Duration) peerHealth {
-	hasCalls := s.session.calls.countCalls() > 0
+func (s *sender) requestFlush(urgency flushUrgency) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.probe.probePendingCalls(hasCalls)
-	health := s.probe.advanceTick(s.socket.received.Swap(false), medianRoundTrip)
-	if s.probe.state == pingRequested {
-		s.requestFlushLocked(flushSoon)
-	}
-	return health
+	s.requestFlushLocked(urgency)
 }
 
 // requestFlushLocked arranges for another goroutine to write the queued frames.
@@ -267,7 +257,7 @@ func (s *sender) collectBatch() (sizes [ClassCount]int) {
 	if now >= s.nextClockSampleAt {
 		s.batch.addSegment(s.encodeClockFrameLocked(now))
 	}
-	if s.probe.takePing(now, hasCalls) {
+	if s.session.health.TakePing(now, hasCalls) {
 		s.queues[Control].pushFrame(header{kind: kindPing, id: uint64(now)}, nil)
 	}
 	sizes = s.fillBatch(&s.batch, now)

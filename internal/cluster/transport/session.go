@@ -3,16 +3,16 @@ package transport
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/cluster/health"
 	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 )
 
 // session holds the calls in both directions for the lifetime of one connection.
-// A server's session with itself has no sender or conn, and dispatches synchronously.
+// A server's session with itself has no sender, conn or health, and dispatches synchronously.
 type session struct {
 	transport *Transport
 	peer      *peerState
@@ -21,7 +21,7 @@ type session struct {
 	sender    *sender
 	conn      *securedConn
 	protocol  format.Protocol
-	isSilent  atomic.Bool
+	health    *health.Connection
 
 	ctx   context.Context
 	close context.CancelCauseFunc

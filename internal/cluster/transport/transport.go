@@ -11,14 +11,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/resolver"
-	"skerry/internal/base/stall"
+	"skerry/internal/cluster/clock"
+	"skerry/internal/cluster/health"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
@@ -103,17 +103,8 @@ type Transport struct {
 	membershipMutex sync.Mutex
 	isDialing       bool
 
-	stalls    *stall.Monitor
-	processID uint64 // random, and never 0
-	// confirmedAt is the latest time, by stalls, that a peer has echoed. That peer would have
-	// revealed any earlier freeze of this process, or its restore from a snapshot.
-	confirmedAt          time.Duration
-	confirmationMutex    sync.Mutex // guards confirmedAt
-	earlyFreezeCheck     sync.Once
-	earlyFreezeCheckedAt atomic.Int64 // by stalls; 0 before the check
-	lastIsolatedAt       atomic.Int64 // by stalls; when at most half of the servers were last connected
-	medianUptime         atomic.Int64 // of all servers, at the latest health tick
-	overload             overloadDetector
+	clusterClock *clock.Clock
+	health       *health.Detector
 	// requiredVersions is the latest argument of RenewHandshakes.
 	requiredVersions atomic.Pointer[format.Versions]
 
@@ -159,15 +150,14 @@ func New(options Options) (*Transport, error) {
 	t := &Transport{options: options, authenticator: authenticator, clock: monotonicClock{time.Now()}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.dial = newDialFunc(t.ctx, options)
-	t.stalls = stall.NewMonitor()
-	t.processID = rand.Uint64() | 1
-	t.flusher = newFlusher(t.clock)
+	t.clusterClock = clock.New(options.Self, options.ReadWallClock)
+	t.health = health.NewDetector(options.Self, t.clusterClock.Stalls(), options.Logger)
+	t.flusher = newFlusher(t.clock, t.health.TypicalRoundTrip)
 	t.waiters.New = func() any { return newCallWaiter() }
 	t.peers.Store(new([]*peerState))
 	t.SetServers(listConfiguredServers(options.Addresses))
 	self := t.getPeer(options.Self)
 	self.session.Store(newSession(t, self))
-	self.responsive.Store(true)
 	return t, nil
 }
 
@@ -182,7 +172,7 @@ func (t *Transport) Handle(method Method, handler func(*Request)) {
 // Start begins to connect to the peers and returns without waiting for them.
 func (t *Transport) Start() {
 	t.goroutines.Go(func() { t.flusher.run(t.ctx) })
-	t.goroutines.Go(t.monitorPeers)
+	t.goroutines.Go(func() { t.health.Run(t.ctx) })
 	t.goroutines.Go(t.acceptConnections)
 	t.setDialing(true)
 }
@@ -198,7 +188,7 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// Done is closed when the Transport has stopped, by Close or with ErrRestored.
+// Done is closed when the Transport has stopped, by Close or with clock.ErrRestored.
 func (t *Transport) Done() <-chan struct{} { return t.ctx.Done() }
 
 // Err returns the reason for which the Transport has stopped, or nil.
@@ -206,3 +196,9 @@ func (t *Transport) Err() error { return context.Cause(t.ctx) }
 
 // Self returns this server's index.
 func (t *Transport) Self() int { return t.options.Self }
+
+// Health returns the failure detector that observes this Transport's connections.
+func (t *Transport) Health() *health.Detector { return t.health }
+
+// Clock returns the clock whose samples this Transport exchanges.
+func (t *Transport) Clock() *clock.Clock { return t.clusterClock }

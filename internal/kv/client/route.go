@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -73,7 +73,7 @@ func (r *route) selectHolder() {
 	// A server that has just returned gets its keys back in the order of their hashes.
 	for remaining := r.responsive &^ r.excluded; remaining != 0; {
 		candidate := protocol.SelectHolder(r.keyHash, remaining)
-		if int(r.keyHash%transport.FullShare) < r.set.Transport.SlowStartShare(r.set.Servers[candidate]) {
+		if int(r.keyHash%health.FullShare) < r.set.Transport.Health().SlowStartShare(r.set.Servers[candidate]) {
 			r.holder = candidate
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/cluster/clock"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
@@ -37,10 +38,10 @@ type call[T *Reply | []byte] struct {
 func startCall[T *Reply | []byte](set *quorum.Set, holder int, request *Request, decode func(transport.Payload) T) call[T] {
 	t, server := set.Transport, set.Servers[holder]
 	results := make(chan callResult[T], 2)
-	started := call[T]{transport: t, server: server, wasResponsive: server != t.Self() && t.IsResponsive(server), results: results}
-	var expiry transport.PeerTime
+	started := call[T]{transport: t, server: server, wasResponsive: server != t.Self() && t.Health().IsResponsive(server), results: results}
+	var expiry clock.PeerTime
 	if request.Kind == Write {
-		expiry = t.ConvertToPeerTime(server, request.ExpiresAt)
+		expiry = t.Clock().ConvertToPeerTime(server, request.ExpiresAt)
 	}
 	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
 	t.Go(server, transport.Small, rpc.Forward, replyTimeout, func(payload transport.Payload, err error) {
@@ -70,11 +71,11 @@ func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 		case <-unresponsive:
 		}
 		if c.wasResponsive {
-			unresponsive = c.transport.WatchUnresponsive(c.server)
+			unresponsive = c.transport.Health().WatchUnresponsive(c.server)
 		}
 		switch {
 		case len(c.results) > 0:
-		case c.wasResponsive && !c.transport.IsResponsive(c.server):
+		case c.wasResponsive && !c.transport.Health().IsResponsive(c.server):
 			return nil, fmt.Errorf("holder server=%d is unresponsive", c.server)
 		case reportsSilence && c.transport.CountReceivedBytes(c.server) == byteCount:
 			return nil, errSilent

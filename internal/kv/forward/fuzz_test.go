@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/transport"
+	"skerry/internal/cluster/clock"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -18,7 +18,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	for kind := range Rewrite + 1 {
 		example := Request{Kind: kind, Key: record.Key{Name: "name"}, Ticket: protocol.NewOpenTicket(1, 8), Predecessor: &protocol.Predecessor{Token: 2}}
 		example.Write = &record.Write{ETag: "etag", Meta: []byte("meta"), Data: []byte("data"), Condition: record.Condition{IfMatch: "*"}}
-		head, data := example.encode(nil, transport.PeerTime{})
+		head, data := example.encode(nil, clock.PeerTime{})
 		f.Add(append(head, data...))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {

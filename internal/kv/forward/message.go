@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/cluster/clock"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
@@ -73,7 +73,7 @@ type Request struct {
 }
 
 // encode appends the request to b, except for the Data of a write, which follows it.
-func (r *Request) encode(b []byte, expiry transport.PeerTime) (head, data []byte) {
+func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	b = append(b, byte(r.Kind))
 	b = wire.AppendString(b, r.Key.Name)
 	b = r.RelayTargets.Append(b)
@@ -139,11 +139,11 @@ func DecodeRequest(payload []byte, sets *quorum.Sets) (Request, error) {
 	}
 	r, expiry := readRequest(d)
 	r.Key.Set = set.Index
-	r.ExpiresAt = set.Transport.ConvertFromPeerTime(expiry)
+	r.ExpiresAt = set.Transport.Clock().ConvertFromPeerTime(expiry)
 	return r, d.Err()
 }
 
-func readRequest(d *wire.Decoder) (r Request, expiry transport.PeerTime) {
+func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 	r.Kind = Kind(d.Int(int(Rewrite)))
 	r.Key.Name = d.Text()
 	r.RelayTargets = diskset.ReadMask(d)
@@ -161,7 +161,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry transport.PeerTime) {
 	if r.Kind != Write {
 		return r, expiry
 	}
-	expiry = transport.ReadPeerTime(d)
+	expiry = clock.ReadPeerTime(d)
 	if d.Bool() {
 		r.Predecessor = &protocol.Predecessor{Version: replica.ReadVersion(d), Token: d.Uvarint()}
 	}

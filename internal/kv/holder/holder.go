@@ -55,7 +55,7 @@ func New(t *transport.Transport, locks *lock.Service, replicas *replica.Service,
 		replicas: replicas,
 		sets:     sets,
 		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
-		clock:    t.Stalls(),
+		clock:    t.Clock().Stalls(),
 		keys:     lru.New[record.Key](cacheBytes, (*keyState).evict),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}

@@ -76,7 +76,7 @@ func (r *replica) queryPeers(ctx context.Context, targets quorum.Mask, requests 
 		IsSufficient: func(replies *quorum.Replies) bool {
 			mayIgnoreSilent := time.Since(startTime) >= arrivalTimeout
 			for position := range (targets &^ replies.Accepted).Positions() {
-				if !mayIgnoreSilent || !r.set.Transport.IsSilent(r.set.Servers[position]) {
+				if !mayIgnoreSilent || !r.set.Transport.Health().IsSilent(r.set.Servers[position]) {
 					return false
 				}
 			}

@@ -90,7 +90,7 @@ func (c *Controller) runStep(ctx context.Context) (time.Duration, error) {
 // isCoordinator reports whether this is the first responsive server.
 func (c *Controller) isCoordinator() bool {
 	members := c.getLayout().ListMembers()
-	index := slices.IndexFunc(members, c.options.Transport.IsResponsive)
+	index := slices.IndexFunc(members, c.options.Transport.Health().IsResponsive)
 	return index >= 0 && members[index] == c.options.Transport.Self()
 }
 
@@ -145,7 +145,7 @@ func (c *Controller) activateJoining(ctx context.Context) error {
 		return nil
 	}
 	for id, server := range layout.Servers {
-		if server.State == topology.Joining && c.options.Transport.IsSilent(id) {
+		if server.State == topology.Joining && c.options.Transport.Health().IsSilent(id) {
 			return nil
 		}
 	}

@@ -1,6 +1,7 @@
-package transport
+package clock
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,23 +18,22 @@ const (
 	// continuityTimeout leaves every reachable peer the time to reconnect.
 	continuityTimeout      = time.Second
 	continuityPollInterval = 2 * time.Millisecond
-	// assumedFreezeDuration exceeds the age at which any write expires.
-	assumedFreezeDuration = 5 * time.Second
 )
 
 // continuityClaim tells a peer what its process is known to have done.
 type continuityClaim struct {
 	ReceiverProcessID uint64
-	// ReceivedCount is the latest clockSample.receivedCount from ReceiverProcessID.
+	// ReceivedCount is the latest Sample.receivedCount from ReceiverProcessID.
 	ReceivedCount uint64
 }
 
-// checkContinuity ends a handshake.
+// CheckContinuity ends a handshake with peer. After ErrRestored the process must stop. requestSample
+// sends a new sample to another peer, if that one is connected, and asks for one in return.
 //
 // A machine that is restored with its memory loses its connections, because their TCP and TLS
 // state has moved on. It has to pass this check before it can send or answer anything.
-func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
-	knownProcessID, latest := peer.clock.getLatest()
+func (c *Clock) CheckContinuity(ctx context.Context, conn io.ReadWriter, peer int, requestSample func(peer int)) error {
+	knownProcessID, latest := c.getPeer(peer).getLatest()
 	sent := continuityClaim{ReceiverProcessID: knownProcessID, ReceivedCount: latest.receivedCount}
 	if err := binary.Write(conn, binary.LittleEndian, sent); err != nil {
 		return err
@@ -43,12 +43,12 @@ func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
 		return err
 	}
 	switch {
-	case received.ReceiverProcessID != t.processID:
-		t.awaitContinuity(peer)
-	case received.ReceivedCount > peer.clock.getReceivedCount():
-		t.cancel(ErrRestored)
+	case received.ReceiverProcessID != c.processID:
+		c.awaitContinuity(ctx, peer, requestSample)
+	case received.ReceivedCount > c.getPeer(peer).getReceivedCount():
+		return ErrRestored
 	}
-	if err := t.Err(); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return err
 	}
 	// Neither side uses the connection before the other has passed its check.
@@ -64,48 +64,46 @@ func (t *Transport) checkContinuity(conn io.ReadWriter, peer *peerState) error {
 // remembers nothing. After the timeout, no reachable server remembers this process either.
 //
 // Only the echo of a new sample is evidence. A sample that was buffered during a freeze reveals only a part of it.
-func (t *Transport) awaitContinuity(restarted *peerState) {
-	start := t.stalls.Now()
+func (c *Clock) awaitContinuity(ctx context.Context, restarted int, requestSample func(peer int)) {
+	start := c.stalls.Now()
 	hasOtherWitness := false
-	for _, peer := range t.listPeers() {
-		if peer == restarted || peer.clock.getReceivedCount() == 0 {
+	for peer, state := range c.listPeers() {
+		if peer == restarted || state.getReceivedCount() == 0 {
 			continue
 		}
 		hasOtherWitness = true
-		if s := peer.session.Load(); s != nil {
-			s.sender.sendClockSample(requestsClockSample)
-		}
+		requestSample(peer)
 	}
 	deadline := time.Now().Add(continuityTimeout)
-	for hasOtherWitness && t.getConfirmedTime() < start {
+	for hasOtherWitness && c.getConfirmedTime() < start {
 		if time.Now().After(deadline) {
 			// Nor can any tell whether it was frozen, so it must assume that it was.
-			t.assumeFreeze(start)
+			c.assumeFreeze(start)
 		}
-		if !clock.Sleep(t.ctx, continuityPollInterval) {
+		if !clock.Sleep(ctx, continuityPollInterval) {
 			return
 		}
 	}
 }
 
 // assumeFreeze records one freeze for all handshakes that wait for a confirmation.
-func (t *Transport) assumeFreeze(unconfirmedTime time.Duration) {
-	t.confirmationMutex.Lock()
-	defer t.confirmationMutex.Unlock()
-	if t.confirmedAt < unconfirmedTime {
-		t.stalls.AdvanceTo(t.stalls.Now() + assumedFreezeDuration)
-		t.confirmedAt = t.stalls.Now()
+func (c *Clock) assumeFreeze(unconfirmedTime time.Duration) {
+	c.confirmationMutex.Lock()
+	defer c.confirmationMutex.Unlock()
+	if c.confirmedAt < unconfirmedTime {
+		c.stalls.AdvanceTo(c.stalls.Now() + assumedFreezeDuration)
+		c.confirmedAt = c.stalls.Now()
 	}
 }
 
-func (t *Transport) advanceConfirmedTime(echo time.Duration) {
-	t.confirmationMutex.Lock()
-	defer t.confirmationMutex.Unlock()
-	t.confirmedAt = max(t.confirmedAt, echo)
+func (c *Clock) advanceConfirmedTime(echo time.Duration) {
+	c.confirmationMutex.Lock()
+	defer c.confirmationMutex.Unlock()
+	c.confirmedAt = max(c.confirmedAt, echo)
 }
 
-func (t *Transport) getConfirmedTime() time.Duration {
-	t.confirmationMutex.Lock()
-	defer t.confirmationMutex.Unlock()
-	return t.confirmedAt
+func (c *Clock) getConfirmedTime() time.Duration {
+	c.confirmationMutex.Lock()
+	defer c.confirmationMutex.Unlock()
+	return c.confirmedAt
 }

@@ -1,15 +1,8 @@
-package transport
+package health
 
-import (
-	"fmt"
-	"time"
-)
+import "time"
 
 const (
-	// healthTick is the period of the health monitor. Ages advance by one
-	// healthTick per tick that this process actually ran, so its own pause or
-	// overload does not count against a peer.
-	healthTick = 50 * time.Millisecond
 	// piggybackPingInterval spaces the pings that share a write with calls.
 	piggybackPingInterval = 25 * time.Millisecond
 	// idlePingInterval exceeds the interval of lease refreshes, whose writes
@@ -100,13 +93,13 @@ func (p *probe) probePendingCalls(hasCalls bool) {
 	if p.state == pingAnswered && hasCalls && p.hasUnprobedCall {
 		p.state = pingRequested
 		p.stateAge = 0
-		p.silenceAge = -healthTick // The ping leaves at the end of this tick.
+		p.silenceAge = -tickInterval // The ping leaves at the end of this tick.
 	}
 }
 
 func (p *probe) recordPong(sample, now time.Duration) {
 	// Time beyond the observed ticks was this process's own pause.
-	sample = min(max(sample, 0), p.stateAge+healthTick, pongTimeout)
+	sample = min(max(sample, 0), p.stateAge+tickInterval, pongTimeout)
 	if p.roundTrip == 0 {
 		p.roundTrip = sample
 	}
@@ -115,11 +108,11 @@ func (p *probe) recordPong(sample, now time.Duration) {
 	p.missingPongCount = max(0, p.missingPongCount-1)
 }
 
-// advanceTick accounts for one healthTick. received states whether any bytes
+// advanceTick accounts for one tickInterval. received states whether any bytes
 // arrived during it.
 func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHealth {
-	p.stateAge += healthTick
-	p.silenceAge += healthTick
+	p.stateAge += tickInterval
+	p.silenceAge += tickInterval
 	if received || p.state == pingAnswered {
 		p.silenceAge = 0
 	}
@@ -137,7 +130,7 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 	if p.slowAge >= slowDuration {
 		limit -= limit / 4
 	}
-	p.slowAge += healthTick
+	p.slowAge += tickInterval
 	if p.roundTrip <= limit {
 		p.slowAge = 0
 	}
@@ -145,7 +138,7 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 	// Only a ping that is sent early in a stall reveals it. With occasional pings, servers
 	// would disagree for many seconds about a peer that stutters.
 	suspected := p.missingPongCount > 0 || p.slowAge > 0 || p.stallCount > 0 || p.remainingWatchTime > 0
-	p.remainingWatchTime = max(0, p.remainingWatchTime-healthTick)
+	p.remainingWatchTime = max(0, p.remainingWatchTime-tickInterval)
 	if p.state == pingAnswered && (suspected || p.stateAge >= idlePingInterval) {
 		p.state, p.stateAge = pingRequested, 0
 	}
@@ -163,7 +156,7 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 	}
 }
 
-// countStalls accounts for one healthTick.
+// countStalls accounts for one tickInterval.
 func (p *probe) countStalls(isStalled bool) {
 	switch {
 	case p.slowAge >= slowDuration:
@@ -174,51 +167,6 @@ func (p *probe) countStalls(isStalled bool) {
 	case p.stallAge >= stallMemory:
 		p.stallCount = 0
 	default:
-		p.stallAge += healthTick
-	}
-}
-
-func (t *Transport) monitorPeers() {
-	ticker := time.NewTicker(healthTick)
-	defer ticker.Stop()
-	roundTrips := make([]time.Duration, 0, t.CountServers())
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		t.stalls.Now() // The absence of these readings is a stall.
-		median := t.computeMedianRoundTrip(roundTrips)
-		t.updateOverload(median, roundTrips)
-		t.updateSlowStart()
-		for _, peer := range t.listPeers() {
-			t.updateHealth(peer, median)
-		}
-	}
-}
-
-// computeMedianRoundTrip returns the lower median over the connected peers.
-func (t *Transport) computeMedianRoundTrip(scratch []time.Duration) time.Duration {
-	for index, peer := range t.listPeers() {
-		if s := peer.session.Load(); s != nil && !s.isLocal() {
-			scratch = append(scratch, t.RoundTrip(index))
-		}
-	}
-	return computeLowerMedian(scratch)
-}
-
-func (t *Transport) updateHealth(peer *peerState, medianRoundTrip time.Duration) {
-	s := peer.session.Load()
-	if s == nil || s.isLocal() {
-		return
-	}
-	health := s.sender.checkHealth(medianRoundTrip)
-	if health == healthDead {
-		s.close(fmt.Errorf("ping unanswered for %v", disconnectTimeout))
-	}
-	s.isSilent.Store(health == healthSilent)
-	if peer.setResponsive(s, health == healthResponsive) {
-		t.options.Logger.Info("peer health changed", "peer", peer.index, "health", health, "round_trip", t.RoundTrip(peer.index))
+		p.stallAge += tickInterval
 	}
 }

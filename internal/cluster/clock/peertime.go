@@ -1,4 +1,4 @@
-package transport
+package clock
 
 import (
 	"time"
@@ -25,25 +25,25 @@ func ReadPeerTime(d *wire.Decoder) PeerTime {
 
 // ConvertToPeerTime returns a time that the clock of peer reaches no later than this server's
 // Stalls clock reaches deadline. Unlike a timeout, it includes any delay of the message that carries it.
-func (t *Transport) ConvertToPeerTime(peer int, deadline time.Duration) PeerTime {
-	if peer == t.Self() {
-		return PeerTime{processID: t.processID, time: deadline}
+func (c *Clock) ConvertToPeerTime(peer int, deadline time.Duration) PeerTime {
+	if peer == c.self {
+		return PeerTime{processID: c.processID, time: deadline}
 	}
-	c := &t.getPeer(peer).clock
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	state := c.getPeer(peer)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
 	// A sample from before the check may follow a freeze that the local clock does not include yet.
-	checkedAt := time.Duration(t.earlyFreezeCheckedAt.Load())
-	if checkedAt == 0 || c.receivedAt < checkedAt {
+	checkedAt := time.Duration(c.earlyFreezeCheckedAt.Load())
+	if checkedAt == 0 || state.receivedAt < checkedAt {
 		return PeerTime{}
 	}
-	return PeerTime{processID: c.processID, time: c.latest.timestamp + deadline - c.receivedAt}
+	return PeerTime{processID: state.processID, time: state.latest.Timestamp + deadline - state.receivedAt}
 }
 
 // ConvertFromPeerTime returns a deadline from a peer by this server's Stalls
 // clock. One that was meant for an earlier process has passed.
-func (t *Transport) ConvertFromPeerTime(deadline PeerTime) time.Duration {
-	if deadline.processID != t.processID {
+func (c *Clock) ConvertFromPeerTime(deadline PeerTime) time.Duration {
+	if deadline.processID != c.processID {
 		return -1
 	}
 	return deadline.time

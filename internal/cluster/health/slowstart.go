@@ -1,4 +1,4 @@
-package transport
+package health
 
 import (
 	"cmp"
@@ -22,65 +22,70 @@ const (
 )
 
 // getUptime returns how long this server has run without a stall or overload while it reached most of its peers.
-func (t *Transport) getUptime() time.Duration {
-	now := t.stalls.Now()
-	outageEnd := max(t.stalls.FindLatestStallEnd(minOutage), time.Duration(t.lastIsolatedAt.Load()))
-	return max(0, now-max(outageEnd, time.Duration(t.overload.sheddingEnd.Load())))
+func (d *Detector) getUptime() time.Duration {
+	now := d.stalls.Now()
+	outageEnd := max(d.stalls.FindLatestStallEnd(minOutage), time.Duration(d.lastIsolatedAt.Load()))
+	return max(0, now-max(outageEnd, time.Duration(d.overload.sheddingEnd.Load())))
 }
 
 // getPeerUptime returns the getUptime of peer, or 0 while it is disconnected.
-func (t *Transport) getPeerUptime(peer *peerState) time.Duration {
+func (d *Detector) getPeerUptime(peer *peerState) time.Duration {
 	switch {
-	case peer.index == t.Self():
-		return t.getUptime()
-	case peer.session.Load() == nil:
+	case peer.index == d.self:
+		return d.getUptime()
+	case !peer.isConnected():
 		return 0
 	}
-	return peer.clock.getUptime(t.stalls.Now())
+	load, receivedAt := peer.getLoad()
+	age := d.stalls.Now() - receivedAt
+	if age > pongTimeout {
+		return 0 // The peer is in an outage, or has just reconnected.
+	}
+	return load.uptime + age
 }
 
-// updateSlowStart runs at each health tick.
-func (t *Transport) updateSlowStart() {
-	now := t.stalls.Now()
-	peers := t.listPeers()
+// updateSlowStart runs at each tick.
+func (d *Detector) updateSlowStart() {
+	now := d.stalls.Now()
+	peers := d.listPeers()
 	uptimes := make([]time.Duration, len(peers))
 	// Servers that have not joined yet or are retired may be switched off without an outage.
 	var countedIndexes []int
 	connectedCount := 0
 	for index, peer := range peers {
-		uptimes[index] = t.getPeerUptime(peer)
-		isConnected := peer.session.Load() != nil
+		uptimes[index] = d.getPeerUptime(peer)
+		isConnected := index == d.self || peer.isConnected()
 		if isConnected {
 			connectedCount++
 		}
-		if isConnected || peer.server.Load().State.IsServing() {
+		if isConnected || peer.isServing.Load() {
 			countedIndexes = append(countedIndexes, index)
 		}
 	}
 	if 2*connectedCount <= len(countedIndexes) {
-		t.lastIsolatedAt.Store(int64(now))
+		d.lastIsolatedAt.Store(int64(now))
 	}
 	slices.SortFunc(countedIndexes, func(a, b int) int { return cmp.Compare(uptimes[a], uptimes[b]) })
-	t.medianUptime.Store(int64(uptimes[countedIndexes[len(countedIndexes)/2]]))
+	d.medianUptime.Store(int64(uptimes[countedIndexes[len(countedIndexes)/2]]))
 	for index, peer := range peers {
-		t.classifyUptime(peer, uptimes[index])
+		d.classifyUptime(peer, uptimes[index])
 	}
 }
 
-func (t *Transport) classifyUptime(peer *peerState, uptime time.Duration) {
-	hasReturnedLate := uptime < time.Duration(t.medianUptime.Load())-startSkew
+func (d *Detector) classifyUptime(peer *peerState, uptime time.Duration) {
+	hasReturnedLate := uptime < time.Duration(d.medianUptime.Load())-startSkew
 	peer.isInSlowStart.Store(hasReturnedLate && uptime < slowStartDelay+slowStartDuration)
 }
 
 // SlowStartShare returns the part of its usual work, from 0 to FullShare, that peer should get now.
 //
-// It follows the clock instead of the health ticks, so that all gateways move a key within
+// It follows the clock instead of the ticks, so that all gateways move a key within
 // a one-way delay of each other. Until they agree, two holders compete for its lock.
-func (t *Transport) SlowStartShare(peer int) int {
-	state := t.getPeer(peer)
+func (d *Detector) SlowStartShare(peer int) int {
+	state := d.getPeer(peer)
 	if !state.isInSlowStart.Load() {
 		return FullShare
 	}
-	elapsed := min(max(t.getPeerUptime(state)-slowStartDelay, 0), slowStartDuration)
+	elapsed := min(max(d.getPeerUptime(state)-slowStartDelay, 0), slowStartDuration)
 	return int(FullShare * elapsed / slowStartDuration)
 }

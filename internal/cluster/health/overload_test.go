@@ -1,12 +1,10 @@
-package transport
+package health
 
 import (
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"skerry/internal/testutil/memnet"
 )
 
 func TestOverloadDetector(t *testing.T) {
@@ -34,34 +32,11 @@ func TestOverloadDetector(t *testing.T) {
 				if tick%60 < test.excessiveTickCount {
 					roundTrip = excessive
 				}
-				if detector.advanceTick(time.Duration(tick)*healthTick, roundTrip, load) {
+				if detector.advanceTick(time.Duration(tick)*tickInterval, roundTrip, load) {
 					startCount++
 				}
 			}
 			require.Equal(t, test.expectedStartCount, startCount)
 		})
 	}
-}
-
-func TestServersAgreeOnTheShareAfterAnOverload(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		setSendDelay := func(delay time.Duration) {
-			for _, address := range c.addresses {
-				c.network.SetLink(c.addresses[1], address, memnet.Link{Delay: delay})
-			}
-		}
-		setSendDelay(20 * time.Millisecond)
-		time.Sleep(4 * time.Second)
-		setSendDelay(0)
-		time.Sleep(sheddingDuration)
-		require.Zero(t, c.servers[0].PeerStats()[1].HolderShare)
-		for range 1000 {
-			time.Sleep(13 * time.Millisecond)
-			for _, server := range c.servers {
-				require.InDelta(t, c.servers[1].SlowStartShare(1), server.SlowStartShare(1), 1)
-				require.Equal(t, FullShare, server.SlowStartShare(2))
-			}
-		}
-		require.InDelta(t, 1, c.servers[0].PeerStats()[1].HolderShare, 0)
-	})
 }

@@ -1,4 +1,4 @@
-package transport
+package health
 
 import (
 	"slices"
@@ -19,7 +19,7 @@ const (
 	// A tick with an excessive round trip adds excessWeight to the score, and any other subtracts 1.
 	// The score therefore grows while more than a third of the ticks are excessive.
 	excessWeight  = 2
-	overloadScore = excessWeight * int(time.Second/healthTick)
+	overloadScore = excessWeight * int(time.Second/tickInterval)
 	// sheddingDuration is long, because the round trip may be normal only thanks to the shedding.
 	sheddingDuration = 30 * time.Second
 	// At most 1/maxSheddingDivisor of the servers shed their keys, so that the others can carry them.
@@ -31,10 +31,10 @@ type overloadDetector struct {
 	score int // belongs to the health monitor
 
 	medianRoundTrip atomic.Int64
-	sheddingEnd     atomic.Int64 // by Transport.stalls
+	sheddingEnd     atomic.Int64 // by Detector.stalls
 }
 
-// clusterLoad summarizes the latest clock samples of the connected peers.
+// clusterLoad summarizes the latest Load of the connected peers.
 type clusterLoad struct {
 	typicalRoundTrip time.Duration // median of their median round trips
 	peerCount        int
@@ -45,7 +45,7 @@ func (d *overloadDetector) isShedding(now time.Duration) bool {
 	return now < time.Duration(d.sheddingEnd.Load())
 }
 
-// advanceTick accounts for one healthTick, and reports whether shedding starts.
+// advanceTick accounts for one tickInterval, and reports whether shedding starts.
 func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load clusterLoad) (startsShedding bool) {
 	d.medianRoundTrip.Store(int64(medianRoundTrip))
 	limit := load.typicalRoundTrip*time.Duration(overloadPercent)/100 + overloadMargin
@@ -63,30 +63,30 @@ func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load 
 	return !wasShedding
 }
 
-// updateOverload runs at each health tick.
-func (t *Transport) updateOverload(medianRoundTrip time.Duration, scratch []time.Duration) {
-	load := t.measureClusterLoad(scratch)
-	t.flusher.typicalRoundTrip.Store(int64(load.typicalRoundTrip))
-	if !t.overload.advanceTick(t.stalls.Now(), medianRoundTrip, load) {
+// updateOverload runs at each tick.
+func (d *Detector) updateOverload(medianRoundTrip time.Duration, scratch []time.Duration) {
+	load := d.measureClusterLoad(scratch)
+	d.typicalRoundTrip.Store(int64(load.typicalRoundTrip))
+	if !d.overload.advanceTick(d.stalls.Now(), medianRoundTrip, load) {
 		return
 	}
-	t.options.Logger.Warn("server is overloaded, and moves its keys to other holders",
+	d.logger.Warn("server is overloaded, and moves its keys to other holders",
 		"round_trip", medianRoundTrip, "typical_round_trip", load.typicalRoundTrip)
-	for _, peer := range t.listPeers() {
-		if s := peer.session.Load(); s != nil && !s.isLocal() {
-			s.sender.sendClockSample(0)
+	for _, peer := range d.listPeers() {
+		if connection := peer.connection.Load(); connection != nil {
+			connection.link.AnnounceLoad()
 		}
 	}
 }
 
-func (t *Transport) measureClusterLoad(roundTrips []time.Duration) (load clusterLoad) {
-	for _, peer := range t.listPeers() {
-		if s := peer.session.Load(); s == nil || s.isLocal() {
+func (d *Detector) measureClusterLoad(roundTrips []time.Duration) (load clusterLoad) {
+	for _, peer := range d.listPeers() {
+		if !peer.isConnected() {
 			continue
 		}
-		_, sample := peer.clock.getLatest()
-		roundTrips = append(roundTrips, sample.medianRoundTrip)
-		if sample.uptime == 0 {
+		announced, _ := peer.getLoad()
+		roundTrips = append(roundTrips, announced.medianRoundTrip)
+		if announced.uptime == 0 {
 			load.sheddingCount++
 		}
 	}
@@ -105,6 +105,9 @@ func computeLowerMedian(durations []time.Duration) time.Duration {
 }
 
 // MedianRoundTrip returns the median of the round trips to the connected peers.
-func (t *Transport) MedianRoundTrip() time.Duration {
-	return time.Duration(t.overload.medianRoundTrip.Load())
+func (d *Detector) MedianRoundTrip() time.Duration {
+	return time.Duration(d.overload.medianRoundTrip.Load())
 }
+
+// TypicalRoundTrip returns the median of the MedianRoundTrip of the connected peers.
+func (d *Detector) TypicalRoundTrip() time.Duration { return time.Duration(d.typicalRoundTrip.Load()) }
