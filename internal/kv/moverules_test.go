@@ -16,6 +16,7 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -155,7 +156,7 @@ func TestDiskWithoutTheFencedLayoutGrantsNoLock(t *testing.T) {
 		}
 		set := m.Nodes[0].Replicas.Sets().Get(0)
 		plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: set.DiskCount, Minimum: 1}
-		request := replica.GrantRequest{Key: m.key.Name, Detail: replica.DetailVersions}
+		request := message.GrantRequest{Key: m.key.Name, Detail: message.DetailVersions}
 		var round quorum.Round
 		err := round.Run(set, plan, quorum.Broadcast(request.Append(nil))).Err
 		require.Equal(t, set.DiskCount, quorum.CountCauses(err, errcode.LayoutOutdated))

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // completionRetention is how long a completed upload answers a repeated completion.
@@ -126,6 +126,6 @@ func (s *Service) deleteOrphanedParts(ctx context.Context, set int) error {
 		if err != nil || upload.state == uploadCompleted {
 			s.cleanUpParts(ctx, ref)
 		}
-		scan.StartAt = replica.ComputePrefixEnd(ref.FormatName(recordname.KindPart))
+		scan.StartAt = message.ComputePrefixEnd(ref.FormatName(recordname.KindPart))
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // ListObjects returns one page of a bucket's objects and common prefixes.
@@ -19,7 +19,7 @@ func (s *Service) ListObjects(ctx context.Context, request ListRequest) (listing
 		scan.StartAt = namePrefix + request.After + "\x00"
 		// A common prefix is listed only if it sorts after the marker.
 		if commonPrefix, found := findCommonPrefix(request.After, request.Prefix, request.Delimiter); found {
-			scan.StartAt = replica.ComputePrefixEnd(namePrefix + commonPrefix)
+			scan.StartAt = message.ComputePrefixEnd(namePrefix + commonPrefix)
 		}
 		err = s.runInScope(ctx, request.Bucket, allKeys, func() (err error) {
 			page, err = s.records.ScanPage(ctx, scan)
@@ -71,7 +71,7 @@ func decodeSummary(key string, value *record.Value, includesMetadata bool) (Summ
 }
 
 func findCommonPrefix(key, prefix, delimiter string) (commonPrefix string, found bool) {
-	request := replica.ScanRequest{Prefix: prefix, Delimiter: delimiter}
+	request := message.ScanRequest{Prefix: prefix, Delimiter: delimiter}
 	return request.FindCommonPrefix(key)
 }
 
@@ -111,11 +111,11 @@ func (s *Service) ListUploads(ctx context.Context, request ListUploadsRequest) (
 // computeStartName returns the smallest upload record name after the markers.
 func (r *ListUploadsRequest) computeStartName() string {
 	if commonPrefix, found := findCommonPrefix(r.KeyMarker, r.Prefix, r.Delimiter); found {
-		return replica.ComputePrefixEnd(recordname.FormatEscapedPrefix(recordname.KindUpload, r.Bucket, commonPrefix))
+		return message.ComputePrefixEnd(recordname.FormatEscapedPrefix(recordname.KindUpload, r.Bucket, commonPrefix))
 	}
 	markerName := UploadRef{Bucket: r.Bucket, Key: r.KeyMarker, UploadID: r.UploadIDMarker}.FormatName(recordname.KindUpload)
 	if r.UploadIDMarker == "" {
-		return replica.ComputePrefixEnd(markerName)
+		return message.ComputePrefixEnd(markerName)
 	}
 	return markerName + "\x00"
 }

@@ -14,8 +14,8 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
@@ -94,7 +94,7 @@ func TestMarkThatOmitsASlowerDiskIsNoMissedWrite(t *testing.T) {
 		require.NoError(t, err)
 
 		set := c.Nodes[holder].Replicas.Sets().Get(0)
-		mark := replica.MarkRequest{Key: key.Name, Version: records[0].Version, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
+		mark := message.MarkRequest{Key: key.Name, Version: records[0].Version, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
 		set.Notify(set.AllPositions(), rpc.MarkRecord, mark.Append(set.AppendPrefix(nil)), true)
 		assert.Equal(t, health.Healthy, service.GetStatus(t.Context()).State)
 	})

@@ -10,9 +10,9 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
@@ -90,7 +90,7 @@ func (c *Client) readImportedVersions(ctx context.Context, scan *setScan) error 
 		if move.Source != scan.set.Index {
 			continue
 		}
-		var exported []*replica.ScannedKey
+		var exported []*message.ScannedKey
 		for _, key := range scan.keys {
 			if slot, _ := record.FindSlot(scan.layout, key.Key); move.HasSlot(slot) && scan.isExported(key) {
 				exported = append(exported, key)
@@ -119,7 +119,7 @@ type ExportedEntry struct {
 func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt string, limit int) (entries []ExportedEntry, next string, err error) {
 	scan := &setScan{
 		set:     c.sets.Get(move.Source),
-		request: replica.ScanRequest{StartAt: startAt, LiveKeyLimit: limit, IsListing: true, MoveNumber: move.Number},
+		request: message.ScanRequest{StartAt: startAt, LiveKeyLimit: limit, IsListing: true, MoveNumber: move.Number},
 	}
 	if err := c.fetchPage(ctx, scan, false); err != nil {
 		return nil, "", err

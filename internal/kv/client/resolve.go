@@ -9,9 +9,9 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
@@ -22,14 +22,14 @@ type versionRound struct {
 	round   quorum.Round
 	set     *quorum.Set
 	request []byte
-	keys    []replica.Candidates
+	keys    []message.Candidates
 	voting  quorum.Mask
 }
 
 func (r *versionRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
 
 func (r *versionRound) ReadReply(position int, d *wire.Decoder) {
-	if !replica.ReadIsVoting(d) {
+	if !message.ReadIsVoting(d) {
 		return
 	}
 	r.voting |= quorum.MaskOf(position)
@@ -44,21 +44,21 @@ func (r *versionRound) IsComplete(accepted quorum.Mask) bool {
 
 // isDisputed reports whether only some of the counted disks report the newest version of key.
 // Disks omit committed tombstones from a scan, so it may be deleted.
-func (s *setScan) isDisputed(key *replica.ScannedKey) bool {
-	return len(key.Candidates) > 0 && key.Candidates[0].IsMarked() && s.counted&^key.Candidates[0].Holders != 0
+func (s *setScan) isDisputed(key *message.ScannedKey) bool {
+	return len(key.Candidates) > 0 && key.Candidates[0].IsMarked() && s.counted&^key.Candidates[0].Disks != 0
 }
 
-func (s *setScan) findRole(key *replica.ScannedKey) protocol.Role {
+func (s *setScan) findRole(key *message.ScannedKey) protocol.Role {
 	role, _ := record.Key{Set: s.set.Index, Name: key.Key}.FindRole(s.layout)
 	return role
 }
 
-func (s *setScan) isExported(key *replica.ScannedKey) bool {
+func (s *setScan) isExported(key *message.ScannedKey) bool {
 	return len(key.Candidates) > 0 && s.findRole(key) == protocol.Exporter
 }
 
 // needsHolder reports whether the newest version of key is unmarked, or may be in a set that the scan does not read.
-func (s *setScan) needsHolder(key *replica.ScannedKey) bool {
+func (s *setScan) needsHolder(key *message.ScannedKey) bool {
 	role := s.findRole(key)
 	if len(key.Candidates) == 0 || role == protocol.Foreign {
 		return false
@@ -66,18 +66,18 @@ func (s *setScan) needsHolder(key *replica.ScannedKey) bool {
 	return !key.Candidates[0].IsMarked() || role == protocol.Exporter && !s.readsImporters
 }
 
-func (s *setScan) needsFurtherRound(key *replica.ScannedKey) bool {
+func (s *setScan) needsFurtherRound(key *message.ScannedKey) bool {
 	return s.isDisputed(key) || s.needsHolder(key) || s.readsImporters && s.isExported(key)
 }
 
 // isLikelyLive is certain for a key that needs no further round.
-func (s *setScan) isLikelyLive(key *replica.ScannedKey) bool {
+func (s *setScan) isLikelyLive(key *message.ScannedKey) bool {
 	return len(key.Candidates) > 0 && key.Candidates[0].Flags&disk.Tombstone == 0 && s.findRole(key) != protocol.Foreign
 }
 
 // completeVersions leaves each key of the page with the newest version of V voting disks.
 func (c *Client) completeVersions(ctx context.Context, scan *setScan) error {
-	var disputed []*replica.ScannedKey
+	var disputed []*message.ScannedKey
 	for _, key := range scan.keys {
 		if scan.isDisputed(key) {
 			disputed = append(disputed, key)
@@ -94,17 +94,17 @@ func (c *Client) completeVersions(ctx context.Context, scan *setScan) error {
 }
 
 // readVersions returns the versions of each key on V voting disks of set, tombstones included.
-func (c *Client) readVersions(ctx context.Context, set *quorum.Set, keys []*replica.ScannedKey) ([]replica.Candidates, error) {
+func (c *Client) readVersions(ctx context.Context, set *quorum.Set, keys []*message.ScannedKey) ([]message.Candidates, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	request := replica.ReadRequest{Detail: replica.DetailVersions}
+	request := message.ReadRequest{Detail: message.DetailVersions}
 	for _, key := range keys {
 		request.Keys = append(request.Keys, key.Key)
 	}
-	versions := make([]replica.Candidates, len(keys))
+	versions := make([]message.Candidates, len(keys))
 	err := c.retryRound(ctx, set, func(bool) error {
-		r := &versionRound{set: set, request: request.Append(nil), keys: make([]replica.Candidates, len(keys))}
+		r := &versionRound{set: set, request: request.Append(nil), keys: make([]message.Candidates, len(keys))}
 		result := r.round.Run(set, c.planScan(rpc.ReadRecords, set.ValidationQuorum()), r)
 		for index := range keys {
 			versions[index] = r.keys[index].Filter(result.Accepted)

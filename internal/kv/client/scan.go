@@ -11,21 +11,21 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // setScan is the progress of a Scan in one set.
 type setScan struct {
 	set     *quorum.Set
 	layout  *topology.Topology
-	request replica.ScanRequest // StartAt is the first name not yet covered
+	request message.ScanRequest // StartAt is the first name not yet covered
 	isDone  bool
 	// readsImporters resolves exported keys by readImportedVersions instead of through their holders.
 	readsImporters bool
 
 	// These describe the latest page.
-	keys        []*replica.ScannedKey
+	keys        []*message.ScannedKey
 	nextKey     string // "" after the last page
 	counted     quorum.Mask
 	isScopeOpen bool
@@ -38,7 +38,7 @@ func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets [
 	// ScanPage checks the epoch of a destination only if that set is scanned. A strict scan must rewrite exported keys.
 	readsImporters := len(layout.Moves) > 0 && request.Sets == nil && !request.Strict
 	for index, set := range sets {
-		scans[index] = &setScan{set: c.sets.Get(set), layout: layout, readsImporters: readsImporters, request: replica.ScanRequest{
+		scans[index] = &setScan{set: c.sets.Get(set), layout: layout, readsImporters: readsImporters, request: message.ScanRequest{
 			Prefix: request.Prefix, StartAt: request.StartAt, Delimiter: request.Delimiter, IsListing: true,
 		}}
 	}
@@ -64,7 +64,7 @@ func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets [
 		entries = slices.CompactFunc(entries, func(a, b record.ScanEntry) bool { return a.Key.Name == b.Key.Name })
 		share := float64(reportedCount) / float64(max(len(entries), 1)) / float64(len(scans))
 		// Doubling bounds the number of rounds if a lagging disk fills its pages with deleted keys.
-		pageSize = max(min(2*pageSize, replica.MaxScanKeyCount), choosePageSize(neededCount-pageSize, share))
+		pageSize = max(min(2*pageSize, message.MaxScanKeyCount), choosePageSize(neededCount-pageSize, share))
 		entries = entries[:min(len(entries), neededCount)]
 		scans = slices.DeleteFunc(scans, func(scan *setScan) bool {
 			return scan.isDone || len(entries) == neededCount && scan.request.StartAt > entries[request.Limit].Key.Name
@@ -112,7 +112,7 @@ func trimPages(scans []*setScan, entries []record.ScanEntry, neededCount int) {
 	}
 	lastName := names[neededCount-1]
 	for _, scan := range scans {
-		end := slices.IndexFunc(scan.keys, func(key *replica.ScannedKey) bool { return scan.getEntryName(key.Key) > lastName })
+		end := slices.IndexFunc(scan.keys, func(key *message.ScannedKey) bool { return scan.getEntryName(key.Key) > lastName })
 		if end >= 0 {
 			scan.nextKey = scan.keys[end].Key
 			scan.keys = scan.keys[:end]
@@ -167,6 +167,6 @@ func (c *Client) resolvePage(ctx context.Context, scan *setScan, isStrict bool) 
 			return nil
 		}
 	}
-	scan.request.StartAt = max(scan.request.StartAt, replica.ComputePrefixEnd(listedPrefix))
+	scan.request.StartAt = max(scan.request.StartAt, message.ComputePrefixEnd(listedPrefix))
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // minPageSizeForSpare separates listings from the far more frequent probes of whether a prefix exists. A
@@ -22,7 +22,7 @@ type scanRound struct {
 	round   quorum.Round
 	result  quorum.Result
 	request []byte
-	merger  replica.ScanMerger
+	merger  message.ScanMerger
 	awaited quorum.Mask // disks that must reply, besides the minimum count
 }
 

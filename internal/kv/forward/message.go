@@ -11,9 +11,9 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
@@ -79,7 +79,7 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	b = r.RelayTargets.Append(b)
 	b = wire.AppendBool(b, r.IsForced)
 	b = wire.AppendBool(b, r.WithData)
-	b = replica.AppendVersion(b, r.CachedVersion)
+	b = message.AppendVersion(b, r.CachedVersion)
 	b = r.SilentHolder.Append(b)
 	if r.Kind == Write || r.Kind == Resolve {
 		b = wire.AppendUvarint(b, r.Ticket.MinToken)
@@ -94,7 +94,7 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	b = expiry.Append(b)
 	b = wire.AppendBool(b, r.Predecessor != nil)
 	if r.Predecessor != nil {
-		b = replica.AppendVersion(b, r.Predecessor.Version)
+		b = message.AppendVersion(b, r.Predecessor.Version)
 		b = wire.AppendUvarint(b, r.Predecessor.Token)
 	}
 	return appendWriteHead(b, r.Write), r.Write.Data
@@ -108,7 +108,7 @@ func appendWriteHead(b []byte, w *record.Write) []byte {
 	b = wire.AppendBool(b, w.ResetsScope)
 	b = wire.AppendString(b, w.Condition.IfMatch)
 	b = wire.AppendString(b, w.Condition.IfNoneMatch)
-	b = replica.AppendVersion(b, w.Condition.IfVersion)
+	b = message.AppendVersion(b, w.Condition.IfVersion)
 	b = wire.AppendString(b, w.ETag)
 	b = wire.AppendBytes(b, w.Meta)
 	return wire.AppendInt(b, len(w.Data))
@@ -123,7 +123,7 @@ func readWrite(d *wire.Decoder) *record.Write {
 	w.ResetsScope = d.Bool()
 	w.Condition.IfMatch = d.Text()
 	w.Condition.IfNoneMatch = d.Text()
-	w.Condition.IfVersion = replica.ReadVersion(d)
+	w.Condition.IfVersion = message.ReadVersion(d)
 	w.ETag = d.Text()
 	w.Meta = bytes.Clone(d.Bytes())
 	w.Data = append([]byte(nil), d.Bytes()...)
@@ -149,7 +149,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 	r.RelayTargets = diskset.ReadMask(d)
 	r.IsForced = d.Bool()
 	r.WithData = d.Bool()
-	r.CachedVersion = replica.ReadVersion(d)
+	r.CachedVersion = message.ReadVersion(d)
 	r.SilentHolder = diskset.ReadMask(d)
 	if r.Kind == Write || r.Kind == Resolve {
 		r.Ticket.MinToken = d.Uvarint()
@@ -163,7 +163,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 	}
 	expiry = clock.ReadPeerTime(d)
 	if d.Bool() {
-		r.Predecessor = &protocol.Predecessor{Version: replica.ReadVersion(d), Token: d.Uvarint()}
+		r.Predecessor = &protocol.Predecessor{Version: message.ReadVersion(d), Token: d.Uvarint()}
 	}
 	r.Write = readWrite(d)
 	return r, expiry
@@ -203,7 +203,7 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 	if !hasValue {
 		return b
 	}
-	b = replica.AppendVersion(b, state.Version)
+	b = message.AppendVersion(b, state.Version)
 	b = append(b, byte(state.Flags()))
 	b = append(b, state.EncodedValue...)
 	return wire.AppendInt(b, len(data))
@@ -222,7 +222,7 @@ func decodeReply(payload []byte) Reply {
 	r.AbsenceToken = d.Uvarint()
 	r.FirstListedToken = d.Uvarint()
 	if d.Bool() {
-		version := replica.ReadVersion(d)
+		version := message.ReadVersion(d)
 		r.Value = record.ReadValue(d, version, disk.Flags(d.Byte()))
 		r.Value.Meta = bytes.Clone(r.Value.Meta)
 		r.Value.Data = append([]byte(nil), d.Bytes()...)

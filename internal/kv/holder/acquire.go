@@ -12,9 +12,9 @@ import (
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 const (
@@ -42,16 +42,16 @@ type acquisition struct {
 
 func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 	set := a.key.set
-	request := replica.GrantRequest{Key: a.key.key.Name, Token: a.token, Process: a.key.holder.locks.BootID(), StartTime: a.priority.StartTime}
+	request := message.GrantRequest{Key: a.key.key.Name, Token: a.token, Process: a.key.holder.locks.BootID(), StartTime: a.priority.StartTime}
 	isReplacement := rank >= a.countRequiredGrants()
 	switch {
 	case a.isRecovery:
-		request.Detail = replica.DetailShards
+		request.Detail = message.DetailShards
 		request.Scope = a.key.key.Scope()
 	case a.withShards && (isReplacement || rank < set.InlineDataShards()):
-		request.Detail = replica.DetailShards
+		request.Detail = message.DetailShards
 	case isReplacement || rank < set.ValidationQuorum():
-		request.Detail = replica.DetailVersions
+		request.Detail = message.DetailVersions
 	}
 	return request.Append(b), nil
 }
@@ -194,7 +194,7 @@ func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
 		found, err = a.importVersion(held, found)
 	} else if found.chosen != nil {
 		held.hasLocalBody = k.mayHaveLocalBody(found.chosen, a.reporters)
-		if lacking := a.reporters &^ found.chosen.Holders; lacking != 0 && !a.isRecovery {
+		if lacking := a.reporters &^ found.chosen.Disks; lacking != 0 && !a.isRecovery {
 			notifyKey(k.set, lacking, rpc.RepairRecord, k.key.Name, false)
 		}
 	}

@@ -14,9 +14,9 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
@@ -81,7 +81,7 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 func (c *commit) sendWrites() {
 	k := c.key
 	dataShards := k.set.InlineDataShards()
-	request := replica.WriteRequest{
+	request := message.WriteRequest{
 		Key: k.key.Name, Scope: k.key.Scope(), PurgeEpoch: c.lock.purgeEpoch, Record: c.state.Encode(k.key.Name, dataShards),
 		Process: k.holder.locks.BootID(), Base: c.base, BaseReaders: c.baseReaders,
 	}
@@ -112,7 +112,7 @@ func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
 	} else if c.shards != nil {
 		tail = c.shards[position]
 	}
-	return replica.AppendPayloadHead(append(b, c.request...), isBody, len(tail)), tail
+	return message.AppendPayloadHead(append(b, c.request...), isBody, len(tail)), tail
 }
 
 func (c *commit) ReadReply(int, *wire.Decoder) {}
@@ -249,9 +249,9 @@ func (c *commit) sendMark() {
 
 func (c *commit) notifyMark(targets quorum.Mask) {
 	set := c.key.set
-	mark := replica.MarkRequest{Key: c.key.key.Name, Version: c.state.Version}
+	mark := message.MarkRequest{Key: c.key.key.Name, Version: c.state.Version}
 	mark.Acknowledged, _ = c.round.GetProgress()
-	message := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
-	set.Notify(targets, rpc.MarkRecord, message, false)
-	buffer.Put(message)
+	encoded := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
+	set.Notify(targets, rpc.MarkRecord, encoded, false)
+	buffer.Put(encoded)
 }

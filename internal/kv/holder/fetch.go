@@ -10,13 +10,13 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 	"skerry/internal/storage/disk"
 )
 
 // decodeCandidate returns the state of version, with its Data if enough shards are present.
-func (h *Holder) decodeCandidate(set *quorum.Set, version *replica.Candidate) (*record.State, error) {
+func (h *Holder) decodeCandidate(set *quorum.Set, version *message.Candidate) (*record.State, error) {
 	state, err := record.DecodeState(version.Record)
 	if err != nil || state.DataSize == 0 || !version.HasData() {
 		return state, err
@@ -33,11 +33,11 @@ type dataFetch struct {
 	round      quorum.Round
 	key        record.Key
 	version    disk.Version
-	candidates replica.Candidates
+	candidates message.Candidates
 }
 
 func (f *dataFetch) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
-	return replica.ReadRequest{Keys: []string{f.key.Name}, Detail: replica.DetailBodies}.Append(b), nil
+	return message.ReadRequest{Keys: []string{f.key.Name}, Detail: message.DetailBodies}.Append(b), nil
 }
 
 func (f *dataFetch) ReadReply(position int, d *wire.Decoder) {
@@ -86,7 +86,7 @@ func (k *keyState) expectsLocalBody() bool {
 
 // mayHaveLocalBody reports whether this server's disk has the body of version. If a voting disk was only
 // too late to be among reporters, it assumes so: reading shards instead would make further disks late.
-func (k *keyState) mayHaveLocalBody(version *replica.Candidate, reporters quorum.Mask) bool {
+func (k *keyState) mayHaveLocalBody(version *message.Candidate, reporters quorum.Mask) bool {
 	if reporters.Has(k.set.Position) {
 		return version.BodyDisks.Has(k.set.Position)
 	}

@@ -19,6 +19,7 @@ import (
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -104,7 +105,7 @@ func (h *Holder) handleForward(caller *transport.Request) {
 func (h *Holder) handleRevoke(caller *transport.Request) {
 	d := wire.NewDecoder(caller.Payload.Bytes)
 	set, _, err := quorum.ReadPrefix(d, h.sets)
-	revocation := replica.ReadRevocation(d)
+	revocation := message.ReadRevocation(d)
 	if err != nil || d.Err() != nil {
 		return
 	}

@@ -9,9 +9,9 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // prepareLayout returns the layout for one lock round, and the move from whose source
@@ -42,7 +42,7 @@ func (k *keyState) prepareLayout() (layout *topology.Topology, importing *topolo
 type export struct {
 	versionReports
 	round          quorum.Round
-	request        replica.ExportRequest
+	request        message.ExportRequest
 	hasClosedScope bool
 }
 
@@ -66,14 +66,14 @@ func (a *acquisition) importVersion(held *heldLock, local finding) (finding, err
 	source := k.holder.sets.Get(a.importing.Source)
 	e := &export{
 		versionReports: versionReports{set: source, isRecovery: a.isRecovery},
-		request:        replica.ExportRequest{Key: k.key.Name, MoveNumber: a.importing.Number, Detail: replica.DetailVersions},
+		request:        message.ExportRequest{Key: k.key.Name, MoveNumber: a.importing.Number, Detail: message.DetailVersions},
 	}
 	plan := quorum.Plan{
 		Class: transport.Small, Method: rpc.ExportRecord, Initial: source.ValidationQuorum(), Minimum: source.ValidationQuorum(),
 		HedgeCount: grantHedgeCount, Latency: &k.holder.latency.export,
 	}
 	if a.isRecovery {
-		e.request.Detail = replica.DetailShards
+		e.request.Detail = message.DetailShards
 		plan = quorum.Plan{Class: transport.Small, Method: rpc.ExportRecord, Initial: source.DiskCount, Minimum: source.LockQuorum()}
 	}
 	result := e.round.Run(source, plan, e)

@@ -176,10 +176,10 @@ func (k *keyState) announceRelease(detached detachedLock) {
 }
 
 func notifyKey(set *quorum.Set, targets quorum.Mask, method transport.Method, name string, isUrgent bool) {
-	message := set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0])
-	message = wire.AppendString(message, name)
-	set.Notify(targets, method, message, isUrgent)
-	buffer.Put(message)
+	encoded := set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0])
+	encoded = wire.AppendString(encoded, name)
+	set.Notify(targets, method, encoded, isUrgent)
+	buffer.Put(encoded)
 }
 
 func (k *keyState) evict() {

@@ -7,8 +7,8 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/kv/replica"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 // rangeGrant is one round of requests for this server's range of a set.
 type rangeGrant struct {
 	round   quorum.Round
-	request replica.RangeRequest
+	request message.RangeRequest
 }
 
 // rangeLock is this server's lock on its range of one set. It is requested and renewed in the
@@ -41,7 +41,7 @@ func (h *Holder) findRangeGrantors(set *quorum.Set, token uint64) quorum.Mask {
 	lock := h.rangeLocks.At(set.Index)
 	held, mustRequest := lock.prepareUse(token)
 	if mustRequest {
-		lock.request(set, replica.RangeRequest{Process: h.locks.BootID(), FirstToken: token, LastToken: token + rangeTokenSpan})
+		lock.request(set, message.RangeRequest{Process: h.locks.BootID(), FirstToken: token, LastToken: token + rangeTokenSpan})
 	}
 	if held == nil || token < held.request.FirstToken || token > held.request.LastToken {
 		return 0
@@ -63,7 +63,7 @@ func (l *rangeLock) prepareUse(token uint64) (held *rangeGrant, mustRequest bool
 	return l.held, mustRequest
 }
 
-func (l *rangeLock) request(set *quorum.Set, request replica.RangeRequest) {
+func (l *rangeLock) request(set *quorum.Set, request message.RangeRequest) {
 	grant := &rangeGrant{request: request}
 	plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantRange, Initial: set.DiskCount, Minimum: set.LockQuorum()}
 	grant.round.Start(set, plan, quorum.Broadcast(request.Append(nil)), func(result quorum.Result) {

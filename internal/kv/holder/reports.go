@@ -3,9 +3,9 @@ package holder
 import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // versionReports collects what the disks of one set say about a key. An ordinary round needs the
@@ -14,7 +14,7 @@ type versionReports struct {
 	set        *quorum.Set
 	isRecovery bool
 
-	candidates    replica.Candidates
+	candidates    message.Candidates
 	reporters     quorum.Mask // disks whose replies carried versions
 	scopeMinToken uint64
 }
@@ -25,7 +25,7 @@ type finding struct {
 	// state is nil if action is protocol.Undecided.
 	state *record.State
 	// chosen is the candidate of state, or nil for a key without a version.
-	chosen *replica.Candidate
+	chosen *message.Candidate
 }
 
 func (f finding) hasNoVersion() bool { return f.action != protocol.Undecided && f.chosen == nil }
@@ -46,7 +46,7 @@ func (r *versionReports) IsComplete(accepted quorum.Mask) bool {
 	return (accepted & r.reporters).Count() >= r.set.ValidationQuorum()
 }
 
-func (r *versionReports) chooseVersion(candidates replica.Candidates, accepted quorum.Mask) protocol.Choice {
+func (r *versionReports) chooseVersion(candidates message.Candidates, accepted quorum.Mask) protocol.Choice {
 	const typicalVersionCount = 4
 	reports := make([]protocol.VersionReport, 0, typicalVersionCount)
 	for _, candidate := range candidates {

@@ -3,9 +3,9 @@ package holder
 import (
 	"time"
 
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // trySpeculativeWrite serves op in one round under the range lock, and reports false if it needs a key lock.
@@ -100,7 +100,7 @@ func (k *keyState) waitForSpeculation() {
 
 // recoverSpeculativeState corrects what an unmarked speculative version derived from its base.
 // older holds the versions below it that recovery found, newest first.
-func recoverSpeculativeState(state *record.State, older replica.Candidates, absenceToken uint64) error {
+func recoverSpeculativeState(state *record.State, older message.Candidates, absenceToken uint64) error {
 	previous := record.NewAbsentState(absenceToken)
 	if len(older) > 0 {
 		var err error

@@ -7,9 +7,9 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // unlockedRead serves a hedged read as a listing would, from V voting disks. It takes no lock and
@@ -21,11 +21,11 @@ type unlockedRead struct {
 }
 
 func (r *unlockedRead) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
-	return replica.ReadRequest{Keys: []string{r.key}, Detail: replica.DetailVersions}.Append(b), nil
+	return message.ReadRequest{Keys: []string{r.key}, Detail: message.DetailVersions}.Append(b), nil
 }
 
 func (r *unlockedRead) ReadReply(position int, d *wire.Decoder) {
-	if replica.ReadIsVoting(d) {
+	if message.ReadIsVoting(d) {
 		r.reporters |= quorum.MaskOf(position)
 		r.candidates.Read(position, d)
 	}

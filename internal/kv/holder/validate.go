@@ -6,9 +6,9 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/kv/replica"
 )
 
 // spareValidatorCount disks are asked beyond the quorum, so that the slowest reply does not count.
@@ -62,7 +62,7 @@ func (k *keyState) retryUnderNewLock(held *heldLock, batch []*operation) {
 
 func (v *validation) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
 	cached := protocol.CachedVersion{Version: v.state.Version, Token: v.lock.token, PurgeEpoch: v.lock.purgeEpoch}
-	request := replica.ValidateRequest{Key: v.key.key.Name, Cached: cached}
+	request := message.ValidateRequest{Key: v.key.key.Name, Cached: cached}
 	return request.Append(b), nil
 }
 

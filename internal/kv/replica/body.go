@@ -3,6 +3,7 @@ package replica
 import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/format"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -34,7 +35,7 @@ func (s *Service) RestoreBody(key record.Key, value record.Value, purgeEpoch uin
 	if len(records) != 1 || records[0].Version != value.Version || records[0].Flags&disk.HasBody != 0 {
 		return
 	}
-	write := WriteRequest{Key: key.Name, PurgeEpoch: purgeEpoch, Record: records[0]}
+	write := message.WriteRequest{Key: key.Name, PurgeEpoch: purgeEpoch, Record: records[0]}
 	write.Record.Flags = write.Record.Flags&^disk.NoShard | disk.Marked | disk.HasBody
 	body := buffer.Get(int(write.Record.ShardSize) * int(write.Record.DataShards))
 	defer buffer.Put(body)

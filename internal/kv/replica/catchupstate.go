@@ -47,3 +47,11 @@ func (f *follower) saveCatchUpState() error {
 	f.saved = f.catchUpState
 	return nil
 }
+
+func appendCursor(b []byte, c disk.Cursor) []byte {
+	return wire.AppendUvarint(wire.AppendUint64(b, c.Run), c.Position)
+}
+
+func readCursor(d *wire.Decoder) disk.Cursor {
+	return disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}
+}

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 )
 
 // comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
@@ -49,7 +50,7 @@ func (f *follower) advanceComparison(ctx context.Context) error {
 	if f.comparison.isInLogOrder {
 		return f.copyInLogOrder(ctx)
 	}
-	keyLimit := ComparisonsPerCopy * f.service.options.Pacer.AdmitRecords(ctx, f.set.Index, MaxScanKeyCount/ComparisonsPerCopy)
+	keyLimit := ComparisonsPerCopy * f.service.options.Pacer.AdmitRecords(ctx, f.set.Index, message.MaxScanKeyCount/ComparisonsPerCopy)
 	nextKey, keyCount, err := f.comparePage(ctx, f.comparison.nextKey, keyLimit)
 	if err != nil {
 		return err
@@ -66,7 +67,7 @@ func (f *follower) advanceComparison(ctx context.Context) error {
 
 // comparePage repairs the local disk for one page of keys, and returns the start of the next or "".
 func (r *replica) comparePage(ctx context.Context, startAt string, keyLimit int) (nextKey string, keyCount int, err error) {
-	request := ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
+	request := message.ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
 	encoded := request.Append(nil)
 	replies, found, err := r.gatherSources(ctx, rpc.ScanRecords, func(int) []byte { return encoded })
 	if err != nil {
@@ -77,7 +78,7 @@ func (r *replica) comparePage(ctx context.Context, startAt string, keyLimit int)
 	if err != nil {
 		return "", 0, err
 	}
-	var merger ScanMerger
+	var merger message.ScanMerger
 	for position := range found.present.Positions() {
 		d := wire.NewDecoder(replies.Bodies[position])
 		merger.Add(position, d)
@@ -87,8 +88,8 @@ func (r *replica) comparePage(ctx context.Context, startAt string, keyLimit int)
 	}
 	keys := merger.ListKeys()
 	keyCount = len(keys)
-	keys = slices.DeleteFunc(keys, func(k *ScannedKey) bool {
-		return len(k.Candidates) == 1 && k.Candidates[0].ShardHolders.Has(self)
+	keys = slices.DeleteFunc(keys, func(k *message.ScannedKey) bool {
+		return len(k.Candidates) == 1 && k.Candidates[0].ShardDisks.Has(self)
 	})
 	return merger.NextKey, keyCount, r.repairScanned(ctx, keys, found, copyMissing)
 }

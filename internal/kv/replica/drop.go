@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -73,7 +74,7 @@ func (r *replica) hasDroppedAll(layout *topology.Topology) bool {
 // dropPage returns the start of the next page, or "" after the last.
 func (r *replica) dropPage(ctx context.Context, layout *topology.Topology, startAt string, observeDrop DropObserver) (nextKey string, err error) {
 	var foreign []disk.ShardRef
-	remainingCount := ComparisonsPerCopy * r.service.options.Pacer.AdmitRecords(ctx, r.set.Index, MaxScanKeyCount/ComparisonsPerCopy)
+	remainingCount := ComparisonsPerCopy * r.service.options.Pacer.AdmitRecords(ctx, r.set.Index, message.MaxScanKeyCount/ComparisonsPerCopy)
 	err = r.store.Scan(startAt, "", func(key string, records []disk.Record) (string, bool) {
 		if remainingCount == 0 {
 			nextKey = strings.Clone(key)

@@ -6,32 +6,15 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
 
-// ExportRequest asks a disk of a move's source for the versions of a key.
-type ExportRequest struct {
-	Key        string
-	MoveNumber uint64
-	Detail     Detail
-}
-
-// Append appends the encoding of r to b.
-func (r ExportRequest) Append(b []byte) []byte {
-	b = wire.AppendString(b, r.Key)
-	b = wire.AppendUvarint(b, r.MoveNumber)
-	return append(b, byte(r.Detail))
-}
-
-func readExportRequest(d *wire.Decoder) ExportRequest {
-	return ExportRequest{Key: d.Text(), MoveNumber: d.Uvarint(), Detail: Detail(d.Byte())}
-}
-
 func (r *replica) handleExport(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readExportRequest(d)
+	request := message.ReadExportRequest(d)
 	if _, err := r.getTableForAnySender(d, true); err != nil {
 		return err
 	}
@@ -55,7 +38,7 @@ func (r *replica) handleExport(c call, body []byte) error {
 	return nil
 }
 
-func (r *replica) scanExportedKeys(request *ScanRequest) ([]byte, error) {
+func (r *replica) scanExportedKeys(request *message.ScanRequest) ([]byte, error) {
 	if err := r.checkExporting(request.MoveNumber); err != nil {
 		return nil, err
 	}

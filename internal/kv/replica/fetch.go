@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
@@ -61,8 +62,8 @@ func (s *Service) FetchBodies(ctx context.Context, set int, versions []disk.Shar
 	}
 	jobs := make([]*repairJob, len(versions))
 	for index, version := range versions {
-		missing := &Candidate{Record: version.Record, ShardHolders: r.getPeers() & r.set.ResponsivePositions()}
-		jobs[index] = &repairJob{ScannedKey: &ScannedKey{Key: version.Key, Candidates: Candidates{missing}}, missing: Candidates{missing}}
+		missing := &message.Candidate{Record: version.Record, ShardDisks: r.getPeers() & r.set.ResponsivePositions()}
+		jobs[index] = &repairJob{ScannedKey: &message.ScannedKey{Key: version.Key, Candidates: message.Candidates{missing}}, missing: message.Candidates{missing}}
 	}
 	incomplete := r.fetchStoredBodies(ctx, jobs)
 	worker.RunConcurrently(slices.Collect(slices.Chunk(incomplete, bodyBatchSize)), fetchConcurrency, func(_ int, batch []*repairJob) {
@@ -79,7 +80,7 @@ func (s *Service) FetchBodies(ctx context.Context, set int, versions []disk.Shar
 // seek instead of one for each data shard. It returns the jobs that still need shards.
 func (r *replica) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (incomplete []*repairJob) {
 	usable := r.getPeers() & r.set.ResponsivePositions() & r.set.ReadablePositions() &^ r.slowSources.list()
-	requests := shardRequests{detail: DetailBodies}
+	requests := shardRequests{detail: message.DetailBodies}
 	for _, job := range jobs {
 		position := protocol.FindRange(r.set.Index, job.Key, r.set.AllPositions())
 		if usable.Has(position) && len(requests.keys[position]) < bodyBatchSize {
@@ -98,9 +99,9 @@ func (r *replica) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (inc
 
 // shardRequests holds the keys to read from each peer in one round.
 type shardRequests struct {
-	detail  Detail
+	detail  message.Detail
 	targets quorum.Mask
-	keys    [quorum.MaxDiskCount][]*ScannedKey
+	keys    [quorum.MaxDiskCount][]*message.ScannedKey
 }
 
 // fetchShards reads just enough shards for the missing versions, and replaces those
@@ -112,7 +113,7 @@ func (r *replica) fetchShards(ctx context.Context, jobs []*repairJob) error {
 	for {
 		slow := r.slowSources.list() | ^r.set.ReadablePositions()
 		selected := make([]quorum.Mask, len(jobs))
-		requests := shardRequests{detail: DetailShards}
+		requests := shardRequests{detail: message.DetailShards}
 		for index, job := range jobs {
 			selected[index] = job.selectSources(usable&^answered[index], slow, firstPeer)
 			requests.targets |= selected[index]
@@ -151,7 +152,7 @@ func (r *replica) readPeerShards(ctx context.Context, requests *shardRequests, h
 	replies, _ := r.set.Gather(readContext, quorum.GatherPlan{
 		Class: transport.Heal, Method: rpc.ReadRecords, Targets: requests.targets,
 		BuildRequest: func(position int) []byte {
-			request := ReadRequest{Detail: requests.detail}
+			request := message.ReadRequest{Detail: requests.detail}
 			for _, key := range requests.keys[position] {
 				request.Keys = append(request.Keys, key.Key)
 			}
@@ -172,7 +173,7 @@ func (r *replica) readPeerShards(ctx context.Context, requests *shardRequests, h
 // versions. It selects slow ones only where the others do not suffice.
 func (job *repairJob) selectSources(usable, slow quorum.Mask, firstPeer int) (selected quorum.Mask) {
 	for _, version := range job.missing {
-		holders := version.ShardHolders & usable
+		holders := version.ShardDisks & usable
 		neededCount := int(version.DataShards) - version.ShardCount
 		if version.HasData() || holders.Count() < neededCount {
 			continue

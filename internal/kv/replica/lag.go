@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
 
@@ -58,7 +59,7 @@ func (r *replica) findLaggingPeers(ctx context.Context) quorum.Mask {
 			lagging |= quorum.MaskOf(peer)
 		case len(changes) > 0:
 			targets |= quorum.MaskOf(peer)
-			requests[peer] = appendChanges(nil, changes)
+			requests[peer] = message.AppendChanges(nil, changes)
 		}
 	}
 	return lagging | targets&^r.queryPeers(ctx, targets, &requests)
@@ -94,7 +95,7 @@ func (r *replica) queryPeers(ctx context.Context, targets quorum.Mask, requests 
 
 func (r *replica) handleConfirmWrites(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	changes := readChanges(d)
+	changes := message.ReadChanges(d)
 	if _, err := r.getTable(c, d, true); err != nil {
 		return err
 	}

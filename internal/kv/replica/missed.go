@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
 
@@ -83,7 +84,7 @@ func (m *missedWrites) putRecord(key string, record disk.Record, shard []byte, h
 	return nil
 }
 
-func (m *missedWrites) recordMark(mark MarkRequest) {
+func (m *missedWrites) recordMark(mark message.MarkRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if write := m.latest[mark.Key]; write != nil && write.Version == mark.Version {

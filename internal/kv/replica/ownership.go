@@ -8,6 +8,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
@@ -70,8 +71,8 @@ func (r *replica) checkStoring(key string) error {
 }
 
 // omitForeignKeys returns the keys that catch-up must copy.
-func (r *replica) omitForeignKeys(keys []*ScannedKey) (stored []*ScannedKey, err error) {
-	stored = slices.DeleteFunc(slices.Clone(keys), func(key *ScannedKey) bool {
+func (r *replica) omitForeignKeys(keys []*message.ScannedKey) (stored []*message.ScannedKey, err error) {
+	stored = slices.DeleteFunc(slices.Clone(keys), func(key *message.ScannedKey) bool {
 		role, _, roleErr := r.findRole(key.Key)
 		if roleErr != nil {
 			err = roleErr

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/replica/replicapb"
 	"skerry/internal/storage/disk"
 )
@@ -40,23 +41,23 @@ func decodeCursor(cursor *replicapb.Cursor) disk.Cursor {
 func (r *pollReply) append(b []byte) []byte {
 	return wire.AppendMessage(b, &replicapb.PollReply{
 		TokenCeiling: r.tokenCeiling, HeadPosition: r.headPosition, Next: encodeCursor(r.next),
-		IsReset: r.isReset, HasMore: r.hasMore, Changes: appendChanges(nil, r.changes), Report: r.report,
+		IsReset: r.isReset, HasMore: r.hasMore, Changes: message.AppendChanges(nil, r.changes), Report: r.report,
 		RemainingChangeCount: r.remainingChangeCount,
 	})
 }
 
 func decodePollReply(body []byte) (pollReply, error) {
 	d := wire.NewDecoder(body)
-	readSourceState(d)
-	var message replicapb.PollReply
-	if err := proto.Unmarshal(d.Rest(), &message); err != nil {
+	message.ReadSourceState(d)
+	var encoded replicapb.PollReply
+	if err := proto.Unmarshal(d.Rest(), &encoded); err != nil {
 		return pollReply{}, err
 	}
-	d = wire.NewDecoder(message.Changes)
+	d = wire.NewDecoder(encoded.Changes)
 	reply := pollReply{
-		tokenCeiling: message.TokenCeiling, headPosition: message.HeadPosition, next: decodeCursor(message.Next),
-		isReset: message.IsReset, hasMore: message.HasMore, changes: readChanges(d), report: message.Report,
-		remainingChangeCount: message.RemainingChangeCount,
+		tokenCeiling: encoded.TokenCeiling, headPosition: encoded.HeadPosition, next: decodeCursor(encoded.Next),
+		isReset: encoded.IsReset, hasMore: encoded.HasMore, changes: message.ReadChanges(d), report: encoded.Report,
+		remainingChangeCount: encoded.RemainingChangeCount,
 	}
 	return reply, d.Err()
 }

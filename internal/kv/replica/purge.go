@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
@@ -48,7 +49,7 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 		})
 	}
 	defer r.set.Notify(all, rpc.ReleaseLock, wire.AppendString(r.set.AppendPrefix(nil), purgeLockKey), false)
-	grant := GrantRequest{Key: purgeLockKey, Token: token, StartTime: uint64(time.Now().UnixNano())}
+	grant := message.GrantRequest{Key: purgeLockKey, Token: token, StartTime: uint64(time.Now().UnixNano())}
 	granted, err := askAll(rpc.GrantLock, transport.Control, grant.Append(nil))
 	if err != nil {
 		return 0, fmt.Errorf("take the purge lock: %w", err)
@@ -60,7 +61,7 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 	preparation := wire.AppendUvarint(nil, token)
 	preparation = wire.AppendUvarint(preparation, epoch)
 	preparation = wire.AppendUvarint(preparation, droppedEpoch)
-	prepared, err := askAll(rpc.PreparePurge, transport.Heal, appendChanges(preparation, tombstones))
+	prepared, err := askAll(rpc.PreparePurge, transport.Heal, message.AppendChanges(preparation, tombstones))
 	if err != nil {
 		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
 	}
@@ -77,7 +78,7 @@ func (r *replica) runPurge(ctx context.Context, tombstones []disk.Change, droppe
 	if len(confirmed) == 0 && droppedEpoch == 0 {
 		return 0, nil
 	}
-	if _, err := askAll(rpc.CompletePurge, transport.Heal, appendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
+	if _, err := askAll(rpc.CompletePurge, transport.Heal, message.AppendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
 		return 0, fmt.Errorf("complete purge epoch=%d: %w", epoch, err)
 	}
 	return len(confirmed), nil
@@ -89,7 +90,7 @@ func (r *replica) findTombstones(isOld func(disk.Record) bool) (tombstones []dis
 		if protocol.IsPurgeable(records) && isOld(records[0]) && r.mayPurge(key) {
 			r.set.View.ObserveToken(records[0].Version.Token)
 			tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
-			size += len(key) + recordOverheadBytes
+			size += len(key) + message.RecordOverheadBytes
 		}
 		return "", size < maxPurgeBytes
 	})
@@ -102,7 +103,7 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 	token := d.Uvarint()
 	epoch := d.Uvarint()
 	droppedEpoch := d.Uvarint()
-	tombstones := readChanges(d)
+	tombstones := message.ReadChanges(d)
 	table, err := r.getTable(c, d, true)
 	if err != nil {
 		return err
@@ -146,7 +147,7 @@ func (r *replica) handlePreparePurge(c call, body []byte) error {
 
 func (r *replica) handleCompletePurge(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	epoch, tombstones := d.Uvarint(), readChanges(d)
+	epoch, tombstones := d.Uvarint(), message.ReadChanges(d)
 	if _, err := r.getTable(c, d, false); err != nil {
 		return err
 	}

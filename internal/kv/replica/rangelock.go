@@ -8,29 +8,13 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 )
 
 // rangeContentionTime is how long a disk refuses to lock a range after another holder used one of
 // its keys. The lock would make the next commit of each of that holder's keys fail.
 const rangeContentionTime = 2 * time.Second
-
-// RangeRequest asks for the lock on the range of the sender's position.
-type RangeRequest struct {
-	Process               uint64
-	FirstToken, LastToken uint64
-}
-
-// Append appends the encoding of r to b.
-func (r RangeRequest) Append(b []byte) []byte {
-	b = wire.AppendUint64(b, r.Process)
-	b = wire.AppendUvarint(b, r.FirstToken)
-	return wire.AppendUvarint(b, r.LastToken)
-}
-
-func readRangeRequest(d *wire.Decoder) RangeRequest {
-	return RangeRequest{Process: d.Uint64(), FirstToken: d.Uvarint(), LastToken: d.Uvarint()}
-}
 
 // rangeState is one disk's part of a range lock. It needs no release, since any holder can skip its tokens.
 type rangeState struct {
@@ -52,7 +36,7 @@ func (s *rangeState) recordContention() {
 }
 
 // grant also returns the token that a fenced request must exceed.
-func (s *rangeState) grant(request RangeRequest) (fencedToken uint64, err error) {
+func (s *rangeState) grant(request message.RangeRequest) (fencedToken uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -67,7 +51,7 @@ func (s *rangeState) grant(request RangeRequest) (fencedToken uint64, err error)
 
 func (r *replica) handleGrantRange(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readRangeRequest(d)
+	request := message.ReadRangeRequest(d)
 	if _, err := r.getTable(c, d, true); err != nil {
 		return err
 	}

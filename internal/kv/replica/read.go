@@ -9,15 +9,13 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
 
-// recordOverheadBytes bounds the encoding of a record apart from its header and shard.
-const recordOverheadBytes = 40
-
 func (r *replica) handleRead(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readReadRequest(d)
+	request := message.ReadReadRequest(d)
 	if d.Err() != nil {
 		return d.Err()
 	}
@@ -39,15 +37,15 @@ func (r *replica) handleRead(c call, body []byte) error {
 }
 
 // encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
-func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority) []byte {
+func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority) []byte {
 	var shards [][]byte
-	if detail >= DetailShards {
+	if detail >= message.DetailShards {
 		shards = r.readPayloads(ctx, keys, records, detail, priority, r.scheduleRepair)
 	}
 	size := len(prefix) + len(keys)
 	for _, versions := range records {
 		for index := range versions {
-			size += recordOverheadBytes + len(versions[index].Header)
+			size += message.RecordOverheadBytes + len(versions[index].Header)
 		}
 	}
 	for _, shard := range shards {
@@ -55,7 +53,7 @@ func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []stri
 	}
 	reply, remaining := append(buffer.Get(size)[:0], prefix...), shards
 	for _, versions := range records {
-		if reply = appendVersions(reply, versions, remaining); remaining != nil {
+		if reply = message.AppendVersions(reply, versions, remaining); remaining != nil {
 			remaining = remaining[len(versions):]
 		}
 	}
@@ -67,11 +65,11 @@ func (r *replica) encodeVersions(ctx context.Context, prefix []byte, keys []stri
 
 // readShards returns the shard of every record of every key, in order. An unreadable shard is nil.
 func (r *replica) readShards(ctx context.Context, keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
-	return r.readPayloads(ctx, keys, records, DetailShards, priority, onCorrupt)
+	return r.readPayloads(ctx, keys, records, message.DetailShards, priority, onCorrupt)
 }
 
-// readPayloads is readShards, but with DetailBodies it returns the bodies that the disk stores.
-func (r *replica) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail Detail, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+// readPayloads is readShards, but with message.DetailBodies it returns the bodies that the disk stores.
+func (r *replica) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) [][]byte {
 	var refs []disk.ShardRef
 	var resultIndexes []int
 	recordCount := 0
@@ -92,7 +90,7 @@ func (r *replica) readPayloads(ctx context.Context, keys []string, records [][]d
 		case errors.Is(err, disk.ErrCorrupt):
 			onCorrupt(refs[index].Key)
 		case err != nil:
-		case isBody && detail != DetailBodies:
+		case isBody && detail != message.DetailBodies:
 			shards[resultIndexes[index]] = r.computeShard(stored, shard)
 		default:
 			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
@@ -112,7 +110,7 @@ type Copy struct {
 
 // Inspect reads and verifies every disk's copy of key, without a lock.
 func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy {
-	set, request := s.sets.Get(setIndex), ReadRequest{[]string{key}, DetailShards}.Append(nil)
+	set, request := s.sets.Get(setIndex), message.ReadRequest{Keys: []string{key}, Detail: message.DetailShards}.Append(nil)
 	purgeFloor := set.View.State().PurgeFloor
 	replies, err := set.Gather(ctx, quorum.GatherPlan{
 		Class: transport.Small, Method: rpc.ReadRecords, Targets: set.AllPositions(),
@@ -130,13 +128,13 @@ func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy 
 			result.Err = quorum.FindCause(err, position)
 			continue
 		}
-		var candidates Candidates
+		var candidates message.Candidates
 		d := wire.NewDecoder(replies.Bodies[position])
-		result.Voting = readSourceState(d)&sourceVoting != 0
+		result.Voting = message.ReadSourceState(d)&message.SourceVoting != 0
 		candidates.Read(position, d)
 		for index := len(candidates) - 1; index >= 0; index-- {
 			result.Records = append(result.Records, candidates[index].Record)
-			result.ShardValid = append(result.ShardValid, candidates[index].ShardHolders != 0)
+			result.ShardValid = append(result.ShardValid, candidates[index].ShardDisks != 0)
 		}
 		result.Err = d.Err()
 	}

@@ -15,6 +15,7 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
@@ -109,14 +110,14 @@ func (c *pacedCopier) wait() error { return c.copies.Wait() }
 // versions are immutable, and the disk ignores one below a committed version.
 func (r *replica) repairKeys(ctx context.Context, keys []string, mode repairMode) error {
 	for page := range slices.Chunk(keys, comparePageSize) {
-		request := ReadRequest{Keys: page, Detail: DetailVersions}.Append(nil)
+		request := message.ReadRequest{Keys: page, Detail: message.DetailVersions}.Append(nil)
 		replies, found, err := r.gatherSources(ctx, rpc.ReadRecords, func(int) []byte { return request })
 		if err != nil {
 			return err
 		}
-		scanned := make([]*ScannedKey, len(page))
+		scanned := make([]*message.ScannedKey, len(page))
 		for index, key := range page {
-			scanned[index] = &ScannedKey{Key: key}
+			scanned[index] = &message.ScannedKey{Key: key}
 		}
 		for position := range (found.present & r.getPeers()).Positions() {
 			if err := mergeReadReply(scanned, position, replies.Bodies[position]); err != nil {
@@ -130,9 +131,9 @@ func (r *replica) repairKeys(ctx context.Context, keys []string, mode repairMode
 	return nil
 }
 
-func mergeReadReply(keys []*ScannedKey, position int, body []byte) error {
+func mergeReadReply(keys []*message.ScannedKey, position int, body []byte) error {
 	d := wire.NewDecoder(body)
-	readSourceState(d)
+	message.ReadSourceState(d)
 	for _, key := range keys {
 		key.Read(position, d)
 	}
@@ -141,13 +142,13 @@ func mergeReadReply(keys []*ScannedKey, position int, body []byte) error {
 
 // repairJob is the work for one key.
 type repairJob struct {
-	*ScannedKey
-	missing Candidates // versions that the local disk should hold and lacks, newest first
+	*message.ScannedKey
+	missing message.Candidates // versions that the local disk should hold and lacks, newest first
 	failure repairqueue.Failure
 }
 
 // repairScanned copies, for each key, the newest marked version and the unmarked ones above it.
-func (r *replica) repairScanned(ctx context.Context, keys []*ScannedKey, found sources, mode repairMode) error {
+func (r *replica) repairScanned(ctx context.Context, keys []*message.ScannedKey, found sources, mode repairMode) error {
 	keys, err := r.omitForeignKeys(keys)
 	if err != nil {
 		return err
@@ -203,7 +204,7 @@ func (r *replica) queueFailures(jobs []*repairJob, mode repairMode) (err error) 
 	return err
 }
 
-func (r *replica) planRepairs(ctx context.Context, keys []*ScannedKey, verifyShards bool) (jobs []*repairJob, err error) {
+func (r *replica) planRepairs(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (jobs []*repairJob, err error) {
 	for batch := range slices.Chunk(keys, verifyBatchSize) {
 		local, err := r.readLocalRecords(ctx, batch, verifyShards)
 		if err != nil {
@@ -212,7 +213,7 @@ func (r *replica) planRepairs(ctx context.Context, keys []*ScannedKey, verifySha
 		for index, key := range batch {
 			job := &repairJob{ScannedKey: key}
 			for _, record := range local[index] {
-				job.add(r.set.Position, record)
+				job.Add(r.set.Position, record)
 			}
 			for _, version := range job.Candidates {
 				if !coversVersion(local[index], version.Version, 0) {
@@ -233,7 +234,7 @@ func (r *replica) planRepairs(ctx context.Context, keys []*ScannedKey, verifySha
 }
 
 // readLocalRecords returns each key's records. With verifyShards, those with an unreadable shard have NoShard set.
-func (r *replica) readLocalRecords(ctx context.Context, keys []*ScannedKey, verifyShards bool) (records [][]disk.Record, err error) {
+func (r *replica) readLocalRecords(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (records [][]disk.Record, err error) {
 	names, records := make([]string, len(keys)), make([][]disk.Record, len(keys))
 	for index, key := range keys {
 		names[index] = key.Key
@@ -276,8 +277,8 @@ func (r *replica) copyBatch(ctx context.Context, jobs []*repairJob, found *sourc
 // installVersion stores this disk's shard of version. If the version cannot be
 // decoded, a committed one is stored without a shard, so that the disk never
 // reports it absent, and an uncommitted one is left out. Both are retried.
-func (r *replica) installVersion(ctx context.Context, job *repairJob, version *Candidate, found *sources) error {
-	write := WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
+func (r *replica) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
+	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
 	if !r.isVoting.Load() && !r.isBlank.Load() {
 		write.Record.Flags |= disk.Essential // without votes, no DELETE could free space
 	}
@@ -287,7 +288,7 @@ func (r *replica) installVersion(ctx context.Context, job *repairJob, version *C
 	if decodeErr != nil {
 		records, err := r.store.Get(job.Key)
 		// Peers drop a version as soon as a newer one is committed.
-		isObsolete := !version.Holders.Has(r.set.Position) && coversVersion(records, version.Version, 0)
+		isObsolete := !version.Disks.Has(r.set.Position) && coversVersion(records, version.Version, 0)
 		if err != nil || isObsolete {
 			return err
 		}
@@ -295,7 +296,7 @@ func (r *replica) installVersion(ctx context.Context, job *repairJob, version *C
 		job.failure.Version = version.Version
 		if !version.IsMarked() {
 			job.failure.IsUnmarked = true
-			job.failure.MayBeCommitted = job.failure.MayBeCommitted || found.countPossibleAcks(^version.Holders) >= r.set.WriteQuorum()
+			job.failure.MayBeCommitted = job.failure.MayBeCommitted || found.countPossibleAcks(^version.Disks) >= r.set.WriteQuorum()
 			return nil
 		}
 		write.Record.Flags |= disk.NoShard
@@ -303,7 +304,7 @@ func (r *replica) installVersion(ctx context.Context, job *repairJob, version *C
 		write.Record.Flags |= disk.HasBody
 	}
 	err := r.changeCopy(ctx, r.table.Load(), job.Key, version.Version, func() error {
-		return r.storeRecord(&write, shard, version.Holders, nil)
+		return r.storeRecord(&write, shard, version.Disks, nil)
 	})
 	if err == nil && decodeErr == nil {
 		r.counters.repairedCount.Add(1)
@@ -313,7 +314,7 @@ func (r *replica) installVersion(ctx context.Context, job *repairJob, version *C
 }
 
 // reconstructShard returns this disk's shard of version, or its body, or nil if it has no data.
-func (r *replica) reconstructShard(version *Candidate, returnsBody bool) ([]byte, error) {
+func (r *replica) reconstructShard(version *message.Candidate, returnsBody bool) ([]byte, error) {
 	if !version.HasData() {
 		return nil, errTooFewShards
 	}

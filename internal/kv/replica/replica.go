@@ -15,6 +15,7 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
@@ -230,14 +231,14 @@ func (r *replica) joinSet(ctx context.Context, peerCeiling uint64) error {
 		return err
 	}
 	r.table.Store(r.service.options.Locks.NewTable(r.set, floor, func(holders quorum.Mask, key string, requester lock.Priority) {
-		r.set.Notify(holders, rpc.RevokeLock, Revocation{key, requester}.append(r.set.AppendPrefix(nil)), true)
+		r.set.Notify(holders, rpc.RevokeLock, message.Revocation{Key: key, Requester: requester}.Append(r.set.AppendPrefix(nil)), true)
 	}))
 	return nil
 }
 
 // storeRecord is the only path by which a version reaches the disk. The caller
 // holds the key's shard of the lock table. holders are the peers known to have the version.
-func (r *replica) storeRecord(write *WriteRequest, shard []byte, holders quorum.Mask, done func(error)) error {
+func (r *replica) storeRecord(write *message.WriteRequest, shard []byte, holders quorum.Mask, done func(error)) error {
 	if write.PurgeEpoch < r.set.View.State().PurgeFloor {
 		return errcode.Purged
 	}

@@ -7,72 +7,22 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
 
 const (
-	// MaxScanKeyCount and maxScanBytes bound a reply that is mostly tombstones or large headers.
-	MaxScanKeyCount = 4096
-	maxScanBytes    = 1 << 20
+	// maxScanBytes bounds a reply with large headers.
+	maxScanBytes = 1 << 20
 	// maxOmittedKeyCount bounds the time that one reply spends on tombstones.
 	maxOmittedKeyCount = 1 << 16
 )
 
-// ScanRequest asks a disk for its keys in order.
-type ScanRequest struct {
-	Prefix, StartAt string
-	// After a committed live key that contains Delimiter behind Prefix, the disk
-	// skips the other keys of that common prefix.
-	Delimiter    string
-	LiveKeyLimit int
-	// IsListing requires a voting disk. It sends only the newest version of a key, unless that is a committed tombstone.
-	IsListing bool
-	// MoveNumber, unless it is 0, restricts a listing to the keys that this move exports.
-	MoveNumber uint64
-}
-
-// Append appends the encoding of r to b.
-func (r *ScanRequest) Append(b []byte) []byte {
-	b = wire.AppendString(wire.AppendString(wire.AppendString(b, r.Prefix), r.StartAt), r.Delimiter)
-	b = wire.AppendInt(b, min(r.LiveKeyLimit, MaxScanKeyCount))
-	b = wire.AppendBool(b, r.IsListing)
-	return wire.AppendUvarint(b, r.MoveNumber)
-}
-
-func readScanRequest(d *wire.Decoder) ScanRequest {
-	return ScanRequest{
-		Prefix: d.Text(), StartAt: d.Text(), Delimiter: d.Text(), LiveKeyLimit: d.Int(MaxScanKeyCount), IsListing: d.Bool(),
-		MoveNumber: d.Uvarint(),
-	}
-}
-
-// FindCommonPrefix returns key up to and including the first Delimiter behind Prefix.
-func (r *ScanRequest) FindCommonPrefix(key string) (commonPrefix string, found bool) {
-	if r.Delimiter == "" || !strings.HasPrefix(key, r.Prefix) {
-		return "", false
-	}
-	index := strings.Index(key[len(r.Prefix):], r.Delimiter)
-	if index < 0 {
-		return "", false
-	}
-	return key[:len(r.Prefix)+index+len(r.Delimiter)], true
-}
-
-// ComputePrefixEnd returns the smallest key above all keys with prefix, or "" if there is none.
-func ComputePrefixEnd(prefix string) string {
-	for index := len(prefix) - 1; index >= 0; index-- {
-		if prefix[index] != 0xff {
-			return prefix[:index] + string([]byte{prefix[index] + 1})
-		}
-	}
-	return ""
-}
-
-func decodeScanRequest(body []byte) (*ScanRequest, error) {
+func decodeScanRequest(body []byte) (*message.ScanRequest, error) {
 	d := wire.NewDecoder(body)
-	request := readScanRequest(d)
+	request := message.ReadScanRequest(d)
 	return &request, d.Err()
 }
 
@@ -84,7 +34,7 @@ func (r *replica) handleScan(c call, body []byte) error {
 	return err
 }
 
-func (r *replica) answerScan(request *ScanRequest) ([]byte, error) {
+func (r *replica) answerScan(request *message.ScanRequest) ([]byte, error) {
 	switch {
 	case request.IsListing && !r.isVoting.Load():
 		return nil, errcode.NotVoting
@@ -94,16 +44,16 @@ func (r *replica) answerScan(request *ScanRequest) ([]byte, error) {
 	return r.scanKeys(request)
 }
 
-func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
+func (r *replica) scanKeys(request *message.ScanRequest) ([]byte, error) {
 	const typicalEntryBytes = 256
 	reply := r.appendSourceState(buffer.Get((request.LiveKeyLimit + 1) * typicalEntryBytes)[:0])
 	var keyCount, liveCount, omittedCount int
 	var nextKey string
 	runs := r.tombstones.beginScan()
 	defer r.tombstones.endScan(runs)
-	err := r.store.Scan(max(request.Prefix, request.StartAt), ComputePrefixEnd(request.Prefix),
+	err := r.store.Scan(max(request.Prefix, request.StartAt), message.ComputePrefixEnd(request.Prefix),
 		func(key string, records []disk.Record) (seekTo string, more bool) {
-			isFull := liveCount >= request.LiveKeyLimit || keyCount >= MaxScanKeyCount || len(reply) >= maxScanBytes
+			isFull := liveCount >= request.LiveKeyLimit || keyCount >= message.MaxScanKeyCount || len(reply) >= maxScanBytes
 			if isFull || omittedCount >= maxOmittedKeyCount {
 				nextKey = strings.Clone(key)
 				return "", false
@@ -121,7 +71,7 @@ func (r *replica) scanKeys(request *ScanRequest) ([]byte, error) {
 			if flags := records[len(records)-1].Flags; flags&disk.Tombstone == 0 {
 				liveCount++
 				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&disk.Marked != 0 {
-					seekTo = ComputePrefixEnd(commonPrefix)
+					seekTo = message.ComputePrefixEnd(commonPrefix)
 				}
 			}
 			reply = wire.AppendBool(wire.AppendString(wire.AppendBool(reply, true), key), seekTo != "")
@@ -144,7 +94,7 @@ func appendComparedVersions(b []byte, records []disk.Record) []byte {
 			records[index].Flags &^= disk.HasBody
 		}
 	}
-	return appendVersions(b, records, nil)
+	return message.AppendVersions(b, records, nil)
 }
 
 // appendListedVersion omits what differs between the disks that hold newest, and what a common prefix does not need.
@@ -153,5 +103,5 @@ func appendListedVersion(b []byte, newest disk.Record, precedesSkip bool) []byte
 	if precedesSkip {
 		newest.Header = nil
 	}
-	return appendVersions(b, []disk.Record{newest}, nil)
+	return message.AppendVersions(b, []disk.Record{newest}, nil)
 }

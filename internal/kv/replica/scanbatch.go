@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 )
 
 // parallelScanDelay is how long one goroutine works alone on a batch. Scans of cached index blocks
@@ -25,7 +26,7 @@ type scanBatch struct {
 type batchedScan struct {
 	call    call
 	replica *replica // nil if the disk is offline
-	request *ScanRequest
+	request *message.ScanRequest
 
 	reply []byte
 	err   error
@@ -54,7 +55,7 @@ func (s *Service) decodeScanBatch(request *transport.Request) ([]batchedScan, er
 	const typicalDiskCount = 12
 	scans := make([]batchedScan, 0, typicalDiskCount)
 	var previousBody []byte
-	var scanRequest *ScanRequest
+	var scanRequest *message.ScanRequest
 	for parts := wire.NewDecoder(request.Payload.Bytes); len(scans) == 0 || parts.Len() > 0; {
 		d := wire.NewDecoder(parts.Bytes())
 		c, r, err := s.routeRequest(request, d)
@@ -97,14 +98,14 @@ func (b *scanBatch) sendReply() {
 	for _, scan := range b.scans {
 		capacity += replyPrefixCapacity + len(scan.reply)
 	}
-	message := buffer.Get(capacity)[:0]
+	encoded := buffer.Get(capacity)[:0]
 	prefix := buffer.Get(replyPrefixCapacity)
 	for _, scan := range b.scans {
 		prefix = scan.call.appendReplyPrefix(prefix[:0], scan.err)
-		message = wire.AppendInt(message, len(prefix)+len(scan.reply))
-		message = append(append(message, prefix...), scan.reply...)
+		encoded = wire.AppendInt(encoded, len(prefix)+len(scan.reply))
+		encoded = append(append(encoded, prefix...), scan.reply...)
 		buffer.Put(scan.reply)
 	}
 	buffer.Put(prefix)
-	b.request.ReplyOwned(message)
+	b.request.ReplyOwned(encoded)
 }

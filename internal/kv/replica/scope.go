@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -23,7 +24,7 @@ type scopeTable struct {
 
 func (r *replica) loadScopes() error {
 	r.scopes.scopes = map[string]versionedScope{}
-	return r.store.Scan(recordname.ScopeRecordPrefix, ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []disk.Record) (string, bool) {
+	return r.store.Scan(recordname.ScopeRecordPrefix, message.ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []disk.Record) (string, bool) {
 		r.scopes.update(key, records[len(records)-1])
 		return "", true
 	})

@@ -6,45 +6,24 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 )
 
-// sourceState is the first byte of every reply that healing reads.
-type sourceState uint8
-
-const (
-	sourceVoting sourceState = 1 << iota
-	sourceBlank
-	sourceHasRecords
-)
-
-func (r *replica) getSourceState() (state sourceState) {
+func (r *replica) getSourceState() (state message.SourceState) {
 	if r.isVoting.Load() {
-		state |= sourceVoting
+		state |= message.SourceVoting
 	}
 	if r.isBlank.Load() {
-		state |= sourceBlank
+		state |= message.SourceBlank
 	}
 	if r.hasRecords.Load() {
-		state |= sourceHasRecords
-	}
-	return state
-}
-
-// afterPurge counts a disk that precedes a completed purge as blank, which it is about to become.
-func (state sourceState) afterPurge(epochs quorum.DiskEpochs, purgeFloor uint64) sourceState {
-	if epochs.PurgeEpoch < purgeFloor {
-		return sourceBlank | state&sourceHasRecords
+		state |= message.SourceHasRecords
 	}
 	return state
 }
 
 func (r *replica) appendSourceState(b []byte) []byte { return append(b, byte(r.getSourceState())) }
-
-func readSourceState(d *wire.Decoder) sourceState { return sourceState(d.Byte()) }
-
-// ReadIsVoting decodes the first byte of a reply to rpc.ReadRecords.
-func ReadIsVoting(d *wire.Decoder) bool { return readSourceState(d)&sourceVoting != 0 }
 
 // sources are the disks, this one included, whose replies a round of healing counts.
 type sources struct {
@@ -54,15 +33,15 @@ type sources struct {
 	purgeEpoch                   uint64 // lowest among present
 }
 
-func (s *sources) add(position int, state sourceState) {
+func (s *sources) add(position int, state message.SourceState) {
 	s.present |= quorum.MaskOf(position)
-	if state&sourceVoting != 0 {
+	if state&message.SourceVoting != 0 {
 		s.voting |= quorum.MaskOf(position)
 	}
-	if state&sourceBlank != 0 {
+	if state&message.SourceBlank != 0 {
 		s.blank |= quorum.MaskOf(position)
 	}
-	s.hasRecords = s.hasRecords || state&sourceHasRecords != 0
+	s.hasRecords = s.hasRecords || state&message.SourceHasRecords != 0
 }
 
 func (s *sources) describe() protocol.Sources {
@@ -94,11 +73,11 @@ func (r *replica) gatherSources(ctx context.Context, method transport.Method, bu
 	findSources := func(replies *quorum.Replies) sources {
 		found := sources{set: r.set, purgeEpoch: replies.LowestPurgeEpoch()}
 		purgeFloor := r.set.View.State().PurgeFloor
-		found.add(r.set.Position, r.getSourceState().afterPurge(r.getEpochs(), purgeFloor))
+		found.add(r.set.Position, r.getSourceState().AfterPurge(r.getEpochs(), purgeFloor))
 		for position := range replies.Accepted.Positions() {
 			if replies.Epochs[position].Incarnation == recordedBy[position] {
-				state := readSourceState(wire.NewDecoder(replies.Bodies[position]))
-				found.add(position, state.afterPurge(replies.Epochs[position], purgeFloor))
+				state := message.ReadSourceState(wire.NewDecoder(replies.Bodies[position]))
+				found.add(position, state.AfterPurge(replies.Epochs[position], purgeFloor))
 			}
 		}
 		for position, incarnation := range r.set.View.State().Incarnations {

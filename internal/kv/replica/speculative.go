@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -70,7 +71,7 @@ func (b *baseCheck) replyIfComplete() {
 	}
 }
 
-func (r *replica) startBaseRead(request *WriteRequest, check *baseCheck) {
+func (r *replica) startBaseRead(request *message.WriteRequest, check *baseCheck) {
 	key, version := request.Key, request.Record.Version
 	base := protocol.CachedVersion{Version: request.Base, PurgeEpoch: request.PurgeEpoch}
 	r.service.workers.Go(func() { check.endRead(r.confirmBase(key, version, base)) })

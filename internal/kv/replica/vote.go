@@ -10,6 +10,7 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
 )
@@ -53,7 +54,7 @@ func (r *replica) admitToken(key string, sender int, process, token uint64) erro
 
 func (r *replica) handleGrant(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readGrantRequest(d)
+	request := message.ReadGrantRequest(d)
 	table, err := r.getTable(c, d, true)
 	if err != nil {
 		return err
@@ -68,7 +69,7 @@ func (r *replica) handleGrant(c call, body []byte) error {
 	}
 	priority := lock.Priority{StartTime: request.StartTime, Position: c.sender}
 	table.Acquire(request.Key, lock.Request{Priority: priority, Token: request.Token}, func(err error) {
-		if err != nil || request.Detail == DetailNone && request.Token <= r.durableCeiling.Load() {
+		if err != nil || request.Detail == message.DetailNone && request.Token <= r.durableCeiling.Load() {
 			c.reply(nil, cmp.Or(err, r.checkServing(request.Key)))
 			return
 		}
@@ -79,11 +80,11 @@ func (r *replica) handleGrant(c call, body []byte) error {
 
 // completeGrant reads the key after its token is in the table, so the reply holds
 // every write that passed the fence, synced or not.
-func (r *replica) completeGrant(c call, table *lock.Table, request GrantRequest) ([]byte, error) {
+func (r *replica) completeGrant(c call, table *lock.Table, request message.GrantRequest) ([]byte, error) {
 	if err := r.syncTokenCeiling(request.Token); err != nil {
 		return nil, err
 	}
-	if request.Detail == DetailNone {
+	if request.Detail == message.DetailNone {
 		return nil, r.checkServing(request.Key)
 	}
 	records, _, err := r.loadKey(table, request.Key)
@@ -92,7 +93,7 @@ func (r *replica) completeGrant(c call, table *lock.Table, request GrantRequest)
 	}
 	prefix := wire.AppendUvarint(nil, r.scopes.get(request.Scope).MinToken)
 	ctx := context.Background()
-	if request.Detail >= DetailShards {
+	if request.Detail >= message.DetailShards {
 		ctx = c.request.Context() // costs a timer, so only a shard read can be canceled
 	}
 	return r.encodeVersions(ctx, prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
@@ -120,7 +121,7 @@ func (r *replica) handleRelease(c call, body []byte) error {
 
 func (r *replica) handleWrite(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readWriteRequest(d)
+	request := message.ReadWriteRequest(d)
 	request.Record.Flags &^= disk.HasBody
 	if d.Bool() && request.Record.DataShards > 0 {
 		request.Record.Flags |= disk.HasBody
@@ -170,7 +171,7 @@ func (r *replica) handleWrite(c call, body []byte) error {
 
 func (r *replica) handleMark(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readMarkRequest(d)
+	request := message.ReadMarkRequest(d)
 	if _, err := r.getTable(c, d, false); err != nil {
 		return err
 	}
@@ -180,7 +181,7 @@ func (r *replica) handleMark(c call, body []byte) error {
 
 func (r *replica) handleValidate(c call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := readValidateRequest(d)
+	request := message.ReadValidateRequest(d)
 	table, err := r.getTable(c, d, true)
 	if err != nil {
 		return err
@@ -199,7 +200,7 @@ func (r *replica) handleValidate(c call, body []byte) error {
 	return nil
 }
 
-func (r *replica) checkNewest(request ValidateRequest, newest disk.Version) error {
+func (r *replica) checkNewest(request message.ValidateRequest, newest disk.Version) error {
 	if !protocol.IsCachedVersionValid(request.Cached, newest, r.set.View.State().PurgeFloor) {
 		return errcode.NewerVersion
 	}

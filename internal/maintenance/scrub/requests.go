@@ -8,7 +8,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/format/recordname"
-	"skerry/internal/kv/replica"
+	"skerry/internal/kv/message"
 )
 
 const maxRequestCount = 64
@@ -62,7 +62,7 @@ func planPasses(request Request) (passes []pass) {
 		return []pass{{stage: stageLog}}
 	}
 	for _, prefix := range recordname.ListPrefixes(request.Bucket, request.KeyPrefix) {
-		passes = append(passes, pass{stage: stageRecords, nextName: prefix, endName: replica.ComputePrefixEnd(prefix)})
+		passes = append(passes, pass{stage: stageRecords, nextName: prefix, endName: message.ComputePrefixEnd(prefix)})
 	}
 	return passes
 }

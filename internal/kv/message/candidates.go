@@ -1,4 +1,4 @@
-package replica
+package message
 
 import (
 	"bytes"
@@ -6,24 +6,24 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/storage/disk"
 )
 
 // Candidate is one version of a key, merged from the replies of several disks.
 // It is marked if any disk has marked it.
 type Candidate struct {
-	disk.Record
-	Holders      quorum.Mask // disks that know the version
-	ShardHolders quorum.Mask // those that also hold a shard, as far as they have checked
-	BodyDisks    quorum.Mask // those that store the whole body
-	Shards       [][]byte    // received shards by position; nil if none
-	ShardCount   int
+	versioned.Record
+	Disks      diskset.Mask // disks that know the version
+	ShardDisks diskset.Mask // those that also hold a shard, as far as they have checked
+	BodyDisks  diskset.Mask // those that store the whole body
+	Shards     [][]byte     // received shards by position; nil if none
+	ShardCount int
 }
 
 // IsMarked reports whether the version is known to be committed.
-func (c *Candidate) IsMarked() bool { return c.Flags&disk.Marked != 0 }
+func (c *Candidate) IsMarked() bool { return c.Flags&versioned.Marked != 0 }
 
 // HasData reports whether the received shards suffice to decode the version.
 func (c *Candidate) HasData() bool { return c.ShardSize == 0 || c.ShardCount >= int(c.DataShards) }
@@ -31,7 +31,7 @@ func (c *Candidate) HasData() bool { return c.ShardSize == 0 || c.ShardCount >= 
 // Report returns what the protocol needs to know about the version.
 func (c *Candidate) Report() protocol.VersionReport {
 	return protocol.VersionReport{
-		Version: c.Version, Disks: c.Holders, IsMarked: c.IsMarked(), IsDecodable: c.HasData(), IsTombstone: c.Flags&disk.Tombstone != 0,
+		Version: c.Version, Disks: c.Disks, IsMarked: c.IsMarked(), IsDecodable: c.HasData(), IsTombstone: c.Flags&versioned.Tombstone != 0,
 	}
 }
 
@@ -42,7 +42,7 @@ func (c *Candidate) addPayload(position int, payload []byte) {
 	case c.HasData():
 	case len(payload) == shardSize:
 		c.addShard(position, payload)
-	case len(payload) == shardSize*int(c.DataShards) && c.DataShards <= quorum.MaxDiskCount:
+	case len(payload) == shardSize*int(c.DataShards) && c.DataShards <= diskset.MaxDiskCount:
 		for index := range int(c.DataShards) {
 			c.addShard(index, payload[index*shardSize:][:shardSize])
 		}
@@ -51,7 +51,7 @@ func (c *Candidate) addPayload(position int, payload []byte) {
 
 func (c *Candidate) addShard(position int, shard []byte) {
 	if c.Shards == nil {
-		c.Shards = make([][]byte, quorum.MaxDiskCount)
+		c.Shards = make([][]byte, diskset.MaxDiskCount)
 	}
 	if c.Shards[position] == nil {
 		c.Shards[position] = append(buffer.Get(len(shard))[:0], shard...)
@@ -62,12 +62,12 @@ func (c *Candidate) addShard(position int, shard []byte) {
 // Candidates lists the versions of one key, newest first.
 type Candidates []*Candidate
 
-func (cs Candidates) search(version disk.Version) (index int, found bool) {
-	return slices.BinarySearchFunc(cs, version, func(c *Candidate, v disk.Version) int { return v.Compare(c.Version) })
+func (cs Candidates) search(version versioned.Version) (index int, found bool) {
+	return slices.BinarySearchFunc(cs, version, func(c *Candidate, v versioned.Version) int { return v.Compare(c.Version) })
 }
 
 // Find returns the candidate for version, or nil.
-func (cs Candidates) Find(version disk.Version) *Candidate {
+func (cs Candidates) Find(version versioned.Version) *Candidate {
 	if index, found := cs.search(version); found {
 		return cs[index]
 	}
@@ -76,47 +76,48 @@ func (cs Candidates) Find(version disk.Version) *Candidate {
 
 // Filter returns the versions that a disk in counted holds. A reply that is no
 // longer counted may contain a version whose tombstone has been purged.
-func (cs Candidates) Filter(counted quorum.Mask) Candidates {
-	isUncounted := func(c *Candidate) bool { return c.Holders&counted == 0 }
+func (cs Candidates) Filter(counted diskset.Mask) Candidates {
+	isUncounted := func(c *Candidate) bool { return c.Disks&counted == 0 }
 	if !slices.ContainsFunc(cs, isUncounted) {
 		return cs
 	}
 	return slices.DeleteFunc(slices.Clone(cs), isUncounted)
 }
 
-// Read merges one disk's versions of the key, as written by appendVersions.
+// Read merges one disk's versions of the key, as written by AppendVersions.
 func (cs *Candidates) Read(position int, d *wire.Decoder) {
 	for count := d.Count(); count > 0; count-- {
 		record, shard := readRecord(d), d.Bytes()
 		if d.Err() != nil {
 			return
 		}
-		cs.add(position, record).addPayload(position, shard)
+		cs.Add(position, record).addPayload(position, shard)
 	}
 }
 
 // ReadSingleKeyReply merges the reply to a ReadRequest for one key.
 func (cs *Candidates) ReadSingleKeyReply(position int, d *wire.Decoder) {
-	readSourceState(d)
+	ReadSourceState(d)
 	cs.Read(position, d)
 }
 
-func (cs *Candidates) add(position int, record disk.Record) *Candidate {
+// Add merges one version that the disk at position has, and returns its candidate.
+func (cs *Candidates) Add(position int, record versioned.Record) *Candidate {
 	index, found := cs.search(record.Version)
 	if !found {
 		c := &Candidate{Record: record}
 		c.Header = bytes.Clone(record.Header)
-		c.Flags &^= disk.NoShard | disk.HasBody // These describe one disk's copy.
+		c.Flags &^= versioned.NoShard | versioned.HasBody // These describe one disk's copy.
 		*cs = slices.Insert(*cs, index, c)
 	}
 	c := (*cs)[index]
-	c.Flags |= record.Flags & disk.Marked
-	c.Holders |= quorum.MaskOf(position)
-	if record.Flags&disk.NoShard == 0 {
-		c.ShardHolders |= quorum.MaskOf(position)
+	c.Flags |= record.Flags & versioned.Marked
+	c.Disks |= diskset.MaskOf(position)
+	if record.Flags&versioned.NoShard == 0 {
+		c.ShardDisks |= diskset.MaskOf(position)
 	}
-	if record.Flags&(disk.NoShard|disk.HasBody) == disk.HasBody {
-		c.BodyDisks |= quorum.MaskOf(position)
+	if record.Flags&(versioned.NoShard|versioned.HasBody) == versioned.HasBody {
+		c.BodyDisks |= diskset.MaskOf(position)
 	}
 	return c
 }
@@ -131,15 +132,15 @@ func (cs Candidates) ReleaseShards() {
 	}
 }
 
-// appendVersions encodes one key's records. shards is nil or parallel to records.
-func appendVersions(b []byte, records []disk.Record, shards [][]byte) []byte {
+// AppendVersions encodes one key's records. shards is nil or parallel to records.
+func AppendVersions(b []byte, records []versioned.Record, shards [][]byte) []byte {
 	b = wire.AppendInt(b, len(records))
 	for index, record := range records {
 		var shard []byte
 		if shards != nil {
 			shard = shards[index]
 			if len(shard) < int(record.ShardSize) {
-				record.Flags |= disk.NoShard
+				record.Flags |= versioned.NoShard
 			}
 		}
 		b = wire.AppendBytes(appendRecord(b, &record), shard)

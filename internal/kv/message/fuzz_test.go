@@ -1,4 +1,4 @@
-package replica
+package message
 
 import (
 	"slices"
@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/storage/disk"
 )
 
 // fuzzRoundTrip checks that whatever decode accepts survives encoding and decoding unchanged.
@@ -29,66 +29,62 @@ func fuzzRoundTrip[T any](f *testing.F, example T, decode func(*wire.Decoder) T,
 	})
 }
 
-func newExampleRecord() disk.Record {
-	return disk.Record{Version: disk.Version{Token: 8, Sequence: 1}, Flags: disk.Marked, DataShards: 2, ShardSize: 5, Header: []byte("header")}
+func newExampleRecord() versioned.Record {
+	return versioned.Record{Version: versioned.Version{Token: 8, Sequence: 1}, Flags: versioned.Marked, DataShards: 2, ShardSize: 5, Header: []byte("header")}
 }
 
 func appendExampleVersions(b []byte) []byte {
-	return appendVersions(b, []disk.Record{newExampleRecord()}, [][]byte{[]byte("shard")})
+	return AppendVersions(b, []versioned.Record{newExampleRecord()}, [][]byte{[]byte("shard")})
 }
 
 func FuzzGrantRequest(f *testing.F) {
-	fuzzRoundTrip(f, GrantRequest{Key: "key", Token: 8, StartTime: 3, Detail: DetailShards}, readGrantRequest, (*GrantRequest).Append)
+	fuzzRoundTrip(f, GrantRequest{Key: "key", Token: 8, StartTime: 3, Detail: DetailShards}, ReadGrantRequest, (*GrantRequest).Append)
 }
 
 func FuzzRevocation(f *testing.F) {
-	fuzzRoundTrip(f, Revocation{Key: "key"}, ReadRevocation, (*Revocation).append)
+	fuzzRoundTrip(f, Revocation{Key: "key"}, ReadRevocation, (*Revocation).Append)
 }
 
 func FuzzWriteRequest(f *testing.F) {
-	fuzzRoundTrip(f, WriteRequest{Key: "key", PurgeEpoch: 2, Record: newExampleRecord()}, readWriteRequest, (*WriteRequest).Append)
+	fuzzRoundTrip(f, WriteRequest{Key: "key", PurgeEpoch: 2, Record: newExampleRecord()}, ReadWriteRequest, (*WriteRequest).Append)
 }
 
 func FuzzMarkRequest(f *testing.F) {
-	fuzzRoundTrip(f, MarkRequest{Key: "key", Version: newExampleRecord().Version, Acknowledged: 7}, readMarkRequest, (*MarkRequest).Append)
+	fuzzRoundTrip(f, MarkRequest{Key: "key", Version: newExampleRecord().Version, Acknowledged: 7}, ReadMarkRequest, (*MarkRequest).Append)
 }
 
 func FuzzValidateRequest(f *testing.F) {
 	example := ValidateRequest{Key: "key", Cached: protocol.CachedVersion{Version: newExampleRecord().Version, Token: 16, PurgeEpoch: 2}}
-	fuzzRoundTrip(f, example, readValidateRequest, (*ValidateRequest).Append)
+	fuzzRoundTrip(f, example, ReadValidateRequest, (*ValidateRequest).Append)
 }
 
 func FuzzReadRequest(f *testing.F) {
-	fuzzRoundTrip(f, ReadRequest{Keys: []string{"a", "b"}, Detail: DetailVersions}, readReadRequest, (*ReadRequest).Append)
+	fuzzRoundTrip(f, ReadRequest{Keys: []string{"a", "b"}, Detail: DetailVersions}, ReadReadRequest, (*ReadRequest).Append)
 }
 
 func FuzzScanRequest(f *testing.F) {
-	fuzzRoundTrip(f, ScanRequest{Prefix: "a", StartAt: "ab", Delimiter: "/", LiveKeyLimit: 9, IsListing: true}, readScanRequest, (*ScanRequest).Append)
+	fuzzRoundTrip(f, ScanRequest{Prefix: "a", StartAt: "ab", Delimiter: "/", LiveKeyLimit: 9, IsListing: true}, ReadScanRequest, (*ScanRequest).Append)
 }
 
-func FuzzPollReply(f *testing.F) {
-	decode := func(d *wire.Decoder) pollReply {
-		reply, err := decodePollReply(d.Rest())
-		if err != nil {
-			d.Fail()
-		}
-		return reply
-	}
-	example := pollReply{tokenCeiling: 8, next: disk.Cursor{Run: 1, Position: 2}, hasMore: true, changes: []disk.Change{{Key: "key"}}}
-	fuzzRoundTrip(f, example, decode, func(reply *pollReply, b []byte) []byte { return reply.append(append(b, byte(sourceVoting))) })
+func FuzzRangeRequest(f *testing.F) {
+	fuzzRoundTrip(f, RangeRequest{Process: 1, FirstToken: 8, LastToken: 16}, ReadRangeRequest, (*RangeRequest).Append)
+}
+
+func FuzzExportRequest(f *testing.F) {
+	fuzzRoundTrip(f, ExportRequest{Key: "key", MoveNumber: 3, Detail: DetailShards}, ReadExportRequest, (*ExportRequest).Append)
 }
 
 // requireValidCandidates checks what recovery and erasure decoding rely on.
 func requireValidCandidates(t *testing.T, candidates Candidates) {
 	for index, c := range candidates {
 		require.True(t, index == 0 || candidates[index-1].Version.Compare(c.Version) > 0, "versions must descend")
-		require.NotZero(t, c.Holders)
-		require.Zero(t, c.ShardHolders&^c.Holders)
-		var senders quorum.Mask
+		require.NotZero(t, c.Disks)
+		require.Zero(t, c.ShardDisks&^c.Disks)
+		var senders diskset.Mask
 		for position, shard := range c.Shards {
 			if shard != nil {
 				require.Len(t, shard, int(c.ShardSize))
-				senders |= quorum.MaskOf(position)
+				senders |= diskset.MaskOf(position)
 			}
 		}
 		require.Equal(t, senders.Count(), c.ShardCount)
@@ -100,13 +96,13 @@ func FuzzCandidates(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var candidates Candidates
 		candidates.Read(0, wire.NewDecoder(first))
-		candidates.Read(quorum.MaxDiskCount-1, wire.NewDecoder(second))
+		candidates.Read(diskset.MaxDiskCount-1, wire.NewDecoder(second))
 		requireValidCandidates(t, candidates)
 	})
 }
 
 func FuzzScanMerger(f *testing.F) {
-	entry := appendExampleVersions(wire.AppendBool(wire.AppendString(wire.AppendBool([]byte{byte(sourceVoting)}, true), "key"), false))
+	entry := appendExampleVersions(wire.AppendBool(wire.AppendString(wire.AppendBool([]byte{byte(SourceVoting)}, true), "key"), false))
 	entry = slices.Clip(wire.AppendBool(entry, false))
 	f.Add(wire.AppendBool(wire.AppendString(entry, ""), true), wire.AppendBool(wire.AppendString(entry, "next"), false))
 	f.Fuzz(func(t *testing.T, first, second []byte) {

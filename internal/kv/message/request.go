@@ -1,28 +1,12 @@
-package replica
+package message
 
 import (
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
-	"skerry/internal/storage/disk"
 )
-
-// Every request starts with quorum.Set.AppendPrefix, and every reply with AppendReplyPrefix.
-//
-//   - rpc.GrantLock takes a GrantRequest and returns its scope's MinToken and the versions, unless DetailNone was requested.
-//   - rpc.ReleaseLock is one-way and takes a key.
-//   - rpc.RevokeLock is one-way, from a disk to a holder, and takes a Revocation.
-//   - rpc.WriteRecord takes a WriteRequest followed by AppendPayloadHead and the payload.
-//   - rpc.MarkRecord is one-way and takes a MarkRequest.
-//   - rpc.ValidateRecord takes a ValidateRequest.
-//   - rpc.ReadRecords takes a ReadRequest and returns a source state byte and each key's versions.
-//   - rpc.ScanRecords takes a ScanRequest and returns what ScanMerger.Add reads.
-//   - rpc.RepairRecord is one-way and takes a key that the disk should repair.
-//   - rpc.GrantRange takes a RangeRequest.
-//   - rpc.ExportRecord takes an ExportRequest, and returns whether the scope is open and then what rpc.GrantLock does.
-//   - rpc.ScanBatch takes a quorum.Batch of rpc.ScanRecords requests.
 
 // Detail selects how much of a key's state a reply carries.
 type Detail uint8
@@ -58,7 +42,8 @@ func (r GrantRequest) Append(b []byte) []byte {
 	return wire.AppendString(b, r.Scope)
 }
 
-func readGrantRequest(d *wire.Decoder) (r GrantRequest) {
+// ReadGrantRequest decodes a value written by GrantRequest.Append.
+func ReadGrantRequest(d *wire.Decoder) (r GrantRequest) {
 	r.Key = d.Text()
 	r.Token = d.Uvarint()
 	if r.Token != 0 {
@@ -76,14 +61,15 @@ type Revocation struct {
 	Requester lock.Priority
 }
 
-func (r Revocation) append(b []byte) []byte {
+// Append appends the encoding of r to b.
+func (r Revocation) Append(b []byte) []byte {
 	b = wire.AppendUint64(wire.AppendString(b, r.Key), r.Requester.StartTime)
 	return wire.AppendInt(b, r.Requester.Position)
 }
 
 // ReadRevocation decodes the body of an rpc.RevokeLock message.
 func ReadRevocation(d *wire.Decoder) Revocation {
-	return Revocation{Key: d.Text(), Requester: lock.Priority{StartTime: d.Uint64(), Position: d.Int(quorum.MaxDiskCount - 1)}}
+	return Revocation{Key: d.Text(), Requester: lock.Priority{StartTime: d.Uint64(), Position: d.Int(diskset.MaxDiskCount - 1)}}
 }
 
 // WriteRequest stores a new version under the token of its write lock.
@@ -92,11 +78,11 @@ type WriteRequest struct {
 	Scope      string // must be open to accept a live version; "" for none
 	PurgeEpoch uint64 // of the lock
 	Process    uint64 // of the holder
-	Record     disk.Record
+	Record     versioned.Record
 
 	// If Record is speculative, the disks in BaseReaders must confirm that it continues Base.
-	Base        disk.Version
-	BaseReaders quorum.Mask
+	Base        versioned.Version
+	BaseReaders diskset.Mask
 }
 
 // Append appends the encoding of r to b.
@@ -118,7 +104,8 @@ func AppendPayloadHead(b []byte, isBody bool, size int) []byte {
 	return wire.AppendInt(wire.AppendBool(b, isBody), size)
 }
 
-func readWriteRequest(d *wire.Decoder) (r WriteRequest) {
+// ReadWriteRequest decodes a value written by WriteRequest.Append.
+func ReadWriteRequest(d *wire.Decoder) (r WriteRequest) {
 	r.Key = d.Text()
 	r.Scope = d.Text()
 	r.PurgeEpoch = d.Uvarint()
@@ -134,8 +121,8 @@ func readWriteRequest(d *wire.Decoder) (r WriteRequest) {
 // MarkRequest announces that a version is committed.
 type MarkRequest struct {
 	Key          string
-	Version      disk.Version
-	Acknowledged quorum.Mask // disks known to hold the version durably
+	Version      versioned.Version
+	Acknowledged diskset.Mask // disks known to hold the version durably
 }
 
 // Append appends the encoding of r to b.
@@ -143,7 +130,8 @@ func (r MarkRequest) Append(b []byte) []byte {
 	return r.Acknowledged.Append(AppendVersion(wire.AppendString(b, r.Key), r.Version))
 }
 
-func readMarkRequest(d *wire.Decoder) MarkRequest {
+// ReadMarkRequest decodes a value written by MarkRequest.Append.
+func ReadMarkRequest(d *wire.Decoder) MarkRequest {
 	return MarkRequest{Key: d.Text(), Version: ReadVersion(d), Acknowledged: diskset.ReadMask(d)}
 }
 
@@ -161,7 +149,8 @@ func (r *ValidateRequest) Append(b []byte) []byte {
 	return wire.AppendUvarint(b, r.Cached.PurgeEpoch)
 }
 
-func readValidateRequest(d *wire.Decoder) ValidateRequest {
+// ReadValidateRequest decodes a value written by ValidateRequest.Append.
+func ReadValidateRequest(d *wire.Decoder) ValidateRequest {
 	return ValidateRequest{Key: d.Text(), Cached: protocol.CachedVersion{Version: ReadVersion(d), Token: d.Uvarint(), PurgeEpoch: d.Uvarint()}}
 }
 
@@ -174,7 +163,8 @@ type ReadRequest struct {
 // Append appends the encoding of r to b.
 func (r ReadRequest) Append(b []byte) []byte { return append(appendKeys(b, r.Keys), byte(r.Detail)) }
 
-func readReadRequest(d *wire.Decoder) ReadRequest {
+// ReadReadRequest decodes a value written by ReadRequest.Append.
+func ReadReadRequest(d *wire.Decoder) ReadRequest {
 	return ReadRequest{Keys: readKeys(d), Detail: Detail(d.Byte())}
 }
 
@@ -194,50 +184,39 @@ func readKeys(d *wire.Decoder) []string {
 	return keys
 }
 
-// AppendVersion appends the encoding of v to b.
-func AppendVersion(b []byte, v disk.Version) []byte {
-	return wire.AppendUvarint(wire.AppendUvarint(b, v.Token), v.Sequence)
+// RangeRequest asks for the lock on the range of the sender's position.
+type RangeRequest struct {
+	Process               uint64
+	FirstToken, LastToken uint64
 }
 
-// ReadVersion decodes a value written by AppendVersion.
-func ReadVersion(d *wire.Decoder) disk.Version {
-	return disk.Version{Token: d.Uvarint(), Sequence: d.Uvarint()}
+// Append appends the encoding of r to b.
+func (r RangeRequest) Append(b []byte) []byte {
+	b = wire.AppendUint64(b, r.Process)
+	b = wire.AppendUvarint(b, r.FirstToken)
+	return wire.AppendUvarint(b, r.LastToken)
 }
 
-// maxShardSize bounds an inline shard on the wire.
-const maxShardSize = 4 << 20
-
-func appendRecord(b []byte, r *disk.Record) []byte {
-	b = append(AppendVersion(b, r.Version), byte(r.Flags), r.DataShards)
-	return wire.AppendBytes(wire.AppendInt(b, int(r.ShardSize)), r.Header)
+// ReadRangeRequest decodes a value written by RangeRequest.Append.
+func ReadRangeRequest(d *wire.Decoder) RangeRequest {
+	return RangeRequest{Process: d.Uint64(), FirstToken: d.Uvarint(), LastToken: d.Uvarint()}
 }
 
-func readRecord(d *wire.Decoder) disk.Record {
-	return disk.Record{
-		Version: ReadVersion(d), Flags: disk.Flags(d.Byte()), DataShards: d.Byte(),
-		ShardSize: uint32(d.Int(maxShardSize)), Header: d.Bytes(),
-	}
+// ExportRequest asks a disk of a move's source for the versions of a key.
+type ExportRequest struct {
+	Key        string
+	MoveNumber uint64
+	Detail     Detail
 }
 
-func appendChanges(b []byte, changes []disk.Change) []byte {
-	b = wire.AppendInt(b, len(changes))
-	for _, change := range changes {
-		b = append(AppendVersion(wire.AppendString(b, change.Key), change.Version), byte(change.Flags))
-	}
-	return b
+// Append appends the encoding of r to b.
+func (r ExportRequest) Append(b []byte) []byte {
+	b = wire.AppendString(b, r.Key)
+	b = wire.AppendUvarint(b, r.MoveNumber)
+	return append(b, byte(r.Detail))
 }
 
-func readChanges(d *wire.Decoder) (changes []disk.Change) {
-	for count := d.Count(); count > 0 && d.Err() == nil; count-- {
-		changes = append(changes, disk.Change{Key: d.Text(), Version: ReadVersion(d), Flags: disk.Flags(d.Byte())})
-	}
-	return changes
-}
-
-func appendCursor(b []byte, c disk.Cursor) []byte {
-	return wire.AppendUvarint(wire.AppendUint64(b, c.Run), c.Position)
-}
-
-func readCursor(d *wire.Decoder) disk.Cursor {
-	return disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}
+// ReadExportRequest decodes a value written by ExportRequest.Append.
+func ReadExportRequest(d *wire.Decoder) ExportRequest {
+	return ExportRequest{Key: d.Text(), MoveNumber: d.Uvarint(), Detail: Detail(d.Byte())}
 }

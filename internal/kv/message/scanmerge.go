@@ -1,4 +1,4 @@
-package replica
+package message
 
 import (
 	"bytes"
@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 )
 
 // ScannedKey is one key, merged from the scans of several disks.
@@ -22,33 +22,33 @@ type ScanMerger struct {
 	// NextKey is the smallest key that some reply does not cover, or "" if none is truncated.
 	NextKey string
 	// OpenScopes are the disks on which the scope of the request's Prefix is open.
-	OpenScopes quorum.Mask
+	OpenScopes diskset.Mask
 
 	keys []*ScannedKey // ordered
 
 	// Disks that are up to date send the same bytes, which are decoded once.
 	firstReply            []byte
-	firstDisk, equalDisks quorum.Mask
+	firstDisk, equalDisks diskset.Mask
 }
 
 // Add merges one disk's reply.
 func (m *ScanMerger) Add(position int, d *wire.Decoder) {
 	reply := d.Rest()
 	if m.firstDisk != 0 && bytes.Equal(reply, m.firstReply) {
-		m.equalDisks |= quorum.MaskOf(position)
+		m.equalDisks |= diskset.MaskOf(position)
 		m.OpenScopes = m.addEqualDisks(m.OpenScopes)
 		return
 	}
 	if m.decodeReply(position, wire.NewDecoder(reply)) != nil {
 		d.Fail()
 	} else if m.firstDisk == 0 {
-		m.firstDisk = quorum.MaskOf(position)
+		m.firstDisk = diskset.MaskOf(position)
 		m.firstReply = bytes.Clone(reply)
 	}
 }
 
 func (m *ScanMerger) decodeReply(position int, d *wire.Decoder) error {
-	for readSourceState(d); d.Bool(); {
+	for ReadSourceState(d); d.Bool(); {
 		scanned := m.getKey(d.Text())
 		scanned.PrecedesSkip = d.Bool() || scanned.PrecedesSkip
 		scanned.Read(position, d)
@@ -57,7 +57,7 @@ func (m *ScanMerger) decodeReply(position int, d *wire.Decoder) error {
 		m.NextKey = nextKey
 	}
 	if d.Bool() {
-		m.OpenScopes |= quorum.MaskOf(position)
+		m.OpenScopes |= diskset.MaskOf(position)
 	}
 	return d.Err()
 }
@@ -73,7 +73,7 @@ func (m *ScanMerger) getKey(key string) *ScannedKey {
 	return m.keys[index]
 }
 
-func (m *ScanMerger) addEqualDisks(disks quorum.Mask) quorum.Mask {
+func (m *ScanMerger) addEqualDisks(disks diskset.Mask) diskset.Mask {
 	if disks&m.firstDisk == 0 {
 		return disks
 	}
@@ -87,8 +87,8 @@ func (m *ScanMerger) ListKeys() []*ScannedKey {
 	})
 	for _, scanned := range m.keys {
 		for _, candidate := range scanned.Candidates {
-			candidate.Holders = m.addEqualDisks(candidate.Holders)
-			candidate.ShardHolders = m.addEqualDisks(candidate.ShardHolders)
+			candidate.Disks = m.addEqualDisks(candidate.Disks)
+			candidate.ShardDisks = m.addEqualDisks(candidate.ShardDisks)
 			candidate.BodyDisks = m.addEqualDisks(candidate.BodyDisks)
 		}
 	}
