@@ -15,11 +15,13 @@ const (
 	Version1 Version = 1
 	// Version2 adds pre-written log segments, containers and self-describing extents.
 	Version2 Version = 2
+	// Version3 adds several data keys per disk.
+	Version3 Version = 3
 
 	// Oldest is the lowest version that this binary supports.
 	Oldest = Version1
 	// Newest is the version of a new cluster, and the result of finalizing an upgrade.
-	Newest = Version2
+	Newest = Version3
 )
 
 // ErrUnsupported means that a format version is outside the range from Oldest to Newest.

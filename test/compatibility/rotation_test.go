@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/config"
+	"skerry/internal/format"
 	"skerry/test/cluster"
 )
 
@@ -66,7 +67,7 @@ func TestRootKeyRotation(t *testing.T) {
 func TestClusterSecretRotation(t *testing.T) {
 	t.Parallel()
 	// The IDs of keys from format version 1 depend on the cluster secret.
-	c := cluster.New(t, cluster.Options{Binary: buildOlderBinary(t), DisksPerServer: 3})
+	c := cluster.New(t, cluster.Options{Binary: buildOlderBinary(t, format.Version1), DisksPerServer: 3})
 	revoked := createKey(t, c, "read-only")
 	keys := []config.Credentials{createKey(t, c, "read-write")}
 	l := startLoad(t, c, keys[0], "")

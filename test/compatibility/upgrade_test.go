@@ -17,24 +17,33 @@ import (
 	"skerry/test/cluster"
 )
 
-// buildOlderBinary builds this tree with support for only its oldest protocol and format version.
-func buildOlderBinary(t *testing.T) string {
+// buildOlderBinary builds this tree with support for only its oldest protocol, and for the format versions up to newestFormat.
+func buildOlderBinary(t *testing.T, newestFormat format.Version) string {
 	sources := map[string]string{}
 	newestConstant := regexp.MustCompile(`(?m)^\tNewest(\w*) += .*$`)
-	for _, name := range []string{"version.go", "protocol.go"} {
+	for name, value := range map[string]string{"version.go": fmt.Sprint("Version", newestFormat), "protocol.go": "OldestProtocol"} {
 		path, err := filepath.Abs(filepath.Join("..", "..", "internal", "format", name))
 		require.NoError(t, err)
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Regexp(t, newestConstant, string(source))
-		sources[path] = newestConstant.ReplaceAllString(string(source), "Newest$1 = Oldest$1")
+		sources[path] = newestConstant.ReplaceAllString(string(source), "Newest$1 = "+value)
 	}
 	return cluster.BuildWithOverlay(t, sources)
 }
 
 func TestRollingUpgradeAndRollback(t *testing.T) {
 	t.Parallel()
-	older := buildOlderBinary(t)
+	for initial := format.Oldest; initial < format.Newest; initial++ {
+		t.Run(fmt.Sprint("from format version ", initial), func(t *testing.T) {
+			t.Parallel()
+			testRollingUpgradeAndRollback(t, initial)
+		})
+	}
+}
+
+func testRollingUpgradeAndRollback(t *testing.T, initial format.Version) {
+	older := buildOlderBinary(t, initial)
 	newer := cluster.FindBinary(t)
 	c := cluster.New(t, cluster.Options{Binary: older, DisksPerServer: 2})
 	l := startLoad(t, c, createKey(t, c, "read-write"), "")
@@ -44,10 +53,12 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	requireProtocols(t, c, map[string]format.Protocol{"server1": format.OldestProtocol, "server2": format.NewestProtocol})
 	// An error keeps its code in both protocol versions.
 	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
-	requireRefusal(t, c, "only up to 1: server1, server3", "upgrade", "finalize", "--yes")
+	requireRefusal(t, c, fmt.Sprintf("only up to %d: server1, server3", initial), "upgrade", "finalize", "--yes")
 	l.restartServers(1, 3)
 	requireRefusal(t, c, "not confirmed", "upgrade", "finalize")
-	requireRefusal(t, c, "run `skerry upgrade finalize` first", "key", "create", "--role", "monitor")
+	if initial == format.Version1 {
+		requireRefusal(t, c, "run `skerry upgrade finalize` first", "key", "create", "--role", "monitor")
+	}
 	// The older release must be able to read what the newer one creates before finalizing.
 	key := createKey(t, c, "read-only")
 	c.ReplaceDisk(3, 1)

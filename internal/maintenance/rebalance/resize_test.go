@@ -47,7 +47,7 @@ func TestDataOfTheFirstFormatMovesToNewServers(t *testing.T) {
 		openUpload := f.uploadParts("open", last)
 		tags := []object.Pair{{Name: "team", Value: "storage"}}
 		require.NoError(f, f.getObjects().SetBucketTags(f.ctx, bucket, tags))
-		_, err := f.Nodes[0].Admin.FinalizeUpgrade(f.ctx, admin.FinalizeRequest{FormatVersion: format.Version2})
+		_, err := f.Nodes[0].Admin.FinalizeUpgrade(f.ctx, admin.FinalizeRequest{FormatVersion: format.Newest})
 		require.NoError(f, err)
 		require.NoError(f, f.getObjects().SetQuota(f.ctx, bucket, new(int64(1<<40))))
 
