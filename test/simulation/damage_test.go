@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -83,13 +84,20 @@ func (in *injector) damageLiveShards(target *host, damage fileDamage) {
 
 // readFile returns nil if the server has removed the file.
 func (in *injector) readFile(fs vfs.FS, path string) []byte {
+	data, err := readStoredBytes(fs, path)
+	if !errors.Is(err, os.ErrNotExist) {
+		require.NoError(in.t, err)
+	}
+	return data
+}
+
+func readStoredBytes(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	require.NoError(in.t, errors.Join(err, file.Close()))
-	return data
+	return data, errors.Join(err, file.Close())
 }
 
 // readPlaintext is readFile, and decrypts the file if its name has a nonce.
@@ -137,15 +145,18 @@ func (in *injector) replaceUnreadableDisks(status *health.ClusterStatus) {
 	}
 }
 
+// isLogUnreadable reports whether every sector with log entries is bad. The zeros at the end of a
+// pre-written segment are not part of the log, so recovery does not probe them.
 func (h *host) isLogUnreadable(diskPath string) bool {
 	badSectors := h.badSectors.List()
 	hasSector := false
 	for _, path := range listFiles(h.fs, diskPath+"/log") {
-		info, err := h.fs.Stat(path)
+		data, err := readStoredBytes(h.fs, path)
 		if err != nil || !strings.HasSuffix(path, ".log") {
 			continue
 		}
-		for offset := int64(0); offset < info.Size(); offset += faultfs.SectorSize {
+		usedSize := int64(len(bytes.TrimRight(data, "\x00")))
+		for offset := int64(0); offset < usedSize; offset += faultfs.SectorSize {
 			if !slices.Contains(badSectors, faultfs.Sector{Path: path, Offset: offset}) {
 				return false
 			}
@@ -153,4 +164,20 @@ func (h *host) isLogUnreadable(diskPath string) bool {
 		}
 	}
 	return hasSector
+}
+
+func TestPrewrittenZerosAreNoReadableLog(t *testing.T) {
+	const path = "/disk0/log/0.log"
+	h := &host{fs: vfs.NewMem(), badSectors: &faultfs.BadSectors{}}
+	require.NoError(t, h.fs.MkdirAll("/disk0/log", 0o700))
+	file, err := h.fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	entries := bytes.Repeat([]byte{1}, faultfs.SectorSize+1)
+	_, err = file.Write(slices.Concat(entries, make([]byte, 4*faultfs.SectorSize)))
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	h.badSectors.Add(path, 0)
+	require.False(t, h.isLogUnreadable("/disk0"))
+	h.badSectors.Add(path, faultfs.SectorSize)
+	require.True(t, h.isLogUnreadable("/disk0"))
 }

@@ -32,7 +32,8 @@ func (c *cluster) waitForStatus(isExpected func(*health.ClusterStatus) bool) boo
 		}
 	}
 	for member := range status.AllDisks() {
-		c.logEvent("%s %s: state=%s cause=%q heal=%+v", member.Server, member.Path, member.State, member.Cause, member.Heal)
+		c.logEvent("%s %s: state=%s cause=%q laggingPositions=%v heal=%+v",
+			member.Server, member.Path, member.State, member.Cause, slices.Collect(member.LaggingPositions.Positions()), member.Heal)
 	}
 	c.logEvent("layout %+v", status.Layout)
 	c.reportViolation("recovery: state=%s after timeout=%v without faults", status.State, recoveryTimeout)
