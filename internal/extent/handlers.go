@@ -127,15 +127,20 @@ func (s *Service) dispatchRequest(request *transport.Request, handler diskHandle
 func (s *Service) serveVerify(request diskRequest) ([]byte, error) {
 	return nil, s.serveExtent(request, func(ctx context.Context, set int, e Extent) error {
 		_, err := s.VerifyShard(ctx, set, e, nil)
+		s.reportDamage(request, e, err)
 		return err
 	})
 }
 
 func (s *Service) serveRepair(request diskRequest) ([]byte, error) {
 	return nil, s.serveExtent(request, func(ctx context.Context, set int, e Extent) error {
-		err := s.CheckShard(set, e)
-		if IsDamage(err) {
-			_, err = s.RepairShard(ctx, set, e, nil, nil)
+		damage := s.CheckShard(set, e)
+		if !IsDamage(damage) {
+			return damage
+		}
+		_, err := s.RepairShard(ctx, set, e, nil, nil)
+		if err != nil {
+			s.reportDamage(request, e, damage)
 		}
 		return err
 	})

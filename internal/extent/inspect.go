@@ -73,7 +73,7 @@ type ShardState struct {
 }
 
 // Inspect returns the state of each shard of e, by position. With verify, the
-// disks check every checksum.
+// disks check every checksum. Each damaged shard is queued for repair.
 func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) []ShardState {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
@@ -94,7 +94,8 @@ func (s *Service) Inspect(ctx context.Context, set int, e Extent, verify bool) [
 		if state.Err == nil {
 			state.Err = e.checkStoredSize(position, report.storedSize)
 		}
-		if verify && state.Err == nil {
+		// A disk queues the damage that its own verification finds.
+		if IsDamage(state.Err) || verify && state.Err == nil {
 			verifications.Go(func() {
 				_, state.Err = s.callDisk(ctx, set, position, transport.Small, rpc.VerifyShard, s.newExtentRequest(set, e))
 			})

@@ -5,13 +5,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv/lock"
+	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 )
@@ -117,12 +117,11 @@ func TestDamagedShardIsNeverReturnedAndIsReported(t *testing.T) {
 		} {
 			extents := c.writeData(data)
 			e, holder := extents[0], c.findHolder(extents[0], 0)
-			var reported atomic.Pointer[Extent]
-			holder.SetDamageHandler(func(_ int, damaged Extent) { reported.Store(&damaged) })
 			c.storeShard(holder, e, damage(e, c.loadShard(holder, e)))
 
 			c.requireRange(extents, data, 0, len(data))
-			require.Equal(c, &e, reported.Load(), name)
+			reported := holder.replicas.RepairQueue(0).List(repairqueue.CorruptShard)
+			require.Contains(c, repairqueue.ListKeys(reported), string(e.ID[:]), name)
 			_, err := holder.VerifyShard(c.Context(), 0, e, nil)
 			require.ErrorIs(c, err, disk.ErrCorrupt, name)
 		}

@@ -127,6 +127,9 @@ func (r *shardRepairer) addTask(ctx context.Context, task *repairTask) {
 	} else if task.Owner == nil {
 		task.Owner, task.err = s.FetchOwner(ctx, r.set, task.Extent.ID)
 	}
+	if task.err == nil && task.Owner == nil {
+		task.err = fmt.Errorf("no disk has a shard: %w", ErrUnavailable)
+	}
 	if task.err != nil {
 		return
 	}
@@ -233,9 +236,11 @@ func (r *shardRepairer) decodeSpans(ctx context.Context, spans []*span) ([][]byt
 	return stored, nil
 }
 
-// FetchOwner returns the WriteRequest.Owner of an extent from any disk that holds a shard.
+// FetchOwner returns the WriteRequest.Owner of an extent from any disk that holds a shard. It returns
+// nil, and no error, if a write quorum lacks the extent, which is then not part of any object.
 func (s *Service) FetchOwner(ctx context.Context, set int, id disk.ExtentID) ([]byte, error) {
 	diskErrors := []error{ErrUnavailable}
+	absentCount := 0
 	for position := range s.sets.Get(set).ResponsivePositions().Positions() {
 		callContext, cancel := context.WithTimeout(ctx, stallTimeout)
 		owner, err := s.callDisk(callContext, set, position, transport.Small, rpc.GetExtentOwner, s.newRequest(set), id[:])
@@ -244,6 +249,12 @@ func (s *Service) FetchOwner(ctx context.Context, set int, id disk.ExtentID) ([]
 			return owner, nil
 		}
 		diskErrors = append(diskErrors, describeDiskError(position, err))
+		if errors.Is(err, disk.ErrNotFound) {
+			absentCount++
+		}
+	}
+	if absentCount >= s.geometry.WriteQuorum() {
+		return nil, nil
 	}
 	return nil, fmt.Errorf("fetch owner of extent id=%x: %w", id[:], errors.Join(diskErrors...))
 }

@@ -91,9 +91,7 @@ func (s *Service) serveRead(request diskRequest) ([]byte, error) {
 	}
 	reply := readLocalRanges(ctx, request.store, reads, priority)
 	for _, read := range reads {
-		if IsDamage(read.err) {
-			s.reportDamage(request.set.Index, read.extent)
-		}
+		s.reportDamage(request, read.extent, read.err)
 		reply = appendStatus(reply, read.err)
 	}
 	return wire.AppendBool(reply, request.store.IsRotating()), nil

@@ -74,7 +74,6 @@ type Service struct {
 	healReads             *readPolicy
 	disks                 growing.Array[atomic.Pointer[localDisk]] // by set; nil where this server has no disk
 	rotatingDisks         growing.Array[atomic.Uint32]             // by set, a quorum.Mask from the latest replies to reads
-	damageHandler         atomic.Pointer[func(set int, e Extent)]
 	counters              counters
 
 	uploadIdleTimeout time.Duration

@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/erasure"
+	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
 
@@ -20,15 +21,19 @@ import (
 // step's duration. A nil Throttle does not delay.
 type Throttle func(ctx context.Context, worked time.Duration)
 
-// SetDamageHandler sets the function that learns of a local shard that a read
-// found missing or corrupt. It may be called repeatedly for one extent, also for
-// one that no record references, and must not block.
-func (s *Service) SetDamageHandler(handler func(set int, e Extent)) { s.damageHandler.Store(&handler) }
-
-func (s *Service) reportDamage(set int, e Extent) {
+// reportDamage queues the local shard of e for repair if err says that it is missing or corrupt. Every
+// request that finds such a shard must call it, or the disk would still count as complete.
+func (s *Service) reportDamage(request diskRequest, e Extent, err error) {
+	if !IsDamage(err) {
+		return
+	}
 	s.counters.damagedShards.Add(1)
-	if handler := s.damageHandler.Load(); handler != nil {
-		(*handler)(set, e)
+	item := repairqueue.Item{Kind: repairqueue.CorruptShard, Key: string(e.ID[:])}
+	if info, _ := request.store.StatExtent(e.ID); len(info.Owner) == 0 {
+		item.Kind = repairqueue.AbsentShard
+	}
+	if queue := s.replicas.RepairQueue(request.set.Index); queue != nil {
+		queue.Report(item)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -86,7 +87,8 @@ type ExtentLocation struct {
 	FormerSet *int `json:"former_set,omitempty"`
 }
 
-// LocateObject reports where an object's shards are. It takes no lock and needs no quorum.
+// LocateObject reports where an object's shards are, and queues the damaged ones for repair. It takes
+// no lock and needs no quorum.
 func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
 	if object.ValidateBucketName(request.Bucket) != nil || request.Key == "" || len(request.Key) > object.MaxKeyBytes {
 		return ObjectLocation{}, fmt.Errorf("%w: expected a bucket name and a key of 1 to %d bytes",
@@ -116,6 +118,9 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 	}
 	location.Version = fmt.Sprintf("%d.%d", newest.Version.Token, newest.Version.Sequence)
 	location.Committed = newest.Flags&disk.Marked != 0
+	if location.Committed {
+		s.reportDamagedCopies(key, location.Disks)
+	}
 	location.Deleted = newest.Flags&disk.Tombstone != 0
 	if location.Deleted {
 		return location, nil
@@ -136,6 +141,17 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 		location.ExtentsError = err.Error()
 	}
 	return location, nil
+}
+
+// reportDamagedCopies has each disk that lacks the committed version or its shard repair the record.
+func (s *CommandServer) reportDamagedCopies(key record.Key, copies []RecordCopy) {
+	var damaged quorum.Mask
+	for position, diskCopy := range copies {
+		if diskCopy.State != ShardIntact && diskCopy.State != ShardUnknown {
+			damaged |= quorum.MaskOf(position)
+		}
+	}
+	s.options.Replicas.RequestRepair(key.Set, damaged, key.Name)
 }
 
 func findNewestRecord(copies []replica.Copy) (newest disk.Record) {

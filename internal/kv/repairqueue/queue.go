@@ -32,9 +32,12 @@ const (
 	Record Kind = iota
 	// Extents is the extent shards that a record references.
 	Extents
-	// Shard is one extent shard whose record is not yet known. Its key is the extent ID.
-	// It is not stored: the next read or sweep reports the shard again.
-	Shard
+	// AbsentShard is an extent shard that the disk's index lacks. Its key is the extent ID. It is not
+	// stored and may be dropped: reads report many during a rebuild, which finds them all by itself.
+	AbsentShard
+	// CorruptShard is an extent shard that is in the index, but whose bytes are wrong or lost. Its key
+	// is the extent ID. Only a read of those bytes finds it.
+	CorruptShard
 	kindCount
 )
 
@@ -92,8 +95,9 @@ type Queue struct {
 	entries      [kindCount]map[string]*Entry
 	lastRevision uint64
 	// overflowTimes has the time of the first failure that did not fit, until a scan begins.
-	overflowTimes [kindCount]time.Time
-	isDirty       bool
+	overflowTimes  [kindCount]time.Time
+	overflowCounts [kindCount]uint64
+	isDirty        bool
 }
 
 // Add queues item, or extends its selection. It does not block, and reports false if the queue is full.
@@ -111,6 +115,23 @@ func (q *Queue) Add(item Item, verify Selection) (isQueued bool) {
 	return true
 }
 
+// Report queues damage whose observer cannot retry. If the queue is full, it notes an overflow instead.
+func (q *Queue) Report(item Item) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.reviseEntry(item) == nil && item.Kind != AbsentShard {
+		q.recordOverflow(item.Kind)
+	}
+}
+
+func (q *Queue) recordOverflow(kind Kind) {
+	q.overflowCounts[kind]++
+	if q.overflowTimes[kind].IsZero() {
+		q.overflowTimes[kind] = time.Now()
+		q.isDirty = true
+	}
+}
+
 // AddFailure schedules another attempt for item. If the queue is full, it notes an overflow instead.
 func (q *Queue) AddFailure(item Item, failure Failure) (isQueued bool) {
 	q.mutex.Lock()
@@ -118,10 +139,7 @@ func (q *Queue) AddFailure(item Item, failure Failure) (isQueued bool) {
 	now := time.Now()
 	entry := q.reviseEntry(item)
 	if entry == nil {
-		if q.overflowTimes[item.Kind].IsZero() {
-			q.overflowTimes[item.Kind] = now
-			q.isDirty = true
-		}
+		q.recordOverflow(item.Kind)
 		return false
 	}
 	if entry.Failure.Version != failure.Version {
@@ -144,7 +162,7 @@ func (q *Queue) reviseEntry(item Item) *Entry {
 			return nil
 		}
 		entry = q.createEntry(item)
-		q.isDirty = q.isDirty || item.Kind != Shard
+		q.isDirty = q.isDirty || item.Kind != AbsentShard
 	}
 	q.lastRevision++
 	entry.revision = q.lastRevision
@@ -164,7 +182,7 @@ func (q *Queue) Remove(listed Entry) {
 	current := q.entries[listed.Kind][listed.Key]
 	if current != nil && current.revision == listed.revision {
 		delete(q.entries[listed.Kind], listed.Key)
-		q.isDirty = q.isDirty || listed.Kind != Shard
+		q.isDirty = q.isDirty || listed.Kind != AbsentShard
 	}
 }
 
@@ -225,4 +243,22 @@ func (q *Queue) ClearOverflow(kind Kind) {
 	defer q.mutex.Unlock()
 	q.overflowTimes[kind] = time.Time{}
 	q.isDirty = true
+}
+
+// CountOverflows returns the number of items of kind that have not fitted since Load.
+func (q *Queue) CountOverflows(kind Kind) uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.overflowCounts[kind]
+}
+
+// FinishScan replaces ClearOverflow for a scan that stores no position. overflowCount is the result of
+// CountOverflows at its start. A later overflow stays, because the scan may have passed its item.
+func (q *Queue) FinishScan(kind Kind, overflowCount uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.overflowCounts[kind] == overflowCount {
+		q.overflowTimes[kind] = time.Time{}
+		q.isDirty = true
+	}
 }

@@ -26,7 +26,7 @@ func Load(store *disk.Store) (*Queue, error) {
 	}
 	stored, err := readState(store)
 	if err != nil {
-		stored = &queuepb.Queue{HasRecordOverflow: true, HasExtentsOverflow: true}
+		stored = &queuepb.Queue{HasRecordOverflow: true, HasExtentsOverflow: true, HasCorruptShardOverflow: true}
 		err = fmt.Errorf("decode the stored repair queue: %w", err)
 	}
 	for _, key := range stored.RecordKeys {
@@ -40,6 +40,12 @@ func Load(store *disk.Store) (*Queue, error) {
 			copy(id[:], storedID)
 			entry.Verify.IDs = append(entry.Verify.IDs, id)
 		}
+	}
+	for _, id := range stored.CorruptShardIds {
+		q.createEntry(Item{Kind: CorruptShard, Key: string(id)})
+	}
+	if stored.HasCorruptShardOverflow {
+		q.overflowTimes[CorruptShard] = time.Now()
 	}
 	if stored.HasRecordOverflow {
 		q.overflowTimes[Record] = time.Now()
@@ -77,8 +83,12 @@ func (q *Queue) Save() (err error) {
 
 func (q *Queue) encode() *queuepb.Queue {
 	stored := &queuepb.Queue{
-		HasRecordOverflow:  !q.overflowTimes[Record].IsZero(),
-		HasExtentsOverflow: !q.overflowTimes[Extents].IsZero(),
+		HasRecordOverflow:       !q.overflowTimes[Record].IsZero(),
+		HasExtentsOverflow:      !q.overflowTimes[Extents].IsZero(),
+		HasCorruptShardOverflow: !q.overflowTimes[CorruptShard].IsZero(),
+	}
+	for _, id := range slices.Sorted(maps.Keys(q.entries[CorruptShard])) {
+		stored.CorruptShardIds = append(stored.CorruptShardIds, []byte(id))
 	}
 	for _, key := range slices.Sorted(maps.Keys(q.entries[Record])) {
 		stored.RecordKeys = append(stored.RecordKeys, []byte(key))

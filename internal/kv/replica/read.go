@@ -140,3 +140,9 @@ func (s *Service) Inspect(ctx context.Context, setIndex int, key string) []Copy 
 	}
 	return copies
 }
+
+// RequestRepair has the disks at positions queue their copies of key for repair. It does not wait.
+func (s *Service) RequestRepair(setIndex int, positions quorum.Mask, key string) {
+	set := s.sets.Get(setIndex)
+	set.Notify(positions, rpc.RepairRecord, wire.AppendString(set.AppendPrefix(nil), key), false)
+}

@@ -64,9 +64,8 @@ func (s *Service) Repair(ctx context.Context, set int, keys []string) error {
 }
 
 // scheduleRepair queues a key for which a read found this disk's copy missing or corrupt.
-// If the queue is full, the next read or the sweep reports the key again.
 func (r *replica) scheduleRepair(key string) {
-	r.queue.Add(repairqueue.Item{Kind: repairqueue.Record, Key: key}, repairqueue.Selection{})
+	r.queue.Report(repairqueue.Item{Kind: repairqueue.Record, Key: key})
 }
 
 func (r *replica) handleRepair(_ call, body []byte) error {

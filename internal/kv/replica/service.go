@@ -235,8 +235,13 @@ func (s *Service) Store(set int) *disk.Store {
 	return nil
 }
 
-// RepairQueue returns the queue of this server's disk of set, which must be attached.
-func (s *Service) RepairQueue(set int) *repairqueue.Queue { return s.attachments.At(set).Load().queue }
+// RepairQueue returns the queue of the local disk of set, or nil if none is attached.
+func (s *Service) RepairQueue(set int) *repairqueue.Queue {
+	if attached := s.attachments.At(set).Load(); attached != nil {
+		return attached.queue
+	}
+	return nil
+}
 
 // Sets returns this server's connection to every set.
 func (s *Service) Sets() *quorum.Sets { return s.sets }

@@ -60,6 +60,7 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		{Name: "repair queue", Step: repairer.RunQueueStep, Failure: h.trackFailure()},
 		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep, Failure: h.trackFailure()},
 		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup, Failure: h.trackFailure()},
+		{Name: "sweep after a queue overflow", Step: h.sweeper.RunOverflowStep, Failure: h.trackFailure()},
 		{Name: "garbage search", Step: finder.RunChangesStep},
 		{Name: "garbage scan", Step: finder.RunScanStep},
 		{Name: "search for moved extents", Step: gc.NewForeignFinder(finder).RunStep},
@@ -106,4 +107,7 @@ func (h *healer) stopOnDiskFailure(step worker.Step) worker.Step {
 func (h *healer) stop() {
 	h.cancel()
 	h.tasks.Wait()
+	if err := h.Queue.Save(); err != nil {
+		h.Logger.Debug("the latest damage reports were not saved", "error", err)
+	}
 }

@@ -41,7 +41,8 @@ func (h *healer) collectFacts() (f facts) {
 	f.hasUnqueuedDamage = h.rebuilder.HasUnqueuedDamage()
 	f.records = h.Replicas.Status(h.Set.Index)
 	f.extents = h.rebuilder.GetStatus()
-	f.queuedExtentCount = h.Queue.CountPending(repairqueue.Shard)
+	f.queuedExtentCount = h.Queue.CountPending(repairqueue.AbsentShard)
+	f.queuedExtentCount += h.Queue.CountPending(repairqueue.CorruptShard)
 	f.queuedExtentCount += h.Queue.CountPending(repairqueue.Extents)
 	return f
 }

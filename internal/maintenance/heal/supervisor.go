@@ -13,8 +13,6 @@ import (
 
 	"skerry/internal/base/growing"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/extent"
-	"skerry/internal/kv/repairqueue"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/scrub"
 	"skerry/internal/object"
@@ -54,17 +52,12 @@ type Supervisor struct {
 	sweepRequests growing.Array[atomic.Pointer[scrub.Requests]]
 }
 
-// NewSupervisor registers the repair-on-read handler of services.Extents.
+// NewSupervisor returns a Supervisor without attached disks.
 func NewSupervisor(services local.Services, settings Settings) *Supervisor {
 	s := &Supervisor{services: services, settings: settings.applyDefaults()}
 	services.Replicas.Sets().Layout.AddPreparer(func(layout *topology.Topology) {
 		for set := range layout.Sets {
 			s.sweepRequests.At(set).CompareAndSwap(nil, scrub.NewRequests())
-		}
-	})
-	services.Extents.SetDamageHandler(func(set int, e extent.Extent) {
-		if h := s.healers.At(set).Load(); h != nil {
-			h.Queue.Add(repairqueue.Item{Kind: repairqueue.Shard, Key: string(e.ID[:])}, repairqueue.Selection{})
 		}
 	})
 	return s

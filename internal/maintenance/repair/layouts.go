@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 
 	"skerry/internal/extent"
@@ -31,7 +32,7 @@ func newLayoutCache(d *local.Disk) *layoutCache {
 }
 
 // loadRecords reads the records that may reference shards, except those that it has read before.
-func (c *layoutCache) loadRecords(ctx context.Context, shards []disk.ExtentInfo) {
+func (c *layoutCache) loadRecords(ctx context.Context, shards []disk.ExtentInfo) (err error) {
 	if len(c.extents)+len(c.isLoaded) > maxCachedExtents {
 		clear(c.extents)
 		clear(c.isLoaded)
@@ -45,28 +46,35 @@ func (c *layoutCache) loadRecords(ctx context.Context, shards []disk.ExtentInfo)
 			}
 		}
 	}
-	// A pass in record order reports the errors.
 	for _, layout := range c.disk.ReadLayouts(ctx, names) {
+		err = cmp.Or(err, layout.Err)
 		for index, e := range layout.Extents {
 			c.extents[e.ID] = referencedExtent{Extent: e, isLastOfRecord: index == len(layout.Extents)-1}
 		}
 	}
+	return err
 }
 
-// inspectListedShards returns those of listed that are absent or corrupt. An extent that no local
-// record references is garbage, or its record has yet to arrive.
-func (r *Repairer) inspectListedShards(ctx context.Context, layouts *layoutCache, listed []disk.ExtentInfo) (shards []*missingShard) {
-	layouts.loadRecords(ctx, listed)
+// inspectListedShards returns those of listed that are absent or corrupt, and the errors of those that it
+// could not inspect. An extent that no local record references is garbage, or its record has yet to arrive.
+func (r *Repairer) inspectListedShards(
+	ctx context.Context, layouts *layoutCache, listed []disk.ExtentInfo,
+) (shards []*missingShard, failures map[disk.ExtentID]error) {
+	failures = map[disk.ExtentID]error{}
+	loadErr := layouts.loadRecords(ctx, listed)
 	for _, info := range listed {
 		e, isReferenced := layouts.extents[info.ID]
 		if !isReferenced {
+			failures[info.ID] = loadErr
 			continue
 		}
-		if shard, _ := r.inspectShard(ctx, e.Extent, true); shard != nil {
+		shard, err := r.inspectShard(ctx, e.Extent, true)
+		failures[info.ID] = err
+		if shard != nil {
 			shard.owner = info.Owner
 			shard.completesObject = e.isLastOfRecord
 			shards = append(shards, shard)
 		}
 	}
-	return shards
+	return shards, failures
 }

@@ -53,7 +53,9 @@ func (p *physicalPass) run(ctx context.Context) {
 	lister.Go(func() {
 		defer close(pages)
 		for !p.isDone && ctx.Err() == nil {
-			pages <- p.inspectListedShards(ctx, p.layouts, p.listAbsentShards(ctx))
+			// The pass in record order reports the failures.
+			shards, _ := p.inspectListedShards(ctx, p.layouts, p.listAbsentShards(ctx))
+			pages <- shards
 		}
 	})
 	p.repairShards(ctx, func(yield func(*missingShard) bool) {

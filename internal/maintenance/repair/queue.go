@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,7 +29,8 @@ const (
 func (r *Repairer) RunQueueStep(ctx context.Context) (delay time.Duration, err error) {
 	r.queueLostShards()
 	records := r.Queue.ListDue(repairqueue.Record, queuedRecordBatchSize)
-	shards := r.Queue.ListDue(repairqueue.Shard, recordBatchSize)
+	shards := r.Queue.ListDue(repairqueue.CorruptShard, recordBatchSize)
+	shards = append(shards, r.Queue.ListDue(repairqueue.AbsentShard, recordBatchSize-len(shards))...)
 	extents := r.Queue.ListDue(repairqueue.Extents, recordBatchSize)
 	err = r.repairRecordEntries(ctx, records)
 	r.repairShardEntries(ctx, shards)
@@ -48,7 +50,7 @@ func (r *Repairer) queueLostShards() {
 			r.lostShards = append(r.lostShards, repairqueue.Item{Kind: repairqueue.Record, Key: key})
 		}
 		for _, id := range r.Store.TakeLostExtents() {
-			r.lostShards = append(r.lostShards, repairqueue.Item{Kind: repairqueue.Shard, Key: string(id[:])})
+			r.lostShards = append(r.lostShards, repairqueue.Item{Kind: repairqueue.CorruptShard, Key: string(id[:])})
 		}
 	}
 	for len(r.lostShards) > 0 && r.Queue.Add(r.lostShards[0], repairqueue.Selection{}) {
@@ -123,31 +125,46 @@ func (r *Repairer) repairExtentsEntries(ctx context.Context, entries []repairque
 // shards of their records are cheaper to repair in physical order.
 func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue.Entry) {
 	infos := make([]disk.ExtentInfo, len(entries))
+	ownerErrors := make([]error, len(entries))
 	worker.RunConcurrently(entries, inspectConcurrency, func(index int, entry repairqueue.Entry) {
-		id := disk.ExtentID([]byte(entry.Key))
-		infos[index] = disk.ExtentInfo{ID: id, Owner: r.findOwner(ctx, id)}
+		copy(infos[index].ID[:], entry.Key)
+		infos[index].Owner, ownerErrors[index] = r.findOwner(ctx, infos[index].ID)
 	})
-	shards := r.inspectListedShards(ctx, newLayoutCache(r.Disk), infos)
+	shards, failures := r.inspectListedShards(ctx, newLayoutCache(r.Disk), infos)
 	r.repairShards(ctx, slices.Values(shards))
+	if ctx.Err() != nil {
+		return
+	}
 	for _, shard := range shards {
-		if shard.err == nil {
-			continue
-		}
-		for _, name := range r.ListReferrers(shard.owner) {
-			r.Queue.Add(repairqueue.Item{Kind: repairqueue.Extents, Key: name}, repairqueue.SelectOne(shard.extent.ID))
+		failures[shard.extent.ID] = shard.err
+	}
+	for index, entry := range entries {
+		err := cmp.Or(ownerErrors[index], failures[infos[index].ID])
+		if err == nil || r.queueReferrers(infos[index]) {
+			r.Queue.Remove(entry)
+		} else {
+			r.Queue.AddFailure(entry.Item, repairqueue.Failure{Err: err})
 		}
 	}
-	r.removeEntries(entries)
 }
 
-// findOwner returns nil if no disk knows the extent.
-func (r *Repairer) findOwner(ctx context.Context, id disk.ExtentID) []byte {
+// queueReferrers passes a failed repair on to the shard's records, under whose names it can be listed.
+func (r *Repairer) queueReferrers(shard disk.ExtentInfo) (isQueued bool) {
+	for _, name := range r.ListReferrers(shard.Owner) {
+		if !r.Queue.Add(repairqueue.Item{Kind: repairqueue.Extents, Key: name}, repairqueue.SelectOne(shard.ID)) {
+			return false
+		}
+	}
+	return shard.Owner != nil
+}
+
+// findOwner returns nil, and no error, if the extent has been removed.
+func (r *Repairer) findOwner(ctx context.Context, id disk.ExtentID) ([]byte, error) {
 	// The owner is also known for a shard whose data is lost.
 	if info, _ := r.Store.StatExtent(id); len(info.Owner) > 0 {
-		return info.Owner
+		return info.Owner, nil
 	}
-	owner, _ := r.Extents.FetchOwner(ctx, r.Set.Index, id)
-	return owner
+	return r.Extents.FetchOwner(ctx, r.Set.Index, id)
 }
 
 // IsAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.

@@ -23,13 +23,15 @@ const (
 
 // Queue is the part of a disk's repair queue that survives a restart.
 type Queue struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	RecordKeys         [][]byte               `protobuf:"bytes,1,rep,name=record_keys,json=recordKeys,proto3" json:"record_keys,omitempty"`
-	ExtentsEntries     []*ExtentsEntry        `protobuf:"bytes,2,rep,name=extents_entries,json=extentsEntries,proto3" json:"extents_entries,omitempty"`
-	HasRecordOverflow  bool                   `protobuf:"varint,3,opt,name=has_record_overflow,json=hasRecordOverflow,proto3" json:"has_record_overflow,omitempty"`
-	HasExtentsOverflow bool                   `protobuf:"varint,4,opt,name=has_extents_overflow,json=hasExtentsOverflow,proto3" json:"has_extents_overflow,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	RecordKeys              [][]byte               `protobuf:"bytes,1,rep,name=record_keys,json=recordKeys,proto3" json:"record_keys,omitempty"`
+	ExtentsEntries          []*ExtentsEntry        `protobuf:"bytes,2,rep,name=extents_entries,json=extentsEntries,proto3" json:"extents_entries,omitempty"`
+	HasRecordOverflow       bool                   `protobuf:"varint,3,opt,name=has_record_overflow,json=hasRecordOverflow,proto3" json:"has_record_overflow,omitempty"`
+	HasExtentsOverflow      bool                   `protobuf:"varint,4,opt,name=has_extents_overflow,json=hasExtentsOverflow,proto3" json:"has_extents_overflow,omitempty"`
+	CorruptShardIds         [][]byte               `protobuf:"bytes,5,rep,name=corrupt_shard_ids,json=corruptShardIds,proto3" json:"corrupt_shard_ids,omitempty"`
+	HasCorruptShardOverflow bool                   `protobuf:"varint,6,opt,name=has_corrupt_shard_overflow,json=hasCorruptShardOverflow,proto3" json:"has_corrupt_shard_overflow,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Queue) Reset() {
@@ -86,6 +88,20 @@ func (x *Queue) GetHasRecordOverflow() bool {
 func (x *Queue) GetHasExtentsOverflow() bool {
 	if x != nil {
 		return x.HasExtentsOverflow
+	}
+	return false
+}
+
+func (x *Queue) GetCorruptShardIds() [][]byte {
+	if x != nil {
+		return x.CorruptShardIds
+	}
+	return nil
+}
+
+func (x *Queue) GetHasCorruptShardOverflow() bool {
+	if x != nil {
+		return x.HasCorruptShardOverflow
 	}
 	return false
 }
@@ -155,13 +171,15 @@ var File_kv_repairqueue_queuepb_queue_proto protoreflect.FileDescriptor
 
 const file_kv_repairqueue_queuepb_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"kv/repairqueue/queuepb/queue.proto\x12\x12skerry.repairqueue\"\xd5\x01\n" +
+	"\"kv/repairqueue/queuepb/queue.proto\x12\x12skerry.repairqueue\"\xbe\x02\n" +
 	"\x05Queue\x12\x1f\n" +
 	"\vrecord_keys\x18\x01 \x03(\fR\n" +
 	"recordKeys\x12I\n" +
 	"\x0fextents_entries\x18\x02 \x03(\v2 .skerry.repairqueue.ExtentsEntryR\x0eextentsEntries\x12.\n" +
 	"\x13has_record_overflow\x18\x03 \x01(\bR\x11hasRecordOverflow\x120\n" +
-	"\x14has_extents_overflow\x18\x04 \x01(\bR\x12hasExtentsOverflow\"f\n" +
+	"\x14has_extents_overflow\x18\x04 \x01(\bR\x12hasExtentsOverflow\x12*\n" +
+	"\x11corrupt_shard_ids\x18\x05 \x03(\fR\x0fcorruptShardIds\x12;\n" +
+	"\x1ahas_corrupt_shard_overflow\x18\x06 \x01(\bR\x17hasCorruptShardOverflow\"f\n" +
 	"\fExtentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fverifies_all\x18\x02 \x01(\bR\vverifiesAll\x12!\n" +
