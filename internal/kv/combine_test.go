@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/testutil/testnode"
 )
@@ -51,8 +52,7 @@ func TestGatewayCombinesTheRequestsOfAHotKey(t *testing.T) {
 func TestLateWriteIsNotCombinedWithNewerOnes(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key, records := record.Key{Name: "Key"}, c.Nodes[0].Records
-		ctx, end := records.BeginClientWrite(t.Context(), key)
-		defer end()
+		ctx := records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
 		time.Sleep(record.ReorderingLimit)
 		var writers sync.WaitGroup
 		startWrite := func(ctx context.Context, text string, expected error) {

@@ -78,7 +78,9 @@ func (m *slotMove) finishMove() {
 			require.ErrorIs(t, err, record.ErrNotFound)
 		}
 	}
-	m.publishLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, highestToken+1) })
+	m.publishLayout(func(draft *topology.Topology) error {
+		return draft.CompleteMove(move.Number, highestToken+1, time.Now())
+	})
 	require.Error(t, node.Replicas.ConfirmDrop(ctx, move.Source, m.layout.Epoch))
 	for _, node := range m.Nodes {
 		require.NoError(t, node.Replicas.DropForeignRecords(ctx, move.Source, func(string, disk.Record) {}))

@@ -38,7 +38,9 @@ func ignoreDrop(string, disk.Record) {}
 
 // completeMove publishes the end of the import without running it, and without a fence.
 func (m *slotMove) completeMove(tokenFloor uint64) {
-	m.publishLayout(func(draft *topology.Topology) error { return draft.CompleteMove(draft.Moves[0].Number, tokenFloor) })
+	m.publishLayout(func(draft *topology.Topology) error {
+		return draft.CompleteMove(draft.Moves[0].Number, tokenFloor, time.Now())
+	})
 	m.waitForStoredLayout()
 }
 
@@ -171,7 +173,7 @@ func TestHolderThatMissedTwoMovesAsksTheSource(t *testing.T) {
 		m.startMove(0, 1)
 		m.publishLayout(func(draft *topology.Topology) error {
 			number := draft.Moves[0].Number
-			return errors.Join(draft.CompleteMove(number, 0), draft.RemoveMove(number))
+			return errors.Join(draft.CompleteMove(number, 0, time.Now()), draft.RemoveMove(number))
 		})
 		m.startMove(1, 0)
 		// No message has been delivered since the first move, so only the grants can reveal this fence.

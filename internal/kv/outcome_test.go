@@ -167,3 +167,30 @@ func TestFailedWriteDoesNotAppearInARecreatedBucket(t *testing.T) {
 		require.NoError(t, putObject(t.Context(), other))
 	})
 }
+
+func TestFailedWriteDoesNotApplyWhenItsOnlyDiskReturns(t *testing.T) {
+	for name, write := range map[string]record.Write{"deletion": {Delete: true}, "empty value": {ETag: "empty"}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 8, func(t *testing.T, c *testnode.Cluster) {
+				key := record.Key{Name: "Key"}
+				holder := c.Nodes[0].Records.FindHolder(key)
+				writeText(t, c.Nodes[holder].Records, key, "acknowledged")
+				time.Sleep(time.Second)
+				for peer := range c.Nodes {
+					c.Network.SetBlackhole(c.Address(holder), c.Address(peer), true)
+				}
+				_, err := c.Nodes[holder].Records.Write(t.Context(), key, write)
+				require.ErrorIs(t, err, record.ErrUnavailable)
+				c.Crash(holder)
+				time.Sleep(time.Minute) // The peers close their connections, and the messages in them are lost.
+				c.Network.ClearFaults()
+				requireText(t, c, key, "acknowledged")
+
+				c.Restart(holder)
+				time.Sleep(15 * time.Second)
+				c.WaitUntilHealthy()
+				requireText(t, c, key, "acknowledged")
+			})
+		})
+	}
+}

@@ -5,12 +5,14 @@ package kv
 
 import (
 	"cmp"
+	"time"
 
 	"skerry/internal/cluster/transport"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/holder"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
+	"skerry/internal/kv/sendtime"
 )
 
 const defaultCacheBytes = 512 << 20
@@ -22,12 +24,15 @@ type Options struct {
 	Replicas  *replica.Service
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
+	// TombstoneAge is the minimum age of a purged tombstone.
+	TombstoneAge time.Duration
 }
 
 // Service is one server's gateway and holder.
 type Service struct {
 	*client.Client
 	*holder.Holder
+	*sendtime.Refusals
 }
 
 // NewService registers the holder's methods on the transport.
@@ -35,9 +40,14 @@ func NewService(options Options) *Service {
 	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
 	// Every gateway caches the same popular keys, whereas the holders' caches add up.
 	clientCacheBytes := cacheBytes / 8
+	stalls := options.Transport.Clock().Stalls()
+	refusals := sendtime.NewRefusals(options.Transport, stalls)
 	return &Service{
-		Client: client.New(options.Replicas.Sets(), options.Transport.Clock().Stalls(), clientCacheBytes),
-		Holder: holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
+		Client: client.New(client.Options{
+			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, CacheBytes: clientCacheBytes, TombstoneAge: options.TombstoneAge,
+		}),
+		Refusals: refusals,
+		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
 	}
 }
 

@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/base/stall"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/testutil/testnode"
 )
 
 // The whole body is in the kernel's buffer from the start, but the handler reads it only after a
-// partition has ended. The read of the predecessor is retried until then, and returns a newer version.
+// partition has ended.
 func TestPredecessorIsJudgedByTheAgeOfAnUnreadBody(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key := record.Key{Name: "Key"}
@@ -22,8 +23,8 @@ func TestPredecessorIsJudgedByTheAgeOfAnUnreadBody(t *testing.T) {
 		stalls := gateway.Transport.Clock().Stalls()
 		startTime := time.Now()
 		arrival := stalls.BeginArrival(stalls.Now())
-		ctx, end := gateway.Records.BeginClientWrite(stall.WithArrival(t.Context(), arrival), key)
-		defer end()
+		ctx := sendtime.WithRequest(t.Context(), sendtime.NewRequest(arrival, sendtime.Signature{}))
+		ctx = gateway.Records.BeginClientWrite(ctx, client.ClientWrite{Key: key})
 
 		c.Network.Pause(c.Address(gatewayIndex))
 		time.Sleep(record.ReorderingLimit + 300*time.Millisecond)

@@ -7,7 +7,6 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
-	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -33,6 +32,7 @@ type bucketRecord struct {
 	epoch         uint64 // incremented by every change of state
 	encodedTags   []byte // Data of the main record
 	revision      string
+	modTime       time.Time
 	unknownFields []byte
 }
 
@@ -54,6 +54,7 @@ func decodeBucket(value record.Value) (bucketRecord, error) {
 	checkFormatVersion(d)
 	b := bucketRecord{state: bucketState(d.Int(int(bucketDeleting))), epoch: d.Uvarint(), encodedTags: value.Data, revision: value.ETag}
 	b.generation, b.created = d.Uvarint(), readTime(d)
+	b.modTime = value.ModTime
 	b.unknownFields = readTaggedFields(d, nil)
 	return b, checkDecoded(d, recordname.KindBucket)
 }
@@ -97,9 +98,10 @@ func (s *Service) readActiveBucket(ctx context.Context, name string) (bucket buc
 	return bucket, err
 }
 
-// checkBucketReadAge follows the read of a bucket record that a client's request will replace by
-// compare-and-swap. If the read was in time, the swap can replace nothing newer, however late it is.
-func checkBucketReadAge(ctx context.Context) error { return client.CheckRequestAge(ctx) }
+// checkReplacement follows the read of a bucket record that a client's request will replace by compare-and-swap.
+func (s *Service) checkReplacement(ctx context.Context, name string, bucket *bucketRecord) error {
+	return s.records.CheckReplacement(ctx, s.locateBucket(name), bucket.modTime)
+}
 
 func (s *Service) swapBucket(ctx context.Context, name string, bucket *bucketRecord) (err error) {
 	bucket.revision, err = s.swapRecord(ctx, s.locateBucket(name), bucket.revision, bucket.encodeMeta(), bucket.encodedTags)
@@ -122,7 +124,7 @@ func (s *Service) CreateBucket(ctx context.Context, name string) error {
 		if !errors.Is(err, ErrNoSuchBucket) {
 			return err
 		}
-		if err := checkBucketReadAge(ctx); err != nil {
+		if err := s.checkReplacement(ctx, name, &bucket); err != nil {
 			return err
 		}
 		identity := bucketIdentity{generation: bucket.epoch + 1, created: time.Now()}
@@ -150,7 +152,7 @@ func (s *Service) DeleteBucket(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		if err := checkBucketReadAge(ctx); err != nil {
+		if err := s.checkReplacement(ctx, name, &bucket); err != nil {
 			return err
 		}
 		// The common failure must not interrupt the bucket's writers.
@@ -233,7 +235,7 @@ func (s *Service) SetBucketTags(ctx context.Context, name string, tags []Pair) e
 		if err != nil {
 			return err
 		}
-		if err := checkBucketReadAge(ctx); err != nil {
+		if err := s.checkReplacement(ctx, name, &bucket); err != nil {
 			return err
 		}
 		bucket.encodedTags = encodedTags

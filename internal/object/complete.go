@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -21,8 +22,6 @@ const maxReencodeConcurrency = 4
 // It succeeds only after the upload's record says so; repeating it then returns
 // the same result and writes nothing.
 func (s *Service) CompleteUpload(ctx context.Context, request CompleteRequest) (info Info, err error) {
-	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(request.Bucket, request.Key))
-	defer endWrite()
 	etag, requestErr := request.computeETag()
 	err = retryOnConflict(ctx, func() error {
 		upload, err := s.getSettledUpload(ctx, request.UploadRef)
@@ -44,6 +43,11 @@ func (s *Service) CompleteUpload(ctx context.Context, request CompleteRequest) (
 // attemptCompletion moves an open upload through uploadCompleting. It leaves the
 // upload in that state only if the outcome of a write is unknown.
 func (s *Service) attemptCompletion(ctx context.Context, upload uploadRecord, request *CompleteRequest, etag string) (Info, error) {
+	write := client.ClientWrite{Key: s.LocateObject(request.Bucket, request.Key), SentAfter: upload.getCreationTime()}
+	ctx, err := s.records.BeginSlowClientWrite(ctx, write)
+	if err != nil {
+		return Info{}, err
+	}
 	release := s.extents.Protect(upload.key.Set, upload.dataID)
 	defer release()
 	if err := s.changeUploadState(ctx, &upload, uploadCompleting); err != nil {

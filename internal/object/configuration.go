@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -59,8 +60,7 @@ func (s *Service) SetBucketConfiguration(ctx context.Context, bucket string, kin
 		}
 	}
 	key := s.locateConfiguration(bucket, kind)
-	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: key})
 	return retryOnConflict(ctx, func() error {
 		stored, generation, err := s.readConfiguration(ctx, bucket, kind)
 		switch {

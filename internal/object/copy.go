@@ -10,6 +10,7 @@ import (
 	"io"
 	"sync"
 
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -19,13 +20,15 @@ var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 // CopyObject copies one version of the source. A copy onto the source replaces
 // only its metadata, moves no data and keeps the ETag.
 func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (Info, error) {
-	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(request.Bucket, request.Key))
-	defer endWrite()
+	ctx, err := s.records.BeginSlowClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(request.Bucket, request.Key)})
+	if err != nil {
+		return Info{}, err
+	}
 	if !request.isOntoSource() {
 		return s.copyData(ctx, request)
 	}
 	var info Info
-	err := retryOnConflict(ctx, func() (err error) {
+	err = retryOnConflict(ctx, func() (err error) {
 		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
 		if !errors.Is(err, errChecksumChanges) {
 			return err
@@ -67,8 +70,7 @@ func (s *Service) CopyPart(ctx context.Context, ref UploadRef, partNumber int, s
 	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {
 		return Part{}, fmt.Errorf("%w: a copy range needs a first and a last offset in ascending order", ErrInvalidArgument)
 	}
-	ctx, endWrite := s.records.BeginClientWrite(ctx, record.Key{Set: s.locateUpload(ref).Set, Name: ref.FormatPartName(partNumber)})
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: record.Key{Set: s.locateUpload(ref).Set, Name: ref.FormatPartName(partNumber)}})
 	o, err := s.getCopySource(ctx, source, sourceRange)
 	if err != nil {
 		return Part{}, err

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
 func (s *Service) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
-	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(bucket, key))
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key)})
 	// An object proves that its bucket exists, so its deletion needs no other request.
 	entry := DeleteEntry{Key: key, Condition: condition}
 	if err := s.writeTombstone(ctx, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
@@ -30,18 +30,13 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, entries []De
 	if len(entries) > MaxPageEntries {
 		return nil, fmt.Errorf("%w: %d keys, maximum %d", ErrInvalidRequest, len(entries), MaxPageEntries)
 	}
-	// The entries that wait for their turn are as old as the request.
-	contexts, endWrites := make([]context.Context, len(entries)), make([]func(), len(entries))
-	for index, entry := range entries {
-		contexts[index], endWrites[index] = s.records.BeginClientWrite(ctx, s.LocateObject(bucket, entry.Key))
-		defer endWrites[index]()
-	}
+	ctx = s.records.BeginRequest(ctx) // The entries that wait for their turn are as old as the request.
 	if _, err := s.GetBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
 	return runConcurrently(len(entries), func(index int) error {
-		defer endWrites[index]()
-		return s.deleteEntry(contexts[index], bucket, entries[index])
+		write := client.ClientWrite{Key: s.LocateObject(bucket, entries[index].Key)}
+		return s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
 	}), nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/lifecycle"
 )
@@ -132,10 +133,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEn
 	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
 	contexts := make([]context.Context, len(entries))
 	for index, entry := range entries {
-		var endWrite func()
-		contexts[index], endWrite = p.service.records.BeginClientWrite(ctx, entry.Key)
-		// A running request would also be allowed to replace an unchanged key after the limit.
-		endWrite()
+		contexts[index] = p.service.records.BeginClientWrite(ctx, client.ClientWrite{Key: entry.Key, MustBeFresh: true})
 	}
 	document, err := p.readDocument(ctx)
 	if err != nil {

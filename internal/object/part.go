@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -45,8 +46,7 @@ func (s *Service) PutPart(ctx context.Context, ref UploadRef, partNumber int, bo
 		return Part{}, fmt.Errorf("%w: checksum algorithm %v, expected the upload's %v", ErrInvalidRequest, body.Algorithm, upload.Algorithm)
 	}
 	key := record.Key{Set: upload.key.Set, Name: ref.FormatPartName(partNumber)}
-	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: key, SentAfter: upload.getCreationTime()})
 	info, err := s.storeBody(ctx, destination{bucket: ref.Bucket, key: key, dataID: upload.dataID, partNumber: partNumber}, body, Metadata{})
 	if err != nil {
 		return Part{}, err

@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 )
 
@@ -26,8 +27,7 @@ func (s *Service) PutObject(ctx context.Context, request PutRequest) (Info, erro
 		key:       s.LocateObject(request.Bucket, request.Key),
 		condition: request.Condition.convert(),
 	}
-	ctx, endWrite := s.records.BeginClientWrite(ctx, target.key)
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: target.key})
 	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
 		// Do not receive gigabytes for a bucket that does not exist.
 		if _, err := s.findBucket(ctx, request.Bucket, target.key.Set); err != nil {
@@ -204,8 +204,7 @@ func (s *Service) writeObject(ctx context.Context, target destination, stored *s
 // updateObject applies modify to an object's record by compare-and-swap. The
 // record references its extents without interruption, so they need no confirmation.
 func (s *Service) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*Info) error) (info Info, err error) {
-	ctx, endWrite := s.records.BeginClientWrite(ctx, s.LocateObject(bucket, key))
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key), MustBeFresh: keepModTime})
 	err = retryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {

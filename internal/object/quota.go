@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -71,8 +72,7 @@ func (s *Service) SetQuota(ctx context.Context, bucket string, maxBytes *int64) 
 		return err
 	}
 	key := s.locateConfiguration(bucket, recordname.KindQuota)
-	ctx, endWrite := s.records.BeginClientWrite(ctx, key)
-	defer endWrite()
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: key})
 	if _, err := s.readBucket(ctx, bucket); err != nil {
 		return err
 	}

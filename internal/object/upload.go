@@ -51,6 +51,15 @@ const (
 	maxConditionBytes = 1024
 )
 
+// getCreationTime returns a time that precedes every request that names the upload. It
+// takes the earlier of two, because Initiated is by one gateway's clock and modTime moves with the state.
+func (u *uploadRecord) getCreationTime() time.Time {
+	if u.modTime.Before(u.Initiated) {
+		return u.modTime
+	}
+	return u.Initiated
+}
+
 func (u *uploadRecord) encodeMeta() []byte {
 	meta := wire.AppendUvarint([]byte{formatVersion, byte(u.state), byte(u.Algorithm)}, u.generation)
 	meta = wire.AppendBool(meta, u.ChecksumType == ChecksumComposite)

@@ -28,6 +28,7 @@ import (
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/maintenance/expiry"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/membership"
 	"skerry/internal/maintenance/pace"
@@ -167,7 +168,8 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	if store == nil {
 		return quorum.DiskCondition{}
 	}
-	return quorum.DiskCondition{IsSlow: store.IsSlow(), IsBusy: store.IsBusy()}
+	stats := store.Stats()
+	return quorum.DiskCondition{IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes)}
 }
 
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
@@ -181,8 +183,13 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 
 		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})
+	healSettings := heal.Settings{
+		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
+		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
+	}.ApplyDefaults()
 	n.Records = kv.NewService(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
+		TombstoneAge: healSettings.TombstoneAge,
 	})
 	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}
 	rootKeys := map[string]access.Secret{}
@@ -210,10 +217,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
-	n.Healer = heal.NewSupervisor(services, heal.Settings{
-		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
-		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
-	})
+	n.Healer = heal.NewSupervisor(services, healSettings)
 	return nil
 }
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/base/stall"
+	"skerry/internal/kv/sendtime"
 )
 
 var (
@@ -40,7 +40,7 @@ func (c *client) receiveRequest(ctx context.Context, gateway *process, sendTime 
 	}
 	arrival := stalls.BeginArrival(sentAfter)
 	arrival.Complete(0)
-	return stall.WithArrival(ctx, arrival)
+	return sendtime.WithRequest(ctx, sendtime.NewRequest(arrival, sendtime.Signature{}))
 }
 
 // callServer runs request on a server, and waits until it returns, the client times out or the server crashes.

@@ -1,32 +1,41 @@
 package s3api
 
 import (
-	"time"
+	"net"
 
-	"skerry/internal/base/stall"
+	"github.com/zeebo/xxh3"
+
+	"skerry/internal/kv/sendtime"
 )
 
-const (
-	// signatureTimeResolution is the resolution of x-amz-date.
-	signatureTimeResolution = time.Second
-)
+// fingerprintHeaders tell requests for one URL apart, and are the same in every attempt of a request.
+var fingerprintHeaders = [...]string{
+	"Amz-Sdk-Invocation-Id", "Content-Md5", "X-Amz-Content-Sha256", "X-Amz-Checksum-Crc32", "If-Match", "If-None-Match", copySourceHeader,
+}
 
-// trackArrival makes the age of a mutating request available to package record, which
+// trackArrival makes the send time of a mutating request available to package kv, which
 // refuses a write that could undo later writes of a client that has given up on it.
 func (r *request) trackArrival() {
-	stalls := r.connection.Stalls()
-	sentAfter := r.sentAfter
-	// A proxy can also deliver an abandoned request on a new connection after a stall. A wrong client
-	// clock then causes a refusal or loses this extra protection. It has no effect without a stall.
-	if signedAt := r.authorization.SignedAt; !signedAt.IsZero() {
-		sentAfter = min(sentAfter, stalls.ConvertWallTime(signedAt)+signatureTimeResolution)
-	}
-	r.body.arrival = stalls.BeginArrival(sentAfter)
-	r.ctx = stall.WithArrival(r.ctx, r.body.arrival)
+	host, _, _ := net.SplitHostPort(r.http.RemoteAddr)
+	r.body.arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
+	r.body.sendTime = sendtime.NewRequest(r.body.arrival, sendtime.Signature{
+		Time: r.authorization.SignedAt, Fingerprint: r.computeFingerprint(), Client: r.accessKey.ID + " at " + host,
+	})
+	r.ctx = sendtime.WithRequest(r.ctx, r.body.sendTime)
 	r.body.expectedBytes = r.http.ContentLength
 	if r.http.ContentLength == 0 {
 		r.body.completeArrival()
 	}
+}
+
+func (r *request) computeFingerprint() (fingerprint uint64) {
+	for _, text := range [...]string{r.accessKey.ID, r.http.Method, r.bucket, r.key, r.http.URL.RawQuery} {
+		fingerprint = xxh3.HashStringSeed(text, fingerprint)
+	}
+	for _, name := range fingerprintHeaders {
+		fingerprint = xxh3.HashStringSeed(r.header.Get(name), fingerprint)
+	}
+	return fingerprint
 }
 
 // completeArrival runs when the last byte of the body has been read.

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/api/httpserver"
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/stall"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 )
 
@@ -29,7 +30,8 @@ type bodyReader struct {
 	waited        time.Duration // since receivedBytes last passed a multiple of uploadProgressBytes
 	err           error
 
-	arrival       *stall.Arrival // of a mutating request, until the body has been read
+	arrival       *stall.Arrival    // of a mutating request, until the body has been read
+	sendTime      *sendtime.Request // set together with arrival
 	expectedBytes int64
 }
 
@@ -43,7 +45,11 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 		_ = b.connection.SetReadDeadline(started.Add(httpserver.UploadTimeout - b.waited)) // a closed socket fails the read
 	}
 	n, err := b.transfer.TrackClientIO(b.source.Read, p)
-	b.waited += time.Since(started)
+	wait := time.Since(started)
+	b.waited += wait
+	if b.arrival != nil {
+		b.sendTime.RecordBodyWait(wait)
+	}
 	if b.receivedBytes%uploadProgressBytes+int64(n) >= uploadProgressBytes {
 		b.waited = 0
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"skerry/internal/api/audit"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
 )
@@ -85,6 +86,10 @@ func (r *request) deleteObjects() error {
 	}
 	for i, err := range entryErrors {
 		addOutcome(validTargets[i], err)
+	}
+	// Clients retry only a failure of the whole request.
+	if err := sendtime.CheckRefusal(r.ctx); err != nil {
+		return err
 	}
 	return writeXML(r, "DeleteResult", result)
 }

@@ -19,6 +19,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/format"
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/lifecycle"
@@ -116,6 +117,10 @@ func classifyError(err error) apiError {
 	}
 	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
 		return apiError{http.StatusBadRequest, "MaxMessageLengthExceeded", fmt.Sprintf("the body exceeds %d bytes", tooLarge.Limit)}
+	}
+	if refusal, found := errors.AsType[*sendtime.LagError](err); found {
+		// Few clients would retry RequestTimeTooSkewed.
+		return apiError{http.StatusServiceUnavailable, "ServiceUnavailable", refusal.Error()}
 	}
 	for _, entry := range &errorCodes {
 		if !errors.Is(err, entry.cause) {

@@ -125,7 +125,7 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
-	if err := client.CheckRequestAge(r.ctx); err != nil {
+	if err := client.CheckArrivalAge(r.ctx); err != nil {
 		return err
 	}
 	return op.serve(r)

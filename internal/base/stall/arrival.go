@@ -1,7 +1,6 @@
 package stall
 
 import (
-	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -47,6 +46,20 @@ func (a *Arrival) Age() time.Duration {
 	return a.computeStallDelay(now)
 }
 
+// GetHeaderAge returns the time since the header was read.
+func (a *Arrival) GetHeaderAge() time.Duration { return a.monitor.Now() - a.startedAt }
+
+// SumEarlyStalls returns the duration of the stalls that were noticed within period after the header was
+// read. A freeze is noticed only when a peer reveals it, so it may have preceded the request.
+func (a *Arrival) SumEarlyStalls(period time.Duration) (total time.Duration) {
+	for _, stall := range *a.monitor.stalls.Load() {
+		if stall.end > a.startedAt && stall.start-total < a.startedAt+period {
+			total += stall.end - stall.start
+		}
+	}
+	return total
+}
+
 // computeStallDelay bounds how much earlier the bytes read until now would have been read without stalls.
 func (a *Arrival) computeStallDelay(now time.Duration) (delay time.Duration) {
 	// A retransmission after one stall can arrive during the next, and wait for that one too.
@@ -62,17 +75,4 @@ func (a *Arrival) computeStallDelay(now time.Duration) (delay time.Duration) {
 		earliestArrival = min(earliestArrival, stall.start)
 	}
 	return delay
-}
-
-type arrivalKey struct{}
-
-// WithArrival returns a context for the request that arrival describes.
-func WithArrival(ctx context.Context, arrival *Arrival) context.Context {
-	return context.WithValue(ctx, arrivalKey{}, arrival)
-}
-
-// FindArrival returns the value of WithArrival, or nil.
-func FindArrival(ctx context.Context) *Arrival {
-	arrival, _ := ctx.Value(arrivalKey{}).(*Arrival)
-	return arrival
 }

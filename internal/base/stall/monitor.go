@@ -28,16 +28,8 @@ type Monitor struct {
 	frozenTotal atomic.Int64 // nanoseconds that the system's clock did not count
 	lastReading atomic.Int64
 
-	mutex      sync.Mutex // serializes the changes of frozenTotal and stalls
-	stalls     atomic.Pointer[[]interval]
-	wallOrigin atomic.Pointer[wallOrigin] // nil before the first freeze
-}
-
-// wallOrigin is the wall time at which Monitor.Now was 0, according to the wall clock before a
-// freeze. That clock was frozen too, and stays behind until it is set again.
-type wallOrigin struct {
-	time       time.Time
-	validUntil time.Duration
+	mutex  sync.Mutex // serializes the changes of frozenTotal and stalls
+	stalls atomic.Pointer[[]interval]
 }
 
 // interval is one stall, in the time of Monitor.Now.
@@ -83,7 +75,6 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 		return
 	}
 	m.recordStall(interval{start: now, end: earliest}, true)
-	m.wallOrigin.Store(&wallOrigin{time: m.findWallOrigin(now), validUntil: earliest + maxRetransmissionDelay})
 	m.frozenTotal.Add(int64(earliest - now))
 	m.lastReading.Store(int64(earliest))
 }
@@ -96,20 +87,6 @@ func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) time.Duration {
 		}
 	}
 	return 0
-}
-
-// ConvertWallTime returns the value that Now had when correct wall clocks showed wall.
-func (m *Monitor) ConvertWallTime(wall time.Time) time.Duration {
-	return wall.Sub(m.findWallOrigin(m.Now()))
-}
-
-func (m *Monitor) findWallOrigin(now time.Duration) time.Time {
-	current := time.Now().Round(0).Add(-now)
-	beforeFreeze := m.wallOrigin.Load()
-	if beforeFreeze != nil && now < beforeFreeze.validUntil && beforeFreeze.time.After(current) {
-		return beforeFreeze.time
-	}
-	return current
 }
 
 func (m *Monitor) readClock() time.Duration {

@@ -119,6 +119,16 @@ func (c *Clock) WallTime(peer int) (wall time.Time, isKnown bool) {
 	return sample.wall, !sample.wall.IsZero() && c.getPeer(peer).isConnected.Load()
 }
 
+// EstimateWallTime returns the time that the wall clock of peer shows now, or false if it is not connected.
+// Unlike WallTime it is right after a stall or an outage, when the latest sample is old, but it is no lower bound.
+func (c *Clock) EstimateWallTime(peer int) (wall time.Time, isKnown bool) {
+	if peer == c.self {
+		return c.WallTime(peer)
+	}
+	wall, isKnown = c.getPeer(peer).estimateWallTime(c.Stalls().Now())
+	return wall, isKnown && c.getPeer(peer).isConnected.Load()
+}
+
 func (c *Clock) listPeers() []*peerClock { return *c.peers.Load() }
 
 func (c *Clock) getPeer(index int) *peerClock { return c.listPeers()[index] }

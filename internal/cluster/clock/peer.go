@@ -70,3 +70,12 @@ func (c *peerClock) getLatest() (processID uint64, sample Sample) {
 	defer c.mutex.Unlock()
 	return c.processID, c.latest
 }
+
+// estimateWallTime advances the latest sample by the offset between the monotonic clocks. The time
+// of its receipt would not do, because a sample can wait in a socket buffer. now is the local stall.Monitor.
+func (c *peerClock) estimateWallTime(now time.Duration) (wall time.Time, isKnown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sampleAge := now + c.maxOffset - c.latest.monotonic
+	return c.latest.wall.Add(sampleAge), c.hasOffset
+}

@@ -22,10 +22,11 @@ const (
 	settlingTickCount = 5
 )
 
-// faultReport is what a server sends to all others while it has a slow or busy disk, or a peer that is silent or stutters.
+// faultReport is what a server sends to all others while it has a slow, busy or full disk, or a peer that is silent or stutters.
 type faultReport struct {
 	slowSets          []int // those of the sender's slow disks
 	busySets          []int // those of its busy ones
+	fullSets          []int // those of its full ones
 	silentServers     []int
 	stutteringServers []int
 }
@@ -34,15 +35,20 @@ func (r faultReport) append(b []byte) []byte {
 	b = appendIndexes(b, r.slowSets)
 	b = appendIndexes(b, r.busySets)
 	b = appendIndexes(b, r.silentServers)
-	return appendIndexes(b, r.stutteringServers)
+	b = appendIndexes(b, r.stutteringServers)
+	return appendIndexes(b, r.fullSets)
 }
 
 func readFaultReport(d *wire.Decoder) faultReport {
-	return faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
+	report := faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
+	if d.Len() > 0 { // A report of format.Protocol4 ends here.
+		report.fullSets = readIndexes(d)
+	}
+	return report
 }
 
 func (r faultReport) isEmpty() bool {
-	return len(r.slowSets)+len(r.busySets)+len(r.silentServers)+len(r.stutteringServers) == 0
+	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.silentServers)+len(r.stutteringServers) == 0
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -83,11 +89,13 @@ type DiskCondition struct {
 	IsSlow bool
 	// IsBusy means that the disk has too few spare seeks for the reads that would replace another's.
 	IsBusy bool
+	// IsFull means that the disk will soon refuse new data.
+	IsFull bool
 }
 
 // FaultReporter exchanges the facts that a server cannot learn quickly from its own requests. It sends
 // too few to any one disk or peer to notice that it is slow, and it cannot tell a stopped peer from
-// a broken link. Reports affect only routing, and a cluster without faults or overload sends none.
+// a broken link. Reports affect only routing and early refusals. A cluster without faults or overload sends none.
 type FaultReporter struct {
 	transport        *transport.Transport
 	sets             *Sets
@@ -134,6 +142,9 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 		}
 		if condition.IsBusy {
 			report.busySets = append(report.busySets, set.Index)
+		}
+		if condition.IsFull {
+			report.fullSets = append(report.fullSets, set.Index)
 		}
 	}
 	slices.Sort(servers)
@@ -216,6 +227,9 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	}
 	for _, health := range r.listDisks(request.From, report.busySets) {
 		health.reportedBusy.impose(faultReportLifetime)
+	}
+	for _, health := range r.listDisks(request.From, report.fullSets) {
+		health.RecordFull()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

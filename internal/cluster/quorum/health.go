@@ -55,6 +55,7 @@ type DiskHealth struct {
 	// FaultReporter sets these.
 	reportedSlow penalty
 	reportedBusy penalty
+	reportedFull penalty
 	relays       atomic.Uint32 // a Mask
 }
 
@@ -97,16 +98,29 @@ func (h *DiskHealth) LacksShards() bool { return h.missingShard.isActive() }
 // IsSlow reports whether the disk's latest reads lost their races, or its server reports it as slow.
 func (h *DiskHealth) IsSlow() bool { return h.slow.isActive() || h.reportedSlow.isActive() }
 
+// RecordFull notes that the disk has no room for new data.
+func (h *DiskHealth) RecordFull() { h.reportedFull.impose(faultReportLifetime) }
+
+// IsFull reports whether too many disks are full for a write quorum, even if all others work.
+func (s *Set) IsFull() bool {
+	return s.exceedsParity(func(h *DiskHealth) bool { return h.reportedFull.isActive() })
+}
+
 // IsOverloaded reports whether more disks are busy than faults explain. A late read then waits in a
 // queue, and the several reads that could replace it would make the next ones late.
 func (s *Set) IsOverloaded() bool {
-	busyCount := 0
+	return s.exceedsParity(func(h *DiskHealth) bool { return h.reportedBusy.isActive() })
+}
+
+// exceedsParity reports whether more than m disks meet condition.
+func (s *Set) exceedsParity(condition func(*DiskHealth) bool) bool {
+	diskCount := 0
 	for position := range s.Servers {
-		if s.Health[position].reportedBusy.isActive() {
-			busyCount++
+		if condition(&s.Health[position]) {
+			diskCount++
 		}
 	}
-	return busyCount > s.ParityCount
+	return diskCount > s.ParityCount
 }
 
 // ReadablePositions returns the disks to read from: those that are responsive and neither stalled

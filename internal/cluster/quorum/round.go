@@ -298,10 +298,7 @@ func (r *Round) hasFailedLocked() bool {
 		// A retry with a new token is faster than the reply of a stalled server.
 		return (accepted | responsive).Count() < r.plan.Minimum
 	}
-	// A full set is reported differently from an outage, so wait until the count of full disks is conclusive.
-	fullCount := r.failure.countCauses(errcode.DiskFull)
-	mayBeFull := fullCount > 0 && fullCount <= r.set.ParityCount && fullCount+responsive.Count() > r.set.ParityCount
-	return (accepted|undecided).Count() < r.plan.Minimum && !mayBeFull
+	return (accepted | undecided).Count() < r.plan.Minimum
 }
 
 func (r *Round) newErrorLocked() *Error {

@@ -120,7 +120,8 @@ func TestRoundErrorCountsCausesAndMatchesNone(t *testing.T) {
 			result, _ := s.runRound(Plan{Initial: scriptedDiskCount, Minimum: s.WriteQuorum()})
 			require.ErrorIs(t, result.Err, ErrNoQuorum)
 			require.NotErrorIs(t, result.Err, errcode.DiskFull)
-			require.Equal(t, fullCount > s.ParityCount, CountCauses(result.Err, errcode.DiskFull) > s.ParityCount)
+			require.Equal(t, 2, CountCauses(result.Err, errcode.NotVoting))
+			require.Equal(t, 1, CountCauses(result.Err, errcode.DiskFull), "the round ends with the refusal that excludes a quorum")
 			require.ErrorIs(t, FindCause(result.Err, 1), errcode.NotVoting)
 		})
 	}

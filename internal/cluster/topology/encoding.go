@@ -52,6 +52,7 @@ func (t *Topology) toMessage() *topologypb.Layout {
 	for _, set := range t.Sets {
 		stored := &topologypb.Set{
 			State: uint32(set.State), DiskCapacityBytes: set.DiskCapacityBytes, TokenFloor: set.TokenFloor, IsDrained: set.IsDrained,
+			ImportedAtUnixMilliseconds: set.ImportedAt,
 		}
 		for _, disk := range set.Disks {
 			stored.Disks = append(stored.Disks, &topologypb.Disk{Server: uint32(disk.Server), Index: uint32(disk.Disk)})
@@ -125,7 +126,7 @@ func convertMessage(message *topologypb.Layout, base *Topology) *Topology {
 	for index, stored := range message.Sets {
 		set := Set{
 			Index: index, State: State(stored.State), DiskCapacityBytes: stored.DiskCapacityBytes,
-			TokenFloor: stored.TokenFloor, IsDrained: stored.IsDrained,
+			TokenFloor: stored.TokenFloor, IsDrained: stored.IsDrained, ImportedAt: stored.ImportedAtUnixMilliseconds,
 		}
 		for _, disk := range stored.Disks {
 			set.Disks = append(set.Disks, DiskRef{Server: int(disk.Server), Disk: int(disk.Index)})

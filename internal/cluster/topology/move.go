@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // ErrMoveAdvanced means that a move has left the phase in which the caller saw it.
@@ -80,8 +81,8 @@ func (t *Topology) StartMove(source, destination int, slots []Slot) error {
 	return nil
 }
 
-// CompleteMove advances a move of the draft t to MoveDropping and raises its destination's TokenFloor.
-func (t *Topology) CompleteMove(number, tokenFloor uint64) error {
+// CompleteMove advances a move of the draft t to MoveDropping and raises its destination's TokenFloor and ImportedAt.
+func (t *Topology) CompleteMove(number, tokenFloor uint64, now time.Time) error {
 	index, err := t.findMoveInPhase(number, MoveImporting)
 	if err != nil {
 		return err
@@ -89,6 +90,7 @@ func (t *Topology) CompleteMove(number, tokenFloor uint64) error {
 	t.Moves[index].Phase = MoveDropping
 	destination := &t.Sets[t.Moves[index].Destination]
 	destination.TokenFloor = max(destination.TokenFloor, tokenFloor)
+	destination.ImportedAt = now.UnixMilli()
 	return nil
 }
 

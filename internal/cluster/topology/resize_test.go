@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -45,7 +46,7 @@ func runMoves(t *testing.T, layout *Topology, random *rand.Rand) (settled *Topol
 		layout = layout.NewDraft()
 		if len(planned) == 0 || random.IntN(4) == 0 {
 			for _, move := range slices.Clone(layout.Moves) {
-				require.NoError(t, layout.CompleteMove(move.Number, 1))
+				require.NoError(t, layout.CompleteMove(move.Number, 1, time.Now()))
 				require.NoError(t, layout.RemoveMove(move.Number))
 			}
 			continue
@@ -139,8 +140,8 @@ func TestLayoutWithManyMovesIsSmallAndSurvivesEncoding(t *testing.T) {
 		layout = layout.NewDraft()
 		require.NoError(t, layout.StartMove(move.Source, move.Destination, move.Slots))
 	}
-	require.NoError(t, layout.CompleteMove(layout.Epoch, 99))
-	require.ErrorIs(t, layout.CompleteMove(layout.Epoch, 99), ErrMoveAdvanced)
+	require.NoError(t, layout.CompleteMove(layout.Epoch, 99, time.Now()))
+	require.ErrorIs(t, layout.CompleteMove(layout.Epoch, 99, time.Now()), ErrMoveAdvanced)
 	layout.Servers[3].Machine = Machine{Host: "a", S3URL: "b", PeerAddress: "c", Rack: "d", Disks: layout.Servers[3].Disks}
 	layout.Servers[3].Replacements = []DiskReplacement{{Previous: 1, Next: 2}}
 	layout.RecordSet = 5

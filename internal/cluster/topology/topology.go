@@ -81,6 +81,8 @@ type Set struct {
 	DiskCapacityBytes uint64
 	// TokenFloor exceeds every token that another set has used for a slot that has moved here.
 	TokenFloor uint64
+	// ImportedAt is the Unix time, in milliseconds, at which the latest move into this set completed, or 0.
+	ImportedAt int64
 	// IsDrained is set once a retiring set has no slots, moves or extents.
 	IsDrained bool
 }

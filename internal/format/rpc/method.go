@@ -37,9 +37,10 @@ const (
 	ScanBatch      Method = 27
 )
 
-// A gateway's request to a key's holder, in package kv/forward.
+// A gateway's request to a key's holder, in package kv/forward, and its refusals, in package kv/sendtime.
 const (
-	Forward Method = 40
+	Forward       Method = 40
+	RecordRefusal Method = 41
 )
 
 // Reports of faulty disks and peers, in package cluster/quorum.

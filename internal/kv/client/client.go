@@ -14,6 +14,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 )
 
 const (
@@ -25,8 +26,10 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	sets  *quorum.Sets
-	clock *stall.Monitor
+	sets         *quorum.Sets
+	clock        *stall.Monitor
+	refusals     *sendtime.Refusals
+	tombstoneAge time.Duration
 
 	reads      *combine.Group[readKey, readResult]
 	overwrites *combine.Group[record.Key, writeResult]
@@ -42,14 +45,27 @@ type Client struct {
 	resolutions, failovers atomic.Uint64
 }
 
-// New returns a Client that caches up to cacheBytes of values.
-func New(sets *quorum.Sets, clock *stall.Monitor, cacheBytes int64) *Client {
+// Options are the dependencies and settings of a Client.
+type Options struct {
+	Sets     *quorum.Sets
+	Clock    *stall.Monitor
+	Refusals *sendtime.Refusals
+	// CacheBytes bounds the cached values.
+	CacheBytes int64
+	// TombstoneAge is the minimum age of a purged tombstone.
+	TombstoneAge time.Duration
+}
+
+// New returns a Client. It has no goroutines.
+func New(options Options) *Client {
 	return &Client{
-		sets:              sets,
-		clock:             clock,
+		sets:              options.Sets,
+		clock:             options.Clock,
+		refusals:          options.Refusals,
+		tombstoneAge:      options.TombstoneAge,
 		reads:             combine.NewGroup[readKey, readResult](maxCallsPerKey, maxCombiningDelay),
 		overwrites:        combine.NewGroup[record.Key, writeResult](maxCallsPerKey, maxCombiningDelay),
-		values:            lru.New[record.Key, record.Value](cacheBytes, nil),
+		values:            lru.New[record.Key, record.Value](options.CacheBytes, nil),
 		pending:           newPendingWrites(),
 		firstListedTokens: lru.New[record.Key, uint64](cachedTokenCount, nil),
 	}

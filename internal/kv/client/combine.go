@@ -51,14 +51,14 @@ func (c *Client) combineOverwrite(ctx context.Context, key record.Key, write rec
 	result, err := c.overwrites.Do(ctx, key, func() (writeResult, bool) {
 		isSuperseded = false
 		modTime, err := c.sendWrite(ctx, key, write)
-		// A late write may replace only its predecessor, and so none of the writes that wait for it.
-		isShareable := ctx.Err() == nil && !isWriteLate(ctx, key)
+		// A write that is no longer fresh must not replace the newer ones that wait for it.
+		isShareable := ctx.Err() == nil && isWriteFresh(ctx, key)
 		return writeResult{modTime: modTime, err: err}, isShareable
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
-	if isSuperseded && isWriteLate(ctx, key) {
+	if isSuperseded && !isWriteFresh(ctx, key) {
 		return time.Time{}, record.ErrTooLate
 	}
 	return result.modTime, result.err

@@ -18,14 +18,14 @@ const maxWriteAttempts = 64
 
 var errNotListed = errors.New("the record no longer lists the requests of the write's ticket")
 
-// Write applies write at most once. After record.ErrUnavailable, record.ErrFull or an error
+// Write applies write at most once. After record.ErrUnavailable or an error
 // of ctx the outcome is unknown; after any other error, and record.ErrTooLate, it was not applied.
 func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
 	if len(write.Meta) > record.MaxMetaSize || len(write.Data) > record.MaxDataSize {
 		return modTime, fmt.Errorf("record has metaSize=%d dataSize=%d, limits are %d and %d",
 			len(write.Meta), len(write.Data), record.MaxMetaSize, record.MaxDataSize)
 	}
-	if write.IsPlainOverwrite() {
+	if write.IsPlainOverwrite() && isWriteFresh(ctx, key) {
 		return c.combineOverwrite(ctx, key, write)
 	}
 	return c.sendWrite(ctx, key, write)
@@ -48,7 +48,7 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 		case reply.Outcome != protocol.NotApplied:
 			return reply.Value.ModTime, reply.Err
 		case errors.Is(reply.Err, errcode.PredecessorReplaced):
-			return modTime, record.ErrTooLate
+			continue // A recovery may only have renumbered the predecessor.
 		case errors.Is(reply.Err, errcode.TicketExpired):
 			// The reply has updated the tokens. A jump of the holder's clock shows only in its next sample.
 			if attempt >= immediateRetryCount {
@@ -122,7 +122,7 @@ func (r *route) resolveWrite(ctx context.Context, request forward.Request, failu
 		return forward.Reply{Err: ctx.Err(), Outcome: protocol.Unknown}
 	}
 	if errors.Is(failure.Err, record.ErrFull) {
-		return failure // A rewrite for each refused write would use up the disks' reserves.
+		return newUnknownOutcome(failure.Err) // A rewrite for each such write would use up the disks' reserves.
 	}
 	r.client.resolutions.Add(1)
 	request.Kind = forward.Resolve
@@ -139,11 +139,16 @@ func (r *route) resolveWrite(ctx context.Context, request forward.Request, failu
 		reply.Err = errNotListed
 	}
 	if reply.Err != nil {
-		err := fmt.Errorf("%w: outcome of the write is unknown: %v", record.ErrUnavailable, reply.Err)
-		return forward.Reply{Err: err, Outcome: protocol.Unknown}
+		return newUnknownOutcome(reply.Err)
 	}
 	if reply.Outcome == protocol.NotApplied {
 		reply.Err = failure.Err
 	}
 	return reply
+}
+
+// newUnknownOutcome does not wrap cause, which a caller could take for a definite refusal.
+func newUnknownOutcome(cause error) forward.Reply {
+	err := fmt.Errorf("%w: outcome of the write is unknown: %v", record.ErrUnavailable, cause)
+	return forward.Reply{Err: err, Outcome: protocol.Unknown}
 }

@@ -181,6 +181,9 @@ type Reply struct {
 	AbsenceToken     uint64 // see protocol.ComputeAbsenceToken
 	FirstListedToken uint64 // of the key's request list
 
+	// ImportedAt is set only for a key without a record. It is the topology.Set.ImportedAt of the holder's layout.
+	ImportedAt int64
+
 	// Value has no Data unless it was requested. It is a tombstone together with record.ErrNotFound.
 	Value record.Value
 }
@@ -200,6 +203,9 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 	b = wire.AppendUvarint(b, r.FirstListedToken)
 	hasValue := state != nil && !state.Version.IsZero()
 	b = wire.AppendBool(b, hasValue)
+	if !hasValue && r.ImportedAt != 0 {
+		b = wire.AppendUvarint(b, uint64(r.ImportedAt))
+	}
 	if !hasValue {
 		return b
 	}
@@ -226,6 +232,8 @@ func decodeReply(payload []byte) Reply {
 		r.Value = record.ReadValue(d, version, disk.Flags(d.Byte()))
 		r.Value.Meta = bytes.Clone(r.Value.Meta)
 		r.Value.Data = append([]byte(nil), d.Bytes()...)
+	} else if d.Len() > 0 {
+		r.ImportedAt = int64(d.Uvarint())
 	}
 	if d.Err() != nil {
 		return newLostReply(d.Err())

@@ -176,6 +176,7 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	held.grantors = result.Accepted | a.rangeGrantors
 	held.contacted = result.Asked
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, k.set.Index, held.purgeEpoch)
+	held.importedAt = a.layout.Sets[k.set.Index].ImportedAt
 	if err := a.adoptVersion(held, result); err != nil {
 		notifyKey(k.set, result.Asked, rpc.ReleaseLock, k.key.Name, true)
 		return nil, err

@@ -19,6 +19,7 @@ func (k *keyState) runBatch(batch []*operation) {
 	batch = k.orderDeletionsFirst(batch)
 	// A holder that resumes from a pause must not take locks away for the writes in its socket buffers.
 	batch = slices.DeleteFunc(batch, k.refuseIfExpired)
+	batch = slices.DeleteFunc(batch, k.refuseIfFull)
 	held, _ := k.getCurrent()
 	isFresh := slices.ContainsFunc(batch, func(op *operation) bool { return op.needsNewLock(held) })
 	if isFresh && len(batch) == 1 && k.trySpeculativeWrite(batch[0]) {
@@ -72,6 +73,16 @@ func (k *keyState) refuseIfExpired(op *operation) bool {
 		op.fail(errcode.TicketExpired)
 	}
 	return isExpired
+}
+
+// refuseIfFull is the only way in which record.ErrFull reaches a client, so it means that nothing was sent.
+// A version that has reached even one disk may be chosen by a recovery.
+func (k *keyState) refuseIfFull(op *operation) bool {
+	isRefused := op.needsFreeSpace() && k.set.IsFull()
+	if isRefused {
+		op.fail(record.ErrFull)
+	}
+	return isRefused
 }
 
 // answerWithoutVersion answers op, and reports true, if the key's version does not matter to it.

@@ -85,8 +85,9 @@ func (c *commit) sendWrites() {
 		Key: k.key.Name, Scope: k.key.Scope(), PurgeEpoch: c.lock.purgeEpoch, Record: c.state.Encode(k.key.Name, dataShards),
 		Process: k.holder.locks.BootID(), Base: c.base, BaseReaders: c.baseReaders,
 	}
-	if c.appliedCount == 0 || k.key.IsClusterMetadata() {
-		request.Record.Flags |= disk.Essential // Reads depend on a rewrite, also on full disks.
+	isRewrite := c.appliedCount == 0 // Reads depend on it, also on full disks.
+	if isRewrite || !slices.ContainsFunc(c.batch, (*operation).needsFreeSpace) {
+		request.Record.Flags |= disk.Essential
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
 	defer buffer.Put(c.request)
@@ -197,8 +198,8 @@ func (c *commit) fail(cause error) {
 		// A full disk or a closed scope may concern only another operation of the batch.
 		isCause := len(c.batch) == 1 || isApplied && !op.isDeletion()
 		switch {
-		case isCause && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
-			reply.Err = record.ErrFull // Fewer full disks leave a quorum once the others return.
+		case isCause && isApplied && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
+			reply.Err = record.ErrFull // The outcome is unknown, so the client does not get this error.
 		case isCause && quorum.CountCauses(cause, errcode.ScopeClosed) > 0:
 			reply.Err = record.ErrScopeClosed // The caller reads the bucket, and opens the scope again if it exists.
 		}
@@ -216,6 +217,9 @@ func (c *commit) resubmitDeferred() {
 func (c *commit) handleReply(position int, err error) {
 	if errors.Is(err, errcode.Fenced) {
 		c.lock.isBroken.Store(true)
+	}
+	if errors.Is(err, errcode.DiskFull) {
+		c.key.set.Health[position].RecordFull() // Its report may be on the way.
 	}
 	if err == nil && c.isMarked.Load() {
 		c.notifyMark(quorum.MaskOf(position)) // the first mark may have overtaken the write

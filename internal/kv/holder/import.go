@@ -80,6 +80,7 @@ func (a *acquisition) importVersion(held *heldLock, local finding) (finding, err
 	defer e.candidates.ReleaseShards()
 	held.dataSet = source.Index
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, source.Index, result.PurgeEpoch)
+	held.importedAt = a.layout.Sets[source.Index].ImportedAt
 	found, err := e.conclude(k.holder, result, held.absenceToken)
 	if err != nil {
 		return finding{}, err

@@ -23,8 +23,9 @@ const reservationTime = 300 * time.Millisecond
 type heldLock struct {
 	token      uint64 // 0 for a read lock
 	purgeEpoch uint64
-	// absenceToken is the protocol.ComputeAbsenceToken of dataSet.
+	// absenceToken is the protocol.ComputeAbsenceToken of dataSet, and importedAt its topology.Set.ImportedAt.
 	absenceToken uint64
+	importedAt   int64
 	// dataSet stores the version that the lock found: the key's set, or the source of its move.
 	dataSet    int
 	grantors   quorum.Mask

@@ -46,6 +46,10 @@ func (op *operation) needsData(state *record.State) bool {
 
 func (op *operation) isDeletion() bool { return op.Kind == forward.Write && op.Write.Delete }
 
+func (op *operation) needsFreeSpace() bool {
+	return op.Kind == forward.Write && !op.Write.MayUseReserve(op.Key)
+}
+
 // isBlindWrite reports whether op replaces whatever version its key has.
 func (op *operation) isBlindWrite() bool {
 	return op.Kind == forward.Write && op.Write.Condition == record.Condition{} && op.Predecessor == nil
@@ -91,7 +95,9 @@ func (op *operation) needsRewrite(latest *record.State) bool {
 }
 
 func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
-	return forward.Reply{Err: err, Token: held.token, HighestToken: k.set.View.HighestToken(), AbsenceToken: held.absenceToken}
+	return forward.Reply{
+		Err: err, Token: held.token, HighestToken: k.set.View.HighestToken(), AbsenceToken: held.absenceToken, ImportedAt: held.importedAt,
+	}
 }
 
 // answerOperations answers batch from a committed version that was the newest at some time after they arrived.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 )
@@ -31,6 +32,14 @@ func (s Sources) CountPossibleAcks(lacking diskset.Mask) int {
 		stateLossCount = max(stateLossCount, (lacking & s.Blank).Count())
 	}
 	return s.Geometry.DiskCount - (lacking | lost).Count() + stateLossCount
+}
+
+// MayBeCommitted reports whether W disks can have acknowledged an unmarked version that only the sources in having report.
+//
+// Catch-up copies no other unmarked version. The copies would remove the proof by which
+// RecoverVersion skips it, and a write that failed long ago would apply when its only disk returns.
+func (s Sources) MayBeCommitted(having quorum.Mask) bool {
+	return s.CountPossibleAcks(^having) >= s.Geometry.WriteQuorum()
 }
 
 // IsSufficient reports whether the sources in subset intersect every past majority in a disk

@@ -35,13 +35,14 @@ func TestRecoverVersion(t *testing.T) {
 		expected      Choice
 	}{
 		"marked on one disk":            {newest: VersionReport{Disks: 1, IsMarked: true}, fencedCount: 9, expected: useNewest},
-		"decodable":                     {newest: VersionReport{Disks: firstDisks(4), IsDecodable: true}, fencedCount: 16, expected: rewriteNewest},
+		"decodable":                     {newest: VersionReport{Disks: firstDisks(5), IsDecodable: true}, fencedCount: 9, expected: rewriteNewest},
+		"decodable, but m+1 lack it":    {newest: VersionReport{Disks: firstDisks(4), IsDecodable: true}, fencedCount: 9, expected: rewriteOlder},
 		"m+1 fenced disks lack it":      {newest: VersionReport{Disks: firstDisks(4)}, fencedCount: 9, expected: rewriteOlder},
 		"m fenced disks lack it":        {newest: VersionReport{Disks: firstDisks(5)}, fencedCount: 9, expected: Choice{Action: Undecided}},
 		"one more grant decides":        {newest: VersionReport{Disks: firstDisks(5)}, fencedCount: 10, expected: rewriteOlder},
 		"from a deleted bucket":         {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteOlder},
 		"first token of a new bucket":   {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 10, expected: rewriteNewest},
-		"deletion in an earlier bucket": {newest: VersionReport{Disks: 1, IsDecodable: true, IsTombstone: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteNewest},
+		"deletion in an earlier bucket": {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true, IsTombstone: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteNewest},
 	} {
 		test.newest.Version.Token = 10
 		actual := RecoverVersion(defaultGeometry, []VersionReport{test.newest, older}, firstDisks(test.fencedCount), test.scopeMinToken)

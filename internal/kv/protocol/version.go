@@ -58,9 +58,10 @@ func ChooseVersion(reports []VersionReport) Choice {
 // granted a write lock and so accepts no older version any more. scopeMinToken is the highest
 // Scope.MinToken that they know for the key.
 //
-// An unmarked version may have been acknowledged, so it is chosen whenever it can be decoded.
-// That is also right if it was not: its client has no definite answer. It is skipped only with
-// proof that it was not committed and never will be, which is that more than m fenced disks lack it.
+// An unmarked version may have been acknowledged, so it is chosen unless there is proof that it was not
+// committed and never will be, which is that more than m fenced disks lack it. With that proof it is
+// skipped even if it can be decoded: it may be on a disk that returns after a long absence, and reads
+// have shown its client meanwhile that the write did not apply.
 //
 // Another majority could decide differently. Only the rewrite makes the choice final,
 // because its token is above that of every version that some other disk may still hold.
@@ -78,11 +79,11 @@ func RecoverVersion(geometry topology.Geometry, reports []VersionReport, fenced 
 			return Choice{Action: Use, Index: index}
 		case report.IsMarked:
 			return Choice{Action: Rewrite, Index: index}
-		case isFromDeletedBucket:
+		case isFromDeletedBucket, !canCommit:
 			continue
 		case report.IsDecodable:
 			return Choice{Action: Rewrite, Index: index}
-		case canCommit:
+		default:
 			return Choice{Action: Undecided}
 		}
 	}

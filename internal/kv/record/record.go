@@ -49,7 +49,7 @@ func (k Key) Scope() string { return recordname.FindScope(k.Name) }
 // Value is one version of a record. Its slices are shared and must not be modified.
 type Value struct {
 	Version    versioned.Version
-	ModTime    time.Time // by the holder's clock; never used for ordering
+	ModTime    time.Time // by the time of the set; orders only late writes
 	ETag       string
 	Meta       []byte // replicated on every disk
 	Data       []byte // erasure-coded; nil unless requested

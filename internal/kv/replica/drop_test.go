@@ -23,7 +23,7 @@ func TestDropWaitsForAWriteThatPrecedesItsLayout(t *testing.T) {
 		key := node.Objects.LocateObject("bucket", "key")
 		layout := c.Topology.NewDraft()
 		require.NoError(t, layout.StartMove(key.Set, 1-key.Set, []topology.Slot{layout.LocateSlot("bucket", "key")}))
-		require.NoError(t, layout.CompleteMove(layout.Epoch, 0))
+		require.NoError(t, layout.CompleteMove(layout.Epoch, 0, time.Now()))
 		node.Layout.Install(layout)
 		node.Disks.WaitForStoredEpoch(t.Context(), layout.Epoch, time.Minute)
 

@@ -30,7 +30,10 @@ const (
 	copyConcurrency = 8
 )
 
-var errTooFewShards = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
+var (
+	errTooFewShards = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
+	errUncommitted  = errors.New("version is on too few disks to be committed")
+)
 
 // repairMode says how thorough a repair is.
 type repairMode uint8
@@ -146,13 +149,23 @@ type repairJob struct {
 	failure repairqueue.Failure
 }
 
-// repairScanned copies, for each key, the newest marked version and the unmarked ones above it.
+// addMissing plans the copy of a version that the local disk lacks. One that must not be copied is
+// queued instead, so that a recovery supersedes it unless its write is still in flight.
+func (j *repairJob) addMissing(version *message.Candidate, found *sources) {
+	if version.IsMarked() || found.describe().MayBeCommitted(version.Disks) {
+		j.missing = append(j.missing, version)
+	} else if j.failure.Err == nil {
+		j.failure = repairqueue.Failure{Err: errUncommitted, Version: version.Version, IsUnmarked: true}
+	}
+}
+
+// repairScanned copies, for each key, the newest marked version and the unmarked ones above it that may be committed.
 func (r *replica) repairScanned(ctx context.Context, keys []*message.ScannedKey, found sources, mode repairMode) error {
 	keys, err := r.omitForeignKeys(keys)
 	if err != nil {
 		return err
 	}
-	jobs, err := r.planRepairs(ctx, keys, mode == verifyAndCopy)
+	jobs, err := r.planRepairs(ctx, keys, &found, mode == verifyAndCopy)
 	if err != nil {
 		return err
 	}
@@ -203,7 +216,7 @@ func (r *replica) queueFailures(jobs []*repairJob, mode repairMode) (err error) 
 	return err
 }
 
-func (r *replica) planRepairs(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (jobs []*repairJob, err error) {
+func (r *replica) planRepairs(ctx context.Context, keys []*message.ScannedKey, found *sources, verifyShards bool) (jobs []*repairJob, err error) {
 	for batch := range slices.Chunk(keys, verifyBatchSize) {
 		local, err := r.readLocalRecords(ctx, batch, verifyShards)
 		if err != nil {
@@ -216,7 +229,7 @@ func (r *replica) planRepairs(ctx context.Context, keys []*message.ScannedKey, v
 			}
 			for _, version := range job.Candidates {
 				if !coversVersion(local[index], version.Version, 0) {
-					job.missing = append(job.missing, version)
+					job.addMissing(version, found)
 				} else if !coversVersion(local[index], version.Version, version.Flags&disk.Marked) {
 					if err := r.store.Mark(key.Key, version.Version); err != nil {
 						return nil, err
@@ -295,9 +308,10 @@ func (r *replica) installVersion(ctx context.Context, job *repairJob, version *m
 		job.failure.Version = version.Version
 		if !version.IsMarked() {
 			job.failure.IsUnmarked = true
-			job.failure.MayBeCommitted = job.failure.MayBeCommitted || found.countPossibleAcks(^version.Disks) >= r.set.WriteQuorum()
+			job.failure.MayBeCommitted = true
 			return nil
 		}
+		job.failure.IsUnmarked = false
 		write.Record.Flags |= disk.NoShard
 	} else if storesBody {
 		write.Record.Flags |= disk.HasBody

@@ -50,10 +50,6 @@ func (s *sources) describe() protocol.Sources {
 	}
 }
 
-func (s *sources) countPossibleAcks(lacking quorum.Mask) int {
-	return s.describe().CountPossibleAcks(lacking)
-}
-
 // isSufficient counts this disk together with subset.
 func (s *sources) isSufficient(subset quorum.Mask) bool {
 	return s.describe().IsSufficient(subset | quorum.MaskOf(s.set.Position))

@@ -33,7 +33,8 @@ type Settings struct {
 	TombstoneAge time.Duration
 }
 
-func (s Settings) applyDefaults() Settings {
+// ApplyDefaults returns s with the default of each field that is 0.
+func (s Settings) ApplyDefaults() Settings {
 	const day = 24 * time.Hour
 	return Settings{
 		SweepCycle:   cmp.Or(s.SweepCycle, 14*day),
@@ -54,7 +55,7 @@ type Supervisor struct {
 
 // NewSupervisor returns a Supervisor without attached disks.
 func NewSupervisor(services local.Services, settings Settings) *Supervisor {
-	s := &Supervisor{services: services, settings: settings.applyDefaults()}
+	s := &Supervisor{services: services, settings: settings.ApplyDefaults()}
 	services.Replicas.Sets().Layout.AddPreparer(func(layout *topology.Topology) {
 		for set := range layout.Sets {
 			s.sweepRequests.At(set).CompareAndSwap(nil, scrub.NewRequests())

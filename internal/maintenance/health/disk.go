@@ -16,6 +16,11 @@ const (
 	overdueCycleCount = 1.5
 )
 
+// IsDiskFull reports whether a disk counts as full. It then still has room for the writes that are in flight.
+func IsDiskFull(freeBytes, capacityBytes uint64) bool {
+	return float64(freeBytes) < min(fullRatio*float64(capacityBytes), maxFullFreeBytes)
+}
+
 // Classify sets the state and the flags of an open disk from its own measurements. now is its server's time.
 func (d *DiskStatus) Classify(now time.Time, sweepCycle time.Duration) {
 	d.State = DiskHealing
@@ -23,9 +28,8 @@ func (d *DiskStatus) Classify(now time.Time, sweepCycle time.Duration) {
 	if d.Voting && d.Heal.Phase == heal.PhaseIdle && !hasFailingWork {
 		d.State = DiskOnline
 	}
-	free, capacity := float64(d.FreeBytes), float64(d.CapacityBytes)
-	d.Full = free < min(fullRatio*capacity, maxFullFreeBytes)
-	d.AlmostFull = free < almostFullRatio*capacity
+	d.Full = IsDiskFull(d.FreeBytes, d.CapacityBytes)
+	d.AlmostFull = float64(d.FreeBytes) < almostFullRatio*float64(d.CapacityBytes)
 	d.SweepOverdue = now.Sub(d.getUnverifiedSince()).Seconds() > overdueCycleCount*sweepCycle.Seconds()
 }
 

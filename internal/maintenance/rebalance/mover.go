@@ -152,7 +152,9 @@ func (m *mover) advanceImport(ctx context.Context, layout *topology.Topology, mo
 	if !m.pass.isDone {
 		return m.pass.importPage(ctx)
 	}
-	_, err = m.layoutRecord.Update(ctx, func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, sourceToken+1) })
+	_, err = m.layoutRecord.Update(ctx, func(draft *topology.Topology) error {
+		return draft.CompleteMove(move.Number, sourceToken+1, m.Replicas.Sets().Get(move.Destination).Now())
+	})
 	return err
 }
 

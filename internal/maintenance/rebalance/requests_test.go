@@ -154,7 +154,7 @@ func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
 		require.True(f, needsRelocation)
 		token, err := f.Nodes[0].Replicas.FenceMove(f.ctx, &move, move.Number)
 		require.NoError(f, err)
-		f.updateLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, token+1) })
+		f.updateLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, token+1, time.Now()) })
 
 		time.Sleep(collectionTime)
 		f.requireExtentsInOwner("key")

@@ -268,14 +268,15 @@ func (x *DiskReplacement) GetNext() uint64 {
 }
 
 type Set struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	State             uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
-	Disks             []*Disk                `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
-	DiskCapacityBytes uint64                 `protobuf:"varint,3,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
-	TokenFloor        uint64                 `protobuf:"varint,4,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
-	IsDrained         bool                   `protobuf:"varint,5,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                      protoimpl.MessageState `protogen:"open.v1"`
+	State                      uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
+	Disks                      []*Disk                `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
+	DiskCapacityBytes          uint64                 `protobuf:"varint,3,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	TokenFloor                 uint64                 `protobuf:"varint,4,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	IsDrained                  bool                   `protobuf:"varint,5,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
+	ImportedAtUnixMilliseconds int64                  `protobuf:"varint,6,opt,name=imported_at_unix_milliseconds,json=importedAtUnixMilliseconds,proto3" json:"imported_at_unix_milliseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Set) Reset() {
@@ -341,6 +342,13 @@ func (x *Set) GetIsDrained() bool {
 		return x.IsDrained
 	}
 	return false
+}
+
+func (x *Set) GetImportedAtUnixMilliseconds() int64 {
+	if x != nil {
+		return x.ImportedAtUnixMilliseconds
+	}
+	return 0
 }
 
 type Disk struct {
@@ -498,7 +506,7 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\freplacements\x18\a \x03(\v2 .skerry.topology.DiskReplacementR\freplacements\"A\n" +
 	"\x0fDiskReplacement\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\x06R\bprevious\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x06R\x04next\"\xb8\x01\n" +
+	"\x04next\x18\x02 \x01(\x06R\x04next\"\xfb\x01\n" +
 	"\x03Set\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12+\n" +
 	"\x05disks\x18\x02 \x03(\v2\x15.skerry.topology.DiskR\x05disks\x12.\n" +
@@ -506,7 +514,8 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\vtoken_floor\x18\x04 \x01(\x04R\n" +
 	"tokenFloor\x12\x1d\n" +
 	"\n" +
-	"is_drained\x18\x05 \x01(\bR\tisDrained\"4\n" +
+	"is_drained\x18\x05 \x01(\bR\tisDrained\x12A\n" +
+	"\x1dimported_at_unix_milliseconds\x18\x06 \x01(\x03R\x1aimportedAtUnixMilliseconds\"4\n" +
 	"\x04Disk\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x8f\x01\n" +

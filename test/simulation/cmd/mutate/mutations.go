@@ -76,7 +76,7 @@ var mutations = []mutation{
 		replacement: "return true", violations: "reordering|linearizability", schedule: "isolatedSpeculation",
 	},
 	{
-		name: "request-age", directory: "kv/client", function: "findWriteWindow",
+		name: "request-age", directory: "kv/client", function: "findTimedWrite",
 		replacement: "return nil", violations: "reordering",
 	},
 	{

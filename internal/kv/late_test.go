@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
@@ -25,8 +27,7 @@ func TestSlowWriteReplacesOnlyItsPredecessor(t *testing.T) {
 					_, err := records.Write(t.Context(), key, write)
 					require.NoError(t, err)
 				}
-				ctx, end := records.BeginClientWrite(t.Context(), key)
-				defer end()
+				ctx := records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
 				contexts[key] = ctx
 			}
 			time.Sleep(record.ReorderingLimit)
@@ -45,12 +46,10 @@ func TestSlowWriteReplacesOnlyItsPredecessor(t *testing.T) {
 func TestWriteFromBeforeAFreezeIsRefused(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
-		ctx, end := gateway.Records.BeginClientWrite(t.Context(), key)
-		defer end()
+		ctx := gateway.Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
 		writeText(t, c.Nodes[1].Records, key, "newer")
 		stalls := gateway.Transport.Clock().Stalls()
 		stalls.AdvanceTo(stalls.Now() + 30*time.Second)
-		time.Sleep(3 * time.Second) // A version that is read now is no predecessor.
 		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")
@@ -63,13 +62,21 @@ func TestHolderEnforcesTheAgeOfARequest(t *testing.T) {
 		key := record.Key{Name: "Key"}
 		holder := c.Nodes[0].Records.FindHolder(key)
 		gateway := (holder + 1) % 4
-		ctx, end := c.Nodes[gateway].Records.BeginClientWrite(t.Context(), key)
-		defer end()
-		time.Sleep(4400 * time.Millisecond)
+		ctx := c.Nodes[gateway].Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		time.Sleep(protocol.FreshnessLimit - 100*time.Millisecond)
 		writeText(t, c.Nodes[gateway].Records, key, "newer")
 		c.Network.SetLink(c.Address(gateway), c.Address(holder), memnet.Link{Delay: 150 * time.Millisecond})
 		_, err := c.Nodes[gateway].Records.Write(ctx, key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")
+	})
+}
+
+// A ModTime that is too early would let a late write replace the version.
+func TestOldClockSamplesDoNotDelayTheTimeOfASet(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		c.Network.Pause(c.Address(0))
+		time.Sleep(3 * time.Second)
+		require.WithinDuration(t, time.Now(), c.Nodes[0].Replicas.Sets().Get(0).Now(), time.Second)
 	})
 }

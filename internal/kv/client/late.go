@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"skerry/internal/kv/forward"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
+)
+
+// ticketLifetime is how long a write can apply after its client was last seen connected.
+const ticketLifetime = 3 * time.Second
+
+// ClientWrite is the change of one key that a client has asked for. Its
+// request may write further records, such as an upload's, without a time limit.
+type ClientWrite struct {
+	Key record.Key
+	// MustBeFresh is for a write that can be outdated although the key has no newer ModTime.
+	MustBeFresh bool
+	// SentAfter is zero, or the creation time of something that the request names. It needs no client's clock.
+	SentAfter time.Time
+}
+
+// timedWrite applies the rules for late writes in package protocol to a ClientWrite.
+type timedWrite struct {
+	ClientWrite
+	client  *Client
+	request *sendtime.Request
+}
+
+type timedWriteKey struct{}
+
+// BeginRequest returns ctx if it has a sendtime.Request, and otherwise a context for a request that is sent now.
+func (c *Client) BeginRequest(ctx context.Context) context.Context {
+	if sendtime.FindRequest(ctx) != nil {
+		return ctx
+	}
+	arrival := c.clock.BeginArrival(c.clock.Now())
+	arrival.Complete(0)
+	return sendtime.WithRequest(ctx, sendtime.NewRequest(arrival, sendtime.Signature{}))
+}
+
+// BeginClientWrite subjects every Write of write.Key under the returned context to record.ReorderingLimit.
+func (c *Client) BeginClientWrite(ctx context.Context, write ClientWrite) context.Context {
+	ctx = c.BeginRequest(ctx)
+	return context.WithValue(ctx, timedWriteKey{}, &timedWrite{ClientWrite: write, client: c, request: sendtime.FindRequest(ctx)})
+}
+
+func findTimedWrite(ctx context.Context, key record.Key) *timedWrite {
+	write, _ := ctx.Value(timedWriteKey{}).(*timedWrite)
+	if write == nil || write.Key.Name != key.Name { // The key's set changes when its slot moves.
+		return nil
+	}
+	return write
+}
+
+// CheckArrivalAge returns record.ErrTooLate if the request of ctx has waited too long in this server to start a change.
+func CheckArrivalAge(ctx context.Context) error {
+	if request := sendtime.FindRequest(ctx); request != nil && request.HasWaitedTooLong() {
+		return record.ErrTooLate
+	}
+	return nil
+}
+
+// BeginSlowClientWrite is BeginClientWrite, and fails if the write is already too late. An operation
+// that takes long after its last byte needs this, because only the retry of a prompt refusal can be recognized.
+func (c *Client) BeginSlowClientWrite(ctx context.Context, write ClientWrite) (context.Context, error) {
+	ctx = c.BeginClientWrite(ctx, write)
+	err := c.limitWriteTime(ctx, &forward.Request{Key: write.Key, Write: &record.Write{}})
+	if errors.Is(err, record.ErrTooLate) {
+		return nil, err
+	}
+	return ctx, nil // The write itself reports any other failure.
+}
+
+// CheckReplacement returns record.ErrTooLate unless the request of ctx may replace the version of key
+// with modTime. A compare-and-swap of that version can then replace nothing newer, however late it is.
+func (c *Client) CheckReplacement(ctx context.Context, key record.Key, modTime time.Time) error {
+	write := findTimedWrite(c.BeginClientWrite(ctx, ClientWrite{Key: key}), key)
+	return write.checkAllowingRetry(ctx, "", func() error {
+		if write.getRemainingFreshness() > 0 {
+			return nil
+		}
+		return write.checkModTime(modTime)
+	})
+}
+
+// isWriteFresh reports whether a write of key under ctx may replace any version.
+func isWriteFresh(ctx context.Context, key record.Key) bool {
+	write := findTimedWrite(ctx, key)
+	return write == nil || write.getRemainingFreshness() > 0
+}
+
+// limitWriteTime sets when request expires, and what it may replace. The holder
+// enforces both, because this server can stall right after this check.
+func (c *Client) limitWriteTime(ctx context.Context, request *forward.Request) error {
+	if write := findTimedWrite(ctx, request.Key); write != nil {
+		return write.limitRequest(ctx, request)
+	}
+	request.ExpiresAt = c.clock.Now() + ticketLifetime
+	return nil
+}
+
+func (w *timedWrite) limitRequest(ctx context.Context, request *forward.Request) error {
+	return w.checkAllowingRetry(ctx, request.Write.ETag, func() (err error) {
+		now := w.client.clock.Now()
+		if remaining := w.getRemainingFreshness(); remaining > 0 {
+			request.Predecessor = nil
+			request.ExpiresAt = now + min(ticketLifetime, remaining)
+			return nil
+		}
+		request.Predecessor, err = w.readPredecessor(ctx)
+		request.ExpiresAt = w.client.clock.Now() + ticketLifetime
+		return err
+	})
+}
+
+// checkAllowingRetry runs check. If that finds the request too late, but it is
+// the retry of a client with a wrong clock, check runs again without the signing time.
+func (w *timedWrite) checkAllowingRetry(ctx context.Context, content string, check func() error) error {
+	// A request with many keys must end promptly after its refusal.
+	if err := sendtime.CheckRefusal(ctx); err != nil {
+		return err
+	}
+	if err := check(); !errors.Is(err, record.ErrTooLate) {
+		return err
+	}
+	if err := w.client.refusals.RefuseUnlessRetry(ctx, w.getSetTime(), content); err != nil {
+		return err
+	}
+	return check()
+}
+
+// readPredecessor returns the key's current version, if a write that is not fresh may replace it.
+func (w *timedWrite) readPredecessor(ctx context.Context) (*protocol.Predecessor, error) {
+	if w.MustBeFresh || w.request.HasEarlyStall() {
+		return nil, record.ErrTooLate
+	}
+	route := w.client.newRoute(w.Key)
+	reply := route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor})
+	if reply.Err != nil && !errors.Is(reply.Err, record.ErrNotFound) {
+		return nil, reply.Err
+	}
+	modTime := reply.Value.ModTime
+	if reply.Value.Version.IsZero() {
+		modTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), w.client.tombstoneAge, time.UnixMilli(reply.ImportedAt))
+	}
+	return &protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token}, w.checkModTime(modTime)
+}
+
+func (w *timedWrite) checkModTime(modTime time.Time) error {
+	// modTime is by another server's time of the set.
+	sendTime := w.client.sets.Get(w.Key.Set).EarliestNow().Add(-w.request.EstimateAge(w.getSetTime()))
+	if w.SentAfter.After(sendTime) {
+		sendTime = w.SentAfter
+	}
+	if !protocol.MayReplaceLate(sendTime, modTime) {
+		return record.ErrTooLate
+	}
+	return nil
+}
+
+func (w *timedWrite) getRemainingFreshness() time.Duration {
+	return protocol.FreshnessLimit - w.request.EstimateAge(w.getSetTime())
+}
+
+func (w *timedWrite) getSetTime() time.Time { return w.client.sets.Get(w.Key.Set).Now() }

@@ -1,0 +1,78 @@
+package kv_test
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+	"skerry/internal/server"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+// runFillableCluster has 8 disks with parity 2, of which isFull fills 3.
+func runFillableCluster(t *testing.T, test func(t *testing.T, c *testnode.Cluster, isFull *atomic.Bool)) {
+	virtualtime.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		test(t, testnode.Start(t, testnode.Options{Configure: func(node *server.NodeOptions) {
+			if node.Self < 3 {
+				node.Store.FS = faultfs.NewFillable(node.Store.FS, &isFull)
+			}
+		}}), &isFull)
+	})
+}
+
+// The writes span the moment at which the disks notice, so some are sent before any report.
+func TestWriteThatIsRefusedAsFullNeverApplies(t *testing.T) {
+	runFillableCluster(t, func(t *testing.T, c *testnode.Cluster, isFull *atomic.Bool) {
+		keys := make([]record.Key, 60)
+		for index := range keys {
+			keys[index] = record.Key{Name: fmt.Sprint("Data", index)}
+			writeText(t, c.Nodes[0].Records, keys[index], "old")
+		}
+		isFull.Store(true)
+		var refused []record.Key
+		for index, key := range keys {
+			_, err := c.Nodes[index%8].Records.Write(t.Context(), key, record.Write{Data: []byte("new")})
+			if errors.Is(err, record.ErrFull) {
+				refused = append(refused, key)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Subset(t, refused, keys[40:])
+		time.Sleep(10 * time.Second)
+		for _, key := range refused {
+			requireText(t, c, key, "old")
+		}
+
+		isFull.Store(false)
+		time.Sleep(4 * time.Second)
+		writeText(t, c.Nodes[0].Records, keys[0], "after")
+	})
+}
+
+func TestOperationsThatFreeSpaceWorkOnFullDisks(t *testing.T) {
+	runFillableCluster(t, func(t *testing.T, c *testnode.Cluster, isFull *atomic.Bool) {
+		const bucket = "bucket"
+		ctx, objects := t.Context(), c.Nodes[0].Objects
+		require.NoError(t, objects.CreateBucket(ctx, bucket))
+		upload, err := objects.CreateUpload(ctx, object.CreateUploadRequest{Bucket: bucket, Key: "key"})
+		require.NoError(t, err)
+		isFull.Store(true)
+		time.Sleep(3 * time.Second)
+
+		require.ErrorIs(t, objects.CreateBucket(ctx, "another"), record.ErrFull)
+		require.NoError(t, objects.SetBucketConfiguration(ctx, bucket, recordname.KindLifecycle, []byte("rules")))
+		require.NoError(t, objects.SetQuota(ctx, bucket, new(int64(1))))
+		require.NoError(t, objects.AbortUpload(ctx, upload.UploadRef))
+		require.NoError(t, objects.DeleteBucket(ctx, bucket))
+	})
+}

@@ -1,0 +1,160 @@
+package sendtime
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/base/lru"
+	"skerry/internal/base/stall"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/record"
+)
+
+const (
+	// maxRetryDelay is below any client's timeout, so a request that is repeated sooner has had an answer.
+	maxRetryDelay = 3 * time.Second
+	// maxLagDifference exceeds the resolution of a signing time.
+	maxLagDifference = 1500 * time.Millisecond
+	// disconnectDelay is the time in which the end of an abandoned connection follows its
+	// request: a round trip, or TCP's shortest retransmission timeout.
+	disconnectDelay = 250 * time.Millisecond
+	recordTimeout   = time.Second
+	// maxRefusalCount bounds memory. A retry whose refusal was forgotten is refused once more.
+	maxRefusalCount = 1 << 16
+)
+
+// LagError refuses a write whose signing time is too far from its arrival. It wraps record.ErrTooLate.
+type LagError struct {
+	// Lag is negative if the signing time is in the future.
+	Lag time.Duration
+}
+
+func (e *LagError) Error() string {
+	relation := "before"
+	if e.Lag < 0 {
+		relation = "after"
+	}
+	return fmt.Sprintf("the request's signing time is %v %s its arrival, so it could undo a newer write; "+
+		"repeat it within %v, and correct the client's clock", e.Lag.Abs().Round(time.Second), relation, maxRetryDelay)
+}
+
+func (e *LagError) Unwrap() error { return record.ErrTooLate }
+
+// attempt is a request that was about to be refused. The durations are times of the recording server's stall.Monitor.
+type attempt struct {
+	signedAt                        time.Time
+	headerAt, lastByteAt, refusedAt time.Duration
+}
+
+// isRetryOf reports whether the client has sent a in reaction to the refusal of earlier.
+//
+// One request cannot show whether it was delayed or its client's clock is wrong. A client that gets no
+// answer repeats its request only after a timeout. So if both its clock and the server's show a
+// shorter interval, it has received the refusal, and the lag that the two attempts share is no delay.
+func (a attempt) isRetryOf(earlier attempt) bool {
+	followsRefusal := a.headerAt >= earlier.refusedAt
+	isPrompt := a.headerAt-earlier.lastByteAt <= maxRetryDelay
+	lagDifference := (a.headerAt - earlier.headerAt) - a.signedAt.Sub(earlier.signedAt)
+	return followsRefusal && isPrompt && lagDifference.Abs() <= maxLagDifference
+}
+
+// Refusals remembers the requests that were refused for their signing time, and recognizes their
+// retries. A retry may reach any gateway, so each fingerprint is recorded by one server of the cluster.
+type Refusals struct {
+	transport     *transport.Transport
+	clock         *stall.Monitor
+	attempts      *lru.Cache[uint64, attempt] // by fingerprint
+	skewedClients *lru.Cache[string, SkewedClient]
+}
+
+// NewRefusals registers its method on t.
+func NewRefusals(t *transport.Transport, clock *stall.Monitor) *Refusals {
+	r := &Refusals{
+		transport:     t,
+		clock:         clock,
+		attempts:      lru.New[uint64, attempt](maxRefusalCount, nil),
+		skewedClients: lru.New[string, SkewedClient](maxSkewedClientCount, nil),
+	}
+	t.Handle(rpc.RecordRefusal, r.handleRecord)
+	return r
+}
+
+// RefuseUnlessRetry decides about the request of ctx, which is too late by Request.EstimateAge. If it is the
+// retry of a refused one, the result is nil, and its signing time no longer counts. Otherwise the
+// result wraps record.ErrTooLate. content identifies what the request writes, if its fingerprint does not.
+func (r *Refusals) RefuseUnlessRetry(ctx context.Context, now time.Time, content string) error {
+	request := FindRequest(ctx)
+	lag := request.computeLag(now)
+	if lag.Abs() <= lagTolerance {
+		return record.ErrTooLate
+	}
+	request.decision.Do(func() {
+		if !r.recordAttempt(ctx, request, xxh3.HashStringSeed(content, request.signature.Fingerprint)) {
+			request.refusal.Store(&LagError{Lag: lag})
+			return
+		}
+		// Some clients do not sign again, so two of their abandoned attempts can look like a retry. The
+		// wait lets the end of such a connection arrive, which cancels ctx.
+		clock.Sleep(ctx, disconnectDelay)
+		if ctx.Err() == nil {
+			request.isRetry.Store(true)
+			r.recordSkewedClient(request.signature.Client, lag)
+		}
+	})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return CheckRefusal(ctx)
+}
+
+// recordAttempt reports false after any failure, which costs the client another retry.
+func (r *Refusals) recordAttempt(ctx context.Context, request *Request, fingerprint uint64) (isRetry bool) {
+	message := wire.AppendUint64(nil, fingerprint)
+	message = wire.AppendUint64(message, uint64(request.signature.Time.UnixMilli()))
+	message = wire.AppendUint64(message, uint64(request.arrival.GetHeaderAge()))
+	message = wire.AppendUint64(message, uint64(request.arrival.Age()))
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	reply, err := r.transport.Call(ctx, r.selectRecorder(fingerprint), transport.Small, rpc.RecordRefusal, message)
+	return err == nil && wire.NewDecoder(reply).Bool()
+}
+
+// selectRecorder returns the responsive server with the highest rendezvous score.
+func (r *Refusals) selectRecorder(fingerprint uint64) (recorder int) {
+	t := r.transport
+	var highestScore uint64
+	for server := range t.CountServers() {
+		canRecord := server == t.Self() || t.Health().IsResponsive(server) && t.Protocol(server) >= format.Protocol5
+		score := xxh3.HashSeed(wire.AppendInt(nil, server), fingerprint)
+		if canRecord && score >= highestScore {
+			recorder = server
+			highestScore = score
+		}
+	}
+	return recorder
+}
+
+func (r *Refusals) handleRecord(caller *transport.Request) {
+	d := wire.NewDecoder(caller.Payload.Bytes)
+	fingerprint := d.Uint64()
+	current := attempt{signedAt: time.UnixMilli(int64(d.Uint64())), refusedAt: r.clock.Now()}
+	current.headerAt = current.refusedAt - time.Duration(d.Uint64())
+	current.lastByteAt = current.refusedAt - time.Duration(d.Uint64())
+	if d.Err() != nil {
+		caller.Fail(d.Err())
+		return
+	}
+	earlier, found := r.attempts.Get(fingerprint)
+	isRetry := found && current.isRetryOf(earlier)
+	if !isRetry {
+		r.attempts.Set(fingerprint, current, 1)
+	}
+	caller.Reply(wire.AppendBool(nil, isRetry))
+}

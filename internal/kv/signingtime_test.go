@@ -1,0 +1,169 @@
+package kv_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/server"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+// signedWrite is a client's write that reaches a gateway now.
+type signedWrite struct {
+	client.ClientWrite
+	text string
+	// lag is the delay of the request, plus the amount by which the client's clock is behind.
+	lag       time.Duration
+	bodyPause time.Duration
+}
+
+func newSignedWrite(key record.Key, text string, lag time.Duration) signedWrite {
+	return signedWrite{ClientWrite: client.ClientWrite{Key: key}, text: text, lag: lag}
+}
+
+func (w signedWrite) send(ctx context.Context, gateway *server.Node) error {
+	stalls := gateway.Transport.Clock().Stalls()
+	arrival := stalls.BeginArrival(stalls.Now())
+	signature := sendtime.Signature{Time: time.Now().Add(-w.lag).Truncate(time.Second), Fingerprint: 1, Client: "worker"}
+	request := sendtime.NewRequest(arrival, signature)
+	time.Sleep(w.bodyPause)
+	request.RecordBodyWait(w.bodyPause)
+	arrival.Complete(0)
+	ctx = gateway.Records.BeginClientWrite(sendtime.WithRequest(ctx, request), w.ClientWrite)
+	_, err := gateway.Records.Write(ctx, w.Key, record.Write{ETag: w.text, Data: []byte(w.text)})
+	return err
+}
+
+func TestDelayedRequestReplacesOnlyOlderVersions(t *testing.T) {
+	const delay = 20 * time.Second
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		older, newer := record.Key{Name: "Older"}, record.Key{Name: "Newer"}
+		writeText(t, c.Nodes[0].Records, older, "initial")
+		time.Sleep(record.ReorderingLimit)
+		writeText(t, c.Nodes[0].Records, newer, "newer")
+		time.Sleep(delay - record.ReorderingLimit)
+
+		require.NoError(t, newSignedWrite(older, "delayed", delay).send(t.Context(), c.Nodes[1]))
+		requireText(t, c, older, "delayed")
+		require.ErrorIs(t, newSignedWrite(newer, "delayed", delay).send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+		const clockLead = 10 * time.Minute
+		require.ErrorIs(t, newSignedWrite(newer, "ahead", delay-clockLead).send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+		requireText(t, c, newer, "newer")
+	})
+}
+
+func TestOutageDuringABodyAgesItsRequest(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		write := newSignedWrite(key, "interrupted", 0)
+		write.bodyPause = 20 * time.Second
+		result := make(chan error)
+		go func() { result <- write.send(t.Context(), c.Nodes[0]) }()
+		time.Sleep(10 * time.Second)
+		writeText(t, c.Nodes[1].Records, key, "newer")
+		require.ErrorIs(t, <-result, record.ErrTooLate)
+		requireText(t, c, key, "newer")
+	})
+}
+
+func TestClientWithAWrongClockSucceedsOnItsRetry(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		for _, offset := range []time.Duration{-14 * time.Minute, -6 * time.Second, 6 * time.Second, 14 * time.Minute} {
+			writeText(t, c.Nodes[0].Records, key, "recent")
+			write := newSignedWrite(key, offset.String(), -offset)
+			var refusal *sendtime.LagError
+			require.ErrorAs(t, write.send(t.Context(), c.Nodes[1]), &refusal)
+			require.InDelta(t, -offset, refusal.Lag, float64(time.Second))
+			time.Sleep(time.Second)
+			require.NoError(t, write.send(t.Context(), c.Nodes[2]))
+			requireText(t, c, key, write.text)
+			skewed := c.Nodes[2].Records.ListSkewedClients()
+			require.Len(t, skewed, 1)
+			require.InDelta(t, offset, skewed[0].Offset, float64(time.Second))
+		}
+	})
+}
+
+func TestAbandonedAttemptsDoNotCountAsARetry(t *testing.T) {
+	const delay, clientTimeout = 20 * time.Second, 5 * time.Second
+	for name, test := range map[string]struct {
+		interval, lag  time.Duration
+		text           string
+		isDisconnected bool
+	}{
+		"both arrive when the outage ends": {interval: time.Second, lag: delay - clientTimeout + time.Second, text: "first"},
+		"both have the same delay":         {interval: clientTimeout, lag: delay, text: "first"},
+		"the second has another content":   {interval: time.Second, lag: delay, text: "second"},
+		"both have the same signature":     {interval: time.Second, lag: delay + time.Second, text: "first", isDisconnected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+				key := record.Key{Name: "Key"}
+				writeText(t, c.Nodes[0].Records, key, "newer")
+				require.ErrorIs(t, newSignedWrite(key, "first", delay).send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+				time.Sleep(test.interval)
+				ctx, disconnect := context.WithCancel(t.Context())
+				defer disconnect()
+				if test.isDisconnected {
+					time.AfterFunc(200*time.Millisecond, disconnect)
+				}
+				require.Error(t, newSignedWrite(key, test.text, test.lag).send(ctx, c.Nodes[1]))
+				requireText(t, c, key, "newer")
+			})
+		})
+	}
+}
+
+func TestWriteThatNamesANewerUploadNeedsNoRetry(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		writeText(t, c.Nodes[0].Records, key, "recent")
+		write := newSignedWrite(key, "completed", 10*time.Minute)
+		write.SentAfter = time.Now()
+		time.Sleep(time.Minute)
+		require.NoError(t, write.send(t.Context(), c.Nodes[1]))
+		requireText(t, c, key, "completed")
+	})
+}
+
+func TestDelayedWriteThatMustBeFreshIsRefused(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		write := newSignedWrite(record.Key{Name: "Key"}, "tags", 20*time.Second)
+		write.MustBeFresh = true
+		require.ErrorIs(t, write.send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+	})
+}
+
+func TestDelayedRequestDoesNotUndoAPurgedDeletion(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{TombstoneAge: 10 * time.Second}})
+		key := record.Key{Name: "Key"}
+		_, err := c.Nodes[0].Records.Write(t.Context(), key, record.Write{Delete: true})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		require.Zero(t, purgeTombstones(t, c), "the servers have purged the tombstone")
+
+		require.ErrorIs(t, newSignedWrite(key, "before", 40*time.Second).send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+		require.NoError(t, newSignedWrite(key, "after", 8*time.Second).send(t.Context(), c.Nodes[1]))
+	})
+}
+
+func TestDelayedRequestDoesNotUndoADeletionThatAMoveLeftBehind(t *testing.T) {
+	runSlotMove(t, func(t *testing.T, m *slotMove) {
+		_, err := m.Nodes[0].Records.Write(t.Context(), m.key, record.Write{Delete: true})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		m.startMove(0, 1)
+		m.finishMove()
+		require.ErrorIs(t, newSignedWrite(m.key, "delayed", 20*time.Second).send(t.Context(), m.Nodes[0]), record.ErrTooLate)
+	})
+}
