@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 )
@@ -80,7 +81,7 @@ func (s *Set) Gather(ctx context.Context, plan GatherPlan) (*Replies, error) {
 	g := &gathering{buildRequest: plan.BuildRequest, arrivals: make(chan struct{}, MaxDiskCount)}
 	g.round.Start(s, Plan{
 		Class: plan.Class, Method: plan.Method, Excluded: ^plan.Targets, Initial: s.DiskCount, Timeout: gatherTimeout,
-		AcceptsMissedPurge: plan.AcceptsMissedPurge, isGather: true,
+		Owner: fair.GetOwner(ctx), AcceptsMissedPurge: plan.AcceptsMissedPurge, isGather: true,
 		OnReply: func(int, error) { g.arrivals <- struct{}{} },
 	}, g, func(Result) {})
 	defer g.round.cancelOutstanding()

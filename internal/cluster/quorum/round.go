@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
@@ -42,6 +43,7 @@ type Exchange interface {
 type Plan struct {
 	Class    transport.Class
 	Method   transport.Method
+	Owner    fair.Owner    // is charged for the reads of the disks
 	Excluded Mask          // disks that are never asked
 	Initial  int           // number of disks asked at once; others replace failed and slow ones
 	Minimum  int           // the round fails as soon as it cannot get this many replies
@@ -376,7 +378,9 @@ func (r *Round) sendRequests(targets Mask, rank int) {
 	scratch := buffer.Get(requestBufferSize)
 	defer buffer.Put(scratch)
 	prefix := r.set.AppendPrefix(scratch[:0])
-	timeout := cmp.Or(r.plan.Timeout, defaultReplyTimeout)
+	options := transport.CallOptions{
+		Class: r.plan.Class, Method: r.plan.Method, Owner: r.plan.Owner, Timeout: cmp.Or(r.plan.Timeout, defaultReplyTimeout),
+	}
 	deferred := r.set.selectDeferred(targets, r.plan.Minimum)
 	for _, position := range r.set.preference {
 		if !targets.Has(position) {
@@ -385,12 +389,8 @@ func (r *Round) sendRequests(targets Mask, rank int) {
 		head, tail := r.exchange.AppendRequest(prefix, position, rank)
 		rank++
 		done := func(payload transport.Payload, err error) { r.handleReply(position, payload, err) }
-		var call transport.CallHandle
-		if deferred.Has(position) {
-			call = r.set.Transport.GoLazy(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout, done, head, tail)
-		} else {
-			call = r.set.Transport.Go(r.set.Servers[position], r.plan.Class, r.plan.Method, timeout, done, head, tail)
-		}
+		options.IsLazy = deferred.Has(position)
+		call := r.set.Transport.StartCall(r.set.Servers[position], options, done, head, tail)
 		if r.plan.HedgeCount > 0 || r.plan.isGather {
 			r.addCall(call)
 		}

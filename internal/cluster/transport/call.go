@@ -6,28 +6,39 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"skerry/internal/base/fair"
 )
 
 // Go sends a request and calls done exactly once with the reply or an error,
 // possibly before it returns. It copies parts and never blocks: without a
 // connection or credit, the error is ErrNotSent. A timeout of 0 means none.
 func (t *Transport) Go(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
-	return t.startCall(peer, class, method, timeout, flushSoon, done, parts)
+	return t.StartCall(peer, CallOptions{Class: class, Method: method, Timeout: timeout}, done, parts...)
 }
 
-// GoLazy is like Go, but the request waits up to 20 ms to share a write with other traffic.
-func (t *Transport) GoLazy(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
-	return t.startCall(peer, class, method, timeout, flushLazily, done, parts)
+// CallOptions describes the request of StartCall.
+type CallOptions struct {
+	Class   Class
+	Method  Method
+	Timeout time.Duration
+	// Owner becomes Request.Owner, unless the peer's protocol precedes format.Protocol5.
+	Owner fair.Owner
+	// IsLazy lets the request wait up to 20 ms to share a write with other traffic.
+	IsLazy bool
 }
 
-func (t *Transport) startCall(
-	peer int, class Class, method Method, timeout time.Duration, urgency flushUrgency, done func(Payload, error), parts [][]byte,
-) CallHandle {
-	h := header{kind: kindRequest, class: class, method: method, size: sumLengths(parts)}
-	call := pendingCall{done: done, class: class, size: h.size, deadline: noDeadline}
-	if timeout != 0 {
-		h.argument = encodeTimeout(timeout)
-		call.deadline = t.clock.now() + min(timeout, maxTimeout)
+// StartCall is Go with further options.
+func (t *Transport) StartCall(peer int, options CallOptions, done func(Payload, error), parts ...[]byte) CallHandle {
+	h := header{kind: kindRequest, class: options.Class, method: options.Method, size: sumLengths(parts)}
+	call := pendingCall{done: done, class: options.Class, size: h.size, deadline: noDeadline}
+	if options.Timeout != 0 {
+		h.argument = encodeTimeout(options.Timeout)
+		call.deadline = t.clock.now() + min(options.Timeout, maxTimeout)
+	}
+	urgency := flushSoon
+	if options.IsLazy {
+		urgency = flushLazily
 	}
 	s, err := t.findSession(peer, h)
 	if err == nil {
@@ -37,6 +48,7 @@ func (t *Transport) startCall(
 		done(Payload{}, err)
 		return CallHandle{}
 	}
+	h.owner = s.selectOwner(options.Owner)
 	s.sendCopy(h, urgency, parts)
 	return CallHandle{session: s, id: h.id}
 }
@@ -61,13 +73,14 @@ func (c CallHandle) Cancel() {
 // Call sends a request, waiting for credit if necessary, and returns the reply,
 // which the caller owns. Large parts are not copied; they are reusable once Call
 // returns. An expired ctx yields an error that matches both ErrTimeout and
-// context.DeadlineExceeded.
+// context.DeadlineExceeded. The request has the owner and the deadline of ctx.
 func (t *Transport) Call(ctx context.Context, peer int, class Class, method Method, parts ...[]byte) ([]byte, error) {
 	h := header{kind: kindRequest, class: class, method: method, size: sumLengths(parts)}
 	s, err := t.findSession(peer, h)
 	if err != nil {
 		return nil, err
 	}
+	h.owner = s.selectOwner(fair.GetOwner(ctx))
 	waiter := t.waiters.Get().(*callWaiter)
 	defer t.waiters.Put(waiter)
 	h.id, err = s.calls.waitAndAdd(ctx, pendingCall{done: waiter.done, class: class, size: h.size, deadline: noDeadline})

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/fair"
+	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
@@ -199,5 +201,28 @@ func TestQueueToStalledPeerIsBounded(t *testing.T) {
 		require.LessOrEqual(t, c.servers[0].PeerStats()[1].QueuedBytes[Control], 33<<20)
 		require.ErrorIs(t, (<-c.startCall(1, Control, methodEcho, 0, nil)).err, ErrNotSent)
 		require.NoError(t, (<-c.startCall(2, Control, methodEcho, 2*time.Millisecond, nil)).err)
+	})
+}
+
+func TestOwnerReachesTheHandler(t *testing.T) {
+	runLocalAndRemote(t, func(t *testing.T, c *testCluster, peer int) {
+		owner := fair.HashAccessKey("key")
+		expectOwner := func(expected fair.Owner) {
+			for _, size := range []int{0, maxFramePayload, 3 * maxFramePayload} {
+				c.servers[0].StartCall(peer, CallOptions{Class: Small, Method: methodHold, Owner: owner}, func(Payload, error) {}, make([]byte, size))
+				go func() {
+					_, _ = c.servers[0].Call(fair.WithOwner(t.Context(), owner), peer, Bulk, methodHold, make([]byte, size))
+				}()
+				for range 2 {
+					request := <-c.held
+					require.Equal(t, expected, fair.GetOwner(request.Context()), "size=%d", size)
+					request.Reply()
+				}
+			}
+		}
+		expectOwner(owner)
+		// The previous release closes a connection on which a frame has a flag.
+		c.servers[0].getPeer(peer).session.Load().protocol = format.Protocol4
+		expectOwner(fair.System)
 	})
 }

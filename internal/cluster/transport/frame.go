@@ -9,11 +9,16 @@ import (
 	"sync/atomic"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 )
 
 const (
 	headerSize      = 24
 	maxFramePayload = 64 << 10
+
+	// flagHasOwner marks a header that is followed by an owner of ownerSize bytes. It requires format.Protocol5.
+	flagHasOwner = 1
+	ownerSize    = 4
 )
 
 var errProtocol = errors.New("protocol violation")
@@ -47,14 +52,31 @@ type header struct {
 	argument uint32
 	// id is a call ID, or the timestamp of a ping or credit request.
 	id uint64
+	// owner is that of a request. fair.System is not encoded.
+	owner fair.Owner
+}
+
+func (h header) getEncodedSize() int {
+	if h.owner == fair.System {
+		return headerSize
+	}
+	return headerSize + ownerSize
 }
 
 func appendHeader(b []byte, h header) []byte {
-	b = append(b, byte(h.kind), byte(h.class), byte(h.method), 0)
+	var flags byte
+	if h.owner != fair.System {
+		flags = flagHasOwner
+	}
+	b = append(b, byte(h.kind), byte(h.class), byte(h.method), flags)
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.length))
 	b = binary.LittleEndian.AppendUint32(b, uint32(h.size))
 	b = binary.LittleEndian.AppendUint32(b, h.argument)
-	return binary.LittleEndian.AppendUint64(b, h.id)
+	b = binary.LittleEndian.AppendUint64(b, h.id)
+	if flags == flagHasOwner {
+		b = binary.LittleEndian.AppendUint32(b, uint32(h.owner))
+	}
+	return b
 }
 
 // parseHeader decodes and validates the first headerSize bytes of b.
@@ -69,7 +91,7 @@ func parseHeader(b []byte) (header, error) {
 		argument: binary.LittleEndian.Uint32(b[12:]),
 		id:       binary.LittleEndian.Uint64(b[16:]),
 	}
-	validType := h.kind >= kindRequest && h.kind <= kindClock && h.class < ClassCount && b[3] == 0
+	validType := h.kind >= kindRequest && h.kind <= kindClock && h.class < ClassCount && b[3] <= flagHasOwner
 	mayHavePayload := h.kind <= kindContinuation || h.kind == kindClock && length == size
 	validSize := length <= min(size, maxFramePayload) && size <= MaxMessageSize && (mayHavePayload || size == 0)
 	// A notification with an ID would be answered as the call that has this ID.
@@ -107,15 +129,11 @@ func newFrameDecoder(source io.Reader, byteCounts *[ClassCount]atomic.Uint64) *f
 // readMessage returns the next complete message.
 func (d *frameDecoder) readMessage() (inboundMessage, error) {
 	for {
-		encoded, err := d.borrowBytes(headerSize)
+		h, err := d.readHeader()
 		if err != nil {
 			return inboundMessage{}, err
 		}
-		h, err := parseHeader(encoded)
-		if err != nil {
-			return inboundMessage{}, err
-		}
-		d.byteCounts[h.class].Add(uint64(headerSize + h.length))
+		d.byteCounts[h.class].Add(uint64(h.getEncodedSize() + h.length))
 		if h.kind != kindContinuation && h.length == h.size {
 			body, err := d.borrowBytes(h.length)
 			return inboundMessage{h, body}, err
@@ -128,6 +146,23 @@ func (d *frameDecoder) readMessage() (inboundMessage, error) {
 			return message, nil
 		}
 	}
+}
+
+func (d *frameDecoder) readHeader() (header, error) {
+	encoded, err := d.borrowBytes(headerSize)
+	if err != nil {
+		return header{}, err
+	}
+	h, err := parseHeader(encoded)
+	if err != nil || encoded[3] != flagHasOwner {
+		return h, err
+	}
+	encoded, err = d.borrowBytes(ownerSize)
+	if err != nil {
+		return header{}, err
+	}
+	h.owner = fair.Owner(binary.LittleEndian.Uint32(encoded))
+	return h, nil
 }
 
 func (d *frameDecoder) borrowBytes(size int) ([]byte, error) {

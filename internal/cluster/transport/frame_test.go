@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 )
 
 func encodeFrame(h header, payload string) []byte {
@@ -52,7 +53,7 @@ func TestDecoderRejectsInvalidFrames(t *testing.T) {
 
 func FuzzFrameDecoder(f *testing.F) {
 	f.Add(slices.Concat(
-		encodeFrame(header{kind: kindRequest, class: Heal, size: 4, id: 1}, "ab"),
+		encodeFrame(header{kind: kindRequest, class: Heal, size: 4, id: 1, owner: fair.Repair}, "ab"),
 		encodeFrame(header{kind: kindPing, id: 7}, ""),
 		encodeFrame(header{kind: kindReply, class: Heal, size: 1, id: 2}, "x"),
 		encodeFrame(header{kind: kindContinuation, class: Heal, size: 4, id: 1}, "cd"),

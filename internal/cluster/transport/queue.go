@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 )
 
 const (
@@ -49,7 +50,7 @@ func (b *batch) addSegment(segment []byte) {
 
 func (b *batch) addHeader(h header) {
 	b.headers = appendHeader(b.headers, h)
-	b.addSegment(b.headers[len(b.headers)-headerSize:])
+	b.addSegment(b.headers[len(b.headers)-h.getEncodedSize():])
 }
 
 // reset empties the batch and releases the memory that it referenced.
@@ -87,7 +88,7 @@ func (q *classQueue) isFull(class Class) bool {
 
 func (q *classQueue) pushFrame(h header, parts [][]byte) {
 	h.length = h.size
-	frameSize := headerSize + h.length
+	frameSize := h.getEncodedSize() + h.length
 	last := len(q.chunks) - 1
 	if last < 0 || cap(q.chunks[last])-len(q.chunks[last]) < frameSize {
 		q.chunks = append(q.chunks, buffer.Get(max(frameSize, chunkSize))[:0])
@@ -131,6 +132,7 @@ func (q *classQueue) popFragment(b *batch, fragmentLimit int) {
 	message.header.length = length
 	b.addHeader(message.header)
 	message.header.kind = kindContinuation
+	message.header.owner = fair.System
 	message.remaining -= length
 	q.size.Add(-int64(length))
 

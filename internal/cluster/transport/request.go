@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/format"
 )
 
@@ -25,6 +26,7 @@ type Request struct {
 	From    int
 	Payload Payload
 	Class   Class
+	Owner   fair.Owner
 
 	canceled bool // guarded by requestTable.mutex
 	answered atomic.Bool
@@ -64,7 +66,7 @@ func (r *Request) Fail(err error) {
 
 // Context returns a context that ends when the caller's deadline passes, the
 // caller cancels, the connection closes or the request is answered. For a
-// notification it ends only with the connection.
+// notification it ends only with the connection. It carries the Owner.
 func (r *Request) Context() context.Context {
 	if r.id == 0 {
 		return r.session.ctx
@@ -76,6 +78,9 @@ func (r *Request) Context() context.Context {
 			r.ctx, r.cancel = context.WithCancel(r.session.ctx)
 		} else {
 			r.ctx, r.cancel = context.WithTimeout(r.session.ctx, r.deadline-r.session.transport.clock.now())
+		}
+		if r.Owner != fair.System {
+			r.ctx = fair.WithOwner(r.ctx, r.Owner)
 		}
 		if r.canceled {
 			r.cancel()

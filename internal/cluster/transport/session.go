@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/health"
 	"skerry/internal/format"
 	"skerry/internal/format/errcode"
@@ -38,6 +39,14 @@ func newSession(t *Transport, peer *peerState) *session {
 }
 
 func (s *session) isLocal() bool { return s.sender == nil }
+
+// selectOwner returns the owner that the peer's protocol can carry for work of owner.
+func (s *session) selectOwner(owner fair.Owner) fair.Owner {
+	if s.protocol < format.Protocol5 {
+		return fair.System
+	}
+	return owner
+}
 
 func (s *session) isQueueFull(class Class) bool {
 	return !s.isLocal() && s.sender.queues[class].isFull(class)
@@ -127,7 +136,7 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 }
 
 func (s *session) handleRequest(h header, payload Payload) {
-	request := &Request{From: s.peer.index, Class: h.class, Payload: payload, session: s, id: h.id, deadline: noDeadline}
+	request := &Request{From: s.peer.index, Class: h.class, Owner: h.owner, Payload: payload, session: s, id: h.id, deadline: noDeadline}
 	if h.argument != 0 {
 		request.deadline = s.transport.clock.now() + time.Duration(h.argument)*time.Millisecond
 	}

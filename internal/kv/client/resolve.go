@@ -105,7 +105,7 @@ func (c *Client) readVersions(ctx context.Context, set *quorum.Set, keys []*mess
 	versions := make([]message.Candidates, len(keys))
 	err := c.retryRound(ctx, set, func(bool) error {
 		r := &versionRound{set: set, request: request.Append(nil), keys: make([]message.Candidates, len(keys))}
-		result := r.round.Run(set, c.planScan(rpc.ReadRecords, set.ValidationQuorum()), r)
+		result := r.round.Run(set, c.planScan(ctx, rpc.ReadRecords, set.ValidationQuorum()), r)
 		for index := range keys {
 			versions[index] = r.keys[index].Filter(result.Accepted)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -41,9 +42,12 @@ func (s *setScan) setPage(r *scanRound) {
 	}
 }
 
-func (c *Client) planScan(method transport.Method, diskCount int) quorum.Plan {
+func (c *Client) planScan(ctx context.Context, method transport.Method, diskCount int) quorum.Plan {
 	const hedgeCount = 2
-	return quorum.Plan{Class: transport.Small, Method: method, Initial: diskCount, Minimum: diskCount, Latency: &c.scanLatency, HedgeCount: hedgeCount}
+	return quorum.Plan{
+		Class: transport.Small, Method: method, Owner: fair.GetOwner(ctx),
+		Initial: diskCount, Minimum: diskCount, Latency: &c.scanLatency, HedgeCount: hedgeCount,
+	}
 }
 
 // fetchPages sets the next page of each scan.
@@ -52,7 +56,7 @@ func (c *Client) fetchPages(ctx context.Context, scans []*setScan, pageSize int,
 		scan.request.LiveKeyLimit = pageSize
 	}
 	if len(scans) > 1 && !isStrict {
-		scans = c.fetchPagesInBatch(scans, pageSize >= minPageSizeForSpare)
+		scans = c.fetchPagesInBatch(ctx, scans, pageSize >= minPageSizeForSpare)
 	}
 	var group errgroup.Group
 	for _, scan := range scans {
@@ -65,8 +69,8 @@ func (c *Client) fetchPages(ctx context.Context, scans []*setScan, pageSize int,
 }
 
 // fetchPagesInBatch makes one attempt, with one message per server.
-func (c *Client) fetchPagesInBatch(scans []*setScan, asksSpare bool) (failed []*setScan) {
-	plan := c.planScan(rpc.ScanRecords, scans[0].set.ValidationQuorum())
+func (c *Client) fetchPagesInBatch(ctx context.Context, scans []*setScan, asksSpare bool) (failed []*setScan) {
+	plan := c.planScan(ctx, rpc.ScanRecords, scans[0].set.ValidationQuorum())
 	if asksSpare {
 		plan.Initial++
 	}
@@ -106,7 +110,7 @@ func (c *Client) fetchPage(ctx context.Context, scan *setScan, isStrict bool) er
 			// Also find an unacknowledged write on few disks, which cannot be resolved once its scope stays closed.
 			r.awaited = scan.set.ResponsivePositions()
 		}
-		r.result = r.round.Run(scan.set, c.planScan(rpc.ScanRecords, diskCount), r)
+		r.result = r.round.Run(scan.set, c.planScan(ctx, rpc.ScanRecords, diskCount), r)
 		if r.result.Err == nil {
 			scan.setPage(r)
 		}

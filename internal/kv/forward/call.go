@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/cluster/clock"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -35,7 +36,9 @@ type call[T *Reply | []byte] struct {
 	results chan callResult[T]
 }
 
-func startCall[T *Reply | []byte](set *quorum.Set, holder int, request *Request, decode func(transport.Payload) T) call[T] {
+func startCall[T *Reply | []byte](
+	ctx context.Context, set *quorum.Set, holder int, request *Request, decode func(transport.Payload) T,
+) call[T] {
 	t, server := set.Transport, set.Servers[holder]
 	results := make(chan callResult[T], 2)
 	started := call[T]{transport: t, server: server, wasResponsive: server != t.Self() && t.Health().IsResponsive(server), results: results}
@@ -44,7 +47,8 @@ func startCall[T *Reply | []byte](set *quorum.Set, holder int, request *Request,
 		expiry = t.Clock().ConvertToPeerTime(server, request.ExpiresAt)
 	}
 	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
-	t.Go(server, transport.Small, rpc.Forward, replyTimeout, func(payload transport.Payload, err error) {
+	options := transport.CallOptions{Class: transport.Small, Method: rpc.Forward, Timeout: replyTimeout, Owner: fair.GetOwner(ctx)}
+	t.StartCall(server, options, func(payload transport.Payload, err error) {
 		if err != nil {
 			results <- callResult[T]{err: err}
 		} else {

@@ -17,7 +17,7 @@ const HeadBufferSize = 2048
 // A read is hedged if nothing at all arrives from that server for a check interval. That hides a
 // stall before the failure detector reports it. A late reply alone usually means a busy disk.
 func Send(ctx context.Context, set *quorum.Set, holder int, request *Request) Reply {
-	call := startCall(set, holder, request, func(payload transport.Payload) *Reply { return new(decodeReply(payload.Bytes)) })
+	call := startCall(ctx, set, holder, request, func(payload transport.Payload) *Reply { return new(decodeReply(payload.Bytes)) })
 	mayHedge := request.Kind == Read && request.SilentHolder == 0 && call.wasResponsive
 	if mayHedge {
 		set.ForwardHedges.CreditRequests(1)
@@ -41,7 +41,7 @@ func Send(ctx context.Context, set *quorum.Set, holder int, request *Request) Re
 func Relay(caller *transport.Request, set *quorum.Set, holder int, request Request) {
 	request.RelayTargets = 0
 	ctx := caller.Context()
-	call := startCall(set, holder, &request, transport.Payload.Keep)
+	call := startCall(ctx, set, holder, &request, transport.Payload.Keep)
 	encoded, err := call.wait(ctx, false)
 	if err != nil {
 		failure := convertFailure(ctx, err)
