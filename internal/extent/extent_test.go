@@ -1,12 +1,12 @@
 package extent
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/topology"
 	"skerry/internal/storage/disk"
 )
 
@@ -41,20 +41,29 @@ func FuzzReadExtents(f *testing.F) {
 		}
 		require.Equal(t, extents, ReadExtents(wire.NewDecoder(AppendExtents(nil, extents))))
 		for _, e := range extents {
-			last := e.locateBytes(int(e.Size) - 1)
-			require.Equal(t, 1, last.length)
-			require.Less(t, last.index, e.DataShards)
-			require.LessOrEqual(t, last.end(), e.ShardSize())
+			last := e.LocateBytes(int(e.Size) - 1)
+			require.Equal(t, 1, last.Length)
+			require.Less(t, last.Index, e.DataShards)
+			require.LessOrEqual(t, last.End(), e.ShardSize())
 		}
 	})
 }
 
-func TestDataShardCountGrowsWithSize(t *testing.T) {
-	geometry := topology.Geometry{DiskCount: 16, ParityCount: 4}
-	for size, expected := range map[int]int{1: 4, 512 << 10: 4, 513 << 10: 5, 1 << 20: 8, 1536 << 10: 12} {
-		require.Equal(t, expected, chooseDataShards(geometry, size, true), "part size=%d", size)
+func listExtentsWithCodings() []Extent {
+	extents := slices.Concat(listSampleExtents(), listSampleExtents())
+	extents[0].Coding = Coding{Code: CodeReedSolomon, Set: 300, UnitSize: 4 * BlockSize}
+	extents[1].Coding = extents[0].Coding
+	extents[2].Coding = Coding{Code: CodeReedSolomon, UnitSize: BlockSize, Members: 0b1011_0000_0000_0011}
+	return extents
+}
+
+func TestExtentListWithCodings(t *testing.T) {
+	encoded := AppendExtents(nil, listExtentsWithCodings())
+	require.Equal(t, listExtentsWithCodings(), ReadExtents(wire.NewDecoder(encoded)))
+	for size := range encoded {
+		require.Nil(t, ReadExtents(wire.NewDecoder(encoded[:size])))
 	}
-	for size, expected := range map[int]int{1: 2, 640 << 10: 2, 641 << 10: 3, 1 << 20: 4, 3 << 20: 4, 4 << 20: 6, 8 << 20: 12} {
-		require.Equal(t, expected, chooseDataShards(geometry, size, false), "object size=%d", size)
-	}
+	unknown := listExtentsWithCodings()
+	unknown[0].Code++
+	require.Nil(t, ReadExtents(wire.NewDecoder(AppendExtents(nil, unknown))))
 }

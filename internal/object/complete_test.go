@@ -154,7 +154,7 @@ func TestCompletionNeverReferencesFencedShards(t *testing.T) {
 	runClusterTest(t, func(f *fixture) {
 		request := f.uploadText("key", "data")
 		set, shards := f.findPartShards()
-		require.NoError(f, getError(f.cluster.Nodes[1].Extents.Fence(f.ctx, set, []disk.ExtentID{shards[0].ID})))
+		require.NoError(f, getError(f.cluster.Nodes[1].Extents.Quarantine(f.ctx, set, []disk.ExtentID{shards[0].ID})))
 		require.NoError(f, getError(f.writer.CompleteUpload(f.ctx, request)))
 		f.requireContent("key", []byte("data"))
 		isReferenced, err := f.reader.CheckReferences(f.ctx, shards, true)

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
@@ -127,7 +128,7 @@ func (s *Service) storeBody(ctx context.Context, target destination, body Body, 
 func (s *Service) storeExtents(ctx context.Context, target destination, reader *hashingReader, metadata Metadata) (Info, error) {
 	release := s.extents.Protect(target.key.Set, target.dataID)
 	defer release()
-	extents, err := s.extents.Write(ctx, extent.WriteRequest{
+	extents, err := s.extents.Write(ctx, extentclient.WriteRequest{
 		Set: target.key.Set, DataID: target.dataID, Owner: []byte(target.key.Name), PartNumber: target.partNumber,
 		Body: reader, Size: reader.body.Size,
 		ConfirmEarly: func(ctx context.Context, confirm func(context.Context) error) (err error) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -125,7 +126,7 @@ func (r *relocation) copyExtent(ctx context.Context, e extent.Extent, partNumber
 	body.admitPiece() // before the source is read
 	var reading sync.WaitGroup
 	reading.Go(func() { writer.CloseWithError(extents.Read(ctx, r.initialSet, []extent.Extent{e}, 0, e.Size, writer)) })
-	r.copies[e.ID], err = extents.Write(ctx, extent.WriteRequest{
+	r.copies[e.ID], err = extents.Write(ctx, extentclient.WriteRequest{
 		Set: set, DataID: dataID, Owner: []byte(r.target.key.Name), PartNumber: partNumber, Body: body, Size: e.Size,
 	})
 	cancel()

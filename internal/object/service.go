@@ -16,7 +16,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
@@ -47,7 +47,7 @@ type Options struct {
 	Layout       *topology.Tracker
 	LayoutRecord topology.Updater
 	Records      *kv.Service
-	Extents      *extent.Service
+	Extents      *extentclient.Client
 	Gate         *format.Gate
 	// AdmitWrite returns ErrQuotaExceeded if bucket has no room for size more bytes.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) error
@@ -59,7 +59,7 @@ type Service struct {
 	layout       *topology.Tracker
 	layoutRecord topology.Updater
 	records      *kv.Service
-	extents      *extent.Service
+	extents      *extentclient.Client
 	gate         *format.Gate
 	admitWrite   func(ctx context.Context, bucket string, size int64) error
 	logger       *slog.Logger

@@ -25,6 +25,7 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
 		Recorder: n.Metrics, Admin: n.Admin, Audit: n.Audit, Admission: controller, Transport: n.Transport,
 		Locks: n.Locks, Records: n.Records, Extents: n.Extents,
+		ExtentFetcher: n.ExtentFetcher, ExtentServer: n.ExtentServer, Reconstructor: n.Reconstructor,
 	}, logger)))
 	internalRoutes.Handle(console.Path,
 		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, SessionKey: console.DeriveSessionKey(cluster)}))

@@ -20,7 +20,10 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/extent/fetch"
+	extentrepair "skerry/internal/extent/repair"
+	extentserver "skerry/internal/extent/server"
 	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
@@ -75,23 +78,26 @@ type Node struct {
 	Layout       *topology.Tracker
 	LayoutRecord *membership.Record
 
-	Transport *transport.Transport
-	Locks     *lock.Service
-	Replicas  *replica.Service
-	Records   *kv.Service
-	Extents   *extent.Service
-	Objects   *object.Service
-	Keys      *access.KeyStore
-	Pacer     *pace.Pacer
-	Healer    *heal.Supervisor
-	Mover     *rebalance.Supervisor
-	Expiry    *expiry.Scheduler
-	Quotas    *quota.Enforcer
-	Disks     *localdisk.Manager
-	Admin     *admin.CommandServer
-	Audit     *audit.Log
-	Metrics   *metrics.Recorder
-	Traffic   *traffic.History
+	Transport     *transport.Transport
+	Locks         *lock.Service
+	Replicas      *replica.Service
+	Records       *kv.Service
+	Extents       *extentclient.Client
+	ExtentFetcher *fetch.Fetcher
+	ExtentServer  *extentserver.Server
+	Reconstructor *extentrepair.Reconstructor
+	Objects       *object.Service
+	Keys          *access.KeyStore
+	Pacer         *pace.Pacer
+	Healer        *heal.Supervisor
+	Mover         *rebalance.Supervisor
+	Expiry        *expiry.Scheduler
+	Quotas        *quota.Enforcer
+	Disks         *localdisk.Manager
+	Admin         *admin.CommandServer
+	Audit         *audit.Log
+	Metrics       *metrics.Recorder
+	Traffic       *traffic.History
 
 	// Gate holds the cluster's active format version, which Upgrade raises.
 	Gate    *format.Gate
@@ -203,22 +209,32 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	if err != nil {
 		return err
 	}
-	n.Extents = extent.NewService(extent.Options{
-		Gate:      n.Gate,
-		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Replicas: n.Replicas,
-		MemoryBytes: int64(cluster.Memory.StreamBuffers), Logger: logger,
-	})
+	n.createExtentServices(int64(cluster.Memory.StreamBuffers), logger)
 	n.Quotas = quota.NewEnforcer()
 	n.Objects = object.NewService(object.Options{
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Extents: n.Extents, Gate: n.Gate,
 		AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
 	})
 	services := local.Services{
-		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
+		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
+		Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
 	n.Healer = heal.NewSupervisor(services, healSettings)
 	return nil
+}
+
+func (n *Node) createExtentServices(memoryBytes int64, logger *slog.Logger) {
+	sets := n.Replicas.Sets()
+	n.ExtentFetcher = fetch.New(n.Transport, sets)
+	n.Reconstructor = extentrepair.New(n.Transport, sets, n.ExtentFetcher)
+	n.ExtentServer = extentserver.New(extentserver.Options{
+		Transport: n.Transport, Sets: sets, Disks: n.Replicas, Reconstructor: n.Reconstructor,
+	})
+	n.Extents = extentclient.New(extentclient.Options{
+		Transport: n.Transport, Sets: sets, Locks: n.Locks, Fetcher: n.ExtentFetcher, Gate: n.Gate,
+		MemoryBytes: memoryBytes, Logger: logger,
+	})
 }
 
 func (n *Node) createDiskManager(options NodeOptions) {
@@ -276,6 +292,8 @@ func (n *Node) Close() {
 	// No handler runs after the transport has closed.
 	n.Transport.Close()
 	n.Extents.Close()
+	n.ExtentServer.Close()
+	n.ExtentFetcher.Close()
 	n.Records.Close()
 	n.Replicas.Close()
 	n.Locks.Close()

@@ -68,7 +68,7 @@ func TestRebuildOfExtentsDeliversFloorRate(t *testing.T) {
 		f.putEqualObjects(200, 1400<<10)
 		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 5 * time.Millisecond})
 		time.Sleep(15 * time.Second) // The links' flow control has then measured the new round trip.
-		extents := f.cluster.Nodes[damagedServer].Extents
+		extents := f.cluster.Nodes[damagedServer].Reconstructor
 		total := 200 * uint64(f.readLayout("0")[0].ShardSize())
 		rate := f.measureRateAtFloor(total, func() uint64 { return extents.Stats().RepairedBytes })
 		assert.GreaterOrEqual(f, rate, floorBytesPerSecond)

@@ -166,8 +166,8 @@ func checkLeastRedundantFirst(f *fixture) {
 	setLowestRate(f.T, node)
 	f.cluster.ReplaceDisk(damagedServer, 0)
 
-	f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return node.Extents.Stats().RepairedShardCount >= objectCount/4 })
-	repaired := node.Extents.Stats()
+	f.waitUntil(time.Minute, "some extents are rebuilt", func() bool { return node.Reconstructor.Stats().RepairedShardCount >= objectCount/4 })
+	repaired := node.Reconstructor.Stats()
 	status := f.getHealStatus(damagedServer)
 	assert.Equal(f, heal.PhaseExtents, status.Phase)
 	assert.InDelta(f, objectCount-repaired.RepairedShardCount, status.RemainingObjects, 10)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/extent/localshard"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/disk"
@@ -71,7 +72,7 @@ func TestRebuildWithBadLogSectorOnEverySource(t *testing.T) {
 		f.waitUntil(time.Minute, "the rebuild ends", func() bool {
 			for _, node := range f.cluster.Nodes {
 				// Successful reads, as under client load, keep the sources in service.
-				_, _ = node.Extents.VerifyShard(f.Context(), 0, layout[0], nil)
+				_, _ = localshard.Disk{Store: node.Replicas.Store(0), Set: node.Replicas.Sets().Get(0)}.VerifyShard(f.Context(), layout[0], nil)
 			}
 			return f.getHealStatus(damagedServer).Phase == heal.PhaseIdle
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/server"
@@ -90,7 +91,7 @@ func TestOverwrittenObjectIsCollectedOnFullDisks(t *testing.T) {
 func TestScanCollectsGarbageLeftByCrashes(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putSmallExtents(20)
-		uncommitted, err := f.cluster.Nodes[0].Extents.Write(f.Context(), extent.WriteRequest{
+		uncommitted, err := f.cluster.Nodes[0].Extents.Write(f.Context(), extentclient.WriteRequest{
 			DataID: extent.NewDataID(), Owner: []byte(f.getGateway().LocateObject(bucket, "uncommitted").Name),
 			Body: bytes.NewReader(f.generateData(loggedExtentSize)), Size: loggedExtentSize,
 		})
@@ -115,7 +116,7 @@ func TestScanCollectsGarbageLeftByCrashes(t *testing.T) {
 func TestScanRemovesFenceFromReferencedPart(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		upload := f.uploadParts("key", 1)
-		_, err := f.cluster.Nodes[0].Extents.Fence(f.Context(), 0, []disk.ExtentID{f.listExtents(0)[0].ID})
+		_, err := f.cluster.Nodes[0].Extents.Quarantine(f.Context(), 0, []disk.ExtentID{f.listExtents(0)[0].ID})
 		require.NoError(f, err)
 		time.Sleep(garbageScanTimeout)
 		for index := range f.cluster.Nodes {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/extent/localshard"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
@@ -140,7 +141,7 @@ func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient 
 			set := e.ResolveSet(c.listProcesses()[0].Objects.LocateInitialSet(key.Name))
 			checkHolders(e.String(), set, e.DataShards, func(p *process) bool {
 				p.runInProcess(func() {
-					_, err = p.Extents.VerifyShard(context.Background(), set, e, func(context.Context, time.Duration) {})
+					_, err = localshard.Disk{Store: p.Replicas.Store(set), Set: p.Replicas.Sets().Get(set)}.VerifyShard(context.Background(), e, func(context.Context, time.Duration) {})
 				})
 				return err == nil
 			})

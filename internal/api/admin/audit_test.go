@@ -14,6 +14,7 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
+	"skerry/internal/extent/localshard"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
@@ -165,7 +166,7 @@ func (a *audit) checkExtents(name string) {
 	require.NoError(a.t, err)
 	require.Len(a.t, extents, 1)
 	for index, node := range a.cluster.Nodes {
-		_, err := node.Extents.VerifyShard(a.t.Context(), 0, extents[0], func(context.Context, time.Duration) {})
+		_, err := localshard.Disk{Store: node.Replicas.Store(0), Set: node.Replicas.Sets().Get(0)}.VerifyShard(a.t.Context(), extents[0], func(context.Context, time.Duration) {})
 		require.NoError(a.t, err, "server=%d lacks the extent shard of key=%q", index, name)
 	}
 }

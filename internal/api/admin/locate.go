@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -224,7 +224,7 @@ func (s *CommandServer) inspectExtents(ctx context.Context, key record.Key, valu
 	return locations, inspections.Wait()
 }
 
-func classifyExtentShard(shard extent.ShardState) ShardState {
+func classifyExtentShard(shard extentclient.ShardState) ShardState {
 	switch {
 	case shard.Err == nil:
 		return ShardIntact

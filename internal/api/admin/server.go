@@ -17,7 +17,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/config"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
@@ -49,7 +49,7 @@ type Options struct {
 	Disks        *localdisk.Manager
 	Replicas     *replica.Service
 	Records      *kv.Service
-	Extents      *extent.Service
+	Extents      *extentclient.Client
 	Objects      *object.Service
 	Keys         *access.KeyStore
 	Healer       *heal.Supervisor

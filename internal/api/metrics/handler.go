@@ -14,7 +14,10 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/extent/fetch"
+	extentrepair "skerry/internal/extent/repair"
+	extentserver "skerry/internal/extent/server"
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
 )
@@ -27,14 +30,17 @@ const maxActiveScrapes = 8
 
 // Sources holds the services of one server.
 type Sources struct {
-	Recorder  *Recorder
-	Admin     *admin.CommandServer
-	Audit     *audit.Log
-	Admission *admission.Controller
-	Transport *transport.Transport
-	Locks     *lock.Service
-	Records   *kv.Service
-	Extents   *extent.Service
+	Recorder      *Recorder
+	Admin         *admin.CommandServer
+	Audit         *audit.Log
+	Admission     *admission.Controller
+	Transport     *transport.Transport
+	Locks         *lock.Service
+	Records       *kv.Service
+	Extents       *extentclient.Client
+	ExtentFetcher *fetch.Fetcher
+	ExtentServer  *extentserver.Server
+	Reconstructor *extentrepair.Reconstructor
 }
 
 // NewHandler returns the handler for Path. It does not authenticate requests.
@@ -71,7 +77,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	collectAdmission(e, c.Admission.Stats())
 	collectRecords(e, c.Records.Stats())
 	collectLeases(e, c.Locks.Stats())
-	collectExtents(e, c.Extents.Stats())
+	collectExtents(e, c.Extents.Stats(), c.ExtentFetcher.Stats(), c.ExtentServer.Stats(), c.Reconstructor.Stats())
 	for _, peer := range c.Transport.PeerStats() {
 		peerName := topology.FormatServerName(peer.Peer)
 		if peer.Peer != self && status.FindServer(peerName) != nil {

@@ -3,7 +3,10 @@ package metrics
 import (
 	"skerry/internal/api/admission"
 	"skerry/internal/cluster/transport"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/extent/fetch"
+	extentrepair "skerry/internal/extent/repair"
+	extentserver "skerry/internal/extent/server"
 	"skerry/internal/kv"
 	"skerry/internal/kv/lock"
 )
@@ -30,16 +33,16 @@ func collectLeases(e emitter, stats lock.Stats) {
 	e.emitCounter("skerry_lock_lease_losses_total", stats.LossCount, "Leases that this server lost through expiry or a peer's restart.")
 }
 
-func collectExtents(e emitter, stats extent.Stats) {
+func collectExtents(e emitter, stats extentclient.Stats, fetched fetch.Stats, served extentserver.Stats, repaired extentrepair.Stats) {
 	e.emitCounter("skerry_extent_written_bytes_total", stats.WrittenBytes, "Bytes of large objects stored through this server, without parity.")
 	e.emitCounter("skerry_extent_read_bytes_total", stats.ReadBytes, "Bytes of large objects read through this server.")
 	e.emitCounter("skerry_extent_reencodings_total", stats.ReencodedCount, "Extents encoded again because a disk failed during the upload.")
-	e.emitCounter("skerry_extent_repaired_shards_total", stats.RepairedShardCount, "Shards of large objects rebuilt on local disks.")
-	e.emitCounter("skerry_extent_repaired_bytes_total", stats.RepairedBytes, "Size of the rebuilt shards of large objects.")
-	e.emitGauge("skerry_extent_open_writers", float64(stats.OpenWriterCount), "Uncommitted shards on local disks.")
-	e.emitCounter("skerry_extent_hedged_reads_total", stats.HedgedReadCount, "Shard reads that were late enough to ask other disks.")
-	e.emitCounter("skerry_extent_degraded_reads_total", stats.DegradedReadCount, "Shard ranges decoded from parity.")
-	e.emitCounter("skerry_extent_damaged_shards_total", stats.DamagedShardCount, "Reads that found a local shard of a large object missing or corrupt.")
+	e.emitCounter("skerry_extent_repaired_shards_total", repaired.RepairedShardCount, "Shards of large objects rebuilt on local disks.")
+	e.emitCounter("skerry_extent_repaired_bytes_total", repaired.RepairedBytes, "Size of the rebuilt shards of large objects.")
+	e.emitGauge("skerry_extent_open_writers", float64(served.OpenWriterCount), "Uncommitted shards on local disks.")
+	e.emitCounter("skerry_extent_hedged_reads_total", fetched.HedgedReadCount, "Shard reads that were late enough to ask other disks.")
+	e.emitCounter("skerry_extent_degraded_reads_total", fetched.DegradedReadCount, "Shard ranges decoded from parity.")
+	e.emitCounter("skerry_extent_damaged_shards_total", served.DamagedShardCount, "Reads that found a local shard of a large object missing or corrupt.")
 }
 
 func collectPeer(e emitter, stats transport.PeerStats) {

@@ -105,7 +105,7 @@ var errorCodes = [...]struct {
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrNotDurable, http.StatusServiceUnavailable, "ServiceUnavailable"},
-	{extent.ErrFenced, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{extent.ErrQuarantined, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{access.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "ServiceUnavailable"},
 }

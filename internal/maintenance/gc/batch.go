@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -29,9 +30,9 @@ type objectCandidates struct {
 
 // batch runs the collection protocol for the extents of several objects.
 //
-// It takes the write pin of the data, fences the shards, and rewrites the records that could
+// It takes the write pin of the data, quarantines the shards, and rewrites the records that could
 // reference the extent. A commit with an older token is then refused, and one with a newer token
-// sees the fence, so an extent that is unreferenced at this point stays so. After the grace period,
+// sees the quarantine, so an extent that is unreferenced at this point stays so. After the grace period,
 // in a later batch and under the pin again, it is removed. No clock enters this argument: a grace
 // period that is too short can only fail a read of a version that is already deleted.
 //
@@ -45,7 +46,7 @@ type batch struct {
 func (b *batch) collect(ctx context.Context) error {
 	defer b.releasePins()
 	b.forEachObject(ctx, b.pinData)
-	// This read keeps a stale local record from causing a fence on live data.
+	// This read keeps a stale local record from causing a quarantine on live data.
 	b.dropReferenced(ctx, false)
 	if err := b.removeShards(ctx, b.takeProven()); err != nil {
 		return err
@@ -108,7 +109,7 @@ func (b *batch) releasePins() {
 	}
 }
 
-// dropReferenced unfences and forgets the candidates that a record references.
+// dropReferenced unquarantines and forgets the candidates that a record references.
 func (b *batch) dropReferenced(ctx context.Context, rewrite bool) {
 	b.forEachObject(ctx, func(ctx context.Context, object *objectCandidates) error {
 		infos := make([]disk.ExtentInfo, len(object.candidates))
@@ -128,7 +129,7 @@ func (b *batch) dropReferenced(ctx context.Context, rewrite bool) {
 			}
 		}
 		if slices.ContainsFunc(referenced, func(due *candidate) bool { return due.Fenced }) {
-			if err := b.Extents.Unfence(ctx, b.Set.Index, listIDs(referenced)); err != nil {
+			if err := b.Extents.Unquarantine(ctx, b.Set.Index, listIDs(referenced)); err != nil {
 				return err
 			}
 		}
@@ -154,19 +155,19 @@ func (b *batch) takeProven() (proven []*candidate) {
 	return proven
 }
 
-// proveUnreferenced fences the candidates, rewrites their records, and starts the grace period.
+// proveUnreferenced quarantines the candidates, rewrites their records, and starts the grace period.
 func (b *batch) proveUnreferenced(ctx context.Context) error {
 	candidates := b.listCandidates()
 	for _, due := range candidates {
-		due.Fenced = true // A failed call may fence some shards.
+		due.Fenced = true // A failed call may quarantine some shards.
 	}
-	fences, err := b.Extents.Fence(ctx, b.Set.Index, listIDs(candidates))
+	quarantines, err := b.Extents.Quarantine(ctx, b.Set.Index, listIDs(candidates))
 	if err != nil {
 		return err
 	}
-	positions := make(map[disk.ExtentID]quorum.Mask, len(fences))
-	for _, fence := range fences {
-		positions[fence.ID] = fence.Positions
+	positions := make(map[disk.ExtentID]quorum.Mask, len(quarantines))
+	for _, quarantine := range quarantines {
+		positions[quarantine.ID] = quarantine.Positions
 	}
 	b.dropReferenced(ctx, true)
 	proven := b.listCandidates()
@@ -176,17 +177,17 @@ func (b *batch) proveUnreferenced(ctx context.Context) error {
 		due.dueTime = graceEnd
 		due.attemptCount = 0
 	}
-	// Another collector has removed the extents of which no shard was fenced.
+	// Another collector has removed the extents of which no shard was quarantined.
 	b.removeCandidates(slices.DeleteFunc(proven, func(due *candidate) bool { return due.removable != 0 }))
 	return nil
 }
 
 func (b *batch) removeShards(ctx context.Context, proven []*candidate) error {
-	fences := make([]extent.Fenced, len(proven))
+	quarantines := make([]extentclient.Quarantined, len(proven))
 	for index, due := range proven {
-		fences[index] = extent.Fenced{ID: due.ID, Positions: due.removable}
+		quarantines[index] = extentclient.Quarantined{ID: due.ID, Positions: due.removable}
 	}
-	if err := b.Extents.Remove(ctx, b.Set.Index, fences); err != nil {
+	if err := b.Extents.Remove(ctx, b.Set.Index, quarantines); err != nil {
 		return err
 	}
 	b.removedCount.Add(uint64(len(proven)))

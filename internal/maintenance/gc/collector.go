@@ -33,7 +33,7 @@ const (
 	// maxAttemptsWhenFull lets new candidates replace those that make no progress.
 	maxAttemptsWhenFull = 4
 
-	// A batch shares one flush per disk for its fences, and one for its removals.
+	// A batch shares one flush per disk for its quarantines, and one for its removals.
 	maxBatchExtents = 1024
 	maxBatchObjects = 128
 )
@@ -45,7 +45,7 @@ type candidate struct {
 	dueTime      time.Time
 	attemptCount int
 	// removable is set once the extent is proven unreferenced. It names the shards that
-	// were fenced before the proof, which are the only ones that may be removed.
+	// were quarantined before the proof, which are the only ones that may be removed.
 	removable quorum.Mask
 }
 

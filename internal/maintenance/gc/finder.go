@@ -240,16 +240,16 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 			clear(owners)
 		}
 		for _, e := range layout.Extents {
-			// A collector that crashed may have left a fence, which fails the completion
-			// of an upload. The next collector finds the reference and removes the fence.
-			if !f.isFenced(e.ID) {
+			// A collector that crashed may have left a quarantine, which fails the completion
+			// of an upload. The next collector finds the reference and removes the quarantine.
+			if !f.isQuarantined(e.ID) {
 				delete(owners, e.ID)
 			}
 		}
 	}
 }
 
-func (f *Finder) isFenced(id disk.ExtentID) bool {
+func (f *Finder) isQuarantined(id disk.ExtentID) bool {
 	info, err := f.Store.StatExtent(id)
 	return err == nil && info.Fenced
 }

@@ -9,7 +9,9 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/extent/localshard"
+	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
 	"skerry/internal/kv/protocol"
@@ -25,12 +27,13 @@ const stateFormatVersion = 1
 
 // Services are the parts of a server that background tasks use.
 type Services struct {
-	Replicas *replica.Service
-	Records  *kv.Service
-	Extents  *extent.Service
-	Objects  *object.Service
-	Pacer    *pace.Pacer
-	Logger   *slog.Logger
+	Replicas      *replica.Service
+	Records       *kv.Service
+	Extents       *extentclient.Client
+	Reconstructor *extentrepair.Reconstructor
+	Objects       *object.Service
+	Pacer         *pace.Pacer
+	Logger        *slog.Logger
 }
 
 // Disk is an open disk of this server.
@@ -42,6 +45,9 @@ type Disk struct {
 
 	attachTime time.Time
 }
+
+// Shards returns the extent shards of d.
+func (d *Disk) Shards() localshard.Disk { return localshard.Disk{Store: d.Store, Set: d.Set} }
 
 // NewDisk requires store to be attached to services.Replicas.
 func NewDisk(services Services, store *disk.Store) *Disk {

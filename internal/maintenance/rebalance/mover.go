@@ -216,7 +216,7 @@ func (m *mover) markIfDrained(ctx context.Context, layout *topology.Topology) er
 		return nil
 	}
 	for position := range positions.Positions() {
-		shards, next, err := m.Extents.ListShards(ctx, set.Index, position, "", 1)
+		shards, next, err := m.Reconstructor.ListShards(ctx, set.Index, position, "", 1)
 		if err != nil || len(shards) > 0 || next != "" {
 			return err
 		}

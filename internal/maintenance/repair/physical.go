@@ -88,7 +88,7 @@ func (p *physicalPass) listAbsentShards(ctx context.Context) (absent []disk.Exte
 	}
 	listContext, cancel := context.WithTimeout(ctx, listTimeout<<p.failedPeers.Count())
 	defer cancel()
-	infos, next, err := p.Extents.ListShards(listContext, p.Set.Index, p.peer, p.cursor, shardPageSize)
+	infos, next, err := p.Reconstructor.ListShards(listContext, p.Set.Index, p.peer, p.cursor, shardPageSize)
 	if err != nil {
 		p.Logger.Debug("rebuild continues in another peer's order", "position", p.peer, "cause", err)
 		p.failedPeers |= quorum.MaskOf(p.peer)

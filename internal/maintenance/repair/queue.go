@@ -164,7 +164,7 @@ func (r *Repairer) findOwner(ctx context.Context, id disk.ExtentID) ([]byte, err
 	if info, _ := r.Store.StatExtent(id); len(info.Owner) > 0 {
 		return info.Owner, nil
 	}
-	return r.Extents.FetchOwner(ctx, r.Set.Index, id)
+	return r.Reconstructor.FetchOwner(ctx, r.Set.Index, id)
 }
 
 // IsAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.

@@ -116,10 +116,10 @@ func (r *Repairer) findMissingShards(ctx context.Context, job *job, layout local
 
 // inspectShard returns nil unless the local shard of e is absent or, with verify, corrupt.
 func (r *Repairer) inspectShard(ctx context.Context, e extent.Extent, verify bool) (*missingShard, error) {
-	err := r.Extents.CheckShard(r.Set.Index, e)
+	err := r.Shards().CheckShard(e)
 	isAbsent := err != nil
 	if err == nil && verify {
-		_, err = r.Extents.VerifyShard(ctx, r.Set.Index, e, nil)
+		_, err = r.Shards().VerifyShard(ctx, e, nil)
 	}
 	if !extent.IsDamage(err) {
 		return nil, err

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
+	"skerry/internal/extent/localshard"
+	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/maintenance/pace"
 )
 
@@ -68,7 +70,7 @@ func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingSha
 	for batch := range splitIntoBatches(shards, getMaxBytes) {
 		batchBytes := sumShardSizes(batch)
 		// Batches that waited for the pacer at the same time would all start at the same time.
-		var admit extent.Admit
+		var admit localshard.Admit
 		if batchBytes <= pace.MaxBatchBytes {
 			r.admitBatch(ctx, int(batchBytes))
 		} else {
@@ -133,10 +135,10 @@ func sumShardSizes(shards []*missingShard) (size int64) {
 }
 
 // repairBatch repairs each shard once, even if the queue and the rebuild both found it absent.
-func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard, admit extent.Admit) {
+func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard, admit localshard.Admit) {
 	claimed, attempts := r.claimShards(batch)
 	r.rebuildShards(ctx, slices.DeleteFunc(slices.Clone(claimed), func(shard *missingShard) bool {
-		return shard.isAbsent && r.Extents.CheckShard(r.Set.Index, shard.extent) == nil
+		return shard.isAbsent && r.Shards().CheckShard(shard.extent) == nil
 	}), admit)
 	r.releaseShards(claimed)
 	for index, attempt := range attempts {
@@ -172,12 +174,12 @@ func (r *Repairer) releaseShards(claimed []*missingShard) {
 	}
 }
 
-func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard, admit extent.Admit) {
-	items := make([]extent.RepairItem, len(shards))
+func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard, admit localshard.Admit) {
+	items := make([]extentrepair.Item, len(shards))
 	for index, shard := range shards {
-		items[index] = extent.RepairItem{Extent: shard.extent, Owner: shard.owner}
+		items[index] = extentrepair.Item{Extent: shard.extent, Owner: shard.owner}
 	}
-	for index, err := range r.Extents.RepairShards(ctx, r.Set.Index, items, admit) {
+	for index, err := range r.Reconstructor.RepairShards(ctx, r.Shards(), items, admit) {
 		shards[index].err = err
 		if err == nil {
 			r.countRepaired(shards[index].getAmount())

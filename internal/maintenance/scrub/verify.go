@@ -233,9 +233,9 @@ func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string, layo
 
 func (v *verifier) checkShard(ctx context.Context, p *pass, e extent.Extent) error {
 	if !p.isPartial() {
-		return v.Extents.CheckShard(v.Set.Index, e)
+		return v.Shards().CheckShard(e)
 	}
-	size, err := v.Extents.VerifyShard(ctx, v.Set.Index, e, func(ctx context.Context, worked time.Duration) {
+	size, err := v.Shards().VerifyShard(ctx, e, func(ctx context.Context, worked time.Duration) {
 		v.Pacer.Throttle(ctx, v.Set.Index, worked)
 	})
 	v.countVerified(p, size)
@@ -244,7 +244,7 @@ func (v *verifier) checkShard(ctx context.Context, p *pass, e extent.Extent) err
 
 func (v *verifier) verifyShardPage(ctx context.Context, p *pass) error {
 	defer v.ThrottleSince(ctx, time.Now())
-	result, err := v.Extents.VerifyShards(ctx, v.Set.Index, p.shardCursor, stepBytes)
+	result, err := v.Shards().VerifyShards(ctx, p.shardCursor, stepBytes)
 	if err != nil {
 		return err
 	}

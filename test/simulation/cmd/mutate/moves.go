@@ -197,7 +197,7 @@ var moveMutations = []mutation{
 		test:        "maintenance/rebalance:TestCollectorRelocatesAnExtentThatTheMoveMissed",
 	},
 	{
-		name: "pins-of-downloads", directory: "extent", function: "stream",
+		name: "pins-of-downloads", directory: "extent/client", function: "stream",
 		original: "defer pins.release()", replacement: "pins.release()",
 		test: "maintenance/rebalance:TestDownloadOutlastsAMove",
 	},

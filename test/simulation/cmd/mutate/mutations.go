@@ -60,7 +60,7 @@ var mutations = []mutation{
 		replacement: "return token != 0", violations: "linearizability",
 	},
 	{
-		name: "extent-confirmation", directory: "extent", function: "Confirm",
+		name: "extent-confirmation", directory: "extent/client", function: "Confirm",
 		replacement: "return nil", violations: "durability|redundancy",
 	},
 	{

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent"
+	"skerry/internal/extent/message"
+	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
+)
+
+// maxParallelRepairs bounds the repairs or re-encodings that one commit runs at once.
+const maxParallelRepairs = 8
+
+// deficit describes an extent that has too few durable shards.
+type deficit struct {
+	extent      extent.Extent
+	durable     quorum.Mask
+	quarantined quorum.Mask
+	missing     quorum.Mask // disks that answered and can receive the shard
+}
+
+// Confirm checks that each extent survives the loss of any ParityCount disks,
+// counting only unquarantined shards on current disk incarnations. It repairs missing
+// shards where that suffices. The caller must already hold the token under which
+// it commits the extents: garbage collection quarantines shards before it takes a
+// newer token, so the commit either sees the quarantine or is itself fenced.
+func (c *Client) Confirm(ctx context.Context, set int, extents []extent.Extent) error {
+	deficits, err := c.findDeficits(ctx, set, extents)
+	if err != nil || len(deficits) == 0 {
+		return err
+	}
+	for _, d := range deficits {
+		if (d.durable | d.missing).Count() < extent.CountRequiredShards(c.geometry, d.extent) {
+			return c.describeDeficit(d)
+		}
+	}
+	repairErr := c.repairDeficits(ctx, set, deficits)
+	if deficits, err = c.findDeficits(ctx, set, extents); err != nil || len(deficits) == 0 {
+		return err
+	}
+	return errors.Join(c.describeDeficit(deficits[0]), repairErr)
+}
+
+// Reencode returns extents with each one that has too few durable shards replaced
+// by a copy of the same size, encoded for the disks now available. It leaves the
+// originals to garbage collection, because a part's record may reference them.
+func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent, owner []byte) ([]extent.Extent, error) {
+	deficits, err := c.findDeficits(ctx, set, extents)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRepairs)
+	result := slices.Clone(extents)
+	for index, e := range extents {
+		if len(deficits) == 0 || deficits[0].extent != e {
+			continue
+		}
+		deficits = deficits[1:]
+		group.Go(func() (err error) {
+			// Where a part has more data shards than an object of its size, its copy keeps them.
+			isPart := e.DataShards > chooseDataShards(c.geometry, int(e.Size), false)
+			target := destination{set: set, dataID: extent.GetDataID(e.ID), owner: owner, isPart: isPart}
+			result[index], err = c.reencodeExtent(ctx, target, e)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (c *Client) describeDeficit(d deficit) error {
+	err := fmt.Errorf("%v: durableCount=%d, requiredCount=%d: %w",
+		d.extent, d.durable.Count(), extent.CountRequiredShards(c.geometry, d.extent), extent.ErrNotDurable)
+	if d.quarantined != 0 {
+		return errors.Join(err, extent.ErrQuarantined)
+	}
+	return err
+}
+
+// findDeficits returns the deficits of extents, in their order.
+func (c *Client) findDeficits(ctx context.Context, set int, extents []extent.Extent) ([]deficit, error) {
+	var deficits []deficit
+	for batch := range slices.Chunk(extents, message.MaxBatchSize) {
+		batchDeficits, err := c.findBatchDeficits(ctx, set, batch)
+		if err != nil {
+			return nil, err
+		}
+		deficits = append(deficits, batchDeficits...)
+	}
+	return deficits, nil
+}
+
+func (c *Client) findBatchDeficits(ctx context.Context, set int, extents []extent.Extent) ([]deficit, error) {
+	gatherContext, stopGathering := context.WithTimeout(ctx, message.QuorumTimeout)
+	defer stopGathering()
+	timing := round{startedAt: time.Now()}
+	confirmed := false
+	replies, err := c.gatherBatch(gatherContext, set, message.ActionStat, extent.ListIDs(extents), func(replies *quorum.Replies) bool {
+		if !c.hasWriteQuorum(replies) {
+			return false
+		}
+		if len(c.listDeficits(replies, extents)) == 0 {
+			confirmed = true
+			stopGathering()
+		}
+		if timing.quorumAt.IsZero() {
+			timing.quorumAt = time.Now()
+		}
+		return timing.hasLagged(stragglerTimeout) && c.sets.Get(set).ResponsivePositions()&^replies.Accepted == 0 ||
+			timing.hasLagged(message.LagTimeout/2) // Gather then waits as long again.
+	})
+	switch {
+	case confirmed:
+		return nil, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case !c.hasWriteQuorum(replies):
+		return nil, fmt.Errorf("confirm extents in set=%d: %w: %v", set, extent.ErrUnavailable, err)
+	}
+	return c.listDeficits(replies, extents), nil
+}
+
+func (c *Client) listDeficits(replies *quorum.Replies, extents []extent.Extent) []deficit {
+	durable := matchReports(replies, len(extents), func(index int, report message.ShardReport) bool {
+		return report.Status == errcode.OK && !report.Quarantined && report.StoredSize == extents[index].StoredShardSize()
+	})
+	var deficits []deficit
+	var quarantined []quorum.Mask
+	for index, e := range extents {
+		if durable[index].Count() >= extent.CountRequiredShards(c.geometry, e) {
+			continue
+		}
+		if quarantined == nil {
+			quarantined = matchReports(replies, len(extents), isQuarantined)
+		}
+		deficits = append(deficits, deficit{
+			extent: e, durable: durable[index], quarantined: quarantined[index],
+			missing: replies.Accepted & e.GetMembers(c.geometry.DiskCount) &^ durable[index] &^ quarantined[index],
+		})
+	}
+	return deficits
+}
+
+// repairDeficits has each disk that lacks a shard rebuild it, and returns the first error.
+func (c *Client) repairDeficits(ctx context.Context, set int, deficits []deficit) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelRepairs)
+	for _, d := range deficits {
+		for position := range d.missing.Positions() {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, message.QuorumTimeout)
+				defer cancel()
+				_, err := c.caller.CallDisk(ctx, set, position, transport.Small, rpc.RepairShard, c.caller.NewExtentRequest(set, d.extent))
+				if err != nil {
+					c.sets.Get(set).Health[position].RecordFailure()
+					return message.DescribeDiskError(position, err)
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}

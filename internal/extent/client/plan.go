@@ -1,0 +1,94 @@
+package client
+
+import (
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/extent"
+	"skerry/internal/format"
+	"skerry/internal/storage/container"
+)
+
+// journal/extent-medium-objects.md has the seeks and the space of other values.
+const (
+	// objectShardSize bounds the shards of an object.
+	objectShardSize = 12 * extent.BlockSize
+	// Each data shard costs a read one seek, but the first few save most of the parity. So up to
+	// smallObjectDataShards, an object gets one for each smallObjectShardSize.
+	smallObjectDataShards = 4
+	smallObjectShardSize  = 5 * extent.BlockSize
+	// minObjectDataShards avoids replication, which would take ParityCount+2 times the space.
+	minObjectDataShards = 2
+	// wideShardSize applies where space counts more than seeks: to parts, which are most of the
+	// bytes, and to format.Version1, whose extents occupy every disk however few data shards they have.
+	wideShardSize = 2 * extent.BlockSize
+	// spareShardCount lets the write of a narrow extent finish without its slowest disk.
+	spareShardCount = 1
+	// minDisksForSparePartShard excludes the sets in which a spare shard would cost too much space.
+	minDisksForSparePartShard = 8
+)
+
+func (c *Client) newCoding(set int) extent.Coding {
+	if c.gate.Version() == format.Version1 {
+		return extent.Coding{}
+	}
+	return extent.Coding{Code: extent.CodeReedSolomon, Set: set, UnitSize: c.unitSize}
+}
+
+// computeMaxDataShards leaves ParityCount of the writable disks for parity. A part also leaves a spare
+// shard, because it is confirmed again hours later: the completion can count only the disks that answer
+// then, and would otherwise re-encode the whole upload whenever one server is down.
+func computeMaxDataShards(geometry topology.Geometry, writableCount int, isPart bool) int {
+	requiredCount := max(writableCount, geometry.WriteQuorum())
+	if isPart && geometry.DiskCount >= minDisksForSparePartShard {
+		requiredCount = min(requiredCount, geometry.DiskCount-spareShardCount)
+	}
+	return requiredCount - geometry.ParityCount
+}
+
+// chooseDataShards returns the data shard count, before its upper limit, of an extent that is one
+// stripe of size bytes.
+func chooseDataShards(geometry topology.Geometry, size int, isWide bool) int {
+	if isWide {
+		return max(geometry.InlineDataShards(), extent.DivideRoundingUp(size, wideShardSize))
+	}
+	smallCount := min(smallObjectDataShards, extent.DivideRoundingUp(size, smallObjectShardSize))
+	largeCount := extent.DivideRoundingUp(size, objectShardSize)
+	if largeCount+geometry.ParityCount+spareShardCount == geometry.DiskCount {
+		largeCount += spareShardCount // an extent that occupies every disk needs no spare
+	}
+	return max(minObjectDataShards, smallCount, largeCount)
+}
+
+// planExtent returns the writer's extent with the shape that a next stripe of size bytes gives it.
+// Only the first stripe decides the shape.
+func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
+	e := w.extent
+	if e.Size > 0 {
+		return e
+	}
+	geometry := w.client.geometry
+	e.StartsGroup = e.Code != extent.CodeVersion1 && w.partNumber%container.GroupLength == 1
+	e.DataShards = w.maxDataShards
+	if endsBody {
+		isWide := e.Code == extent.CodeVersion1 || w.isPart
+		unitCount := extent.DivideRoundingUp(size, e.GetUnitSize())
+		e.DataShards = min(e.DataShards, max(unitCount, chooseDataShards(geometry, size, isWide)))
+	}
+	// A random rotation spreads reads over all disks. The extents of one upload share it, so that
+	// the shards that are adjacent on a disk are all data or all parity.
+	e.Rotation = int(w.dataID[0]) % geometry.DiskCount
+
+	shardCount := e.DataShards + geometry.ParityCount + spareShardCount
+	if e.Code != extent.CodeVersion1 && shardCount < geometry.DiskCount && shardCount <= w.writable.Count() {
+		for position := e.Rotation; e.Members.Count() < shardCount; position++ {
+			e.Members |= w.writable & quorum.MaskOf(position%geometry.DiskCount)
+		}
+		e.Rotation = e.FindPosition(0, geometry.DiskCount)
+		return e
+	}
+	// A disk that will probably miss its shard gets parity, so that reads need no decoding.
+	for position := range (w.client.sets.Get(w.set).AllPositions() &^ w.writable).Positions() {
+		e.Rotation = (position + 1) % geometry.DiskCount
+	}
+	return e
+}

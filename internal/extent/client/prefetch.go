@@ -1,0 +1,94 @@
+package client
+
+import (
+	"slices"
+
+	"skerry/internal/extent"
+	"skerry/internal/extent/fetch"
+	"skerry/internal/extent/message"
+	"skerry/internal/storage/container"
+)
+
+// maxPrefetchSize is a group of 8 MiB parts. Each hard disk reads its 2 MiB of them with one seek.
+const maxPrefetchSize = container.GroupLength * maxEagerSize
+
+// prefetch is a run of consecutive object bytes that one gatherer obtains.
+type prefetch struct {
+	fetch.Gatherer
+	set           int
+	size          int
+	reservedBytes int64         // charged to Client.readMemory
+	fetched       chan struct{} // closed once the gatherer has finished
+	err           error
+}
+
+// rangeCursor is a range of the bytes of a list of extents.
+type rangeCursor struct {
+	extents []extent.Extent
+	// offset is relative to the extent at index, and may exceed its size.
+	index             int
+	offset, remaining int64
+}
+
+func (c *rangeCursor) advance(size int) {
+	c.offset += int64(size)
+	c.remaining -= int64(size)
+}
+
+// seekExtent returns the extent of the next byte, which must exist.
+func (c *rangeCursor) seekExtent() extent.Extent {
+	for c.offset >= c.extents[c.index].Size {
+		c.offset -= c.extents[c.index].Size
+		c.index++
+	}
+	return c.extents[c.index]
+}
+
+// takeSpan moves the next bytes of one stripe into p. It stops at the first unit boundary at which p
+// has targetSize bytes, and at the latest when p has maxSize.
+func (c *rangeCursor) takeSpan(p *prefetch, targetSize, maxSize int) {
+	next := &fetch.Span{Extent: c.seekExtent()}
+	for p.size < min(targetSize, maxSize) && c.remaining > 0 && c.offset < next.Extent.Size {
+		r := next.Extent.LocateBytes(int(c.offset))
+		if r.Index == 0 && len(next.Ranges) > 0 {
+			break
+		}
+		r.Length = int(min(int64(r.Length), c.remaining, int64(maxSize-p.size)))
+		next.Ranges = append(next.Ranges, r)
+		p.size += r.Length
+		c.advance(r.Length)
+	}
+	p.Spans = append(p.Spans, next)
+}
+
+// takeGroup moves whole stripes into p, up to the end of a group of adjacent parts.
+func (c *rangeCursor) takeGroup(p *prefetch, initialSet int) {
+	set := c.seekExtent().ResolveSet(initialSet)
+	for {
+		c.takeSpan(p, message.MaxReadSize, message.MaxReadSize)
+		if c.remaining == 0 || p.size >= maxPrefetchSize {
+			return
+		}
+		next := c.seekExtent()
+		changesSet := next.ResolveSet(initialSet) != set
+		startsGroup := c.offset == 0 && next.StartsGroup
+		if changesSet || startsGroup {
+			return
+		}
+	}
+}
+
+// listPins returns the pins that protect the remaining bytes.
+func (c *rangeCursor) listPins(initialSet int) []pinnedData {
+	var pins []pinnedData
+	var start int64
+	for _, e := range c.extents[c.index:] {
+		overlaps := start < c.offset+c.remaining && start+e.Size > c.offset
+		data := pinnedData{set: e.ResolveSet(initialSet), dataID: extent.GetDataID(e.ID)}
+		if overlaps && !slices.Contains(pins, data) {
+			pins = append(pins, data)
+		}
+		start += e.Size
+	}
+	return pins
+}

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/extent"
+	"skerry/internal/storage/container"
+	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testextent"
+)
+
+func (c *testCluster) writeParts(data []byte) (extents []extent.Extent) {
+	dataID := extent.NewDataID()
+	for part := range slices.Chunk(data, testextent.PartSize) {
+		extents = append(extents, c.writePart(dataID, len(extents)+1, part)...)
+	}
+	return extents
+}
+
+func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := testbytes.Generate(0, container.GroupLength*testextent.PartSize)
+		extents := c.writeParts(data)
+		time.Sleep(time.Second)
+		c.markDisksRotating()
+		readCount := c.CountReads()
+		require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, extent.SumSizes(extents), io.Discard))
+		require.Equal(c, testextent.DataShards-spareShardCount, c.CountReads()-readCount)
+
+		c.markDisksRotating()
+		c.requireSurvivesLoss(extents, data)
+	})
+}

@@ -1,0 +1,293 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent"
+	"skerry/internal/extent/message"
+)
+
+const (
+	// maxSmallSize is the largest read or write that travels as small client I/O.
+	maxSmallSize = 256 << 10
+
+	// Read-ahead starts at minReadAhead, because clients often abandon an open-ended range, and
+	// grows by every byte delivered. A range of at most maxEagerSize, the part size of most clients,
+	// is requested all at once.
+	minReadAhead = 128 << 10
+	maxReadAhead = 18 << 20
+	maxEagerSize = 8 << 20
+	// maxRotatingReadAhead lets hard disks read one prefetch while the previous one is delivered.
+	maxRotatingReadAhead = maxPrefetchSize * 5 / 4
+
+	// maxBufferingTime limits read-ahead to what the client consumes in this time. A client that
+	// takes longer to accept one write loses all its buffers.
+	maxBufferingTime = 3 * time.Second
+	// A blocked write keeps its whole buffer in memory. Beyond maxUncopiedWrites concurrent ones, a
+	// download therefore writes copies of copiedWriteSize bytes.
+	maxUncopiedWrites = 64
+	copiedWriteSize   = 64 << 10
+
+	// reconnectTimeout is how long a read waits for connections before its first byte, when its client
+	// can still get an error and retry. A download that has begun waits for quorumTimeout.
+	reconnectTimeout = time.Second
+	// sustainedReadAhead is reached once the client has accepted more than its socket buffers hold.
+	// The download is then pinned at once, and reads whole groups of parts from hard disks.
+	sustainedReadAhead = 4 << 20
+)
+
+// Read writes length bytes at offset of the concatenated extents to output. set is as in Extent.ResolveSet.
+// It takes no lock unless it runs long enough to need protection from garbage collection.
+func (c *Client) Read(ctx context.Context, set int, extents []extent.Extent, offset, length int64, output io.Writer) error {
+	if size := extent.SumSizes(extents); offset < 0 || length < 0 || length > size-offset {
+		return fmt.Errorf("read offset=%d, length=%d: outside object size=%d", offset, length, size)
+	}
+	for _, e := range extents {
+		if e.ResolveSet(set) >= len(c.sets.ListAll()) || !e.FitsGeometry(c.geometry.DiskCount) {
+			return fmt.Errorf("%v: coding=%+v does not match the cluster: %w", e, e.Coding, wire.ErrMalformed)
+		}
+	}
+	cursor := rangeCursor{extents: extents, offset: offset, remaining: length}
+	r := &rangeReader{client: c, set: set, output: output, class: transport.Bulk, unrequested: cursor, undelivered: cursor}
+	switch {
+	case length <= maxSmallSize:
+		r.class = transport.Small
+		return r.readSmallRange(ctx)
+	case length <= maxEagerSize:
+		r.readAhead = maxEagerSize
+	default:
+		r.readAhead = minReadAhead
+	}
+	return r.stream(ctx)
+}
+
+// rangeReader is the state of one Read.
+type rangeReader struct {
+	client                   *Client
+	set                      int
+	class                    transport.Class
+	output                   io.Writer
+	unrequested, undelivered rangeCursor
+	readAhead                int
+	// isClientSlow is set while the client's rate limits readAhead.
+	isClientSlow bool
+	hasDelivered bool
+
+	queue       []*prefetch // requested and not yet delivered, in order
+	queuedBytes int
+	// pieces holds the undelivered data of the first prefetch.
+	pieces [][]byte
+}
+
+func (r *rangeReader) newPrefetch() *prefetch {
+	retryTimeout := reconnectTimeout
+	if r.hasDelivered {
+		retryTimeout = message.QuorumTimeout
+	}
+	set := r.unrequested.seekExtent().ResolveSet(r.set)
+	return &prefetch{Gatherer: r.client.fetcher.NewGatherer(set, r.class, retryTimeout), set: set}
+}
+
+// listPieces returns the data of a fetched prefetch in order.
+func (p *prefetch) listPieces() ([][]byte, error) {
+	if p.err != nil {
+		return nil, p.err
+	}
+	var pieces [][]byte
+	for _, fetched := range p.Spans {
+		if fetched.Err != nil {
+			return nil, fetched.Err
+		}
+		pieces = append(pieces, fetched.Data...)
+	}
+	return pieces, nil
+}
+
+// readSmallRange needs no read-ahead, no memory budget and no pin.
+func (r *rangeReader) readSmallRange(ctx context.Context) error {
+	for r.unrequested.remaining > 0 {
+		p := r.newPrefetch()
+		r.unrequested.takeGroup(p, r.set)
+		p.err = p.Run(ctx)
+		pieces, err := p.listPieces()
+		for index := 0; index < len(pieces) && err == nil; index++ {
+			err = r.writeOutput(pieces[index])
+		}
+		p.ReleaseBuffers()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rangeReader) writeOutput(data []byte) error {
+	if _, err := r.output.Write(data); err != nil {
+		return fmt.Errorf("write to output: %w", err)
+	}
+	r.hasDelivered = true
+	r.undelivered.advance(len(data))
+	r.client.readBytes.Add(uint64(len(data)))
+	return nil
+}
+
+func (r *rangeReader) stream(ctx context.Context) error {
+	pins := r.client.schedulePins(r.undelivered.listPins(r.set))
+	defer pins.release()
+	for r.undelivered.remaining > 0 {
+		if err := r.streamUntilIdle(ctx, pins); err != nil {
+			return err
+		}
+		r.unrequested = r.undelivered
+		r.readAhead = minReadAhead
+		r.isClientSlow = true
+	}
+	return nil
+}
+
+// streamUntilIdle returns without an error at the end of the range, and also after a write during
+// which the buffers were discarded.
+func (r *rangeReader) streamUntilIdle(ctx context.Context, pins *scheduledPins) error {
+	ctx, cancel := context.WithCancel(ctx)
+	discardBuffers := func() {
+		cancel()
+		r.pieces = nil
+		for len(r.queue) > 0 {
+			r.dequeuePrefetch()
+		}
+	}
+	defer discardBuffers()
+	for r.undelivered.remaining > 0 {
+		if err := r.waitForFirstPrefetch(ctx); err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		for len(r.pieces) > 0 {
+			if wasIdle, err := r.deliverPiece(discardBuffers); wasIdle || err != nil {
+				return err
+			}
+		}
+		delivered := r.dequeuePrefetch()
+		delivered.ReleaseBuffers()
+		r.adaptReadAhead(delivered, time.Since(startedAt))
+		if r.readAhead >= sustainedReadAhead && r.unrequested.remaining > 0 {
+			pins.takeNow()
+		}
+	}
+	return nil
+}
+
+func (r *rangeReader) waitForFirstPrefetch(ctx context.Context) (err error) {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	r.requestPrefetches(ctx)
+	<-r.queue[0].fetched
+	r.pieces, err = r.queue[0].listPieces()
+	return err
+}
+
+// deliverPiece makes one write. If that blocks for maxBufferingTime, onIdle runs meanwhile on another
+// goroutine, which then owns the queue and the pieces.
+func (r *rangeReader) deliverPiece(onIdle func()) (wasIdle bool, err error) {
+	data := r.pieces[0]
+	if r.client.uncopiedWrites.TryAcquire(1) {
+		defer r.client.uncopiedWrites.Release(1)
+	} else {
+		data = buffer.Get(min(len(data), copiedWriteSize))
+		defer buffer.Put(data)
+		copy(data, r.pieces[0])
+	}
+	r.pieces[0] = r.pieces[0][len(data):]
+	if len(r.pieces[0]) == 0 {
+		r.pieces = r.pieces[1:]
+	}
+	finished := make(chan struct{})
+	timer := time.AfterFunc(maxBufferingTime, func() {
+		defer close(finished)
+		onIdle()
+	})
+	err = r.writeOutput(data)
+	if timer.Stop() {
+		return false, err
+	}
+	<-finished
+	return true, err
+}
+
+func (r *rangeReader) adaptReadAhead(delivered *prefetch, duration time.Duration) {
+	limit := maxReadAhead
+	if r.client.fetcher.HasRotatingDisks(delivered.set) {
+		limit = maxRotatingReadAhead
+	}
+	grown := min(r.readAhead+delivered.size, limit)
+	consumable := int(time.Duration(delivered.size) * maxBufferingTime / max(duration, time.Millisecond))
+	r.isClientSlow = consumable < grown
+	r.readAhead = max(minReadAhead, min(grown, consumable))
+}
+
+// requestPrefetches fills the read-ahead, and leaves at least one prefetch queued.
+func (r *rangeReader) requestPrefetches(ctx context.Context) {
+	for r.unrequested.remaining > 0 && r.queuedBytes < r.readAhead {
+		next := r.reservePrefetch()
+		if next == nil {
+			return
+		}
+		next.fetched = make(chan struct{})
+		r.queue = append(r.queue, next)
+		r.queuedBytes += next.size
+		fetch := func() {
+			defer close(next.fetched)
+			next.err = next.Run(ctx)
+		}
+		if len(r.queue) == 1 && r.unrequested.remaining == 0 {
+			fetch()
+		} else {
+			r.client.workers.Go(fetch)
+		}
+	}
+}
+
+// reservePrefetch returns the next prefetch, or nil if that should wait for the delivery of a queued one.
+func (r *rangeReader) reservePrefetch() *prefetch {
+	next := r.newPrefetch()
+	rest := r.unrequested
+	isRotating := r.client.fetcher.HasRotatingDisks(next.set)
+	switch {
+	case isRotating && r.readAhead >= sustainedReadAhead:
+		rest.takeGroup(next, r.set)
+	case isRotating && len(r.queue) > 0:
+		return nil // a larger prefetch will need fewer seeks
+	case r.isClientSlow && r.readAhead < extent.DefaultUnitSize:
+		rest.takeSpan(next, r.readAhead, r.readAhead)
+	default:
+		rest.takeSpan(next, r.readAhead, message.MaxReadSize)
+	}
+	if r.client.readMemory.TryAcquire(int64(next.size)) {
+		next.reservedBytes = int64(next.size)
+		r.unrequested = rest
+		return next
+	}
+	if len(r.queue) > 0 {
+		return nil
+	}
+	// One unit for each Read is exempt from the budget, so that every Read advances.
+	exempt := r.newPrefetch()
+	r.unrequested.takeSpan(exempt, 1, next.size)
+	return exempt
+}
+
+func (r *rangeReader) dequeuePrefetch() *prefetch {
+	first := r.queue[0]
+	r.queue[0] = nil
+	r.queue = r.queue[1:]
+	r.queuedBytes -= first.size
+	r.client.readMemory.Release(first.reservedBytes)
+	return first
+}

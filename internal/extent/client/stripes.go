@@ -1,0 +1,306 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"skerry/internal/base/erasure"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent"
+	"skerry/internal/extent/message"
+	"skerry/internal/format/rpc"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// maxStripesInFlight lets reading, encoding and sending overlap.
+	maxStripesInFlight = 3
+	// lingerTimeout is how long shards beyond the required count may take after
+	// an extent is durable. Healing supplies those that take longer.
+	lingerTimeout = 2 * time.Second
+)
+
+// stripeWriter encodes one extent and streams it to the disks of its set.
+type stripeWriter struct {
+	client *Client
+	destination
+	extent        extent.Extent
+	maxSize       int // of the extent
+	maxDataShards int
+	writable      quorum.Mask // disks that are expected to store their shard
+	active        quorum.Mask // disks that have neither failed nor lagged
+	streams       [erasure.MaxShards]shardStream
+	inFlight      []*stripeWrite // oldest first
+	diskErrors    []error
+	isConfirmed   bool // by tryPutConfirmed
+}
+
+// shardStream is the sequence of writes to one disk.
+type shardStream struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	pending sync.WaitGroup // writes that the commit must follow
+}
+
+// stripeWrite is one stripe on its way to the disks.
+type stripeWrite struct {
+	round
+	size          int
+	shardOffset   int
+	maxStoredSize int
+	commit        bool
+	targets       quorum.Mask
+	results       chan writeResult
+}
+
+type writeResult struct {
+	position   int
+	finishedAt time.Time
+	err        error
+}
+
+// writeExtent stores the next bytes of source as one extent. With ErrNotDurable
+// it also returns an extent, which is readable but has too few shards.
+func (c *Client) writeExtent(ctx context.Context, target destination, source *bodySource) (extent.Extent, error) {
+	w := c.newStripeWriter(target)
+	if err := w.writeStripes(ctx, source); err != nil {
+		w.cancelStreams()
+		c.Discard(target.set, []extent.Extent{w.extent})
+		return extent.Extent{}, err
+	}
+	if w.isConfirmed {
+		return w.extent, nil
+	}
+	if !w.isDurable(w.active) {
+		c.logger.Debug("extent lost a required shard during its write", "set", w.set, "error", errors.Join(w.diskErrors...))
+		return w.extent, extent.ErrNotDurable
+	}
+	if w.extent.Members != 0 {
+		w.sendPlaceholders()
+	}
+	return w.extent, nil
+}
+
+func (c *Client) newStripeWriter(target destination) *stripeWriter {
+	targets, writable := c.selectTargets(target.set)
+	return &stripeWriter{
+		client:        c,
+		destination:   target,
+		extent:        extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
+		maxDataShards: computeMaxDataShards(c.geometry, writable.Count(), target.isPart),
+		writable:      writable,
+		active:        targets,
+	}
+}
+
+// openStreams follows the choice of the extent's disks.
+func (w *stripeWriter) openStreams() {
+	w.active &= w.extent.GetMembers(w.client.geometry.DiskCount)
+	for position := range w.active.Positions() {
+		stream := &w.streams[position]
+		stream.ctx, stream.cancel = context.WithCancel(w.client.lifetime)
+	}
+}
+
+// getQuorumSize returns the number of acknowledgments after which the other disks are stragglers, and
+// below which the write fails. That many shards suffice to read the extent back and re-encode it.
+func (w *stripeWriter) getQuorumSize() int {
+	geometry := w.client.geometry
+	return w.extent.GetMembers(geometry.DiskCount).Count() - geometry.ParityCount
+}
+
+// sendPlaceholders does not wait: no guarantee depends on a placeholder, and healing supplies a lost one.
+func (w *stripeWriter) sendPlaceholders() {
+	c := w.client
+	header := message.WriteHeader{NewShard: disk.NewShard{ID: w.extent.ID, Owner: w.owner}, Commit: true}
+	request := header.AppendTo(c.caller.NewRequest(w.set), 0)
+	for position := range (c.sets.Get(w.set).AllPositions() &^ w.extent.Members).Positions() {
+		c.transport.NotifyLazy(c.caller.FindServer(w.set, position), transport.Small, rpc.PutShard, request)
+	}
+}
+
+func (w *stripeWriter) isDurable(holders quorum.Mask) bool {
+	return holders.Count() >= extent.CountRequiredShards(w.client.geometry, w.extent)
+}
+
+func (w *stripeWriter) cancelStreams() {
+	for position := range w.active.Positions() {
+		if cancel := w.streams[position].cancel; cancel != nil {
+			cancel()
+		}
+	}
+}
+
+// writeStripes ends the extent early when a required disk fails.
+func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) error {
+	w.maxSize = source.limitSize(extent.MaxSize)
+	for committing := false; !committing; {
+		if err := w.waitForStripes(ctx, maxStripesInFlight-1); err != nil {
+			return err
+		}
+		isFirst := w.extent.Size == 0
+		data := stripeData{isLast: true}
+		if isFirst || w.isDurable(w.active) {
+			var err error
+			if data, err = w.receiveStripe(ctx, source); err != nil {
+				return err
+			}
+		}
+		if isFirst && w.tryPutConfirmed(ctx, data, source) {
+			data.release()
+			return nil
+		}
+		if isFirst {
+			w.openStreams()
+		}
+		committing = data.isLast
+		w.startStripe(data)
+	}
+	return w.waitForStripes(ctx, 0)
+}
+
+// startStripe encodes and sends data in the background.
+func (w *stripeWriter) startStripe(data stripeData) {
+	stripe := &stripeWrite{
+		round:         round{startedAt: time.Now()},
+		size:          data.size,
+		shardOffset:   w.extent.ShardSize(),
+		maxStoredSize: extent.ComputeStoredSize(extent.DivideRoundingUp(w.maxSize, w.extent.DataShards)),
+		commit:        data.isLast,
+		targets:       w.active,
+		results:       make(chan writeResult, w.active.Count()),
+	}
+	w.extent.Size += int64(data.size)
+	w.inFlight = append(w.inFlight, stripe)
+	if !stripe.commit {
+		for position := range stripe.targets.Positions() {
+			w.streams[position].pending.Add(1)
+		}
+	}
+	c := w.client
+	e := w.extent
+	c.workers.Go(func() {
+		shards := make([][]byte, c.geometry.DiskCount)
+		if data.size > 0 {
+			defer data.release()
+			shards = c.codecs.Get(e).EncodeInPlace(data.bytes, data.size, e.DataShards)
+		}
+		var senders sync.WaitGroup
+		for position := range stripe.targets.Positions() {
+			shardIndex := e.FindShardIndex(position, c.geometry.DiskCount)
+			senders.Add(1)
+			c.workers.Go(func() {
+				defer senders.Done()
+				err := w.sendUnit(stripe, e.ID, position, shardIndex, shards[shardIndex])
+				stripe.results <- writeResult{position: position, finishedAt: time.Now(), err: err}
+			})
+		}
+		senders.Wait()
+	})
+}
+
+// sendUnit writes one shard's part of stripe to its disk.
+func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position, shardIndex int, unit []byte) error {
+	c, stream := w.client, &w.streams[position]
+	if stripe.commit {
+		defer stream.cancel()
+		stream.pending.Wait()
+	} else {
+		defer stream.pending.Done()
+	}
+	header := message.WriteHeader{
+		NewShard:      disk.NewShard{ID: id, Owner: w.owner, PartNumber: w.partNumber},
+		MaxStoredSize: stripe.maxStoredSize,
+		StoredOffset:  extent.ComputeStoredSize(stripe.shardOffset),
+		Commit:        stripe.commit,
+	}
+	parts := make([][]byte, 1, 1+2*extent.DivideRoundingUp(len(unit), extent.BlockSize))
+	parts[0] = header.AppendTo(c.caller.NewRequest(w.set), extent.ComputeStoredSize(len(unit)))
+	parts = extent.AppendStoredParts(parts, id, shardIndex, stripe.shardOffset, unit)
+	class := transport.Bulk
+	if stripe.shardOffset == 0 && stripe.size <= maxSmallSize {
+		class = transport.Small
+	}
+	ctx, cancel := context.WithTimeout(stream.ctx, message.QuorumTimeout)
+	defer cancel()
+	_, err := c.caller.CallDisk(ctx, w.set, position, class, rpc.WriteShard, parts...)
+	switch health := &c.sets.Get(w.set).Health[position]; {
+	case err == nil && stripe.commit:
+		health.RecordDurableWrite()
+	case err != nil && stream.ctx.Err() == nil:
+		health.RecordFailure()
+	}
+	return err
+}
+
+// waitForStripes collects results until at most limit stripes are in flight.
+func (w *stripeWriter) waitForStripes(ctx context.Context, limit int) error {
+	for len(w.inFlight) > limit {
+		if err := w.waitForStripe(ctx, w.inFlight[0]); err != nil {
+			return err
+		}
+		w.inFlight = w.inFlight[1:]
+	}
+	return ctx.Err()
+}
+
+// waitForStripe returns once every active disk has acknowledged stripe, or
+// enough have committed it. It deactivates the disks that fail or lag.
+func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) error {
+	writeQuorum := w.getQuorumSize()
+	ticker := time.NewTicker(message.PollInterval)
+	defer ticker.Stop()
+	for acknowledged := quorum.Mask(0); acknowledged != w.active; {
+		if stripe.commit && w.isDurable(acknowledged) {
+			time.AfterFunc(lingerTimeout, w.cancelStreams)
+			return nil
+		}
+		select {
+		case result := <-stripe.results:
+			if result.err != nil {
+				w.deactivate(result.position, result.err)
+			}
+			acknowledged = (acknowledged | quorum.MaskOf(result.position)) & w.active
+			if stripe.quorumAt.IsZero() && acknowledged.Count() >= writeQuorum {
+				stripe.quorumAt = result.finishedAt
+			}
+		case <-ticker.C:
+			if len(stripe.results) == 0 {
+				w.deactivateStragglers(stripe, acknowledged)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if w.active.Count() < writeQuorum {
+			return fmt.Errorf("write %v: set=%d, diskCount=%d, writeQuorum=%d: %w: %w",
+				w.extent, w.set, w.active.Count(), writeQuorum, extent.ErrUnavailable, errors.Join(w.diskErrors...))
+		}
+	}
+	return nil
+}
+
+func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged quorum.Mask) {
+	for position := range (w.active &^ acknowledged).Positions() {
+		switch {
+		case w.client.isLagging(w.set, position, stripe.round):
+			w.client.sets.Get(w.set).Health[position].RecordStall()
+			w.deactivate(position, message.ErrDiskTimeout)
+		case w.isDurable(acknowledged) && stripe.hasLagged(stragglerTimeout):
+			w.deactivate(position, message.ErrDiskTimeout)
+		}
+	}
+}
+
+func (w *stripeWriter) deactivate(position int, cause error) {
+	if !w.active.Has(position) {
+		return
+	}
+	w.active &^= quorum.MaskOf(position)
+	w.diskErrors = append(w.diskErrors, message.DescribeDiskError(position, cause))
+	w.streams[position].cancel()
+	w.client.notifyDisks(w.set, quorum.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})
+}

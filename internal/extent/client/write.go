@@ -1,0 +1,154 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"skerry/internal/extent"
+)
+
+// WriteRequest describes an upload.
+type WriteRequest struct {
+	Set    int
+	DataID extent.DataID
+	// Owner is stored with every shard, so that garbage collection can find the record.
+	Owner []byte
+	// PartNumber is 0 for a whole object. A part uses the widest code, and the disks store
+	// consecutive parts adjacently.
+	PartNumber int
+	// Body is read up to io.EOF on the calling goroutine. Write wraps its errors.
+	Body io.Reader
+	// Size is the exact size of Body, or -1 if it is unknown.
+	Size int64
+	// ConfirmEarly, if set, saves a small body the round of Client.Confirm. Write calls it at most once.
+	ConfirmEarly EarlyConfirmer
+}
+
+// EarlyConfirmer takes the token of the commit, and then calls confirm and returns its result. If that
+// is nil, the extents that Write returns are confirmed under that token.
+type EarlyConfirmer func(ctx context.Context, confirm func(context.Context) error) error
+
+// Write stores the body as extents, each durable on DataShards+ParityCount disks
+// and on a write quorum. An empty body yields no extents. On failure Write
+// discards what it wrote.
+func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Extent, error) {
+	source, err := newBodySource(request.Body, request.Size)
+	if err != nil {
+		return nil, err
+	}
+	target := destination{
+		set: request.Set, dataID: request.DataID, owner: request.Owner,
+		isPart: request.PartNumber > 0, partNumber: request.PartNumber, confirmEarly: request.ConfirmEarly,
+	}
+	var extents []extent.Extent
+	for !source.atEnd {
+		e, err := c.writeExtent(ctx, target, source)
+		if errors.Is(err, extent.ErrNotDurable) {
+			// The body is gone, so the data must come from the shards of the other disks.
+			original := e
+			e, err = c.reencodeExtent(ctx, target, original)
+			c.Discard(request.Set, []extent.Extent{original})
+		}
+		if err != nil {
+			c.Discard(request.Set, extents)
+			return nil, err
+		}
+		c.writtenBytes.Add(uint64(e.Size))
+		extents = append(extents, e)
+	}
+	return extents, nil
+}
+
+// destination is what the extents of one upload have in common.
+type destination struct {
+	set          int
+	dataID       extent.DataID
+	owner        []byte
+	isPart       bool
+	partNumber   int // 0 if it is unknown
+	confirmEarly EarlyConfirmer
+}
+
+// reencodeExtent copies original to a new extent whose data shard count suits
+// the disks now available. Each failed attempt excludes at least one more disk.
+func (c *Client) reencodeExtent(ctx context.Context, target destination, original extent.Extent) (extent.Extent, error) {
+	c.reencoded.Add(1)
+	target.confirmEarly = nil // The copy need not be the only extent of its body.
+	for attemptCount := 1; ; attemptCount++ {
+		e, err := c.copyExtent(ctx, target, original)
+		if !errors.Is(err, extent.ErrNotDurable) {
+			return e, err
+		}
+		c.Discard(target.set, []extent.Extent{e})
+		if attemptCount > c.geometry.ParityCount {
+			return extent.Extent{}, fmt.Errorf("re-encode %v: disks failed in attemptCount=%d attempts: %w",
+				original, attemptCount, extent.ErrUnavailable)
+		}
+	}
+}
+
+func (c *Client) copyExtent(ctx context.Context, target destination, original extent.Extent) (extent.Extent, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, writer := io.Pipe()
+	defer reader.CloseWithError(context.Canceled)
+	c.workers.Go(func() {
+		writer.CloseWithError(c.Read(ctx, target.set, []extent.Extent{original}, 0, original.Size, writer))
+	})
+	source, err := newBodySource(reader, original.Size)
+	if err != nil {
+		return extent.Extent{}, err
+	}
+	return c.writeExtent(ctx, target, source)
+}
+
+// bodySource reads a body one byte ahead, so that the last stripe is known to be
+// the last, and an error that the body reports at its end precedes the commit.
+type bodySource struct {
+	reader       *bufio.Reader
+	expectedSize int64 // negative if unknown
+	readSize     int64
+	atEnd        bool
+}
+
+func newBodySource(body io.Reader, size int64) (*bodySource, error) {
+	// bufio raises the size to its minimum, and passes larger reads through without a copy.
+	source := &bodySource{reader: bufio.NewReaderSize(body, 1), expectedSize: size}
+	_, err := source.fill(nil)
+	return source, err
+}
+
+// limitSize returns size, or the size of the rest of the body if that is known and smaller.
+func (b *bodySource) limitSize(size int) int {
+	if b.expectedSize < 0 {
+		return size
+	}
+	return int(min(int64(size), b.expectedSize-b.readSize))
+}
+
+// fill reads until output is full or the body ends. Unlike io.ReadFull, it
+// distinguishes the body's own io.ErrUnexpectedEOF from its end.
+func (b *bodySource) fill(output []byte) (size int, err error) {
+	for size < len(output) && err == nil {
+		var readSize int
+		readSize, err = b.reader.Read(output[size:])
+		size += readSize
+	}
+	if err == nil {
+		_, err = b.reader.Peek(1)
+	}
+	b.readSize += int64(size)
+	b.atEnd = err == io.EOF // An error that wraps io.EOF is a failure.
+	switch {
+	case err != nil && !b.atEnd:
+		return 0, fmt.Errorf("read body at offset=%d: %w", b.readSize, err)
+	case b.atEnd && b.readSize < b.expectedSize:
+		return 0, fmt.Errorf("body has size=%d, expected %d: %w", b.readSize, b.expectedSize, io.ErrUnexpectedEOF)
+	case !b.atEnd && b.readSize == b.expectedSize:
+		return 0, fmt.Errorf("body exceeds its declared size=%d", b.expectedSize)
+	}
+	return size, nil
+}

@@ -1,0 +1,280 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent"
+	"skerry/internal/extent/message"
+	"skerry/internal/format/rpc"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// A small range that is decoded waits for the slowest of its sources. One spare read for
+	// each sourcesPerSpare of them removes most of that tail.
+	sourcesPerSpare = 6
+	// readRetryInterval separates the attempts to read from servers that are not connected.
+	readRetryInterval = 200 * time.Millisecond
+)
+
+// Span is a list of shard ranges within one stripe. They share their sources when they are decoded.
+type Span struct {
+	Extent extent.Extent
+	Ranges []extent.ShardRange
+
+	// A Gatherer sets Err, or else an element of Data for each range.
+	Data  [][]byte
+	Err   error
+	reads []*shardRead
+}
+
+// shardRead is the request for one range of one shard.
+type shardRead struct {
+	message.RangeRead
+	call *diskCall
+}
+
+// isExpected reports whether the data has arrived, or is likely to arrive in time.
+func (r *shardRead) isExpected() bool { return r.Data != nil || !r.call.isFinished && !r.call.isLate }
+
+func isMissing(r *message.RangeRead) bool { return errors.Is(r.Err, disk.ErrNotFound) }
+
+// diskCall is one message with reads for one disk, which serves adjacent ones with one seek.
+type diskCall struct {
+	position           int
+	reads              []*message.RangeRead
+	startedAt          time.Time
+	isFinished, isLate bool
+}
+
+type callResult struct {
+	call  *diskCall
+	reply []byte
+	err   error
+}
+
+// Gatherer obtains the ranges of spans. It reads each range from its own shard, and decodes it from
+// other shards when that read fails or is late. With the healing policy it always decodes. Only the
+// goroutine that calls Run modifies it.
+type Gatherer struct {
+	fetcher *Fetcher
+	set     *quorum.Set
+	policy  *readPolicy
+	// Spans is set before Run, and is not empty.
+	Spans []*Span
+	// retryTimeout is how long a span that lacks sources waits for connections or for busy disks.
+	retryTimeout time.Duration
+
+	// buffers holds the memory of the spans' data.
+	buffers [][]byte
+	// sourceOrder lists the positions by preference. It is the same for all spans, so that their reads share calls.
+	sourceOrder [quorum.MaxDiskCount]int
+	readable    quorum.Mask
+	unsent      [quorum.MaxDiskCount]*diskCall
+	calls       []*diskCall
+	results     chan callResult
+	// waited advances with timer ticks, so that a pause of this process is not blamed on the disks.
+	waited, nextRetry time.Duration
+	isRetryPending    bool
+}
+
+// Run returns when each span has its data or an error. It fails only if ctx ends.
+func (g *Gatherer) Run(ctx context.Context) error {
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel() // removes the reads that nobody awaits from the disks' queues
+	g.orderSources()
+	g.readable = g.set.ReadablePositions()
+	g.results = make(chan callResult, len(g.Spans[0].Ranges))
+	for _, next := range g.Spans {
+		next.Data = make([][]byte, len(next.Ranges))
+		g.addDirectReads(next)
+	}
+	hedgeDelay := g.policy.computeHedgeDelay(g.fetcher.HasRotatingDisks(g.set.Index))
+	timer := time.NewTimer(min(hedgeDelay, message.PollInterval))
+	defer timer.Stop()
+	for ctx.Err() == nil && !g.resolveSpans() {
+		g.sendCalls(callContext)
+		select {
+		case result := <-g.results:
+			g.finishCall(result)
+		case <-timer.C:
+			g.waited += min(hedgeDelay, message.PollInterval)
+			if len(g.results) == 0 {
+				g.readable = g.set.ReadablePositions()
+				g.markLateCalls(hedgeDelay)
+				g.retryTransientFailures()
+			}
+			timer.Reset(min(hedgeDelay, message.PollInterval))
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Err() == nil && !g.isHealing() {
+		g.recordRaces()
+	}
+	return ctx.Err()
+}
+
+// ReleaseBuffers invalidates the data of all spans.
+func (g *Gatherer) ReleaseBuffers() {
+	for _, data := range g.buffers {
+		buffer.Put(data)
+	}
+	g.buffers = nil
+}
+
+func (g *Gatherer) isHealing() bool { return g.policy.class == transport.Heal }
+
+// orderSources starts at a random position, to spread the load. A rebuild advances at the rate of its
+// busiest source, so it prefers the disks on which it has the fewest calls outstanding.
+//
+// Another disk that is being rebuilt has the fewest, because it refuses at once. It comes last: each
+// refusal makes it repair that shard out of order, at the cost of a seek on every source.
+func (g *Gatherer) orderSources() {
+	order := g.sourceOrder[:g.set.DiskCount]
+	first := rand.IntN(len(order))
+	for step := range order {
+		order[step] = (first + step) % len(order)
+	}
+	if !g.isHealing() {
+		return
+	}
+	var callCounts [quorum.MaxDiskCount]int32
+	for position := range callCounts {
+		callCounts[position] = g.fetcher.healCallCounts.At(g.set.Index)[position].Load()
+		if g.set.Health[position].LacksShards() {
+			callCounts[position] = math.MaxInt32
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(callCounts[a], callCounts[b]) })
+}
+
+func (g *Gatherer) countHealCall(position int, delta int32) {
+	if g.isHealing() {
+		g.fetcher.healCallCounts.At(g.set.Index)[position].Add(delta)
+	}
+}
+
+func (g *Gatherer) addDirectReads(target *Span) {
+	if g.isHealing() {
+		return
+	}
+	for _, r := range target.Ranges {
+		position := target.Extent.FindPosition(r.Index, g.set.DiskCount)
+		if g.readable.Has(position) {
+			g.addRead(target, r, position)
+		} else if g.set.Health[position].IsSlow() && g.fetcher.caller.IsResponsive(g.set.Index, position) {
+			// This read races with the decoding, to detect the disk's recovery.
+			g.addRead(target, r, position).call.isLate = true
+		}
+	}
+}
+
+func (g *Gatherer) addRead(target *Span, r extent.ShardRange, position int) *shardRead {
+	if g.unsent[position] == nil {
+		g.unsent[position] = &diskCall{position: position}
+	}
+	read := &shardRead{RangeRead: message.RangeRead{ShardRange: r, Extent: target.Extent}, call: g.unsent[position]}
+	read.call.reads = append(read.call.reads, &read.RangeRead)
+	target.reads = append(target.reads, read)
+	return read
+}
+
+func (g *Gatherer) sendCalls(ctx context.Context) {
+	for _, call := range g.unsent {
+		if call == nil {
+			continue
+		}
+		g.unsent[call.position] = nil
+		g.calls = append(g.calls, call)
+		call.startedAt = time.Now()
+		request := message.AppendReadRequest(g.fetcher.caller.NewRequest(g.set.Index), call.reads)
+		g.countHealCall(call.position, 1)
+		g.fetcher.workers.Go(func() {
+			reply, err := g.fetcher.caller.CallDisk(ctx, g.set.Index, call.position, g.policy.class, rpc.ReadShard, request)
+			g.countHealCall(call.position, -1)
+			select {
+			case g.results <- callResult{call: call, reply: reply, err: err}:
+			case <-ctx.Done():
+				buffer.Put(reply)
+			}
+		})
+	}
+}
+
+func (g *Gatherer) finishCall(result callResult) {
+	call := result.call
+	call.isFinished = true
+	isRotating, err := false, result.err
+	if err == nil {
+		g.buffers = append(g.buffers, result.reply)
+		isRotating, err = message.DecodeReadReply(result.reply, call.reads)
+	}
+	if err != nil {
+		for _, read := range call.reads {
+			read.Data = nil
+			read.Err = err
+		}
+		return
+	}
+	if g.isHealing() && slices.ContainsFunc(call.reads, isMissing) {
+		g.set.Health[call.position].RecordMissingShard()
+	}
+	g.fetcher.RecordRotation(g.set.Index, call.position, isRotating)
+	g.policy.latency.AddSample(time.Since(call.startedAt))
+	g.set.Hedges.CreditRequests(1)
+}
+
+func (g *Gatherer) recordRaces() {
+	for _, call := range g.calls {
+		if call.isFinished {
+			g.set.Health[call.position].RecordTimelyRead()
+		} else if call.isLate {
+			g.set.Health[call.position].RecordLostRace()
+		}
+	}
+}
+
+// markLateCalls hedges the calls to disks that are no longer readable, and others as far as the set admits.
+func (g *Gatherer) markLateCalls(hedgeDelay time.Duration) {
+	// The other ranges of a span are already sources.
+	hedgeCost := max(1, g.Spans[0].Extent.DataShards+1-len(g.Spans[0].Ranges))
+	for _, call := range g.calls {
+		if call.isFinished || call.isLate {
+			continue
+		}
+		age := min(time.Since(call.startedAt), g.waited)
+		isLagging := age >= message.LagTimeout+2*hedgeDelay
+		if isLagging && !g.isHealing() && !g.set.IsOverloaded() {
+			g.set.Health[call.position].RecordStall()
+		}
+		call.isLate = !g.readable.Has(call.position) || age >= hedgeDelay && g.set.AdmitHedge(hedgeCost, isLagging)
+		if call.isLate {
+			g.fetcher.hedgedReads.Add(1)
+		}
+	}
+}
+
+func (r *shardRead) hasTransientError() bool {
+	return errors.Is(r.Err, transport.ErrNotSent) || errors.Is(r.Err, transport.ErrDisconnected) || errors.Is(r.Err, disk.ErrBusy)
+}
+
+// retryTransientFailures makes the disks of those reads eligible as sources again.
+func (g *Gatherer) retryTransientFailures() {
+	if !g.isRetryPending || g.waited < g.nextRetry {
+		return
+	}
+	g.isRetryPending = false
+	g.nextRetry = g.waited + readRetryInterval
+	for _, next := range g.Spans {
+		next.reads = slices.DeleteFunc(next.reads, (*shardRead).hasTransientError)
+	}
+}

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/extent/localshard"
+	"skerry/internal/extent/message"
+	"skerry/internal/format/rpc"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// maxQueuedBytes bounds the requests waiting for one disk. Each is charged
+	// its payload, and requestOverheadBytes for its goroutine and reply.
+	maxQueuedBytes       = 256 << 20
+	requestOverheadBytes = 32 << 10
+	// maxBulkReads bounds one disk's read buffers, and keeps downloads from
+	// filling the disk's queue ahead of small requests.
+	maxBulkReads = 8
+)
+
+// diskState is the protocol state of one of this server's disks.
+type diskState struct {
+	queuedBytes, bulkReads *semaphore.Weighted
+
+	mutex   sync.Mutex
+	uploads map[disk.ExtentID]*shardUpload
+	// abortedIDs keeps a write that arrives after its abort from starting a new upload.
+	abortedIDs recentIDs
+}
+
+func newDiskState() *diskState {
+	return &diskState{
+		queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
+		bulkReads:   semaphore.NewWeighted(maxBulkReads),
+		uploads:     make(map[disk.ExtentID]*shardUpload),
+	}
+}
+
+// diskRequest is a request that was admitted to a local disk.
+type diskRequest struct {
+	*transport.Request
+	localshard.Disk
+	viewDigest uint64
+	body       *wire.Decoder
+}
+
+// diskHandler returns the whole reply, in a buffer that the transport recycles.
+type diskHandler func(diskRequest) []byte
+
+func (s *Server) registerHandlers() {
+	for method, serve := range map[transport.Method]func(diskRequest) ([]byte, error){
+		rpc.WriteShard:     s.serveWrite,
+		rpc.ReadShard:      s.serveRead,
+		rpc.VerifyShard:    s.serveVerify,
+		rpc.RepairShard:    s.serveRepair,
+		rpc.GetExtentOwner: serveGetOwner,
+		rpc.ListExtents:    serveList,
+	} {
+		handler := func(request diskRequest) []byte { return message.AppendStatus(serve(request)) }
+		s.transport.Handle(method, func(request *transport.Request) {
+			if err := s.dispatchRequest(request, handler); err != nil {
+				request.Reply(message.AppendStatus(nil, err))
+			}
+		})
+	}
+	for method, handler := range map[transport.Method]diskHandler{rpc.BatchShards: s.serveBatch, rpc.PutShard: servePut} {
+		s.transport.Handle(method, func(request *transport.Request) {
+			if method == rpc.PutShard && s.tryServePlaceholder(request) {
+				return
+			}
+			if err := s.dispatchRequest(request, handler); err != nil {
+				request.Fail(err)
+			}
+		})
+	}
+}
+
+// dispatchRequest moves request off the transport's read loop, or refuses it.
+func (s *Server) dispatchRequest(request *transport.Request, handler diskHandler) error {
+	payload := request.Payload.Keep()
+	body := wire.NewDecoder(payload)
+	set, viewDigest, err := quorum.ReadPrefix(body, s.sets)
+	if err != nil {
+		return err
+	}
+	store, err := s.findStore(set.Index)
+	if err != nil {
+		return err
+	}
+	queuedBytes, cost := s.getDiskState(set.Index).queuedBytes, int64(len(payload)+requestOverheadBytes)
+	if !queuedBytes.TryAcquire(cost) {
+		return disk.ErrBusy
+	}
+	s.workers.Go(func() {
+		request.ReplyOwned(handler(diskRequest{Request: request, Disk: localshard.Disk{Store: store, Set: set}, viewDigest: viewDigest, body: body}))
+		buffer.Put(payload)
+		queuedBytes.Release(cost)
+	})
+	return nil
+}
+
+// findStore returns the local disk of set.
+func (s *Server) findStore(set int) (*disk.Store, error) {
+	if s.getDiskState(set) != nil {
+		if store := s.disks.Store(set); store != nil {
+			return store, nil
+		}
+	}
+	return nil, fmt.Errorf("set=%d: %w", set, disk.ErrOffline)
+}
