@@ -204,7 +204,28 @@ func (c *cluster) crashHost(h *host, survivalPercent int) {
 	p.resumeGoroutines()
 	h.fs = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survivalPercent, RNG: c.random.forkGenerator().Rand})
 	h.badSectors = copyBadSectors(h.badSectors)
+	if isPowerCut := survivalPercent < 100; isPowerCut {
+		c.destroyWrittenSectors(h, p.faults.ListUnsyncedSectors())
+	}
 	c.runInBackground(p, p.closeNode)
+}
+
+// destroyWrittenSectors destroys one of the unsynced sectors on each disk of a crashed host.
+func (c *cluster) destroyWrittenSectors(h *host, unsynced []faultfs.Sector) {
+	hasDestroyedSector := map[string]bool{}
+	for _, sector := range unsynced {
+		diskName, _, _ := strings.Cut(sector.Path[1:], "/")
+		if hasDestroyedSector[diskName] {
+			continue
+		}
+		isDestroyed, err := faultfs.DestroySector(h.fs, sector)
+		require.NoError(c.t, err)
+		if isDestroyed {
+			hasDestroyedSector[diskName] = true
+			c.logEvent("destroy sector server=%d path=%s offset=%d", h.index, sector.Path, sector.Offset)
+			c.addCount("destroyedSectors", 1)
+		}
+	}
 }
 
 func (c *cluster) runInBackground(p *process, function func()) {

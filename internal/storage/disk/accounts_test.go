@@ -79,6 +79,7 @@ func TestAccountsEqualAScanThroughCrashesAndIndexLoss(t *testing.T) {
 func TestRecordsOfFormatVersion1AreCountedDuringChanges(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		f := newFixtureWithFormat(t, format.Version1, enableAccounts)
+		f.options.SegmentSize *= 16 // Compaction would add checkpoints, each of which counts keys.
 		f.putKeys(accountedKeyCount, 1)
 		f.reopen()
 		require.Zero(t, f.summary.accounts, "the summary must keep its encoding")

@@ -49,7 +49,7 @@ func TestReadersContinuePastBadSectorAndReportLostKeys(t *testing.T) {
 	for name, read := range readers {
 		t.Run(name, func(t *testing.T) {
 			runInEachFormat(t, func(t *testing.T, f *fixture) {
-				f.putKeys(keyCount, 1)
+				f.putAdjacentKeys(keyCount, 1)
 				f.reopen()
 				var lostIndexes []int
 				var expectedKeys []string

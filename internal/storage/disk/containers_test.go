@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,7 +30,11 @@ const largeShardSize = maxLoggedExtentSize + 1000
 func runInEachFormat(t *testing.T, test func(*testing.T, *fixture)) {
 	for version := format.Oldest; version <= format.Newest; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
-			virtualtime.Test(t, func(t *testing.T) { test(t, newFixtureWithFormat(t, version)) })
+			virtualtime.Test(t, func(t *testing.T) {
+				f := newFixtureWithFormat(t, version)
+				synctest.Wait()
+				test(t, f)
+			})
 		})
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/storage/log"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/testutil/faultfs"
 )
 
@@ -123,17 +125,19 @@ func writeTestFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 }
 
 func TestTornTailVersusDamage(t *testing.T) {
-	// The segment has three groups of one entry, each of about 1,050 bytes.
+	// The segment has three groups of one entry, each of about 1,050 bytes and padded to one block.
+	const secondGroup, lastGroup = pagecache.BlockSize, 2 * pagecache.BlockSize
 	for name, test := range map[string]struct {
 		modify      func(segment []byte) []byte
 		recordCount uint64
 		isDamage    bool
 	}{
-		"truncated last group":      {func(b []byte) []byte { return b[:len(b)-1] }, 2, false},
-		"hole in last group":        {func(b []byte) []byte { clear(b[2560:3072]); return b }, 2, false},
+		"truncated last group":      {func(b []byte) []byte { return b[:lastGroup+1000] }, 2, false},
+		"truncated padding":         {func(b []byte) []byte { return b[:len(b)-1] }, 3, false},
+		"hole in last group":        {func(b []byte) []byte { clear(b[lastGroup+512:][:512]); return b }, 2, false},
 		"zeros after last group":    {func(b []byte) []byte { return append(b, make([]byte, 5000)...) }, 3, false},
-		"hole in earlier group":     {func(b []byte) []byte { clear(b[1024:1536]); return b }, 2, true},
-		"flipped bit in last group": {func(b []byte) []byte { b[len(b)-1005] ^= 1; return b }, 2, true},
+		"hole in earlier group":     {func(b []byte) []byte { clear(b[secondGroup:][:512]); return b }, 2, true},
+		"flipped bit in last group": {func(b []byte) []byte { b[lastGroup+log.PrefixSize+3] ^= 1; return b }, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {

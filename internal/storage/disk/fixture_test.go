@@ -104,6 +104,16 @@ func (f *fixture) putKeys(keyCount, token int) {
 	require.NoError(f.t, f.Sync(f.t.Context()))
 }
 
+// putAdjacentKeys is putKeys with one group per segment, so that no padding separates the entries.
+func (f *fixture) putAdjacentKeys(keyCount, token int) {
+	for index := range keyCount {
+		record := Record{Version: Version{Token: uint64(token)}, Header: []byte("header")}
+		_, err := f.Put(formatKey(index), record, generateShard(index, token), nil)
+		require.NoError(f.t, errors.Join(err, f.Mark(formatKey(index), record.Version)))
+	}
+	require.NoError(f.t, f.Sync(f.t.Context()))
+}
+
 func (f *fixture) getRecord(index int) Record {
 	records, err := f.Get(formatKey(index))
 	require.NoError(f.t, err)

@@ -83,7 +83,8 @@ func validateTable(data []byte, options sstable.ReaderOptions) error {
 }
 
 // rewriteTable writes a table's own content over it, which makes the drive remap its bad sectors.
-// No byte changes, so neither a concurrent reader nor a crash sees a difference.
+// No byte changes, so a concurrent reader sees no difference. A power loss may destroy a sector, but the
+// table on the medium is damaged already, and the index is then rebuilt in either case.
 func (s *Store) rewriteTable(path string, data []byte) (err error) {
 	file, err := s.device.MaintenanceFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

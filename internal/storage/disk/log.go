@@ -108,16 +108,17 @@ func (s *Store) sealSegmentLocked() {
 	}
 }
 
-// sealGroupLocked completes the open group, if any. In a pre-written segment the next group starts
-// in a new block, so its write neither reads nor endangers acknowledged bytes.
+// sealGroupLocked completes the open group, if any. The next group starts in a new block, because a
+// power loss can destroy the whole sector that is being written, on every disk at once.
 func (s *Store) sealGroupLocked() {
 	last := len(s.log.groups) - 1
 	if last < 0 || s.log.groups[last].isSealed {
 		return
 	}
-	if active := s.log.getActiveSegment(); active.isPrewritten() {
-		s.encodeEntryLocked(new(log.NewPaddingEntry(active.Size())))
-	}
+	padding := log.NewPaddingEntry(s.log.getActiveSegment().Size(), s.FormatVersion())
+	s.encodeEntryLocked(&padding)
+	s.space.free.Add(-int64(padding.Location.Size))
+	s.flashSpace.free.Add(-int64(padding.Location.Size))
 	s.log.groups[last].isSealed = true
 }
 

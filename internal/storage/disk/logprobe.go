@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
 	"skerry/internal/storage/pagecache"
 )
@@ -32,6 +33,7 @@ func (s *Store) probeLog(path string, offset int64) error {
 // segments, so any fixed selection may come to hold only those.
 func (s *Store) probeExistingBlocks(path string, offset int64) (err error) {
 	const samplesPerSegment = 16
+	path, _ = encryption.SplitNonce(path) // The search for a torn write reads a segment by its stored name.
 	s.mutex.Lock()
 	segments := slices.Clone(s.log.segments)
 	durableEnd := s.log.durableEnd

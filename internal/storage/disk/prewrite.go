@@ -20,7 +20,7 @@ import (
 // no metadata. Its file is always new: recovery recognizes a torn group by sectors of zeros, and would
 // take the stale bytes of a recycled file for damage.
 //
-// Pre-writing doubles the written bytes and pads each group, so a disk uses it only while its commits
+// Pre-writing doubles the written bytes, so a disk uses it only while its commits
 // are slow and small. journal/disk-prewritten-log.md has the measurements.
 const (
 	spareFile = logDirectory + "/" + flash.SpareName
@@ -170,7 +170,8 @@ func (s *Store) trimSegments() error {
 			if err != nil {
 				return err
 			}
-			return errors.Join(hookfs.Truncate(file, oversized.Size()), file.Close())
+			// A truncation within a block would rewrite that block.
+			return errors.Join(hookfs.Truncate(file, pagecache.RoundUp(oversized.Size())), file.Close())
 		})
 		if err != nil {
 			return err

@@ -42,13 +42,13 @@ func (f *fixture) getSpareState() spareState {
 }
 
 func runInEachLogLayout(t *testing.T, test func(*testing.T, *fixture), configure ...func(*Options)) {
+	configure = append(configure, func(options *Options) { options.SegmentSize *= 4 }) // 32 padded groups
 	t.Run("appended", func(t *testing.T) {
 		virtualtime.Test(t, func(t *testing.T) { test(t, newFixtureWithFormat(t, format.Version1, configure...)) })
 	})
 	t.Run("pre-written", func(t *testing.T) {
 		virtualtime.Test(t, func(t *testing.T) {
 			f := newFixture(t, configure...)
-			f.options.SegmentSize *= 4 // holds as many padded groups
 			f.isPrewriting = true
 			f.reopen()
 			test(t, f)
@@ -82,15 +82,15 @@ func TestSlowCommitsOverwriteWholeBlocksOfDurableZeros(t *testing.T) {
 	})
 }
 
-func TestFastCommitsAndFormatVersion1AreNotPadded(t *testing.T) {
+func TestFastCommitsAndFormatVersion1AreNotPrewritten(t *testing.T) {
 	runInEachFormat(t, func(t *testing.T, f *fixture) {
 		if f.FormatVersion() == format.Version1 {
 			f.faults.Inject(slowCommits)
 		}
-		const keyCount = 4 * prewriteScore
-		f.putKeys(keyCount, 1)
-		_, logSize := listFiles(t, f.memory, f.resolvePath(logDirectory))
-		require.Less(t, logSize, int64(keyCount*1200))
+		f.observeCalls(func(call hookfs.Call) {
+			assert.False(t, call.Operation == hookfs.Write && strings.HasSuffix(call.Path, spareFile))
+		})
+		f.putKeys(4*prewriteScore, 1)
 	})
 }
 
@@ -155,7 +155,10 @@ func TestMarksShareTheCommitsOfLaterPuts(t *testing.T) {
 		require.Equal(t, before+20, f.Stats().Fsyncs)
 		time.Sleep(lazyCommitDelay / 2)
 		require.Equal(t, before+21, f.Stats().Fsyncs)
-	}, func(options *Options) { options.CheckpointInterval = time.Hour })
+	}, func(options *Options) {
+		options.CheckpointInterval = time.Hour
+		options.SegmentSize = 1 << 20
+	})
 }
 
 func TestExt4FreesUnusedEndOfPrewrittenSegment(t *testing.T) {

@@ -90,7 +90,7 @@ func TestGroupCommit(t *testing.T) {
 		synctest.Wait()
 		f.openImage(f.cloneDurableFiles())
 		require.Equal(t, "value", string(f.State("name")))
-	}, func(options *Options) { options.MaxPendingBytes = 20_500 })
+	}, func(options *Options) { options.MaxPendingBytes = 23_500 }) // one padded entry, and 19 that share a group
 }
 
 func TestScanMergesIndexAndOverlay(t *testing.T) {
@@ -121,7 +121,7 @@ func TestScanMergesIndexAndOverlay(t *testing.T) {
 
 func TestSequentialReads(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.putKeys(100, 1)
+		f.putAdjacentKeys(100, 1)
 		var refs []ShardRef
 		for position, done := uint64(0), false; !done; {
 			var keys []string

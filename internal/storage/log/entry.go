@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format"
 	"skerry/internal/storage/pagecache"
 )
 
@@ -36,7 +37,7 @@ const (
 	KindRelocate
 	KindMark
 	KindRemove
-	// KindPadding ends each group of a pre-written segment at a block boundary. It needs format.Version2.
+	// KindPadding ends a group at a block boundary. It needs format.Version2.
 	KindPadding
 	KindTruncated
 )
@@ -99,11 +100,19 @@ func NewVersionEntry(kind Kind, t Table, key string, version Version) Entry {
 // paddingBytes are not zero, because zeros denote a sector that was never written.
 var paddingBytes = bytes.Repeat([]byte{0xff}, pagecache.BlockSize)
 
-// NewPaddingEntry returns an entry that starts at fileOffset and ends at a block boundary.
-func NewPaddingEntry(fileOffset int64) Entry {
-	shardOffset := fileOffset + MinEntrySize
-	shard := paddingBytes[:pagecache.RoundUp(shardOffset)-shardOffset]
-	return Entry{Operation: Operation{Kind: KindPadding}, Shard: shard, ShardChecksum: xxh3.Hash(shard)}
+// NewPaddingEntry returns an entry without effect that starts at fileOffset and ends at a block boundary.
+func NewPaddingEntry(fileOffset int64, version format.Version) Entry {
+	padding := Entry{Operation: Operation{Kind: KindPadding}}
+	if version == format.Version1 {
+		// That version lacks KindPadding, but ignores the mark of an absent key. The keys differ, because
+		// a replay compares each mark with all earlier operations on its key.
+		key := binary.BigEndian.AppendUint64(nil, uint64(fileOffset))
+		padding = NewVersionEntry(KindMark, StateTable, string(key), Version{})
+	}
+	shardOffset := fileOffset + MinEntrySize + int64(len(padding.Key))
+	padding.Shard = paddingBytes[:pagecache.RoundUp(shardOffset)-shardOffset]
+	padding.ShardChecksum = xxh3.Hash(padding.Shard)
+	return padding
 }
 
 func (e *Entry) IsShardValid() bool {

@@ -74,6 +74,7 @@ type FS struct {
 	vfs.FS
 	// BadSectors holds the unreadable sectors.
 	BadSectors *BadSectors
+	unsynced   unsyncedSectors
 
 	mutex  sync.Mutex
 	faults []*activeFault // copied on write
@@ -122,6 +123,9 @@ func (fs *FS) applyFaults(call hookfs.Call) (int, error) {
 		flipsBit = flipsBit || fault.FlipsBit
 	}
 	size, err := fs.BadSectors.runCall(call)
+	if err == nil {
+		fs.unsynced.observeCall(call)
+	}
 	if flipsBit && call.Operation == hookfs.Read && size > 0 {
 		call.Data[size/2] ^= 1
 	}
