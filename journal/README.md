@@ -9,6 +9,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [Combining a hot key's requests](hot-key-combining.md)
 - [Inline objects: shard count, size limit and device operations](inline-shards.md)
 - [Writes that arrive late](late-writes.md)
+- [Late writes by signing time, 507, and unknown outcomes](send-time.md)
 - [The cost of a listing, and 480 servers](listing-cost.md)
 - [Listing after many deletions](listing-tombstones.md)
 - [Per-key locks or range locks](lock-granularity.md)
