@@ -77,7 +77,9 @@ func (b *Batch) getMessage(server int) *batchMessage {
 // Send sends the messages, whose handler is registered under method.
 func (b *Batch) Send(t *transport.Transport, class transport.Class, method transport.Method) {
 	for _, message := range b.messages {
-		t.Go(message.server, class, method, defaultReplyTimeout, message.handleReply, message.encoded)
+		owner := message.calls[0].round.plan.Owner
+		options := transport.CallOptions{Class: class, Method: method, Timeout: defaultReplyTimeout, Owner: owner}
+		t.StartCall(message.server, options, message.handleReply, message.encoded)
 		buffer.Put(message.encoded)
 	}
 }

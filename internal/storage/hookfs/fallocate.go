@@ -20,6 +20,18 @@ func PunchHole(file vfs.File, offset, size int64) error {
 // transparentFile is a wrapper whose offsets are those of the file that it wraps.
 type transparentFile interface{ UnwrapFile() vfs.File }
 
+// UnwrapFile returns the file below all hooks and other wrappers that keep its offsets.
+func UnwrapFile(file vfs.File) vfs.File {
+	switch wrapper := file.(type) {
+	case transparentFile:
+		return UnwrapFile(wrapper.UnwrapFile())
+	case *hookedFile:
+		return UnwrapFile(wrapper.File)
+	default:
+		return file
+	}
+}
+
 // callFallocate supplies the modes that vfs.File lacks. A hook sees the call as Modify.
 func callFallocate(file vfs.File, mode uint32, offset, size int64) error {
 	if wrapper, isWrapper := file.(transparentFile); isWrapper {

@@ -83,8 +83,7 @@ func isMediumError(err error) bool {
 
 // scheduleRead queues a read that needs a seek. Most index reads are served by the page cache.
 func (x *Index) scheduleRead(call hookfs.Call) (size int, err error) {
-	needsSeek := x.device.IsFileRotating(call.Path) && call.File.Fd() != vfs.InvalidFd &&
-		!pagecache.Contains(call.File, call.Offset, len(call.Data))
+	needsSeek := x.device.IsFileRotating(call.Path) && pagecache.NeedsDeviceRead(call.File, call.Offset, len(call.Data))
 	if !needsSeek {
 		return call.Run()
 	}

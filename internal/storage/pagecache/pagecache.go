@@ -13,14 +13,30 @@ import (
 	"golang.org/x/sys/unix"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/storage/hookfs"
 )
 
 // BlockSize is the alignment of direct I/O in bytes: the physical sector size of current disks.
 const BlockSize = 4096
 
+// Model is a file without a descriptor that has its own page cache, as those of package modeldisk do.
+type Model interface {
+	IsCached(offset int64, size int) bool
+}
+
+// NeedsDeviceRead reports whether reading size bytes at offset waits for a device. It is false for an in-memory file.
+func NeedsDeviceRead(file vfs.File, offset int64, size int) bool {
+	_, isModel := hookfs.UnwrapFile(file).(Model)
+	hasDevice := isModel || file.Fd() != vfs.InvalidFd
+	return hasDevice && !Contains(file, offset, size)
+}
+
 // Contains reports whether size bytes at offset can be read without I/O. It starts none, unlike a
 // read with RWF_NOWAIT.
 func Contains(file vfs.File, offset int64, size int) bool {
+	if model, isModel := hookfs.UnwrapFile(file).(Model); isModel {
+		return model.IsCached(offset, size)
+	}
 	pageSize := os.Getpagesize()
 	skippedSize := int(offset % int64(pageSize))
 	length := skippedSize + size

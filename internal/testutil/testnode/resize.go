@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
@@ -43,7 +42,7 @@ func (c *Cluster) AddServers(serverCount, disksPerServer int) (ids []int) {
 	for id := request.FirstID; id < len(grown.Servers); id++ {
 		ids = append(ids, id)
 		c.Nodes = append(c.Nodes, nil)
-		c.filesystems = append(c.filesystems, vfs.NewCrashableMem())
+		c.filesystems = append(c.filesystems, c.newFilesystem())
 		disks := server.DescribeDisks(grown, id)
 		disks.Layout = coordinator.Layout
 		_, err := disks.FormatDisks(c.FS(id))

@@ -23,6 +23,7 @@ import (
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/modeldisk"
 )
 
 // The root access key of every Cluster.
@@ -44,6 +45,8 @@ type Options struct {
 	Heal                                     heal.Settings
 	// FormatVersion is the cluster's initial format version. The default is format.Newest.
 	FormatVersion format.Version
+	// HasHardDisks gives every disk the service times of package modeldisk. It requires virtual time, and rules out Crash.
+	HasHardDisks bool
 	// Seed determines the network's jitter.
 	Seed   uint64
 	Logger *slog.Logger
@@ -63,6 +66,7 @@ type Cluster struct {
 	t           testing.TB
 	options     Options
 	filesystems []*vfs.MemFS
+	hardDisks   map[int]map[string]*modeldisk.Disk // by server and path
 }
 
 // DiskPath returns the directory of a disk in its server's filesystem.
@@ -98,11 +102,11 @@ func Start(t testing.TB, options Options) *Cluster {
 	serverCount := len(cluster.Servers)
 	c := &Cluster{
 		Config: cluster, Topology: cluster.Topology, Network: memnet.New(options.Seed),
-		Nodes: make([]*server.Node, serverCount), t: t, options: options,
+		Nodes: make([]*server.Node, serverCount), t: t, options: options, hardDisks: map[int]map[string]*modeldisk.Disk{},
 	}
 	t.Cleanup(c.Close)
 	for index := range serverCount {
-		c.filesystems = append(c.filesystems, vfs.NewCrashableMem())
+		c.filesystems = append(c.filesystems, c.newFilesystem())
 		_, err := server.DescribeDisks(cluster, index).FormatDisks(c.FS(index))
 		require.NoError(t, err)
 		c.Restart(index)
@@ -137,6 +141,10 @@ func (c *Cluster) Restart(index int) {
 		Config: c.Config, Self: index, Logger: c.options.Logger.With("server", index),
 		Listener: listener, Dial: c.Network.Dialer(c.Address(index)),
 		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize},
+	}
+	if c.options.HasHardDisks {
+		options.Store.FS = modeldisk.Mount(c.FS(index), c.GetHardDisks(index))
+		options.Store.SegmentSize = hardDiskSegmentSize
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&options)
