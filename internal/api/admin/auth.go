@@ -77,6 +77,9 @@ func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Re
 	if err != nil {
 		return nil, err
 	}
+	if authorization.IsVersion2 {
+		return nil, sigv4.ErrUnsupportedScheme // It does not sign the arguments of a query or command.
+	}
 	payload, err := authorization.OpenPayload(r.Body, nil)
 	if err != nil {
 		return nil, err

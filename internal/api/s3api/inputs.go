@@ -59,6 +59,10 @@ func mergeInputs(groups ...inputs) inputs {
 // checkInputs refuses the headers and query parameters that op would ignore. It must follow
 // authentication, which turns x-amz-* parameters into headers.
 func (r *request) checkInputs(op *operation) error {
+	if r.authorization.IsVersion2 && !op.acceptsVersion2() {
+		return fmt.Errorf(`%w: Signature Version 2 does not sign the parameters of %s; in boto3, set Config(signature_version="s3v4")`,
+			sigv4.ErrUnsupportedScheme, op.name)
+	}
 	for name, values := range r.header {
 		if !isS3Header(name) {
 			continue
@@ -73,6 +77,18 @@ func (r *request) checkInputs(op *operation) error {
 		}
 	}
 	return nil
+}
+
+// acceptsVersion2 is false if the holder of a Version 2 URL could select other data by changing or
+// removing a parameter of op, such as the prefix of a listing.
+func (op *operation) acceptsVersion2() bool {
+	for name := range op.parameters {
+		selectsPageOfSignedUpload := name == "max-parts" || name == "part-number-marker"
+		if !sigv4.IsSignedInVersion2(name) && !selectsPageOfSignedUpload {
+			return false
+		}
+	}
+	return true
 }
 
 // isS3Header reports whether a header asks for a behaviour of the operation. The others describe

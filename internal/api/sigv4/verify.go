@@ -44,6 +44,8 @@ type Verifier struct{ keys keyCache }
 type Authorization struct {
 	// SignedAt is the time of a signature in the header. It is zero for a presigned URL.
 	SignedAt time.Time
+	// IsVersion2 marks a signature that covers neither the body nor most query parameters; see IsSignedInVersion2.
+	IsVersion2 bool
 
 	payloadHash string
 	timestamp   string

@@ -41,7 +41,7 @@ func verifyVersion2(r *http.Request, query url.Values, hostBucket string, getSec
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(query.Get("Signature"))) {
 		return Authorization{}, ErrSignatureMismatch
 	}
-	return Authorization{payloadHash: UnsignedPayload}, nil
+	return Authorization{IsVersion2: true, payloadHash: UnsignedPayload}, nil
 }
 
 func buildVersion2Message(r *http.Request, query url.Values, hostBucket string) []byte {
@@ -58,7 +58,7 @@ func buildVersion2Message(r *http.Request, query url.Values, hostBucket string) 
 	}
 	separator := "?"
 	for _, name := range slices.Sorted(maps.Keys(query)) {
-		if !isVersion2Subresource(name) {
+		if !IsSignedInVersion2(name) {
 			continue
 		}
 		b = append(b, separator+name...)
@@ -70,8 +70,8 @@ func buildVersion2Message(r *http.Request, query url.Values, hostBucket string) 
 	return b
 }
 
-// isVersion2Subresource reports whether a Version 2 signature covers the query parameter.
-func isVersion2Subresource(name string) bool {
+// IsSignedInVersion2 reports whether a Version 2 signature covers the query parameter.
+func IsSignedInVersion2(name string) bool {
 	switch name {
 	case "accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging",
 		"metrics", "notification", "object-lock", "partNumber", "policy", "replication", "requestPayment",

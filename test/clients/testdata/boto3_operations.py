@@ -74,8 +74,11 @@ class Boto3Test(unittest.TestCase):
             with self.assertRaisesRegex(urllib.error.HTTPError, "403"):
                 urllib.request.urlopen(url.replace("presigned/", "other/"))
             url = client.generate_presigned_url("list_objects", {"Bucket": BUCKET, "Prefix": "presigned/"})
-            with urllib.request.urlopen(url) as response:
-                self.assertIn(b"<Key>presigned/", response.read())
+            if client is version4:
+                with urllib.request.urlopen(url) as response:
+                    self.assertIn(b"<Key>presigned/", response.read())
+            with self.assertRaisesRegex(urllib.error.HTTPError, "403" if client is version4 else "400"):
+                urllib.request.urlopen(url.replace("prefix=presigned", "prefix=other"))
             target["UploadId"] = client.create_multipart_upload(**target)["UploadId"]
             url = client.generate_presigned_url("upload_part", {**target, "PartNumber": 1})
             urllib.request.urlopen(urllib.request.Request(url, b"part", {"Content-Type": ""}, method="PUT")).close()
