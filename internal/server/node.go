@@ -203,7 +203,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
 	}
 	n.Keys, err = access.NewKeyStore(access.Options{
-		Layout: n.Layout, Records: n.Records, Gate: n.Gate, RootKeys: rootKeys,
+		Layout: n.Layout, Records: n.Records, Gate: n.Gate, Stalls: n.Transport.Clock().Stalls(), RootKeys: rootKeys,
 		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})
 	if err != nil {

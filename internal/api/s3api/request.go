@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,10 +34,13 @@ type request struct {
 
 	authorization sigv4.Authorization
 	accessKey     *access.Key
-	audit         auditDetails
-	ticket        admission.Ticket
-	transfer      *admission.Transfer // nil unless a body is being streamed
-	body          bodyReader
+	// hasUnconfirmedKey is true while a read has not passed confirmAccessKey.
+	hasUnconfirmedKey bool
+
+	audit    auditDetails
+	ticket   admission.Ticket
+	transfer *admission.Transfer // nil unless a body is being streamed
+	body     bodyReader
 
 	writer                http.ResponseWriter
 	connection            *httpserver.Connection // nil unless a Server accepted the request
@@ -130,7 +134,9 @@ func (r *request) serve(hostBucket string) error {
 	if err := client.CheckArrivalAge(r.ctx); err != nil {
 		return err
 	}
-	return op.serve(r)
+	r.hasUnconfirmedKey = op.role == access.ReadOnly
+	err := op.serve(r)
+	return cmp.Or(r.confirmAccessKey(), err) // An error such as NoSuchKey also describes the bucket.
 }
 
 func (r *request) authenticate(hostBucket string) (err error) {
@@ -144,6 +150,17 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		return string(key.Secret), nil
 	})
 	r.audit.isAuthenticated = err == nil
+	return err
+}
+
+// confirmAccessKey looks up the key of a read again, before its response starts. A machine that was frozen
+// with its clock trusts its cached keys until it hears from a peer, which the read's quorum guarantees.
+func (r *request) confirmAccessKey() error {
+	if !r.hasUnconfirmedKey {
+		return nil
+	}
+	r.hasUnconfirmedKey = false
+	_, err := r.options.Keys.LookupKey(r.ctx, r.accessKey.ID)
 	return err
 }
 

@@ -38,6 +38,7 @@ func (r *request) writeHeader(status int) {
 
 // writeEmpty sends status without a body if err is nil. It returns err.
 func (r *request) writeEmpty(status int, err error) error {
+	err = cmp.Or(r.confirmAccessKey(), err)
 	if err == nil {
 		r.writeHeader(status)
 	}
@@ -59,6 +60,9 @@ func (r *request) writeEncodedXML(status int, encoded []byte) error {
 // for the first of them, so an earlier failure still gets an error response.
 func (r *request) Write(p []byte) (n int, err error) {
 	if r.observation.Status == 0 {
+		if err := r.confirmAccessKey(); err != nil {
+			return 0, err
+		}
 		r.writeHeader(r.bodyStatus)
 	}
 	n, err = r.transfer.TrackClientIO(r.writeBatch, p)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/stall"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/kv"
@@ -30,6 +31,8 @@ type Options struct {
 	Layout  *topology.Tracker
 	Records *kv.Service
 	Gate    *format.Gate
+	// Stalls measures ages. Unlike the system clocks, it includes the time for which the machine was frozen.
+	Stalls *stall.Monitor
 	// RootKeys maps the ID of each root key to its secret. A rotation has two.
 	RootKeys map[string]Secret
 	// ClusterSecrets has the cluster secret, followed during a rotation by the previous one.
@@ -43,6 +46,7 @@ type Options struct {
 type KeyStore struct {
 	roots  table
 	store  *store
+	stalls *stall.Monitor
 	logger *slog.Logger
 	cancel context.CancelFunc
 
@@ -70,6 +74,7 @@ func NewKeyStore(options Options) (*KeyStore, error) {
 		store: &store{
 			records: options.Records, layout: options.Layout, keyring: derivedKeys, lifetime: lifetime,
 		},
+		stalls:          options.Stalls,
 		logger:          options.Logger,
 		cancel:          cancel,
 		refreshRequests: make(chan struct{}, 1),

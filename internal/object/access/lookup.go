@@ -26,15 +26,24 @@ const (
 // snapshot is the immutable state of the cache after one refresh attempt.
 type snapshot struct {
 	keys       table
-	readAt     time.Time     // start of the last successful attempt
+	readAt     clockReading  // start of the last successful attempt
 	attempt    uint64        // sequence number of the last attempt
 	err        error         // of the last attempt
 	superseded chan struct{} // closed when the next snapshot is published
 }
 
-// getAge also consults the wall clock, because the monotonic clock stops while a machine is suspended.
-func (s *snapshot) getAge(now time.Time) time.Duration {
-	return max(now.Sub(s.readAt), now.Round(0).Sub(s.readAt))
+// clockReading is one instant by two clocks.
+type clockReading struct {
+	monitor time.Duration // of the stall.Monitor, which includes a freeze once a peer has revealed it
+	wall    time.Time     // which includes a suspension of the machine at once
+}
+
+func (s *KeyStore) readClocks() clockReading {
+	return clockReading{monitor: s.stalls.Now(), wall: time.Now().Round(0)}
+}
+
+func (s *snapshot) getAge(now clockReading) time.Duration {
+	return max(now.monitor-s.readAt.monitor, now.wall.Sub(s.readAt.wall))
 }
 
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
@@ -44,14 +53,14 @@ func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
 		return root, nil
 	}
 	key, err := s.lookUpStoredKey(ctx, id)
-	if err == nil && !key.Expires.IsZero() && !time.Now().Before(key.Expires) {
+	if err == nil && !key.Expires.IsZero() && s.stalls.ConvertWallTime(key.Expires) <= s.stalls.Now() {
 		return nil, fmt.Errorf("%w: it has expired", ErrUnknownKey)
 	}
 	return key, err
 }
 
 func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
-	arrival, lastEarlierAttempt := time.Now(), s.attemptCount.Load()
+	arrival, lastEarlierAttempt := s.readClocks(), s.attemptCount.Load()
 	for {
 		current := s.snapshot.Load()
 		key, found := current.keys[id]
@@ -77,7 +86,7 @@ func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error)
 		s.requestRefresh()
 		var monitorDeadline <-chan time.Time
 		if isMonitor {
-			monitorDeadline = time.After(monitorTimeout - time.Since(arrival))
+			monitorDeadline = time.After(monitorTimeout - (s.stalls.Now() - arrival.monitor))
 		}
 		select {
 		case <-current.superseded:
@@ -95,7 +104,7 @@ func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error)
 func (s *KeyStore) mayBeStored(id string, current *snapshot) bool {
 	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
 	// started without that secret, so its first successful read returns all of them.
-	if current.readAt.IsZero() {
+	if current.readAt.wall.IsZero() {
 		return hasIDSyntax(id)
 	}
 	return s.store.keyring.verifyID(id)
@@ -130,7 +139,7 @@ func (s *KeyStore) serveRefreshRequests(ctx context.Context) {
 }
 
 func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapshot {
-	next := &snapshot{readAt: time.Now(), attempt: s.attemptCount.Add(1), superseded: make(chan struct{})}
+	next := &snapshot{readAt: s.readClocks(), attempt: s.attemptCount.Add(1), superseded: make(chan struct{})}
 	if next.keys, next.err = s.store.readTable(ctx); next.err != nil {
 		next.keys, next.readAt = previous.keys, previous.readAt
 		if previous.err == nil && ctx.Err() == nil {
