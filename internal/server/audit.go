@@ -2,29 +2,28 @@ package server
 
 import (
 	"fmt"
-	"io"
-	"path/filepath"
+	"log/slog"
 
 	"skerry/internal/api/audit"
 	"skerry/internal/config"
 )
 
-// openAuditOutput returns nil if no audit directory is configured.
-func openAuditOutput(settings config.AuditSettings, serverName string) (io.WriteCloser, error) {
+// openAuditOutputs returns nil if no audit directory is configured.
+func openAuditOutputs(settings config.AuditSettings, serverName string, logger *slog.Logger) (*audit.Outputs, error) {
 	if settings.Directory == "" {
 		return nil, nil
 	}
-	output, err := audit.OpenFiles(filepath.Join(settings.Directory, serverName+".jsonl"), settings.MaxBytes)
+	outputs, err := audit.OpenFiles(settings.Directory, serverName, settings.MaxBytes, logger)
 	if err != nil {
 		return nil, fmt.Errorf("open the log in audit.directory: %w", err)
 	}
-	return output, nil
+	return outputs, nil
 }
 
 func newAuditLog(options NodeOptions) *audit.Log {
 	return audit.NewLog(audit.Options{
 		Server:         options.Config.Servers[options.Self].Name,
-		Output:         options.AuditOutput,
+		Outputs:        options.AuditOutputs,
 		TrustedProxies: options.Config.Audit.TrustedProxies,
 		Logger:         options.Logger,
 	})

@@ -4,7 +4,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -65,8 +64,8 @@ type NodeOptions struct {
 	Store       disk.Options
 	IsMountRoot func(path string) bool
 
-	// AuditOutput is audit.Options.Output.
-	AuditOutput io.WriteCloser
+	// AuditOutputs is audit.Options.Outputs.
+	AuditOutputs *audit.Outputs
 
 	// BeforeStart, if set, may register further transport handlers and observers.
 	BeforeStart func(*Node)

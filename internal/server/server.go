@@ -64,7 +64,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	resources.applyDefaults(&nodeOptions)
-	if nodeOptions.AuditOutput, err = openAuditOutput(options.Config.Audit, self.Name); err != nil {
+	if nodeOptions.AuditOutputs, err = openAuditOutputs(options.Config.Audit, self.Name, options.Logger); err != nil {
 		return err
 	}
 	node, err := NewNode(nodeOptions)

@@ -23,11 +23,14 @@ var ErrBadCredentials = errors.New("the access key or secret key is wrong")
 // CheckSecret returns the access key id if secret is its secret key.
 func (s *CommandServer) CheckSecret(ctx context.Context, id, secret string) (*access.Key, error) {
 	key, err := s.lookUpKey(ctx, id)
-	if err == nil && subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
+	if err != nil {
+		return nil, err
+	}
+	if subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
 		return nil, ErrBadCredentials
 	}
-	audit.GetEntry(ctx).IsAuthenticated = err == nil
-	return key, err
+	audit.GetEntry(ctx).SetAuthenticatedKey(key)
+	return key, nil
 }
 
 func (s *CommandServer) lookUpKey(ctx context.Context, id string) (*access.Key, error) {
@@ -85,7 +88,10 @@ func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Re
 		return nil, err
 	}
 	body, err := io.ReadAll(payload)
-	audit.GetEntry(r.Context()).IsAuthenticated = err == nil
+	if err != nil {
+		return nil, err
+	}
+	audit.GetEntry(r.Context()).SetAuthenticatedKey(key)
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	return key, err
+	return key, nil
 }

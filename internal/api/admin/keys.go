@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"skerry/internal/api/audit"
@@ -81,6 +82,8 @@ func (s *CommandServer) ListKeys(ctx context.Context) ([]Key, error) {
 
 // RevokeKey deletes an access key.
 func (s *CommandServer) RevokeKey(ctx context.Context, id KeyID) (KeyID, error) {
+	entry := audit.GetEntry(ctx)
+	entry.Parameters = strings.ReplaceAll(entry.Parameters, id.AccessKey, audit.RedactUnverifiedKey(id.AccessKey))
 	return id, s.options.Keys.RevokeKey(ctx, id.AccessKey)
 }
 

@@ -4,12 +4,14 @@ package audit
 import (
 	"net/http"
 	"time"
+
+	"skerry/internal/object/access"
 )
 
 const (
 	// maxTextBytes holds any valid bucket and key, and bounds what a client can add to a line.
 	maxTextBytes = 1100
-	// maxUnverifiedKeyBytes holds a generated access key, but not a secret key that was typed in its place.
+	// maxUnverifiedKeyBytes holds a generated access key, but not a secret key.
 	maxUnverifiedKeyBytes = 20
 )
 
@@ -25,7 +27,9 @@ type Entry struct {
 	// AccessKey is only a claim unless IsAuthenticated.
 	AccessKey       string `json:"access_key,omitempty"`
 	IsAuthenticated bool   `json:"authenticated"`
-	IsPresigned     bool   `json:"presigned,omitempty"`
+	// KeyDescription identifies the owner of an authenticated key, also after its revocation.
+	KeyDescription string `json:"key_description,omitempty"`
+	IsPresigned    bool   `json:"presigned,omitempty"`
 
 	Operation string `json:"operation"`
 	Bucket    string `json:"bucket,omitempty"`
@@ -35,6 +39,8 @@ type Entry struct {
 	Range     string `json:"range,omitempty"`
 	UploadID  string `json:"upload_id,omitempty"`
 	Part      string `json:"part,omitempty"`
+	// Rule is the ID of the lifecycle rule that caused a deletion.
+	Rule string `json:"rule,omitempty"`
 	// Parameters is the body of an admin command, or the query string of an admin query.
 	Parameters string `json:"parameters,omitempty"`
 
@@ -54,6 +60,21 @@ type Deletion struct {
 	Error string `json:"error,omitempty"`
 }
 
+// SetAuthenticatedKey records that the client has proved to hold key.
+func (e *Entry) SetAuthenticatedKey(key *access.Key) {
+	e.AccessKey = key.ID
+	e.IsAuthenticated = true
+	e.KeyDescription = key.Description
+}
+
+// RedactUnverifiedKey returns id, unless it is long enough to be a secret key that was typed in its place.
+func RedactUnverifiedKey(id string) string {
+	if len(id) > maxUnverifiedKeyBytes {
+		return "[redacted]"
+	}
+	return id
+}
+
 // isFailedLogin excludes the requests whose key could not be looked up.
 func (e *Entry) isFailedLogin() bool {
 	return e.AccessKey != "" && !e.IsAuthenticated && e.Status <= http.StatusForbidden
@@ -61,8 +82,8 @@ func (e *Entry) isFailedLogin() bool {
 
 // limitClientText shortens the fields whose length the client controls.
 func (e *Entry) limitClientText() {
-	if !e.IsAuthenticated && len(e.AccessKey) > maxUnverifiedKeyBytes {
-		e.AccessKey = "[redacted]"
+	if !e.IsAuthenticated {
+		e.AccessKey = RedactUnverifiedKey(e.AccessKey)
 	}
 	for _, field := range [...]*string{&e.Operation, &e.Bucket, &e.Key, &e.Prefix, &e.Source, &e.Range, &e.UploadID, &e.Part} {
 		*field = truncateText(*field)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"time"
 )
@@ -23,21 +24,36 @@ func (l *Log) WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		started := time.Now()
 		entry := &Entry{Operation: r.Method + " " + r.URL.Path, Status: http.StatusOK}
+		// A handler that aborts its response panics, possibly after it has sent data.
+		entry.Error = "Aborted"
+		defer l.recordInternalRequest(r, started, entry)
 		next.ServeHTTP(responseRecorder{ResponseWriter: w, entry: entry}, r.WithContext(context.WithValue(r.Context(), entryKey{}, entry)))
-		isDenied := entry.Status == http.StatusUnauthorized || entry.Status == http.StatusForbidden
-		if entry.AccessKey == "" && !isDenied {
-			return
-		}
-		entry.isAdminAction = entry.IsAuthenticated && r.Method == http.MethodPost
-		if !entry.isAdminAction {
-			query := r.URL.Query()
-			// With its signature, a presigned request could be repeated by a reader of the log.
-			query.Del("X-Amz-Signature")
-			query.Del("Signature")
-			entry.Parameters = query.Encode()
-		}
-		l.Record(r, started, entry)
+		entry.Error = ""
 	})
+}
+
+func (l *Log) recordInternalRequest(r *http.Request, started time.Time, entry *Entry) {
+	isDenied := entry.Status == http.StatusUnauthorized || entry.Status == http.StatusForbidden
+	if entry.AccessKey == "" && !isDenied {
+		return
+	}
+	entry.isAdminAction = entry.IsAuthenticated && r.Method == http.MethodPost
+	if !entry.isAdminAction {
+		query := r.URL.Query()
+		maps.DeleteFunc(query, func(name string, _ []string) bool { return !isLoggedParameter(name) })
+		entry.Parameters = query.Encode()
+	}
+	l.Record(r, started, entry)
+}
+
+// isLoggedParameter reports whether a handler reads the query parameter. Any other may hold
+// a signature, or a secret key that a client has put into the URL by mistake.
+func isLoggedParameter(name string) bool {
+	switch name {
+	case "bucket", "key", "verify", "limit", "contended", "disk", "name", "since", "seconds", "debug":
+		return true
+	}
+	return false
 }
 
 type responseRecorder struct {

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -10,56 +12,98 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"skerry/internal/base/linebuffer"
 )
 
-// Anyone can fail to log in, so the rate of those lines in the server's log is limited.
+// Anyone can send a request without a valid key, so the rate of their lines is limited.
 const (
+	// These apply to the server's log.
 	failedLoginsPerSecond = 10
 	failedLoginBurst      = 100
+	// These apply to Outputs.Unauthenticated. The rate allows about 400 ordinary lines a second.
+	unauthenticatedBytesPerSecond = 128 << 10
+	unauthenticatedBurstBytes     = 1 << 20
+)
+
+const (
+	flushInterval = 100 * time.Millisecond
+	// maxBufferedBytes holds about 20,000 lines, and any single line.
+	maxBufferedBytes = 7 << 20
 )
 
 // Options configures a Log.
 type Options struct {
 	Server string
-	// Output receives a line for every request, and is closed by Log.Close. It may be nil.
-	Output io.WriteCloser
+	// Outputs receive a line for every request, and are closed by Log.Close. It may be nil.
+	Outputs *Outputs
 	// TrustedProxies may name the client in X-Forwarded-For.
 	TrustedProxies []netip.Prefix
-	// Logger receives admin actions and failed logins, with or without Output.
+	// Logger receives admin actions and failed logins, with or without Outputs. It must not block.
 	Logger *slog.Logger
 }
 
 // Log is the audit log of one server. It is safe for concurrent use.
 type Log struct {
-	options      Options
-	writer       *lineWriter // nil without Options.Output
-	failedLogins *rate.Limiter
-	droppedCount atomic.Uint64
+	options                        Options
+	authenticated, unauthenticated *linebuffer.Writer // nil without Options.Outputs
+	unauthenticatedBytes           *rate.Limiter
+	failedLogins                   *rate.Limiter
+	failureReports                 rate.Sometimes
+	// droppedLoginCount counts the failed logins that are missing from the server's log.
+	droppedLoginCount atomic.Uint64
 }
 
 // NewLog returns a running Log.
 func NewLog(options Options) *Log {
-	l := &Log{options: options, failedLogins: rate.NewLimiter(failedLoginsPerSecond, failedLoginBurst)}
-	if options.Output != nil {
-		l.writer = startLineWriter(options, &l.droppedCount)
+	l := &Log{
+		options:              options,
+		unauthenticatedBytes: rate.NewLimiter(unauthenticatedBytesPerSecond, unauthenticatedBurstBytes),
+		failedLogins:         rate.NewLimiter(failedLoginsPerSecond, failedLoginBurst),
+		failureReports:       rate.Sometimes{Interval: time.Minute},
+	}
+	if l.RecordsAllRequests() {
+		l.authenticated = l.startWriter(options.Outputs.Authenticated)
+		l.unauthenticated = l.startWriter(options.Outputs.Unauthenticated)
 	}
 	return l
 }
 
+func (l *Log) startWriter(output io.Writer) *linebuffer.Writer {
+	return linebuffer.StartWriter(linebuffer.Options{
+		Output: output, MaxBytes: maxBufferedBytes, FlushInterval: flushInterval,
+		FormatGap: func(droppedCount uint64) []byte {
+			return fmt.Appendf(nil, `{"time":%q,"server":%q,"operation":"LinesDropped","count":%d}`+"\n",
+				time.Now().UTC().Format(time.RFC3339Nano), l.options.Server, droppedCount)
+		},
+		ObserveFailure: func(err error) {
+			l.failureReports.Do(func() { l.options.Logger.Error("audit log is dropping lines", "error", err) })
+		},
+	})
+}
+
 // Close writes the buffered lines.
 func (l *Log) Close() {
-	if l.writer != nil {
-		l.writer.close()
+	if !l.RecordsAllRequests() {
+		return
+	}
+	if err := errors.Join(l.authenticated.Close(), l.unauthenticated.Close()); err != nil {
+		l.options.Logger.Error("audit log did not close cleanly", "error", err)
 	}
 }
 
 // RecordsAllRequests is false if Record ignores everything but admin actions and failed logins.
-func (l *Log) RecordsAllRequests() bool { return l.writer != nil }
+func (l *Log) RecordsAllRequests() bool { return l.options.Outputs != nil }
 
 // GetDroppedCount returns the number of entries that could not be written.
-func (l *Log) GetDroppedCount() uint64 { return l.droppedCount.Load() }
+func (l *Log) GetDroppedCount() uint64 {
+	if !l.RecordsAllRequests() {
+		return l.droppedLoginCount.Load()
+	}
+	return l.authenticated.GetDroppedCount() + l.unauthenticated.GetDroppedCount()
+}
 
-// Record completes and logs the entry of a finished request. It never waits for Options.Output.
+// Record completes and logs the entry of a finished request. It never waits for Options.Outputs.
 func (l *Log) Record(r *http.Request, started time.Time, entry *Entry) {
 	entry.Time = started.UTC()
 	entry.Duration = time.Since(started)
@@ -72,29 +116,34 @@ func (l *Log) Record(r *http.Request, started time.Time, entry *Entry) {
 		l.annotateLogger(entry).Info("admin action", "parameters", entry.Parameters)
 	case entry.isFailedLogin() && l.failedLogins.Allow():
 		l.annotateLogger(entry).Warn("authentication failed")
-	case entry.isFailedLogin() && l.writer == nil:
-		l.droppedCount.Add(1)
+	case entry.isFailedLogin():
+		l.droppedLoginCount.Add(1)
 	}
-	l.writeEntry(entry)
+	if entry.IsAuthenticated {
+		writeEntry(l.authenticated, entry, nil)
+	} else {
+		writeEntry(l.unauthenticated, entry, l.unauthenticatedBytes)
+	}
 }
 
 // RecordServerAction logs a change that the server has made without a request.
 func (l *Log) RecordServerAction(entry *Entry) {
 	entry.Time = time.Now().UTC()
 	entry.Server = l.options.Server
-	l.writeEntry(entry)
+	writeEntry(l.authenticated, entry, nil)
 }
 
-func (l *Log) writeEntry(entry *Entry) {
-	if l.writer == nil {
+// writeEntry does nothing if writer is nil. A nil byteRate is unlimited.
+func writeEntry(writer *linebuffer.Writer, entry *Entry, byteRate *rate.Limiter) {
+	if writer == nil {
 		return
 	}
-	line, err := json.Marshal(entry)
-	if err != nil { // The clock is outside the years that JSON can represent.
-		l.droppedCount.Add(1)
+	line, err := json.Marshal(entry) // It fails if the clock is outside the years that JSON can represent.
+	if err != nil || byteRate != nil && !byteRate.AllowN(time.Now(), len(line)) {
+		writer.RecordDrop()
 		return
 	}
-	l.writer.appendLine(line)
+	_, _ = writer.Write(append(line, '\n')) // It never fails.
 }
 
 func (l *Log) annotateLogger(entry *Entry) *slog.Logger {

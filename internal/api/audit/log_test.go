@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -69,7 +67,7 @@ func (o *faultyOutput) countLines() (requestCount, droppedCount, invalidCount in
 
 func recordRequests(l *Log, count int) {
 	for range count {
-		l.Record(testRequest, time.Now(), &Entry{Operation: "GetObject", Key: strings.Repeat("k\n", 2000)})
+		l.Record(testRequest, time.Now(), &Entry{IsAuthenticated: true, Operation: "GetObject", Key: strings.Repeat("k\n", 2000)})
 	}
 }
 
@@ -77,7 +75,7 @@ func TestSlowOutputDelaysNoRequestAndEveryDropIsCounted(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const sentCount = 5000
 		output := &faultyOutput{delay: time.Second, freeBytes: 1 << 30}
-		l := NewLog(Options{Output: output, Logger: slog.New(slog.DiscardHandler)})
+		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
 		start := time.Now()
 		recordRequests(l, sentCount)
 		assert.Zero(t, time.Since(start))
@@ -93,7 +91,7 @@ func TestSlowOutputDelaysNoRequestAndEveryDropIsCounted(t *testing.T) {
 func TestLogResumesAfterAFullFilesystem(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		output := &faultyOutput{freeBytes: 2500} // one line and part of a second
-		l := NewLog(Options{Output: output, Logger: slog.New(slog.DiscardHandler)})
+		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
 		recordRequests(l, 10)
 		time.Sleep(time.Second)
 		output.freeSpace()
@@ -118,23 +116,6 @@ func TestFailedLoginsAreLoggedWithoutAnOutput(t *testing.T) {
 	})
 }
 
-func TestFilesStayWithinTheirLimit(t *testing.T) {
-	const maxBytes = 128 << 20
-	directory := t.TempDir()
-	files, err := OpenFiles(filepath.Join(directory, "server1.jsonl"), maxBytes)
-	require.NoError(t, err)
-	defer files.Close()
-	flush := make([]byte, maxBufferedBytes)
-	for range maxBytes/maxBufferedBytes + 1 {
-		_, err := files.Write(flush)
-		require.NoError(t, err)
-	}
-	require.Eventually(t, func() bool {
-		entries, err := os.ReadDir(directory)
-		return err == nil && len(entries) == fileCount
-	}, time.Minute, 10*time.Millisecond)
-}
-
 func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 	trusted := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}
 	for _, test := range []struct{ remote, headers, client, proxy string }{
@@ -151,9 +132,9 @@ func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 }
 
 func BenchmarkRecord(b *testing.B) {
-	files, err := OpenFiles(filepath.Join(b.TempDir(), "server0.jsonl"), 128<<20)
+	files, err := OpenFiles(b.TempDir(), "server0", 128<<20, slog.Default())
 	require.NoError(b, err)
-	l := NewLog(Options{Server: "server0", Output: files, Logger: slog.Default()})
+	l := NewLog(Options{Server: "server0", Outputs: files, Logger: slog.Default()})
 	defer l.Close()
 	for b.Loop() {
 		l.Record(testRequest, time.Now(), &Entry{

@@ -69,7 +69,9 @@ func (m *sessionManager) verifySession(r *http.Request) error {
 	if errors.Is(err, access.ErrUnknownKey) || err == nil && !hmac.Equal([]byte(cookie.Value), []byte(m.encodeSession(key, expiresAt))) {
 		return errNoSession
 	}
-	entry.IsAuthenticated = err == nil
+	if err == nil {
+		entry.SetAuthenticatedKey(key)
+	}
 	return err
 }
 

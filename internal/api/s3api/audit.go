@@ -22,25 +22,28 @@ func (r *request) recordAuditEntry() {
 	}
 	// An expired presigned URL is refused before its key is looked up.
 	presignedKey, _, _ := strings.Cut(cmp.Or(r.query.Get("X-Amz-Credential"), r.query.Get("AWSAccessKeyId")), "/")
-	log.Record(r.http, r.started, &audit.Entry{
-		RequestID:       r.id,
-		AccessKey:       cmp.Or(r.audit.claimedKey, presignedKey),
-		IsAuthenticated: r.audit.isAuthenticated,
-		IsPresigned:     presignedKey != "" && r.header.Get("Authorization") == "",
-		Operation:       r.observation.Operation,
-		Bucket:          r.bucket,
-		Key:             r.key,
-		Prefix:          r.query.Get("prefix"),
-		Source:          describeCopySource(r.header.Get(copySourceHeader)),
-		Range:           r.getRequestedRange(),
-		UploadID:        r.query.Get("uploadId"),
-		Part:            r.query.Get("partNumber"),
-		Status:          r.observation.Status,
-		Error:           r.audit.errorCode,
-		BytesReceived:   r.body.receivedBytes,
-		BytesSent:       r.observation.BytesSent,
-		Deletions:       r.audit.deletions,
-	})
+	entry := &audit.Entry{
+		RequestID:     r.id,
+		AccessKey:     cmp.Or(r.audit.claimedKey, presignedKey),
+		IsPresigned:   presignedKey != "" && r.header.Get("Authorization") == "",
+		Operation:     r.observation.Operation,
+		Bucket:        r.bucket,
+		Key:           r.key,
+		Prefix:        r.query.Get("prefix"),
+		Source:        describeCopySource(r.header.Get(copySourceHeader)),
+		Range:         r.getRequestedRange(),
+		UploadID:      r.query.Get("uploadId"),
+		Part:          r.query.Get("partNumber"),
+		Status:        r.observation.Status,
+		Error:         r.audit.errorCode,
+		BytesReceived: r.body.receivedBytes,
+		BytesSent:     r.observation.BytesSent,
+		Deletions:     r.audit.deletions,
+	}
+	if r.audit.isAuthenticated {
+		entry.SetAuthenticatedKey(r.accessKey)
+	}
+	log.Record(r.http, r.started, entry)
 }
 
 // getRequestedRange selects the header by the operation, so that the other one cannot mislead the log.

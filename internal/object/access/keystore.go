@@ -138,14 +138,15 @@ func (s *KeyStore) RevokeKey(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	if _, found := keys[id]; !found {
+	key, found := keys[id]
+	if !found {
 		return ErrUnknownKey
 	}
 	keys[id] = nil
 	if err := s.store.writeTable(ctx, keys); err != nil {
 		return err
 	}
-	s.logger.Info("access key revoked", "id", id)
+	s.logger.Info("access key revoked", "id", id, "description", cmp.Or(key, &Key{}).Description)
 	s.requestRefresh()
 	return nil
 }
