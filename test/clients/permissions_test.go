@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -78,6 +79,10 @@ func TestPolicyAndAuditLogWithAServerDown(t *testing.T) {
 	c.Stop(0)
 	auditLog, err := os.ReadFile(filepath.Join(c.Directory, "audit", "server0.jsonl"))
 	require.NoError(t, err)
+	assert.NotContains(t, summarizeAuditLog(t, auditLog), "unauthenticated")
+	unauthenticatedLines, err := os.ReadFile(filepath.Join(c.Directory, "audit", "server0.unauthenticated.jsonl"))
+	require.NoError(t, err)
+	auditLog = append(auditLog, unauthenticatedLines...)
 	keyNames := strings.NewReplacer(rootKey, "root", key.AccessKey, "pipeline")
 	assert.Subset(t, strings.Split(keyNames.Replace(summarizeAuditLog(t, auditLog)), "\n"), []string{
 		"127.0.0.1 root POST /-/admin/keys/create pipeline 200",
@@ -96,6 +101,35 @@ func TestPolicyAndAuditLogWithAServerDown(t *testing.T) {
 	for _, omitted := range []string{key.SecretKey, "wrong-secret", "Signature", admin.ReadyPath} {
 		assert.NotContains(t, string(auditLog)+string(serverLog), omitted)
 	}
+}
+
+func TestDocumentedAuditQueryNamesTheOwnerOfARevokedKey(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{ExtraConfig: "audit: {directory: audit}\n"})
+	s := newSession(t, c, "genomes")
+	s.requireClient("jq", "--version")
+	output, err := c.RunCommand("key", "create", "--config", c.ConfigFile, "--json", "--description", "cleanup job")
+	require.NoError(t, err)
+	var key admin.Key
+	require.NoError(t, json.Unmarshal(output, &key))
+	for _, name := range []string{"raw/a.bam", "raw/b.bam"} {
+		_, err = c.NewS3Client(0, key.AccessKey, key.SecretKey).DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+			Bucket: &s.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("other")}, {Key: &name}}},
+		})
+		require.NoError(t, err)
+	}
+	_, err = c.RunCommand("key", "revoke", "--config", c.ConfigFile, "--", key.SecretKey)
+	require.ErrorContains(t, err, "does not exist")
+	_, err = c.RunCommand("key", "revoke", "--config", c.ConfigFile, key.AccessKey)
+	require.NoError(t, err)
+	c.Stop(c.ListServers()...)
+
+	lines := c.RunProcedure(cluster.Procedure{Page: "docs/audit.md", Heading: "Audit log", Replacements: []string{"/var/lib/skerry/", ""}})
+	var entry audit.Entry
+	require.NoError(t, json.Unmarshal([]byte(lines), &entry), "expected one line, found %q", lines)
+	assert.Equal(t, "cleanup job", entry.KeyDescription)
+	assert.Equal(t, []audit.Deletion{{Key: "raw/a.bam"}}, entry.Deletions)
+	assert.NotContains(t, s.runClient("sh", "-c", `cat "$0"/audit/* "$0"/*.log`, c.Directory), key.SecretKey)
 }
 
 // summarizeAuditLog returns the fields of each line that are the same in every run.

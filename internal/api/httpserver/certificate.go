@@ -10,7 +10,11 @@ import (
 	"skerry/internal/maintenance/health"
 )
 
-const certificateReloadInterval = time.Second
+const (
+	certificateReloadInterval = time.Second
+	// certificateReloadTimeout bounds how long a hung filesystem delays handshakes, once.
+	certificateReloadTimeout = time.Second
+)
 
 // certificateLoader rereads a key pair when it is used, at most once per
 // certificateReloadInterval. It keeps the last valid pair while the files are
@@ -23,12 +27,18 @@ type certificateLoader struct {
 	certificate *tls.Certificate
 	checkedAt   time.Time
 	reloadErr   error
+	pendingRead chan keyPairResult // nil unless a read has exceeded certificateReloadTimeout
+}
+
+type keyPairResult struct {
+	certificate tls.Certificate
+	err         error
 }
 
 // newCertificateLoader accepts an expired certificate, because the server's peers still need its disks.
 func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) (*certificateLoader, error) {
 	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
-	if err := loader.loadFiles(); err != nil {
+	if err := loader.installKeyPair(loader.readKeyPair()); err != nil {
 		return nil, err
 	}
 	if err := describeCertificate(loader.certificate).CheckValidity(time.Now()); err != nil {
@@ -41,12 +51,33 @@ func describeCertificate(certificate *tls.Certificate) health.Certificate {
 	return health.Certificate{NotBefore: certificate.Leaf.NotBefore, NotAfter: certificate.Leaf.NotAfter}
 }
 
-func (l *certificateLoader) loadFiles() error {
-	l.checkedAt = time.Now()
+func (l *certificateLoader) readKeyPair() keyPairResult {
 	certificate, err := tls.LoadX509KeyPair(l.certificateFile, l.keyFile)
-	if err != nil {
-		return fmt.Errorf("load TLS certificate %q with key %q: %w", l.certificateFile, l.keyFile, err)
+	return keyPairResult{certificate: certificate, err: err}
+}
+
+// readKeyPairWithTimeout does not wait, or start another read, while an earlier one is pending.
+func (l *certificateLoader) readKeyPairWithTimeout() keyPairResult {
+	if isHung := l.pendingRead != nil && len(l.pendingRead) == 0; !isHung {
+		l.pendingRead = nil
+		results := make(chan keyPairResult, 1)
+		go func() { results <- l.readKeyPair() }()
+		select {
+		case result := <-results:
+			return result
+		case <-time.After(certificateReloadTimeout):
+			l.pendingRead = results
+		}
 	}
+	return keyPairResult{err: fmt.Errorf("the filesystem did not respond within %v", certificateReloadTimeout)}
+}
+
+func (l *certificateLoader) installKeyPair(result keyPairResult) error {
+	l.checkedAt = time.Now()
+	if result.err != nil {
+		return fmt.Errorf("load TLS certificate %q with key %q: %w", l.certificateFile, l.keyFile, result.err)
+	}
+	certificate := result.certificate
 	if l.certificate != nil && !l.certificate.Leaf.Equal(certificate.Leaf) {
 		if err := describeCertificate(&certificate).CheckValidity(l.checkedAt); err != nil {
 			return fmt.Errorf("load TLS certificate %q: %w", l.certificateFile, err)
@@ -62,7 +93,7 @@ func (l *certificateLoader) reload() (certificate *tls.Certificate, reloadErr er
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if time.Since(l.checkedAt) >= certificateReloadInterval {
-		err := l.loadFiles()
+		err := l.installKeyPair(l.readKeyPairWithTimeout())
 		if err != nil && l.reloadErr == nil {
 			l.logger.Warn("keeping the previous TLS certificate", "error", err)
 		}

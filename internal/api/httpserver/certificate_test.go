@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,4 +41,26 @@ func TestExpiredCertificateDoesNotReplaceAValidOne(t *testing.T) {
 		require.NoError(t, err, "the server's disks must return to service")
 		assert.ErrorContains(t, restarted.DescribeCertificate().CheckValidity(time.Now()), "expired at")
 	})
+}
+
+func TestHungCertificateFileKeepsThePreviousCertificate(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	options := httpserver.Options{
+		CertificateFile: filepath.Join(directory, "certificate"), KeyFile: filepath.Join(directory, "key"), Logger: slog.New(slog.DiscardHandler),
+	}
+	cluster.WriteCertificate(t, options.CertificateFile, options.KeyFile)
+	server, err := httpserver.New(options)
+	require.NoError(t, err)
+
+	// A read of a FIFO blocks until its writer closes it.
+	require.NoError(t, os.Remove(options.CertificateFile))
+	require.NoError(t, syscall.Mkfifo(options.CertificateFile, 0o600))
+	writer, err := os.OpenFile(options.CertificateFile, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	require.Eventually(t, func() bool { return server.DescribeCertificate().ReloadError != "" }, time.Minute, 10*time.Millisecond)
+	certificate := server.DescribeCertificate()
+	assert.Contains(t, certificate.ReloadError, "did not respond")
+	assert.NoError(t, certificate.CheckValidity(time.Now()))
 }
