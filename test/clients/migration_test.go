@@ -28,12 +28,13 @@ func (s *session) startMinIO() *session {
 	s.t.Cleanup(func() { _ = server.Wait() }) // the test's context has killed it
 
 	minio := *s
-	minio.sdk = s3.New(s.sdk.Options(), func(options *s3.Options) { options.BaseEndpoint = new("http://" + address) })
+	minio.endpoint = "http://" + address
+	minio.sdk = s3.New(s.sdk.Options(), func(options *s3.Options) { options.BaseEndpoint = &minio.endpoint })
 	s.cluster.WaitUntil(time.Minute, func() error {
 		_, err := minio.sdk.CreateBucket(s.t.Context(), &s3.CreateBucketInput{Bucket: &s.bucket})
 		return err
 	})
-	s.runClient("mc", "alias", "set", "--api", "S3v4", "--", "minio", "http://"+address, s.cluster.AccessKey, s.cluster.SecretKey)
+	s.runClient("mc", "alias", "set", "--api", "S3v4", "--", "minio", minio.endpoint, s.cluster.AccessKey, s.cluster.SecretKey)
 	return &minio
 }
 
