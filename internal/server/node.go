@@ -203,6 +203,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	}
 	n.Keys, err = access.NewKeyStore(access.Options{
 		Layout: n.Layout, Records: n.Records, Gate: n.Gate, Stalls: n.Transport.Clock().Stalls(), RootKeys: rootKeys,
+		GetTime:        func() time.Time { return n.Replicas.Sets().Get(n.Layout.Current().KeyTableSets[0]).Now() },
 		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})
 	if err != nil {

@@ -149,6 +149,9 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		r.accessKey = key
 		return string(key.Secret), nil
 	})
+	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
+		return sigv4.ErrExpired // Verify has only the local clock.
+	}
 	r.audit.isAuthenticated = err == nil
 	return err
 }
@@ -160,6 +163,9 @@ func (r *request) confirmAccessKey() error {
 		return nil
 	}
 	r.hasUnconfirmedKey = false
+	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
+		return sigv4.ErrExpired
+	}
 	_, err := r.options.Keys.LookupKey(r.ctx, r.accessKey.ID)
 	return err
 }

@@ -44,6 +44,8 @@ type Verifier struct{ keys keyCache }
 type Authorization struct {
 	// SignedAt is the time of a signature in the header. It is zero for a presigned URL.
 	SignedAt time.Time
+	// ExpiresAt ends the validity of a presigned URL. It is zero for a signature in the header.
+	ExpiresAt time.Time
 	// IsVersion2 marks a signature that covers neither the body nor most query parameters; see IsSignedInVersion2.
 	IsVersion2 bool
 
@@ -56,7 +58,7 @@ type Authorization struct {
 // claim holds the unverified authentication fields of a request.
 type claim struct {
 	accessKey, scope, signedHeaders, signature, timestamp, payloadHash string
-	signedAt                                                           time.Time
+	signedAt, expiresAt                                                time.Time
 }
 
 // Verify checks the signature of r, made for any region. hostBucket is the
@@ -111,7 +113,8 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 				claimed.payloadHash = cmp.Or(r.Header.Get(payloadHashHeader), UnsignedPayload)
 			}
 			return Authorization{
-				SignedAt: claimed.signedAt, payloadHash: claimed.payloadHash, timestamp: claimed.timestamp, key: key, seed: expected,
+				SignedAt: claimed.signedAt, ExpiresAt: claimed.expiresAt,
+				payloadHash: claimed.payloadHash, timestamp: claimed.timestamp, key: key, seed: expected,
 			}, nil
 		}
 	}
@@ -170,6 +173,7 @@ func (c *claim) parseQuery(query url.Values) error {
 	if age := time.Since(signedAt); age > lifetime || age < -maxClockSkew {
 		return ErrExpired
 	}
+	c.expiresAt = signedAt.Add(lifetime)
 	return c.parseCredential(query.Get("X-Amz-Credential"), ErrMalformedQuery)
 }
 

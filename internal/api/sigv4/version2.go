@@ -41,7 +41,7 @@ func verifyVersion2(r *http.Request, query url.Values, hostBucket string, getSec
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(query.Get("Signature"))) {
 		return Authorization{}, ErrSignatureMismatch
 	}
-	return Authorization{IsVersion2: true, payloadHash: UnsignedPayload}, nil
+	return Authorization{ExpiresAt: time.Unix(expires+1, 0), IsVersion2: true, payloadHash: UnsignedPayload}, nil
 }
 
 func buildVersion2Message(r *http.Request, query url.Values, hostBucket string) []byte {

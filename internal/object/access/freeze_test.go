@@ -11,19 +11,15 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-func TestRevocationAndExpiryIncludeAFreeze(t *testing.T) {
-	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, revoked *access.Key) {
-		expired, err := cluster.Nodes[0].Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.Admin, Expires: time.Now().Add(8 * time.Second)})
-		require.NoError(t, err)
-		requireLookupResult(t, cluster, expired, nil)
-		require.NoError(t, cluster.Nodes[0].Keys.RevokeKey(t.Context(), revoked.ID))
+func TestAgeOfCachedKeysIncludesAFreeze(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, key *access.Key) {
+		requireLookupResult(t, cluster, key, nil)
+		require.NoError(t, cluster.Nodes[0].Keys.RevokeKey(t.Context(), key.ID))
 
 		frozen := cluster.Nodes[3]
 		stalls := frozen.Transport.Clock().Stalls()
 		stalls.AdvanceTo(stalls.Now() + 10*time.Second)
-		for _, key := range []*access.Key{revoked, expired} {
-			_, err := frozen.Keys.LookupKey(t.Context(), key.ID)
-			assert.ErrorIs(t, err, access.ErrUnknownKey)
-		}
+		_, err := frozen.Keys.LookupKey(t.Context(), key.ID)
+		assert.ErrorIs(t, err, access.ErrUnknownKey)
 	})
 }

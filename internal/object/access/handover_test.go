@@ -19,8 +19,9 @@ func startOutdatedKeyStore(t *testing.T, cluster *testnode.Cluster, delay time.D
 	layout := topology.NewTracker(cluster.Topology)
 	time.AfterFunc(delay, func() { layout.Install(node.Layout.Current()) })
 	service, err := access.NewKeyStore(access.Options{
-		Layout: layout, Records: node.Records, Gate: node.Gate, Stalls: node.Transport.Clock().Stalls(), ClusterSecrets: cluster.Config.ListClusterSecrets(),
-		IDKey: cluster.Config.DeriveStableKey("access key IDs"), Logger: slog.New(slog.DiscardHandler),
+		Layout: layout, Records: node.Records, Gate: node.Gate, Stalls: node.Transport.Clock().Stalls(), GetTime: time.Now,
+		ClusterSecrets: cluster.Config.ListClusterSecrets(),
+		IDKey:          cluster.Config.DeriveStableKey("access key IDs"), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	t.Cleanup(service.Close)

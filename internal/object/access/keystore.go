@@ -33,6 +33,8 @@ type Options struct {
 	Gate    *format.Gate
 	// Stalls measures ages. Unlike the system clocks, it includes the time for which the machine was frozen.
 	Stalls *stall.Monitor
+	// GetTime returns a wall time that peers correct. The local one stays behind after a freeze.
+	GetTime func() time.Time
 	// RootKeys maps the ID of each root key to its secret. A rotation has two.
 	RootKeys map[string]Secret
 	// ClusterSecrets has the cluster secret, followed during a rotation by the previous one.
@@ -44,11 +46,12 @@ type Options struct {
 
 // KeyStore manages the root key of the configuration and the keys stored in the cluster.
 type KeyStore struct {
-	roots  table
-	store  *store
-	stalls *stall.Monitor
-	logger *slog.Logger
-	cancel context.CancelFunc
+	roots   table
+	store   *store
+	stalls  *stall.Monitor
+	getTime func() time.Time
+	logger  *slog.Logger
+	cancel  context.CancelFunc
 
 	snapshot        atomic.Pointer[snapshot]
 	attemptCount    atomic.Uint64 // refresh attempts started
@@ -75,6 +78,7 @@ func NewKeyStore(options Options) (*KeyStore, error) {
 			records: options.Records, layout: options.Layout, keyring: derivedKeys, lifetime: lifetime,
 		},
 		stalls:          options.Stalls,
+		getTime:         options.GetTime,
 		logger:          options.Logger,
 		cancel:          cancel,
 		refreshRequests: make(chan struct{}, 1),

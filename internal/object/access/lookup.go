@@ -53,10 +53,15 @@ func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
 		return root, nil
 	}
 	key, err := s.lookUpStoredKey(ctx, id)
-	if err == nil && !key.Expires.IsZero() && s.stalls.ConvertWallTime(key.Expires) <= s.stalls.Now() {
+	if err == nil && s.HasExpired(key.Expires) {
 		return nil, fmt.Errorf("%w: it has expired", ErrUnknownKey)
 	}
 	return key, err
+}
+
+// HasExpired reports whether the cluster's time has reached expiry, which is zero for never.
+func (s *KeyStore) HasExpired(expiry time.Time) bool {
+	return !expiry.IsZero() && !s.getTime().Before(expiry)
 }
 
 func (s *KeyStore) lookUpStoredKey(ctx context.Context, id string) (*Key, error) {
