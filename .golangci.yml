@@ -54,6 +54,55 @@ linters:
             - {pkg: crypto/tls, desc: the protocol performs no I/O}
           allow: [skerry/internal/base/wire, skerry/internal/format, skerry/internal/cluster/topology,
                   skerry/internal/kv/protocol]
+        # The order inside kv: protocol and record, lock and repairqueue, message, voter, catchup and purge,
+        # replica, holder. A gateway (forward, client) reaches disks and holders only through messages.
+        kv-state:
+          list-mode: lax
+          files: ["**/internal/kv/lock/**", "**/internal/kv/repairqueue/**", "!$test"]
+          deny: &later-in-kv [{pkg: skerry/internal/kv, desc: it is not earlier in the order inside kv}]
+          allow: [skerry/internal/kv/protocol, skerry/internal/kv/record, skerry/internal/kv/repairqueue/queuepb]
+        kv-message:
+          list-mode: lax
+          files: ["**/internal/kv/message/**", "!$test"]
+          deny: *later-in-kv
+          allow: [skerry/internal/kv/protocol, skerry/internal/kv/record, skerry/internal/kv/lock]
+        kv-voter:
+          list-mode: lax
+          files: ["**/internal/kv/voter/**", "!$test"]
+          deny: *later-in-kv
+          allow: [skerry/internal/kv/protocol, skerry/internal/kv/record, skerry/internal/kv/lock,
+                  skerry/internal/kv/repairqueue, skerry/internal/kv/message]
+        kv-catchup-and-purge:
+          list-mode: lax
+          files: ["**/internal/kv/catchup/**", "**/internal/kv/purge/**", "!$test"]
+          deny: *later-in-kv
+          allow: [skerry/internal/kv/protocol, skerry/internal/kv/record, skerry/internal/kv/lock,
+                  skerry/internal/kv/repairqueue, skerry/internal/kv/message, skerry/internal/kv/voter,
+                  skerry/internal/kv/catchup/catchuppb]
+        kv-replica:
+          list-mode: lax
+          files: ["**/internal/kv/replica/**", "!$test"]
+          deny: *later-in-kv
+          allow: [skerry/internal/kv/protocol, skerry/internal/kv/record, skerry/internal/kv/lock,
+                  skerry/internal/kv/repairqueue, skerry/internal/kv/message, skerry/internal/kv/voter,
+                  skerry/internal/kv/catchup, skerry/internal/kv/purge]
+        kv-holder:
+          list-mode: lax
+          files: ["**/internal/kv/holder/**", "!$test"]
+          deny:
+            - {pkg: skerry/internal/kv/client, desc: a holder knows gateways only by their messages}
+            - &voter {pkg: skerry/internal/kv/voter, desc: only the registry knows the parts of a replica}
+            - &catchup {pkg: skerry/internal/kv/catchup, desc: only the registry knows the parts of a replica}
+            - &purge {pkg: skerry/internal/kv/purge, desc: only the registry knows the parts of a replica}
+        kv-gateway:
+          list-mode: lax
+          files: ["**/internal/kv/forward/**", "**/internal/kv/client/**", "!$test"]
+          deny:
+            - {pkg: skerry/internal/kv/holder, desc: a gateway uses messages}
+            - {pkg: skerry/internal/kv/replica, desc: a gateway uses messages}
+            - *voter
+            - *catchup
+            - *purge
         extent:
           list-mode: lax
           files: ["**/internal/extent/**", "!$test"]

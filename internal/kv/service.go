@@ -21,7 +21,7 @@ const defaultCacheBytes = 512 << 20
 type Options struct {
 	Transport *transport.Transport
 	Locks     *lock.Service
-	Replicas  *replica.Service
+	Replicas  *replica.Registry
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.

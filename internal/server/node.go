@@ -79,7 +79,8 @@ type Node struct {
 
 	Transport     *transport.Transport
 	Locks         *lock.Service
-	Replicas      *replica.Service
+	Sets          *quorum.Sets
+	Replicas      *replica.Registry
 	Records       *kv.Service
 	Extents       *extentclient.Client
 	ExtentFetcher *fetch.Fetcher
@@ -152,7 +153,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if options.BeforeStart != nil {
 		options.BeforeStart(n)
 	}
-	faultReporter := quorum.NewFaultReporter(n.Transport, n.Replicas.Sets(), n.getDiskCondition)
+	faultReporter := quorum.NewFaultReporter(n.Transport, n.Sets, n.getDiskCondition)
 	n.Transport.Start()
 	go faultReporter.Run()
 	n.Locks.Start()
@@ -163,7 +164,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	})
 	n.Quotas.Start(quota.Options{ListQuotas: n.Objects.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
 	n.Expiry = expiry.StartScheduler(expiry.Options{
-		Sets: n.Replicas.Sets(), Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
+		Sets: n.Sets, Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
 	})
 	return n, nil
 }
@@ -180,13 +181,14 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
 	n.Locks = lock.NewService(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
-	n.Replicas = replica.NewService(replica.Options{
+	n.Sets = quorum.NewSets(n.Transport, n.Layout)
+	n.Replicas = replica.NewRegistry(replica.Options{
 		GetStoredEpoch: func() uint64 { return n.Disks.GetStoredEpoch() },
 		WaitForStoredEpoch: func(ctx context.Context, epoch uint64, timeout time.Duration) {
 			n.Disks.WaitForStoredEpoch(ctx, epoch, timeout)
 		},
 
-		Transport: n.Transport, Layout: n.Layout, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
+		Transport: n.Transport, Sets: n.Sets, Locks: n.Locks, Pacer: n.Pacer, Logger: logger,
 	})
 	healSettings := heal.Settings{
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
@@ -225,7 +227,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 }
 
 func (n *Node) createExtentServices(memoryBytes int64, logger *slog.Logger) {
-	sets := n.Replicas.Sets()
+	sets := n.Sets
 	n.ExtentFetcher = fetch.New(n.Transport, sets)
 	n.Reconstructor = extentrepair.New(n.Transport, sets, n.ExtentFetcher)
 	n.ExtentServer = extentserver.New(extentserver.Options{

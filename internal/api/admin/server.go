@@ -47,7 +47,7 @@ type Options struct {
 	ReadAccounts func(context.Context, *disk.Store) (map[string]disk.Totals, error)
 	Transport    *transport.Transport
 	Disks        *localdisk.Manager
-	Replicas     *replica.Service
+	Replicas     *replica.Registry
 	Records      *kv.Service
 	Extents      *extentclient.Client
 	Objects      *object.Service

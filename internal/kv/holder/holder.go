@@ -34,7 +34,7 @@ const (
 // Holder is one server's lock holder.
 type Holder struct {
 	locks    *lock.Service
-	replicas *replica.Service
+	replicas *replica.Registry
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
@@ -49,7 +49,7 @@ type Holder struct {
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Service, replicas *replica.Service, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Service, replicas *replica.Registry, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
 	h := &Holder{
 		locks:    locks,

@@ -59,3 +59,10 @@ func ComputePrefixEnd(prefix string) string {
 	}
 	return ""
 }
+
+// DecodeScanRequest decodes the body of an rpc.ScanRecords request.
+func DecodeScanRequest(body []byte) (*ScanRequest, error) {
+	d := wire.NewDecoder(body)
+	request := ReadScanRequest(d)
+	return &request, d.Err()
+}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 )
@@ -38,7 +37,7 @@ func (s Sources) CountPossibleAcks(lacking diskset.Mask) int {
 //
 // Catch-up copies no other unmarked version. The copies would remove the proof by which
 // RecoverVersion skips it, and a write that failed long ago would apply when its only disk returns.
-func (s Sources) MayBeCommitted(having quorum.Mask) bool {
+func (s Sources) MayBeCommitted(having diskset.Mask) bool {
 	return s.CountPossibleAcks(^having) >= s.Geometry.WriteQuorum()
 }
 

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
+	"skerry/internal/kv/voter"
 )
 
 // epochFence is what this server knows about the fences of one set.
@@ -26,11 +27,11 @@ type epochFence struct {
 // keeps a disk with an older layout from skipping or purging imported keys.
 //
 // sourceToken is at least every token under which the source can have stored a key of move.
-func (s *Service) FenceMove(ctx context.Context, move *topology.Move, epoch uint64) (sourceToken uint64, err error) {
+func (g *Registry) FenceMove(ctx context.Context, move *topology.Move, epoch uint64) (sourceToken uint64, err error) {
 	var rounds []<-chan singleflight.Result
 	for _, set := range []int{move.Source, move.Destination} {
-		if fence := s.fences.At(set); fence.epoch.Load() < epoch {
-			runRound := func() (any, error) { return nil, fence.runRound(s.sets.Get(set), epoch) }
+		if fence := g.fences.At(set); fence.epoch.Load() < epoch {
+			runRound := func() (any, error) { return nil, fence.runRound(g.sets.Get(set), epoch) }
 			rounds = append(rounds, fence.rounds.DoChan(strconv.FormatUint(epoch, 10), runRound))
 		}
 	}
@@ -45,7 +46,7 @@ func (s *Service) FenceMove(ctx context.Context, move *topology.Move, epoch uint
 		}
 	}
 	// The TokenFloor covers the sets that had the slots earlier, even if the source never took a lock.
-	return max(s.sets.Get(move.Source).View.HighestToken(), s.sets.Layout.Current().Sets[move.Source].TokenFloor), nil
+	return max(g.sets.Get(move.Source).View.HighestToken(), g.sets.Layout.Current().Sets[move.Source].TokenFloor), nil
 }
 
 func (f *epochFence) runRound(set *quorum.Set, epoch uint64) error {
@@ -58,29 +59,7 @@ func (f *epochFence) runRound(set *quorum.Set, epoch uint64) error {
 	return err
 }
 
-func (r *replica) handleFenceEpoch(c call, body []byte) error {
-	d := wire.NewDecoder(body)
-	epoch := d.Uvarint()
-	// Only a disk that has joined knows the tokens that it granted before its start.
-	if _, err := r.getTableForAnySender(d, false); err != nil {
-		return err
-	}
-	r.serve(c, func() ([]byte, error) {
-		err := r.syncLayoutEpoch(context.Background(), epoch)
-		r.observeRangeTokens()
-		return nil, err
-	})
-	return nil
-}
-
-// syncLayoutEpoch returns once the disk has durably adopted epoch.
-func (r *replica) syncLayoutEpoch(ctx context.Context, epoch uint64) error {
-	if r.durableLayoutEpoch.Load() >= epoch {
-		return nil
-	}
-	r.service.options.WaitForStoredEpoch(ctx, epoch, layoutTimeout)
-	if err := r.adoptLayoutEpoch(epoch); err != nil {
-		return err
-	}
-	return r.syncMembership(ctx)
+// WaitForLayout returns a layout that is current for set, or errcode.SlotMoved.
+func (g *Registry) WaitForLayout(set *quorum.Set) (*topology.Topology, error) {
+	return voter.WaitForLayout(g.sets.Layout, set)
 }

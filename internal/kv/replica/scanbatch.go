@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/message"
+	"skerry/internal/kv/voter"
 )
 
 // parallelScanDelay is how long one goroutine works alone on a batch. Scans of cached index blocks
@@ -24,7 +25,7 @@ type scanBatch struct {
 }
 
 type batchedScan struct {
-	call    call
+	call    voter.Call
 	replica *replica // nil if the disk is offline
 	request *message.ScanRequest
 
@@ -32,17 +33,17 @@ type batchedScan struct {
 	err   error
 }
 
-func (s *Service) handleScanBatch(request *transport.Request) {
-	scans, err := s.decodeScanBatch(request)
+func (g *Registry) handleScanBatch(request *transport.Request) {
+	scans, err := g.decodeScanBatch(request)
 	if err != nil {
 		request.Fail(err)
 		return
 	}
 	batch := &scanBatch{request: request, scans: scans}
-	s.workers.Go(func() {
+	g.workers.Go(func() {
 		timer := time.AfterFunc(parallelScanDelay, func() {
 			for range len(scans) - int(batch.startedCount.Load()) {
-				s.workers.Go(batch.runScans)
+				g.workers.Go(batch.runScans)
 			}
 		})
 		defer timer.Stop()
@@ -51,21 +52,21 @@ func (s *Service) handleScanBatch(request *transport.Request) {
 }
 
 // decodeScanBatch returns at least one scan, or an error.
-func (s *Service) decodeScanBatch(request *transport.Request) ([]batchedScan, error) {
+func (g *Registry) decodeScanBatch(request *transport.Request) ([]batchedScan, error) {
 	const typicalDiskCount = 12
 	scans := make([]batchedScan, 0, typicalDiskCount)
 	var previousBody []byte
 	var scanRequest *message.ScanRequest
 	for parts := wire.NewDecoder(request.Payload.Bytes); len(scans) == 0 || parts.Len() > 0; {
 		d := wire.NewDecoder(parts.Bytes())
-		c, r, err := s.routeRequest(request, d)
+		c, r, err := g.routeRequest(request, d)
 		if err != nil {
 			return nil, err
 		}
 		// The first page of a listing asks every disk the same.
 		if body := d.Rest(); scanRequest == nil || !bytes.Equal(body, previousBody) {
 			previousBody = body
-			scanRequest, err = decodeScanRequest(body)
+			scanRequest, err = message.DecodeScanRequest(body)
 		}
 		if err != nil {
 			return nil, err
@@ -85,7 +86,7 @@ func (b *scanBatch) runScans() {
 		scan := &b.scans[index]
 		scan.err = errcode.NotVoting
 		if scan.replica != nil {
-			scan.reply, scan.err = scan.replica.answerScan(scan.request)
+			scan.reply, scan.err = scan.replica.voter.AnswerScan(scan.request)
 		}
 		if int(b.finishedCount.Add(1)) == len(b.scans) {
 			b.sendReply()
@@ -96,12 +97,12 @@ func (b *scanBatch) runScans() {
 func (b *scanBatch) sendReply() {
 	capacity := 0
 	for _, scan := range b.scans {
-		capacity += replyPrefixCapacity + len(scan.reply)
+		capacity += voter.ReplyPrefixCapacity + len(scan.reply)
 	}
 	encoded := buffer.Get(capacity)[:0]
-	prefix := buffer.Get(replyPrefixCapacity)
+	prefix := buffer.Get(voter.ReplyPrefixCapacity)
 	for _, scan := range b.scans {
-		prefix = scan.call.appendReplyPrefix(prefix[:0], scan.err)
+		prefix = scan.call.AppendReplyPrefix(prefix[:0], scan.err)
 		encoded = wire.AppendInt(encoded, len(prefix)+len(scan.reply))
 		encoded = append(append(encoded, prefix...), scan.reply...)
 		buffer.Put(scan.reply)

@@ -1,49 +1,57 @@
 package replica
 
 import (
-	"sync/atomic"
+	"context"
+	"sync"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/repairqueue"
 )
 
-type counters struct {
-	isComparing, startedBlank                               atomic.Bool
-	repairedCount, repairedBytes, comparedCount, batchCount atomic.Uint64
-	// goal holds the values that repairedCount and comparedCount are expected to reach.
-	goal atomic.Pointer[Backlog]
-}
-
 // Status describes this server's disk of one set. The counts start with its incarnation.
 type Status struct {
-	Incarnation  quorum.Incarnation
-	Attached     bool
-	Joined       bool // accepts writes
-	Voting       bool
-	Rebuilding   bool // started empty and does not vote yet
-	StartedBlank bool // was Rebuilding at the start of Incarnation
-	Comparing    bool // is comparing all keys with its peers
-
-	RepairedCount, RepairedBytes uint64
-	// ComparedCount counts the keys of comparisons, but not of sweeps.
-	ComparedCount uint64
-	Backlog       Backlog
+	Incarnation quorum.Incarnation
+	Attached    bool
+	Joined      bool // accepts writes
+	Voting      bool
+	Rebuilding  bool // started empty and does not vote yet
+	catchup.Progress
 	// QueuedCount counts the keys that may have a missing or corrupt local shard, and wait for a repair.
 	QueuedCount int
 }
 
 // Status returns the state of this server's disk of set.
-func (s *Service) Status(set int) Status {
-	r := s.findReplica(set)
+func (g *Registry) Status(set int) Status {
+	r := g.findReplica(set)
 	if r == nil {
-		return Status{Attached: s.Store(set) != nil}
+		return Status{Attached: g.Store(set) != nil}
 	}
 	return Status{
-		Attached: true, Joined: r.table.Load() != nil, Voting: r.isVoting.Load(),
-		Incarnation: r.incarnation, StartedBlank: r.counters.startedBlank.Load(),
-		Rebuilding: r.isBlank.Load(), Comparing: r.counters.isComparing.Load(),
-		RepairedCount: r.counters.repairedCount.Load(), RepairedBytes: r.counters.repairedBytes.Load(),
-		ComparedCount: r.counters.comparedCount.Load(), Backlog: r.counters.getBacklog(),
+		Attached: true, Joined: r.voter.HasJoined(), Voting: r.voter.IsVoting(),
+		Incarnation: r.voter.GetEpochs().Incarnation, Rebuilding: r.voter.IsBlank(), Progress: r.follower.GetProgress(),
 		QueuedCount: r.queue.CountPending(repairqueue.Record),
 	}
+}
+
+// ListDiskReports returns the reports of the disks of set, or nil if this server's disk is offline.
+func (g *Registry) ListDiskReports(set int) catchup.DiskReports {
+	if r := g.findReplica(set); r != nil {
+		return r.source.ListReports()
+	}
+	return nil
+}
+
+// FindLaggingPeers returns, by set, the peers that may lack a write that this server's
+// disk stored before the call. It does not wait for a silent peer.
+func (g *Registry) FindLaggingPeers(ctx context.Context) []quorum.Mask {
+	lagging := make([]quorum.Mask, len(g.sets.ListAll()))
+	var searches sync.WaitGroup
+	for set := range lagging {
+		if r := g.findReplica(set); r != nil {
+			searches.Go(func() { lagging[set] = r.source.FindLaggingPeers(ctx) })
+		}
+	}
+	searches.Wait()
+	return lagging
 }

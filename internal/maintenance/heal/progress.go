@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"skerry/internal/kv/replica"
+	"skerry/internal/kv/catchup"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/repair"
 )
@@ -30,7 +30,7 @@ type work struct {
 
 // computeCost converts all phases to one unit, at the ratios at which the pacer admits them.
 func (w work) computeCost() float64 {
-	recordCount := w.copiedRecords + w.comparedKeys/replica.ComparisonsPerCopy + float64(w.extents.ShardCount)
+	recordCount := w.copiedRecords + w.comparedKeys/catchup.ComparisonsPerCopy + float64(w.extents.ShardCount)
 	return recordCount*pace.RecordCost + float64(w.extents.ByteCount) + w.traversalCost
 }
 

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/repair"
 )
 
 func TestPhaseIsIdleOnlyAfterCopiedRecordsAreInspected(t *testing.T) {
 	f := facts{
-		records: replica.Status{Attached: true, Joined: true, Voting: true, RepairedCount: 7},
+		records: replica.Status{Attached: true, Joined: true, Voting: true, Progress: catchup.Progress{RepairedCount: 7}},
 		extents: repair.Status{IsComplete: true, CopiedRecordCount: 6},
 	}
 	assert.Equal(t, PhaseExtents, f.selectPhase())

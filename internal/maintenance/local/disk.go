@@ -27,7 +27,7 @@ const stateFormatVersion = 1
 
 // Services are the parts of a server that background tasks use.
 type Services struct {
-	Replicas      *replica.Service
+	Replicas      *replica.Registry
 	Records       *kv.Service
 	Extents       *extentclient.Client
 	Reconstructor *extentrepair.Reconstructor

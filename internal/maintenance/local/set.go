@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/kv/replica"
+	"skerry/internal/kv/catchup"
 	"skerry/internal/maintenance/pace"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // GetSetExtentBytes returns the extent bytes on a typical disk of the set.
 func (d *Disk) GetSetExtentBytes() uint64 {
-	return d.Replicas.ListDiskReports(d.Set.Index).FindMedian(func(report replica.DiskReport) uint64 { return report.ExtentBytes })
+	return d.Replicas.ListDiskReports(d.Set.Index).FindMedian(func(report catchup.DiskReport) uint64 { return report.ExtentBytes })
 }
 
 // EstimateMissingExtentBytes returns how many extent bytes this disk has less than a typical one.

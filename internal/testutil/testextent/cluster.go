@@ -43,7 +43,7 @@ type Node struct {
 	Transport     *transport.Transport
 	Sets          *quorum.Sets
 	Locks         *lock.Service
-	Replicas      *replica.Service
+	Replicas      *replica.Registry
 	Fetcher       *fetch.Fetcher
 	Reconstructor *repair.Reconstructor
 	Server        *server.Server
@@ -94,8 +94,8 @@ func (c *Cluster) startNode(layout *topology.Topology, position int) *Node {
 	require.NoError(c, err)
 	tracker := topology.NewTracker(layout)
 	locks := lock.NewService(peers, tracker, logger)
-	replicas := replica.NewService(replica.Options{
-		Transport: peers, Layout: tracker, Locks: locks, Pacer: pace.New(), Logger: logger,
+	replicas := replica.NewRegistry(replica.Options{
+		Transport: peers, Sets: quorum.NewSets(peers, tracker), Locks: locks, Pacer: pace.New(), Logger: logger,
 	})
 	node.Transport = peers
 	node.Locks = locks

@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/virtualtime"
 )
 
 // MethodDiscard replies with an empty payload.
-const MethodDiscard transport.Method = 1
+const MethodDiscard = rpc.FirstTestMethod
 
 // Mesh is a set of transports on a memnet with a round trip of 1 ms.
 type Mesh struct {

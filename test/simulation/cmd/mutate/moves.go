@@ -1,6 +1,8 @@
 package main
 
-import "slices"
+import (
+	"slices"
+)
 
 // firstMoveSeed is the first seed of the simulation that moves slots.
 const firstMoveSeed = 1_000_000
@@ -25,12 +27,12 @@ var moveMutations = []mutation{
 		original: "move.Source, ", replacement: "", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "serving-check", directory: "kv/replica", function: "checkServing",
+		name: "serving-check", directory: "kv/voter", function: "checkServing",
 		replacement: "return nil", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
-		name: "serving-check-of-validations", directory: "kv/replica", function: "checkNewest",
-		original: "r.checkServing(request.Key)", replacement: "nil", violations: "linearizability", schedule: "outdatedSource",
+		name: "serving-check-of-validations", directory: "kv/voter", function: "checkNewest",
+		original: "v.checkServing(request.Key)", replacement: "nil", violations: "linearizability", schedule: "outdatedSource",
 	},
 	{
 		name: "epoch-check-of-scans", directory: "kv/client", function: "ScanPage",
@@ -59,7 +61,7 @@ var moveMutations = []mutation{
 		original: "sourceToken+1", replacement: "sourceToken*0", violations: "linearizability", schedule: "unansweredWrite",
 	},
 	{
-		name: "drop-confirmation", directory: "kv/replica", function: "ConfirmDrop",
+		name: "drop-confirmation", directory: "kv/purge", function: "ConfirmDrop",
 		replacement: "return nil", violations: "linearizability", schedule: "returningSlot",
 	},
 	{
@@ -84,7 +86,7 @@ var moveMutations = []mutation{
 		original: "target.condition.IfVersion = stored.version", replacement: "", violations: "linearizability",
 	},
 	{
-		name: "epoch-check-of-disks", directory: "kv/replica", function: "findRole",
+		name: "epoch-check-of-disks", directory: "kv/voter", function: "FindRole",
 		original: "!role.IsCurrent(layout, state)", replacement: "false",
 		test: "kv:TestDiskWithoutTheFencedLayoutGrantsNoLock",
 	},
@@ -99,8 +101,8 @@ var moveMutations = []mutation{
 		test: "kv:TestImportFencesBothSets",
 	},
 	{
-		name: "durable-fence", directory: "kv/replica", function: "syncLayoutEpoch",
-		original: "r.syncMembership(ctx)", replacement: "nil",
+		name: "durable-fence", directory: "kv/voter", function: "SyncLayoutEpoch",
+		original: "v.SyncMembership(ctx)", replacement: "nil",
 		test: "kv:TestFenceNeedsAnFsync",
 	},
 	{
@@ -109,8 +111,8 @@ var moveMutations = []mutation{
 		test: "maintenance/rebalance:TestMoveEndsAfterAFenceOfItsCompletion",
 	},
 	{
-		name: "serving-check-after-fsync", directory: "kv/replica", function: "handleWrite",
-		original: "cmp.Or(err, r.checkServing(key))", replacement: "cmp.Or(err)",
+		name: "serving-check-after-fsync", directory: "kv/voter", function: "handleWrite",
+		original: "cmp.Or(err, v.checkServing(key))", replacement: "cmp.Or(err)",
 		test: "kv:TestSourceAcknowledgesNoWriteAfterItsSlotHasMoved",
 	},
 	{
@@ -120,11 +122,11 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "transitive-token-floor", directory: "kv/replica", function: "FenceMove",
-		original: "s.sets.Layout.Current().Sets[move.Source].TokenFloor", replacement: "0",
+		original: "g.sets.Layout.Current().Sets[move.Source].TokenFloor", replacement: "0",
 		test: "kv:TestFenceTokenCoversEarlierSourcesOfASlot",
 	},
 	{
-		name: "exporting-check", directory: "kv/replica", function: "checkExporting",
+		name: "exporting-check", directory: "kv/voter", function: "checkExporting",
 		replacement: "return nil",
 		test:        "kv:TestSourceExportsNothingAfterTheImport",
 	},
@@ -148,32 +150,32 @@ var moveMutations = []mutation{
 		test: "kv:TestWriteUnderARangeLockImportsItsKey",
 	},
 	{
-		name: "epoch-before-hiding", directory: "kv/replica", function: "findRole",
-		original: "r.adoptLayoutEpoch(layout.Epoch)", replacement: "nil",
+		name: "epoch-before-hiding", directory: "kv/voter", function: "FindRole",
+		original: "v.adoptLayoutEpoch(layout.Epoch)", replacement: "nil",
 		test: "kv:TestDiskAdoptsTheEpochBeforeItHidesAKey",
 	},
 	{
-		name: "epoch-before-drop", directory: "kv/replica", function: "dropForeignRecords",
-		original: "r.syncLayoutEpoch(ctx, layout.Epoch)", replacement: "ctx.Err()",
+		name: "epoch-before-drop", directory: "kv/purge", function: "dropForeignRecords",
+		original: "p.voter.SyncLayoutEpoch(ctx, layout.Epoch)", replacement: "ctx.Err()",
 		test: "kv:TestDiskAdoptsTheEpochBeforeItDropsAKey",
 	},
 	{
-		name: "drop-after-writes", directory: "kv/replica", function: "dropForeignRecords",
-		original: "r.table.Load().WaitForWrites()", replacement: "",
-		test: "kv/replica:TestDropWaitsForAWriteThatPrecedesItsLayout",
+		name: "drop-after-writes", directory: "kv/purge", function: "dropForeignRecords",
+		original: "p.voter.WaitForWrites()", replacement: "",
+		test: "kv/purge:TestDropWaitsForAWriteThatPrecedesItsLayout",
 	},
 	{
-		name: "drop-on-all-disks", directory: "kv/replica", function: "checkDropped",
+		name: "drop-on-all-disks", directory: "kv/purge", function: "checkDropped",
 		replacement: "return nil",
 		test:        "kv:TestKeyFollowsItsSlotAwayAndBack",
 	},
 	{
-		name: "purge-epoch-of-drops", directory: "kv/replica", function: "runPurge",
+		name: "purge-epoch-of-drops", directory: "kv/purge", function: "runPurge",
 		original: "max(epoch, token)", replacement: "max(epoch)",
 		test: "kv:TestPurgeEpochOfADropIsANewToken",
 	},
 	{
-		name: "drop-before-adoption", directory: "kv/replica", function: "dropBeforeAdopting",
+		name: "drop-before-adoption", directory: "kv/purge", function: "DropBeforeAdopting",
 		replacement: "return nil",
 		test:        "kv:TestDiskDropsBeforeItAdoptsAPurgeEpoch",
 	},
@@ -231,7 +233,7 @@ var moveMutations = []mutation{
 		test: "object/access:TestServerThatMissedAHandoverDoesNotUseTheOldCopies",
 	},
 	{
-		name: "refusal-of-replaced-disks", directory: "kv/replica", function: "handlePoll",
+		name: "refusal-of-replaced-disks", directory: "kv/catchup", function: "handlePoll",
 		original: "IsDiskReplaced(request.DiskId)", replacement: "IsDiskReplaced(0)",
 		test: "maintenance/membership:TestPeersRefuseAReplacedDisk",
 	},

@@ -39,12 +39,12 @@ var mutations = []mutation{
 		violations: "linearizability",
 	},
 	{
-		name: "fsync-before-acknowledgment", directory: "kv/replica", function: "putRecord",
+		name: "fsync-before-acknowledgment", directory: "kv/catchup", function: "PutRecord",
 		original: "shard, done)", replacement: "shard, func() func(error) { if done != nil { go done(nil) }; return func(error) {} }())",
 		violations: "linearizability",
 	},
 	{
-		name: "catch-up-before-voting", directory: "kv/replica", function: "getTableForAnySender",
+		name: "catch-up-before-voting", directory: "kv/voter", function: "getTableForAnySender",
 		original: "mustVote &&", replacement: "false &&", violations: "linearizability",
 	},
 	{

@@ -1,0 +1,82 @@
+package catchup
+
+import (
+	"context"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// A peer may read a whole page of its log and find no change. That work is paced too. A cursor
+	// that moves by more than maxPageBytes has skipped compacted segments, which cost nothing.
+	logBytesPerComparison = 2 << 10
+	maxPageBytes          = 4 << 20
+)
+
+// applyChanges copies the reported versions that this disk lacks, then advances the cursors.
+func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) error {
+	lackingKeys, changedCount, err := f.findLackingKeys(pages)
+	if err != nil {
+		return err
+	}
+	f.sampleLogs(pages, len(lackingKeys))
+	if err := f.copyChangedKeys(ctx, pages, lackingKeys, changedCount-len(lackingKeys)); err != nil {
+		return err
+	}
+	for position, page := range pages {
+		f.cursors[position] = page.next
+		if page.isReset {
+			f.gaps |= quorum.MaskOf(position)
+			f.comparison.gaps &^= quorum.MaskOf(position)
+		}
+	}
+	return nil
+}
+
+// findLackingKeys returns the keys in log order, and the number of distinct keys in pages.
+func (f *Follower) findLackingKeys(pages map[int]pollReply) (lackingKeys []string, changedCount int, err error) {
+	versionsByKey := map[string]map[disk.Version]disk.Flags{}
+	var changedKeys []string
+	for position := range f.set.DiskCount {
+		for _, change := range pages[position].changes {
+			if versionsByKey[change.Key] == nil {
+				versionsByKey[change.Key] = map[disk.Version]disk.Flags{}
+				changedKeys = append(changedKeys, change.Key)
+			}
+			versionsByKey[change.Key][change.Version] |= change.Flags
+		}
+	}
+	for _, key := range changedKeys {
+		records, err := f.store.Get(key)
+		if err != nil {
+			return nil, 0, err
+		}
+		for version, flags := range versionsByKey[key] {
+			if !coversVersion(records, version, flags&disk.Marked) {
+				lackingKeys = append(lackingKeys, key)
+				break
+			}
+		}
+	}
+	return lackingKeys, len(changedKeys), nil
+}
+
+// copyChangedKeys paces only a backlog. The few writes that a disk misses in normal operation must
+// not wait behind the rebuild of another disk of the server.
+func (f *Follower) copyChangedKeys(ctx context.Context, pages map[int]pollReply, keys []string, skippedCount int) error {
+	hasBacklog := false
+	for position, page := range pages {
+		if page.hasMore && !page.isReset {
+			hasBacklog = true
+			scannedBytes := subtractOrZero(page.next.Position, f.cursors[position].Position)
+			skippedCount = max(skippedCount, int(min(scannedBytes, maxPageBytes)/logBytesPerComparison))
+		}
+	}
+	if !hasBacklog {
+		return f.copier.repairKeys(ctx, keys, copyMissing)
+	}
+	copier := f.copier.newPacedCopier()
+	copier.startCopies(ctx, keys, skippedCount)
+	return copier.wait()
+}

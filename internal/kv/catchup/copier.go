@@ -1,0 +1,327 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/erasure"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/kv/voter"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// fetchBatchBytes is what one source reads for one batch: about one seek's worth of transfer.
+	fetchBatchBytes  = 1 << 20
+	fetchConcurrency = 4
+	verifyBatchSize  = 64
+)
+
+var (
+	errTooFewShards = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
+	errUncommitted  = errors.New("version is on too few disks to be committed")
+)
+
+// Copier reads versions from the peers, and stores those that one incarnation of a disk lacks.
+// Repair and Compare require that the disk has joined its set.
+type Copier struct {
+	localDisk
+	queue *repairqueue.Queue
+	codec *erasure.Codec
+	pacer Pacer
+
+	mutex sync.Mutex // guards recordedBy
+	// recordedBy holds the incarnation of each peer that has recorded that of this disk.
+	recordedBy [quorum.MaxDiskCount]quorum.Incarnation
+
+	slowSources                              slowSources
+	repairedCount, repairedBytes, batchCount atomic.Uint64
+}
+
+// NewCopier returns a Copier for the disk of v. It adds the keys that it cannot repair to queue.
+func NewCopier(v *voter.Voter, queue *repairqueue.Queue, codec *erasure.Codec, pacer Pacer) *Copier {
+	return &Copier{localDisk: newLocalDisk(v), queue: queue, codec: codec, pacer: pacer}
+}
+
+// repairMode says how thorough a repair is.
+type repairMode uint8
+
+const (
+	// copyMissing trusts the local index about which shards the disk holds.
+	copyMissing repairMode = iota
+	// verifyAndCopy also reads the local shards, and replaces the unreadable ones.
+	verifyAndCopy
+	// copyBeforeVoting is copyMissing, but fails if it leaves out a version that may be committed.
+	copyBeforeVoting
+)
+
+// coversVersion reports whether records hold a newer committed version, or version
+// itself with its shard and all of flags.
+func coversVersion(records []disk.Record, version disk.Version, flags disk.Flags) bool {
+	return slices.ContainsFunc(records, func(r disk.Record) bool {
+		order := r.Version.Compare(version)
+		return order > 0 && r.Flags&disk.Marked != 0 || order == 0 && r.Flags&(flags|disk.NoShard) == flags
+	})
+}
+
+// Repair verifies the disk's copies of keys, and repairs them from its peers.
+// It adds a failure to the repair queue for each key that it cannot repair.
+func (c *Copier) Repair(ctx context.Context, keys []string) error {
+	return c.repairKeys(ctx, keys, verifyAndCopy)
+}
+
+// repairKeys brings the local copies of keys up to date. It takes no lock:
+// versions are immutable, and the disk ignores one below a committed version.
+func (c *Copier) repairKeys(ctx context.Context, keys []string, mode repairMode) error {
+	for page := range slices.Chunk(keys, comparePageSize) {
+		request := message.ReadRequest{Keys: page, Detail: message.DetailVersions}.Append(nil)
+		replies, found, err := c.gatherSources(ctx, rpc.ReadRecords, func(int) []byte { return request })
+		if err != nil {
+			return err
+		}
+		scanned := make([]*message.ScannedKey, len(page))
+		for index, key := range page {
+			scanned[index] = &message.ScannedKey{Key: key}
+		}
+		for position := range (found.present & c.peers).Positions() {
+			if err := mergeReadReply(scanned, position, replies.Bodies[position]); err != nil {
+				return err
+			}
+		}
+		if err := c.repairScanned(ctx, scanned, found, mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func mergeReadReply(keys []*message.ScannedKey, position int, body []byte) error {
+	d := wire.NewDecoder(body)
+	message.ReadSourceState(d)
+	for _, key := range keys {
+		key.Read(position, d)
+	}
+	return d.Err()
+}
+
+// repairJob is the work for one key.
+type repairJob struct {
+	*message.ScannedKey
+	missing message.Candidates // versions that the local disk should hold and lacks, newest first
+	failure repairqueue.Failure
+}
+
+// addMissing plans the copy of a version that the local disk lacks. One that must not be copied is
+// queued instead, so that a recovery supersedes it unless its write is still in flight.
+func (j *repairJob) addMissing(version *message.Candidate, found *sources) {
+	if version.IsMarked() || found.describe().MayBeCommitted(version.Disks) {
+		j.missing = append(j.missing, version)
+	} else if j.failure.Err == nil {
+		j.failure = repairqueue.Failure{Err: errUncommitted, Version: version.Version, IsUnmarked: true}
+	}
+}
+
+// repairScanned copies, for each key, the newest marked version and the unmarked ones above it that may be committed.
+func (c *Copier) repairScanned(ctx context.Context, keys []*message.ScannedKey, found sources, mode repairMode) error {
+	keys, err := c.omitForeignKeys(keys)
+	if err != nil {
+		return err
+	}
+	jobs, err := c.planRepairs(ctx, keys, &found, mode == verifyAndCopy)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(fetchConcurrency)
+	for _, batch := range splitJobs(jobs) {
+		group.Go(func() error { return c.copyBatch(ctx, batch, &found) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.queueFailures(jobs, mode)
+}
+
+// splitJobs returns the jobs with missing versions, in batches of about fetchBatchBytes.
+func splitJobs(jobs []*repairJob) (batches [][]*repairJob) {
+	batchBytes := fetchBatchBytes
+	for _, job := range jobs {
+		if len(job.missing) == 0 {
+			continue
+		}
+		if batchBytes >= fetchBatchBytes {
+			batches = append(batches, nil)
+			batchBytes = 0
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], job)
+		for _, version := range job.missing {
+			batchBytes += int(version.ShardSize)
+		}
+	}
+	return batches
+}
+
+// queueFailures lets the caller move past the keys that are still unrepaired. A disk must not
+// vote while it lacks a version that may be committed, so startVoting repeats the queued keys.
+// Only a key that the queue has no room for makes the caller wait.
+func (c *Copier) queueFailures(jobs []*repairJob, mode repairMode) (err error) {
+	for _, job := range jobs {
+		if job.failure.Err == nil {
+			continue
+		}
+		isQueued := c.queue.AddFailure(repairqueue.Item{Kind: repairqueue.Record, Key: job.Key}, job.failure)
+		preventsVoting := job.failure.MayBeCommitted && !c.voter.IsVoting()
+		if preventsVoting && (mode == copyBeforeVoting || !isQueued) {
+			err = fmt.Errorf("key=%q version=%v may be committed, but too few disks have its shards", job.Key, job.failure.Version)
+		}
+	}
+	return err
+}
+
+func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, found *sources, verifyShards bool) (jobs []*repairJob, err error) {
+	for batch := range slices.Chunk(keys, verifyBatchSize) {
+		local, err := c.readLocalRecords(ctx, batch, verifyShards)
+		if err != nil {
+			return nil, err
+		}
+		for index, key := range batch {
+			job := &repairJob{ScannedKey: key}
+			for _, record := range local[index] {
+				job.Add(c.set.Position, record)
+			}
+			for _, version := range job.Candidates {
+				if !coversVersion(local[index], version.Version, 0) {
+					job.addMissing(version, found)
+				} else if !coversVersion(local[index], version.Version, version.Flags&disk.Marked) {
+					if err := c.store.Mark(key.Key, version.Version); err != nil {
+						return nil, err
+					}
+				}
+				if version.IsMarked() {
+					break
+				}
+			}
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs, nil
+}
+
+// readLocalRecords returns each key's records. With verifyShards, those with an unreadable shard have NoShard set.
+func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (records [][]disk.Record, err error) {
+	names, records := make([]string, len(keys)), make([][]disk.Record, len(keys))
+	for index, key := range keys {
+		names[index] = key.Key
+		if records[index], err = c.store.Get(key.Key); err != nil {
+			return nil, err
+		}
+	}
+	if !verifyShards {
+		return records, nil
+	}
+	shards := c.voter.ReadShards(ctx, names, records, disk.Heal, func(string) {})
+	for keyIndex := range records {
+		records[keyIndex] = slices.Clone(records[keyIndex])
+		for index, record := range records[keyIndex] {
+			if len(shards[0]) != int(record.ShardSize) {
+				records[keyIndex][index].Flags |= disk.NoShard
+			}
+			buffer.Put(shards[0])
+			shards = shards[1:]
+		}
+	}
+	return records, nil
+}
+
+func (c *Copier) copyBatch(ctx context.Context, jobs []*repairJob, found *sources) error {
+	if err := c.fetchShards(ctx, jobs); err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		for _, version := range slices.Backward(job.missing) {
+			if err := c.installVersion(ctx, job, version, found); err != nil {
+				return err
+			}
+		}
+		job.ReleaseShards()
+	}
+	return c.store.Sync(ctx)
+}
+
+// installVersion stores this disk's shard of version. If the version cannot be
+// decoded, a committed one is stored without a shard, so that the disk never
+// reports it absent, and an uncommitted one is left out. Both are retried.
+func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
+	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
+	if !c.voter.IsVoting() && !c.voter.IsBlank() {
+		write.Record.Flags |= disk.Essential // without votes, no DELETE could free space
+	}
+	storesBody := version.ShardSize > 0 && c.voter.KeepsBody(job.Key)
+	shard, decodeErr := c.reconstructShard(version, storesBody)
+	defer buffer.Put(shard)
+	if decodeErr != nil {
+		records, err := c.store.Get(job.Key)
+		// Peers drop a version as soon as a newer one is committed.
+		isObsolete := !version.Disks.Has(c.set.Position) && coversVersion(records, version.Version, 0)
+		if err != nil || isObsolete {
+			return err
+		}
+		job.failure.Err = decodeErr
+		job.failure.Version = version.Version
+		if !version.IsMarked() {
+			job.failure.IsUnmarked = true
+			job.failure.MayBeCommitted = true
+			return nil
+		}
+		job.failure.IsUnmarked = false
+		write.Record.Flags |= disk.NoShard
+	} else if storesBody {
+		write.Record.Flags |= disk.HasBody
+	}
+	err := c.voter.StoreCopy(ctx, &write, shard, version.Disks)
+	if err == nil && decodeErr == nil {
+		c.repairedCount.Add(1)
+		c.repairedBytes.Add(uint64(len(shard)))
+	}
+	return err
+}
+
+// reconstructShard returns this disk's shard of version, or its body, or nil if it has no data.
+func (c *Copier) reconstructShard(version *message.Candidate, returnsBody bool) ([]byte, error) {
+	if !version.HasData() {
+		return nil, errTooFewShards
+	}
+	if version.ShardSize == 0 {
+		return nil, nil
+	}
+	shards := version.Shards[:c.set.DiskCount]
+	dataShards := int(version.DataShards)
+	if returnsBody {
+		return c.codec.Decode(shards, dataShards, dataShards*int(version.ShardSize))
+	}
+	return c.codec.Reconstruct(shards, dataShards, c.set.Position)
+}
+
+// omitForeignKeys returns the keys that catch-up must copy.
+func (c *Copier) omitForeignKeys(keys []*message.ScannedKey) (stored []*message.ScannedKey, err error) {
+	stored = slices.DeleteFunc(slices.Clone(keys), func(key *message.ScannedKey) bool {
+		role, _, roleErr := c.voter.FindRole(key.Key)
+		if roleErr != nil {
+			err = roleErr
+		}
+		return role == protocol.Foreign
+	})
+	return stored, err
+}

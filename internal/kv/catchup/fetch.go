@@ -1,0 +1,184 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// A source that has not delivered a batch after slowSourceTimeout is replaced by another, and
+	// is then only a last resort for slowSourceDuration.
+	slowSourceTimeout  = 2 * time.Second
+	slowSourceDuration = 30 * time.Second
+	// bodyBatchSize is small because the reads of one request are sequential, and on a source
+	// of a rebuild each waits behind several batches.
+	bodyBatchSize = 12
+)
+
+// slowSources lists the peers that recently failed to deliver shards in time. It is apart from
+// quorum.DiskHealth, because a disk that is slow at healing priority may serve clients promptly.
+type slowSources struct {
+	mutex       sync.Mutex
+	expiryTimes [quorum.MaxDiskCount]time.Time
+}
+
+func (s *slowSources) add(peers quorum.Mask) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for position := range peers.Positions() {
+		s.expiryTimes[position] = time.Now().Add(slowSourceDuration)
+	}
+}
+
+func (s *slowSources) list() (peers quorum.Mask) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for position, expiryTime := range s.expiryTimes {
+		if now.Before(expiryTime) {
+			peers |= quorum.MaskOf(position)
+		}
+	}
+	return peers
+}
+
+// FetchBodies returns the body of each of versions, with its padding, or nil if the peers cannot
+// supply it. It takes no lock. Neighbouring versions share their reads, and this server's disk does none.
+func (c *Copier) FetchBodies(ctx context.Context, versions []disk.ShardRef) [][]byte {
+	bodies := make([][]byte, len(versions))
+	jobs := make([]*repairJob, len(versions))
+	for index, version := range versions {
+		missing := &message.Candidate{Record: version.Record, ShardDisks: c.peers & c.set.ResponsivePositions()}
+		jobs[index] = &repairJob{ScannedKey: &message.ScannedKey{Key: version.Key, Candidates: message.Candidates{missing}}, missing: message.Candidates{missing}}
+	}
+	incomplete := c.fetchStoredBodies(ctx, jobs)
+	worker.RunConcurrently(slices.Collect(slices.Chunk(incomplete, bodyBatchSize)), fetchConcurrency, func(_ int, batch []*repairJob) {
+		_ = c.fetchShards(ctx, batch) // The bodies stay nil.
+	})
+	for index, job := range jobs {
+		bodies[index], _ = c.reconstructShard(job.missing[0], true)
+		job.ReleaseShards()
+	}
+	return bodies
+}
+
+// fetchStoredBodies reads the version of each job from the peer that keeps its body, which costs one
+// seek instead of one for each data shard. It returns the jobs that still need shards.
+func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (incomplete []*repairJob) {
+	usable := c.peers & c.set.ResponsivePositions() & c.set.ReadablePositions() &^ c.slowSources.list()
+	requests := shardRequests{detail: message.DetailBodies}
+	for _, job := range jobs {
+		position := protocol.FindRange(c.set.Index, job.Key, c.set.AllPositions())
+		if usable.Has(position) && len(requests.keys[position]) < bodyBatchSize {
+			requests.targets |= quorum.MaskOf(position)
+			requests.keys[position] = append(requests.keys[position], job.ScannedKey)
+		}
+	}
+	if requests.targets != 0 {
+		accepted, isTimeout, _ := c.readPeerShards(ctx, &requests, true) // fetchShards replaces what is missing.
+		if isTimeout {
+			c.slowSources.add(requests.targets &^ accepted)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return job.missing[0].HasData() })
+}
+
+// shardRequests holds the keys to read from each peer in one round.
+type shardRequests struct {
+	detail  message.Detail
+	targets quorum.Mask
+	keys    [quorum.MaxDiskCount][]*message.ScannedKey
+}
+
+// fetchShards reads just enough shards for the missing versions, and replaces those
+// that fail. Successive batches start at different peers, which spreads the reads.
+func (c *Copier) fetchShards(ctx context.Context, jobs []*repairJob) error {
+	firstPeer := int(c.batchCount.Add(1) * uint64(c.set.InlineDataShards()+1) % uint64(c.set.DiskCount))
+	answered := make([]quorum.Mask, len(jobs))
+	usable := c.peers
+	for {
+		slow := c.slowSources.list() | ^c.set.ReadablePositions()
+		selected := make([]quorum.Mask, len(jobs))
+		requests := shardRequests{detail: message.DetailShards}
+		for index, job := range jobs {
+			selected[index] = job.selectSources(usable&^answered[index], slow, firstPeer)
+			requests.targets |= selected[index]
+			for position := range selected[index].Positions() {
+				requests.keys[position] = append(requests.keys[position], job.ScannedKey)
+			}
+		}
+		if requests.targets == 0 {
+			return nil
+		}
+		accepted, isTimeout, err := c.readPeerShards(ctx, &requests, requests.targets&slow == 0)
+		if err != nil {
+			return err
+		}
+		for index := range jobs {
+			answered[index] |= selected[index] & accepted
+		}
+		if isTimeout {
+			c.slowSources.add(requests.targets &^ accepted)
+		} else {
+			usable &^= requests.targets &^ accepted
+		}
+	}
+}
+
+// readPeerShards merges the replies to requests into their keys. hasTimeout is false when a
+// slow source is among the targets, which means that no other could replace it.
+func (c *Copier) readPeerShards(ctx context.Context, requests *shardRequests, hasTimeout bool) (accepted quorum.Mask, isTimeout bool, err error) {
+	readContext := ctx
+	if hasTimeout {
+		var cancel context.CancelFunc
+		readContext, cancel = context.WithTimeout(ctx, slowSourceTimeout)
+		defer cancel()
+	}
+	// An error means only that some target did not deliver.
+	replies, _ := c.set.Gather(readContext, quorum.GatherPlan{
+		Class: transport.Heal, Method: rpc.ReadRecords, Targets: requests.targets,
+		BuildRequest: func(position int) []byte {
+			request := message.ReadRequest{Detail: requests.detail}
+			for _, key := range requests.keys[position] {
+				request.Keys = append(request.Keys, key.Key)
+			}
+			return request.Append(nil)
+		},
+		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == requests.targets },
+	})
+	defer replies.Release()
+	for position := range replies.Accepted.Positions() {
+		if err := mergeReadReply(requests.keys[position], position, replies.Bodies[position]); err != nil {
+			return 0, false, err
+		}
+	}
+	return replies.Accepted, readContext.Err() != nil, ctx.Err()
+}
+
+// selectSources returns the peers among usable that complete the shards of the missing
+// versions. It selects slow ones only where the others do not suffice.
+func (job *repairJob) selectSources(usable, slow quorum.Mask, firstPeer int) (selected quorum.Mask) {
+	for _, version := range job.missing {
+		holders := version.ShardDisks & usable
+		neededCount := int(version.DataShards) - version.ShardCount
+		if version.HasData() || holders.Count() < neededCount {
+			continue
+		}
+		for _, candidates := range [...]quorum.Mask{holders &^ slow, holders} {
+			for step := 0; step < quorum.MaxDiskCount && (selected&holders).Count() < neededCount; step++ {
+				selected |= candidates & quorum.MaskOf((firstPeer+step)%quorum.MaxDiskCount)
+			}
+		}
+	}
+	return selected
+}

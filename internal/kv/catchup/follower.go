@@ -1,0 +1,279 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/catchup/catchuppb"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/kv/voter"
+)
+
+const (
+	pollInterval  = time.Second
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = pollInterval / 4
+)
+
+// catchUpTarget is one sufficient poll after joining. The disk may vote once it
+// has copied what enough of those sources had then.
+type catchUpTarget struct {
+	sources
+	epochs    [quorum.MaxDiskCount]quorum.DiskEpochs
+	positions [quorum.MaxDiskCount]uint64
+	reached   quorum.Mask
+}
+
+// Dropper removes the records of slots that have left the set.
+type Dropper interface {
+	// DropBeforeAdopting prepares the disk to adopt a purgeEpoch that it did not confirm itself.
+	DropBeforeAdopting(ctx context.Context, purgeEpoch uint64) error
+}
+
+// Follower takes one incarnation of a disk through joining and catching up, and then keeps it up to date.
+type Follower struct {
+	localDisk
+	copier   *Copier
+	source   *Source
+	dropper  Dropper
+	queue    *repairqueue.Queue
+	workers  *worker.Pool
+	logger   *slog.Logger
+	counters counters
+
+	// The remaining fields belong to the goroutine of Run.
+	catchUpState
+	saved    catchUpState
+	target   *catchUpTarget
+	nextPoll time.Time
+	// votingPeers are the voting sources of the latest poll.
+	votingPeers quorum.Mask
+	// failedLogPeers are those whose logs a copy in log order has abandoned.
+	failedLogPeers quorum.Mask
+	late           latePolls
+	wakeup         worker.Wakeup
+	backlogSamples
+}
+
+// NewFollower returns a Follower for the disk of copier and source.
+func NewFollower(copier *Copier, source *Source, dropper Dropper, workers *worker.Pool, logger *slog.Logger) *Follower {
+	return &Follower{
+		localDisk: copier.localDisk, copier: copier, source: source, dropper: dropper, queue: copier.queue,
+		workers: workers, logger: logger, wakeup: worker.NewWakeup(),
+		late: latePolls{results: make(chan latePollResult, quorum.MaxDiskCount)},
+	}
+}
+
+// Run returns when ctx ends or the incarnation has to be replaced.
+func (f *Follower) Run(ctx context.Context) error {
+	f.initialRecordCount = f.store.Stats().RecordCount
+	found, err := voter.LoadState(f.store, catchUpStateName, f.decode)
+	if err != nil {
+		return err
+	}
+	f.saved = f.catchUpState
+	hasRecords := f.voter.GetSourceState()&message.SourceHasRecords != 0
+	f.isBlank = f.isBlank || !found && !hasRecords
+	f.voter.SetBlank(f.isBlank)
+	f.counters.startedBlank.Store(f.isBlank)
+
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	worker.Task{
+		Name: "catch-up", Logger: f.logger, Wakeup: f.wakeup,
+		Backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+		Step: func(ctx context.Context) (time.Duration, error) {
+			err := errors.Join(f.runStep(ctx), f.saveCatchUpState())
+			if errors.Is(err, voter.ErrSuperseded) || errors.Is(err, voter.ErrMissedPurge) || err != nil && f.store.Err() != nil {
+				stop(err)
+			}
+			if f.comparison.isActive {
+				return 0, err
+			}
+			return time.Until(f.nextPoll), err
+		},
+	}.Run(ctx)
+	return context.Cause(ctx)
+}
+
+// runStep polls if that is due. It also advances a comparison, which a backlog of changes must not hold up.
+func (f *Follower) runStep(ctx context.Context) error {
+	if err := f.applyLatePolls(ctx); err != nil {
+		return err
+	}
+	if !time.Now().Before(f.nextPoll) {
+		hasMore, err := f.pollPeers(ctx)
+		if err != nil {
+			return err
+		}
+		if !hasMore {
+			f.scheduleNextPoll()
+		}
+	}
+	if f.comparison.isActive {
+		f.counters.isComparing.Store(true)
+		return f.advanceComparison(ctx)
+	}
+	return nil
+}
+
+// scheduleNextPoll makes the disks of one server poll at the same time, so that they share system calls.
+func (f *Follower) scheduleNextPoll() {
+	now := time.Now()
+	offset := pollInterval * time.Duration(f.set.Transport.Self()%quorum.MaxDiskCount) / quorum.MaxDiskCount
+	f.nextPoll = now.Add(pollInterval - (time.Duration(now.UnixNano())+offset)%pollInterval)
+}
+
+func (f *Follower) buildPollRequest(position int) *catchuppb.PollRequest {
+	request := &catchuppb.PollRequest{
+		DiskId:      f.store.ID(),
+		Incarnation: uint64(f.voter.GetEpochs().Incarnation), Mode: catchuppb.PollRequest_ALL_CHANGES,
+		Cursor: encodeCursor(f.cursors[position]), AvoidsDisk: f.late.running.Has(position),
+	}
+	if !f.voter.HasJoined() {
+		request.Mode = catchuppb.PollRequest_NO_CHANGES
+	} else if f.voter.IsVoting() || f.target != nil && f.target.reached.Has(position) {
+		request.Mode = catchuppb.PollRequest_MISSED_CHANGES
+	}
+	return request
+}
+
+// pollPeers runs one poll and acts on it. It reports whether the next poll should follow at once.
+func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
+	hasJoined := f.voter.HasJoined()
+	replies, found, err := f.copier.gatherSources(ctx, rpc.PollChanges, func(position int) []byte {
+		return wire.AppendMessage(nil, f.buildPollRequest(position))
+	})
+	f.copier.observePollReplies(replies)
+	staleErr := f.voter.CheckCurrent()
+	switch {
+	case errors.Is(staleErr, voter.ErrMissedPurge) && !hasJoined && err == nil:
+		return false, errors.Join(staleErr, f.discardRecords(ctx))
+	case errors.Is(staleErr, voter.ErrSuperseded), staleErr != nil && hasJoined:
+		return false, staleErr
+	case err != nil:
+		return false, err
+	}
+
+	f.votingPeers = found.voting & f.peers
+	polled := map[int]pollReply{}
+	var tokenCeiling uint64
+	for position := range (found.present & replies.Accepted).Positions() {
+		polled[position], err = decodePollReply(replies.Bodies[position])
+		if err != nil {
+			return false, fmt.Errorf("poll reply of position=%d: %w", position, err)
+		}
+		tokenCeiling = max(tokenCeiling, polled[position].tokenCeiling)
+		hasMore = hasMore || polled[position].hasMore
+	}
+	f.source.publishReports(polled, found.blank)
+	if !hasJoined {
+		return true, f.voter.JoinSet(ctx, tokenCeiling)
+	}
+	if err := f.applyChanges(ctx, polled); err != nil {
+		return false, err
+	}
+	f.startLatePolls(ctx, f.peers&f.set.ResponsivePositions()&^replies.Accepted)
+	defer f.publishBacklog(0)
+	if f.voter.IsVoting() {
+		return hasMore, f.compareIfIncomplete(found)
+	}
+	err = f.advanceCatchUp(ctx, found, &replies.Epochs, polled)
+	return hasMore || f.voter.IsVoting(), err
+}
+
+// compareIfIncomplete starts a comparison if a voting disk has lost track of keys that it may lack.
+func (f *Follower) compareIfIncomplete(found sources) error {
+	if found.isSufficient(found.present &^ f.gaps) {
+		// The other peers report every committed write that the skipped changes contained.
+		f.gaps = 0
+	} else {
+		f.startComparison()
+	}
+	// A comparison that is already running may have passed the keys that overflowed.
+	if f.comparison.isActive || !f.queue.IsScanDue(repairqueue.Record) {
+		return nil
+	}
+	f.startComparison()
+	if err := f.saveCatchUpState(); err != nil {
+		return err
+	}
+	f.queue.ClearOverflow(repairqueue.Record)
+	return nil
+}
+
+// advanceCatchUp starts voting once a target is reached, and chooses a new target
+// if too many sources of the current one have left.
+func (f *Follower) advanceCatchUp(ctx context.Context, found sources, epochs *[quorum.MaxDiskCount]quorum.DiskEpochs, polled map[int]pollReply) error {
+	var running quorum.Mask
+	for position := range polled {
+		if f.target != nil && epochs[position].Incarnation == f.target.epochs[position].Incarnation {
+			running |= quorum.MaskOf(position)
+		}
+	}
+	if f.target == nil || !f.target.isSufficient(f.target.reached|running) {
+		f.target = &catchUpTarget{sources: found, epochs: *epochs}
+		running = found.present
+		for position, reply := range polled {
+			f.target.positions[position] = reply.headPosition
+		}
+	}
+	for position, reply := range polled {
+		isSource := running.Has(position) && f.target.present.Has(position)
+		if isSource && (reply.isReset || reply.next.Position >= f.target.positions[position]) {
+			f.target.reached |= quorum.MaskOf(position)
+		}
+	}
+	if f.target.isSufficient(f.target.reached &^ f.gaps) {
+		return f.startVoting(ctx)
+	}
+	if !f.target.isSufficient((f.target.reached | running) &^ f.gaps) {
+		f.startComparison()
+	}
+	return nil
+}
+
+func (f *Follower) startVoting(ctx context.Context) error {
+	// The cursors have passed the versions that were skipped as undecodable.
+	if err := f.copier.repairKeys(ctx, repairqueue.ListKeys(f.queue.List(repairqueue.Record)), copyBeforeVoting); err != nil {
+		return err
+	}
+	var purgeEpoch uint64
+	for position := range f.target.reached.Positions() {
+		purgeEpoch = max(purgeEpoch, f.target.epochs[position].PurgeEpoch)
+	}
+	if err := f.dropper.DropBeforeAdopting(ctx, purgeEpoch); err != nil {
+		return err
+	}
+	if err := f.voter.AdoptPurgeEpoch(purgeEpoch); err != nil {
+		return err
+	}
+	f.isBlank = false
+	if err := errors.Join(f.saveCatchUpState(), f.store.Sync(ctx)); err != nil {
+		return err
+	}
+	f.target = nil
+	f.voter.StartVoting()
+	f.logger.Info("disk is voting", "repairedCount", f.copier.repairedCount.Load())
+	return nil
+}
+
+// discardRecords empties a disk that may hold versions whose tombstones are purged.
+// Its caller has a sufficient round of peers that are not in that state.
+func (f *Follower) discardRecords(ctx context.Context) error {
+	f.catchUpState = catchUpState{isBlank: true}
+	// The durable floor above the epoch repeats this step after a crash.
+	if err := errors.Join(f.saveCatchUpState(), f.voter.SyncMembership(ctx)); err != nil {
+		return err
+	}
+	return f.voter.DiscardRecords()
+}

@@ -1,0 +1,118 @@
+package catchup
+
+import (
+	"context"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/voter"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// markWaitTime lets the marks of most writes in flight arrive, which saves the queries for them.
+	markWaitTime = 50 * time.Millisecond
+	// arrivalTimeout is how long a queried disk waits for a write that is still on its way to it.
+	arrivalTimeout      = 300 * time.Millisecond
+	arrivalPollInterval = 10 * time.Millisecond
+	// confirmTimeout bounds a query, including the queried disk's fsync.
+	confirmTimeout = time.Second
+	// maxConfirmCount bounds a query. A peer with more unconfirmed writes is lagging.
+	maxConfirmCount = 8192
+)
+
+// FindLaggingPeers returns the peers that may lack a write that the disk stored before the call.
+//
+// Marks alone cannot tell. A mark omits a disk that is merely slower than the next
+// overwrite of the key, and the mark of a write that a disk missed arrives late or never.
+// So each peer is asked about the writes that neither a mark nor its cursor has confirmed.
+func (s *Source) FindLaggingPeers(ctx context.Context) quorum.Mask {
+	writes, lagging := s.missed.listRecentWrites()
+	if len(writes) == 0 {
+		return lagging
+	}
+	clock.Sleep(ctx, markWaitTime)
+	var requests [quorum.MaxDiskCount][]byte
+	var targets quorum.Mask
+	for peer := range (s.peers &^ lagging).Positions() {
+		changes := s.missed.filterUnconfirmed(writes, peer, maxConfirmCount)
+		switch {
+		case len(changes) == maxConfirmCount:
+			lagging |= quorum.MaskOf(peer)
+		case len(changes) > 0:
+			targets |= quorum.MaskOf(peer)
+			requests[peer] = message.AppendChanges(nil, changes)
+		}
+	}
+	return lagging | targets&^s.queryPeers(ctx, targets, &requests)
+}
+
+// queryPeers returns the targets that durably hold every write in their request.
+func (s *Source) queryPeers(ctx context.Context, targets quorum.Mask, requests *[quorum.MaxDiskCount][]byte) (confirmed quorum.Mask) {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	startTime := time.Now()
+	// An error means only that some target did not confirm.
+	replies, _ := s.set.Gather(ctx, quorum.GatherPlan{
+		Class: transport.Small, Method: rpc.ConfirmWrites, Targets: targets,
+		BuildRequest: func(position int) []byte { return requests[position] },
+		IsSufficient: func(replies *quorum.Replies) bool {
+			mayIgnoreSilent := time.Since(startTime) >= arrivalTimeout
+			for position := range (targets &^ replies.Accepted).Positions() {
+				if !mayIgnoreSilent || !s.set.Transport.Health().IsSilent(s.set.Servers[position]) {
+					return false
+				}
+			}
+			return true
+		},
+	})
+	defer replies.Release()
+	for position := range replies.Accepted.Positions() {
+		if wire.NewDecoder(replies.Bodies[position]).Bool() {
+			confirmed |= quorum.MaskOf(position)
+		}
+	}
+	return confirmed
+}
+
+func (s *Source) handleConfirmWrites(c voter.Call, body []byte) error {
+	d := wire.NewDecoder(body)
+	changes := message.ReadChanges(d)
+	if err := s.voter.CheckRequest(c, d, true); err != nil {
+		return err
+	}
+	s.voter.Serve(c, func() ([]byte, error) {
+		holdsAll, err := s.confirmWrites(changes)
+		return wire.AppendBool(nil, holdsAll), err
+	})
+	return nil
+}
+
+// confirmWrites reports whether each change, or a newer committed version, is durable on this disk.
+func (s *Source) confirmWrites(changes []disk.Change) (holdsAll bool, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
+	defer cancel()
+	deadline := time.Now().Add(arrivalTimeout)
+	for len(changes) > 0 {
+		if err := ctx.Err(); err != nil {
+			return false, err
+		}
+		records, err := s.store.Get(changes[0].Key)
+		switch {
+		case err != nil:
+			return false, err
+		case coversVersion(records, changes[0].Version, 0):
+			changes = changes[1:]
+		case time.Now().After(deadline):
+			return false, nil
+		default:
+			clock.Sleep(ctx, arrivalPollInterval)
+		}
+	}
+	return true, s.store.Sync(ctx)
+}

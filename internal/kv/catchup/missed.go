@@ -1,0 +1,202 @@
+package catchup
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/message"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// markTimeout is how long a write waits for its mark before all peers are assumed to lack it.
+	markTimeout = 3 * time.Second
+	// maxMissedWriteCount bounds memory. A peer that is further behind reads the disk's log.
+	maxMissedWriteCount = 1 << 15
+)
+
+// trackedWrite is one stored version. It is classified once it is decided which peers may lack it.
+type trackedWrite struct {
+	disk.Change
+	position     uint64
+	deadline     time.Time
+	isClassified bool
+	lacking      quorum.Mask // valid once the write is classified
+	// isSuperseded means that a newer version classified the write, so no mark says who holds it.
+	isSuperseded bool
+}
+
+// MissedWrites filters the disk's change log down to what each peer may lack. A
+// mark names the disks that acknowledged the write, normally all of them, so
+// following the logs of 15 peers costs almost nothing while no write is missed.
+//
+// The filter holds only for a peer that has run without interruption since its
+// acknowledgments. A peer that has restarted reads the unfiltered log.
+type MissedWrites struct {
+	store *disk.Store
+	peers quorum.Mask
+
+	mutex   sync.Mutex               // also orders the store's positions
+	pending []*trackedWrite          // in log order; the first is unclassified
+	latest  map[string]*trackedWrite // unclassified writes by key
+	missed  []*trackedWrite          // classified and lacked by some peer, in log order
+	// missed is complete for the positions above startPosition, up to classifiedPosition.
+	startPosition, classifiedPosition uint64
+	// lastUntracked is the position of the latest write before missed that each peer may lack.
+	lastUntracked [quorum.MaxDiskCount]uint64
+	confirmed     [quorum.MaxDiskCount]uint64 // each peer's latest cursor
+	hasPolled     quorum.Mask
+}
+
+// NewMissedWrites tracks the writes to store, the local disk of set, from the present head of its log.
+func NewMissedWrites(set *quorum.Set, store *disk.Store) *MissedWrites {
+	m := &MissedWrites{store: store, peers: listPeers(set), latest: map[string]*trackedWrite{}}
+	m.startPosition = store.Head().Position
+	m.classifiedPosition = m.startPosition
+	for position := range m.lastUntracked {
+		m.lastUntracked[position] = m.startPosition
+	}
+	return m
+}
+
+// PutRecord stores a version, and tracks it until it is known which peers lack it.
+func (m *MissedWrites) PutRecord(key string, record disk.Record, shard []byte, acknowledged quorum.Mask, done func(error)) error {
+	now := time.Now()
+	write := &trackedWrite{Change: disk.Change{Key: key, Version: record.Version, Flags: record.Flags}, deadline: now.Add(markTimeout)}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var err error
+	if write.position, err = m.store.Put(key, record, shard, done); err != nil {
+		return err
+	}
+	m.pending = append(m.pending, write)
+	if record.Flags&disk.Marked != 0 {
+		m.classifyWrite(write, m.peers&^acknowledged)
+	} else {
+		// A peer that gets the newer version does not need the older one.
+		if older := m.latest[key]; older != nil && older.Version.Compare(write.Version) <= 0 {
+			older.isClassified = true
+			older.isSuperseded = true
+		}
+		m.latest[key] = write
+	}
+	m.advance(now)
+	return nil
+}
+
+// RecordMark classifies the write that mark refers to.
+func (m *MissedWrites) RecordMark(mark message.MarkRequest) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if write := m.latest[mark.Key]; write != nil && write.Version == mark.Version {
+		write.Flags |= disk.Marked
+		m.classifyWrite(write, m.peers&^mark.Acknowledged)
+	}
+}
+
+func (m *MissedWrites) classifyWrite(write *trackedWrite, lacking quorum.Mask) {
+	write.isClassified, write.lacking = true, lacking
+	if m.latest[write.Key] == write {
+		delete(m.latest, write.Key)
+	}
+}
+
+// advance moves classifiedPosition over the writes that are classified or have timed out.
+func (m *MissedWrites) advance(now time.Time) {
+	for len(m.pending) > 0 {
+		write := m.pending[0]
+		if !write.isClassified {
+			if now.Before(write.deadline) {
+				return
+			}
+			m.classifyWrite(write, m.peers)
+		}
+		m.pending[0], m.pending, m.classifiedPosition = nil, m.pending[1:], write.position
+		if write.lacking != 0 {
+			m.missed = append(m.missed, write)
+		}
+		if len(m.missed) > maxMissedWriteCount {
+			m.dropOldestMissed()
+		}
+	}
+}
+
+func (m *MissedWrites) dropOldestMissed() {
+	oldest := m.missed[0]
+	m.missed = m.missed[1:]
+	m.startPosition = oldest.position
+	for peer := range oldest.lacking.Positions() {
+		m.lastUntracked[peer] = oldest.position
+	}
+}
+
+// findMissedAfter returns the part of missed above position.
+func (m *MissedWrites) findMissedAfter(position uint64) []*trackedWrite {
+	first := sort.Search(len(m.missed), func(index int) bool { return m.missed[index].position > position })
+	return m.missed[first:]
+}
+
+// readMissed returns the writes after a peer's cursor that it may lack, and records
+// the cursor. It reports ok=false if the filter does not reach back to the cursor.
+func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []disk.Change, next uint64, ok bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advance(time.Now())
+	m.confirmed[peer], m.hasPolled = after, m.hasPolled|quorum.MaskOf(peer)
+	if after < m.startPosition {
+		return nil, 0, false
+	}
+	for _, write := range m.findMissedAfter(after) {
+		if !write.lacking.Has(peer) {
+			continue
+		}
+		if changes = append(changes, write.Change); len(changes) == limit {
+			return changes, write.position, true
+		}
+	}
+	return changes, max(after, m.classifiedPosition), true
+}
+
+func (m *MissedWrites) getStartPosition() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.startPosition
+}
+
+// listRecentWrites returns the peers that may lack untracked writes, and every
+// write that one of the other peers may lack. A newer version stands for those it superseded.
+func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging quorum.Mask) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advance(time.Now())
+	oldestCursor := m.classifiedPosition
+	for peer := range m.peers.Positions() {
+		if m.hasPolled.Has(peer) && m.confirmed[peer] >= m.lastUntracked[peer] {
+			oldestCursor = min(oldestCursor, m.confirmed[peer])
+		} else {
+			lagging |= quorum.MaskOf(peer)
+		}
+	}
+	writes = slices.Concat(m.findMissedAfter(oldestCursor), m.pending)
+	return slices.DeleteFunc(writes, func(write *trackedWrite) bool { return write.isClassified && write.lacking == 0 }), lagging
+}
+
+// filterUnconfirmed returns up to limit of writes that neither a mark nor the cursor of peer has confirmed.
+func (m *MissedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []disk.Change) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, write := range writes {
+		isAcknowledged := write.isClassified && !write.isSuperseded && !write.lacking.Has(peer)
+		if isAcknowledged || write.position <= m.confirmed[peer] {
+			continue
+		}
+		changes = append(changes, write.Change)
+		if len(changes) == limit {
+			break
+		}
+	}
+	return changes
+}

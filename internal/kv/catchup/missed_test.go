@@ -1,0 +1,43 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/format"
+	"skerry/internal/kv/message"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/teststore"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func TestPeerIsToldOnlyOfWritesThatItMayLack(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		set := &quorum.Set{Servers: []int{0, 1, 2, 3}}
+		missed := NewMissedWrites(set, teststore.Open(t, vfs.NewMem(), format.Newest))
+		listMissedKeys := func(peer int) (keys []string) {
+			changes, _, ok := missed.readMissed(peer, missed.getStartPosition(), changePageSize)
+			require.True(t, ok)
+			for _, change := range changes {
+				keys = append(keys, change.Key)
+			}
+			return keys
+		}
+		version := disk.Version{Token: 8, Sequence: 1}
+		for _, key := range []string{"complete", "partial", "unmarked"} {
+			require.NoError(t, missed.PutRecord(key, disk.Record{Version: version}, nil, 0, nil))
+		}
+		missed.RecordMark(message.MarkRequest{Key: "complete", Version: version, Acknowledged: 0b1111})
+		missed.RecordMark(message.MarkRequest{Key: "partial", Version: version, Acknowledged: 0b0111})
+		require.Empty(t, listMissedKeys(1))
+		require.Equal(t, []string{"partial"}, listMissedKeys(3))
+
+		time.Sleep(markTimeout)
+		require.Equal(t, []string{"unmarked"}, listMissedKeys(1))
+		require.Equal(t, []string{"partial", "unmarked"}, listMissedKeys(3))
+	})
+}

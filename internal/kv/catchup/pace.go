@@ -1,0 +1,54 @@
+package catchup
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/kv/message"
+)
+
+// ComparisonsPerCopy is the number of compared keys that cost as much as one copied key.
+const ComparisonsPerCopy = 8
+
+// copyConcurrency lets a copy keep its paced rate when a batch takes several hundred milliseconds.
+const copyConcurrency = 8
+
+// Pacer limits the rate of the catch-up or rebuild of a set's local disk.
+type Pacer interface {
+	// AdmitRecords waits until a batch may be copied, and returns its size, at most maxCount.
+	AdmitRecords(ctx context.Context, set, maxCount int) int
+}
+
+// AdmitScan waits until a page of keys may be scanned, and returns its size.
+func (c *Copier) AdmitScan(ctx context.Context) (keyCount int) {
+	return ComparisonsPerCopy * c.pacer.AdmitRecords(ctx, c.set.Index, message.MaxScanKeyCount/ComparisonsPerCopy)
+}
+
+// pacedCopier copies a backlog at the rate that the pacer admits, in overlapping batches.
+type pacedCopier struct {
+	copier *Copier
+	copies errgroup.Group
+}
+
+func (c *Copier) newPacedCopier() *pacedCopier {
+	p := &pacedCopier{copier: c}
+	p.copies.SetLimit(copyConcurrency)
+	return p
+}
+
+// startCopies returns once the last batch of keys has started. skippedCount is the
+// number of keys that the caller examined and found present.
+func (p *pacedCopier) startCopies(ctx context.Context, keys []string, skippedCount int) {
+	c := p.copier
+	if skippedCount >= ComparisonsPerCopy {
+		c.pacer.AdmitRecords(ctx, c.set.Index, skippedCount/ComparisonsPerCopy)
+	}
+	for len(keys) > 0 {
+		batch := keys[:c.pacer.AdmitRecords(ctx, c.set.Index, len(keys))]
+		keys = keys[len(batch):]
+		p.copies.Go(func() error { return c.repairKeys(ctx, batch, copyMissing) })
+	}
+}
+
+func (p *pacedCopier) wait() error { return p.copies.Wait() }

@@ -1,0 +1,158 @@
+package purge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/voter"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// purgeLockKey has no record. Its write lock admits one purge at a time.
+	purgeLockKey = "!purge"
+	// maxPurgeBytes bounds the keys of one purge, which travel in one message.
+	maxPurgeBytes = 8 << 20
+)
+
+// Purge removes committed tombstones that isOld accepts from every disk of the set.
+// Package protocol describes its two phases.
+func (p *Purger) Purge(ctx context.Context, isOld func(disk.Record) bool) (purgedCount int, err error) {
+	tombstones, err := p.findTombstones(isOld)
+	if err != nil || len(tombstones) == 0 {
+		return 0, err
+	}
+	return p.runPurge(ctx, tombstones, 0)
+}
+
+// runPurge also requires, unless droppedEpoch is 0, that each disk has dropped the slots that had left by that layout epoch.
+func (p *Purger) runPurge(ctx context.Context, tombstones []disk.Change, droppedEpoch uint64) (purgedCount int, err error) {
+	all := p.set.AllPositions()
+	token := p.set.View.AllocateToken(p.set.Transport.Self())
+	askAll := func(method transport.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
+		return p.set.Gather(ctx, quorum.GatherPlan{
+			Class: class, Method: method, Targets: all, BuildRequest: func(int) []byte { return request },
+			IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == all },
+		})
+	}
+	defer p.set.Notify(all, rpc.ReleaseLock, wire.AppendString(p.set.AppendPrefix(nil), purgeLockKey), false)
+	grant := message.GrantRequest{Key: purgeLockKey, Token: token, StartTime: uint64(time.Now().UnixNano())}
+	granted, err := askAll(rpc.GrantLock, transport.Control, grant.Append(nil))
+	if err != nil {
+		return 0, fmt.Errorf("take the purge lock: %w", err)
+	}
+	epoch := protocol.ChoosePurgeEpoch(granted.Epochs[:], tombstones)
+	if droppedEpoch != 0 {
+		epoch = max(epoch, token) // An old disk image may have the epoch of a failed purge that no disk remembers.
+	}
+	preparation := wire.AppendUvarint(nil, token)
+	preparation = wire.AppendUvarint(preparation, epoch)
+	preparation = wire.AppendUvarint(preparation, droppedEpoch)
+	prepared, err := askAll(rpc.PreparePurge, transport.Heal, message.AppendChanges(preparation, tombstones))
+	if err != nil {
+		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
+	}
+	var confirmed []disk.Change
+	for index, tombstone := range tombstones {
+		isEverywhere := true
+		for _, isHeld := range prepared.Bodies[:p.set.DiskCount] {
+			isEverywhere = isEverywhere && index < len(isHeld) && isHeld[index] == 1
+		}
+		if isEverywhere {
+			confirmed = append(confirmed, tombstone)
+		}
+	}
+	if len(confirmed) == 0 && droppedEpoch == 0 {
+		return 0, nil
+	}
+	if _, err := askAll(rpc.CompletePurge, transport.Heal, message.AppendChanges(wire.AppendUvarint(nil, epoch), confirmed)); err != nil {
+		return 0, fmt.Errorf("complete purge epoch=%d: %w", epoch, err)
+	}
+	return len(confirmed), nil
+}
+
+func (p *Purger) findTombstones(isOld func(disk.Record) bool) (tombstones []disk.Change, err error) {
+	size := 0
+	err = p.store.Scan("", "", func(key string, records []disk.Record) (string, bool) {
+		if protocol.IsPurgeable(records) && isOld(records[0]) && p.mayPurge(key) {
+			p.set.View.ObserveToken(records[0].Version.Token)
+			tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
+			size += len(key) + message.RecordOverheadBytes
+		}
+		return "", size < maxPurgeBytes
+	})
+	return tombstones, err
+}
+
+// handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
+func (p *Purger) handlePreparePurge(c voter.Call, body []byte) error {
+	d := wire.NewDecoder(body)
+	token := d.Uvarint()
+	epoch := d.Uvarint()
+	droppedEpoch := d.Uvarint()
+	tombstones := message.ReadChanges(d)
+	if err := p.voter.CheckRequest(c, d, true); err != nil {
+		return err
+	}
+	p.voter.Serve(c, func() (isHeld []byte, err error) {
+		if droppedEpoch != 0 {
+			if err := p.checkDropped(droppedEpoch); err != nil {
+				return nil, err
+			}
+		}
+		for _, tombstone := range tombstones {
+			// The sender's mark proves the commit, and this disk's own mark may have been lost.
+			markErr := p.store.Mark(tombstone.Key, tombstone.Version)
+			records, err := p.store.Get(tombstone.Key)
+			if err = errors.Join(err, markErr); err != nil {
+				return nil, err
+			}
+			holdsTombstone := protocol.ConfirmsTombstone(records, tombstone.Version)
+			isHeld = wire.AppendBool(isHeld, holdsTombstone && p.mayPurge(tombstone.Key))
+			if !holdsTombstone {
+				p.voter.ScheduleRepair(tombstone.Key)
+			}
+		}
+		if err := p.voter.PreparePurgeEpoch(purgeLockKey, c.Sender, token, epoch); err != nil {
+			return nil, err
+		}
+		// Once the index has the tombstones and the epoch, no damaged log entry can revert the epoch.
+		return isHeld, p.store.Checkpoint()
+	})
+	return nil
+}
+
+func (p *Purger) handleCompletePurge(c voter.Call, body []byte) error {
+	d := wire.NewDecoder(body)
+	epoch, tombstones := d.Uvarint(), message.ReadChanges(d)
+	if err := p.voter.CheckRequest(c, d, false); err != nil {
+		return err
+	}
+	p.set.View.Merge(quorum.SetState{PurgeFloor: epoch})
+	p.voter.Serve(c, func() ([]byte, error) {
+		if err := p.voter.SavePurgeFloor(); err != nil {
+			return nil, err
+		}
+		for _, tombstone := range tombstones {
+			if err := p.voter.RemoveVersions(context.Background(), tombstone); err != nil {
+				return nil, err
+			}
+		}
+		return nil, p.store.Sync(context.Background())
+	})
+	return nil
+}
+
+func (p *Purger) mayPurge(key string) bool {
+	role, move, err := p.voter.FindRole(key)
+	return err == nil && protocol.MayPurgeSlot(role, move)
+}

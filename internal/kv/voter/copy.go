@@ -1,0 +1,59 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/kv/lock"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/storage/disk"
+)
+
+const busyRetryDelay = 10 * time.Millisecond
+
+// StoreCopy stores a version that was copied from the peers, without a lock or an fsync.
+// The peers in acknowledged have it. The disk must have joined.
+func (v *Voter) StoreCopy(ctx context.Context, write *message.WriteRequest, shard []byte, acknowledged quorum.Mask) error {
+	return v.changeCopy(ctx, v.table.Load(), write.Key, write.Record.Version, func() error {
+		return v.storeRecord(write, shard, acknowledged, nil)
+	})
+}
+
+// RemoveVersions removes the versions of a key up to newest. The disk must have joined.
+func (v *Voter) RemoveVersions(ctx context.Context, newest disk.Change) error {
+	table := v.table.Load()
+	err := v.changeCopy(ctx, table, newest.Key, newest.Version, func() error { return v.store.Remove(newest.Key, newest.Version) })
+	if err == nil {
+		table.Unload(newest.Key, newest.Version)
+	}
+	return err
+}
+
+// changeCopy runs change under the key's shard of table, and waits while the disk's queue is full.
+func (v *Voter) changeCopy(ctx context.Context, table *lock.Table, key string, version disk.Version, change func() error) error {
+	for ctx.Err() == nil {
+		if err := table.AcceptCopy(key, version, change); !errors.Is(err, disk.ErrBusy) {
+			return err
+		}
+		clock.Sleep(ctx, busyRetryDelay)
+	}
+	return ctx.Err()
+}
+
+// ScheduleRepair queues a key for which a read found this disk's copy missing or corrupt.
+func (v *Voter) ScheduleRepair(key string) {
+	v.options.Queue.Report(repairqueue.Item{Kind: repairqueue.Record, Key: key})
+}
+
+func (v *Voter) handleRepair(_ Call, body []byte) error {
+	d := wire.NewDecoder(body)
+	if key := d.Text(); d.Err() == nil {
+		v.ScheduleRepair(key)
+	}
+	return d.Err()
+}

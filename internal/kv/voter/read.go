@@ -1,0 +1,98 @@
+package voter
+
+import (
+	"context"
+	"errors"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/kv/message"
+	"skerry/internal/storage/disk"
+)
+
+func (v *Voter) handleRead(c Call, body []byte) error {
+	d := wire.NewDecoder(body)
+	request := message.ReadReadRequest(d)
+	if d.Err() != nil {
+		return d.Err()
+	}
+	priority := disk.Client
+	if c.Request.Class == transport.Heal {
+		priority = disk.Heal
+	}
+	v.Serve(c, func() (reply []byte, err error) {
+		state := v.appendSourceState(nil)
+		records := make([][]disk.Record, len(request.Keys))
+		for index, key := range request.Keys {
+			if records[index], err = v.store.Get(key); err != nil {
+				return nil, err
+			}
+		}
+		return v.encodeVersions(c.Request.Context(), state, request.Keys, records, request.Detail, priority), nil
+	})
+	return nil
+}
+
+// encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
+func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority) []byte {
+	var shards [][]byte
+	if detail >= message.DetailShards {
+		shards = v.readPayloads(ctx, keys, records, detail, priority, v.ScheduleRepair)
+	}
+	size := len(prefix) + len(keys)
+	for _, versions := range records {
+		for index := range versions {
+			size += message.RecordOverheadBytes + len(versions[index].Header)
+		}
+	}
+	for _, shard := range shards {
+		size += len(shard)
+	}
+	reply, remaining := append(buffer.Get(size)[:0], prefix...), shards
+	for _, versions := range records {
+		if reply = message.AppendVersions(reply, versions, remaining); remaining != nil {
+			remaining = remaining[len(versions):]
+		}
+	}
+	for _, shard := range shards {
+		buffer.Put(shard)
+	}
+	return reply
+}
+
+// ReadShards returns the shard of every record of every key, in order. An unreadable shard is nil.
+func (v *Voter) ReadShards(ctx context.Context, keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+	return v.readPayloads(ctx, keys, records, message.DetailShards, priority, onCorrupt)
+}
+
+// readPayloads is ReadShards, but with message.DetailBodies it returns the bodies that the disk stores.
+func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+	var refs []disk.ShardRef
+	var resultIndexes []int
+	recordCount := 0
+	for keyIndex, versions := range records {
+		for _, record := range versions {
+			if record.ShardSize > 0 && record.Flags&disk.NoShard == 0 {
+				refs = append(refs, disk.ShardRef{Key: keys[keyIndex], Record: record})
+				resultIndexes = append(resultIndexes, recordCount)
+			}
+			recordCount++
+		}
+	}
+	shards := make([][]byte, recordCount)
+	v.store.ReadShards(ctx, refs, priority, func(index int, shard []byte, err error) {
+		stored := refs[index].Record
+		isBody := len(shard) > int(stored.ShardSize)
+		switch {
+		case errors.Is(err, disk.ErrCorrupt):
+			onCorrupt(refs[index].Key)
+		case err != nil:
+		case isBody && detail != message.DetailBodies:
+			shards[resultIndexes[index]] = v.computeShard(stored, shard)
+		default:
+			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
+		}
+	})
+	return shards
+}

@@ -1,0 +1,102 @@
+package voter
+
+import (
+	"slices"
+	"strings"
+
+	"skerry/internal/base/buffer"
+	"skerry/internal/base/wire"
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	// maxScanBytes bounds a reply with large headers.
+	maxScanBytes = 1 << 20
+	// maxOmittedKeyCount bounds the time that one reply spends on tombstones.
+	maxOmittedKeyCount = 1 << 16
+)
+
+func (v *Voter) handleScan(c Call, body []byte) error {
+	request, err := message.DecodeScanRequest(body)
+	if err == nil {
+		v.Serve(c, func() ([]byte, error) { return v.AnswerScan(request) })
+	}
+	return err
+}
+
+// AnswerScan returns the reply to request, in a buffer from buffer.Get.
+func (v *Voter) AnswerScan(request *message.ScanRequest) ([]byte, error) {
+	switch {
+	case request.IsListing && !v.isVoting.Load():
+		return nil, errcode.NotVoting
+	case request.MoveNumber != 0:
+		return v.scanExportedKeys(request)
+	}
+	return v.scanKeys(request)
+}
+
+func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
+	const typicalEntryBytes = 256
+	reply := v.appendSourceState(buffer.Get((request.LiveKeyLimit + 1) * typicalEntryBytes)[:0])
+	var keyCount, liveCount, omittedCount int
+	var nextKey string
+	runs := v.tombstones.beginScan()
+	defer v.tombstones.endScan(runs)
+	err := v.store.Scan(max(request.Prefix, request.StartAt), message.ComputePrefixEnd(request.Prefix),
+		func(key string, records []disk.Record) (seekTo string, more bool) {
+			isFull := liveCount >= request.LiveKeyLimit || keyCount >= message.MaxScanKeyCount || len(reply) >= maxScanBytes
+			if isFull || omittedCount >= maxOmittedKeyCount {
+				nextKey = strings.Clone(key)
+				return "", false
+			}
+			if request.IsListing && protocol.IsPurgeable(records) {
+				omittedCount++
+				return v.tombstones.addTombstone(runs, key), true
+			}
+			runs.closeRun()
+			if request.IsListing && v.isHiddenFromListing(key, request.MoveNumber) {
+				omittedCount++
+				return "", true
+			}
+			keyCount++
+			if flags := records[len(records)-1].Flags; flags&disk.Tombstone == 0 {
+				liveCount++
+				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&disk.Marked != 0 {
+					seekTo = message.ComputePrefixEnd(commonPrefix)
+				}
+			}
+			reply = wire.AppendBool(wire.AppendString(wire.AppendBool(reply, true), key), seekTo != "")
+			if request.IsListing {
+				reply = appendListedVersion(reply, records[len(records)-1], seekTo != "")
+			} else {
+				reply = appendComparedVersions(reply, records)
+			}
+			return seekTo, true
+		})
+	reply = wire.AppendString(wire.AppendBool(reply, false), nextKey)
+	return wire.AppendBool(reply, v.scopes.get(record.Key{Name: request.Prefix}.Scope()).IsOpen), err
+}
+
+// appendComparedVersions omits disk.HasBody, so that up-to-date disks send equal replies, which are decoded once.
+func appendComparedVersions(b []byte, records []disk.Record) []byte {
+	if slices.ContainsFunc(records, func(stored disk.Record) bool { return stored.Flags&disk.HasBody != 0 }) {
+		records = slices.Clone(records)
+		for index := range records {
+			records[index].Flags &^= disk.HasBody
+		}
+	}
+	return message.AppendVersions(b, records, nil)
+}
+
+// appendListedVersion omits what differs between the disks that hold newest, and what a common prefix does not need.
+func appendListedVersion(b []byte, newest disk.Record, precedesSkip bool) []byte {
+	newest.Flags &^= disk.NoShard | disk.HasBody
+	if precedesSkip {
+		newest.Header = nil
+	}
+	return message.AppendVersions(b, []disk.Record{newest}, nil)
+}

@@ -1,0 +1,63 @@
+package voter
+
+import (
+	"strings"
+	"sync"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+type versionedScope struct {
+	protocol.Scope
+	version disk.Version
+}
+
+// scopeTable holds the newest version of each scope record on the disk.
+type scopeTable struct {
+	mutex  sync.RWMutex
+	scopes map[string]versionedScope
+}
+
+func (v *Voter) loadScopes() error {
+	v.scopes.scopes = map[string]versionedScope{}
+	return v.store.Scan(recordname.ScopeRecordPrefix, message.ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []disk.Record) (string, bool) {
+		v.scopes.update(key, records[len(records)-1])
+		return "", true
+	})
+}
+
+func (t *scopeTable) update(key string, stored disk.Record) {
+	name, isScope := strings.CutPrefix(key, recordname.ScopeRecordPrefix)
+	if !isScope {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if stored.Version.Compare(t.scopes[name].version) > 0 {
+		t.scopes[strings.Clone(name)] = versionedScope{Scope: record.ParseScope(stored), version: stored.Version}
+	}
+}
+
+func (t *scopeTable) get(name string) protocol.Scope {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.scopes[name].Scope
+}
+
+// checkScope returns the reason, if any, for which the disk refuses a live version with token in scope.
+func (v *Voter) checkScope(scope string, token uint64) error {
+	if scope == "" {
+		return nil
+	}
+	return protocol.CheckScope(v.set.Geometry, v.scopes.get(scope), v.isVoting.Load(), token)
+}
+
+// IsScopeClosed reports whether this server's disk has caught up and finds the scope of key closed.
+func (v *Voter) IsScopeClosed(key record.Key) bool {
+	scope := key.Scope()
+	return scope != "" && v.isVoting.Load() && !v.scopes.get(scope).IsOpen
+}

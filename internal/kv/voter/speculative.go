@@ -1,0 +1,92 @@
+package voter
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+// baseReadTimeout allows for a few seeks. A slower disk is left to a lock round, which can hedge it.
+const baseReadTimeout = 30 * time.Millisecond
+
+// ReadBase returns the version of key on which a speculative write builds: the newest on this server's
+// disk. It returns nil if the disk does not vote, cannot read the key promptly, or has not marked that version.
+func (v *Voter) ReadBase(key record.Key, purgeFloor, absenceToken uint64) *record.State {
+	if !v.isVoting.Load() || v.purgeEpoch.Load() < purgeFloor {
+		return nil
+	}
+	result := make(chan *record.State, 1)
+	v.options.Workers.Go(func() { result <- v.readBase(key.Name, absenceToken) })
+	select {
+	case base := <-result:
+		return base
+	case <-time.After(baseReadTimeout):
+		return nil
+	}
+}
+
+func (v *Voter) readBase(key string, absenceToken uint64) *record.State {
+	records, err := v.store.Get(key)
+	if err != nil {
+		return nil
+	}
+	if len(records) == 0 {
+		return record.NewAbsentState(absenceToken)
+	}
+	newest := records[len(records)-1]
+	base, err := record.DecodeState(newest)
+	if err != nil || newest.Flags&disk.Marked == 0 {
+		return nil
+	}
+	return base
+}
+
+// baseCheck replies to a speculative write once it is durable and its key has been read. The two overlap.
+type baseCheck struct {
+	call              Call
+	writeErr, readErr error
+	hasOtherPartEnded atomic.Bool
+}
+
+func (b *baseCheck) endWrite(err error) {
+	b.writeErr = err
+	b.replyIfComplete()
+}
+
+func (b *baseCheck) endRead(err error) {
+	b.readErr = err
+	b.replyIfComplete()
+}
+
+func (b *baseCheck) replyIfComplete() {
+	if b.hasOtherPartEnded.Swap(true) {
+		b.call.Reply(nil, cmp.Or(b.writeErr, b.readErr))
+	}
+}
+
+func (v *Voter) startBaseRead(request *message.WriteRequest, check *baseCheck) {
+	key, version := request.Key, request.Record.Version
+	base := protocol.CachedVersion{Version: request.Base, PurgeEpoch: request.PurgeEpoch}
+	v.options.Workers.Go(func() { check.endRead(v.confirmBase(key, version, base)) })
+}
+
+// confirmBase applies protocol.ConfirmsBase to a write that the disk has accepted.
+func (v *Voter) confirmBase(key string, speculative disk.Version, base protocol.CachedVersion) error {
+	if !v.isVoting.Load() {
+		return errcode.NotVoting
+	}
+	records, err := v.store.Get(key)
+	if err != nil {
+		return err
+	}
+	if !protocol.ConfirmsBase(records, speculative, base, v.set.View.State().PurgeFloor) {
+		return errcode.NewerVersion
+	}
+	return nil
+}
