@@ -2,7 +2,6 @@ package disk
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -108,7 +107,7 @@ func TestTransientReadFaultsLoseNoShard(t *testing.T) {
 func TestBadSectorInEveryFileAtOpen(t *testing.T) {
 	runInEachLogLayout(t, func(t *testing.T, f *fixture) {
 		original, paths := f.createCrashImage()
-		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, identityFile) }) {
+		for _, path := range paths {
 			info, err := original.Stat(path)
 			require.NoError(t, err)
 			for offset := int64(0); offset < info.Size(); offset += faultfs.SectorSize {

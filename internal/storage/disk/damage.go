@@ -197,13 +197,3 @@ func (s *Store) readOrFillBlock(path string, block []byte, offset int64) error {
 	}
 	return nil
 }
-
-// replaceUnreadableIdentity moves the identity file to another sector, and verifies it there.
-func (s *Store) replaceUnreadableIdentity() error {
-	s.versions.mutex.Lock()
-	defer s.versions.mutex.Unlock()
-	if err := s.writeIdentity(s.Versions()); err != nil {
-		return err
-	}
-	return s.verifyIdentity()
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/format"
 	"skerry/internal/storage/encryption"
 )
 
@@ -25,28 +26,38 @@ func isPlaintextFile(filePath string) bool {
 }
 
 // IsEncrypted reports whether the disk was formatted with a master key.
-func (s *Store) IsEncrypted() bool { return s.wrappedKey != "" }
+func (s *Store) IsEncrypted() bool { return s.identity.current.Load().wrappedKeys != "" }
 
-// enableEncryption also wraps the data key under the current master key, if a previous one has
-// wrapped it. repairIdentity then stores that before Open returns.
-func (s *Store) enableEncryption(wrappedKey string) error {
-	if wrappedKey == "" {
+// enableEncryption updates the keys in content, which repairIdentity stores before any file uses them.
+//
+// Whoever has a previous master key, or the disk from which this one was copied, may know all existing
+// data keys. After a rotation or a copy, new files therefore get a new one.
+func (s *Store) enableEncryption(content *identityContent) error {
+	if content.wrappedKeys == "" {
 		if s.options.RequireEncryption {
 			return errNotEncrypted
 		}
 		return nil
 	}
-	dataKey, keyIndex, err := encryption.UnwrapKey(s.options.MasterKeys, []byte(wrappedKey))
+	dataKeys, masterKeyIndex, err := encryption.UnwrapKeys(s.options.MasterKeys, []byte(content.wrappedKeys))
 	if err != nil {
 		return err
 	}
-	s.encryption.Enable(dataKey, isPlaintextFile)
-	s.wrappedKey = wrappedKey
-	if keyIndex == 0 {
+	isRotated := masterKeyIndex > 0
+	if isRotated {
+		content.keyDiskID = 0
+	}
+	addsKey := content.keyDiskID != content.getDiskID() && content.versions.Disk >= format.Version3
+	if addsKey {
+		dataKeys = append(dataKeys, encryption.GenerateDataKey())
+		content.keyDiskID = content.getDiskID()
+	}
+	s.encryption.Enable(dataKeys, isPlaintextFile)
+	if !isRotated && !addsKey {
 		return nil
 	}
-	rewrapped, err := encryption.WrapKey(s.options.MasterKeys[0], dataKey)
-	s.wrappedKey = string(rewrapped)
+	wrappedKeys, err := encryption.WrapKeys(s.options.MasterKeys[0], dataKeys)
+	content.wrappedKeys = string(wrappedKeys)
 	return err
 }
 
@@ -56,11 +67,11 @@ func DecryptFiles(fs vfs.FS, directory string, masterKeys [][]byte) (vfs.FS, err
 	if err != nil {
 		return nil, err
 	}
-	dataKey, _, err := encryption.UnwrapKey(masterKeys, []byte(content.wrappedKey))
+	dataKeys, _, err := encryption.UnwrapKeys(masterKeys, []byte(content.wrappedKeys))
 	if err != nil {
 		return nil, err
 	}
 	decrypted := encryption.NewFS(fs)
-	decrypted.Enable(dataKey, isPlaintextFile)
+	decrypted.Enable(dataKeys, isPlaintextFile)
 	return decrypted, nil
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -177,4 +178,13 @@ func (f *fixture) openImageWithout(path string) {
 	image := f.cloneDurableFiles()
 	require.NoError(f.t, image.RemoveAll(path))
 	f.openImage(image)
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
 }

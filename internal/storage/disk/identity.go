@@ -23,7 +23,6 @@ const (
 	identityFile         = "identity"
 	logDirectory         = flash.LogDirectory
 	catalogFile          = "log/catalog"
-	nextIdentityFile     = "log/identity" + temporarySuffix
 	lockFile             = "log/lock"
 	ballastFile          = "log/ballast"
 	indexDirectory       = flash.IndexDirectory
@@ -48,8 +47,10 @@ type label struct {
 type identityContent struct {
 	label
 	versions format.Versions
-	// wrappedKey is the data key under a master key, or empty if the disk is not encrypted.
-	wrappedKey string
+	// wrappedKeys has the data keys under a master key, or is empty if the disk is not encrypted.
+	wrappedKeys string
+	// keyDiskID is the ID of the disk that generated the last data key, or 0 if that key must be superseded.
+	keyDiskID uint64
 }
 
 func (c identityContent) encode() []byte {
@@ -59,19 +60,14 @@ func (c identityContent) encode() []byte {
 	body = wire.AppendUint64(body, c.salt)
 	if c.versions.Disk >= format.Version2 {
 		body = wire.AppendInt(body, int(c.versions.Cluster))
-		body = wire.AppendString(body, c.wrappedKey)
+		body = wire.AppendString(body, c.wrappedKeys)
 	}
-	if c.imageID != 0 {
-		body = wire.AppendUint64(body, c.imageID)
-	}
-	return encodeVersionedMetafile(c.versions.Disk, body)
+	body = wire.AppendUint64(body, c.imageID)
+	body = wire.AppendUint64(body, c.keyDiskID)
+	return encodeAlignedMetafile(c.versions.Disk, body)
 }
 
-func decodeIdentityContent(data []byte) (identityContent, error) {
-	version, body, err := decodeVersionedMetafile(data)
-	if err != nil {
-		return identityContent{}, err
-	}
+func decodeIdentityContent(version format.Version, body []byte) (identityContent, error) {
 	content := identityContent{versions: format.Versions{Disk: version, Cluster: format.Version1}}
 	decoder := wire.NewDecoder(body)
 	content.ClusterID = decoder.Text()
@@ -80,10 +76,14 @@ func decodeIdentityContent(data []byte) (identityContent, error) {
 	content.salt = decoder.Uint64()
 	if version >= format.Version2 {
 		content.versions.Cluster = format.Version(decoder.Int(int(version)))
-		content.wrappedKey = decoder.Text()
-		if decoder.Len() > 0 {
-			content.imageID = decoder.Uint64()
-		}
+		content.wrappedKeys = decoder.Text()
+	}
+	// Earlier releases omit the remaining fields, and ignore those that they do not know.
+	if decoder.Len() > 0 {
+		content.imageID = decoder.Uint64()
+	}
+	if decoder.Len() > 0 {
+		content.keyDiskID = decoder.Uint64()
 	}
 	if err := decoder.Err(); err != nil {
 		return identityContent{}, err
@@ -91,18 +91,34 @@ func decodeIdentityContent(data []byte) (identityContent, error) {
 	return content, content.versions.Validate()
 }
 
-func readIdentityContent(fs vfs.FS, directory string) (identityContent, error) {
-	var content identityContent
-	data, err := readFile(fs, fs.PathJoin(directory, identityFile))
-	if err == nil {
-		content, err = decodeIdentityContent(data)
-	} else if errors.Is(err, os.ErrNotExist) {
+// storedIdentity is the result of reading an identity file.
+type storedIdentity struct {
+	identityContent
+	// needsRewrite is set unless the file has two intact copies in separate sectors.
+	needsRewrite bool
+}
+
+func readIdentityFile(fs vfs.FS, path string) (storedIdentity, error) {
+	loaded, err := loadMetafile(fs, path)
+	if errors.Is(err, ErrDamaged) {
+		loaded, err = loadMetafile(fs, path) // replaceIdentityFile may have erased the file after it was opened.
+	}
+	if err != nil {
+		return storedIdentity{}, err
+	}
+	content, err := decodeIdentityContent(loaded.version, loaded.body)
+	return storedIdentity{identityContent: content, needsRewrite: loaded.hasDamagedCopy || !loaded.isAligned}, err
+}
+
+func readIdentityContent(fs vfs.FS, directory string) (storedIdentity, error) {
+	stored, err := readIdentityFile(fs, fs.PathJoin(directory, identityFile))
+	if errors.Is(err, os.ErrNotExist) {
 		err = ErrUnformatted
 	}
 	if err != nil {
-		return identityContent{}, fmt.Errorf("read identity in directory=%q: %w", directory, err)
+		return storedIdentity{}, fmt.Errorf("read identity in directory=%q: %w", directory, err)
 	}
-	return content, nil
+	return stored, nil
 }
 
 // ReadIdentity returns the identity that Format stored in directory, or ErrUnformatted.
@@ -126,11 +142,12 @@ func FormatEncrypted(fs vfs.FS, directory string, identity Identity, version for
 		versions: format.Versions{Disk: version, Cluster: version},
 	}
 	if masterKey != nil {
-		wrappedKey, err := encryption.WrapKey(masterKey, encryption.GenerateDataKey())
+		wrappedKeys, err := encryption.WrapKeys(masterKey, [][]byte{encryption.GenerateDataKey()})
 		if err != nil {
 			return err
 		}
-		content.wrappedKey = string(wrappedKey)
+		content.wrappedKeys = string(wrappedKeys)
+		content.keyDiskID = content.getDiskID()
 		content.versions.Disk = max(version, format.Version2)
 	}
 	if err := formatDirectory(fs, directory, content); err != nil {

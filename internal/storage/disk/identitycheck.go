@@ -1,6 +1,10 @@
 package disk
 
-import "time"
+import (
+	"errors"
+	"syscall"
+	"time"
+)
 
 // identityReadInterval bounds how long damage to the identity file of a rotating disk goes unnoticed.
 const identityReadInterval = 10 * time.Minute
@@ -14,17 +18,28 @@ type verifiedFile struct {
 // checkIdentity detects a directory that was emptied, unmounted or replaced. A read costs a rotating disk
 // a seek whenever the page was evicted, so such a disk trusts an unchanged modification time.
 func (s *Store) checkIdentity() error {
-	info, err := s.device.FS.Stat(s.resolvePath(identityFile))
-	if err != nil {
-		return s.verifyIdentity() // classifies the failure
-	}
-	isUnchanged := info.ModTime().Equal(s.verifiedIdentity.modTime)
+	info, statErr := s.device.FS.Stat(s.resolvePath(identityFile))
+	isUnchanged := statErr == nil && info.ModTime().Equal(s.verifiedIdentity.modTime)
 	if s.IsRotating() && isUnchanged && time.Since(s.verifiedIdentity.readTime) < identityReadInterval {
 		return nil
 	}
-	if err := s.verifyIdentity(); err != nil {
+	stored, err := s.verifyIdentity()
+	if errors.Is(err, syscall.EIO) || err == nil && stored.needsRewrite {
+		return s.replaceDamagedIdentity()
+	}
+	if err == nil && statErr == nil {
+		s.verifiedIdentity = verifiedFile{modTime: info.ModTime(), readTime: time.Now()}
+	}
+	return err
+}
+
+// replaceDamagedIdentity moves the identity file to other sectors, and verifies it there.
+func (s *Store) replaceDamagedIdentity() error {
+	s.identity.mutex.Lock()
+	defer s.identity.mutex.Unlock()
+	if err := s.writeIdentity(s.identity.current.Load()); err != nil {
 		return err
 	}
-	s.verifiedIdentity = verifiedFile{modTime: info.ModTime(), readTime: time.Now()}
-	return nil
+	_, err := s.verifyIdentity()
+	return err
 }

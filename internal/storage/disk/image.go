@@ -43,7 +43,7 @@ func ListImageDirectories() []string { return listSubdirectories(vfs.Default, ""
 // IsImageFile reports whether a file in one of those directories belongs in an image. Open creates the others.
 // The image of a disk with flash has the files of both devices, and is bound to no flash.
 func IsImageFile(name string) bool {
-	return !slices.Contains([]string{lockFile, ballastFile, flashFile}, name)
+	return !slices.Contains([]string{lockFile, ballastFile, flashFile}, name) && !strings.HasPrefix(name, temporaryIdentityPrefix)
 }
 
 // IsExtentFile reports whether a file of an image holds the shards of large objects.
@@ -74,16 +74,12 @@ func NewImageIdentity(fs vfs.FS, directory string) (encoded []byte, id uint64, e
 
 // StageImageIdentity durably stores the result of NewImageIdentity under a name that no server opens.
 func StageImageIdentity(fs vfs.FS, directory string, encoded []byte) error {
-	return replaceFile(fs, fs.PathJoin(directory, identityFile+temporarySuffix), fs.PathJoin(directory, nextIdentityFile), encoded)
+	return replaceIdentityFile(fs, directory, identityFile+temporarySuffix, encoded)
 }
 
 // ReadStagedID returns the disk ID that StageImageIdentity stored.
 func ReadStagedID(fs vfs.FS, directory string) (uint64, error) {
-	encoded, err := readFile(fs, fs.PathJoin(directory, identityFile+temporarySuffix))
-	if err != nil {
-		return 0, err
-	}
-	content, err := decodeIdentityContent(encoded)
+	content, err := readIdentityFile(fs, fs.PathJoin(directory, identityFile+temporarySuffix))
 	return content.getDiskID(), err
 }
 

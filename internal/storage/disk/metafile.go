@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -13,6 +13,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/pagecache"
 )
 
 // A metafile is a small file that is replaced atomically. It holds two identical copies of
@@ -23,53 +24,81 @@ const (
 	temporarySuffix = ".tmp"
 )
 
-func encodeMetafile(body []byte) []byte { return encodeVersionedMetafile(format.Version1, body) }
+// metafile is the decoded content of such a file.
+type metafile struct {
+	version format.Version
+	body    []byte
+	// hasDamagedCopy is set if one of the copies is unreadable or has a wrong checksum.
+	hasDamagedCopy bool
+	// isAligned is set if the copies share no sector.
+	isAligned bool
+}
 
-func encodeVersionedMetafile(version format.Version, body []byte) []byte {
+func encodeMetafile(version format.Version, body []byte) []byte {
 	content := append(wire.AppendInt([]byte(metafileMagic), int(version)), body...)
 	return bytes.Repeat(append(wire.AppendUint64(nil, xxh3.Hash(content)), content...), 2)
 }
 
-func decodeMetafile(data []byte) ([]byte, error) {
-	_, body, err := decodeVersionedMetafile(data)
-	return body, err
+// encodeAlignedMetafile appends zeros to body until the copies share no sector, so that one bad sector
+// loses nothing either. The decoder of body must ignore them, in every release.
+func encodeAlignedMetafile(version format.Version, body []byte) []byte {
+	copySize := int64(len(encodeMetafile(version, nil))/2 + len(body))
+	return encodeMetafile(version, slices.Concat(body, make([]byte, pagecache.RoundUp(copySize)-copySize)))
 }
 
-func decodeVersionedMetafile(data []byte) (format.Version, []byte, error) {
-	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
-		decoder := wire.NewDecoder(half)
-		checksum := decoder.Uint64()
-		if string(decoder.Fixed(len(metafileMagic))) != metafileMagic || checksum != xxh3.Hash(half[8:]) {
-			continue
-		}
-		version := format.Version(decoder.Int(math.MaxInt32))
-		if err := version.CheckSupported(); err != nil {
-			return 0, nil, err
-		}
-		return version, decoder.Rest(), nil
+func decodeMetafileCopy(data []byte) (metafile, error) {
+	decoder := wire.NewDecoder(data)
+	checksum := decoder.Uint64()
+	if string(decoder.Fixed(len(metafileMagic))) != metafileMagic || checksum != xxh3.Hash(data[8:]) {
+		return metafile{}, fmt.Errorf("checksum mismatch: %w", ErrDamaged)
 	}
-	return 0, nil, fmt.Errorf("checksum mismatch in both copies: %w", ErrDamaged)
+	version := format.Version(decoder.Int(math.MaxInt32))
+	return metafile{version: version, body: decoder.Rest(), isAligned: len(data)%pagecache.BlockSize == 0}, version.CheckSupported()
 }
 
-func readFile(fs vfs.FS, path string) ([]byte, error) {
+func readMetafileCopy(file vfs.File, offset, size int64) (metafile, error) {
+	data := make([]byte, size)
+	if readSize, err := file.ReadAt(data, offset); readSize < len(data) {
+		return metafile{}, err
+	}
+	return decodeMetafileCopy(data)
+}
+
+// loadMetafile reads the copies separately, because a read fails as a whole if it includes a bad sector.
+func loadMetafile(fs vfs.FS, path string) (metafile, error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil, err
+		return metafile{}, err
 	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return metafile{}, err
+	}
+	copySize := info.Size() / 2
+	first, firstErr := readMetafileCopy(file, 0, copySize)
+	second, secondErr := readMetafileCopy(file, copySize, copySize)
+	switch {
+	case firstErr == nil:
+		first.hasDamagedCopy = secondErr != nil
+		return first, nil
+	case secondErr == nil:
+		second.hasDamagedCopy = true
+		return second, nil
+	case errors.Is(firstErr, ErrDamaged):
+		return metafile{}, secondErr // A read error may be transient, so only two wrong checksums are damage.
+	default:
+		return metafile{}, firstErr
+	}
 }
 
 func readMetafile(fs vfs.FS, path string) ([]byte, error) {
-	data, err := readFile(fs, path)
-	if err != nil {
-		return nil, err
-	}
-	return decodeMetafile(data)
+	loaded, err := loadMetafile(fs, path)
+	return loaded.body, err
 }
 
 func writeMetafile(fs vfs.FS, path string, body []byte) error {
-	return replaceFile(fs, path, path+temporarySuffix, encodeMetafile(body))
+	return replaceFile(fs, path, path+temporarySuffix, encodeMetafile(format.Version1, body))
 }
 
 // replaceFile atomically and durably replaces the file at path by content.

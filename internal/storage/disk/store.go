@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,15 +23,14 @@ const healthCheckInterval = time.Second
 
 // Store is the storage engine of one disk. It is safe for concurrent use.
 type Store struct {
-	// encryption lies below device.FS. wrappedKey is its data key as in the identity file.
+	// encryption lies below device.FS.
 	encryption *encryption.FS
-	wrappedKey string
 	// flash lies below encryption.
 	flash *flash.FS
 
 	options  Options
 	label    label
-	versions storedVersions
+	identity identityState
 	runID    uint64
 	device   *device.Device
 	index    *index.Index
@@ -226,11 +224,7 @@ func (s *Store) runHealthChecks() {
 }
 
 func (s *Store) checkHealth() error {
-	err := s.checkIdentity()
-	if errors.Is(err, syscall.EIO) {
-		err = s.replaceUnreadableIdentity()
-	}
-	if err != nil {
+	if err := s.checkIdentity(); err != nil {
 		return err
 	}
 	for _, relativePath := range []string{lockFile, indexDirectory} {

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -13,12 +12,12 @@ import (
 	"skerry/internal/storage/device"
 )
 
-// storedVersions mirrors the format versions in the identity file of an open Store.
-type storedVersions struct {
+// identityState mirrors the identity file of an open Store.
+type identityState struct {
 	// mutex serializes rewrites of the identity file. It is held during I/O, with no other lock.
 	mutex sync.Mutex
 	// current changes only after the identity file is durable.
-	current atomic.Pointer[format.Versions]
+	current atomic.Pointer[identityContent]
 }
 
 // ReadVersions returns the format versions of the disk in directory without modifying it. It
@@ -33,7 +32,7 @@ func ReadVersions(fs vfs.FS, directory string) (format.Versions, error) {
 func (s *Store) FormatVersion() format.Version { return s.Versions().Disk }
 
 // Versions returns the format versions that the identity file records.
-func (s *Store) Versions() format.Versions { return *s.versions.current.Load() }
+func (s *Store) Versions() format.Versions { return s.identity.current.Load().versions }
 
 // RaiseVersions durably raises the versions in the identity file to at least minimum. A failure of
 // the I/O takes the disk offline, so no disk stays in service below minimum.
@@ -44,8 +43,8 @@ func (s *Store) RaiseVersions(minimum format.Versions) error {
 	// The goroutine lets the caller return when the watchdog finds the disk hung.
 	result := make(chan error, 1)
 	go func() {
-		s.versions.mutex.Lock()
-		defer s.versions.mutex.Unlock()
+		s.identity.mutex.Lock()
+		defer s.identity.mutex.Unlock()
 		result <- s.device.RunCritical("raise format version", func() error { return s.writeVersions(minimum) })
 	}()
 	select {
@@ -62,55 +61,60 @@ func (s *Store) writeVersions(minimum format.Versions) error {
 		return nil
 	}
 	// Without this check, the write could restore the identity of a disk that was just emptied.
-	if err := s.verifyIdentity(); err != nil {
+	if _, err := s.verifyIdentity(); err != nil {
 		return err
 	}
-	if err := s.writeIdentity(raised); err != nil {
+	content := *s.identity.current.Load()
+	content.versions = raised
+	return s.writeIdentity(&content)
+}
+
+func (s *Store) writeIdentity(content *identityContent) error {
+	if err := replaceIdentityFile(s.device.StoredFS, s.options.Directory, identityFile, content.encode()); err != nil {
 		return err
 	}
-	s.versions.current.Store(&raised)
+	s.identity.current.Store(content)
 	return nil
 }
 
-func (s *Store) writeIdentity(versions format.Versions) error {
-	content := identityContent{label: s.label, versions: versions, wrappedKey: s.wrappedKey}
-	return replaceFile(s.device.FS, s.resolvePath(identityFile), s.resolvePath(nextIdentityFile), content.encode())
-}
-
 func (s *Store) loadIdentity() error {
-	content, err := readIdentityContent(s.device.FS, s.options.Directory)
+	stored, err := readIdentityContent(s.device.FS, s.options.Directory)
 	if err != nil {
 		return err
 	}
-	s.label = content.label
-	s.versions.current.Store(&content.versions)
-	return s.enableEncryption(content.wrappedKey)
+	if err := s.enableEncryption(&stored.identityContent); err != nil {
+		return err
+	}
+	s.label = stored.label
+	s.identity.current.Store(&stored.identityContent)
+	return nil
 }
 
-// repairIdentity rewrites the identity file if a copy is damaged or the key was rewrapped. It also makes
-// the file durable: the previous process may have ended between its rename and the directory's sync.
+// repairIdentity rewrites the identity file unless it is intact, up to date, and the only version on the disk. It
+// also makes the file durable: the previous process may have ended between its rename and the directory's sync.
 func (s *Store) repairIdentity() error {
-	data, err := readFile(s.device.FS, s.resolvePath(identityFile))
+	stored, err := s.verifyIdentity()
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(data, identityContent{label: s.label, versions: s.Versions(), wrappedKey: s.wrappedKey}.encode()) {
-		return s.writeIdentity(s.Versions())
+	obsoletePaths, err := listTemporaryIdentities(s.device.StoredFS, s.options.Directory)
+	if err != nil {
+		return err
+	}
+	if expected := s.identity.current.Load(); stored.identityContent != *expected || stored.needsRewrite || len(obsoletePaths) > 0 {
+		return s.writeIdentity(expected)
 	}
 	return device.SyncDirectory(s.device.FS, s.options.Directory)
 }
 
 // verifyIdentity returns an error unless the directory still holds the disk that was opened.
-func (s *Store) verifyIdentity() error {
-	current, err := readIdentityContent(s.device.FS, s.options.Directory)
-	if errors.Is(err, ErrUnformatted) {
-		return fmt.Errorf("directory was emptied or unmounted: %w", err)
+func (s *Store) verifyIdentity() (storedIdentity, error) {
+	stored, err := readIdentityContent(s.device.FS, s.options.Directory)
+	switch {
+	case errors.Is(err, ErrUnformatted):
+		err = fmt.Errorf("directory was emptied or unmounted: %w", err)
+	case err == nil && stored.label != s.label:
+		err = fmt.Errorf("directory=%q now holds another disk, identity=%+v", s.options.Directory, stored.Identity)
 	}
-	if err != nil {
-		return err
-	}
-	if current.label != s.label {
-		return fmt.Errorf("directory=%q now holds another disk, identity=%+v", s.options.Directory, current.Identity)
-	}
-	return nil
+	return stored, err
 }

@@ -54,7 +54,7 @@ func TestDiskOfANewerReleaseIsRefusedWithoutAWrite(t *testing.T) {
 		f := newFixture(t)
 		newer := format.Versions{Disk: format.Newest + 1, Cluster: format.Newest}
 		require.ErrorIs(t, f.RaiseVersions(newer), format.ErrUnsupported)
-		require.NoError(t, f.writeIdentity(newer))
+		require.NoError(t, f.writeIdentity(&identityContent{label: f.label, versions: newer}))
 		require.NoError(t, f.Close())
 
 		var operations hookfs.Operation

@@ -2,7 +2,7 @@
 //
 // A file keeps its size and offsets, and no write touches other bytes than its own. Alignment, holes,
 // seeks and the effects of a power loss are therefore those of the plaintext. Each file has its own
-// key, derived from the disk's data key and a random nonce in the file's stored name.
+// key, derived from one of the disk's data keys and a random nonce in the file's stored name.
 //
 // Counter mode requires that no offset of a file is written twice with different content. It does not
 // authenticate: the store's checksums detect damage, but not deliberate changes.
@@ -23,7 +23,7 @@ import (
 // FS passes all calls through until Enable.
 type FS struct {
 	vfs.FS
-	dataKey     []byte
+	dataKeys    [][]byte
 	isPlaintext func(path string) bool
 	nonces      nonceTable
 }
@@ -33,13 +33,14 @@ func NewFS(inner vfs.FS) *FS {
 	return &FS{FS: inner, nonces: nonceTable{fs: inner, directories: map[string]map[string]string{}}}
 }
 
-// Enable encrypts every file except those that isPlaintext selects. No other call may be running.
-func (fs *FS) Enable(dataKey []byte, isPlaintext func(path string) bool) {
-	fs.dataKey = dataKey
+// Enable encrypts every file except those that isPlaintext selects. New files use the last of dataKeys.
+// No other call may be running.
+func (fs *FS) Enable(dataKeys [][]byte, isPlaintext func(path string) bool) {
+	fs.dataKeys = dataKeys
 	fs.isPlaintext = isPlaintext
 }
 
-func (fs *FS) isEncrypted(path string) bool { return fs.dataKey != nil && !fs.isPlaintext(path) }
+func (fs *FS) isEncrypted(path string) bool { return fs.dataKeys != nil && !fs.isPlaintext(path) }
 
 func (fs *FS) findNonce(path string) (string, error) {
 	if !fs.isEncrypted(path) {
@@ -58,7 +59,11 @@ func (fs *FS) openFile(path, nonce string, open func(storedPath string) (vfs.Fil
 	if nonce == "" {
 		return open(path)
 	}
-	key, err := hkdf.Expand(sha256.New, fs.dataKey, "skerry file "+nonce, KeySize)
+	keyIndex := parseKeyIndex(nonce)
+	if keyIndex >= len(fs.dataKeys) {
+		return nil, fmt.Errorf("path=%q needs data key index=%d, and the disk has keyCount=%d", path, keyIndex, len(fs.dataKeys))
+	}
+	key, err := hkdf.Expand(sha256.New, fs.dataKeys[keyIndex], "skerry file "+nonce, KeySize)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +92,7 @@ func (fs *FS) assignNonce(path string) (string, error) {
 		return "", err
 	}
 	// The table changes first, because a creation that fails may still leave a file.
-	nonce := generateNonce()
+	nonce := generateNonce(len(fs.dataKeys) - 1)
 	fs.nonces.setNonce(path, nonce)
 	return nonce, nil
 }
@@ -176,7 +181,7 @@ func (fs *FS) Stat(path string) (vfs.FileInfo, error) {
 // List implements vfs.FS.
 func (fs *FS) List(directory string) ([]string, error) {
 	names, err := fs.FS.List(directory)
-	if fs.dataKey == nil {
+	if fs.dataKeys == nil {
 		return names, err
 	}
 	for index, stored := range names {

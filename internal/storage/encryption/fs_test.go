@@ -18,7 +18,7 @@ import (
 
 func newTestFS(inner vfs.FS) *FS {
 	fs := NewFS(inner)
-	fs.Enable(make([]byte, KeySize), func(path string) bool { return path == "/spare" })
+	fs.Enable([][]byte{make([]byte, KeySize)}, func(path string) bool { return path == "/spare" })
 	return fs
 }
 
@@ -105,7 +105,7 @@ func TestRecreatedFileHasAnotherKeyStream(t *testing.T) {
 func TestDeletedFileAndItsSuccessorAfterAPowerLossAreOneFile(t *testing.T) {
 	inner := vfs.NewMem()
 	for range 2 {
-		writeFile(t, inner, insertNonce("/1.sst", generateNonce()), nil)
+		writeFile(t, inner, insertNonce("/1.sst", generateNonce(0)), nil)
 	}
 	fs := newTestFS(inner)
 	names, err := fs.List("/")

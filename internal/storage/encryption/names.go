@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -14,7 +15,8 @@ import (
 )
 
 // A stored name has a nonce before its extension: "1.log" is stored as "1.<32 hex digits>.log".
-var storedNamePattern = regexp.MustCompile(`^(.*)\.([0-9a-f]{32})(\.\w+)?$`)
+// Unless the file uses the disk's first data key, its nonce ends with "-" and the index of its key.
+var storedNamePattern = regexp.MustCompile(`^(.*)\.([0-9a-f]{32}(?:-\d{1,9})?)(\.\w+)?$`)
 
 // SplitNonce maps a stored name or path to the one that FS shows. The nonce is "" for a plaintext file.
 func SplitNonce(stored string) (visible, nonce string) {
@@ -34,10 +36,20 @@ func insertNonce(visible, nonce string) string {
 	return strings.TrimSuffix(visible, extension) + "." + nonce + extension
 }
 
-func generateNonce() string {
-	var nonce [16]byte
-	rand.Read(nonce[:])
-	return fmt.Sprintf("%x", nonce)
+func generateNonce(keyIndex int) string {
+	var random [16]byte
+	rand.Read(random[:])
+	if keyIndex == 0 {
+		return fmt.Sprintf("%x", random)
+	}
+	return fmt.Sprintf("%x-%d", random, keyIndex)
+}
+
+// parseKeyIndex returns the argument of generateNonce.
+func parseKeyIndex(nonce string) int {
+	_, digits, _ := strings.Cut(nonce, "-")
+	keyIndex, _ := strconv.Atoi(digits) // 0 without digits
+	return keyIndex
 }
 
 // nonceTable remembers the nonce of each encrypted file. It lists each directory once.
