@@ -115,6 +115,28 @@ linters:
           deny: *higher-layers
           allow: [skerry/internal/base, skerry/internal/format, skerry/internal/cluster, skerry/internal/storage,
                   skerry/internal/kv, skerry/internal/extent, skerry/internal/object]
+        # Inside the object layer the order is s3error, codec, internal/recordio, bucket, reference, object, multipart.
+        object-codec:
+          list-mode: lax
+          files: ["**/internal/object/codec/**", "**/internal/object/s3error/**", "!$test"]
+          deny: &later-object-packages [{pkg: skerry/internal/object, desc: it comes later in the object layer}]
+          allow: [skerry/internal/object/s3error]
+        object-bucket:
+          list-mode: lax
+          files: ["**/internal/object/internal/**", "**/internal/object/bucket/**", "!$test"]
+          deny: *later-object-packages
+          allow: [skerry/internal/object/s3error, skerry/internal/object/codec, skerry/internal/object/internal]
+        object-reference:
+          list-mode: lax
+          files: ["**/internal/object/reference/**", "!$test"]
+          deny: *later-object-packages
+          allow: [skerry/internal/object/s3error, skerry/internal/object/codec, skerry/internal/object/internal,
+                  skerry/internal/object/bucket]
+        maintenance-object:
+          list-mode: lax
+          files: ["**/internal/maintenance/**", "!$test"]
+          deny: [{pkg: skerry/internal/object, desc: background tasks get S3 operations from package server}]
+          allow: [skerry/internal/object/codec, skerry/internal/object/reference]
         maintenance:
           list-mode: lax
           files: ["**/internal/maintenance/**", "!$test"]

@@ -30,7 +30,7 @@ func TestAbandonedWriteOfAnEvictedKeyDoesNotReplaceALaterOne(t *testing.T) {
 			disks[node.Self] = faultfs.New(node.Store.FS)
 			node.Store.FS = disks[node.Self]
 		}})}
-		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), rangeBucket))
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), rangeBucket))
 		key := c.newKey()
 		writeText(t, c.getOwner(), key, "initial")
 		c.lockRange()

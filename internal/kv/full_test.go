@@ -11,7 +11,7 @@ import (
 
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
-	"skerry/internal/object"
+	"skerry/internal/object/multipart"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -62,17 +62,17 @@ func TestWriteThatIsRefusedAsFullNeverApplies(t *testing.T) {
 func TestOperationsThatFreeSpaceWorkOnFullDisks(t *testing.T) {
 	runFillableCluster(t, func(t *testing.T, c *testnode.Cluster, isFull *atomic.Bool) {
 		const bucket = "bucket"
-		ctx, objects := t.Context(), c.Nodes[0].Objects
-		require.NoError(t, objects.CreateBucket(ctx, bucket))
-		upload, err := objects.CreateUpload(ctx, object.CreateUploadRequest{Bucket: bucket, Key: "key"})
+		ctx, node := t.Context(), c.Nodes[0]
+		require.NoError(t, node.Buckets.CreateBucket(ctx, bucket))
+		upload, err := node.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: bucket, Key: "key"})
 		require.NoError(t, err)
 		isFull.Store(true)
 		time.Sleep(3 * time.Second)
 
-		require.ErrorIs(t, objects.CreateBucket(ctx, "another"), record.ErrFull)
-		require.NoError(t, objects.SetBucketConfiguration(ctx, bucket, recordname.KindLifecycle, []byte("rules")))
-		require.NoError(t, objects.SetQuota(ctx, bucket, new(int64(1))))
-		require.NoError(t, objects.AbortUpload(ctx, upload.UploadRef))
-		require.NoError(t, objects.DeleteBucket(ctx, bucket))
+		require.ErrorIs(t, node.Buckets.CreateBucket(ctx, "another"), record.ErrFull)
+		require.NoError(t, node.Buckets.SetBucketConfiguration(ctx, bucket, recordname.KindLifecycle, []byte("rules")))
+		require.NoError(t, node.Buckets.SetQuota(ctx, bucket, new(int64(1))))
+		require.NoError(t, node.Uploads.AbortUpload(ctx, upload.UploadRef))
+		require.NoError(t, node.Buckets.DeleteBucket(ctx, bucket))
 	})
 }

@@ -35,7 +35,7 @@ func runSlotMove(t *testing.T, test func(*testing.T, *slotMove)) {
 
 func newSlotMove(t *testing.T, c *testnode.Cluster) *slotMove {
 	t.Helper()
-	require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), moveBucket))
+	require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), moveBucket))
 	for _, node := range c.Nodes {
 		node.Mover.Close() // The tests take each step themselves.
 	}

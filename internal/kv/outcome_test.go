@@ -18,6 +18,7 @@ import (
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -141,14 +142,14 @@ func TestOutageWithOneFullDiskIsNotReportedAsFull(t *testing.T) {
 func TestFailedWriteDoesNotAppearInARecreatedBucket(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		const bucket, name = "bucket", "key"
-		putObject := func(ctx context.Context, objects *object.Service) error {
+		putObject := func(ctx context.Context, objects *object.Store) error {
 			body := object.Body{Reader: bytes.NewReader([]byte("data")), Size: 4}
 			_, err := objects.PutObject(ctx, object.PutRequest{Bucket: bucket, Key: name, Body: body})
 			return err
 		}
 		holder := c.Nodes[0].Records.FindHolder(c.Nodes[0].Objects.LocateObject(bucket, name))
-		other := c.Nodes[(holder+1)%4].Objects
-		require.NoError(t, errors.Join(other.CreateBucket(t.Context(), bucket), other.DeleteObject(t.Context(), bucket, name, object.Condition{})))
+		other := c.Nodes[(holder+1)%4]
+		require.NoError(t, errors.Join(other.Buckets.CreateBucket(t.Context(), bucket), other.Objects.DeleteObject(t.Context(), bucket, name, object.Condition{})))
 		time.Sleep(time.Second)
 
 		// Under its cached lock, the isolated holder writes to its own disk only.
@@ -156,15 +157,15 @@ func TestFailedWriteDoesNotAppearInARecreatedBucket(t *testing.T) {
 			c.Network.SetBlackhole(c.Address(holder), c.Address(peer), true)
 		}
 		require.ErrorIs(t, putObject(t.Context(), c.Nodes[holder].Objects), record.ErrUnavailable)
-		require.NoError(t, other.DeleteBucket(t.Context(), bucket))
-		require.NoError(t, other.CreateBucket(t.Context(), bucket))
+		require.NoError(t, other.Buckets.DeleteBucket(t.Context(), bucket))
+		require.NoError(t, other.Buckets.CreateBucket(t.Context(), bucket))
 		c.Network.ClearFaults()
 		time.Sleep(10 * time.Second)
 		c.WaitUntilHealthy()
 
-		_, err := other.GetObject(t.Context(), object.GetRequest{Bucket: bucket, Key: name})
-		require.ErrorIs(t, err, object.ErrNoSuchKey)
-		require.NoError(t, putObject(t.Context(), other))
+		_, err := other.Objects.GetObject(t.Context(), object.GetRequest{Bucket: bucket, Key: name})
+		require.ErrorIs(t, err, s3error.ErrNoSuchKey)
+		require.NoError(t, putObject(t.Context(), other.Objects))
 	})
 }
 

@@ -31,7 +31,7 @@ type rangeCluster struct {
 func runRangeCluster(t *testing.T, test func(*testing.T, *rangeCluster)) {
 	t.Helper()
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
-		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), rangeBucket))
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), rangeBucket))
 		test(t, &rangeCluster{Cluster: c, t: t})
 	})
 }
@@ -148,8 +148,8 @@ func TestAbandonedSpeculativeWriteDoesNotAppearInARecreatedBucket(t *testing.T) 
 		c.lockRange()
 		c.abandonSpeculativeWrite(key)
 		time.Sleep(time.Second)
-		require.NoError(t, c.Nodes[0].Objects.DeleteBucket(t.Context(), rangeBucket))
-		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), rangeBucket))
+		require.NoError(t, c.Nodes[0].Buckets.DeleteBucket(t.Context(), rangeBucket))
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), rangeBucket))
 		c.reconnectOwner()
 		_, err := c.getOwner().Get(t.Context(), key, false)
 		require.ErrorIs(t, err, record.ErrNotFound)

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -68,16 +69,16 @@ func TestEmptyListingProvesItsBucketInOneRoundTrip(t *testing.T) {
 			_, err := c.Nodes[0].Objects.ListObjects(t.Context(), object.ListRequest{Bucket: "bucket", Prefix: "absent/", Limit: 1})
 			return err
 		}
-		require.ErrorIs(t, list(), object.ErrNoSuchBucket)
-		require.NoError(t, c.Nodes[1].Objects.CreateBucket(t.Context(), "bucket"))
+		require.ErrorIs(t, list(), s3error.ErrNoSuchBucket)
+		require.NoError(t, c.Nodes[1].Buckets.CreateBucket(t.Context(), "bucket"))
 		require.Equal(t, 1, countRoundTrips(c, func() { require.NoError(t, list()) }))
 
 		// The disks of server 0 keep their scopes open.
 		c.Network.Pause(c.Address(0))
 		time.Sleep(10 * time.Second)
-		require.NoError(t, c.Nodes[1].Objects.DeleteBucket(t.Context(), "bucket"))
+		require.NoError(t, c.Nodes[1].Buckets.DeleteBucket(t.Context(), "bucket"))
 		c.Network.Resume(c.Address(0))
-		require.ErrorIs(t, list(), object.ErrNoSuchBucket)
+		require.ErrorIs(t, list(), s3error.ErrNoSuchBucket)
 	})
 }
 

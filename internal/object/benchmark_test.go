@@ -7,13 +7,14 @@ import (
 
 	"skerry/internal/object"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/testobject"
 )
 
 // BenchmarkSmallObject includes the work of all servers. The "record" case is the cost of GET below this package.
 func BenchmarkSmallObject(b *testing.B) {
 	node := testnode.Start(b, testnode.Options{ServerCount: 4}).Nodes[0]
 	ctx, objects, data := b.Context(), node.Objects, make([]byte, 4096)
-	require.NoError(b, objects.CreateBucket(ctx, bucket))
+	require.NoError(b, node.Buckets.CreateBucket(ctx, testobject.Bucket))
 	runCase := func(name string, operation func() error) {
 		require.NoError(b, operation())
 		b.Run(name, func(b *testing.B) {
@@ -25,11 +26,11 @@ func BenchmarkSmallObject(b *testing.B) {
 			}
 		})
 	}
-	request, key := object.GetRequest{Bucket: bucket, Key: "key"}, objects.LocateObject(bucket, "key")
+	request, key := object.GetRequest{Bucket: testobject.Bucket, Key: "key"}, objects.LocateObject(testobject.Bucket, "key")
 	runCase("put", func() error {
-		return getError(objects.PutObject(ctx, object.PutRequest{Bucket: bucket, Key: "key", Body: newBody(data)}))
+		return testobject.GetError(objects.PutObject(ctx, object.PutRequest{Bucket: testobject.Bucket, Key: "key", Body: testobject.NewBody(data)}))
 	})
-	runCase("get", func() error { return getError(objects.GetObject(ctx, request)) })
-	runCase("head", func() error { return getError(objects.HeadObject(ctx, request)) })
-	runCase("record", func() error { return getError(node.Records.Get(ctx, key, true)) })
+	runCase("get", func() error { return testobject.GetError(objects.GetObject(ctx, request)) })
+	runCase("head", func() error { return testobject.GetError(objects.HeadObject(ctx, request)) })
+	runCase("record", func() error { return testobject.GetError(node.Records.Get(ctx, key, true)) })
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/object/codec"
 )
 
 func BenchmarkHashing(b *testing.B) {
@@ -21,9 +23,9 @@ func BenchmarkHashing(b *testing.B) {
 			}
 		})
 	}
-	for _, algorithm := range []ChecksumAlgorithm{ChecksumCRC64NVME, ChecksumSHA256} {
+	for _, algorithm := range []codec.ChecksumAlgorithm{codec.ChecksumCRC64NVME, codec.ChecksumSHA256} {
 		runCase(algorithm.String()+"/sequential", func() io.Reader {
-			return io.TeeReader(bytes.NewReader(data), io.MultiWriter(md5.New(), algorithm.newHash()))
+			return io.TeeReader(bytes.NewReader(data), io.MultiWriter(md5.New(), algorithm.NewHash()))
 		})
 		runCase(algorithm.String()+"/pipelined", func() io.Reader {
 			return newHashingReader(bodyReader{Body: Body{Reader: bytes.NewReader(data), Size: -1, Algorithm: algorithm}}, nil, false)

@@ -11,7 +11,9 @@ import (
 	"sync"
 
 	"skerry/internal/kv/client"
-	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/s3error"
 )
 
 // errChecksumChanges reports that a copy onto the source cannot keep the stored checksum.
@@ -19,23 +21,23 @@ var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 
 // CopyObject copies one version of the source. A copy onto the source replaces
 // only its metadata, moves no data and keeps the ETag.
-func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (Info, error) {
+func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info, error) {
 	ctx, err := s.records.BeginSlowClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(request.Bucket, request.Key)})
 	if err != nil {
-		return Info{}, err
+		return codec.Info{}, err
 	}
 	if !request.isOntoSource() {
 		return s.copyData(ctx, request)
 	}
-	var info Info
-	err = retryOnConflict(ctx, func() (err error) {
+	var info codec.Info
+	err = recordio.RetryOnConflict(ctx, func() (err error) {
 		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
 		if !errors.Is(err, errChecksumChanges) {
 			return err
 		}
 		info, err = s.copyData(ctx, request)
-		if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrNoSuchKey) {
-			return errConflict // The next attempt evaluates the request against the new version.
+		if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
+			return recordio.ErrConflict // The next attempt evaluates the request against the new version.
 		}
 		return err
 	})
@@ -46,10 +48,10 @@ func (r *CopyRequest) isOntoSource() bool {
 	return r.Bucket == r.Source.Bucket && r.Key == r.Source.Key
 }
 
-func (s *Service) copyData(ctx context.Context, request CopyRequest) (Info, error) {
+func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, error) {
 	source, err := s.getCopySource(ctx, request.Source, nil)
 	if err != nil {
-		return Info{}, err
+		return codec.Info{}, err
 	}
 	body, closeBody := source.openBody(ctx)
 	defer closeBody()
@@ -65,32 +67,28 @@ func (s *Service) copyData(ctx context.Context, request CopyRequest) (Info, erro
 	return s.PutObject(ctx, put)
 }
 
-// CopyPart stores a part with the bytes of source in sourceRange, or all of them if it is nil.
-func (s *Service) CopyPart(ctx context.Context, ref UploadRef, partNumber int, source CopySource, sourceRange *Range) (Part, error) {
-	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {
-		return Part{}, fmt.Errorf("%w: a copy range needs a first and a last offset in ascending order", ErrInvalidArgument)
-	}
-	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: record.Key{Set: s.locateUpload(ref).Set, Name: ref.FormatPartName(partNumber)}})
+// OpenCopySource returns the bytes of source in sourceRange, or all of them if it is nil, as the
+// Body of a write. Unless it fails, the caller must call closeBody.
+func (s *Store) OpenCopySource(ctx context.Context, source CopySource, sourceRange *Range) (body Body, closeBody func(), err error) {
 	o, err := s.getCopySource(ctx, source, sourceRange)
 	if err != nil {
-		return Part{}, err
+		return Body{}, nil, err
 	}
-	body, closeBody := o.openBody(ctx)
-	defer closeBody()
-	return s.PutPart(ctx, ref, partNumber, body)
+	body, closeBody = o.openBody(ctx)
+	return body, closeBody, nil
 }
 
-func (s *Service) getCopySource(ctx context.Context, source CopySource, sourceRange *Range) (Object, error) {
+func (s *Store) getCopySource(ctx context.Context, source CopySource, sourceRange *Range) (Object, error) {
 	o, err := s.GetObject(ctx, GetRequest{Bucket: source.Bucket, Key: source.Key, Range: sourceRange, Condition: source.Condition})
 	switch {
-	case errors.Is(err, ErrNotModified):
-		return o, ErrPreconditionFailed
+	case errors.Is(err, s3error.ErrNotModified):
+		return o, s3error.ErrPreconditionFailed
 	case err != nil:
 		return o, err
 	case sourceRange != nil && sourceRange.Last >= o.Size:
-		return o, fmt.Errorf("%w: last offset=%d, source size=%d", ErrInvalidRange, sourceRange.Last, o.Size)
-	case o.Length > MaxPutBytes:
-		return o, fmt.Errorf("%w: copy size=%d, maximum %d", ErrInvalidRequest, o.Length, MaxPutBytes)
+		return o, fmt.Errorf("%w: last offset=%d, source size=%d", s3error.ErrInvalidRange, sourceRange.Last, o.Size)
+	case o.Length > codec.MaxPutBytes:
+		return o, fmt.Errorf("%w: copy size=%d, maximum %d", s3error.ErrInvalidRequest, o.Length, codec.MaxPutBytes)
 	default:
 		return o, nil
 	}
@@ -98,7 +96,7 @@ func (s *Service) getCopySource(ctx context.Context, source CopySource, sourceRa
 
 // openBody returns the selected bytes as the Body of a write.
 func (o *Object) openBody(ctx context.Context) (body Body, closeBody func()) {
-	if o.service == nil {
+	if o.store == nil {
 		return Body{Reader: bytes.NewReader(o.body[o.Offset:][:o.Length]), Size: o.Length}, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -121,7 +119,7 @@ func (o *Object) findMD5() []byte {
 	return sum
 }
 
-func (r *CopyRequest) mergeMetadata(source Metadata) Metadata {
+func (r *CopyRequest) mergeMetadata(source codec.Metadata) codec.Metadata {
 	merged, tags := source, source.Tags
 	if r.ReplaceMetadata {
 		merged = r.Metadata
@@ -134,16 +132,16 @@ func (r *CopyRequest) mergeMetadata(source Metadata) Metadata {
 }
 
 // applyToSource executes a copy whose source and destination are both info.
-func (r *CopyRequest) applyToSource(info *Info) error {
+func (r *CopyRequest) applyToSource(info *codec.Info) error {
 	writeCondition := ReadCondition{IfMatch: r.Condition.IfMatch, IfNoneMatch: r.Condition.IfNoneMatch}
 	switch {
 	case r.Source.Condition.evaluate(info) != nil || writeCondition.evaluate(info) != nil:
-		return ErrPreconditionFailed
-	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == ChecksumNone:
-		return fmt.Errorf("%w: a copy onto its source must replace the metadata, tags or checksum algorithm", ErrInvalidRequest)
-	case r.Algorithm != ChecksumNone && r.Algorithm != info.Checksum.Algorithm:
+		return s3error.ErrPreconditionFailed
+	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == codec.ChecksumNone:
+		return fmt.Errorf("%w: a copy onto its source must replace the metadata, tags or checksum algorithm", s3error.ErrInvalidRequest)
+	case r.Algorithm != codec.ChecksumNone && r.Algorithm != info.Checksum.Algorithm:
 		return errChecksumChanges
 	}
 	info.Metadata = r.mergeMetadata(info.Metadata)
-	return info.validate()
+	return info.Validate()
 }

@@ -7,50 +7,53 @@ import (
 
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/s3error"
 )
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
-func (s *Service) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
+func (s *Store) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
 	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key)})
 	// An object proves that its bucket exists, so its deletion needs no other request.
 	entry := DeleteEntry{Key: key, Condition: condition}
 	if err := s.writeTombstone(ctx, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
-		return s.translateError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
+		return s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
 	}
 	// An absent key gets a tombstone too, which supersedes any unanswered write. A closed
 	// scope does not refuse that, so the bucket needs its own check.
-	if _, err := s.findBucket(ctx, bucket, s.layout.Current().LocateSet(bucket, key)); err != nil {
+	if _, err := s.buckets.FindBucket(ctx, bucket, s.layout.Current().LocateSet(bucket, key)); err != nil {
 		return err
 	}
 	return s.deleteEntry(ctx, bucket, entry)
 }
 
 // DeleteObjects deletes entries concurrently and returns the result of each.
-func (s *Service) DeleteObjects(ctx context.Context, bucket string, entries []DeleteEntry) (results []error, err error) {
-	if len(entries) > MaxPageEntries {
-		return nil, fmt.Errorf("%w: %d keys, maximum %d", ErrInvalidRequest, len(entries), MaxPageEntries)
+func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []DeleteEntry) (results []error, err error) {
+	if len(entries) > codec.MaxPageEntries {
+		return nil, fmt.Errorf("%w: %d keys, maximum %d", s3error.ErrInvalidRequest, len(entries), codec.MaxPageEntries)
 	}
 	ctx = s.records.BeginRequest(ctx) // The entries that wait for their turn are as old as the request.
-	if _, err := s.GetBucket(ctx, bucket); err != nil {
+	if _, err := s.buckets.GetBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
-	return runConcurrently(len(entries), func(index int) error {
+	return recordio.RunConcurrently(len(entries), func(index int) error {
 		write := client.ClientWrite{Key: s.LocateObject(bucket, entries[index].Key)}
 		return s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
 	}), nil
 }
 
-func (s *Service) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {
-	return s.translateError(ctx, bucket, s.layout.Current().LocateSet(bucket, entry.Key), s.writeTombstone(ctx, bucket, entry, false))
+func (s *Store) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {
+	return s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, entry.Key), s.writeTombstone(ctx, bucket, entry, false))
 }
 
-func (s *Service) writeTombstone(ctx context.Context, bucket string, entry DeleteEntry, skipsAbsentKey bool) error {
-	if err := validateObjectName(bucket, entry.Key); err != nil {
+func (s *Store) writeTombstone(ctx context.Context, bucket string, entry DeleteEntry, skipsAbsentKey bool) error {
+	if err := codec.ValidateObjectName(bucket, entry.Key); err != nil {
 		return err
 	}
 	key := s.LocateObject(bucket, entry.Key)
-	return s.runInScope(ctx, bucket, entry.Key, func() error {
-		_, err := s.records.Write(ctx, key, record.Write{Delete: true, SkipsAbsentKey: skipsAbsentKey, Condition: entry.Condition.convert()})
+	return s.buckets.RunInScope(ctx, bucket, entry.Key, func() error {
+		_, err := s.records.Write(ctx, key, record.Write{Delete: true, SkipsAbsentKey: skipsAbsentKey, Condition: entry.Condition.Convert()})
 		return err
 	})
 }

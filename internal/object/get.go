@@ -10,27 +10,29 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 	"skerry/internal/storage/disk"
 )
 
 // Object is one version of an object and the bytes of it that a request selected.
 // It holds no resources and blocks no writer.
 type Object struct {
-	Info
-	Offset, Length int64    // the selected bytes
-	Partial        bool     // the answer is 206 with Content-Range
-	BodyChecksum   Checksum // checksum of exactly the selected bytes, if one is stored
+	codec.Info
+	Offset, Length int64          // the selected bytes
+	Partial        bool           // the answer is 206 with Content-Range
+	BodyChecksum   codec.Checksum // checksum of exactly the selected bytes, if one is stored
 
 	version     disk.Version
 	prefetch    *rangePrefetch // nil unless it has read the selected bytes
 	body        []byte
-	layout      layout
+	layout      codec.Layout
 	bucket, key string
-	service     *Service // nil for an inline object
+	store       *Store // nil for an inline object
 }
 
 // GetObject reads an object's record. With ErrNotModified or ErrInvalidRange, the result's Info is valid.
-func (s *Service) GetObject(ctx context.Context, request GetRequest) (Object, error) {
+func (s *Store) GetObject(ctx context.Context, request GetRequest) (Object, error) {
 	if err := request.validate(); err != nil {
 		return Object{}, err
 	}
@@ -50,31 +52,31 @@ func (s *Service) GetObject(ctx context.Context, request GetRequest) (Object, er
 }
 
 // openObject returns the bytes of stored that request selects, ready for WriteBody.
-func (s *Service) openObject(stored *storedObject, request *GetRequest) (Object, error) {
+func (s *Store) openObject(stored *codec.ObjectRecord, request *GetRequest) (Object, error) {
 	o, err := selectBytes(stored, request)
 	if err != nil {
 		return o, err
 	}
-	if !stored.hasLayout {
-		o.body = stored.content
+	if !stored.HasLayout {
+		o.body = stored.Content
 		return o, nil
 	}
 	o.bucket = request.Bucket
 	o.key = request.Key
-	o.service = s
-	o.layout, err = stored.parseLayout()
+	o.store = s
+	o.layout, err = stored.ParseLayout()
 	return o, err
 }
 
 // HeadObject is GetObject without the body. A HEAD response has no error code,
 // so an absent bucket is reported as ErrNoSuchKey, which saves its lookup.
-func (s *Service) HeadObject(ctx context.Context, request GetRequest) (Object, error) {
+func (s *Store) HeadObject(ctx context.Context, request GetRequest) (Object, error) {
 	if err := request.validate(); err != nil {
 		return Object{}, err
 	}
 	stored, err := s.readObject(ctx, request.Bucket, request.Key, request.PartNumber != 0)
 	if errors.Is(err, record.ErrNotFound) {
-		err = ErrNoSuchKey
+		err = s3error.ErrNoSuchKey
 	}
 	if err != nil {
 		return Object{}, err
@@ -83,20 +85,20 @@ func (s *Service) HeadObject(ctx context.Context, request GetRequest) (Object, e
 }
 
 // StatObject describes an object. Unlike HeadObject, it distinguishes ErrNoSuchBucket.
-func (s *Service) StatObject(ctx context.Context, bucket, key string) (Info, error) {
+func (s *Store) StatObject(ctx context.Context, bucket, key string) (codec.Info, error) {
 	stored, err := s.getObject(ctx, bucket, key, false)
 	return stored.Info, err
 }
 
 // GetObjectParts describes an object and, if a multipart upload created it, its parts.
-func (s *Service) GetObjectParts(ctx context.Context, bucket, key string) (Info, []Part, error) {
+func (s *Store) GetObjectParts(ctx context.Context, bucket, key string) (codec.Info, []codec.Part, error) {
 	o, err := s.GetObject(ctx, GetRequest{Bucket: bucket, Key: key})
 	if err != nil {
-		return Info{}, nil, err
+		return codec.Info{}, nil, err
 	}
-	parts := make([]Part, o.PartCount)
+	parts := make([]codec.Part, o.PartCount)
 	for index := range parts {
-		parts[index], _ = o.layout.getPart(index)
+		parts[index], _ = o.layout.GetPart(index)
 	}
 	return o.Info, parts, nil
 }
@@ -109,53 +111,53 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	offset, end := o.Offset, o.Offset+o.Length
-	if o.service == nil {
+	if o.store == nil {
 		_, err := w.Write(o.body[offset:end])
 		return err
 	}
-	extents := o.service.extents
-	initialSet := o.service.layout.Current().LocateInitialSet(o.bucket, o.key)
+	extents := o.store.extents
+	initialSet := o.store.layout.Current().LocateInitialSet(o.bucket, o.key)
 	for offset < end {
-		next, err := o.layout.findSpan(offset, end-offset)
+		next, err := o.layout.FindSpan(offset, end-offset)
 		if err != nil {
 			return err
 		}
-		if offset == o.Offset && next.length < o.Length {
+		if offset == o.Offset && next.Length < o.Length {
 			// Read pins the data only for its own duration. All extents of an object share one DataID.
-			for _, set := range o.service.listKeySets(o.bucket, o.key) {
-				defer extents.Protect(set, extent.GetDataID(next.extents[0].ID))()
+			for _, set := range codec.ListKeySets(o.store.layout.Current(), o.bucket, o.key) {
+				defer extents.Protect(set, extent.GetDataID(next.Extents[0].ID))()
 			}
 		}
-		if err := extents.Read(ctx, initialSet, next.extents, next.offset, next.length, w); err != nil {
+		if err := extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w); err != nil {
 			return err
 		}
-		offset += next.length
+		offset += next.Length
 	}
 	return nil
 }
 
 // readObject returns record.ErrNotFound for an absent key.
-func (s *Service) readObject(ctx context.Context, bucket, key string, withData bool) (storedObject, error) {
-	if err := validateObjectName(bucket, key); err != nil {
-		return storedObject{}, err
+func (s *Store) readObject(ctx context.Context, bucket, key string, withData bool) (codec.ObjectRecord, error) {
+	if err := codec.ValidateObjectName(bucket, key); err != nil {
+		return codec.ObjectRecord{}, err
 	}
 	recordKey := s.LocateObject(bucket, key)
 	var value record.Value
-	err := s.runInScope(ctx, bucket, key, func() (err error) {
+	err := s.buckets.RunInScope(ctx, bucket, key, func() (err error) {
 		value, err = s.records.Get(ctx, recordKey, withData)
 		return err
 	})
 	if err != nil {
-		return storedObject{}, err
+		return codec.ObjectRecord{}, err
 	}
-	return decodeObject(value)
+	return codec.DecodeObject(value)
 }
 
 // getObject is readObject with S3 errors.
-func (s *Service) getObject(ctx context.Context, bucket, key string, withData bool) (storedObject, error) {
+func (s *Store) getObject(ctx context.Context, bucket, key string, withData bool) (codec.ObjectRecord, error) {
 	stored, err := s.readObject(ctx, bucket, key, withData)
 	if err != nil {
-		err = s.translateError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
+		err = s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
 	}
 	return stored, err
 }
@@ -165,15 +167,15 @@ func (r *GetRequest) validate() error {
 	case r.PartNumber == 0:
 		return nil
 	case r.Range != nil:
-		return fmt.Errorf("%w: Range and partNumber are mutually exclusive", ErrInvalidRequest)
+		return fmt.Errorf("%w: Range and partNumber are mutually exclusive", s3error.ErrInvalidRequest)
 	default:
-		return validatePartNumber(r.PartNumber)
+		return codec.ValidatePartNumber(r.PartNumber)
 	}
 }
 
 // selectBytes evaluates the condition, range and part number of request.
-func selectBytes(stored *storedObject, request *GetRequest) (Object, error) {
-	o := Object{Info: stored.Info, Length: stored.Size, version: stored.version}
+func selectBytes(stored *codec.ObjectRecord, request *GetRequest) (Object, error) {
+	o := Object{Info: stored.Info, Length: stored.Size, version: stored.Version}
 	if err := request.Condition.evaluate(&stored.Info); err != nil {
 		return o, err
 	}
@@ -184,13 +186,13 @@ func selectBytes(stored *storedObject, request *GetRequest) (Object, error) {
 			return o, err
 		}
 	case request.PartNumber > max(1, o.PartCount):
-		return o, fmt.Errorf("%w: partNumber=%d, maximum %d", ErrInvalidPart, request.PartNumber, max(1, o.PartCount))
+		return o, fmt.Errorf("%w: partNumber=%d, maximum %d", s3error.ErrInvalidPart, request.PartNumber, max(1, o.PartCount))
 	case request.PartNumber > 0 && o.PartCount > 0:
-		parsed, err := stored.parseLayout()
+		parsed, err := stored.ParseLayout()
 		if err != nil {
 			return o, err
 		}
-		part, offset := parsed.getPart(request.PartNumber - 1)
+		part, offset := parsed.GetPart(request.PartNumber - 1)
 		o.Offset, o.Length, o.BodyChecksum = offset, part.Size, part.Checksum
 	default:
 		o.BodyChecksum = o.Checksum
@@ -208,20 +210,20 @@ func (r *Range) resolve(size int64) (offset, length int64, err error) {
 		end = r.Last + 1
 	}
 	if offset >= end {
-		return 0, 0, fmt.Errorf("%w: object size=%d", ErrInvalidRange, size)
+		return 0, 0, fmt.Errorf("%w: object size=%d", s3error.ErrInvalidRange, size)
 	}
 	return offset, end - offset, nil
 }
 
 // evaluate applies the precedence of RFC 9110 section 13.2.2. HTTP dates have a resolution of one second.
-func (c *ReadCondition) evaluate(info *Info) error {
+func (c *ReadCondition) evaluate(info *codec.Info) error {
 	switch modified := info.ModTime.Unix(); {
 	case c.IfMatch != "" && !containsETag(c.IfMatch, info.ETag),
 		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && modified > c.IfUnmodifiedSince.Unix():
-		return ErrPreconditionFailed
+		return s3error.ErrPreconditionFailed
 	case c.IfNoneMatch != "" && containsETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), info.ETag),
 		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && modified <= c.IfModifiedSince.Unix():
-		return ErrNotModified
+		return s3error.ErrNotModified
 	default:
 		return nil
 	}
@@ -229,7 +231,7 @@ func (c *ReadCondition) evaluate(info *Info) error {
 
 func containsETag(list, etag string) bool {
 	for element := range strings.SplitSeq(list, ",") {
-		if element = unquoteETag(strings.TrimSpace(element)); element == "*" || element == etag {
+		if element = codec.UnquoteETag(strings.TrimSpace(element)); element == "*" || element == etag {
 			return true
 		}
 	}

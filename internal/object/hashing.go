@@ -6,6 +6,8 @@ import (
 	"hash"
 	"io"
 	"sync"
+
+	"skerry/internal/object/codec"
 )
 
 const (
@@ -23,13 +25,13 @@ type hashingReader struct {
 	md5Hash      hash.Hash   // nil with Body.knownMD5
 	checksumHash hash.Hash   // nil for ChecksumNone
 	hashes       []hash.Hash // those that are not nil
-	info         Info        // valid after io.EOF
+	info         codec.Info  // valid after io.EOF
 	err          error
 }
 
 // newHashingReader returns a reader of head followed, unless isComplete, by the rest of body.
 func newHashingReader(body bodyReader, head []byte, isComplete bool) *hashingReader {
-	r := &hashingReader{body: body, source: bytes.NewReader(head), checksumHash: body.Algorithm.newHash()}
+	r := &hashingReader{body: body, source: bytes.NewReader(head), checksumHash: body.Algorithm.NewHash()}
 	if !isComplete {
 		r.source = io.MultiReader(r.source, &r.body)
 	}

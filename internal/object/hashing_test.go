@@ -11,6 +11,8 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/object/codec"
 )
 
 func TestHashingEndsBeforeTheConsumerReusesItsBuffer(t *testing.T) {
@@ -19,7 +21,7 @@ func TestHashingEndsBeforeTheConsumerReusesItsBuffer(t *testing.T) {
 	md5Sum := md5.Sum(data)
 	checksum := sha256.Sum256(data)
 	for _, bufferSize := range []int{1000, hashChunkBytes, hashChunkBytes + 1, 3 * hashChunkBytes, len(data), len(data) + 1} {
-		body := Body{Reader: iotest.HalfReader(bytes.NewReader(data)), Size: int64(len(data)), Algorithm: ChecksumSHA256}
+		body := Body{Reader: iotest.HalfReader(bytes.NewReader(data)), Size: int64(len(data)), Algorithm: codec.ChecksumSHA256}
 		reader := newHashingReader(bodyReader{Body: body}, nil, false)
 		reused := make([]byte, bufferSize)
 		var received []byte
@@ -40,10 +42,10 @@ func TestHashingEndsBeforeTheConsumerReusesItsBuffer(t *testing.T) {
 func TestCopyReusesOnlyAnETagThatIsTheMD5OfItsBytes(t *testing.T) {
 	sum := md5.Sum([]byte("abc"))
 	etag := hex.EncodeToString(sum[:])
-	whole := Object{Info: Info{ETag: etag, Size: 3}, Length: 3}
+	whole := Object{Info: codec.Info{ETag: etag, Size: 3}, Length: 3}
 	require.Equal(t, sum[:], whole.findMD5())
-	partial := Object{Info: Info{ETag: etag, Size: 3}, Length: 2}
+	partial := Object{Info: codec.Info{ETag: etag, Size: 3}, Length: 2}
 	require.Nil(t, partial.findMD5())
-	multipart := Object{Info: Info{ETag: etag + "-1", Size: 3}, Length: 3}
+	multipart := Object{Info: codec.Info{ETag: etag + "-1", Size: 3}, Length: 3}
 	require.Nil(t, multipart.findMD5())
 }

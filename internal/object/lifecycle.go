@@ -12,7 +12,10 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/lifecycle"
+	"skerry/internal/object/s3error"
 )
 
 var errRulesChanged = errors.New("the lifecycle configuration has changed")
@@ -20,7 +23,7 @@ var errRulesChanged = errors.New("the lifecycle configuration has changed")
 // LifecyclePass applies one version of a bucket's lifecycle rules to the keys of one set, a page at a time.
 // Any number of passes may run at once. One pass is not safe for concurrent use.
 type LifecyclePass struct {
-	service  *Service
+	store    *Store
 	set      int
 	bucket   string
 	document []byte
@@ -30,8 +33,8 @@ type LifecyclePass struct {
 }
 
 // BeginLifecyclePass reads the rules of bucket. Without rules or without the bucket, the pass is done at once.
-func (s *Service) BeginLifecyclePass(ctx context.Context, set int, bucket string) (*LifecyclePass, error) {
-	pass := &LifecyclePass{service: s, set: set, bucket: bucket}
+func (s *Store) BeginLifecyclePass(ctx context.Context, set int, bucket string) (*LifecyclePass, error) {
+	pass := &LifecyclePass{store: s, set: set, bucket: bucket}
 	document, err := pass.readDocument(ctx)
 	if err != nil {
 		return nil, err
@@ -45,7 +48,7 @@ func (s *Service) BeginLifecyclePass(ctx context.Context, set int, bucket string
 		return nil, fmt.Errorf("stored rules of bucket %q: %w", bucket, err)
 	}
 	addScan := func(namePrefix string) {
-		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: MaxPageEntries})
+		pass.scans = append(pass.scans, record.ScanRequest{Sets: []int{set}, Prefix: namePrefix, Limit: codec.MaxPageEntries})
 	}
 	for _, prefix := range pass.rules.ListUploadPrefixes() {
 		addScan(recordname.FormatEscapedPrefix(recordname.KindUpload, bucket, prefix))
@@ -57,8 +60,8 @@ func (s *Service) BeginLifecyclePass(ctx context.Context, set int, bucket string
 }
 
 func (p *LifecyclePass) readDocument(ctx context.Context) ([]byte, error) {
-	document, err := p.service.GetBucketConfiguration(ctx, p.bucket, recordname.KindLifecycle)
-	if errors.Is(err, ErrNoSuchBucket) {
+	document, err := p.store.buckets.GetBucketConfiguration(ctx, p.bucket, recordname.KindLifecycle)
+	if errors.Is(err, s3error.ErrNoSuchBucket) {
 		return nil, nil
 	}
 	return document, err
@@ -74,11 +77,11 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []recordname.Na
 	if p.IsDone() {
 		return nil, nil
 	}
-	now, err := p.service.records.MajorityTime(p.set)
+	now, err := p.store.records.MajorityTime(p.set)
 	if err != nil {
 		return nil, err
 	}
-	entries, isTruncated, err := p.service.records.Scan(ctx, p.scans[0])
+	entries, isTruncated, err := p.store.records.Scan(ctx, p.scans[0])
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +91,7 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []recordname.Na
 		p.scans = p.scans[1:]
 	}
 	expired, firstErr := p.selectExpired(entries, now)
-	for batch := range slices.Chunk(expired, maxConcurrency) {
+	for batch := range slices.Chunk(expired, recordio.MaxConcurrency) {
 		names, err := p.deleteBatch(ctx, batch)
 		if errors.Is(err, errRulesChanged) {
 			p.scans = nil
@@ -116,10 +119,10 @@ func (p *LifecyclePass) isExpired(entry record.ScanEntry, now time.Time) (bool, 
 	name, _ := recordname.Parse(entry.Key.Name)
 	if name.Kind == recordname.KindUpload {
 		// Upload.Initiated comes from one gateway's clock. The record's time was checked against the set's.
-		upload, err := decodeUpload(entry.Key, entry.Value)
-		return upload.state == uploadOpen && p.rules.IsUploadExpired(name.Key, upload.modTime, now), err
+		upload, err := codec.DecodeUpload(entry.Key, entry.Value)
+		return upload.State == codec.UploadOpen && p.rules.IsUploadExpired(name.Key, upload.ModTime, now), err
 	}
-	stored, err := decodeObject(entry.Value)
+	stored, err := codec.DecodeObject(entry.Value)
 	candidate := lifecycle.Object{Key: name.Key, Size: stored.Size, ModTime: stored.ModTime}
 	for _, tag := range stored.Tags {
 		candidate.Tags = append(candidate.Tags, lifecycle.Tag(tag))
@@ -133,7 +136,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEn
 	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
 	contexts := make([]context.Context, len(entries))
 	for index, entry := range entries {
-		contexts[index] = p.service.records.BeginClientWrite(ctx, client.ClientWrite{Key: entry.Key, MustBeFresh: true})
+		contexts[index] = p.store.records.BeginClientWrite(ctx, client.ClientWrite{Key: entry.Key, MustBeFresh: true})
 	}
 	document, err := p.readDocument(ctx)
 	if err != nil {
@@ -142,18 +145,18 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEn
 	if !bytes.Equal(document, p.document) {
 		return nil, errRulesChanged
 	}
-	results := runConcurrently(len(entries), func(index int) error {
+	results := recordio.RunConcurrently(len(entries), func(index int) error {
 		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
 		// ExpireUploads deletes the parts of a deleted upload.
 		write := record.Write{Delete: true, Condition: record.Condition{IfVersion: entries[index].Value.Version}}
-		_, err := p.service.records.Write(contexts[index], entries[index].Key, write)
+		_, err := p.store.records.Write(contexts[index], entries[index].Key, write)
 		return err
 	})
 	for index, result := range results {
 		if result == nil {
 			name, _ := recordname.Parse(entries[index].Key.Name)
 			deleted = append(deleted, name)
-		} else if !isConditionFailure(result) {
+		} else if !recordio.IsConditionFailure(result) {
 			err = cmp.Or(err, result)
 		}
 	}

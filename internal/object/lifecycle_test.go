@@ -14,9 +14,11 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 	"skerry/internal/server"
 	"skerry/internal/testutil/testnode"
-	"skerry/internal/testutil/virtualtime"
+	"skerry/internal/testutil/testobject"
 )
 
 const (
@@ -24,57 +26,47 @@ const (
 	temporaryFilter = "<Tag><Key>temporary</Key><Value>yes</Value></Tag>"
 )
 
-var temporaryTags = []object.Pair{{Name: "temporary", Value: "yes"}}
+var temporaryTags = []codec.Pair{{Name: "temporary", Value: "yes"}}
 
 func formatRules(filter, actions string) []byte {
 	return []byte("<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>" + filter + "</Filter>" + actions + "</Rule></LifecycleConfiguration>")
 }
 
-func (f *fixture) setRules(document []byte) {
-	require.NoError(f, f.writer.SetBucketConfiguration(f.ctx, bucket, recordname.KindLifecycle, document))
+func setRules(f *testobject.Fixture, document []byte) {
+	require.NoError(f, f.Writer.Buckets.SetBucketConfiguration(f.Ctx, testobject.Bucket, recordname.KindLifecycle, document))
 }
 
-func (f *fixture) beginPass(key string) *object.LifecyclePass {
-	pass, err := f.reader.BeginLifecyclePass(f.ctx, f.reader.LocateObject(bucket, key).Set, bucket)
+func beginPass(f *testobject.Fixture, key string) *object.LifecyclePass {
+	pass, err := f.Reader.Objects.BeginLifecyclePass(f.Ctx, f.Reader.Objects.LocateObject(testobject.Bucket, key).Set, testobject.Bucket)
 	require.NoError(f, err)
 	return pass
 }
 
-func runTestWithOptions(t *testing.T, options testnode.Options, test func(f *fixture)) {
-	virtualtime.Test(t, func(t *testing.T) {
-		cluster := testnode.Start(t, options)
-		last := cluster.Nodes[len(cluster.Nodes)-1].Objects
-		f := &fixture{T: t, ctx: t.Context(), cluster: cluster, writer: last, reader: last}
-		require.NoError(t, f.writer.CreateBucket(f.ctx, bucket))
-		test(f)
-	})
-}
-
 func TestLifecycleNeverDeletesAConcurrentChange(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
-		f.setRules(formatRules(temporaryFilter, expireAtOnce))
+	testobject.Run(t, func(f *testobject.Fixture) {
+		setRules(f, formatRules(temporaryFilter, expireAtOnce))
 		roundsByDeletedCount := map[int]int{}
-		for round := range 2 * raceRoundCount {
+		for round := range 2 * testobject.RaceRoundCount {
 			key := fmt.Sprint(round)
-			f.putObject(key, []byte("data"))
-			require.NoError(f, f.writer.SetObjectTags(f.ctx, bucket, key, temporaryTags))
-			pass := f.beginPass(key)
+			f.PutObject(key, []byte("data"))
+			require.NoError(f, f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, key, temporaryTags))
+			pass := beginPass(f, key)
 			expire := func() error {
-				deleted, err := pass.ExpirePage(f.ctx)
+				deleted, err := pass.ExpirePage(f.Ctx)
 				roundsByDeletedCount[len(deleted)]++
 				return err
 			}
 			// Both changes remove the tag and keep the ETag.
-			change := func() error { return f.tryPut(key, []byte("data")) }
+			change := func() error { return f.TryPut(key, []byte("data")) }
 			if round%2 == 0 {
-				change = func() error { return f.writer.SetObjectTags(f.ctx, bucket, key, nil) }
+				change = func() error { return f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, key, nil) }
 			}
-			results := f.runRace(5*time.Millisecond, expire, change)
+			results := f.RunRace(5*time.Millisecond, expire, change)
 			require.NoError(f, results[0])
 			if results[1] == nil {
-				f.requireContent(key, []byte("data"))
+				f.RequireContent(key, []byte("data"))
 			} else {
-				require.ErrorIs(f, results[1], object.ErrNoSuchKey)
+				require.ErrorIs(f, results[1], s3error.ErrNoSuchKey)
 			}
 		}
 		assert.Len(f, roundsByDeletedCount, 2, "the rounds must cover both orders")
@@ -82,46 +74,46 @@ func TestLifecycleNeverDeletesAConcurrentChange(t *testing.T) {
 }
 
 func TestRunningPassStopsWithItsRules(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
-		removeRules := func() { f.setRules(nil) }
-		narrowRules := func() { f.setRules(formatRules(temporaryFilter, expireAtOnce)) }
+	testobject.Run(t, func(f *testobject.Fixture) {
+		removeRules := func() { setRules(f, nil) }
+		narrowRules := func() { setRules(f, formatRules(temporaryFilter, expireAtOnce)) }
 		recreateBucket := func() {
-			require.NoError(f, f.writer.DeleteBucket(f.ctx, bucket))
-			require.NoError(f, f.writer.CreateBucket(f.ctx, bucket))
+			require.NoError(f, f.Writer.Buckets.DeleteBucket(f.Ctx, testobject.Bucket))
+			require.NoError(f, f.Writer.Buckets.CreateBucket(f.Ctx, testobject.Bucket))
 		}
 		for _, change := range []func(){recreateBucket, removeRules, narrowRules} {
-			f.setRules(formatRules("", expireAtOnce))
-			pass := f.beginPass("key")
+			setRules(f, formatRules("", expireAtOnce))
+			pass := beginPass(f, "key")
 			change()
-			f.putObject("key", []byte("data"))
-			require.NoError(f, getError(pass.ExpirePage(f.ctx)))
-			require.NoError(f, getError(f.beginPass("key").ExpirePage(f.ctx)))
-			f.requireContent("key", []byte("data"))
+			f.PutObject("key", []byte("data"))
+			require.NoError(f, testobject.GetError(pass.ExpirePage(f.Ctx)))
+			require.NoError(f, testobject.GetError(beginPass(f, "key").ExpirePage(f.Ctx)))
+			f.RequireContent("key", []byte("data"))
 		}
 	})
 }
 
 func TestInterruptedPassAppliesNoRemovedRule(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
+	testobject.Run(t, func(f *testobject.Fixture) {
 		roundsByOutcome := map[error]int{}
 		for delay := time.Duration(0); delay < 16*time.Millisecond; delay += time.Millisecond {
 			key := delay.String()
-			f.putObject(key, nil)
-			f.setRules(formatRules("<Prefix>"+key+"</Prefix>", expireAtOnce))
-			pass := f.beginPass(key)
+			f.PutObject(key, nil)
+			setRules(f, formatRules("<Prefix>"+key+"</Prefix>", expireAtOnce))
+			pass := beginPass(f, key)
 			var running sync.WaitGroup
-			running.Go(func() { _, _ = pass.ExpirePage(f.ctx) })
+			running.Go(func() { _, _ = pass.ExpirePage(f.Ctx) })
 			time.Sleep(delay)
-			f.cluster.Network.Pause(f.cluster.Address(1))
-			f.setRules(nil)
+			f.Cluster.Network.Pause(f.Cluster.Address(1))
+			setRules(f, nil)
 			time.Sleep(record.ReorderingLimit)
-			expected := getError(f.writer.StatObject(f.ctx, bucket, key))
+			expected := testobject.GetError(f.Writer.Objects.StatObject(f.Ctx, testobject.Bucket, key))
 			roundsByOutcome[expected]++
 
-			f.cluster.Network.Resume(f.cluster.Address(1))
+			f.Cluster.Network.Resume(f.Cluster.Address(1))
 			running.Wait()
-			f.cluster.WaitUntilHealthy()
-			require.Equal(f, expected, getError(f.writer.StatObject(f.ctx, bucket, key)), "delay=%v", delay)
+			f.Cluster.WaitUntilHealthy()
+			require.Equal(f, expected, testobject.GetError(f.Writer.Objects.StatObject(f.Ctx, testobject.Bucket, key)), "delay=%v", delay)
 		}
 		assert.Len(f, roundsByOutcome, 2, "the delays must cover the whole pass")
 	})
@@ -138,23 +130,23 @@ func TestLifecycleAgesFollowTheMajorityOfClocks(t *testing.T) {
 			}
 			node.ReadWallClock = func() time.Time { return time.Now().Add(offset + time.Duration(commonOffset.Load())) }
 		}}
-		runTestWithOptions(t, options, func(f *fixture) {
-			f.writer, f.reader = f.cluster.Nodes[0].Objects, f.cluster.Nodes[0].Objects
-			f.setRules(formatRules("<Prefix>tmp/</Prefix>", "<Expiration><Days>2</Days></Expiration>"+
+		testobject.RunWithOptions(t, options, func(f *testobject.Fixture) {
+			f.Writer, f.Reader = f.Cluster.Nodes[0], f.Cluster.Nodes[0]
+			setRules(f, formatRules("<Prefix>tmp/</Prefix>", "<Expiration><Days>2</Days></Expiration>"+
 				"<AbortIncompleteMultipartUpload><DaysAfterInitiation>2</DaysAfterInitiation></AbortIncompleteMultipartUpload>"))
 			const keyCount = 16
 			for index := range keyCount {
 				for _, prefix := range []string{"raw/", "tmp/"} {
-					f.putObject(fmt.Sprint(prefix, index), nil)
-					f.uploadText(fmt.Sprint(prefix, index), "part")
+					f.PutObject(fmt.Sprint(prefix, index), nil)
+					f.UploadText(fmt.Sprint(prefix, index), "part")
 				}
 			}
 			expectRemaining := func(count int) {
-				for pass := f.beginPass("key"); !pass.IsDone(); {
-					require.NoError(f, getError(pass.ExpirePage(f.ctx)))
+				for pass := beginPass(f, "key"); !pass.IsDone(); {
+					require.NoError(f, testobject.GetError(pass.ExpirePage(f.Ctx)))
 				}
-				require.Len(f, f.scanRecords(recordname.KindObject), count)
-				require.Len(f, f.scanRecords(recordname.KindUpload), count)
+				require.Len(f, f.ScanRecords(recordname.KindObject), count)
+				require.Len(f, f.ScanRecords(recordname.KindUpload), count)
 			}
 			expectRemaining(2 * keyCount)
 			commonOffset.Store(int64(clockError))
@@ -165,34 +157,34 @@ func TestLifecycleAgesFollowTheMajorityOfClocks(t *testing.T) {
 }
 
 func TestSchedulerAppliesRulesWithoutTheAssignedServer(t *testing.T) {
-	runTestWithOptions(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4}, func(f *testobject.Fixture) {
 		// The expired objects follow more than a page of others.
-		for index := range object.MaxPageEntries + 1 {
-			f.putObject(fmt.Sprint("kept/", index), nil)
+		for index := range codec.MaxPageEntries + 1 {
+			f.PutObject(fmt.Sprint("kept/", index), nil)
 		}
 		putTemporary := func(key string) {
-			f.putObject(key, nil)
-			require.NoError(f, f.writer.SetObjectTags(f.ctx, bucket, key, temporaryTags))
+			f.PutObject(key, nil)
+			require.NoError(f, f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, key, temporaryTags))
 		}
 		putTemporary("tmp/first")
-		f.cluster.Stop(0)
-		f.setRules(formatRules(temporaryFilter, expireAtOnce))
+		f.Cluster.Stop(0)
+		setRules(f, formatRules(temporaryFilter, expireAtOnce))
 		time.Sleep(30 * time.Second)
-		f.requireAbsent("tmp/first")
+		f.RequireAbsent("tmp/first")
 		putTemporary("tmp/second")
 		time.Sleep(90 * time.Second)
-		f.requireAbsent("tmp/second")
-		listing, err := f.reader.ListObjects(f.ctx, object.ListRequest{Bucket: bucket, Limit: object.MaxPageEntries})
+		f.RequireAbsent("tmp/second")
+		listing, err := f.Reader.Objects.ListObjects(f.Ctx, object.ListRequest{Bucket: testobject.Bucket, Limit: codec.MaxPageEntries})
 		require.NoError(f, err)
 		assert.True(f, listing.Truncated, "an object without the tag was deleted")
 	})
 }
 
 func TestConfigurationNeedsFormatVersion2(t *testing.T) {
-	runTestWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version1}, func(f *fixture) {
-		err := f.writer.SetBucketConfiguration(f.ctx, bucket, recordname.KindLifecycle, formatRules("", expireAtOnce))
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version1}, func(f *testobject.Fixture) {
+		err := f.Writer.Buckets.SetBucketConfiguration(f.Ctx, testobject.Bucket, recordname.KindLifecycle, formatRules("", expireAtOnce))
 		assert.ErrorIs(f, err, format.ErrNotFinalized)
-		f.setRules(nil)
-		assert.Empty(f, f.scanRecords(recordname.KindLifecycle))
+		setRules(f, nil)
+		assert.Empty(f, f.ScanRecords(recordname.KindLifecycle))
 	})
 }

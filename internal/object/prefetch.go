@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/object/codec"
 )
 
 // rangePrefetch reads a small range from the layout that this server has cached, while the
@@ -19,7 +20,7 @@ type rangePrefetch struct {
 }
 
 // startPrefetch returns nil unless request selects a small range of a cached layout.
-func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *rangePrefetch {
+func (s *Store) startPrefetch(ctx context.Context, request *GetRequest) *rangePrefetch {
 	if request.Range == nil {
 		return nil
 	}
@@ -28,7 +29,7 @@ func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *range
 	if !found || !cached.HasExtents {
 		return nil
 	}
-	stored, err := decodeObject(cached)
+	stored, err := codec.DecodeObject(cached)
 	if err != nil {
 		return nil
 	}
@@ -36,7 +37,7 @@ func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *range
 	if err != nil || o.Length > MaxInlineBytes {
 		return nil
 	}
-	p := &rangePrefetch{encodedLayout: stored.content, offset: o.Offset, length: o.Length, done: make(chan struct{})}
+	p := &rangePrefetch{encodedLayout: stored.Content, offset: o.Offset, length: o.Length, done: make(chan struct{})}
 	ctx, p.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(p.done)
@@ -50,9 +51,9 @@ func (s *Service) startPrefetch(ctx context.Context, request *GetRequest) *range
 
 // awaitData reports whether p has the bytes that o selects from the validated record stored. Extents
 // are immutable, so the same layout has the same bytes. Any other layout's bytes and errors are discarded.
-func (p *rangePrefetch) awaitData(stored *storedObject, o *Object) bool {
-	isSameRange := stored.hasLayout && o.Offset == p.offset && o.Length == p.length
-	if !isSameRange || !bytes.Equal(stored.content, p.encodedLayout) {
+func (p *rangePrefetch) awaitData(stored *codec.ObjectRecord, o *Object) bool {
+	isSameRange := stored.HasLayout && o.Offset == p.offset && o.Length == p.length
+	if !isSameRange || !bytes.Equal(stored.Content, p.encodedLayout) {
 		return false
 	}
 	<-p.done

@@ -6,20 +6,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/object"
+	"skerry/internal/object/s3error"
+	"skerry/internal/testutil/testobject"
 )
 
 func TestRangeDiscardsBytesOfAnOutdatedLayout(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
+	testobject.Run(t, func(f *testobject.Fixture) {
 		const key = "key"
-		request := object.GetRequest{Bucket: bucket, Key: key, Range: &object.Range{First: 1000, Last: 1999}}
+		request := object.GetRequest{Bucket: testobject.Bucket, Key: key, Range: &object.Range{First: 1000, Last: 1999}}
 		for _, size := range []int{1 << 20, 1 << 20, 4096, 1 << 20} {
-			data := f.generateData(size)
-			f.putObject(key, data)
+			data := f.GenerateData(size)
+			f.PutObject(key, data)
 			for range 2 {
-				f.requireSelection(request, data[1000:2000])
+				f.RequireSelection(request, data[1000:2000])
 			}
 		}
-		require.NoError(f, f.writer.DeleteObject(f.ctx, bucket, key, object.Condition{}))
-		require.ErrorIs(f, getError(f.reader.GetObject(f.ctx, request)), object.ErrNoSuchKey)
+		require.NoError(f, f.Writer.Objects.DeleteObject(f.Ctx, testobject.Bucket, key, object.Condition{}))
+		require.ErrorIs(f, testobject.GetError(f.Reader.Objects.GetObject(f.Ctx, request)), s3error.ErrNoSuchKey)
 	})
 }

@@ -2,10 +2,7 @@ package object
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
-	"time"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
@@ -13,89 +10,57 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/reference"
+	"skerry/internal/object/s3error"
 )
 
 // PutObject stores an object. A body that fails verification changes nothing.
-func (s *Service) PutObject(ctx context.Context, request PutRequest) (Info, error) {
-	if err := validateObjectName(request.Bucket, request.Key); err != nil {
-		return Info{}, err
+func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, error) {
+	if err := codec.ValidateObjectName(request.Bucket, request.Key); err != nil {
+		return codec.Info{}, err
 	}
-	if err := request.Metadata.validate(); err != nil {
-		return Info{}, err
+	if err := request.Metadata.Validate(); err != nil {
+		return codec.Info{}, err
 	}
-	target := destination{
-		bucket:    request.Bucket,
-		key:       s.LocateObject(request.Bucket, request.Key),
-		condition: request.Condition.convert(),
+	target := reference.Target{
+		Bucket:    request.Bucket,
+		Key:       s.LocateObject(request.Bucket, request.Key),
+		Condition: request.Condition.Convert(),
 	}
-	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: target.key})
+	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: target.Key})
 	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
 		// Do not receive gigabytes for a bucket that does not exist.
-		if _, err := s.findBucket(ctx, request.Bucket, target.key.Set); err != nil {
-			return Info{}, err
+		if _, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set); err != nil {
+			return codec.Info{}, err
 		}
-		target.dataID = extent.NewDataID()
+		target.DataID = extent.NewDataID()
 	}
 	info, err := s.storeBody(ctx, target, request.Body, request.Metadata)
 	if err != nil {
-		return info, s.translateError(ctx, request.Bucket, s.locateOwner(target), err)
+		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateOwner(target), err)
 	}
 	return info, nil
 }
 
-// destination is the object or part record that a write replaces.
-type destination struct {
-	bucket      string
-	key         record.Key
-	condition   record.Condition
-	keepModTime bool
-	dataID      extent.DataID // for new extents
-	partNumber  int           // 0 for an object
-	// confirmedToken is as in record.Write.
-	confirmedToken uint64
+// Convert returns the condition of the record write that c guards.
+func (c Condition) Convert() record.Condition {
+	return record.Condition{IfMatch: codec.UnquoteETag(c.IfMatch), IfNoneMatch: codec.UnquoteETag(c.IfNoneMatch), IfVersion: c.ifVersion}
 }
 
-func (d *destination) getKind() recordname.Kind { return recordname.Kind(d.key.Name[0]) }
-
-func (d *destination) getObjectKey() string {
-	name, _ := recordname.Parse(d.key.Name)
-	return name.Key
-}
-
-func (c Condition) convert() record.Condition {
-	return record.Condition{IfMatch: unquoteETag(c.IfMatch), IfNoneMatch: unquoteETag(c.IfNoneMatch), IfVersion: c.ifVersion}
-}
-
-// unquoteETag leaves an empty pair of quotes intact, so that it remains a condition that matches nothing.
-func unquoteETag(etag string) string {
-	if len(etag) > 2 && strings.HasPrefix(etag, `"`) && strings.HasSuffix(etag, `"`) {
-		return etag[1 : len(etag)-1]
-	}
-	return etag
-}
-
-// translateError turns the error of an object record's read or write into an S3 error.
-func (s *Service) translateError(ctx context.Context, bucket string, set int, err error) error {
-	switch {
-	case errors.Is(err, record.ErrPreconditionFailed):
-		return ErrPreconditionFailed
-	case errors.Is(err, record.ErrNotFound):
-		if _, err := s.findBucket(ctx, bucket, set); err != nil {
-			return err
-		}
-		return ErrNoSuchKey
-	default:
-		return err
-	}
+// StorePart reads, verifies and commits the body of the part record target. The caller checks its upload.
+func (s *Store) StorePart(ctx context.Context, target reference.Target, body Body) (codec.Info, error) {
+	return s.storeBody(ctx, target, body, codec.Metadata{})
 }
 
 // storeBody reads, verifies and commits body. Parts are never inline, so that completion moves no data.
-func (s *Service) storeBody(ctx context.Context, target destination, body Body, metadata Metadata) (Info, error) {
-	if body.Size > MaxPutBytes {
-		return Info{}, fmt.Errorf("%w: size=%d, maximum %d", ErrEntityTooLarge, body.Size, MaxPutBytes)
+func (s *Store) storeBody(ctx context.Context, target reference.Target, body Body, metadata codec.Metadata) (codec.Info, error) {
+	if body.Size > codec.MaxPutBytes {
+		return codec.Info{}, fmt.Errorf("%w: size=%d, maximum %d", s3error.ErrEntityTooLarge, body.Size, codec.MaxPutBytes)
 	}
-	if err := s.applyQuota(ctx, target.bucket, &body); err != nil {
-		return Info{}, err
+	if err := s.applyQuota(ctx, target.Bucket, &body); err != nil {
+		return codec.Info{}, err
 	}
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
@@ -110,103 +75,48 @@ func (s *Service) storeBody(ctx context.Context, target destination, body Body, 
 	reader := bodyReader{Body: body}
 	isComplete, err := reader.readHead(head)
 	if err != nil {
-		return Info{}, err
+		return codec.Info{}, err
 	}
 	head = head[:reader.readBytes]
-	if len(head) > MaxInlineBytes || target.getKind() == recordname.KindPart {
+	if len(head) > MaxInlineBytes || target.GetKind() == recordname.KindPart {
 		return s.storeExtents(ctx, target, newHashingReader(reader, head, isComplete), metadata)
 	}
-	stored := storedObject{content: head}
+	stored := codec.ObjectRecord{Content: head}
 	if stored.Info, err = reader.verifyInline(head); err != nil {
-		return Info{}, err
+		return codec.Info{}, err
 	}
 	stored.Metadata = metadata
-	stored.ModTime, err = s.writeObject(ctx, target, &stored, nil)
+	stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
 	return stored.Info, err
 }
 
-func (s *Service) storeExtents(ctx context.Context, target destination, reader *hashingReader, metadata Metadata) (Info, error) {
-	release := s.extents.Protect(target.key.Set, target.dataID)
+func (s *Store) storeExtents(ctx context.Context, target reference.Target, reader *hashingReader, metadata codec.Metadata) (codec.Info, error) {
+	release := s.extents.Protect(target.Key.Set, target.DataID)
 	defer release()
 	extents, err := s.extents.Write(ctx, extentclient.WriteRequest{
-		Set: target.key.Set, DataID: target.dataID, Owner: []byte(target.key.Name), PartNumber: target.partNumber,
+		Set: target.Key.Set, DataID: target.DataID, Owner: []byte(target.Key.Name), PartNumber: target.PartNumber,
 		Body: reader, Size: reader.body.Size,
 		ConfirmEarly: func(ctx context.Context, confirm func(context.Context) error) (err error) {
-			target.confirmedToken, err = s.records.ConfirmEarly(ctx, target.key, confirm)
+			target.ConfirmedToken, err = s.records.ConfirmEarly(ctx, target.Key, confirm)
 			return err
 		},
 	})
 	if err != nil {
-		return Info{}, err
+		return codec.Info{}, err
 	}
-	stored := storedObject{Info: reader.info, hasLayout: true}
+	stored := codec.ObjectRecord{Info: reader.info, HasLayout: true}
 	stored.Metadata = metadata
-	if err = s.commitExtents(ctx, target, &stored, extents); isRefused(err) {
-		s.extents.Discard(target.key.Set, extents)
+	if err = s.writer.CommitExtents(ctx, target, &stored, extents); reference.IsRefused(err) {
+		s.extents.Discard(target.Key.Set, extents)
 	}
 	return stored.Info, err
 }
 
-// isRefused reports whether err proves that a record write was not applied.
-func isRefused(err error) bool {
-	return isConditionFailure(err) || errors.Is(err, record.ErrOverloaded) || errors.Is(err, ErrNoSuchBucket) ||
-		errors.Is(err, extent.ErrNotDurable)
-}
-
-// commitExtents writes stored with a layout of extents and sets its ModTime. Only the records of a set
-// keep its extents healed, so the extents are copied first if their slot has moved since they were written.
-func (s *Service) commitExtents(ctx context.Context, target destination, stored *storedObject, extents []extent.Extent) error {
-	err := s.commitInSet(ctx, target, stored, extents)
-	if !errors.Is(err, errForeignExtents) {
-		return err
-	}
-	relocation := s.beginRelocation(target, func(context.Context, int64) {})
-	defer relocation.end()
-	for _, e := range extents {
-		if err := relocation.copyExtent(ctx, e, target.partNumber); err != nil {
-			return err
-		}
-	}
-	return s.commitExtents(ctx, relocation.target, stored, relocation.substituteCopies(extents))
-}
-
-// commitInSet is commitExtents for extents in target.key.Set. If a disk has
-// left since an extent was written, the extent is re-encoded first.
-func (s *Service) commitInSet(ctx context.Context, target destination, stored *storedObject, extents []extent.Extent) (err error) {
-	set := target.key.Set
-	for reencodeCount := 0; ; reencodeCount++ {
-		committed := extents
-		stored.content = encodeLayout(nil, ChecksumNone, committed)
-		stored.ModTime, err = s.writeObject(ctx, target, stored, func(ctx context.Context) error {
-			return s.confirmInOwner(ctx, target, committed)
-		})
-		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == s.layout.Current().Geometry.ParityCount {
-			return err
-		}
-		target.confirmedToken = 0
-		if extents, err = s.extents.Reencode(ctx, set, extents, []byte(target.key.Name)); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *Service) writeObject(ctx context.Context, target destination, stored *storedObject, confirm func(context.Context) error) (modTime time.Time, err error) {
-	write := stored.encode(target.getKind())
-	write.Condition, write.KeepModTime, write.Confirm = target.condition, target.keepModTime, confirm
-	write.ConfirmedToken = target.confirmedToken
-	write.OpenScope = s.newScopeOpener(target.bucket, target.getObjectKey())
-	err = s.runInScope(ctx, target.bucket, target.getObjectKey(), func() (err error) {
-		modTime, err = s.records.Write(ctx, target.key, write)
-		return err
-	})
-	return modTime, err
-}
-
 // updateObject applies modify to an object's record by compare-and-swap. The
 // record references its extents without interruption, so they need no confirmation.
-func (s *Service) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*Info) error) (info Info, err error) {
+func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*codec.Info) error) (info codec.Info, err error) {
 	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key), MustBeFresh: keepModTime})
-	err = retryOnConflict(ctx, func() error {
+	err = recordio.RetryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {
 			return err
@@ -214,21 +124,21 @@ func (s *Service) updateObject(ctx context.Context, bucket, key string, keepModT
 		if err := modify(&stored.Info); err != nil {
 			return err
 		}
-		target := destination{bucket: bucket, key: s.LocateObject(bucket, key), keepModTime: keepModTime}
-		target.condition.IfVersion = stored.version
+		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
+		target.Condition.IfVersion = stored.Version
 		info = stored.Info
-		info.ModTime, err = s.writeObject(ctx, target, &stored, nil)
-		return convertToConflict(err)
+		info.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
+		return recordio.ConvertToConflict(err)
 	})
 	return info, err
 }
 
 // SetObjectTags replaces an object's tags and keeps its ETag and modification time.
-func (s *Service) SetObjectTags(ctx context.Context, bucket, key string, tags []Pair) error {
-	if err := validateTags(tags, maxObjectTagCount); err != nil {
+func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []codec.Pair) error {
+	if err := codec.ValidateTags(tags, codec.MaxObjectTagCount); err != nil {
 		return err
 	}
-	_, err := s.updateObject(ctx, bucket, key, true, func(info *Info) error {
+	_, err := s.updateObject(ctx, bucket, key, true, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil
 	})

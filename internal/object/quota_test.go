@@ -9,87 +9,91 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
+	"skerry/internal/testutil/testobject"
 )
 
-func (f *fixture) setQuota(maxBytes *int64) {
-	require.NoError(f, getError(f.cluster.Nodes[1].Admin.SetQuota(f.ctx, admin.QuotaRequest{Bucket: bucket, QuotaBytes: maxBytes})))
+func setQuota(f *testobject.Fixture, maxBytes *int64) {
+	require.NoError(f, testobject.GetError(f.Cluster.Nodes[1].Admin.SetQuota(f.Ctx, admin.QuotaRequest{Bucket: testobject.Bucket, QuotaBytes: maxBytes})))
 }
 
-func (f *fixture) requireUsage(expected object.Usage) {
+func requireUsage(f *testobject.Fixture, expected codec.Usage) {
 	f.Helper()
-	time.Sleep(raceDelay) // A write is acknowledged before it has reached the last disk.
-	usage, err := f.cluster.Nodes[2].Admin.MeasureUsage(f.ctx, nil)
+	time.Sleep(testobject.RaceDelay) // A write is acknowledged before it has reached the last disk.
+	usage, err := f.Cluster.Nodes[2].Admin.MeasureUsage(f.Ctx, nil)
 	require.NoError(f, err)
-	require.Equal(f, expected, usage[bucket])
+	require.Equal(f, expected, usage[testobject.Bucket])
 }
 
 func TestUsageFollowsWritesAndSurvivesFaults(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
+	testobject.Run(t, func(f *testobject.Fixture) {
 		for index := range 10 {
-			f.putObject(fmt.Sprint(index), make([]byte, 100))
+			f.PutObject(fmt.Sprint(index), make([]byte, 100))
 		}
-		f.putObject("0", make([]byte, extentSize))
-		require.NoError(f, f.writer.DeleteObject(f.ctx, bucket, "1", object.Condition{}))
-		upload := f.uploadText("multipart", "12345")
-		f.requireUsage(object.Usage{ObjectCount: 9, ObjectBytes: extentSize + 800, UploadBytes: 5})
+		f.PutObject("0", make([]byte, testobject.ExtentSize))
+		require.NoError(f, f.Writer.Objects.DeleteObject(f.Ctx, testobject.Bucket, "1", object.Condition{}))
+		upload := f.UploadText("multipart", "12345")
+		requireUsage(f, codec.Usage{ObjectCount: 9, ObjectBytes: testobject.ExtentSize + 800, UploadBytes: 5})
 
-		f.cluster.Crash(0)
-		require.NoError(f, getError(f.reader.CompleteUpload(f.ctx, upload)))
-		expected := object.Usage{ObjectCount: 10, ObjectBytes: extentSize + 805}
-		f.requireUsage(expected)
-		for _, change := range []func(){func() { f.cluster.Restart(0) }, func() { f.cluster.ReplaceDisk(0, 0) }} {
+		f.Cluster.Crash(0)
+		require.NoError(f, testobject.GetError(f.Reader.Uploads.CompleteUpload(f.Ctx, upload)))
+		expected := codec.Usage{ObjectCount: 10, ObjectBytes: testobject.ExtentSize + 805}
+		requireUsage(f, expected)
+		for _, change := range []func(){func() { f.Cluster.Restart(0) }, func() { f.Cluster.ReplaceDisk(0, 0) }} {
 			change()
-			f.requireUsage(expected)
-			f.cluster.WaitUntilHealthy()
-			f.requireUsage(expected)
+			requireUsage(f, expected)
+			f.Cluster.WaitUntilHealthy()
+			requireUsage(f, expected)
 		}
 	})
 }
 
 func TestQuotaLimitsEveryWriteOfData(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
+	testobject.Run(t, func(f *testobject.Fixture) {
 		data := make([]byte, 400)
-		f.setQuota(new(int64(1000)))
+		setQuota(f, new(int64(1000)))
 		// Overwrites exceed the quota in sum, but never in use.
 		for range 5 {
-			f.putObject("source", data)
+			f.PutObject("source", data)
 		}
-		upload := f.uploadText("multipart", string(data))
+		upload := f.UploadText("multipart", string(data))
 
-		source := object.CopySource{Bucket: bucket, Key: "source"}
-		unknownSize := newBody(data)
+		source := object.CopySource{Bucket: testobject.Bucket, Key: "source"}
+		unknownSize := testobject.NewBody(data)
 		unknownSize.Size = -1
 		for index, err := range []error{
-			f.tryPut("key", data),
-			getError(f.writer.PutObject(f.ctx, object.PutRequest{Bucket: bucket, Key: "key", Body: unknownSize})),
-			getError(f.writer.CopyObject(f.ctx, object.CopyRequest{Bucket: bucket, Key: "key", Source: source})),
-			getError(f.writer.PutPart(f.ctx, upload.UploadRef, 2, newBody(data))),
-			getError(f.writer.CopyPart(f.ctx, upload.UploadRef, 2, source, nil)),
+			f.TryPut("key", data),
+			testobject.GetError(f.Writer.Objects.PutObject(f.Ctx, object.PutRequest{Bucket: testobject.Bucket, Key: "key", Body: unknownSize})),
+			testobject.GetError(f.Writer.Objects.CopyObject(f.Ctx, object.CopyRequest{Bucket: testobject.Bucket, Key: "key", Source: source})),
+			testobject.GetError(f.Writer.Uploads.PutPart(f.Ctx, upload.UploadRef, 2, testobject.NewBody(data))),
+			testobject.GetError(f.Writer.Uploads.CopyPart(f.Ctx, upload.UploadRef, 2, source, nil)),
 		} {
-			assert.ErrorIs(f, err, object.ErrQuotaExceeded, "write %d", index)
+			assert.ErrorIs(f, err, quota.ErrExceeded, "write %d", index)
 		}
-		f.requireAbsent("key")
+		f.RequireAbsent("key")
 		time.Sleep(6 * time.Second)
-		f.writer = f.reader
-		require.ErrorIs(f, f.tryPut("key", data), object.ErrQuotaExceeded)
+		f.Writer = f.Reader
+		require.ErrorIs(f, f.TryPut("key", data), quota.ErrExceeded)
 
-		require.NoError(f, f.writer.CreateBucket(f.ctx, "other"))
-		require.NoError(f, getError(f.writer.PutObject(f.ctx, object.PutRequest{Bucket: "other", Key: "key", Body: newBody(data)})))
-		require.NoError(f, getError(f.writer.CompleteUpload(f.ctx, upload)))
-		require.NoError(f, f.writer.DeleteObject(f.ctx, bucket, "source", object.Condition{}))
-		f.putObject("key", data)
-		f.setQuota(nil)
-		f.putObject("unlimited", data)
+		require.NoError(f, f.Writer.Buckets.CreateBucket(f.Ctx, "other"))
+		require.NoError(f, testobject.GetError(f.Writer.Objects.PutObject(f.Ctx, object.PutRequest{Bucket: "other", Key: "key", Body: testobject.NewBody(data)})))
+		require.NoError(f, testobject.GetError(f.Writer.Uploads.CompleteUpload(f.Ctx, upload)))
+		require.NoError(f, f.Writer.Objects.DeleteObject(f.Ctx, testobject.Bucket, "source", object.Condition{}))
+		f.PutObject("key", data)
+		setQuota(f, nil)
+		f.PutObject("unlimited", data)
 	})
 }
 
 func TestQuotaOutlivesItsBucket(t *testing.T) {
-	runClusterTest(t, func(f *fixture) {
-		f.setQuota(new(int64(1)))
-		require.NoError(f, f.writer.DeleteBucket(f.ctx, bucket))
-		assert.ErrorIs(f, f.writer.SetQuota(f.ctx, bucket, nil), object.ErrNoSuchBucket)
-		require.NoError(f, f.writer.CreateBucket(f.ctx, bucket))
-		assert.ErrorIs(f, f.tryPut("key", []byte("data")), object.ErrQuotaExceeded)
+	testobject.Run(t, func(f *testobject.Fixture) {
+		setQuota(f, new(int64(1)))
+		require.NoError(f, f.Writer.Buckets.DeleteBucket(f.Ctx, testobject.Bucket))
+		assert.ErrorIs(f, f.Writer.Buckets.SetQuota(f.Ctx, testobject.Bucket, nil), s3error.ErrNoSuchBucket)
+		require.NoError(f, f.Writer.Buckets.CreateBucket(f.Ctx, testobject.Bucket))
+		assert.ErrorIs(f, f.TryPut("key", []byte("data")), quota.ErrExceeded)
 	})
 }

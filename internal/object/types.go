@@ -4,57 +4,21 @@ import (
 	"io"
 	"time"
 
-	"skerry/internal/format/recordname"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
-)
-
-// Limits of the S3 API.
-const (
-	MaxKeyBytes          = 1024
-	MaxUserMetadataBytes = 2 << 10
-	MaxPutBytes          = 5 << 30 // one PUT, copy or part
-	MinPartBytes         = 5 << 20 // every part but the last
-	MaxObjectBytes       = 5 << 40
-	MaxPartCount         = 10000
-	MaxPageEntries       = 1000 // one listing page or bulk delete
 )
 
 // MaxInlineBytes is the largest body that is stored in its record instead of in extents.
 const MaxInlineBytes = 128 << 10
-
-// Pair is one tag or one entry of user metadata.
-type Pair struct{ Name, Value string }
-
-// Metadata is what a client stores with an object.
-type Metadata struct {
-	ContentType        string
-	ContentEncoding    string
-	ContentDisposition string
-	ContentLanguage    string
-	CacheControl       string
-	Expires            string
-	User               []Pair // lowercase names without the x-amz-meta- prefix
-	Tags               []Pair
-}
-
-// Info describes one version of an object. Its slices are read-only.
-type Info struct {
-	Metadata
-	Size      int64
-	ETag      string // without quotes
-	ModTime   time.Time
-	Checksum  Checksum
-	PartCount int // 0 unless a multipart upload created the object
-}
 
 // Body is the content of a PUT or of a part. Reader is read to io.EOF before
 // anything is committed, so a reader that verifies a signature fails the write
 // by returning its error instead of io.EOF.
 type Body struct {
 	Reader     io.Reader
-	Size       int64             // -1 if unknown
-	ContentMD5 []byte            // expected MD5, or nil
-	Algorithm  ChecksumAlgorithm // checksum to compute and store
+	Size       int64                   // -1 if unknown
+	ContentMD5 []byte                  // expected MD5, or nil
+	Algorithm  codec.ChecksumAlgorithm // checksum to compute and store
 	// GetExpectedChecksum is optional. It is called after io.EOF, when a trailer
 	// is available, and returns the expected binary value of Algorithm or nil.
 	GetExpectedChecksum func() ([]byte, error)
@@ -80,15 +44,15 @@ type ReadCondition struct {
 // "-N", the last N bytes, has First = -1 and Last = N.
 type Range struct{ First, Last int64 }
 
-// PutRequest is the input of Service.PutObject.
+// PutRequest is the input of Store.PutObject.
 type PutRequest struct {
 	Bucket, Key string
 	Body        Body
-	Metadata    Metadata
+	Metadata    codec.Metadata
 	Condition   Condition
 }
 
-// GetRequest is the input of Service.GetObject and Service.HeadObject.
+// GetRequest is the input of Store.GetObject and Store.HeadObject.
 type GetRequest struct {
 	Bucket, Key string
 	Range       *Range // nil for the whole object
@@ -108,24 +72,18 @@ type CopySource struct {
 	Condition   ReadCondition
 }
 
-// CopyRequest is the input of Service.CopyObject.
+// CopyRequest is the input of Store.CopyObject.
 type CopyRequest struct {
 	Bucket, Key     string
 	Source          CopySource
-	Metadata        Metadata
-	ReplaceMetadata bool              // use Metadata, except its Tags, instead of the source's
-	ReplaceTags     bool              // use Metadata.Tags instead of the source's
-	Algorithm       ChecksumAlgorithm // ChecksumNone keeps the source's algorithm
+	Metadata        codec.Metadata
+	ReplaceMetadata bool                    // use Metadata, except its Tags, instead of the source's
+	ReplaceTags     bool                    // use Metadata.Tags instead of the source's
+	Algorithm       codec.ChecksumAlgorithm // ChecksumNone keeps the source's algorithm
 	Condition       Condition
 }
 
-// Bucket describes a bucket.
-type Bucket struct {
-	Name    string
-	Created time.Time
-}
-
-// ListRequest is the input of Service.ListObjects.
+// ListRequest is the input of Store.ListObjects.
 type ListRequest struct {
 	Bucket, Prefix, Delimiter string
 	After                     string // exclusive: a marker, start-after, or Listing.NextMarker
@@ -133,89 +91,10 @@ type ListRequest struct {
 	IncludesMetadata          bool
 }
 
-// Summary is one object of a Listing.
-type Summary struct {
-	Key      string
-	Size     int64
-	ETag     string
-	ModTime  time.Time
-	Checksum Checksum
-	Metadata *Metadata // nil unless ListRequest.IncludesMetadata
-}
-
 // Listing is one page of objects and common prefixes in key order.
 type Listing struct {
-	Objects    []Summary
+	Objects    []codec.Summary
 	Prefixes   []string
 	Truncated  bool
 	NextMarker string // the page's last key or prefix, if Truncated
-}
-
-// UploadRef identifies a multipart upload.
-type UploadRef = recordname.UploadRef
-
-// CreateUploadRequest is the input of Service.CreateUpload.
-type CreateUploadRequest struct {
-	Bucket, Key  string
-	Metadata     Metadata
-	Algorithm    ChecksumAlgorithm
-	ChecksumType ChecksumType // empty for the default of Algorithm
-	Condition    Condition    // applies at the completion, together with that of CompleteRequest
-}
-
-// Upload describes an open multipart upload.
-type Upload struct {
-	UploadRef
-	Initiated    time.Time
-	Algorithm    ChecksumAlgorithm
-	ChecksumType ChecksumType
-}
-
-// Part describes one part of an upload or of a completed object. The parts of a
-// completed object have no ETag or ModTime.
-type Part struct {
-	Number   int
-	Size     int64
-	ETag     string
-	ModTime  time.Time
-	Checksum Checksum
-}
-
-// CompletedPart is a client's reference to an uploaded part.
-type CompletedPart struct {
-	Number   int
-	ETag     string   // with or without quotes
-	Checksum Checksum // optional
-}
-
-// CompleteRequest is the input of Service.CompleteUpload.
-type CompleteRequest struct {
-	UploadRef
-	Parts        []CompletedPart
-	Checksum     Checksum     // optional expected checksum of the object
-	ChecksumType ChecksumType // optional expected type
-	Size         *int64       // optional expected size
-	Condition    Condition
-}
-
-// PartListing is one page of an upload's parts.
-type PartListing struct {
-	Upload    Upload
-	Parts     []Part
-	Truncated bool
-}
-
-// ListUploadsRequest is the input of Service.ListUploads.
-type ListUploadsRequest struct {
-	Bucket, Prefix, Delimiter string
-	KeyMarker, UploadIDMarker string
-	Limit                     int // clamped to MaxPageEntries; 0 returns an empty page
-}
-
-// UploadListing is one page of open uploads, ordered by key and initiation time.
-type UploadListing struct {
-	Uploads                           []Upload
-	Prefixes                          []string
-	Truncated                         bool
-	NextKeyMarker, NextUploadIDMarker string
 }

@@ -18,7 +18,8 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	internalRoutes := http.NewServeMux()
 	controller := admission.NewController(admission.Options{MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers)})
 	handler := s3api.NewHandler(s3api.Options{
-		Objects: n.Objects, Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, IsEncrypted: cluster.RequireEncryption,
+		Buckets: n.Buckets, Objects: n.Objects, Uploads: n.Uploads,
+		Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, IsEncrypted: cluster.RequireEncryption,
 		Admission: controller, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
 	})
 	n.Admin.RegisterRoutes(internalRoutes)

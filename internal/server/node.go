@@ -39,6 +39,10 @@ import (
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
+	"skerry/internal/object/reference"
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
@@ -86,7 +90,10 @@ type Node struct {
 	ExtentFetcher *fetch.Fetcher
 	ExtentServer  *extentserver.Server
 	Reconstructor *extentrepair.Reconstructor
-	Objects       *object.Service
+	Buckets       *bucket.Catalog
+	References    *reference.Tracker
+	Objects       *object.Store
+	Uploads       *multipart.Coordinator
 	Keys          *access.KeyStore
 	Pacer         *pace.Pacer
 	Healer        *heal.Supervisor
@@ -146,7 +153,8 @@ func NewNode(options NodeOptions) (*Node, error) {
 		},
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
-		Records: n.Records, Extents: n.Extents, Objects: n.Objects, Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
+		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
+		Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
 		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
@@ -162,9 +170,10 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, HasOpenDisk: n.Disks.HasOpenDisk,
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
 	})
-	n.Quotas.Start(quota.Options{ListQuotas: n.Objects.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
+	n.Quotas.Start(quota.Options{ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
 	n.Expiry = expiry.StartScheduler(expiry.Options{
-		Sets: n.Sets, Objects: n.Objects, Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
+		Sets: n.Sets, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
+		Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
 	})
 	return n, nil
 }
@@ -212,14 +221,11 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		return err
 	}
 	n.createExtentServices(int64(cluster.Memory.StreamBuffers), logger)
-	n.Quotas = quota.NewEnforcer()
-	n.Objects = object.NewService(object.Options{
-		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Extents: n.Extents, Gate: n.Gate,
-		AdmitWrite: n.Quotas.AdmitWrite, Logger: logger,
-	})
+	n.createObjectLayer(logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
-		Objects: n.Objects, Pacer: n.Pacer, Logger: logger,
+		References: n.References, ExpireUploads: n.expireUploads,
+		Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)
 	n.Healer = heal.NewSupervisor(services, healSettings)
@@ -251,7 +257,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	options.Store.FS = blockingfs.Wrap(cmp.Or(options.Store.FS, vfs.Default))
 	options.Store.Cache, options.Store.Logger = n.indexCache, options.Logger
 	options.Store.GetRoundTrip = n.Transport.Health().MedianRoundTrip
-	options.Store.MeasureRecord = object.MeasureRecord
+	options.Store.MeasureRecord = codec.MeasureRecord
 	n.Disks = localdisk.NewManager(localdisk.Options{
 		Server: owner, Store: options.Store, IsMountRoot: options.IsMountRoot,
 		Logger: options.Logger,

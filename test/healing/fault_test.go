@@ -13,7 +13,7 @@ import (
 
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -162,7 +162,7 @@ func TestObjectsReturnAfterTooManyDisksWereReplacedByMistake(t *testing.T) {
 		require.NoError(f, err, "parts have a spare shard")
 		_, err = f.readObject(fmt.Sprint("a/", fileExtentSize))
 		require.Error(f, err)
-		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
+		assert.NotErrorIs(f, err, s3error.ErrNoSuchKey)
 		assert.Equal(f, 1, f.getHealStatus(1).UnrepairableCount)
 
 		for index, original := range originals {
@@ -188,7 +188,7 @@ func TestUnrepairableObjectIsListedAndRetried(t *testing.T) {
 
 		body, err := f.readObject("large")
 		require.Error(f, err)
-		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
+		assert.NotErrorIs(f, err, s3error.ErrNoSuchKey)
 		assert.True(f, bytes.HasPrefix(f.expected["large"], body))
 		assert.NotEqual(f, health.Healthy, f.cluster.GetStatus().State)
 		listed := f.getHealStatus(damagedServer).Unrepairable
@@ -213,7 +213,7 @@ func TestNothingIsDeletedWhileTooManyDisksAreMissing(t *testing.T) {
 		assert.Equal(f, health.Unavailable, f.cluster.GetStatus().State)
 		_, err := f.readObject("a/multipart")
 		require.Error(f, err)
-		assert.NotErrorIs(f, err, object.ErrNoSuchKey)
+		assert.NotErrorIs(f, err, s3error.ErrNoSuchKey)
 		require.Error(f, f.tryPutObject("refused", inlineSize))
 
 		for _, mount := range mounts {

@@ -22,6 +22,9 @@ import (
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
+	"skerry/internal/object/s3error"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
@@ -80,12 +83,12 @@ func runInVirtualTime(t *testing.T, options testnode.Options, test func(*fixture
 			}
 		}
 		f.cluster = testnode.Start(t, options)
-		require.NoError(t, f.getGateway().CreateBucket(t.Context(), bucket))
+		require.NoError(t, f.cluster.Nodes[0].Buckets.CreateBucket(t.Context(), bucket))
 		test(f)
 	})
 }
 
-func (f *fixture) getGateway() *object.Service { return f.cluster.Nodes[0].Objects }
+func (f *fixture) getGateway() *object.Store { return f.cluster.Nodes[0].Objects }
 
 func newBody(data []byte) object.Body {
 	return object.Body{Reader: bytes.NewReader(data), Size: int64(len(data))}
@@ -111,24 +114,24 @@ func (f *fixture) deleteObject(key string) {
 
 // openUpload is a multipart upload with all of its parts.
 type openUpload struct {
-	object.CompleteRequest
+	multipart.CompleteRequest
 	data []byte
 }
 
 func (f *fixture) uploadParts(key string, partCount int) (upload openUpload) {
-	created, err := f.getGateway().CreateUpload(f.Context(), object.CreateUploadRequest{Bucket: bucket, Key: key})
+	created, err := f.cluster.Nodes[0].Uploads.CreateUpload(f.Context(), multipart.CreateUploadRequest{Bucket: bucket, Key: key})
 	require.NoError(f, err)
-	upload.UploadRef, upload.data = created.UploadRef, f.generateData((partCount-1)*object.MinPartBytes+loggedExtentSize)
-	for data := range slices.Chunk(upload.data, object.MinPartBytes) {
-		part, err := f.getGateway().PutPart(f.Context(), upload.UploadRef, len(upload.Parts)+1, newBody(data))
+	upload.UploadRef, upload.data = created.UploadRef, f.generateData((partCount-1)*codec.MinPartBytes+loggedExtentSize)
+	for data := range slices.Chunk(upload.data, codec.MinPartBytes) {
+		part, err := f.cluster.Nodes[0].Uploads.PutPart(f.Context(), upload.UploadRef, len(upload.Parts)+1, newBody(data))
 		require.NoError(f, err)
-		upload.Parts = append(upload.Parts, object.CompletedPart{Number: part.Number, ETag: part.ETag})
+		upload.Parts = append(upload.Parts, multipart.CompletedPart{Number: part.Number, ETag: part.ETag})
 	}
 	return upload
 }
 
 func (f *fixture) completeUpload(upload openUpload) {
-	_, err := f.getGateway().CompleteUpload(f.Context(), upload.CompleteRequest)
+	_, err := f.cluster.Nodes[0].Uploads.CompleteUpload(f.Context(), upload.CompleteRequest)
 	require.NoError(f, err)
 	f.expected[upload.Key] = upload.data
 }
@@ -157,7 +160,7 @@ func (f *fixture) readLayout(key string) []extent.Extent {
 	recordKey := f.getGateway().LocateObject(bucket, key)
 	value, err := f.cluster.Nodes[0].Records.Get(f.Context(), recordKey, true)
 	require.NoError(f, err)
-	extents, err := object.ListExtents(recordKey.Name, value)
+	extents, err := codec.ListExtents(recordKey.Name, value)
 	require.NoError(f, err)
 	return extents
 }
@@ -167,7 +170,7 @@ func (f *fixture) requireExpectedObjects() {
 	for _, key := range slices.Sorted(maps.Keys(f.expected)) {
 		actual, err := f.readObject(key)
 		if f.expected[key] == nil {
-			require.ErrorIs(f, err, object.ErrNoSuchKey, "key=%q", key)
+			require.ErrorIs(f, err, s3error.ErrNoSuchKey, "key=%q", key)
 			continue
 		}
 		require.NoError(f, err, "key=%q", key)

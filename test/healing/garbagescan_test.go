@@ -15,7 +15,7 @@ import (
 func TestUnselectedPartOfACompletedUploadIsCollected(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		upload := f.uploadParts("key", 1)
-		_, err := f.getGateway().PutPart(f.Context(), upload.UploadRef, 2, newBody(f.generateData(object.MaxInlineBytes+1)))
+		_, err := f.cluster.Nodes[0].Uploads.PutPart(f.Context(), upload.UploadRef, 2, newBody(f.generateData(object.MaxInlineBytes+1)))
 		require.NoError(f, err)
 		f.completeUpload(upload)
 		require.True(f, f.hasExtentCount(2))

@@ -17,6 +17,7 @@ import (
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
@@ -54,7 +55,7 @@ func TestGarbageIsCollectedOnceWithinAMinute(t *testing.T) {
 		f.putObject("overwritten", loggedExtentSize)
 		f.putObject("made-inline", 1)
 		f.deleteObject("deleted")
-		require.NoError(f, f.getGateway().AbortUpload(f.Context(), aborted.UploadRef))
+		require.NoError(f, f.cluster.Nodes[0].Uploads.AbortUpload(f.Context(), aborted.UploadRef))
 		const liveCount, garbageCount = longLayoutPartCount + 2, 5
 		time.Sleep(29 * time.Second)
 		assert.True(f, f.hasExtentCount(liveCount+garbageCount), "extents were removed within the grace period")
@@ -69,7 +70,7 @@ func TestGarbageOfDeletedBucketIsCollected(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putObject("key", loggedExtentSize)
 		f.deleteObject("key")
-		require.NoError(f, f.getGateway().DeleteBucket(f.Context(), bucket))
+		require.NoError(f, f.cluster.Nodes[0].Buckets.DeleteBucket(f.Context(), bucket))
 		f.waitForExtentCount(time.Minute, 0)
 	})
 }
@@ -174,8 +175,8 @@ func TestAbandonedUploadsAndTombstonesExpire(t *testing.T) {
 				return "", true
 			}))
 		}
-		_, err := f.getGateway().CompleteUpload(f.Context(), upload.CompleteRequest)
-		assert.ErrorIs(f, err, object.ErrNoSuchUpload)
+		_, err := f.cluster.Nodes[0].Uploads.CompleteUpload(f.Context(), upload.CompleteRequest)
+		assert.ErrorIs(f, err, s3error.ErrNoSuchUpload)
 		f.requireFullRedundancy()
 	})
 }

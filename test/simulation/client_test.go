@@ -15,10 +15,12 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 const (
-	contentPoolSize = object.MinPartBytes + 1<<20
+	contentPoolSize = codec.MinPartBytes + 1<<20
 	requestTimeout  = 30 * time.Second
 
 	burstClientCount, burstRequestCount = 4, 4
@@ -192,13 +194,13 @@ func classifyError(err error) outcome {
 	switch {
 	case err == nil:
 		return succeeded
-	case errors.Is(err, object.ErrPreconditionFailed):
+	case errors.Is(err, s3error.ErrPreconditionFailed):
 		return preconditionFailed
-	case errors.Is(err, object.ErrNoSuchKey):
+	case errors.Is(err, s3error.ErrNoSuchKey):
 		return noSuchKey
-	case errors.Is(err, object.ErrNoSuchBucket):
+	case errors.Is(err, s3error.ErrNoSuchBucket):
 		return noSuchBucket
-	case errors.Is(err, errNoServer), errors.Is(err, object.ErrBucketNotEmpty), errors.Is(err, object.ErrInvalidPart),
+	case errors.Is(err, errNoServer), errors.Is(err, s3error.ErrBucketNotEmpty), errors.Is(err, s3error.ErrInvalidPart),
 		errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):
 		return notApplied
 	default:
@@ -241,7 +243,7 @@ func (op operation) getCondition() object.Condition {
 }
 
 // sendMutation runs and records op. It offers the injector the gateway or the key's holder as a target.
-func (c *client) sendMutation(name string, op operation, request func(context.Context, *object.Service) error) error {
+func (c *client) sendMutation(name string, op operation, request func(context.Context, *process) error) error {
 	if op.call == (instant{}) {
 		op.call = c.takeInstant()
 	}
@@ -254,7 +256,7 @@ func (c *client) sendMutation(name string, op operation, request func(context.Co
 		}
 		c.latestKey.Store(&op.key)
 		offerEvent(c.writeStarts, target)
-		err := request(ctx, gateway.Objects)
+		err := request(ctx, gateway)
 		if err == nil {
 			c.latestKey.Store(&op.key)
 			offerEvent(c.acknowledgments, target)

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -37,7 +38,7 @@ func (in *injector) prepareAuditedWrite() *auditedWrite {
 	w.writer.gateway = w.holder.process.Load()
 	w.writer.timeout = requestTimeout
 	_, err := callServer(w.writer, "CreateBucket", func(ctx context.Context, gateway *process) (struct{}, error) {
-		return struct{}{}, gateway.Objects.CreateBucket(ctx, auditedBucket)
+		return struct{}{}, gateway.Buckets.CreateBucket(ctx, auditedBucket)
 	})
 	if err != nil || w.replaced == w.holder || w.putObject(100) != nil {
 		return nil
@@ -49,7 +50,7 @@ func (in *injector) prepareAuditedWrite() *auditedWrite {
 func (w *auditedWrite) putObject(size int) error {
 	content, etag := w.writer.drawContent(size)
 	w.etag = etag
-	_, err := callServer(w.writer, "PutObject", func(ctx context.Context, gateway *process) (object.Info, error) {
+	_, err := callServer(w.writer, "PutObject", func(ctx context.Context, gateway *process) (codec.Info, error) {
 		return gateway.Objects.PutObject(ctx, object.PutRequest{Bucket: auditedBucket, Key: auditedKey, Body: newBody(content)})
 	})
 	return err

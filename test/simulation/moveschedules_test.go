@@ -12,6 +12,8 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
 	"skerry/internal/storage/disk"
 )
 
@@ -218,10 +220,10 @@ func (m *directedMove) completeDuringMove() {
 	m.hasAuditedExtent = true
 	m.operator.removeObject(operation{kind: writeObject, key: m.key})
 	content, partETag := m.operator.drawContent(100)
-	upload, err := callServer(m.operator, "PutPart", func(ctx context.Context, gateway *process) (object.Upload, error) {
-		upload, err := gateway.Objects.CreateUpload(ctx, object.CreateUploadRequest{Bucket: m.key.getBucket(), Key: m.key.String()})
+	upload, err := callServer(m.operator, "PutPart", func(ctx context.Context, gateway *process) (codec.Upload, error) {
+		upload, err := gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: m.key.getBucket(), Key: m.key.String()})
 		if err == nil {
-			_, err = gateway.Objects.PutPart(ctx, upload.UploadRef, 1, newBody(content))
+			_, err = gateway.Uploads.PutPart(ctx, upload.UploadRef, 1, newBody(content))
 		}
 		return upload, err
 	})
@@ -231,7 +233,7 @@ func (m *directedMove) completeDuringMove() {
 	partSum := md5.Sum(content)
 	op := operation{kind: writeObject, key: m.key, etag: fmt.Sprintf("%x-1", md5.Sum(partSum[:]))}
 	m.load.setContent(op.etag, content)
-	m.operator.completeUpload(op, object.CompleteRequest{UploadRef: upload.UploadRef, Parts: []object.CompletedPart{{Number: 1, ETag: partETag}}})
+	m.operator.completeUpload(op, multipart.CompleteRequest{UploadRef: upload.UploadRef, Parts: []multipart.CompletedPart{{Number: 1, ETag: partETag}}})
 	if m.awaitImport() {
 		m.checkExtentsInOwner()
 	}
@@ -245,7 +247,7 @@ func (m *directedMove) checkExtentsInOwner() {
 		if err != nil {
 			return nil, err
 		}
-		extents, err := object.ListExtents(key.Name, value)
+		extents, err := codec.ListExtents(key.Name, value)
 		// The slot may already be on its way back.
 		isMoved := slices.Contains(m.listSets(m.destination[0]), key.Relocate(m.getLayout()).Set)
 		if isMoved && slices.ContainsFunc(extents, func(e extent.Extent) bool { return e.Set != key.Set }) {

@@ -12,7 +12,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
 
@@ -129,16 +129,16 @@ func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient 
 		}
 		checkHolders("record", key.Set, int(version.DataShards), func(p *process) bool { return p.hasVersion(key, version.Version) })
 		value, err := record.ParseValue(version)
-		if err == nil && object.NeedsData(value) {
+		if err == nil && codec.NeedsData(value) {
 			p := c.listProcesses()[0]
 			p.runInProcess(func() { value, err = p.Records.ReadVersion(context.Background(), key, version) })
 		}
-		extents, listErr := object.ListExtents(key.Name, value)
+		extents, listErr := codec.ListExtents(key.Name, value)
 		if err != nil || listErr != nil {
 			findings[key] = fmt.Sprintf("the layout is unreadable: %v, %v", err, listErr)
 		}
 		for _, e := range extents {
-			set := e.ResolveSet(c.listProcesses()[0].Objects.LocateInitialSet(key.Name))
+			set := e.ResolveSet(c.listProcesses()[0].References.LocateInitialSet(key.Name))
 			checkHolders(e.String(), set, e.DataShards, func(p *process) bool {
 				p.runInProcess(func() {
 					_, err = localshard.Disk{Store: p.Replicas.Store(set), Set: p.Replicas.Sets().Get(set)}.VerifyShard(context.Background(), e, func(context.Context, time.Duration) {})

@@ -15,6 +15,9 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/format"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
+	"skerry/internal/object/s3error"
 )
 
 type requestKind struct {
@@ -86,10 +89,10 @@ func (c *client) putContent(key objectKey, size int) {
 
 func (c *client) storeObject(op operation, content []byte) {
 	key := op.key
-	_ = c.sendMutation("PutObject", op, func(ctx context.Context, objects *object.Service) error {
+	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) error {
 		body := newBody(content)
 		body.Reader = io.MultiReader(delayReader(c.bodyDelay), body.Reader)
-		_, err := objects.PutObject(ctx, object.PutRequest{
+		_, err := gateway.Objects.PutObject(ctx, object.PutRequest{
 			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(),
 		})
 		return err
@@ -100,14 +103,14 @@ func (c *client) deleteObject(key objectKey) { c.removeObject(c.newWrite(key, ab
 
 func (c *client) removeObject(op operation) {
 	key := op.key
-	_ = c.sendMutation("DeleteObject", op, func(ctx context.Context, objects *object.Service) error {
-		return objects.DeleteObject(ctx, key.getBucket(), key.String(), op.getCondition())
+	_ = c.sendMutation("DeleteObject", op, func(ctx context.Context, gateway *process) error {
+		return gateway.Objects.DeleteObject(ctx, key.getBucket(), key.String(), op.getCondition())
 	})
 }
 
 func (c *client) statObject(key objectKey) {
 	call := c.takeInstant()
-	info, err := callServer(c, "StatObject", func(ctx context.Context, gateway *process) (object.Info, error) {
+	info, err := callServer(c, "StatObject", func(ctx context.Context, gateway *process) (codec.Info, error) {
 		return gateway.Objects.StatObject(ctx, key.getBucket(), key.String())
 	})
 	c.recordOperation(operation{kind: readObject, key: key, etag: info.ETag, call: call}, err)
@@ -155,7 +158,7 @@ func (c *client) getObject(key objectKey) {
 }
 
 func (c *client) listObjects(key objectKey) {
-	request := object.ListRequest{Bucket: key.getBucket(), Limit: drawElement(c.random, 1, 3, object.MaxPageEntries)}
+	request := object.ListRequest{Bucket: key.getBucket(), Limit: drawElement(c.random, 1, 3, codec.MaxPageEntries)}
 	switch c.random.IntN(4) {
 	case 0:
 		request.Prefix = key.getPrefix()
@@ -215,8 +218,8 @@ func (c *client) useTemporaryBucket(key objectKey) {
 }
 
 func (c *client) createBucket(key objectKey) {
-	_ = c.sendMutation("CreateBucket", operation{kind: createBucket, key: key}, func(ctx context.Context, objects *object.Service) error {
-		return objects.CreateBucket(ctx, key.getBucket())
+	_ = c.sendMutation("CreateBucket", operation{kind: createBucket, key: key}, func(ctx context.Context, gateway *process) error {
+		return gateway.Buckets.CreateBucket(ctx, key.getBucket())
 	})
 }
 
@@ -233,8 +236,8 @@ func (c *client) deleteBucket(key objectKey) {
 		})
 		defer func() { <-finished }()
 	}
-	_ = c.sendMutation("DeleteBucket", operation{kind: deleteBucket, key: key}, func(ctx context.Context, objects *object.Service) error {
-		return objects.DeleteBucket(ctx, key.getBucket())
+	_ = c.sendMutation("DeleteBucket", operation{kind: deleteBucket, key: key}, func(ctx context.Context, gateway *process) error {
+		return gateway.Buckets.DeleteBucket(ctx, key.getBucket())
 	})
 }
 
@@ -243,23 +246,23 @@ func (c *client) uploadParts(key objectKey) {
 	if !c.plan.hasExtents {
 		return
 	}
-	upload, err := callServer(c, "CreateUpload", func(ctx context.Context, gateway *process) (object.Upload, error) {
-		return gateway.Objects.CreateUpload(ctx, object.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String()})
+	upload, err := callServer(c, "CreateUpload", func(ctx context.Context, gateway *process) (codec.Upload, error) {
+		return gateway.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: key.getBucket(), Key: key.String()})
 	})
 	if err != nil {
 		return
 	}
 	sizes := []int{c.drawSize()}
 	if c.random.drawBool(0.01) {
-		sizes = []int{object.MinPartBytes, sizes[0]}
+		sizes = []int{codec.MinPartBytes, sizes[0]}
 	}
-	request := object.CompleteRequest{UploadRef: upload.UploadRef}
+	request := multipart.CompleteRequest{UploadRef: upload.UploadRef}
 	var content, sums []byte
 	for len(request.Parts) < len(sizes) {
 		number := len(request.Parts) + 1
 		part, etag := c.drawContent(sizes[number-1])
-		if _, err := callServer(c, "PutPart", func(ctx context.Context, gateway *process) (object.Part, error) {
-			return gateway.Objects.PutPart(ctx, upload.UploadRef, number, newBody(part))
+		if _, err := callServer(c, "PutPart", func(ctx context.Context, gateway *process) (codec.Part, error) {
+			return gateway.Uploads.PutPart(ctx, upload.UploadRef, number, newBody(part))
 		}); err != nil {
 			c.checkUploadExists(err)
 			return
@@ -267,7 +270,7 @@ func (c *client) uploadParts(key objectKey) {
 		if c.random.drawBool(0.7) {
 			sum := md5.Sum(part)
 			content, sums = append(content, part...), append(sums, sum[:]...)
-			request.Parts = append(request.Parts, object.CompletedPart{Number: number, ETag: etag})
+			request.Parts = append(request.Parts, multipart.CompletedPart{Number: number, ETag: etag})
 		}
 	}
 	// Garbage collection and upload expiry get a chance to examine the parts.
@@ -277,7 +280,7 @@ func (c *client) uploadParts(key objectKey) {
 	}
 	if c.random.drawBool(0.1) {
 		_, _ = callServer(c, "AbortUpload", func(ctx context.Context, gateway *process) (struct{}, error) {
-			return struct{}{}, gateway.Objects.AbortUpload(ctx, upload.UploadRef)
+			return struct{}{}, gateway.Uploads.AbortUpload(ctx, upload.UploadRef)
 		})
 		return
 	}
@@ -288,11 +291,11 @@ func (c *client) uploadParts(key objectKey) {
 
 // completeUpload repeats an unanswered completion. The success of a repetition
 // may report the effect of an earlier attempt, so all attempts share one call time.
-func (c *client) completeUpload(op operation, request object.CompleteRequest) {
+func (c *client) completeUpload(op operation, request multipart.CompleteRequest) {
 	op.call, request.Condition = c.takeInstant(), op.getCondition()
 	for attempt := range 2 {
-		err := c.sendMutation("CompleteUpload", op, func(ctx context.Context, objects *object.Service) error {
-			_, err := objects.CompleteUpload(ctx, request)
+		err := c.sendMutation("CompleteUpload", op, func(ctx context.Context, gateway *process) error {
+			_, err := gateway.Uploads.CompleteUpload(ctx, request)
 			return err
 		})
 		if attempt == 0 {
@@ -308,17 +311,17 @@ func (c *client) completeUpload(op operation, request object.CompleteRequest) {
 func (c *client) expireUploads(key objectKey) {
 	_, _ = callServer(c, "ExpireUploads", func(ctx context.Context, gateway *process) (struct{}, error) {
 		set := gateway.Objects.LocateObject(key.getBucket(), key.String()).Set
-		_, err := gateway.Objects.ExpireUploads(ctx, set, c.plan.heal.UploadExpiry)
+		_, err := gateway.Uploads.ExpireUploads(ctx, set, c.plan.heal.UploadExpiry)
 		return struct{}{}, err
 	})
 }
 
 // checkUploadExists takes the error of a request for an upload that was neither completed nor aborted.
 func (c *client) checkUploadExists(err error) {
-	if errors.Is(err, object.ErrNoSuchUpload) && c.plan.keepsUploads() {
+	if errors.Is(err, s3error.ErrNoSuchUpload) && c.plan.keepsUploads() {
 		c.reportViolation("expiry: an upload ended before uploadExpiry=%v: %v", c.plan.heal.UploadExpiry, err)
 	}
-	if errors.Is(err, object.ErrInvalidPart) && c.plan.keepsUploads() {
+	if errors.Is(err, s3error.ErrInvalidPart) && c.plan.keepsUploads() {
 		c.reportViolation("listing: an acknowledged part is missing: %v", err)
 	}
 }

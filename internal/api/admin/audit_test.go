@@ -18,6 +18,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
@@ -162,7 +163,7 @@ func (a *audit) getNewestRecord(server int, name string) disk.Record {
 func (a *audit) checkExtents(name string) {
 	value, err := record.ParseValue(a.getNewestRecord(0, name))
 	require.NoError(a.t, err)
-	extents, err := object.ListExtents(name, value)
+	extents, err := codec.ListExtents(name, value)
 	require.NoError(a.t, err)
 	require.Len(a.t, extents, 1)
 	for index, node := range a.cluster.Nodes {

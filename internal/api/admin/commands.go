@@ -170,7 +170,7 @@ func (s *CommandServer) StartSweep(ctx context.Context, request SweepRequest) (S
 		}
 	}
 	if request.Bucket != "" || request.Prefix != "" {
-		if _, err := s.options.Objects.GetBucket(ctx, request.Bucket); err != nil {
+		if _, err := s.options.Buckets.GetBucket(ctx, request.Bucket); err != nil {
 			return SweepReport{}, err
 		}
 	}

@@ -16,8 +16,8 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/s3error"
 )
 
 // Paths on the S3 port.
@@ -138,7 +138,7 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 		writeJSON(w, http.StatusOK, reply)
 	case errors.Is(err, ErrInvalidRequest), errors.Is(err, access.ErrInvalidKey), errors.Is(err, format.ErrNotFinalized):
 		writeError(w, http.StatusBadRequest, err)
-	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, object.ErrNoSuchBucket):
+	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, s3error.ErrNoSuchBucket):
 		writeError(w, http.StatusNotFound, err)
 	default:
 		writeError(w, http.StatusServiceUnavailable, err)

@@ -15,7 +15,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
 
@@ -90,11 +90,11 @@ type ExtentLocation struct {
 // LocateObject reports where an object's shards are, and queues the damaged ones for repair. It takes
 // no lock and needs no quorum.
 func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest) (ObjectLocation, error) {
-	if object.ValidateBucketName(request.Bucket) != nil || request.Key == "" || len(request.Key) > object.MaxKeyBytes {
+	if codec.ValidateBucketName(request.Bucket) != nil || request.Key == "" || len(request.Key) > codec.MaxKeyBytes {
 		return ObjectLocation{}, fmt.Errorf("%w: expected a bucket name and a key of 1 to %d bytes",
-			ErrInvalidRequest, object.MaxKeyBytes)
+			ErrInvalidRequest, codec.MaxKeyBytes)
 	}
-	key := s.options.Objects.LocateObject(request.Bucket, request.Key)
+	key := s.options.References.LocateObject(request.Bucket, request.Key)
 	key, copies := s.inspectRecord(ctx, key)
 	location := ObjectLocation{
 		Bucket: request.Bucket, Key: request.Key, Set: key.Set,
@@ -131,7 +131,7 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 	}
 	location.ETag, location.Modified = value.ETag, value.ModTime
 	location.InlineBytes, location.InlineDataShards = value.DataSize, int(newest.DataShards)
-	if object.NeedsData(value) {
+	if codec.NeedsData(value) {
 		value, err = s.options.Records.ReadVersion(ctx, key, newest)
 	}
 	if err == nil {
@@ -197,7 +197,7 @@ func classifyCopy(diskCopy replica.Copy, version disk.Version) ShardState {
 }
 
 func (s *CommandServer) inspectExtents(ctx context.Context, key record.Key, value record.Value, verify bool) ([]ExtentLocation, error) {
-	extents, err := object.ListExtents(key.Name, value)
+	extents, err := codec.ListExtents(key.Name, value)
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +207,7 @@ func (s *CommandServer) inspectExtents(ctx context.Context, key record.Key, valu
 	for index, e := range extents {
 		inspections.Go(func() error {
 			location := ExtentLocation{ID: fmt.Sprintf("%x", e.ID[:]), Size: e.Size, DataShards: e.DataShards}
-			set := e.ResolveSet(s.options.Objects.LocateInitialSet(key.Name))
+			set := e.ResolveSet(s.options.References.LocateInitialSet(key.Name))
 			if set != key.Set {
 				location.FormerSet = &set
 			}

@@ -28,8 +28,10 @@ import (
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/maintenance/upgrade"
-	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/multipart"
+	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
 )
@@ -50,7 +52,9 @@ type Options struct {
 	Replicas     *replica.Registry
 	Records      *kv.Service
 	Extents      *extentclient.Client
-	Objects      *object.Service
+	Buckets      *bucket.Catalog
+	References   *reference.Tracker
+	Uploads      *multipart.Coordinator
 	Keys         *access.KeyStore
 	Healer       *heal.Supervisor
 	Pacer        *pace.Pacer

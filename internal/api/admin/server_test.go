@@ -20,6 +20,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
+	"skerry/internal/object/multipart"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -30,7 +31,7 @@ const bucket = "bucket"
 func runWithCluster(t *testing.T, test func(*testing.T, *testnode.Cluster, *admin.CommandServer)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{})
-		require.NoError(t, c.Nodes[0].Objects.CreateBucket(t.Context(), bucket))
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), bucket))
 		test(t, c, c.Nodes[0].Admin)
 	})
 }
@@ -221,11 +222,11 @@ func TestLockIsListedAtItsHolder(t *testing.T) {
 
 func TestMeasureUploads(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
-		objects := c.Nodes[1].Objects
+		node := c.Nodes[1]
 		for _, size := range []int{1000, 234} {
-			upload, err := objects.CreateUpload(t.Context(), object.CreateUploadRequest{Bucket: bucket, Key: "key"})
+			upload, err := node.Uploads.CreateUpload(t.Context(), multipart.CreateUploadRequest{Bucket: bucket, Key: "key"})
 			require.NoError(t, err)
-			_, err = objects.PutPart(t.Context(), upload.UploadRef, 1, makeBody(size))
+			_, err = node.Uploads.PutPart(t.Context(), upload.UploadRef, 1, makeBody(size))
 			require.NoError(t, err)
 		}
 		report, err := service.MeasureUploads(t.Context())

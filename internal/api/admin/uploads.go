@@ -26,7 +26,7 @@ type BucketUploads struct {
 // MeasureUploads adds up the parts of all open multipart uploads.
 func (s *CommandServer) MeasureUploads(ctx context.Context) (UploadReport, error) {
 	report := UploadReport{Buckets: []BucketUploads{}}
-	usageByBucket, err := s.options.Objects.MeasureUploads(ctx)
+	usageByBucket, err := s.options.Uploads.MeasureUploads(ctx)
 	if err != nil {
 		return report, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
-	"skerry/internal/object"
+	"skerry/internal/object/multipart"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -17,18 +17,18 @@ import (
 func TestMeasuringUploadsCostsAFewScansForAnyBucketCount(t *testing.T) {
 	const bucketCount = 50
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
-		objects := c.Nodes[0].Objects
+		node := c.Nodes[0]
 		for index := range bucketCount + 2 {
 			name := fmt.Sprint("bucket", index)
-			require.NoError(t, objects.CreateBucket(t.Context(), name))
-			upload, err := objects.CreateUpload(t.Context(), object.CreateUploadRequest{Bucket: name, Key: "key"})
+			require.NoError(t, node.Buckets.CreateBucket(t.Context(), name))
+			upload, err := node.Uploads.CreateUpload(t.Context(), multipart.CreateUploadRequest{Bucket: name, Key: "key"})
 			require.NoError(t, err)
-			_, err = objects.PutPart(t.Context(), upload.UploadRef, 1, makeBody(10))
+			_, err = node.Uploads.PutPart(t.Context(), upload.UploadRef, 1, makeBody(10))
 			require.NoError(t, err)
 		}
-		require.NoError(t, objects.DeleteBucket(t.Context(), "bucket0"))
-		require.NoError(t, objects.DeleteBucket(t.Context(), "bucket1"))
-		require.NoError(t, objects.CreateBucket(t.Context(), "bucket1"))
+		require.NoError(t, node.Buckets.DeleteBucket(t.Context(), "bucket0"))
+		require.NoError(t, node.Buckets.DeleteBucket(t.Context(), "bucket1"))
+		require.NoError(t, node.Buckets.CreateBucket(t.Context(), "bucket1"))
 
 		const latency = 5 * time.Millisecond
 		c.Network.SetDefaultLink(memnet.Link{Delay: latency})

@@ -11,7 +11,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
 
 // UsageReport describes what each bucket stores.
@@ -22,7 +22,7 @@ type UsageReport struct {
 // BucketUsage describes one bucket.
 type BucketUsage struct {
 	Bucket string `json:"bucket"`
-	object.Usage
+	codec.Usage
 	// QuotaBytes is nil without a quota.
 	QuotaBytes *int64 `json:"quota_bytes"`
 }
@@ -46,11 +46,11 @@ func (s *CommandServer) ReportUsage(ctx context.Context) (UsageReport, error) {
 	if err != nil {
 		return report, err
 	}
-	limits, err := s.options.Objects.ListQuotas(ctx)
+	limits, err := s.options.Buckets.ListQuotas(ctx)
 	if err != nil {
 		return report, err
 	}
-	buckets, _, err := s.options.Objects.ListBuckets(ctx, "", "", math.MaxInt)
+	buckets, _, err := s.options.Buckets.ListBuckets(ctx, "", "", math.MaxInt)
 	for _, bucket := range buckets {
 		entry := BucketUsage{Bucket: bucket.Name, Usage: usage[bucket.Name]}
 		if maxBytes, isLimited := limits[bucket.Name]; isLimited {
@@ -71,7 +71,7 @@ func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (Buc
 	if err != nil {
 		return BucketUsage{}, err
 	}
-	if err := s.options.Objects.SetQuota(ctx, request.Bucket, request.QuotaBytes); err != nil {
+	if err := s.options.Buckets.SetQuota(ctx, request.Bucket, request.QuotaBytes); err != nil {
 		return BucketUsage{}, err
 	}
 	// A server that misses this call reads the quota at its next measurement.
@@ -85,12 +85,12 @@ func (s *CommandServer) refreshLocalQuotas(ctx context.Context, _ noArguments) (
 }
 
 // MeasureUsage adds up the counters of one disk of each set, for buckets or, if that is nil, for all.
-func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map[string]object.Usage, error) {
+func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map[string]codec.Usage, error) {
 	if err := s.options.Gate.Require(format.Version2, "bucket usage"); err != nil {
 		return nil, err
 	}
 	sets := s.options.Replicas.Sets().ListServing()
-	usageBySet := make([]map[string]object.Usage, len(sets))
+	usageBySet := make([]map[string]codec.Usage, len(sets))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, set := range sets {
 		group.Go(func() (err error) {
@@ -101,7 +101,7 @@ func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	total := map[string]object.Usage{}
+	total := map[string]codec.Usage{}
 	for _, byBucket := range usageBySet {
 		for bucket, usage := range byBucket {
 			total[bucket] = total[bucket].Add(usage)
@@ -111,7 +111,7 @@ func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map
 }
 
 // measureSet asks the disks in an order that all servers share, so that they share one disk's cached result.
-func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets []string) (map[string]object.Usage, error) {
+func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets []string) (map[string]codec.Usage, error) {
 	lastErr := errors.New("no server is responsive")
 	for offset := range set.DiskCount {
 		position := (set.Index + offset) % set.DiskCount
@@ -119,7 +119,7 @@ func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, queryTimeout)
-		usage, err := callServer[map[string]object.Usage](callContext, s, set.Servers[position], rpc.ReadUsage, setUsageRequest{Set: set.Index, Buckets: buckets})
+		usage, err := callServer[map[string]codec.Usage](callContext, s, set.Servers[position], rpc.ReadUsage, setUsageRequest{Set: set.Index, Buckets: buckets})
 		cancel()
 		if err == nil {
 			return usage, nil
@@ -129,7 +129,7 @@ func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets
 	return nil, fmt.Errorf("no disk of set %d can report its usage: %w", set.Index, lastErr)
 }
 
-func (s *CommandServer) readLocalUsage(ctx context.Context, request setUsageRequest) (map[string]object.Usage, error) {
+func (s *CommandServer) readLocalUsage(ctx context.Context, request setUsageRequest) (map[string]codec.Usage, error) {
 	replicas := s.options.Replicas
 	if request.Set < 0 || request.Set >= len(replicas.Sets().ListAll()) {
 		return nil, fmt.Errorf("%w: unknown set %d", ErrInvalidRequest, request.Set)
@@ -139,11 +139,11 @@ func (s *CommandServer) readLocalUsage(ctx context.Context, request setUsageRequ
 		return nil, errors.New("the disk is offline or catching up")
 	}
 	accounts, err := s.options.ReadAccounts(ctx, store)
-	all := object.SumAccounts(accounts)
+	all := codec.SumAccounts(accounts)
 	if request.Buckets == nil {
 		return all, err
 	}
-	selected := map[string]object.Usage{}
+	selected := map[string]codec.Usage{}
 	for _, bucket := range request.Buckets {
 		selected[bucket] = all[bucket]
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 )
 
 // One owner has full control of everything. Access keys, not ACLs, decide who may do what.
@@ -63,5 +63,5 @@ func checkCannedACL(name string) error {
 		"bucket-owner-read", "bucket-owner-full-control", "log-delivery-write":
 		return nil
 	}
-	return fmt.Errorf("%w: x-amz-acl %q is not a canned ACL", object.ErrInvalidArgument, name)
+	return fmt.Errorf("%w: x-amz-acl %q is not a canned ACL", s3error.ErrInvalidArgument, name)
 }

@@ -13,7 +13,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/stall"
 	"skerry/internal/kv/sendtime"
-	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 )
 
 // uploadProgressBytes is how much of a body a client must send in each httpserver.UploadTimeout.
@@ -63,7 +63,7 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		b.err = newError(http.StatusBadRequest, "RequestTimeout", "the client sent less than %d bytes in %v", uploadProgressBytes, httpserver.UploadTimeout)
 	default:
-		b.err = fmt.Errorf("%w: reading failed after %d bytes: %v", object.ErrIncompleteBody, b.receivedBytes, err)
+		b.err = fmt.Errorf("%w: reading failed after %d bytes: %v", s3error.ErrIncompleteBody, b.receivedBytes, err)
 	}
 	return n, b.err
 }

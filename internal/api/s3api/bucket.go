@@ -7,8 +7,10 @@ import (
 	"net/http"
 
 	"skerry/internal/api/sigv4"
-	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 const maxBucketsPerPage = 10000
@@ -37,7 +39,7 @@ func (r *request) listBuckets() error {
 		return err
 	}
 	if limit < 1 || limit > maxBucketsPerPage {
-		return fmt.Errorf("%w: max-buckets=%d, expected 1 to %d", object.ErrInvalidArgument, limit, maxBucketsPerPage)
+		return fmt.Errorf("%w: max-buckets=%d, expected 1 to %d", s3error.ErrInvalidArgument, limit, maxBucketsPerPage)
 	}
 	result := listBucketsResult{Owner: newOwner(), Prefix: r.query.Get("prefix")}
 	if cmp.Or(r.query.Get("bucket-region"), r.options.Region) == r.options.Region {
@@ -57,8 +59,8 @@ func (r *request) listBuckets() error {
 // listReadableBuckets returns fewer than minCount buckets only at the end of the listing.
 func (r *request) listReadableBuckets(prefix, after string, minCount int) (entries []bucketEntry, err error) {
 	for truncated := true; truncated && len(entries) < minCount; {
-		var buckets []object.Bucket
-		if buckets, truncated, err = r.objects.ListBuckets(r.ctx, prefix, after, object.MaxPageEntries); err != nil {
+		var buckets []bucket.Info
+		if buckets, truncated, err = r.buckets.ListBuckets(r.ctx, prefix, after, codec.MaxPageEntries); err != nil {
 			return nil, err
 		}
 		for _, bucket := range buckets {
@@ -86,7 +88,7 @@ func (r *request) createBucket() error {
 		return newUnsupportedError("the bucket configuration element %s", document.Unsupported[0].XMLName.Local)
 	}
 	r.setHeader("Location", "/"+r.bucket)
-	return r.writeEmpty(http.StatusOK, r.objects.CreateBucket(r.ctx, r.bucket))
+	return r.writeEmpty(http.StatusOK, r.buckets.CreateBucket(r.ctx, r.bucket))
 }
 
 func (r *request) headBucket() error {
@@ -95,7 +97,7 @@ func (r *request) headBucket() error {
 }
 
 func (r *request) deleteBucket() error {
-	return r.writeEmpty(http.StatusNoContent, r.objects.DeleteBucket(r.ctx, r.bucket))
+	return r.writeEmpty(http.StatusNoContent, r.buckets.DeleteBucket(r.ctx, r.bucket))
 }
 
 func (r *request) getBucketLocation() error {
@@ -119,7 +121,7 @@ func (r *request) checkResourceExists() (err error) {
 	if r.key != "" {
 		_, err = r.objects.StatObject(r.ctx, r.bucket, r.key)
 	} else {
-		_, err = r.objects.GetBucket(r.ctx, r.bucket)
+		_, err = r.buckets.GetBucket(r.ctx, r.bucket)
 	}
 	return err
 }

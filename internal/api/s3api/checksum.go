@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 const (
@@ -19,8 +21,8 @@ const (
 	checksumElementPrefix   = "Checksum"
 )
 
-func parseAlgorithm(name string) (object.ChecksumAlgorithm, error) {
-	algorithm, err := object.ParseChecksumAlgorithm(name)
+func parseAlgorithm(name string) (codec.ChecksumAlgorithm, error) {
+	algorithm, err := codec.ParseChecksumAlgorithm(name)
 	if err != nil {
 		return algorithm, newUnsupportedError("checksum algorithm %q", name)
 	}
@@ -29,36 +31,36 @@ func parseAlgorithm(name string) (object.ChecksumAlgorithm, error) {
 
 // listChecksumHeaders returns the canonical header name of each algorithm's value.
 func listChecksumHeaders() (names []string) {
-	for algorithm := object.ChecksumNone + 1; algorithm <= object.LastChecksumAlgorithm; algorithm++ {
+	for algorithm := codec.ChecksumNone + 1; algorithm <= codec.LastChecksumAlgorithm; algorithm++ {
 		names = append(names, http.CanonicalHeaderKey(checksumHeaderPrefix+algorithm.String()))
 	}
 	return names
 }
 
 // parseDeclaredAlgorithm reads the two headers that can name the checksum algorithm.
-func (r *request) parseDeclaredAlgorithm() (object.ChecksumAlgorithm, error) {
+func (r *request) parseDeclaredAlgorithm() (codec.ChecksumAlgorithm, error) {
 	name := r.header.Get(checksumAlgorithmHeader)
 	sdkName := r.header.Get(sdkAlgorithmHeader)
 	if name != "" && sdkName != "" && !strings.EqualFold(name, sdkName) {
-		return object.ChecksumNone, fmt.Errorf("%w: declared both checksum algorithms %q and %q", object.ErrInvalidRequest, name, sdkName)
+		return codec.ChecksumNone, fmt.Errorf("%w: declared both checksum algorithms %q and %q", s3error.ErrInvalidRequest, name, sdkName)
 	}
 	return parseAlgorithm(cmp.Or(name, sdkName))
 }
 
 // assignChecksum parses text into target, which must not hold a checksum yet.
-func assignChecksum(target *object.Checksum, algorithmName, text string) error {
-	if target.Algorithm != object.ChecksumNone || algorithmName == "" {
-		return fmt.Errorf("%w: expected a single checksum with an algorithm name", object.ErrInvalidRequest)
+func assignChecksum(target *codec.Checksum, algorithmName, text string) error {
+	if target.Algorithm != codec.ChecksumNone || algorithmName == "" {
+		return fmt.Errorf("%w: expected a single checksum with an algorithm name", s3error.ErrInvalidRequest)
 	}
 	algorithm, err := parseAlgorithm(algorithmName)
 	if err == nil {
-		*target, err = object.ParseChecksum(algorithm, text)
+		*target, err = codec.ParseChecksum(algorithm, text)
 	}
 	return err
 }
 
 // parseChecksumHeader returns the zero Checksum if header has none.
-func parseChecksumHeader(header http.Header) (checksum object.Checksum, err error) {
+func parseChecksumHeader(header http.Header) (checksum codec.Checksum, err error) {
 	for name, values := range header {
 		algorithmName, found := strings.CutPrefix(name, checksumHeaderPrefix)
 		if !found || name == checksumAlgorithmHeader || name == checksumTypeHeader || name == checksumModeHeader {
@@ -71,12 +73,12 @@ func parseChecksumHeader(header http.Header) (checksum object.Checksum, err erro
 	return checksum, nil
 }
 
-func (r *request) parseChecksumType() (object.ChecksumType, error) {
-	switch checksumType := object.ChecksumType(strings.ToUpper(r.header.Get(checksumTypeHeader))); checksumType {
-	case "", object.ChecksumComposite, object.ChecksumFullObject:
+func (r *request) parseChecksumType() (codec.ChecksumType, error) {
+	switch checksumType := codec.ChecksumType(strings.ToUpper(r.header.Get(checksumTypeHeader))); checksumType {
+	case "", codec.ChecksumComposite, codec.ChecksumFullObject:
 		return checksumType, nil
 	default:
-		return "", fmt.Errorf("%w: x-amz-checksum-type %q", object.ErrInvalidRequest, checksumType)
+		return "", fmt.Errorf("%w: x-amz-checksum-type %q", s3error.ErrInvalidRequest, checksumType)
 	}
 }
 
@@ -92,13 +94,13 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 	}
 	trailerName := http.CanonicalHeaderKey(r.header.Get(trailerHeader))
 	switch {
-	case trailerName == "" && expected.Algorithm == object.ChecksumNone:
+	case trailerName == "" && expected.Algorithm == codec.ChecksumNone:
 		body.Algorithm = declared
 	case trailerName == "":
 		body.Algorithm = expected.Algorithm
 		body.GetExpectedChecksum = func() ([]byte, error) { return expected.Value, nil }
-	case trailer == nil || expected.Algorithm != object.ChecksumNone:
-		return fmt.Errorf("%w: x-amz-trailer requires a payload encoding with a trailer and no checksum header", object.ErrInvalidRequest)
+	case trailer == nil || expected.Algorithm != codec.ChecksumNone:
+		return fmt.Errorf("%w: x-amz-trailer requires a payload encoding with a trailer and no checksum header", s3error.ErrInvalidRequest)
 	case !checksumInputs.headers[trailerName]:
 		return newUnsupportedError("x-amz-trailer %q", trailerName)
 	default:
@@ -108,8 +110,8 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 		}
 		body.GetExpectedChecksum = func() ([]byte, error) { return parseTrailerChecksum(trailer, trailerName) }
 	}
-	if declared != object.ChecksumNone && declared != body.Algorithm {
-		return fmt.Errorf("%w: declared checksum algorithm %s, but sent %s", object.ErrInvalidRequest, declared, body.Algorithm)
+	if declared != codec.ChecksumNone && declared != body.Algorithm {
+		return fmt.Errorf("%w: declared checksum algorithm %s, but sent %s", s3error.ErrInvalidRequest, declared, body.Algorithm)
 	}
 	return nil
 }
@@ -122,23 +124,23 @@ func parseTrailerChecksum(trailer http.Header, name string) ([]byte, error) {
 	return checksum.Value, err
 }
 
-func (r *request) setChecksumHeaders(checksum object.Checksum, checksumType object.ChecksumType) {
-	if checksum.Algorithm != object.ChecksumNone {
+func (r *request) setChecksumHeaders(checksum codec.Checksum, checksumType codec.ChecksumType) {
+	if checksum.Algorithm != codec.ChecksumNone {
 		r.setHeader(strings.ToLower(checksumHeaderPrefix+checksum.Algorithm.String()), checksum.String())
 		r.setHeader(checksumTypeHeader, string(checksumType))
 	}
 }
 
 // newChecksumElement returns an element such as ChecksumCRC32, or nil for the zero Checksum.
-func newChecksumElement(checksum object.Checksum) *textElement {
-	if checksum.Algorithm == object.ChecksumNone {
+func newChecksumElement(checksum codec.Checksum) *textElement {
+	if checksum.Algorithm == codec.ChecksumNone {
 		return nil
 	}
 	return &textElement{xml.Name{Local: checksumElementPrefix + checksum.Algorithm.String()}, checksum.String()}
 }
 
 // parseChecksumElements ignores the elements that are not checksums.
-func parseChecksumElements(elements []textElement) (checksum object.Checksum, err error) {
+func parseChecksumElements(elements []textElement) (checksum codec.Checksum, err error) {
 	for _, element := range elements {
 		algorithmName, found := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix)
 		if found && element.Text != "" && err == nil {

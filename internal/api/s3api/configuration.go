@@ -11,7 +11,7 @@ import (
 	"skerry/internal/api/cors"
 	"skerry/internal/base/strictxml"
 	"skerry/internal/format/recordname"
-	"skerry/internal/object"
+	"skerry/internal/object/bucket"
 	"skerry/internal/object/lifecycle"
 )
 
@@ -38,8 +38,8 @@ var (
 )
 
 // loadDocument returns nil if bucket has no document.
-func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, objects *object.Service, bucket string) (*Document, error) {
-	data, err := objects.GetBucketConfiguration(ctx, bucket, c.kind)
+func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, buckets *bucket.Catalog, name string) (*Document, error) {
+	data, err := buckets.GetBucketConfiguration(ctx, name, c.kind)
 	if err != nil || data == nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, objects
 }
 
 func (c bucketConfiguration[Document]) serveGet(r *request) error {
-	document, err := c.loadDocument(r.ctx, r.objects, r.bucket)
+	document, err := c.loadDocument(r.ctx, r.buckets, r.bucket)
 	if document == nil {
 		return cmp.Or(err, newError(http.StatusNotFound, c.absentCode, "the bucket has no %s", c.rootName))
 	}
@@ -85,9 +85,9 @@ func (c bucketConfiguration[Document]) servePut(r *request) error {
 			return err
 		}
 	}
-	return r.writeEmpty(http.StatusOK, r.objects.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data))
+	return r.writeEmpty(http.StatusOK, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data))
 }
 
 func (c bucketConfiguration[Document]) serveDelete(r *request) error {
-	return r.writeEmpty(http.StatusNoContent, r.objects.SetBucketConfiguration(r.ctx, r.bucket, c.kind, nil))
+	return r.writeEmpty(http.StatusNoContent, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, nil))
 }

@@ -10,6 +10,8 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 const (
@@ -22,7 +24,7 @@ type copyResult struct {
 	LastModified string
 	ETag         xmlETag
 	Checksum     *textElement
-	ChecksumType object.ChecksumType `xml:",omitempty"`
+	ChecksumType codec.ChecksumType `xml:",omitempty"`
 }
 
 func (r *request) copyObject() error {
@@ -44,7 +46,7 @@ func (r *request) copyObject() error {
 	if err := r.restrictCopiedTags(&copyRequest); err != nil {
 		return err
 	}
-	info, err := runWithKeepAlive(r, func() (object.Info, error) { return r.objects.CopyObject(r.ctx, copyRequest) })
+	info, err := runWithKeepAlive(r, func() (codec.Info, error) { return r.objects.CopyObject(r.ctx, copyRequest) })
 	if err != nil {
 		return err
 	}
@@ -59,14 +61,14 @@ func (r *request) copyPart() error {
 	rangeText := r.header.Get(copySourceHeader + "-Range")
 	sourceRange := parseRange(rangeText)
 	if rangeText != "" && (sourceRange == nil || sourceRange.First < 0 || sourceRange.Last < 0) {
-		return fmt.Errorf("%w: x-amz-copy-source-range %q is not bytes=FIRST-LAST", object.ErrInvalidArgument, rangeText)
+		return fmt.Errorf("%w: x-amz-copy-source-range %q is not bytes=FIRST-LAST", s3error.ErrInvalidArgument, rangeText)
 	}
 	source, err := r.admitCopy()
 	if err != nil {
 		return err
 	}
-	part, err := runWithKeepAlive(r, func() (object.Part, error) {
-		return r.objects.CopyPart(r.ctx, r.getUploadRef(), partNumber, source, sourceRange)
+	part, err := runWithKeepAlive(r, func() (codec.Part, error) {
+		return r.uploads.CopyPart(r.ctx, r.getUploadRef(), partNumber, source, sourceRange)
 	})
 	if err != nil {
 		return err
@@ -96,7 +98,7 @@ func parseCopySource(text string) (source object.CopySource, err error) {
 	path, err := url.QueryUnescape(escapedPath)
 	source.Bucket, source.Key = splitPath(path, "")
 	if err != nil || source.Bucket == "" || source.Key == "" {
-		return source, fmt.Errorf("%w: x-amz-copy-source %q is not a URL-encoded BUCKET/KEY", object.ErrInvalidArgument, text)
+		return source, fmt.Errorf("%w: x-amz-copy-source %q is not a URL-encoded BUCKET/KEY", s3error.ErrInvalidArgument, text)
 	}
 	if hasVersion {
 		return source, checkVersionID(versionID)
@@ -107,7 +109,7 @@ func parseCopySource(text string) (source object.CopySource, err error) {
 func (r *request) parseDirective(name string) (replace bool, err error) {
 	value := r.header.Get(name)
 	if value != "" && value != "COPY" && value != "REPLACE" {
-		return false, fmt.Errorf("%w: %s %q is neither COPY nor REPLACE", object.ErrInvalidArgument, name, value)
+		return false, fmt.Errorf("%w: %s %q is neither COPY nor REPLACE", s3error.ErrInvalidArgument, name, value)
 	}
 	return value == "REPLACE", nil
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/api/cors"
-	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 )
 
 const (
@@ -52,8 +52,8 @@ func (r *request) applyCORSRules(crossOrigin cors.Request) error {
 		return err
 	}
 	defer r.ticket.Release()
-	rules, err := corsConfiguration.loadDocument(ctx, r.objects, r.bucket)
-	if errors.Is(err, object.ErrNoSuchBucket) {
+	rules, err := corsConfiguration.loadDocument(ctx, r.buckets, r.bucket)
+	if errors.Is(err, s3error.ErrNoSuchBucket) {
 		return nil // An anonymous client must not learn which buckets exist.
 	}
 	if rules == nil {

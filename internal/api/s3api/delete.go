@@ -10,6 +10,8 @@ import (
 	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 type deleteDocument struct {
@@ -52,8 +54,8 @@ func (r *request) deleteObjects() error {
 	if err := readXML(r, &document); err != nil {
 		return err
 	}
-	if count := len(document.Objects); count == 0 || count > object.MaxPageEntries {
-		return fmt.Errorf("%w: %d objects, expected 1 to %d", errMalformedXML, count, object.MaxPageEntries)
+	if count := len(document.Objects); count == 0 || count > codec.MaxPageEntries {
+		return fmt.Errorf("%w: %d objects, expected 1 to %d", errMalformedXML, count, codec.MaxPageEntries)
 	}
 	if document.Unsupported != nil {
 		return fmt.Errorf("%w: unknown element %s", errMalformedXML, document.Unsupported.XMLName.Local)
@@ -99,7 +101,7 @@ func (t *deleteTarget) validate() error {
 	case t.Unsupported != nil:
 		return newUnsupportedError("a delete condition on %s", t.Unsupported.XMLName.Local)
 	case t.ETag != nil && *t.ETag == "":
-		return fmt.Errorf("%w: the ETag element is empty", object.ErrInvalidArgument)
+		return fmt.Errorf("%w: the ETag element is empty", s3error.ErrInvalidArgument)
 	case t.VersionID != nil:
 		return checkVersionID(*t.VersionID)
 	default:

@@ -20,9 +20,10 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
-	"skerry/internal/object"
+	"skerry/internal/maintenance/quota"
 	"skerry/internal/object/access"
 	"skerry/internal/object/lifecycle"
+	"skerry/internal/object/s3error"
 	"skerry/internal/storage/disk"
 )
 
@@ -57,27 +58,27 @@ var errorCodes = [...]struct {
 }{
 	{admission.ErrSlowDown, http.StatusServiceUnavailable, "SlowDown"},
 	{httpserver.ErrConnectionLimit, http.StatusServiceUnavailable, "SlowDown"},
-	{object.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
-	{object.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
-	{object.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
-	{object.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
-	{object.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
-	{object.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
-	{object.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
-	{object.ErrQuotaExceeded, http.StatusForbidden, "QuotaExceeded"},
-	{object.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
-	{object.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
-	{object.ErrEntityTooSmall, http.StatusBadRequest, "EntityTooSmall"},
-	{object.ErrIncompleteBody, http.StatusBadRequest, "IncompleteBody"},
-	{object.ErrInvalidArgument, http.StatusBadRequest, "InvalidArgument"},
-	{object.ErrInvalidBucketName, http.StatusBadRequest, "InvalidBucketName"},
-	{object.ErrInvalidPart, http.StatusBadRequest, "InvalidPart"},
-	{object.ErrInvalidPartOrder, http.StatusBadRequest, "InvalidPartOrder"},
-	{object.ErrInvalidRequest, http.StatusBadRequest, "InvalidRequest"},
-	{object.ErrInvalidTag, http.StatusBadRequest, "InvalidTag"},
-	{object.ErrKeyTooLong, http.StatusBadRequest, "KeyTooLongError"},
-	{object.ErrMetadataTooLarge, http.StatusBadRequest, "MetadataTooLarge"},
-	{object.ErrNoParts, http.StatusBadRequest, "MalformedXML"},
+	{s3error.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
+	{s3error.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
+	{s3error.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
+	{s3error.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{s3error.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
+	{s3error.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
+	{s3error.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{quota.ErrExceeded, http.StatusForbidden, "QuotaExceeded"},
+	{s3error.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
+	{s3error.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
+	{s3error.ErrEntityTooSmall, http.StatusBadRequest, "EntityTooSmall"},
+	{s3error.ErrIncompleteBody, http.StatusBadRequest, "IncompleteBody"},
+	{s3error.ErrInvalidArgument, http.StatusBadRequest, "InvalidArgument"},
+	{s3error.ErrInvalidBucketName, http.StatusBadRequest, "InvalidBucketName"},
+	{s3error.ErrInvalidPart, http.StatusBadRequest, "InvalidPart"},
+	{s3error.ErrInvalidPartOrder, http.StatusBadRequest, "InvalidPartOrder"},
+	{s3error.ErrInvalidRequest, http.StatusBadRequest, "InvalidRequest"},
+	{s3error.ErrInvalidTag, http.StatusBadRequest, "InvalidTag"},
+	{s3error.ErrKeyTooLong, http.StatusBadRequest, "KeyTooLongError"},
+	{s3error.ErrMetadataTooLarge, http.StatusBadRequest, "MetadataTooLarge"},
+	{s3error.ErrNoParts, http.StatusBadRequest, "MalformedXML"},
 	{errMalformedXML, http.StatusBadRequest, "MalformedXML"},
 	{strictxml.ErrMalformed, http.StatusBadRequest, "MalformedXML"},
 	{cors.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
@@ -100,7 +101,7 @@ var errorCodes = [...]struct {
 
 	{record.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{disk.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
-	{object.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
+	{s3error.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
 	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -13,6 +13,8 @@ import (
 	"skerry/internal/api/admission"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 func (r *request) getObject() error {
@@ -46,7 +48,7 @@ func (r *request) selectBytes(readObject func(context.Context, object.GetRequest
 		return object.Object{}, err
 	}
 	result, err := readObject(r.ctx, read)
-	hasInfo := err == nil || errors.Is(err, object.ErrInvalidRange)
+	hasInfo := err == nil || errors.Is(err, s3error.ErrInvalidRange)
 	if read.Range != nil && hasInfo && !r.matchesIfRange(&result.Info) {
 		read.Range = nil
 		return readObject(r.ctx, read)
@@ -89,28 +91,28 @@ func parseRangeBound(text string) (bound int64, valid bool) {
 }
 
 // matchesIfRange reports whether a resumed download still refers to this version.
-func (r *request) matchesIfRange(info *object.Info) bool {
+func (r *request) matchesIfRange(info *codec.Info) bool {
 	validator := r.header.Get("If-Range")
 	return validator == "" || validator == quoteETag(info.ETag) || validator == formatModTime(info)
 }
 
-func formatModTime(info *object.Info) string { return info.ModTime.UTC().Format(http.TimeFormat) }
+func formatModTime(info *codec.Info) string { return info.ModTime.UTC().Format(http.TimeFormat) }
 
 // handleReadError handles the failures whose response describes the object.
-func (r *request) handleReadError(info *object.Info, err error) error {
+func (r *request) handleReadError(info *codec.Info, err error) error {
 	switch {
-	case errors.Is(err, object.ErrNotModified):
+	case errors.Is(err, s3error.ErrNotModified):
 		r.setValidatorHeaders(info)
 		r.setHeader("Cache-Control", info.CacheControl)
 		r.setHeader("Expires", info.Expires)
 		return r.writeEmpty(http.StatusNotModified, nil)
-	case errors.Is(err, object.ErrInvalidRange):
+	case errors.Is(err, s3error.ErrInvalidRange):
 		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
 	}
 	return err
 }
 
-func (r *request) setValidatorHeaders(info *object.Info) {
+func (r *request) setValidatorHeaders(info *codec.Info) {
 	r.setHeader("ETag", quoteETag(info.ETag))
 	r.setHeader("Last-Modified", formatModTime(info))
 }
@@ -140,7 +142,7 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 	return http.StatusPartialContent, nil
 }
 
-func (r *request) setMetadataHeaders(metadata object.Metadata) error {
+func (r *request) setMetadataHeaders(metadata codec.Metadata) error {
 	metadata.ContentType = cmp.Or(metadata.ContentType, defaultContentType)
 	for _, stored := range listStoredHeaders(&metadata) {
 		override := r.query.Get(stored.overrideParameter)
@@ -159,10 +161,10 @@ func (r *request) setMetadataHeaders(metadata object.Metadata) error {
 }
 
 // setTagHeaders includes the tags themselves for x-amz-tagging-directive: ACCESS, MinIO's extension by which mc copies them.
-func (r *request) setTagHeaders(tags []object.Pair) error {
+func (r *request) setTagHeaders(tags []codec.Pair) error {
 	directive := r.header.Get(taggingDirectiveHeader)
 	if directive != "" && directive != "ACCESS" {
-		return fmt.Errorf("%w: x-amz-tagging-directive %q, expected ACCESS", object.ErrInvalidArgument, directive)
+		return fmt.Errorf("%w: x-amz-tagging-directive %q, expected ACCESS", s3error.ErrInvalidArgument, directive)
 	}
 	if len(tags) == 0 {
 		return nil

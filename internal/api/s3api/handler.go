@@ -16,11 +16,15 @@ import (
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/multipart"
 )
 
 // Options configures NewHandler.
 type Options struct {
-	Objects *object.Service
+	Buckets *bucket.Catalog
+	Objects *object.Store
+	Uploads *multipart.Coordinator
 	Keys    *access.KeyStore
 	// Region is reported as the location of every bucket. "" means us-east-1.
 	Region string
@@ -53,7 +57,9 @@ type Observation struct {
 // Handler is the S3 endpoint of one server.
 type Handler struct {
 	options  Options
-	objects  *object.Service
+	buckets  *bucket.Catalog
+	objects  *object.Store
+	uploads  *multipart.Coordinator
 	routes   *router
 	verifier sigv4.Verifier
 
@@ -69,7 +75,9 @@ func NewHandler(options Options) *Handler {
 	}
 	return &Handler{
 		options: options,
+		buckets: options.Buckets,
 		objects: options.Objects,
+		uploads: options.Uploads,
 		routes:  buildRouter(),
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"skerry/internal/api/sigv4"
-	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 )
 
 const (
@@ -110,7 +110,7 @@ func (op *operation) checkHeader(name string, values []string) error {
 	}
 	isList := strings.HasSuffix(name, "-Match") || name == objectAttributesHeader
 	if !isList && hasDifferentValues(values) {
-		return fmt.Errorf("%w: header %s has several values", object.ErrInvalidArgument, strings.ToLower(name))
+		return fmt.Errorf("%w: header %s has several values", s3error.ErrInvalidArgument, strings.ToLower(name))
 	}
 	for _, value := range values {
 		if err := checkHeaderValue(name, value); err != nil {
@@ -131,7 +131,7 @@ func checkHeaderValue(name, value string) error {
 		case cannedACLHeader, storageClassHeader, securityTokenHeader, taggingHeader, "Range":
 			return nil // clients send these for an unset option, and the default is what they mean
 		}
-		return fmt.Errorf("%w: header %s is empty", object.ErrInvalidArgument, strings.ToLower(name))
+		return fmt.Errorf("%w: header %s is empty", s3error.ErrInvalidArgument, strings.ToLower(name))
 	}
 	isSupported := true
 	switch name {
@@ -139,7 +139,7 @@ func checkHeaderValue(name, value string) error {
 		return checkCannedACL(value)
 	case copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since":
 		if _, err := http.ParseTime(value); err != nil {
-			return fmt.Errorf("%w: %s %q is not an HTTP date", object.ErrInvalidArgument, strings.ToLower(name), value)
+			return fmt.Errorf("%w: %s %q is not an HTTP date", s3error.ErrInvalidArgument, strings.ToLower(name), value)
 		}
 	case securityTokenHeader:
 		return newUnsupportedError("a session token")
@@ -159,13 +159,13 @@ func checkHeaderValue(name, value string) error {
 func (op *operation) checkParameter(name string, values []string, header http.Header) error {
 	switch {
 	case hasDifferentValues(values):
-		return fmt.Errorf("%w: parameter %s has several values", object.ErrInvalidArgument, name)
+		return fmt.Errorf("%w: parameter %s has several values", s3error.ErrInvalidArgument, name)
 	case isHeaderParameter(name) && header.Get(name) != values[0]:
-		return fmt.Errorf("%w: parameter %s requires a header with the same value", object.ErrInvalidArgument, name)
+		return fmt.Errorf("%w: parameter %s requires a header with the same value", s3error.ErrInvalidArgument, name)
 	case name == op.subresource && name != "", isCommonParameter(name):
 		return nil
 	case !op.parameters[name]:
-		return fmt.Errorf("%w: %s has no parameter %q", object.ErrInvalidArgument, op.name, name)
+		return fmt.Errorf("%w: %s has no parameter %q", s3error.ErrInvalidArgument, op.name, name)
 	case name == "versionId":
 		return checkVersionID(values[0])
 	default:
@@ -187,7 +187,7 @@ func checkVersionID(versionID string) error {
 	if versionID == nullVersionID {
 		return nil
 	}
-	return fmt.Errorf("%w: version ID %q; buckets are unversioned, so only %q is valid", object.ErrInvalidArgument, versionID, nullVersionID)
+	return fmt.Errorf("%w: version ID %q; buckets are unversioned, so only %q is valid", s3error.ErrInvalidArgument, versionID, nullVersionID)
 }
 
 // parseBoolean parses the query parameter name, which is false by default.
@@ -198,6 +198,6 @@ func (r *request) parseBoolean(name string) (bool, error) {
 	case "", "false":
 		return false, nil
 	default:
-		return false, fmt.Errorf("%w: %s=%q, expected true or false", object.ErrInvalidArgument, name, text)
+		return false, fmt.Errorf("%w: %s=%q, expected true or false", s3error.ErrInvalidArgument, name, text)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/httpserver"
-	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 	"skerry/internal/testutil/testhttp"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -41,7 +41,7 @@ func TestFailureAfterStatus200LeavesTheResponseIncomplete(t *testing.T) {
 		r.started = r.started.Add(-keepAliveDelay)
 		_, err := runWithKeepAlive(r, func() (string, error) {
 			<-headerReceived
-			return "", object.ErrPreconditionFailed
+			return "", s3error.ErrPreconditionFailed
 		})
 		r.writeError(err)
 	})

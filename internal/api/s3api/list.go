@@ -8,6 +8,8 @@ import (
 
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 // continuationTokenVersion is the first character of a continuation token.
@@ -36,8 +38,8 @@ type objectEntry struct {
 	IsLatest          bool   `xml:",omitempty"`
 	LastModified      string
 	ETag              xmlETag
-	ChecksumAlgorithm string              `xml:",omitempty"`
-	ChecksumType      object.ChecksumType `xml:",omitempty"`
+	ChecksumAlgorithm string             `xml:",omitempty"`
+	ChecksumType      codec.ChecksumType `xml:",omitempty"`
 	Size              int64
 	Owner             *owner
 	StorageClass      string
@@ -81,7 +83,7 @@ func (r *request) listObjectsV1() error {
 
 func (r *request) listObjectsV2() error {
 	if listType := r.query.Get("list-type"); listType != "2" {
-		return fmt.Errorf("%w: list-type=%q, expected 2", object.ErrInvalidArgument, listType)
+		return fmt.Errorf("%w: list-type=%q, expected 2", s3error.ErrInvalidArgument, listType)
 	}
 	token, startAfter := r.query.Get("continuation-token"), r.query.Get("start-after")
 	marker, err := decodeContinuationToken(token)
@@ -164,7 +166,7 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 func (r *request) parseListArguments(limitName string) (page listPage, limit int, err error) {
 	page.EncodingType = r.query.Get("encoding-type")
 	if page.EncodingType != "" && page.EncodingType != "url" {
-		return page, 0, fmt.Errorf("%w: encoding-type=%q, expected url", object.ErrInvalidArgument, page.EncodingType)
+		return page, 0, fmt.Errorf("%w: encoding-type=%q, expected url", s3error.ErrInvalidArgument, page.EncodingType)
 	}
 	page.Prefix, page.Delimiter = page.encodeKey(r.query.Get("prefix")), page.encodeKey(r.query.Get("delimiter"))
 	limit, err = parsePageSize(limitName, r.query.Get(limitName))
@@ -197,7 +199,7 @@ func decodeContinuationToken(token string) (marker string, err error) {
 	encoded, hasVersion := strings.CutPrefix(token, continuationTokenVersion)
 	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
 	if token != "" && (!hasVersion || err != nil) {
-		return "", fmt.Errorf("%w: continuation-token %q is not from a previous listing", object.ErrInvalidArgument, token)
+		return "", fmt.Errorf("%w: continuation-token %q is not from a previous listing", s3error.ErrInvalidArgument, token)
 	}
 	return string(decoded), nil
 }

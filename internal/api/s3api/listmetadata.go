@@ -7,8 +7,8 @@ import (
 	"regexp"
 	"strings"
 
-	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
+	"skerry/internal/object/codec"
 )
 
 // metadataParameter is MinIO's extension of ListObjectsV2 and ListObjectVersions.
@@ -23,7 +23,7 @@ type listedMetadata struct {
 }
 
 // addListedMetadata adds to entry the metadata that the access key could also read with other operations.
-func (r *request) addListedMetadata(entry *objectEntry, summary *object.Summary) {
+func (r *request) addListedMetadata(entry *objectEntry, summary *codec.Summary) {
 	// This listing has milliseconds, as in MinIO. With whole seconds, mc takes a fresh copy for older than its source.
 	entry.LastModified = summary.ModTime.UTC().Format(xmlTimeFormat)
 	if r.checkAction(policy.GetObject, r.bucket, summary.Key) == nil {
@@ -34,7 +34,7 @@ func (r *request) addListedMetadata(entry *objectEntry, summary *object.Summary)
 	}
 }
 
-func newListedMetadata(metadata object.Metadata) *listedMetadata {
+func newListedMetadata(metadata codec.Metadata) *listedMetadata {
 	var listed listedMetadata
 	addHeader := func(name, value string) {
 		listed.Headers = append(listed.Headers, textElement{XMLName: xml.Name{Local: name}, Text: value})

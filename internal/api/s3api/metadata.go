@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 const (
@@ -21,14 +23,14 @@ const (
 	taggingHeader      = "X-Amz-Tagging"
 )
 
-// storedHeader binds a standard header to its field of an object.Metadata.
+// storedHeader binds a standard header to its field of an codec.Metadata.
 type storedHeader struct {
 	name              string
 	overrideParameter string // replaces the stored value in one response
 	value             *string
 }
 
-func listStoredHeaders(metadata *object.Metadata) [6]storedHeader {
+func listStoredHeaders(metadata *codec.Metadata) [6]storedHeader {
 	return [...]storedHeader{
 		{"Content-Type", "response-content-type", &metadata.ContentType},
 		{"Content-Encoding", "response-content-encoding", &metadata.ContentEncoding},
@@ -40,13 +42,13 @@ func listStoredHeaders(metadata *object.Metadata) [6]storedHeader {
 }
 
 func listOverrideParameters() (names []string) {
-	for _, stored := range listStoredHeaders(new(object.Metadata)) {
+	for _, stored := range listStoredHeaders(new(codec.Metadata)) {
 		names = append(names, stored.overrideParameter)
 	}
 	return names
 }
 
-func parseMetadata(header http.Header) (metadata object.Metadata, err error) {
+func parseMetadata(header http.Header) (metadata codec.Metadata, err error) {
 	for _, stored := range listStoredHeaders(&metadata) {
 		*stored.value = strings.Join(header[stored.name], ",")
 	}
@@ -56,7 +58,7 @@ func parseMetadata(header http.Header) (metadata object.Metadata, err error) {
 		if !isUser {
 			continue
 		}
-		pair := object.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")}
+		pair := codec.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")}
 		// A presigned URL can carry text that is not valid in a response header.
 		if err := checkHeaderField("x-amz-meta-"+pair.Name, pair.Value); err != nil {
 			return metadata, err
@@ -94,7 +96,7 @@ func decodeMetadataValue(text string) string {
 
 func checkHeaderField(name, value string) error {
 	if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
-		return fmt.Errorf("%w: %q has a character that is not valid in an HTTP header", object.ErrInvalidArgument, name)
+		return fmt.Errorf("%w: %q has a character that is not valid in an HTTP header", s3error.ErrInvalidArgument, name)
 	}
 	return nil
 }
@@ -118,24 +120,24 @@ func hasChunkedEncoding(header http.Header) bool {
 	})
 }
 
-func parseTaggingHeader(text string) (tags []object.Pair, err error) {
+func parseTaggingHeader(text string) (tags []codec.Pair, err error) {
 	if text == "" {
 		return nil, nil
 	}
 	query, err := url.ParseQuery(text)
 	if err != nil {
-		return nil, fmt.Errorf("%w: x-amz-tagging: %v", object.ErrInvalidArgument, err)
+		return nil, fmt.Errorf("%w: x-amz-tagging: %v", s3error.ErrInvalidArgument, err)
 	}
 	for name, values := range query {
 		for _, value := range values {
-			tags = append(tags, object.Pair{Name: name, Value: value})
+			tags = append(tags, codec.Pair{Name: name, Value: value})
 		}
 	}
 	sortPairs(tags)
 	return tags, nil
 }
 
-func formatTaggingHeader(tags []object.Pair) string {
+func formatTaggingHeader(tags []codec.Pair) string {
 	query := url.Values{}
 	for _, pair := range tags {
 		query.Add(pair.Name, pair.Value)
@@ -143,8 +145,8 @@ func formatTaggingHeader(tags []object.Pair) string {
 	return query.Encode()
 }
 
-func sortPairs(pairs []object.Pair) {
-	slices.SortFunc(pairs, func(a, b object.Pair) int { return strings.Compare(a.Name, b.Name) })
+func sortPairs(pairs []codec.Pair) {
+	slices.SortFunc(pairs, func(a, b codec.Pair) int { return strings.Compare(a.Name, b.Name) })
 }
 
 // parseReadCondition reads the conditional headers whose names start with

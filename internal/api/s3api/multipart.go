@@ -7,7 +7,9 @@ import (
 	"net/url"
 	"strings"
 
-	"skerry/internal/object"
+	"skerry/internal/format/recordname"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
 )
 
 const objectSizeHeader = "X-Amz-Mp-Object-Size"
@@ -30,7 +32,7 @@ type completeResult struct {
 	Location, Bucket, Key string
 	ETag                  xmlETag
 	Checksum              *textElement
-	ChecksumType          object.ChecksumType `xml:",omitempty"`
+	ChecksumType          codec.ChecksumType `xml:",omitempty"`
 }
 
 type uploadEntry struct {
@@ -38,9 +40,9 @@ type uploadEntry struct {
 	UploadID          string `xml:"UploadId"`
 	Initiator, Owner  *owner
 	StorageClass      string
-	Initiated         string              `xml:",omitempty"`
-	ChecksumAlgorithm string              `xml:",omitempty"`
-	ChecksumType      object.ChecksumType `xml:",omitempty"`
+	Initiated         string             `xml:",omitempty"`
+	ChecksumAlgorithm string             `xml:",omitempty"`
+	ChecksumType      codec.ChecksumType `xml:",omitempty"`
 }
 
 type listUploadsResult struct {
@@ -54,8 +56,8 @@ type listUploadsResult struct {
 	Uploads []uploadEntry `xml:"Upload"`
 }
 
-func (r *request) getUploadRef() object.UploadRef {
-	return object.UploadRef{Bucket: r.bucket, Key: r.key, UploadID: r.query.Get("uploadId")}
+func (r *request) getUploadRef() recordname.UploadRef {
+	return recordname.UploadRef{Bucket: r.bucket, Key: r.key, UploadID: r.query.Get("uploadId")}
 }
 
 func (r *request) createUpload() error {
@@ -67,7 +69,7 @@ func (r *request) createUpload() error {
 	if err := cmp.Or(metadataErr, algorithmErr, typeErr, conditionErr); err != nil {
 		return err
 	}
-	upload, err := r.objects.CreateUpload(r.ctx, object.CreateUploadRequest{
+	upload, err := r.uploads.CreateUpload(r.ctx, multipart.CreateUploadRequest{
 		Bucket: r.bucket, Key: r.key, Metadata: metadata, Algorithm: algorithm, ChecksumType: checksumType, Condition: condition,
 	})
 	if err != nil {
@@ -84,7 +86,7 @@ func (r *request) uploadPart() error {
 	if err := cmp.Or(numberErr, bodyErr); err != nil {
 		return err
 	}
-	part, err := r.objects.PutPart(r.ctx, r.getUploadRef(), partNumber, body)
+	part, err := r.uploads.PutPart(r.ctx, r.getUploadRef(), partNumber, body)
 	if err != nil {
 		return err
 	}
@@ -101,13 +103,13 @@ func (r *request) completeUpload() error {
 	if err := cmp.Or(sizeErr, conditionErr, checksumErr, typeErr, partsErr); err != nil {
 		return err
 	}
-	completion := object.CompleteRequest{
+	completion := multipart.CompleteRequest{
 		UploadRef: r.getUploadRef(), Parts: parts, Checksum: checksum, ChecksumType: checksumType, Condition: condition,
 	}
 	if size >= 0 {
 		completion.Size = new(int64(size))
 	}
-	info, err := runWithKeepAlive(r, func() (object.Info, error) { return r.objects.CompleteUpload(r.ctx, completion) })
+	info, err := runWithKeepAlive(r, func() (codec.Info, error) { return r.uploads.CompleteUpload(r.ctx, completion) })
 	if err != nil {
 		return err
 	}
@@ -120,7 +122,7 @@ func (r *request) completeUpload() error {
 	})
 }
 
-func (r *request) readCompletedParts() ([]object.CompletedPart, error) {
+func (r *request) readCompletedParts() ([]multipart.CompletedPart, error) {
 	// The checksum header of this operation describes the object, not the request body.
 	body, _, err := r.openPayload()
 	if err != nil {
@@ -130,9 +132,9 @@ func (r *request) readCompletedParts() ([]object.CompletedPart, error) {
 	if err := readXMLFrom(r, body, &document); err != nil {
 		return nil, err
 	}
-	parts := make([]object.CompletedPart, len(document.Parts))
+	parts := make([]multipart.CompletedPart, len(document.Parts))
 	for i, part := range document.Parts {
-		parts[i] = object.CompletedPart{Number: part.PartNumber, ETag: strings.TrimSpace(part.ETag)}
+		parts[i] = multipart.CompletedPart{Number: part.PartNumber, ETag: strings.TrimSpace(part.ETag)}
 		if parts[i].Checksum, err = parseChecksumElements(part.Others); err != nil {
 			return nil, err
 		}
@@ -141,7 +143,7 @@ func (r *request) readCompletedParts() ([]object.CompletedPart, error) {
 }
 
 func (r *request) abortUpload() error {
-	return r.writeEmpty(http.StatusNoContent, r.objects.AbortUpload(r.ctx, r.getUploadRef()))
+	return r.writeEmpty(http.StatusNoContent, r.uploads.AbortUpload(r.ctx, r.getUploadRef()))
 }
 
 func (r *request) listUploads() error {
@@ -149,11 +151,11 @@ func (r *request) listUploads() error {
 	if err != nil {
 		return err
 	}
-	list := object.ListUploadsRequest{
+	list := multipart.ListUploadsRequest{
 		Bucket: r.bucket, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"),
 		KeyMarker: r.query.Get("key-marker"), UploadIDMarker: r.query.Get("upload-id-marker"), Limit: limit,
 	}
-	listing, err := r.objects.ListUploads(r.ctx, list)
+	listing, err := r.uploads.ListUploads(r.ctx, list)
 	if err != nil {
 		return err
 	}
@@ -171,7 +173,7 @@ func (r *request) listUploads() error {
 	return writeXML(r, "ListMultipartUploadsResult", result)
 }
 
-func newUploadEntry(upload object.Upload) uploadEntry {
+func newUploadEntry(upload codec.Upload) uploadEntry {
 	return uploadEntry{
 		Key: upload.Key, UploadID: upload.UploadID, Initiator: newOwner(), Owner: newOwner(), StorageClass: standardStorageClass,
 		ChecksumAlgorithm: upload.Algorithm.String(), ChecksumType: upload.ChecksumType,

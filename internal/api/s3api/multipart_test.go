@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"skerry/internal/api/s3api"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
 
 type upload struct {
@@ -42,7 +42,7 @@ func (u upload) completeParts(parts string, headers ...string) *response {
 
 func TestMultipartUpload(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
-	head, tail := generateData(object.MinPartBytes), "tail"
+	head, tail := generateData(codec.MinPartBytes), "tail"
 	u := f.createUpload("key", "Content-Type: text/plain")
 	first, second, third := u.uploadPart(1, head), u.uploadPart(2, tail), u.uploadPart(10000, "unused")
 	u.sendPart(0, "").expectStatus("400 InvalidArgument")
@@ -72,7 +72,7 @@ func TestMultipartUpload(t *testing.T) {
 
 func TestMultipartChecksumTypes(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
-	head, tail := generateData(object.MinPartBytes), "tail"
+	head, tail := generateData(codec.MinPartBytes), "tail"
 	computeCRC := func(data string) string {
 		return string(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(data))))
 	}

@@ -14,6 +14,7 @@ import (
 
 	"skerry/internal/api/s3api"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
 
 const (
@@ -199,7 +200,7 @@ func TestInvalidBodiesAreNotStored(t *testing.T) {
 		for _, declaredSize := range []int{size - 1, size + 1} {
 			putBody(chunks+"0\r\n\r\n", trailerEncoding, fmt.Sprint("x-amz-decoded-content-length: ", declaredSize)).expectStatus("400 IncompleteBody")
 		}
-		putBody(chunks, trailerEncoding, fmt.Sprint("x-amz-decoded-content-length: ", object.MaxPutBytes+1)).expectStatus("400 EntityTooLarge")
+		putBody(chunks, trailerEncoding, fmt.Sprint("x-amz-decoded-content-length: ", codec.MaxPutBytes+1)).expectStatus("400 EntityTooLarge")
 	}
 	f.sendRequest("HEAD /bucket/key", "").expectStatus("404")
 }

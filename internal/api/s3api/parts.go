@@ -6,7 +6,8 @@ import (
 	"sort"
 	"strings"
 
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 const objectAttributesHeader = "X-Amz-Object-Attributes"
@@ -39,7 +40,7 @@ type objectParts struct {
 
 type objectChecksum struct {
 	Checksum     *textElement
-	ChecksumType object.ChecksumType
+	ChecksumType codec.ChecksumType
 }
 
 type attributesResult struct {
@@ -53,11 +54,11 @@ type attributesResult struct {
 func parsePartPage(markerText, limitText string) (partPage, error) {
 	marker, markerErr := parseCount("part-number-marker", markerText, 0)
 	limit, limitErr := parsePageSize("max-parts", limitText)
-	page := partPage{PartNumberMarker: min(marker, object.MaxPartCount), MaxParts: limit}
+	page := partPage{PartNumberMarker: min(marker, codec.MaxPartCount), MaxParts: limit}
 	return page, cmp.Or(markerErr, limitErr)
 }
 
-func (p *partPage) setResult(parts []object.Part, truncated bool) {
+func (p *partPage) setResult(parts []codec.Part, truncated bool) {
 	p.IsTruncated = truncated
 	for _, part := range parts {
 		entry := partEntry{PartNumber: part.Number, Size: part.Size, Checksum: newChecksumElement(part.Checksum)}
@@ -74,7 +75,7 @@ func (r *request) listParts() error {
 	if err != nil {
 		return err
 	}
-	listing, err := r.objects.ListParts(r.ctx, r.getUploadRef(), page.PartNumberMarker, page.MaxParts)
+	listing, err := r.uploads.ListParts(r.ctx, r.getUploadRef(), page.PartNumberMarker, page.MaxParts)
 	if err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (r *request) getObjectAttributes() error {
 		case "ObjectParts":
 			result.ObjectParts = newObjectParts(page, parts)
 		default:
-			return fmt.Errorf("%w: x-amz-object-attributes has the unknown attribute %q", object.ErrInvalidArgument, name)
+			return fmt.Errorf("%w: x-amz-object-attributes has the unknown attribute %q", s3error.ErrInvalidArgument, name)
 		}
 	}
 	r.setHeader("Last-Modified", formatModTime(&info))
@@ -113,8 +114,8 @@ func (r *request) getObjectAttributes() error {
 }
 
 // newObjectChecksum omits the part count suffix, as S3 does in this operation.
-func newObjectChecksum(checksum object.Checksum) *objectChecksum {
-	element := newChecksumElement(object.Checksum{Algorithm: checksum.Algorithm, Value: checksum.Value})
+func newObjectChecksum(checksum codec.Checksum) *objectChecksum {
+	element := newChecksumElement(codec.Checksum{Algorithm: checksum.Algorithm, Value: checksum.Value})
 	if element == nil {
 		return nil
 	}
@@ -122,7 +123,7 @@ func newObjectChecksum(checksum object.Checksum) *objectChecksum {
 }
 
 // newObjectParts returns nil for an object that no multipart upload created.
-func newObjectParts(page partPage, parts []object.Part) *objectParts {
+func newObjectParts(page partPage, parts []codec.Part) *objectParts {
 	if len(parts) == 0 {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"regexp"
 
 	"skerry/internal/object"
+	"skerry/internal/object/s3error"
 )
 
 const (
@@ -74,7 +75,7 @@ func (r *request) parsePayloadSize() (int64, error) {
 	}
 	if decodedSize >= 0 && decodedSize != r.http.ContentLength {
 		return 0, fmt.Errorf("%w: x-amz-decoded-content-length=%d differs from Content-Length=%d, but x-amz-content-sha256 has no STREAMING value",
-			object.ErrInvalidArgument, decodedSize, r.http.ContentLength)
+			s3error.ErrInvalidArgument, decodedSize, r.http.ContentLength)
 	}
 	return r.http.ContentLength, nil
 }
@@ -89,7 +90,7 @@ func refuseChunkFraming(source io.Reader) (io.Reader, error) {
 		return nil, err
 	}
 	if chunkStartPattern.Match(start) {
-		return nil, fmt.Errorf("%w: an aws-chunked body requires a STREAMING value in x-amz-content-sha256", object.ErrInvalidArgument)
+		return nil, fmt.Errorf("%w: an aws-chunked body requires a STREAMING value in x-amz-content-sha256", s3error.ErrInvalidArgument)
 	}
 	return buffered, nil
 }

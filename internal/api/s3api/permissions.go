@@ -147,7 +147,7 @@ func (r *request) authorizeObjectTags(tags []tag) error {
 	if denial == nil || r.checkAction(policy.PutObject, r.bucket, r.key) == nil {
 		return nil
 	}
-	rules, err := lifecycleConfiguration.loadDocument(r.ctx, r.objects, r.bucket)
+	rules, err := lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
 	if rules == nil {
 		return err
 	}

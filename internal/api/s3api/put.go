@@ -5,6 +5,8 @@ import (
 	"net/http"
 
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 func (r *request) putObject() error {
@@ -16,8 +18,8 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
-	if checksumType == object.ChecksumComposite {
-		return fmt.Errorf("%w: x-amz-checksum-type %s requires a multipart upload", object.ErrInvalidRequest, checksumType)
+	if checksumType == codec.ChecksumComposite {
+		return fmt.Errorf("%w: x-amz-checksum-type %s requires a multipart upload", s3error.ErrInvalidRequest, checksumType)
 	}
 	body, err := r.openBody()
 	if err != nil {
@@ -32,14 +34,14 @@ func (r *request) putObject() error {
 }
 
 // parseDestination parses the arguments that PutObject and CopyObject share.
-func (r *request) parseDestination() (metadata object.Metadata, condition object.Condition, err error) {
+func (r *request) parseDestination() (metadata codec.Metadata, condition object.Condition, err error) {
 	if metadata, err = parseMetadata(r.header); err == nil {
 		condition, err = parseWriteCondition(r.header)
 	}
 	return metadata, condition, err
 }
 
-func (r *request) writeUploadResult(etag string, checksum object.Checksum, checksumType object.ChecksumType) {
+func (r *request) writeUploadResult(etag string, checksum codec.Checksum, checksumType codec.ChecksumType) {
 	r.setHeader("ETag", quoteETag(etag))
 	r.setChecksumHeaders(checksum, checksumType)
 	r.writeHeader(http.StatusOK)

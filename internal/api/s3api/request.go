@@ -16,8 +16,9 @@ import (
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/fair"
 	"skerry/internal/kv/client"
-	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 )
 
 // request is the state of one S3 request and its response.
@@ -190,22 +191,22 @@ func parseCount(name, text string, defaultValue int) (int, error) {
 	}
 	count, err := strconv.ParseUint(text, 10, strconv.IntSize-1)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %s=%q is not a non-negative integer", object.ErrInvalidArgument, name, text)
+		return 0, fmt.Errorf("%w: %s=%q is not a non-negative integer", s3error.ErrInvalidArgument, name, text)
 	}
 	return int(count), nil
 }
 
 // parsePageSize parses the parameter name and limits it to one page.
 func parsePageSize(name, text string) (int, error) {
-	count, err := parseCount(name, text, object.MaxPageEntries)
-	return min(count, object.MaxPageEntries), err
+	count, err := parseCount(name, text, codec.MaxPageEntries)
+	return min(count, codec.MaxPageEntries), err
 }
 
 func (r *request) parsePartNumber() (int, error) {
 	text := r.query.Get("partNumber")
 	number, err := strconv.Atoi(text)
-	if err != nil || number < 1 || number > object.MaxPartCount {
-		return 0, fmt.Errorf("%w: partNumber=%q is not an integer from 1 to %d", object.ErrInvalidArgument, text, object.MaxPartCount)
+	if err != nil || number < 1 || number > codec.MaxPartCount {
+		return 0, fmt.Errorf("%w: partNumber=%q is not an integer from 1 to %d", s3error.ErrInvalidArgument, text, codec.MaxPartCount)
 	}
 	return number, nil
 }

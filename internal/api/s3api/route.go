@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"strings"
 
-	"skerry/internal/object"
 	"skerry/internal/object/access"
+	"skerry/internal/object/s3error"
 )
 
 type resourceKind uint8
@@ -60,7 +60,7 @@ func (r *request) findOperation() (*operation, error) {
 	selected := route{method: r.http.Method, isCopy: r.header[copySourceHeader] != nil}
 	switch {
 	case r.bucket == "" && r.key != "":
-		return nil, fmt.Errorf("%w: the name is empty", object.ErrInvalidBucketName)
+		return nil, fmt.Errorf("%w: the name is empty", s3error.ErrInvalidBucketName)
 	case r.key != "":
 		selected.kind = objectResource
 	case r.bucket != "":

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
 
 type tag struct {
@@ -44,9 +44,9 @@ func (r *request) putTagging() error {
 	if unknown := cmp.Or(document.Unsupported, document.TagSet.Unsupported); unknown != nil {
 		return fmt.Errorf("%w: unknown element %s", errMalformedXML, unknown.XMLName.Local)
 	}
-	var tags []object.Pair
+	var tags []codec.Pair
 	for _, element := range document.TagSet.Tag {
-		tags = append(tags, object.Pair(element))
+		tags = append(tags, codec.Pair(element))
 	}
 	if r.key == "" {
 		return r.writeEmpty(http.StatusNoContent, r.storeTags(tags))
@@ -61,21 +61,21 @@ func (r *request) deleteTagging() error {
 	return r.writeEmpty(http.StatusNoContent, r.storeTags(nil))
 }
 
-func (r *request) loadTags() ([]object.Pair, error) {
+func (r *request) loadTags() ([]codec.Pair, error) {
 	if r.key != "" {
 		info, err := r.objects.StatObject(r.ctx, r.bucket, r.key)
 		return info.Tags, err
 	}
-	tags, err := r.objects.GetBucketTags(r.ctx, r.bucket)
+	tags, err := r.buckets.GetBucketTags(r.ctx, r.bucket)
 	if err == nil && len(tags) == 0 {
 		return nil, newError(http.StatusNotFound, "NoSuchTagSet", "the bucket has no tags")
 	}
 	return tags, err
 }
 
-func (r *request) storeTags(tags []object.Pair) error {
+func (r *request) storeTags(tags []codec.Pair) error {
 	if r.key != "" {
 		return r.objects.SetObjectTags(r.ctx, r.bucket, r.key, tags)
 	}
-	return r.objects.SetBucketTags(r.ctx, r.bucket, tags)
+	return r.buckets.SetBucketTags(r.ctx, r.bucket, tags)
 }

@@ -11,13 +11,14 @@ import (
 
 	"skerry/internal/api/admission"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
 
 const (
 	// maxXMLBytes holds 10,000 parts with checksums, or 1,000 keys of maximum length.
 	maxXMLBytes    = 8 << 20
 	maxXMLDepth    = 8
-	maxXMLElements = 10 * object.MaxPartCount
+	maxXMLElements = 10 * codec.MaxPartCount
 	// encoding/xml builds a whole token before returning it, at up to 30 bytes of memory
 	// for each byte of a tag, so the limit on a token must apply to its input.
 	maxXMLTokenBytes = 16 << 10

@@ -21,7 +21,6 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/pace"
-	"skerry/internal/object"
 )
 
 const (
@@ -36,12 +35,23 @@ const (
 	warningInterval = 10 * time.Minute
 )
 
+// Pass applies one version of a bucket's lifecycle rules to the keys of one set.
+type Pass interface {
+	// ExpirePage deletes the expired objects or uploads of the next page, and returns their names, also together with an error.
+	ExpirePage(ctx context.Context) (deleted []recordname.Name, err error)
+	// IsDone reports whether no page remains.
+	IsDone() bool
+}
+
 // Options are the dependencies of a Scheduler.
 type Options struct {
-	Sets    *quorum.Sets
-	Objects *object.Service
-	Gate    *format.Gate
-	Pacer   *pace.Pacer
+	Sets *quorum.Sets
+	// ListRuleRevisions returns, by bucket, a revision that changes with the bucket's lifecycle rules.
+	ListRuleRevisions func(ctx context.Context) (map[string]string, error)
+	// BeginPass starts to apply the current rules of bucket to the keys of set.
+	BeginPass func(ctx context.Context, set int, bucket string) (Pass, error)
+	Gate      *format.Gate
+	Pacer     *pace.Pacer
 	// ObserveDeletion is called for each object or upload that this server deletes.
 	ObserveDeletion func(recordname.Name)
 	Logger          *slog.Logger
@@ -67,8 +77,8 @@ type jobKey struct {
 type job struct {
 	jobKey
 	dueAt  time.Time
-	pass   *object.LifecyclePass // nil between passes
-	worked time.Duration         // in the current pass
+	pass   Pass          // nil between passes
+	worked time.Duration // in the current pass
 }
 
 // StartScheduler returns a running Scheduler.
@@ -114,7 +124,7 @@ func (s *Scheduler) refreshJobs(ctx context.Context) error {
 		s.jobs = nil
 		return nil
 	}
-	revisions, err := s.options.Objects.ListConfigurations(ctx, recordname.KindLifecycle)
+	revisions, err := s.options.ListRuleRevisions(ctx)
 	if err != nil {
 		return fmt.Errorf("list the buckets with rules: %w", err)
 	}
@@ -180,7 +190,7 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 
 func (s *Scheduler) expirePage(ctx context.Context, j *job) error {
 	if j.pass == nil {
-		pass, err := s.options.Objects.BeginLifecyclePass(ctx, j.set, j.bucket)
+		pass, err := s.options.BeginPass(ctx, j.set, j.bucket)
 		if err != nil {
 			return err
 		}

@@ -116,7 +116,7 @@ func (b *batch) dropReferenced(ctx context.Context, rewrite bool) {
 		for index, due := range object.candidates {
 			infos[index] = due.ExtentInfo
 		}
-		isReferenced, err := b.Objects.CheckReferences(ctx, infos, rewrite)
+		isReferenced, err := b.References.CheckReferences(ctx, infos, rewrite)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
-	"skerry/internal/object"
+	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 )
 
@@ -222,7 +222,7 @@ func (f *Finder) matchesPartCount(objectName string, owners map[disk.ExtentID]st
 		return false
 	}
 	value, err := record.ParseValue(versions[0])
-	return err == nil && object.MatchesPartCount(value, maps.Keys(owners))
+	return err == nil && reference.MatchesPartCount(value, maps.Keys(owners))
 }
 
 // removeReferenced deletes from owners the extents that the local records of the

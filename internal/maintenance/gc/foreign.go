@@ -102,7 +102,7 @@ func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate)
 		b.Pacer.WaitForMoveBytes(ctx, b.Pacer.DutyCycle(b.Set.Index), size)
 	}
 	for _, name := range local.RemoveDuplicates(names) {
-		if err := b.Objects.RelocateRecord(ctx, name, admitCopy); err != nil {
+		if err := b.References.RelocateRecord(ctx, name, admitCopy); err != nil {
 			return err
 		}
 	}

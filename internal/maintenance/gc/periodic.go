@@ -42,8 +42,8 @@ func (e *Expirer) RunExpiryStep(ctx context.Context) (time.Duration, error) {
 	if !e.waitForTurn(ctx, min(e.UploadExpiry/2, maxExpiryInterval)) {
 		return 0, nil
 	}
-	stats, err := e.Objects.ExpireUploads(ctx, e.Set.Index, e.UploadExpiry)
-	e.ExpiredUploads.Add(uint64(stats.ExpiredCount))
+	expiredCount, err := e.ExpireUploads(ctx, e.Set.Index, e.UploadExpiry)
+	e.ExpiredUploads.Add(uint64(expiredCount))
 	return 0, err
 }
 

@@ -15,7 +15,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/scrub"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
 
@@ -120,7 +120,7 @@ type SweepRequest struct {
 // their number. Status.Sweep.PendingRequests reports when they have finished.
 func (s *Supervisor) StartSweep(request SweepRequest) (startedCount int, err error) {
 	if request.Bucket != "" || request.Key != "" {
-		if err := object.ValidateBucketName(request.Bucket); err != nil {
+		if err := codec.ValidateBucketName(request.Bucket); err != nil {
 			return 0, fmt.Errorf("sweep bucket=%q key=%q: %w", request.Bucket, request.Key, err)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/pace"
-	"skerry/internal/object"
+	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 )
 
@@ -31,7 +31,9 @@ type Services struct {
 	Records       *kv.Service
 	Extents       *extentclient.Client
 	Reconstructor *extentrepair.Reconstructor
-	Objects       *object.Service
+	References    *reference.Tracker
+	// ExpireUploads aborts the uploads of set that have received no part for maxIdle.
+	ExpireUploads func(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error)
 	Pacer         *pace.Pacer
 	Logger        *slog.Logger
 }
@@ -104,7 +106,7 @@ func (d *Disk) SaveState(name string, value []byte) error {
 func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents bool) {
 	parsed, isValid := recordname.Parse(name)
 	if isValid && parsed.Kind == recordname.KindPart {
-		return d.Objects.LocateObject(parsed.Bucket, parsed.Key).Name, true
+		return d.References.LocateObject(parsed.Bucket, parsed.Key).Name, true
 	}
 	return name, isValid && parsed.Kind == recordname.KindObject
 }

@@ -8,7 +8,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 	"skerry/internal/kv/record"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
 
@@ -77,7 +77,7 @@ func (d *Disk) prefetchData(ctx context.Context, versions [][]*layoutVersion) {
 	var values []*record.Value
 	for _, recordVersions := range versions {
 		for _, version := range recordVersions {
-			if object.NeedsData(version.value) {
+			if codec.NeedsData(version.value) {
 				refs = append(refs, version.ShardRef)
 				values = append(values, &version.value)
 			}
@@ -92,15 +92,15 @@ func (d *Disk) prefetchData(ctx context.Context, versions [][]*layoutVersion) {
 
 func (d *Disk) listExtents(ctx context.Context, version *layoutVersion) (extents []extent.Extent, err error) {
 	value := version.value
-	if object.NeedsData(value) && value.Data == nil {
+	if codec.NeedsData(value) && value.Data == nil {
 		// This read also uses the local shard, and reports why it fails.
 		value, err = d.Records.ReadVersion(ctx, d.MakeKey(version.Key), version.Record)
 	}
 	if err != nil {
 		return nil, err
 	}
-	extents, err = object.ListExtents(version.Key, value)
+	extents, err = codec.ListExtents(version.Key, value)
 	// During a move, the former owner's records keep the extents that are still there healed.
-	initialSet := d.Objects.LocateInitialSet(version.Key)
+	initialSet := d.References.LocateInitialSet(version.Key)
 	return slices.DeleteFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != d.Set.Index }), err
 }

@@ -13,7 +13,6 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/object/access"
 )
 
 const (
@@ -23,11 +22,17 @@ const (
 	refreshInterval = 10 * time.Second
 )
 
+// KeyTable is the table of access keys, which a Controller hands over to other sets.
+type KeyTable interface {
+	// CopyTableToNextSets makes layout.NextKeyTableSets hold every acknowledged update.
+	CopyTableToNextSets(ctx context.Context, layout *topology.Topology) error
+}
+
 // ControllerOptions holds the services of one server.
 type ControllerOptions struct {
 	Record      *Record
 	Transport   *transport.Transport
-	Keys        *access.KeyStore
+	Keys        KeyTable
 	GetStatus   func(context.Context) *health.ClusterStatus
 	HasOpenDisk func() bool
 	// Machine is this server's entry in its own configuration.

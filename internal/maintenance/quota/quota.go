@@ -6,6 +6,7 @@ package quota
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,8 +17,11 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/worker"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
+
+// ErrExceeded reports a write that would take its bucket over its quota.
+var ErrExceeded = errors.New("bucket quota exceeded")
 
 const (
 	// The cost of a measurement grows with the number of quotas, and so does its interval.
@@ -34,7 +38,7 @@ const (
 // Options are the dependencies of an Enforcer.
 type Options struct {
 	ListQuotas   func(context.Context) (map[string]int64, error)
-	MeasureUsage func(ctx context.Context, buckets []string) (map[string]object.Usage, error)
+	MeasureUsage func(ctx context.Context, buckets []string) (map[string]codec.Usage, error)
 	Logger       *slog.Logger
 }
 
@@ -134,7 +138,7 @@ func (e *Enforcer) waitForMeasurement(ctx context.Context, minNumber uint64) {
 	}
 }
 
-// AdmitWrite counts size bytes against the quota of bucket, or returns object.ErrQuotaExceeded.
+// AdmitWrite counts size bytes against the quota of bucket, or returns ErrExceeded.
 func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) error {
 	if e.reserveBytes(bucket, size) == nil {
 		return nil
@@ -152,7 +156,7 @@ func (e *Enforcer) reserveBytes(bucket string, size int64) error {
 	for {
 		used := limited.usedBytes.Load()
 		if size > limited.maxBytes-used {
-			return fmt.Errorf("%w: %d bytes are in use, the write has %d, and the quota is %d", object.ErrQuotaExceeded, used, size, limited.maxBytes)
+			return fmt.Errorf("%w: %d bytes are in use, the write has %d, and the quota is %d", ErrExceeded, used, size, limited.maxBytes)
 		}
 		if limited.usedBytes.CompareAndSwap(used, used+size) {
 			return nil

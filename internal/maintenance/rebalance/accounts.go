@@ -8,7 +8,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/kv/client"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
 
@@ -29,7 +29,7 @@ func countExportedEntries(cursor *rebalancepb.Cursor, entries []client.ExportedE
 			continue
 		}
 		cursor.LastCountedName = []byte(entry.Key.Name)
-		account, size := object.MeasureRecord(entry.Key.Name, entry.Newest)
+		account, size := codec.MeasureRecord(entry.Key.Name, entry.Newest)
 		if account != "" && cursor.Accounts[account] == nil && len(cursor.Accounts) < maxCursorAccountCount {
 			cursor.Accounts[account] = &rebalancepb.Totals{}
 		}
@@ -49,7 +49,7 @@ type dropCounter struct {
 }
 
 func (c *dropCounter) addRecord(moveNumber uint64, name string, newest disk.Record) {
-	account, size := object.MeasureRecord(name, newest)
+	account, size := codec.MeasureRecord(name, newest)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.moveNumber != moveNumber {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/testutil/memnet"
 )
 
@@ -29,14 +29,14 @@ func TestMovingObjectsCountOnce(t *testing.T) {
 		keys := f.putKeysOfFirstSet(objectCount, objectSize)
 		f.uploadParts(keys[0], make([]byte, partSize))
 		f.WaitUntilHealthy()
-		expected := object.Usage{ObjectCount: objectCount, ObjectBytes: objectCount * objectSize, UploadBytes: partSize}
+		expected := codec.Usage{ObjectCount: objectCount, ObjectBytes: objectCount * objectSize, UploadBytes: partSize}
 		// The destination is read first, so that an import between the two reads cannot count twice.
-		measureUsage := func() (usage object.Usage) {
+		measureUsage := func() (usage codec.Usage) {
 			node := f.Nodes[0]
 			for _, set := range []int{1, 0} {
 				accounts, err := node.Mover.ReadAccounts(f.ctx, node.Replicas.Store(set))
 				require.NoError(f, err)
-				usage = usage.Add(object.SumAccounts(accounts)[bucket])
+				usage = usage.Add(codec.SumAccounts(accounts)[bucket])
 			}
 			return usage
 		}
@@ -66,10 +66,10 @@ func TestImportedUploadCountsOnce(t *testing.T) {
 		entries, _, err := f.Nodes[0].Records.ScanMove(f.ctx, &move, "", 10)
 		require.NoError(f, err)
 		for _, entry := range entries {
-			_, err := f.getObjects().ImportRecord(f.ctx, entry.Key.Name)
+			_, err := f.GetRunningNode().References.ImportRecord(f.ctx, entry.Key.Name)
 			require.NoError(f, err)
 		}
-		uploads, err := f.getObjects().MeasureUploads(f.ctx)
+		uploads, err := f.GetRunningNode().Uploads.MeasureUploads(f.ctx)
 		require.NoError(f, err)
 		require.Equal(f, 1, uploads[bucket].UploadCount)
 		require.EqualValues(f, len("part"), uploads[bucket].Bytes)

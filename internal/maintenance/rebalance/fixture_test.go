@@ -11,6 +11,8 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -35,7 +37,7 @@ func runWithCluster(t *testing.T, options testnode.Options, test func(*fixture))
 	options.Heal = heal.Settings{GarbageGrace: time.Second}
 	virtualtime.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, Cluster: testnode.Start(t, options), ctx: t.Context()}
-		require.NoError(f, f.getObjects().CreateBucket(f.ctx, bucket))
+		require.NoError(f, f.GetRunningNode().Buckets.CreateBucket(f.ctx, bucket))
 		test(f)
 	})
 }
@@ -48,7 +50,7 @@ func runWithoutMovers(t *testing.T, test func(*fixture)) {
 	})
 }
 
-func (f *fixture) getObjects() *object.Service { return f.GetRunningNode().Objects }
+func (f *fixture) getObjects() *object.Store { return f.GetRunningNode().Objects }
 
 func (f *fixture) stopMovers() {
 	for _, node := range f.Nodes {
@@ -100,28 +102,28 @@ func (f *fixture) putObject(key string, content []byte) {
 	require.NoError(f, err)
 }
 
-func (f *fixture) uploadParts(key string, contents ...[]byte) object.CompleteRequest {
-	upload, err := f.getObjects().CreateUpload(f.ctx, object.CreateUploadRequest{Bucket: bucket, Key: key})
+func (f *fixture) uploadParts(key string, contents ...[]byte) multipart.CompleteRequest {
+	upload, err := f.GetRunningNode().Uploads.CreateUpload(f.ctx, multipart.CreateUploadRequest{Bucket: bucket, Key: key})
 	require.NoError(f, err)
-	request := object.CompleteRequest{UploadRef: upload.UploadRef}
+	request := multipart.CompleteRequest{UploadRef: upload.UploadRef}
 	for _, content := range contents {
 		f.appendPart(&request, content)
 	}
 	return request
 }
 
-func (f *fixture) appendPart(request *object.CompleteRequest, content []byte) {
-	part, err := f.getObjects().PutPart(f.ctx, request.UploadRef, len(request.Parts)+1, newBody(content))
+func (f *fixture) appendPart(request *multipart.CompleteRequest, content []byte) {
+	part, err := f.GetRunningNode().Uploads.PutPart(f.ctx, request.UploadRef, len(request.Parts)+1, newBody(content))
 	require.NoError(f, err)
-	request.Parts = append(request.Parts, object.CompletedPart{Number: part.Number, ETag: part.ETag})
+	request.Parts = append(request.Parts, multipart.CompletedPart{Number: part.Number, ETag: part.ETag})
 }
 
-func (f *fixture) completeUpload(request object.CompleteRequest) {
-	_, err := f.getObjects().CompleteUpload(f.ctx, request)
+func (f *fixture) completeUpload(request multipart.CompleteRequest) {
+	_, err := f.GetRunningNode().Uploads.CompleteUpload(f.ctx, request)
 	require.NoError(f, err)
 }
 
-func (f *fixture) requireContent(key string, expected []byte) object.Info {
+func (f *fixture) requireContent(key string, expected []byte) codec.Info {
 	found, err := f.getObjects().GetObject(f.ctx, object.GetRequest{Bucket: bucket, Key: key})
 	require.NoError(f, err, "key=%q", key)
 	var actual bytes.Buffer
@@ -146,7 +148,7 @@ func (f *fixture) requireExtentsInOwner(key string) {
 	located := f.getObjects().LocateObject(bucket, key)
 	value, err := f.GetRunningNode().Records.Get(f.ctx, located, true)
 	require.NoError(f, err)
-	extents, err := object.ListExtents(located.Name, value)
+	extents, err := codec.ListExtents(located.Name, value)
 	require.NoError(f, err)
 	require.NotEmpty(f, extents)
 	for _, e := range extents {

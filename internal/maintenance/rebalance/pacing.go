@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"skerry/internal/object"
+	"skerry/internal/object/reference"
 )
 
 const (
@@ -55,7 +55,7 @@ func (p *importPass) throttleImports(ctx context.Context, batchSize int, worked 
 
 // newCopyThrottle paces the relocation of one record. Hard disks are the limit of a copy, and tolerate the
 // rate of a rebuild. On flash, the limit is this server's CPU or link, so the copy also keeps its share of the time.
-func (p *importPass) newCopyThrottle() object.AdmitCopy {
+func (p *importPass) newCopyThrottle() reference.AdmitCopy {
 	resumedAt := time.Now()
 	return func(ctx context.Context, size int64) {
 		var worked time.Duration

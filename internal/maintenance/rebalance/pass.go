@@ -121,7 +121,7 @@ func (p *importPass) moveRecords(ctx context.Context, names []string) error {
 		batch := names[start:min(start+p.selectBatchSize(), len(names))]
 		startTime := time.Now()
 		err := forEachRecord(batch, len(batch), func(index int) (err error) {
-			needsRelocation[start+index], err = p.Objects.ImportRecord(ctx, batch[index])
+			needsRelocation[start+index], err = p.References.ImportRecord(ctx, batch[index])
 			return err
 		})
 		p.throttleImports(ctx, len(batch), time.Since(startTime))
@@ -136,7 +136,7 @@ func (p *importPass) moveRecords(ctx context.Context, names []string) error {
 		}
 		throttleCopy := p.newCopyThrottle()
 		defer throttleCopy(ctx, 0) // for the last piece
-		return p.Objects.RelocateRecord(ctx, names[index], throttleCopy)
+		return p.References.RelocateRecord(ctx, names[index], throttleCopy)
 	})
 }
 

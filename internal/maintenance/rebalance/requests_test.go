@@ -18,6 +18,9 @@ import (
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
+	buckets "skerry/internal/object/bucket"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testnode"
@@ -46,7 +49,7 @@ func TestUploadThatOutlastsAMoveIsCopied(t *testing.T) {
 
 func TestObjectInheritsPartsFromBothSets(t *testing.T) {
 	runWithoutMovers(t, func(f *fixture) {
-		first, last := testbytes.Generate(1, object.MinPartBytes), testbytes.Generate(2, 1000)
+		first, last := testbytes.Generate(1, codec.MinPartBytes), testbytes.Generate(2, 1000)
 		request := f.uploadParts("key", first)
 		move := f.startMove("key")
 		f.appendPart(&request, last)
@@ -85,17 +88,17 @@ func TestCompletionThatOverlapsARelocationLeavesNoExtentBehind(t *testing.T) {
 			parts, _, err := f.Nodes[0].Records.Scan(f.ctx, record.ScanRequest{Prefix: recordname.FormatPartPrefix(bucket, request.Key), Limit: 1})
 			require.NoError(f, err)
 			var completion errgroup.Group
-			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, parts[0].Key.Name, func(context.Context, int64) {
+			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, parts[0].Key.Name, func(context.Context, int64) {
 				completion.Go(func() error {
-					_, err := f.Nodes[slowServer].Objects.CompleteUpload(f.ctx, request)
+					_, err := f.Nodes[slowServer].Uploads.CompleteUpload(f.ctx, request)
 					return err
 				})
 				time.Sleep(time.Duration(round) * linkDelay)
 			}))
 			objectName := f.getObjects().LocateObject(bucket, request.Key).Name
-			_, err = f.getObjects().ImportRecord(f.ctx, objectName)
+			_, err = f.GetRunningNode().References.ImportRecord(f.ctx, objectName)
 			require.NoError(f, err)
-			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}))
+			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}))
 			require.NoError(f, completion.Wait())
 			f.requireExtentsInOwner(request.Key)
 		}
@@ -149,7 +152,7 @@ func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
 		content := testbytes.Generate(1, extentSize)
 		f.putObject("key", content)
 		move := f.startMove("key")
-		needsRelocation, err := f.getObjects().ImportRecord(f.ctx, f.getObjects().LocateObject(bucket, "key").Name)
+		needsRelocation, err := f.GetRunningNode().References.ImportRecord(f.ctx, f.getObjects().LocateObject(bucket, "key").Name)
 		require.NoError(f, err)
 		require.True(f, needsRelocation)
 		token, err := f.Nodes[0].Replicas.FenceMove(f.ctx, &move, move.Number)
@@ -165,12 +168,12 @@ func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
 func TestRelocationKeepsConcurrentChanges(t *testing.T) {
 	runWithoutMovers(t, func(f *fixture) {
 		content := testbytes.Generate(1, extentSize)
-		tags := []object.Pair{{Name: "stage", Value: "aligned"}}
+		tags := []codec.Pair{{Name: "stage", Value: "aligned"}}
 		relocateDuring := func(key string, change func()) {
 			f.putObject(key, content)
 			f.startMove(key)
 			name := f.getObjects().LocateObject(bucket, key).Name
-			require.NoError(f, f.getObjects().RelocateRecord(f.ctx, name, func(context.Context, int64) { change() }))
+			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, name, func(context.Context, int64) { change() }))
 		}
 		relocateDuring("tagged", func() { require.NoError(f, f.getObjects().SetObjectTags(f.ctx, bucket, "tagged", tags)) })
 		require.Equal(f, tags, f.requireContent("tagged", content).Tags)
@@ -186,13 +189,13 @@ func TestBucketDeletionByAnOutdatedServerCoversNewSets(t *testing.T) {
 	runWithCluster(t, testnode.Options{DisksPerServer: 1}, func(f *fixture) {
 		const deleted = "deleted"
 		node := f.Nodes[0]
-		outdated := object.NewService(object.Options{
+		outdated := buckets.NewCatalog(buckets.Options{
 			Layout: topology.NewTracker(node.Layout.Current()), LayoutRecord: node.LayoutRecord,
 			Records: node.Records, Logger: slog.New(slog.DiscardHandler),
 		})
 		f.AddServers(serverCount, 1)
 		f.WaitUntilSettled()
-		require.NoError(f, node.Objects.CreateBucket(f.ctx, deleted))
+		require.NoError(f, node.Buckets.CreateBucket(f.ctx, deleted))
 		require.NoError(f, outdated.DeleteBucket(f.ctx, deleted))
 
 		key := "key"
@@ -200,6 +203,6 @@ func TestBucketDeletionByAnOutdatedServerCoversNewSets(t *testing.T) {
 			key += "x"
 		}
 		_, err := node.Objects.PutObject(f.ctx, object.PutRequest{Bucket: deleted, Key: key, Body: newBody(nil)})
-		require.ErrorIs(f, err, object.ErrNoSuchBucket)
+		require.ErrorIs(f, err, s3error.ErrNoSuchBucket)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
+	"skerry/internal/object/codec"
 	"skerry/internal/server"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
@@ -32,7 +33,7 @@ func (f *fixture) sumWrittenBytes() (writtenBytes int) {
 
 func TestDataOfTheFirstFormatMovesToNewServers(t *testing.T) {
 	runWithCluster(t, testnode.Options{DisksPerServer: 2, FormatVersion: format.Version1}, func(f *fixture) {
-		first, last := testbytes.Generate(1, object.MinPartBytes), testbytes.Generate(2, 1000)
+		first, last := testbytes.Generate(1, codec.MinPartBytes), testbytes.Generate(2, 1000)
 		contents := map[string][]byte{"multipart": slices.Concat(first, last)}
 		f.completeUpload(f.uploadParts("multipart", first, last))
 		for index := range 24 {
@@ -40,16 +41,16 @@ func TestDataOfTheFirstFormatMovesToNewServers(t *testing.T) {
 			contents[key] = testbytes.Generate(index, []int{0, 1000, extentSize}[index%3])
 			f.putObject(key, contents[key])
 		}
-		infos := map[string]object.Info{}
+		infos := map[string]codec.Info{}
 		for key, content := range contents {
 			infos[key] = f.requireContent(key, content)
 		}
 		openUpload := f.uploadParts("open", last)
-		tags := []object.Pair{{Name: "team", Value: "storage"}}
-		require.NoError(f, f.getObjects().SetBucketTags(f.ctx, bucket, tags))
+		tags := []codec.Pair{{Name: "team", Value: "storage"}}
+		require.NoError(f, f.GetRunningNode().Buckets.SetBucketTags(f.ctx, bucket, tags))
 		_, err := f.Nodes[0].Admin.FinalizeUpgrade(f.ctx, admin.FinalizeRequest{FormatVersion: format.Newest})
 		require.NoError(f, err)
-		require.NoError(f, f.getObjects().SetQuota(f.ctx, bucket, new(int64(1<<40))))
+		require.NoError(f, f.GetRunningNode().Buckets.SetQuota(f.ctx, bucket, new(int64(1<<40))))
 
 		added := f.AddServers(serverCount, 1)
 		f.WaitUntilSettled()
@@ -73,18 +74,18 @@ func TestDataOfTheFirstFormatMovesToNewServers(t *testing.T) {
 		for key, content := range contents {
 			require.Equal(f, infos[key], f.requireContent(key, content), "key=%q", key)
 		}
-		listing, err := f.getObjects().ListObjects(f.ctx, object.ListRequest{Bucket: bucket, Limit: object.MaxPageEntries})
+		listing, err := f.getObjects().ListObjects(f.ctx, object.ListRequest{Bucket: bucket, Limit: codec.MaxPageEntries})
 		require.NoError(f, err)
 		require.Len(f, listing.Objects, len(contents))
 		_, parts, err := f.getObjects().GetObjectParts(f.ctx, bucket, "multipart")
 		require.NoError(f, err)
-		require.Equal(f, []object.Part{{Number: 1, Size: int64(len(first))}, {Number: 2, Size: int64(len(last))}}, parts)
+		require.Equal(f, []codec.Part{{Number: 1, Size: int64(len(first))}, {Number: 2, Size: int64(len(last))}}, parts)
 		f.completeUpload(openUpload)
 		f.requireContent("open", last)
-		actualTags, err := f.getObjects().GetBucketTags(f.ctx, bucket)
+		actualTags, err := f.GetRunningNode().Buckets.GetBucketTags(f.ctx, bucket)
 		require.NoError(f, err)
 		require.Equal(f, tags, actualTags)
-		quotas, err := f.getObjects().ListQuotas(f.ctx)
+		quotas, err := f.GetRunningNode().Buckets.ListQuotas(f.ctx)
 		require.NoError(f, err)
 		require.Equal(f, map[string]int64{bucket: 1 << 40}, quotas)
 	})

@@ -184,7 +184,7 @@ func (r *Repairer) RecoverRecords(ctx context.Context, names []string) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	worker.RunConcurrently(names, recoveryConcurrency, func(_ int, name string) {
-		if err := r.Objects.RecoverRecord(ctx, r.MakeKey(name)); err != nil {
+		if err := r.References.RecoverRecord(ctx, r.MakeKey(name)); err != nil {
 			r.Logger.Debug("recovery ended", "name", name, "result", err)
 		}
 	})

@@ -16,7 +16,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
-	"skerry/internal/object"
+	"skerry/internal/object/codec"
 )
 
 const (
@@ -194,7 +194,7 @@ func (r *CreateRequest) validate() error {
 		return fmt.Errorf("description has %d bytes, maximum %d", len(r.Description), maxDescriptionBytes)
 	}
 	for _, bucket := range r.Buckets {
-		if err := object.ValidateBucketName(bucket); err != nil {
+		if err := codec.ValidateBucketName(bucket); err != nil {
 			return fmt.Errorf("bucket %q: %w", bucket, err)
 		}
 	}

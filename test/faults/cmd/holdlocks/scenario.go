@@ -92,7 +92,7 @@ func (s *scenario) createBucket(ctx context.Context) error {
 		}
 	}
 	defer clock.Sleep(ctx, settleTime)
-	return retryUntilSuccess(ctx, func() error { return s.Objects.CreateBucket(ctx, bucket) })
+	return retryUntilSuccess(ctx, func() error { return s.Buckets.CreateBucket(ctx, bucket) })
 }
 
 func (s *scenario) stayIdle(ctx context.Context) error {

@@ -65,8 +65,8 @@ var moveMutations = []mutation{
 		replacement: "return nil", violations: "linearizability", schedule: "returningSlot",
 	},
 	{
-		name: "upload-relocation", directory: "object", function: "commitInSet",
-		original: "s.confirmInOwner(ctx, target, ", replacement: "s.extents.Confirm(ctx, set, ",
+		name: "upload-relocation", directory: "object/reference", function: "commitInSet",
+		original: "w.ConfirmInOwner(ctx, target, ", replacement: "w.extents.Confirm(ctx, set, ",
 		violations: "redundancy", schedule: "uploadDuringMove",
 	},
 	{
@@ -78,12 +78,12 @@ var moveMutations = []mutation{
 		original: "move.Source, ", replacement: "", violations: "listing", schedule: "completionDuringMove",
 	},
 	{
-		name: "scopes-of-all-sets", directory: "object", function: "closeScopes",
+		name: "scopes-of-all-sets", directory: "object/bucket", function: "closeScopes",
 		original: "layout.ListServingSets()", replacement: "layout.ListServingSets()[:1]", violations: "linearizability",
 	},
 	{
-		name: "relocation-condition", directory: "object", function: "swapBatch",
-		original: "target.condition.IfVersion = stored.version", replacement: "", violations: "linearizability",
+		name: "relocation-condition", directory: "object/reference", function: "swapBatch",
+		original: "target.Condition.IfVersion = stored.Version", replacement: "", violations: "linearizability",
 	},
 	{
 		name: "epoch-check-of-disks", directory: "kv/voter", function: "FindRole",
@@ -185,8 +185,8 @@ var moveMutations = []mutation{
 		test: "kv:TestFenceTokenCoversEarlierSourcesOfASlot",
 	},
 	{
-		name: "parts-of-completions", directory: "object", function: "confirmMovingParts",
-		original: "bytes.Equal(a.content, b.content)", replacement: "bytes.Equal(nil, nil)",
+		name: "parts-of-completions", directory: "object/multipart", function: "confirmMovingParts",
+		original: "bytes.Equal(a.Content, b.Content)", replacement: "bytes.Equal(nil, nil)",
 		test: "maintenance/rebalance:TestCompletionThatOverlapsARelocationLeavesNoExtentBehind",
 	},
 	{
@@ -204,8 +204,8 @@ var moveMutations = []mutation{
 		test: "maintenance/rebalance:TestDownloadOutlastsAMove",
 	},
 	{
-		name: "layout-of-bucket-deletions", directory: "object", function: "closeScopes",
-		original: "s.layoutRecord.Refresh(ctx)", replacement: "s.layout.Current(), ctx.Err()",
+		name: "layout-of-bucket-deletions", directory: "object/bucket", function: "closeScopes",
+		original: "c.layoutRecord.Refresh(ctx)", replacement: "c.layout.Current(), ctx.Err()",
 		test: "maintenance/rebalance:TestBucketDeletionByAnOutdatedServerCoversNewSets",
 	},
 	{

@@ -1,0 +1,39 @@
+// Package bucket creates, lists and deletes buckets, and stores their tags, configurations and quotas.
+//
+// A bucket has a main record in one set and a copy of it, its scope, in every set. Disks accept an
+// object only while the scope is open, which keeps objects out of deleted buckets.
+// docs/object-format.md describes the protocol.
+package bucket
+
+import (
+	"log/slog"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
+	"skerry/internal/kv"
+)
+
+// Options are the dependencies of a Catalog.
+type Options struct {
+	Layout       *topology.Tracker
+	LayoutRecord topology.Updater
+	Records      *kv.Service
+	Gate         *format.Gate
+	Logger       *slog.Logger
+}
+
+// Catalog reads and changes the cluster's buckets. It has no state and no background goroutines.
+type Catalog struct {
+	layout       *topology.Tracker
+	layoutRecord topology.Updater
+	records      *kv.Service
+	gate         *format.Gate
+	logger       *slog.Logger
+}
+
+// NewCatalog returns a Catalog that is safe for concurrent use.
+func NewCatalog(options Options) *Catalog {
+	return &Catalog{
+		layout: options.Layout, layoutRecord: options.LayoutRecord, records: options.Records, gate: options.Gate, logger: options.Logger,
+	}
+}

@@ -1,0 +1,20 @@
+package bucket
+
+import (
+	"context"
+
+	"skerry/internal/object/codec"
+)
+
+// BeginDeletion runs a bucket's deletion until its scopes are closed, as on a
+// server that then stalls. finish runs the rest.
+func (c *Catalog) BeginDeletion(ctx context.Context, name string) (finish func() error, err error) {
+	bucket, err := c.readBucket(ctx, name)
+	if err == nil {
+		err = c.changeBucketState(ctx, name, &bucket, codec.BucketDeleting)
+	}
+	if err == nil {
+		err = c.closeScopes(ctx, name, bucket)
+	}
+	return func() error { return c.finishDeletion(ctx, name, bucket) }, err
+}

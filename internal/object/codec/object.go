@@ -1,0 +1,123 @@
+package codec
+
+import (
+	"fmt"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+// maxMetaLayoutBytes is the longest layout in Meta, which every disk indexes and
+// every listing transfers. A longer one is erasure-coded in Data.
+const maxMetaLayoutBytes = 96
+
+// ObjectRecord is the decoded record of an object or of a part.
+type ObjectRecord struct {
+	Info
+	Version      disk.Version
+	UploadDataID extent.DataID // identifies the upload, if PartCount > 0
+	HasLayout    bool
+	// Content is the layout if HasLayout, otherwise the body. It is empty if it
+	// is stored in Data and the record was read without Data.
+	Content       []byte
+	unknownFields []byte
+}
+
+// Encode returns the write that stores o. A part's layout always stays in Meta,
+// so that one scan returns everything that completion needs.
+func (o *ObjectRecord) Encode(kind recordname.Kind) record.Write {
+	const typicalMetaBytes = 32
+	write := record.Write{ETag: o.ETag, Data: o.Content, HasExtents: o.HasLayout}
+	meta := append(make([]byte, 0, typicalMetaBytes), formatVersion)
+	meta = appendChecksum(wire.AppendUvarint(meta, uint64(o.Size)), o.Checksum)
+	if o.HasLayout {
+		if meta = wire.AppendInt(meta, o.PartCount); o.PartCount > 0 {
+			meta = append(meta, o.UploadDataID[:]...)
+		}
+		var metaLayout []byte
+		if kind == recordname.KindPart || len(o.Content) <= maxMetaLayoutBytes {
+			metaLayout, write.Data = o.Content, nil
+		}
+		meta = wire.AppendBytes(meta, metaLayout)
+	}
+	write.Meta = append(appendMetadata(meta, o.Metadata), o.unknownFields...)
+	return write
+}
+
+// readSummary reads the leading fields of Meta, which suffice for a listing.
+func readSummary(d *wire.Decoder) (size int64, checksum Checksum) {
+	return int64(d.Int(MaxObjectBytes)), readChecksum(d)
+}
+
+// DecodeObject decodes the record of an object or of a part.
+func DecodeObject(value record.Value) (ObjectRecord, error) {
+	o := ObjectRecord{Version: value.Version, HasLayout: value.HasExtents, Content: value.Data}
+	o.ETag, o.ModTime = value.ETag, value.ModTime
+	d := newDecoder(value.Meta)
+	o.Size, o.Checksum = readSummary(d)
+	if o.HasLayout {
+		o.PartCount = d.Int(MaxPartCount)
+		if o.PartCount > 0 {
+			copy(o.UploadDataID[:], d.Fixed(len(o.UploadDataID)))
+		}
+		if metaLayout := d.Bytes(); len(metaLayout) > 0 {
+			o.Content = metaLayout
+		}
+	} else if o.Size != int64(value.DataSize) {
+		d.Fail()
+	}
+	o.Metadata = readMetadata(d)
+	o.unknownFields = readTaggedFields(d, nil)
+	return o, checkDecoded(d, recordname.KindObject)
+}
+
+// ParseLayout returns a view of Content. It requires HasLayout.
+func (o *ObjectRecord) ParseLayout() (Layout, error) {
+	return ParseLayout(o.Content, o.PartCount, o.Checksum.Algorithm)
+}
+
+// ListExtents returns the extents of o in order, and none for an inline object.
+func (o *ObjectRecord) ListExtents() ([]extent.Extent, error) {
+	if !o.HasLayout {
+		return nil, nil
+	}
+	parsed, err := o.ParseLayout()
+	if err != nil {
+		return nil, err
+	}
+	return parsed.ListExtents()
+}
+
+// DecodeSummary decodes what a listing shows of the object at key.
+func DecodeSummary(key string, value *record.Value, includesMetadata bool) (Summary, error) {
+	summary := Summary{Key: key, ETag: value.ETag, ModTime: value.ModTime}
+	d := newDecoder(value.Meta)
+	summary.Size, summary.Checksum = readSummary(d)
+	if !includesMetadata {
+		return summary, checkDecoded(d, recordname.KindObject)
+	}
+	stored, err := DecodeObject(*value)
+	summary.Metadata = new(stored.Metadata)
+	return summary, err
+}
+
+// NeedsData reports whether ListExtents needs value to be read with its Data.
+func NeedsData(value record.Value) bool { return value.HasExtents && value.DataSize > 0 }
+
+// ListExtents returns the extents that a record references.
+func ListExtents(name string, value record.Value) (extents []extent.Extent, err error) {
+	if !value.HasExtents {
+		return nil, nil
+	}
+	stored, err := DecodeObject(value)
+	if err == nil {
+		extents, err = stored.ListExtents()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list extents of record %q: %w", name, err)
+	}
+	return extents, nil
+}

@@ -1,0 +1,236 @@
+package multipart
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"skerry/internal/extent"
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/reference"
+	"skerry/internal/object/s3error"
+)
+
+// maxReencodeConcurrency bounds the parts that one completion re-encodes at once.
+const maxReencodeConcurrency = 4
+
+// CompleteUpload creates an object from uploaded parts without moving their data.
+// It succeeds only after the upload's record says so; repeating it then returns
+// the same result and writes nothing.
+func (c *Coordinator) CompleteUpload(ctx context.Context, request CompleteRequest) (info codec.Info, err error) {
+	etag, requestErr := request.computeETag()
+	err = recordio.RetryOnConflict(ctx, func() error {
+		upload, err := c.getSettledUpload(ctx, request.UploadRef)
+		if err = cmp.Or(err, requestErr); err != nil {
+			return err
+		}
+		if upload.State == codec.UploadOpen {
+			info, err = c.attemptCompletion(ctx, upload, &request, etag)
+			return err
+		}
+		if info = upload.Object; info.ETag != etag {
+			return fmt.Errorf("%w: it was completed with other parts", s3error.ErrNoSuchUpload)
+		}
+		return nil
+	})
+	return info, err
+}
+
+// attemptCompletion moves an open upload through UploadCompleting. It leaves the
+// upload in that state only if the outcome of a write is unknown.
+func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.UploadRecord, request *CompleteRequest, etag string) (codec.Info, error) {
+	write := client.ClientWrite{Key: c.objects.LocateObject(request.Bucket, request.Key), SentAfter: upload.GetCreationTime()}
+	ctx, err := c.records.BeginSlowClientWrite(ctx, write)
+	if err != nil {
+		return codec.Info{}, err
+	}
+	release := c.extents.Protect(upload.RecordKey.Set, upload.DataID)
+	defer release()
+	if err := c.changeUploadState(ctx, &upload, codec.UploadCompleting); err != nil {
+		return codec.Info{}, err
+	}
+	info, mayBeApplied, err := c.commitParts(ctx, &upload, request, etag)
+	cleanupContext, cancel := recordio.NewCleanupContext(ctx)
+	defer cancel()
+	if err == nil {
+		if err = c.markCompleted(cleanupContext, upload.RecordKey, info); err == nil {
+			c.cleanUpParts(ctx, upload.UploadRef)
+		}
+		return info, err
+	}
+	if mayBeApplied {
+		// The outcome can be determined only until the key is written again.
+		_ = c.recoverCompletion(cleanupContext, &upload)
+		return codec.Info{}, err
+	}
+	_ = c.changeUploadState(cleanupContext, &upload, codec.UploadOpen) // If this fails, recoverCompletion reopens the upload.
+	if errors.Is(err, extent.ErrNotDurable) {
+		// A disk has left, or garbage collection has fenced a part that was replaced after the scan.
+		return codec.Info{}, cmp.Or(c.reencodeParts(ctx, &upload), recordio.ErrConflict)
+	}
+	return codec.Info{}, c.buckets.TranslateObjectError(ctx, upload.Bucket, upload.RecordKey.Set, err)
+}
+
+// commitParts writes the object record, unless another request has taken over the upload.
+func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecord, request *CompleteRequest, etag string) (info codec.Info, mayBeApplied bool, err error) {
+	parts, err := c.readParts(ctx, upload.UploadRef, 0, codec.MaxPartCount)
+	if err == nil {
+		parts, err = request.selectParts(parts)
+	}
+	if err != nil {
+		// After a takeover the parts may be missing because the upload has been completed.
+		return info, false, cmp.Or(c.checkRevision(ctx, upload.RecordKey, upload.Revision), err)
+	}
+	stored, extents, err := request.assembleObject(upload, parts)
+	if err != nil {
+		return info, false, err
+	}
+	stored.ETag = etag
+	creationCondition := object.Condition{IfMatch: upload.IfMatch, IfNoneMatch: upload.IfNoneMatch}
+	condition, err := combineConditions(creationCondition.Convert(), request.Condition.Convert())
+	if err != nil {
+		return info, false, err
+	}
+	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), Condition: condition}
+	key, revision := upload.RecordKey, upload.Revision
+	stored.ModTime, err = c.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
+		if err := c.checkRevision(ctx, key, revision); err != nil {
+			return err
+		}
+		err := c.writer.ConfirmInOwner(ctx, target, extents)
+		if errors.Is(err, reference.ErrForeignExtents) {
+			return c.confirmMovingParts(ctx, request, parts, extents)
+		}
+		return err
+	})
+	return stored.Info, !reference.IsRefused(err) && !errors.Is(err, recordio.ErrConflict), err
+}
+
+// confirmMovingParts lets an object inherit extents that its parts still have in a former owner of
+// the slot. A move rewrites the object after it has relocated a part. That either fences this
+// completion or finds its result, unless this check follows the relocation and fails.
+func (c *Coordinator) confirmMovingParts(ctx context.Context, request *CompleteRequest, parts []codec.PartRecord, extents []extent.Extent) error {
+	current, err := c.readParts(ctx, request.UploadRef, 0, codec.MaxPartCount)
+	if err != nil {
+		return err
+	}
+	current, err = request.selectParts(current)
+	if err != nil || !slices.EqualFunc(parts, current, func(a, b codec.PartRecord) bool { return bytes.Equal(a.Content, b.Content) }) {
+		return recordio.ErrConflict
+	}
+	initialSet := c.layout.Current().LocateInitialSet(request.Bucket, request.Key)
+	extentsBySet := map[int][]extent.Extent{}
+	for _, e := range extents {
+		set := e.ResolveSet(initialSet)
+		extentsBySet[set] = append(extentsBySet[set], e)
+	}
+	for set, inSet := range extentsBySet {
+		if err := c.extents.Confirm(ctx, set, inSet); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// combineConditions returns the condition that holds if both do.
+func combineConditions(first, second record.Condition) (record.Condition, error) {
+	ifMatch, isMatchValid := selectStricterPattern(first.IfMatch, second.IfMatch, "", "*")
+	ifNoneMatch, isNoneMatchValid := selectStricterPattern(first.IfNoneMatch, second.IfNoneMatch, "")
+	if !isMatchValid || !isNoneMatchValid {
+		return record.Condition{}, fmt.Errorf("%w: the conditions of the upload's creation and of its completion differ", s3error.ErrInvalidRequest)
+	}
+	return record.Condition{IfMatch: ifMatch, IfNoneMatch: ifNoneMatch}, nil
+}
+
+// selectStricterPattern fails for two different patterns that are not in weakPatterns, which every other pattern implies.
+func selectStricterPattern(first, second string, weakPatterns ...string) (pattern string, isValid bool) {
+	for _, weak := range weakPatterns {
+		switch weak {
+		case first:
+			return second, true
+		case second:
+			return first, true
+		}
+	}
+	return first, first == second
+}
+
+// checkRevision returns ErrConflict unless the upload record at key still has revision.
+func (c *Coordinator) checkRevision(ctx context.Context, key record.Key, revision string) error {
+	current, err := recordio.ReadUpload(ctx, c.records, key)
+	if errors.Is(err, s3error.ErrNoSuchUpload) || err == nil && current.Revision != revision {
+		return recordio.ErrConflict
+	}
+	return err
+}
+
+// markCompleted records that the object was written, whichever request now owns the upload.
+func (c *Coordinator) markCompleted(ctx context.Context, key record.Key, info codec.Info) error {
+	return recordio.RetryOnConflict(ctx, func() error {
+		upload, err := recordio.ReadUpload(ctx, c.records, key)
+		if errors.Is(err, s3error.ErrNoSuchUpload) {
+			// The object was replaced, and the upload then reopened and aborted. Both must not report success.
+			return fmt.Errorf("%w: the upload was aborted during its completion", record.ErrUnavailable)
+		}
+		if err != nil || upload.State == codec.UploadCompleted {
+			return err
+		}
+		upload.Object = info
+		return c.changeUploadState(ctx, &upload, codec.UploadCompleted)
+	})
+}
+
+// recoverCompletion determines the outcome of a stalled completion. Its Confirm
+// step either follows the change of revision and fails, or precedes the rewrite of
+// the object record, which fences its write.
+func (c *Coordinator) recoverCompletion(ctx context.Context, upload *codec.UploadRecord) error {
+	upload.TakeoverCount = min(upload.TakeoverCount+1, codec.MaxTakeoverCount)
+	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
+		return err
+	}
+	current, err := c.writer.RewriteObject(ctx, c.objects.LocateObject(upload.Bucket, upload.Key))
+	switch {
+	case errors.Is(err, record.ErrNotFound):
+		return c.changeUploadState(ctx, upload, codec.UploadOpen)
+	case err != nil:
+		return err
+	case current.PartCount > 0 && current.UploadDataID == upload.DataID:
+		upload.Object = current.Info
+		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
+	default:
+		// The object may also have been written and then replaced. No client has been told so, and the parts
+		// were acknowledged, so they must stay. Another completion is then a new write, as a retried PUT is.
+		return c.changeUploadState(ctx, upload, codec.UploadOpen)
+	}
+}
+
+// reencodeParts replaces the extents that are no longer durable on enough disks.
+// Each result goes into the part's record, so that a retried request resumes the work.
+func (c *Coordinator) reencodeParts(ctx context.Context, upload *codec.UploadRecord) error {
+	parts, err := c.readParts(ctx, upload.UploadRef, 0, codec.MaxPartCount)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxReencodeConcurrency)
+	for _, part := range parts {
+		group.Go(func() error {
+			extents, err := part.ListExtents()
+			if err != nil {
+				return err
+			}
+			target := reference.Target{Bucket: upload.Bucket, Key: part.RecordKey, Condition: record.Condition{IfVersion: part.Version}, KeepModTime: true}
+			return recordio.ConvertToConflict(c.writer.CommitExtents(ctx, target, &part.ObjectRecord, extents))
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,48 @@
+// Package multipart implements S3 multipart uploads, from their creation to their completion, abort or expiry.
+//
+// An upload has one record, whose state changes only by compare-and-swap, and one record for each part.
+// A completion writes an object that references the parts' extents, and moves no data.
+// docs/object-format.md describes the protocol.
+package multipart
+
+import (
+	"log/slog"
+
+	"skerry/internal/cluster/topology"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/kv"
+	"skerry/internal/object"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/reference"
+)
+
+// Options are the dependencies of a Coordinator.
+type Options struct {
+	Layout  *topology.Tracker
+	Records *kv.Service
+	Extents *extentclient.Client
+	Buckets *bucket.Catalog
+	Writer  *reference.Writer
+	Objects *object.Store
+	Logger  *slog.Logger
+}
+
+// Coordinator executes the operations on uploads. It has no state and no background goroutines,
+// so any server can continue an upload that another one began.
+type Coordinator struct {
+	layout  *topology.Tracker
+	records *kv.Service
+	extents *extentclient.Client
+	buckets *bucket.Catalog
+	writer  *reference.Writer
+	objects *object.Store
+	logger  *slog.Logger
+}
+
+// NewCoordinator returns a Coordinator that is safe for concurrent use.
+func NewCoordinator(options Options) *Coordinator {
+	return &Coordinator{
+		layout: options.Layout, records: options.Records, extents: options.Extents,
+		buckets: options.Buckets, writer: options.Writer, objects: options.Objects, logger: options.Logger,
+	}
+}

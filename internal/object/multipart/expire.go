@@ -1,0 +1,134 @@
+package multipart
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/s3error"
+)
+
+// completionRetention is how long a completed upload answers a repeated completion.
+const completionRetention = time.Hour
+
+// UploadStats summarizes one ExpireUploads pass.
+type UploadStats struct {
+	OpenCount, ExpiredCount int
+	OpenBytes               int64 // size of the parts of open uploads
+}
+
+// ExpireUploads aborts the uploads of set that have received no part for maxIdle, by the clocks of a majority.
+// It also deletes the uploads of deleted buckets, old completed uploads, and
+// orphaned parts. It continues after a failed upload and returns the first error.
+func (c *Coordinator) ExpireUploads(ctx context.Context, set int, maxIdle time.Duration) (stats UploadStats, firstErr error) {
+	now, err := c.records.MajorityTime(set)
+	if err != nil {
+		return stats, err
+	}
+	for upload, err := range c.scanUploads(ctx, record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindUpload), Limit: codec.MaxPageEntries}) {
+		if err == nil {
+			err = c.expireUpload(ctx, &upload, now, maxIdle, &stats)
+		}
+		// These two errors mean that the upload has changed since the scan.
+		if !errors.Is(err, recordio.ErrConflict) && !errors.Is(err, s3error.ErrNoSuchUpload) {
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return stats, cmp.Or(firstErr, c.deleteOrphanedParts(ctx, set))
+}
+
+func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadRecord, now time.Time, maxIdle time.Duration, stats *UploadStats) error {
+	if upload.State == codec.UploadCompleted {
+		if now.Sub(upload.ModTime) < completionRetention {
+			return nil
+		}
+		return c.deleteUploadRecord(ctx, upload)
+	}
+	identity, err := c.buckets.FindBucket(ctx, upload.Bucket, upload.RecordKey.Set)
+	if errors.Is(err, s3error.ErrNoSuchBucket) || err == nil && identity.Generation != upload.Generation {
+		return c.deleteUploadRecord(ctx, upload)
+	}
+	if err != nil {
+		return err
+	}
+	size, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
+	if err != nil {
+		return err
+	}
+	cutoff := now.Add(-maxIdle)
+	if upload.ModTime.After(cutoff) || lastPartTime.After(cutoff) {
+		stats.OpenCount++
+		stats.OpenBytes += size
+		return nil
+	}
+	if upload.State == codec.UploadCompleting {
+		if err := c.recoverCompletion(ctx, upload); err != nil || upload.State == codec.UploadCompleted {
+			return err
+		}
+	}
+	if err := c.deleteIdleUpload(ctx, upload, cutoff); err != nil {
+		return err
+	}
+	stats.ExpiredCount++
+	c.logger.Info("multipart upload expired", "bucket", upload.Bucket, "key", upload.Key, "uploadID", upload.UploadID, "bytes", size)
+	return nil
+}
+
+// deleteIdleUpload deletes an open upload, or returns ErrConflict if it has a part newer than
+// cutoff. A new part does not change the upload's revision, so the compare-and-swap alone would
+// overlook it. No part is acknowledged in UploadCompleting, which makes a scan in that state final.
+func (c *Coordinator) deleteIdleUpload(ctx context.Context, upload *codec.UploadRecord, cutoff time.Time) error {
+	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
+		return err
+	}
+	_, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
+	if err != nil {
+		return err
+	}
+	if lastPartTime.After(cutoff) {
+		return cmp.Or(c.changeUploadState(ctx, upload, codec.UploadOpen), recordio.ErrConflict)
+	}
+	return c.deleteUploadRecord(ctx, upload)
+}
+
+func (c *Coordinator) summarizeParts(ctx context.Context, ref recordname.UploadRef) (size int64, lastPartTime time.Time, err error) {
+	parts, err := c.readParts(ctx, ref, 0, codec.MaxPartCount)
+	for _, part := range parts {
+		size += part.Size
+		if part.ModTime.After(lastPartTime) {
+			lastPartTime = part.ModTime
+		}
+	}
+	return size, lastPartTime, err
+}
+
+// deleteOrphanedParts deletes the parts of uploads that are completed or absent.
+// Both states are final, because upload IDs are never reused.
+func (c *Coordinator) deleteOrphanedParts(ctx context.Context, set int) error {
+	scan := record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindPart), Limit: 1}
+	for {
+		entries, _, err := c.records.Scan(ctx, scan)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		part, err := codec.DecodePart(entries[0].Key, entries[0].Value)
+		if err != nil {
+			return err
+		}
+		ref := part.Name.UploadRef
+		upload, err := recordio.ReadUpload(ctx, c.records, codec.LocateUpload(c.layout.Current(), ref))
+		if err != nil && !errors.Is(err, s3error.ErrNoSuchUpload) {
+			return err
+		}
+		if err != nil || upload.State == codec.UploadCompleted {
+			c.cleanUpParts(ctx, ref)
+		}
+		scan.StartAt = message.ComputePrefixEnd(ref.FormatName(recordname.KindPart))
+	}
+}

@@ -1,0 +1,114 @@
+package multipart
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/reference"
+	"skerry/internal/object/s3error"
+)
+
+// PutPart stores or replaces one part of an open upload.
+func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, partNumber int, body object.Body) (codec.Part, error) {
+	if err := codec.ValidatePartNumber(partNumber); err != nil {
+		return codec.Part{}, err
+	}
+	upload, err := c.getOpenUpload(ctx, ref)
+	if err != nil {
+		return codec.Part{}, err
+	}
+	body.Algorithm = cmp.Or(body.Algorithm, upload.Algorithm)
+	if upload.Algorithm != codec.ChecksumNone && body.Algorithm != upload.Algorithm {
+		return codec.Part{}, fmt.Errorf("%w: checksum algorithm %v, expected the upload's %v", s3error.ErrInvalidRequest, body.Algorithm, upload.Algorithm)
+	}
+	key := record.Key{Set: upload.RecordKey.Set, Name: ref.FormatPartName(partNumber)}
+	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{Key: key, SentAfter: upload.GetCreationTime()})
+	target := reference.Target{Bucket: ref.Bucket, Key: key, DataID: upload.DataID, PartNumber: partNumber}
+	info, err := c.objects.StorePart(ctx, target, body)
+	if err != nil {
+		return codec.Part{}, err
+	}
+	// A completion scans the parts after it leaves the open state. So if the upload
+	// is still open now, every completion sees this part.
+	if _, err = c.getOpenUpload(ctx, ref); errors.Is(err, s3error.ErrNoSuchUpload) {
+		_ = c.deleteParts(ctx, []codec.PartRecord{{RecordKey: key}}) // ExpireUploads deletes orphaned parts.
+	}
+	return codec.NewPart(partNumber, &info), err
+}
+
+// ListParts returns up to limit parts of an upload whose numbers exceed afterNumber.
+func (c *Coordinator) ListParts(ctx context.Context, ref recordname.UploadRef, afterNumber, limit int) (PartListing, error) {
+	upload, err := c.getOpenUpload(ctx, ref)
+	if err != nil {
+		return PartListing{}, err
+	}
+	limit = min(max(limit, 0), codec.MaxPageEntries)
+	parts, err := c.readParts(ctx, ref, min(max(afterNumber, 0), codec.MaxPartCount), limit+1)
+	if err != nil {
+		return PartListing{}, err
+	}
+	listing := PartListing{Upload: upload.Upload, Truncated: len(parts) > limit}
+	for _, part := range parts[:min(len(parts), limit)] {
+		listing.Parts = append(listing.Parts, codec.NewPart(part.Name.PartNumber, &part.Info))
+	}
+	return listing, nil
+}
+
+func (c *Coordinator) readParts(ctx context.Context, ref recordname.UploadRef, afterNumber, limit int) ([]codec.PartRecord, error) {
+	scan := record.ScanRequest{
+		IsSingleSlot: true, Prefix: ref.FormatName(recordname.KindPart),
+		StartAt: ref.FormatPartName(afterNumber + 1), Limit: min(limit, codec.MaxPageEntries),
+	}
+	var parts []codec.PartRecord
+	for part, err := range recordio.DecodeEntries(recordio.Scan(ctx, c.records, scan), codec.DecodePart) {
+		if err != nil {
+			return nil, err
+		}
+		if parts = append(parts, part); len(parts) == limit {
+			break
+		}
+	}
+	return parts, nil
+}
+
+func (c *Coordinator) deleteParts(ctx context.Context, parts []codec.PartRecord) error {
+	return cmp.Or(recordio.RunConcurrently(len(parts), func(index int) error {
+		_, err := c.records.Write(ctx, parts[index].RecordKey, record.Write{Delete: true})
+		return err
+	})...)
+}
+
+// cleanUpParts deletes the part records of a completed or aborted upload.
+func (c *Coordinator) cleanUpParts(ctx context.Context, ref recordname.UploadRef) {
+	ctx, cancel := recordio.NewCleanupContext(ctx)
+	defer cancel()
+	parts, err := c.readParts(ctx, ref, 0, codec.MaxPartCount)
+	if err == nil {
+		err = c.deleteParts(ctx, parts)
+	}
+	if err != nil {
+		c.logger.Debug("part records remain until the next expiry pass", "uploadID", ref.UploadID, "error", err)
+	}
+}
+
+// CopyPart stores a part with the bytes of source in sourceRange, or all of them if it is nil.
+func (c *Coordinator) CopyPart(ctx context.Context, ref recordname.UploadRef, partNumber int, source object.CopySource, sourceRange *object.Range) (codec.Part, error) {
+	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {
+		return codec.Part{}, fmt.Errorf("%w: a copy range needs a first and a last offset in ascending order", s3error.ErrInvalidArgument)
+	}
+	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{Key: record.Key{Set: codec.LocateUpload(c.layout.Current(), ref).Set, Name: ref.FormatPartName(partNumber)}})
+	body, closeBody, err := c.objects.OpenCopySource(ctx, source, sourceRange)
+	if err != nil {
+		return codec.Part{}, err
+	}
+	defer closeBody()
+	return c.PutPart(ctx, ref, partNumber, body)
+}

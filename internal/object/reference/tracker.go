@@ -1,0 +1,127 @@
+package reference
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
+	"skerry/internal/cluster/topology"
+	"skerry/internal/extent"
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv"
+	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/storage/disk"
+)
+
+// partCheckConcurrency lets the rewrites of many parts share a commit, which costs a seek on every disk.
+const partCheckConcurrency = 256
+
+// Tracker checks, recovers and relocates the references of existing records, without changing what
+// clients read. It has no state and no background goroutines.
+type Tracker struct {
+	layout  *topology.Tracker
+	records *kv.Service
+	writer  *Writer
+}
+
+// NewTracker returns a Tracker that commits through writer and is safe for concurrent use.
+func NewTracker(writer *Writer) *Tracker {
+	return &Tracker{layout: writer.layout, records: writer.records, writer: writer}
+}
+
+// LocateObject returns the key of an object's record in the current layout.
+func (t *Tracker) LocateObject(bucket, key string) record.Key {
+	return codec.LocateObject(t.layout.Current(), bucket, key)
+}
+
+// LocateInitialSet returns the argument of extent.Extent.ResolveSet for the extents of a record.
+func (t *Tracker) LocateInitialSet(recordName string) int {
+	name, _ := recordname.Parse(recordName)
+	return t.layout.Current().LocateInitialSet(name.Bucket, name.Key)
+}
+
+// CheckReferences reports whether a record references each of shards, whose
+// owners must be one object or its parts. Without rewrite, false is only a hint.
+// With rewrite, false is final for a shard that was fenced before the call. The records are those
+// of the set that owns the key now, wherever the shards are.
+func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
+	if len(shards) == 0 {
+		return nil, nil
+	}
+	owner, _ := recordname.Parse(string(shards[0].Owner))
+	objectKey := t.LocateObject(owner.Bucket, owner.Key)
+	var partNames []string
+	for _, shard := range shards {
+		name, isValid := recordname.Parse(string(shard.Owner))
+		if !isValid || name.Kind != recordname.KindObject && name.Kind != recordname.KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key {
+			return nil, fmt.Errorf("owner %q is not record %q or one of its parts: %w", shard.Owner, objectKey.Name, wire.ErrMalformed)
+		}
+		if name.Kind == recordname.KindPart {
+			partNames = append(partNames, string(shard.Owner))
+		}
+	}
+	slices.Sort(partNames)
+	partNames = slices.Compact(partNames)
+
+	var mutex sync.Mutex
+	referencedIDs := map[disk.ExtentID]bool{}
+	addReferences := func(recordName string) error {
+		extents, err := t.readExtents(ctx, record.Key{Set: objectKey.Set, Name: recordName}, rewrite)
+		if err != nil && !errors.Is(err, record.ErrNotFound) {
+			return fmt.Errorf("read the references of record %q: %w", recordName, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, e := range extents {
+			referencedIDs[e.ID] = true
+		}
+		return nil
+	}
+	// A completion writes the object before it deletes the parts. Reading the parts
+	// first therefore finds the reference in at least one of them.
+	partErrors := make([]error, len(partNames))
+	worker.RunConcurrently(partNames, partCheckConcurrency, func(index int, name string) { partErrors[index] = addReferences(name) })
+	if err := cmp.Or(partErrors...); err != nil {
+		return nil, err
+	}
+	if err := addReferences(objectKey.Name); err != nil {
+		return nil, err
+	}
+	isReferenced := make([]bool, len(shards))
+	for index, shard := range shards {
+		isReferenced[index] = referencedIDs[shard.ID]
+	}
+	return isReferenced, nil
+}
+
+// readExtents returns the extents of the current version of an object or part record.
+func (t *Tracker) readExtents(ctx context.Context, key record.Key, rewrite bool) ([]extent.Extent, error) {
+	if rewrite {
+		stored, err := t.writer.RewriteObject(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		return stored.ListExtents()
+	}
+	value, err := t.records.Get(ctx, key, false)
+	if err == nil && codec.NeedsData(value) {
+		value, err = t.records.Get(ctx, key, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return codec.ListExtents(key.Name, value)
+}
+
+// RecoverRecord commits or supersedes the unmarked versions of key. If an interrupted
+// DeleteBucket has left their scope closed, it first ends that deletion, as a client's write would.
+func (t *Tracker) RecoverRecord(ctx context.Context, key record.Key) error {
+	_, err := t.writer.rewriteRecord(ctx, key)
+	return err
+}

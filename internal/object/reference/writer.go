@@ -1,0 +1,164 @@
+// Package reference maintains the references from object and part records to extents.
+//
+// Only the records of a set keep its extents repaired and safe from garbage collection. A Writer
+// therefore adds a reference only to confirmed extents, and a Tracker lets background tasks check
+// references and move the extents after their key has moved to another set.
+package reference
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv"
+	"skerry/internal/kv/record"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/s3error"
+)
+
+// Options are the dependencies of a Writer.
+type Options struct {
+	Layout  *topology.Tracker
+	Records *kv.Service
+	Extents *extentclient.Client
+	Buckets *bucket.Catalog
+}
+
+// Writer commits object and part records. It has no state and no background goroutines.
+type Writer struct {
+	layout  *topology.Tracker
+	records *kv.Service
+	extents *extentclient.Client
+	buckets *bucket.Catalog
+}
+
+// NewWriter returns a Writer that is safe for concurrent use.
+func NewWriter(options Options) *Writer {
+	return &Writer{layout: options.Layout, records: options.Records, extents: options.Extents, buckets: options.Buckets}
+}
+
+// Target is the object or part record that a write replaces.
+type Target struct {
+	Bucket      string
+	Key         record.Key
+	Condition   record.Condition
+	KeepModTime bool
+	DataID      extent.DataID // for new extents
+	PartNumber  int           // 0 for an object
+	// ConfirmedToken is as in record.Write.
+	ConfirmedToken uint64
+}
+
+// GetKind returns KindObject or KindPart.
+func (t *Target) GetKind() recordname.Kind { return recordname.Kind(t.Key.Name[0]) }
+
+func (t *Target) getObjectKey() string {
+	name, _ := recordname.Parse(t.Key.Name)
+	return name.Key
+}
+
+// IsRefused reports whether err proves that a record write was not applied.
+func IsRefused(err error) bool {
+	return recordio.IsConditionFailure(err) || errors.Is(err, record.ErrOverloaded) || errors.Is(err, s3error.ErrNoSuchBucket) ||
+		errors.Is(err, extent.ErrNotDurable)
+}
+
+// CommitExtents writes stored with a layout of extents and sets its ModTime. Only the records of a set
+// keep its extents healed, so the extents are copied first if their slot has moved since they were written.
+func (w *Writer) CommitExtents(ctx context.Context, target Target, stored *codec.ObjectRecord, extents []extent.Extent) error {
+	err := w.commitInSet(ctx, target, stored, extents)
+	if !errors.Is(err, ErrForeignExtents) {
+		return err
+	}
+	relocation := w.beginRelocation(target, func(context.Context, int64) {})
+	defer relocation.end()
+	for _, e := range extents {
+		if err := relocation.copyExtent(ctx, e, target.PartNumber); err != nil {
+			return err
+		}
+	}
+	return w.CommitExtents(ctx, relocation.target, stored, relocation.substituteCopies(extents))
+}
+
+// commitInSet is CommitExtents for extents in target.Key.Set. If a disk has
+// left since an extent was written, the extent is re-encoded first.
+func (w *Writer) commitInSet(ctx context.Context, target Target, stored *codec.ObjectRecord, extents []extent.Extent) (err error) {
+	set := target.Key.Set
+	for reencodeCount := 0; ; reencodeCount++ {
+		committed := extents
+		stored.Content = codec.EncodeLayout(nil, codec.ChecksumNone, committed)
+		stored.ModTime, err = w.WriteObject(ctx, target, stored, func(ctx context.Context) error {
+			return w.ConfirmInOwner(ctx, target, committed)
+		})
+		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == w.layout.Current().Geometry.ParityCount {
+			return err
+		}
+		target.ConfirmedToken = 0
+		if extents, err = w.extents.Reencode(ctx, set, extents, []byte(target.Key.Name)); err != nil {
+			return err
+		}
+	}
+}
+
+// WriteObject writes stored to target, and opens the bucket's scope if necessary. confirm is
+// the record.Write.Confirm step. It may be nil if the write adds no reference to an extent.
+func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.ObjectRecord, confirm func(context.Context) error) (modTime time.Time, err error) {
+	write := stored.Encode(target.GetKind())
+	write.Condition, write.KeepModTime, write.Confirm = target.Condition, target.KeepModTime, confirm
+	write.ConfirmedToken = target.ConfirmedToken
+	write.OpenScope = w.buckets.NewScopeOpener(target.Bucket, target.getObjectKey())
+	err = w.buckets.RunInScope(ctx, target.Bucket, target.getObjectKey(), func() (err error) {
+		modTime, err = w.records.Write(ctx, target.Key, write)
+		return err
+	})
+	return modTime, err
+}
+
+// ErrForeignExtents reports that a key's slot has moved since its extents were written.
+var ErrForeignExtents = errors.New("an extent is not in the set that owns its key")
+
+// LocateOwner returns the set that owns the key of target now.
+func (w *Writer) LocateOwner(target Target) int {
+	return w.layout.Current().LocateSet(target.Bucket, target.getObjectKey())
+}
+
+// hasForeignExtents reports whether any of extents is outside the set owner.
+func (w *Writer) hasForeignExtents(target Target, owner int, extents []extent.Extent) bool {
+	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey())
+	return slices.ContainsFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != owner })
+}
+
+// ConfirmInOwner is the Confirm step of a write that adds extents to target. It may return ErrForeignExtents.
+func (w *Writer) ConfirmInOwner(ctx context.Context, target Target, extents []extent.Extent) error {
+	owner := w.LocateOwner(target)
+	if w.hasForeignExtents(target, owner, extents) {
+		return ErrForeignExtents
+	}
+	return w.extents.Confirm(ctx, owner, extents)
+}
+
+// RewriteObject fences every earlier write of key that has not been applied, and returns the record.
+func (w *Writer) RewriteObject(ctx context.Context, key record.Key) (codec.ObjectRecord, error) {
+	value, err := w.rewriteRecord(ctx, key)
+	if err != nil {
+		return codec.ObjectRecord{}, err
+	}
+	return codec.DecodeObject(value)
+}
+
+// rewriteRecord is kv.Service.Rewrite, and opens the scope of key if that is necessary.
+func (w *Writer) rewriteRecord(ctx context.Context, key record.Key) (value record.Value, err error) {
+	name, _ := recordname.Parse(key.Name)
+	err = w.buckets.RunInScope(ctx, name.Bucket, name.Key, func() (err error) {
+		value, err = w.records.Rewrite(ctx, key)
+		return err
+	})
+	return value, err
+}

@@ -1,0 +1,39 @@
+package reference_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/reference"
+	"skerry/internal/testutil/testobject"
+)
+
+func TestWriterReferencesOnlyExtentsInTheKeysSet(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		node := f.Writer
+		writer := reference.NewWriter(reference.Options{Layout: node.Layout, Records: node.Records, Extents: node.Extents, Buckets: node.Buckets})
+		target := reference.Target{Bucket: testobject.Bucket, Key: node.References.LocateObject(testobject.Bucket, "key")}
+		otherSet := 1 - target.Key.Set
+		data := f.GenerateData(testobject.ExtentSize)
+		stored := codec.ObjectRecord{Info: codec.Info{Size: int64(len(data))}, HasLayout: true}
+		extents, err := node.Extents.Write(f.Ctx, extentclient.WriteRequest{
+			Set: otherSet, DataID: extent.NewDataID(), Owner: []byte(target.Key.Name), Body: bytes.NewReader(data), Size: stored.Size,
+		})
+		require.NoError(f, err)
+
+		stored.Content = codec.EncodeLayout(nil, codec.ChecksumNone, extents)
+		_, err = writer.WriteObject(f.Ctx, target, &stored, func(ctx context.Context) error { return writer.ConfirmInOwner(ctx, target, extents) })
+		require.ErrorIs(f, err, reference.ErrForeignExtents)
+		f.RequireAbsent("key")
+
+		require.NoError(f, writer.CommitExtents(f.Ctx, target, &stored, extents))
+		defer f.Cluster.DetachSet(otherSet)()
+		f.RequireContent("key", data)
+	})
+}

@@ -1,0 +1,35 @@
+// Package s3error defines the errors of bucket, object and upload operations that have an S3 error code.
+package s3error
+
+import (
+	"errors"
+)
+
+// Errors that correspond to the S3 error code of the same name. Any other error
+// comes from object.Body.Reader, from a context, or from packages record and extent.
+// Callers classify all of them with errors.Is.
+var (
+	ErrBadDigest          = errors.New("checksum does not match the data")
+	ErrBucketNotEmpty     = errors.New("bucket is not empty")
+	ErrEntityTooLarge     = errors.New("size exceeds the maximum")
+	ErrEntityTooSmall     = errors.New("part size is below the minimum")
+	ErrIncompleteBody     = errors.New("body size differs from the declared size")
+	ErrInvalidArgument    = errors.New("invalid argument")
+	ErrInvalidBucketName  = errors.New("invalid bucket name")
+	ErrInvalidPart        = errors.New("invalid part")
+	ErrInvalidPartOrder   = errors.New("part numbers are not in ascending order")
+	ErrInvalidRange       = errors.New("range is not satisfiable")
+	ErrInvalidRequest     = errors.New("invalid request")
+	ErrInvalidTag         = errors.New("invalid tag")
+	ErrKeyTooLong         = errors.New("key is too long")
+	ErrMetadataTooLarge   = errors.New("metadata is too large")
+	ErrNoSuchBucket       = errors.New("bucket does not exist")
+	ErrNoSuchKey          = errors.New("key does not exist")
+	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
+	ErrNotModified        = errors.New("object is not modified")
+	ErrOperationAborted   = errors.New("a conflicting operation is in progress")
+	ErrPreconditionFailed = errors.New("precondition failed")
+)
+
+// ErrNoParts reports a CompleteUpload request with an empty part list. S3 answers MalformedXML.
+var ErrNoParts = errors.New("part list is empty")

@@ -1,0 +1,52 @@
+// Package object implements the semantics of S3 objects on top of records and extents, without HTTP:
+// reads, writes, copies, deletions, listings and expiry by lifecycle rules.
+//
+// It builds on packages codec, bucket and reference, in that order, and package multipart builds on it.
+// docs/object-format.md describes the stored formats and the protocols that span several records.
+package object
+
+import (
+	"context"
+
+	"skerry/internal/cluster/topology"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/kv"
+	"skerry/internal/kv/record"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/reference"
+)
+
+// Options are the dependencies of a Store.
+type Options struct {
+	Layout  *topology.Tracker
+	Records *kv.Service
+	Extents *extentclient.Client
+	Buckets *bucket.Catalog
+	Writer  *reference.Writer
+	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes.
+	AdmitWrite func(ctx context.Context, bucket string, size int64) error
+}
+
+// Store executes the S3 operations on objects. It has no state and no background goroutines.
+type Store struct {
+	layout     *topology.Tracker
+	records    *kv.Service
+	extents    *extentclient.Client
+	buckets    *bucket.Catalog
+	writer     *reference.Writer
+	admitWrite func(ctx context.Context, bucket string, size int64) error
+}
+
+// NewStore returns a Store that is safe for concurrent use.
+func NewStore(options Options) *Store {
+	return &Store{
+		layout: options.Layout, records: options.Records, extents: options.Extents,
+		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite,
+	}
+}
+
+// LocateObject returns the key of an object's record in the current layout.
+func (s *Store) LocateObject(bucket, key string) record.Key {
+	return codec.LocateObject(s.layout.Current(), bucket, key)
+}

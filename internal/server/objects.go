@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/maintenance/expiry"
+	"skerry/internal/maintenance/quota"
+	"skerry/internal/object"
+	"skerry/internal/object/bucket"
+	"skerry/internal/object/multipart"
+	"skerry/internal/object/reference"
+)
+
+// createObjectLayer builds the S3 semantics on n.Records and n.Extents.
+func (n *Node) createObjectLayer(logger *slog.Logger) {
+	n.Quotas = quota.NewEnforcer()
+	n.Buckets = bucket.NewCatalog(bucket.Options{
+		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, Logger: logger,
+	})
+	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
+	n.References = reference.NewTracker(writer)
+	n.Objects = object.NewStore(object.Options{
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, AdmitWrite: n.Quotas.AdmitWrite,
+	})
+	n.Uploads = multipart.NewCoordinator(multipart.Options{
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Logger: logger,
+	})
+}
+
+func (n *Node) listLifecycleRevisions(ctx context.Context) (map[string]string, error) {
+	return n.Buckets.ListConfigurations(ctx, recordname.KindLifecycle)
+}
+
+func (n *Node) beginLifecyclePass(ctx context.Context, set int, bucketName string) (expiry.Pass, error) {
+	return n.Objects.BeginLifecyclePass(ctx, set, bucketName)
+}
+
+func (n *Node) expireUploads(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error) {
+	stats, err := n.Uploads.ExpireUploads(ctx, set, maxIdle)
+	return stats.ExpiredCount, err
+}
