@@ -2,6 +2,7 @@
 
 One entry per design decision: the problem, the options, their measurements, and what failed. An entry describes the code at the time
 of its decision, and its figures often come from a busy machine. [docs/](../docs) describes the product as it is now.
+The first line of an entry says whether its decision is current, superseded or reverted.
 
 ## Locks and records
 
@@ -70,6 +71,7 @@ of its decision, and its figures often come from a busy machine. [docs/](../docs
 - [A PUT that races with DeleteBucket](object-bucket-deletion.md)
 - [Long layouts, and the cost of the object layer](object-layout.md)
 - [Atomic multipart completion](object-multipart.md)
+- [The packages of the object layer](object-packages.md)
 - [Admission control](s3-admission.md)
 - [Throughput far beyond saturation](overload-collapse.md)
 - [Idle and slow connections](s3-connections.md)

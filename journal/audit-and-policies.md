@@ -1,5 +1,7 @@
 # The audit log and key policies
 
+Status: current.
+
 ## Problem
 
 Nothing recorded who read or deleted an object, and every key that could write could delete its bucket. Both features sit on the path of

@@ -1,5 +1,7 @@
 # Baseline
 
+Status: superseded by [Measurements of the first storage format](first-format-results.md).
+
 The baseline is commit 80797c9c406e9bea01b206e7c872bb32ee1b9f59. Later versions are measured against it;
 `one-host-results.md` has the current ratios. It is not a release: its extent format and peer protocol are version 1, which later
 commits refuse.

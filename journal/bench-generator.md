@@ -1,5 +1,7 @@
 # The load generator's CPU cost and checks
 
+Status: current.
+
 ## CPU
 
 The generator shares 32 cores with the servers, so its budget was 60 µs per request. The first version, already with

@@ -1,5 +1,7 @@
 # MinIO on one host
 
+Status: current.
+
 MinIO RELEASE.2025-01-20, 16 servers x 4 disks on tmpfs, 32 AMD EPYC vCPUs, HTTP, unsigned payloads, no peer TLS.
 
 **These are single runs on a contended host.** Builds and tests ran beside them, and MinIO often got only 7 to 17

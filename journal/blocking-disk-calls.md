@@ -1,5 +1,7 @@
 # Disk calls and the Go scheduler
 
+Status: current.
+
 ## Problem
 
 A four-core server with 12 disks commits 2,100 times a second at the peak load. A goroutine keeps its Go processor for most of such a short

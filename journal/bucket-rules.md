@@ -1,5 +1,7 @@
 # CORS and lifecycle rules
 
+Status: current.
+
 Browser viewers could not read from Skerry, and scratch buckets grew until someone emptied them. Both features need a
 document per bucket, and one of them deletes data without a client. The rejected options failed on counterexamples or
 estimates; none was built.

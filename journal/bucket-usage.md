@@ -1,5 +1,7 @@
 # Bucket usage and quotas
 
+Status: current.
+
 A full scratch bucket could stop all other writes, and nothing showed which bucket held the space. The rejected options
 failed on counterexamples or estimates; none was built.
 

@@ -1,5 +1,7 @@
 # Many clients that update one key conditionally
 
+Status: current.
+
 ## Problem
 
 300 clients that each read a counter and write it back with `If-Match` completed 165 to 195 updates a second. They made 28,000 attempts a

@@ -1,5 +1,7 @@
 # Cluster-wide views without a collector
 
+Status: current.
+
 **Problem.** The console must plot the whole cluster from any server, alerts need each set's quorum, and neither may take a
 noticeable share of the 600 µs of CPU that a request has.
 

@@ -1,5 +1,7 @@
 # Disk: the CPU time of a commit
 
+Status: current.
+
 On 48 four-core machines the committers took 27% of each server's CPU time, nearly all of it in `pwrite` and `fdatasync`. Their commits
 were below 1 ms, so they were appends: 2,100 of them caused 6,900 device writes a second.
 

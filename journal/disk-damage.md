@@ -1,5 +1,7 @@
 # Disk: bad sectors, lost entries and exhausted resources
 
+Status: current.
+
 These choices came from directed tests and counterexamples.
 
 ## Which state survives a lost log entry

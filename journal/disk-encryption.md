@@ -1,5 +1,7 @@
 # Encryption at rest
 
+Status: current.
+
 ## Problem
 
 `grep` found an object's name on every disk of its set, and failed disks leave the building. The store also depends on properties that

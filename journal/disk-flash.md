@@ -1,5 +1,7 @@
 # Disk: optional flash
 
+Status: current.
+
 At the peak load, commits take 90 of a hard disk's 106 seeks per second, and each lookup in an index that exceeds memory adds one.
 
 ## Choices

@@ -1,5 +1,7 @@
 # Disk: index block size, and 50 million records
 
+Status: current.
+
 **Problem.** One disk with 50 million records must restart in 10 s, use at most 512 MiB of heap, and list a page in at most
 twice the time of 50,000 records. With Pebble's default 4 KiB blocks the listing missed that.
 

@@ -1,5 +1,7 @@
 # Disk lifecycle and the cluster state
 
+Status: current.
+
 ## When to format an empty directory
 
 An unmounted mount point looks like a new disk. Formatting it would rebuild terabytes onto the system disk.

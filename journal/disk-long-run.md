@@ -1,5 +1,7 @@
 # Disk: 30 minutes with all background work
 
+Status: current.
+
 Runs of a minute end before compaction or a purge starts. `test/harddisk soak` runs `cold` with encryption, a continuous sweep, purges after
 2 minutes and a deleted large object every 2 s. The goal is no 10 s window with a worst p99 above 100 ms.
 

@@ -1,5 +1,7 @@
 # Disk: writes that neither block nor read the index
 
+Status: current.
+
 **Problem.** Put and Mark run on the transport's read loop, but their effect depends on the versions already held.
 The goal was under 10 µs of CPU per Put and Mark, all included.
 

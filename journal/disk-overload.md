@@ -1,5 +1,7 @@
 # Disk: an overload that sustained itself
 
+Status: current.
+
 ## Problem
 
 With half of the index cached, a set at the peak load collapsed for 20 to 60 s at a time, and 4,450 requests failed in 8 minutes

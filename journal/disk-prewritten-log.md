@@ -1,5 +1,7 @@
 # Disk: one seek per commit
 
+Status: current.
+
 An `fdatasync` after an append also commits the filesystem's journal: 2 seeks on XFS and 3 on ext4. Writing into blocks that already hold
 synced zeros changes no metadata.
 

@@ -1,5 +1,7 @@
 # Disk: compaction, index rebuilds and damage
 
+Status: current.
+
 These choices came from counterexamples, not timings.
 
 **The change log must outlive compaction.** Trimming it at each deleted segment would force full comparisons after seconds of

@@ -1,5 +1,7 @@
 # Draining, and testing the manual
 
+Status: current.
+
 ## Problem
 
 SIGTERM waited 30 s for requests, and a `samtools view` can stream for hours without ever retrying. Other documented procedures had never been

@@ -1,5 +1,7 @@
 # Containers instead of a file per shard
 
+Status: current.
+
 ## Problem
 
 Parts of 8 MiB give a 20 TB disk 10 million shard files. At commit 586ee3e the `costs` scenario of `test/harddisk` counted 40-48 write

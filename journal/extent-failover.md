@@ -1,5 +1,7 @@
 # A disk that fails during an upload or a read
 
+Status: current.
+
 ## Problem
 
 A 12+4 extent must be durable on all 16 disks. One disk that dies or stalls in mid-upload must neither fail

@@ -1,5 +1,7 @@
 # Extent layout: unit size, shard count and throughput
 
+Status: superseded by [Containers instead of a file per shard](extent-containers.md). The shard count is now that of [Objects of 128 KiB to 8 MiB](extent-medium-objects.md).
+
 ## Problem
 
 Large objects must stream at 2,740 MiB/s (PUT) and 7,170 MiB/s (GET) on one 32-core host, while a 64 KiB

@@ -1,5 +1,7 @@
 # Objects of 128 KiB to 8 MiB
 
+Status: current.
+
 ## Problem
 
 At commit 586ee3e such an object cost 9 seeks to read and 24 to write, against targets of 4 and 12. PUT/s halved from 128 to 129 KiB.

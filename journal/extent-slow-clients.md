@@ -1,5 +1,7 @@
 # Slow clients, paused gateways and absent servers
 
+Status: current.
+
 ## Slow uploads
 
 An upload reserved its whole stripe before reading it, so 130 uploads at 64 KiB/s held all upload memory and delayed a 200 KiB PUT by 95 s.

@@ -1,5 +1,7 @@
 # The seeks of uploads and deletions
 
+Status: current.
+
 ## Problem
 
 The `costs` scenario of `test/harddisk`, encrypted, missed six of its seven goals at 2c3c5c8. Phases that only read showed write seeks,

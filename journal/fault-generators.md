@@ -1,5 +1,7 @@
 # Faults that the generators lacked
 
+Status: current.
+
 ## Problem
 
 24,000 simulation seeds and `TestRandomFaults` passed on 586ee3e, where directed tests then found an old write replacing a newer

@@ -1,5 +1,7 @@
 # Sharing what one server knows about a fault
 
+Status: current.
+
 ## Problem
 
 `TestLaggingPeers` passed on 8 servers and failed on 16, at the same total load. In each case every server had to find the fault from

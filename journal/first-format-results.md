@@ -1,5 +1,7 @@
 # Measurements of the first storage format
 
+Status: superseded by [Performance](../docs/performance.md).
+
 These figures were published with 586ee3e. Its hard-disk model charged too little; the last table has the emulator's results.
 
 ## 48 machines

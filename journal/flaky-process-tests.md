@@ -1,5 +1,7 @@
 # Flaky tests of real processes
 
+Status: current.
+
 ## Problem
 
 `TestPipelineWithPausedServerAndReplacedDisk` had failed once at a load average of 270, and PUTs beside tombstone purges had got nine

@@ -1,5 +1,7 @@
 # Flaky in-process tests
 
+Status: current.
+
 ## Problem
 
 CI failed in `TestBadSectorInCachedIndexIsRepairedOnline`, which had passed before. In a loop it failed 45 of 1,200 runs.

@@ -1,5 +1,7 @@
 # Where the cluster's format version lives
 
+Status: current.
+
 ## Problem
 
 Commit 586ee3e drops a log entry of an unknown kind as damage. Once a newer release has written one, starting the old binary destroys data.

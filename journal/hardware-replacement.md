@@ -1,5 +1,7 @@
 # Moving a server to new hardware
 
+Status: current.
+
 Replacing a running server meant rebuilding its 12 disks: 12 sets with one disk less for 35 hours or more.
 
 | Option | Reads per byte | Change to the protocol | Chosen |

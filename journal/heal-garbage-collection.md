@@ -1,5 +1,7 @@
 # Finding unreferenced extents
 
+Status: current.
+
 ## Problem
 
 An overwritten object should free its space in about a minute, on a disk with millions of extents. The change log names

@@ -1,5 +1,7 @@
 # Rebuilding on hard disks
 
+Status: superseded by [Rebuilding hard disks at the peak load](heal-physical-order.md).
+
 ## Problem
 
 A disk with 50 million objects and 7 TB should be rebuilt under load in 36 h, at 120 seeks/s and 200 MB/s.

@@ -1,5 +1,7 @@
 # One repair queue, and healing that nothing single can stop
 
+Status: current.
+
 ## Problem
 
 At commit 586ee3e, records and extents had separate healers, each with a stored queue and a retry loop. Both repeated a

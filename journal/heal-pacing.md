@@ -1,5 +1,7 @@
 # Pacing background work
 
+Status: superseded by [Pacing a rebuild by rate](heal-rebuild-rate.md).
+
 ## Problem
 
 A rebuild should run at full speed on an idle cluster, keep client p99 within 1.25 times its usual value under load, and

@@ -1,5 +1,7 @@
 # Rebuilding hard disks at the peak load
 
+Status: current.
+
 ## Problem
 
 At commit 586ee3e, `test/harddisk/run fault` gave a worst p99 of 590-721 ms beside a rebuild of 12 MB/s, and an idle rebuild

@@ -1,5 +1,7 @@
 # Client reads beside a rebuild, and the last gaps in its rate
 
+Status: current.
+
 ## Problem
 
 At 2c3c5c8, with encryption on a quiet host, `test/harddisk/run fault` gave a worst p99 of 108, 84 and 85 ms at 51, 58 and 61 MB/s. The goal is

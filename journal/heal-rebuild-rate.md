@@ -1,5 +1,7 @@
 # Pacing a rebuild by rate
 
+Status: current.
+
 ## Problem
 
 With a duty cycle alone (`heal-pacing.md`), a rebuild ran in bursts of 4,096 keys or 8 x 4 MiB. More than 1% of the requests

@@ -1,5 +1,7 @@
 # Combining a hot key's requests
 
+Status: current.
+
 ## Problem
 
 With 400 closed-loop clients per server, [throughput collapsed](separate-machines.md#saturation) at 48 and 96 servers. Thousands of clients queued at the

@@ -1,5 +1,7 @@
 # Huge pages for the heap
 
+Status: current.
+
 ## Problem
 
 The profile of `pipeline` is flat, and its top Go functions are trivial: a lookup in a map of a few entries took about 1 µs. That

@@ -1,5 +1,7 @@
 # Inline objects: shard count, size limit and device operations
 
+Status: current.
+
 An uncached read costs a seek per data shard, and space is 16 divided by that count. 16 servers x 4 disks with
 `SKERRY_SIMULATE_HARD_DISKS=true`, restarted after loading. Single runs of 2-10 s at a load average of about 120.
 Each alternative was a temporary patch of the inline shard count or size limit, and was not kept.

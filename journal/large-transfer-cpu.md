@@ -1,5 +1,7 @@
 # The CPU time of ranges and large transfers
 
+Status: current.
+
 ## Problem
 
 Ranges, PUTs of 128 KiB and single downloads were 6 to 12% slower than with `586ee3e`. Transfers of 64 MiB were slower than MinIO's, against

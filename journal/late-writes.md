@@ -1,5 +1,7 @@
 # Writes that arrive late
 
+Status: superseded by [Late writes by signing time, 507, and unknown outcomes](send-time.md).
+
 ## Problem
 
 Behind a proxy in HTTP mode, a client timed out on a paused server, retried elsewhere and wrote newer data. After the resume, the

@@ -1,5 +1,7 @@
 # The layout as data
 
+Status: current.
+
 Placement was a formula of the server count, so going from 48 to 64 servers would have changed the set of 528 of 576 disks.
 
 ## What may change

@@ -1,5 +1,7 @@
 # The cost of a listing
 
+Status: current.
+
 ## Problem
 
 Keys are hashed over the sets, so every LIST asks `V` = 5 disks of each. At 48 x 12 that was 180 messages, and a one-key LIST, which workflow

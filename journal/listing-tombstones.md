@@ -1,5 +1,7 @@
 # Listing after many deletions
 
+Status: current.
+
 ## Problem
 
 Tombstones stay for an hour, and for as long as any disk of their set is away. Each disk sent all of them to the gateway, because

@@ -1,5 +1,7 @@
 # Per-key locks or range locks
 
+Status: current.
+
 ## Problem
 
 A cold read wins a read lock from 9 disks. A majority lock on a range of slots, held in advance, would spare it that.

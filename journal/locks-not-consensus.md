@@ -1,5 +1,7 @@
 # Majority locks instead of a consensus log
 
+Status: current.
+
 ## Problem
 
 Each key must be linearizable, with conditional writes, while any server of its set is stalled. The requirements name refreshed

@@ -1,5 +1,7 @@
 # A failing test for each rule of moves
 
+Status: current.
+
 The model shows that a rule is necessary, but not that any test depends on the code of that rule. Only 16 rules had a mutation of the real code.
 [The table](../test/simulation/README.md#mutations) now has 51.
 

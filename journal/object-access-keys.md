@@ -1,5 +1,7 @@
 # Storing and caching access keys
 
+Status: current.
+
 Every request needs a key. Revocation must reach a paused server, unknown IDs must not cause load, and
 one set without quorum must not lock clients out.
 

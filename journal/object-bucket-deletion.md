@@ -1,5 +1,7 @@
 # A PUT that races with DeleteBucket
 
+Status: current.
+
 `TestPutAndDeleteBucketNeverBothSucceed` starts both within 40 ms of each other, 100 rounds a run, on
 4 simulated servers. They never both succeeded. But I had assumed that a closed scope refuses a write
 cleanly. When it closes during the write, some disks keep the version; settling the outcome needs a

@@ -1,5 +1,7 @@
 # Long layouts, and the cost of the object layer
 
+Status: current.
+
 Measured with `go test -bench . ./internal/object`, two runs each, on a 32-core AMD EPYC host that
 other jobs were overloading (load average above 200). Trust the ratios and the allocation counts.
 

@@ -1,5 +1,7 @@
 # Atomic multipart completion
 
+Status: current.
+
 Completion changes two records, the upload and the object, and there are no transactions. It races
 with Abort, UploadPart, garbage collection and its own retries. The rejected options failed on
 counterexamples; none was built.

@@ -1,5 +1,7 @@
 # Where the CPU time of one host goes
 
+Status: current.
+
 16 servers x 4 disks on tmpfs and the generator share 32 vCPUs. `pipeline` saturated at 58,700 requests/s. The goal of 100,000 needs
 about 290 µs per request including the generator, instead of about 500. Figures are single runs of 2 to 12 s. Each table, or row with
 its own control, comes from one otherwise idle virtual machine; these differed in CPU model.

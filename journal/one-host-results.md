@@ -1,5 +1,7 @@
 # One host: against the baseline 80797c9, and attempts on large transfers
 
+Status: superseded by [Where the CPU time of one host goes](one-host-cpu.md).
+
 `first-format-results.md` has the method. A temporary script, which was not kept, ran the workloads in three batches: two for
 parameters and the sweep of sizes, with `GOMAXPROCS=4`, and then the final runs.
 

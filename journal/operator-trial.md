@@ -1,5 +1,7 @@
 # Operator and user trial
 
+Status: current.
+
 A fresh clone was built, packaged and operated from `docs/` alone, on one 32-core host. The servers ran under `nice`, and other
 work kept the load average between 50 and 145. The Debian package was unpacked and run; `apt install` and systemd were not tried.
 

@@ -1,5 +1,7 @@
 # Throughput far beyond saturation
 
+Status: current.
+
 ## Problem
 
 With 400 closed-loop clients per server, [96 servers served 360 operations/s each](separate-machines.md#saturation), against 2,760 at 16.

@@ -1,5 +1,7 @@
 # Moving keys away from overloaded and stalled servers
 
+Status: current.
+
 ## Problem
 
 On 48 four-core virtual machines at 40,000/s, the p99 of GET plus `If-Match` PUT was 170 to 450 ms, against 103 for `test/messagemodel`.

@@ -1,5 +1,7 @@
 # An own log, with Pebble only as its index
 
+Status: current.
+
 ## Problem
 
 Each of 576 disks stores records with shards of 0.25 to 32 KiB. A disk must acknowledge only what is durable, must notice when it has

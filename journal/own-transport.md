@@ -1,5 +1,7 @@
 # An own peer transport
 
+Status: current.
+
 ## Problem
 
 One request becomes up to 16 small calls, so 40,000 requests/s are about 500,000 calls/s. Lease refreshes travel between the same servers as

@@ -1,5 +1,7 @@
 # Addresses, DNS and duplicate processes
 
+Status: current.
+
 These choices came from failed procedures and counterexamples. Each has a test in virtual time in `internal/cluster/transport`.
 
 ## Changing an address

@@ -1,5 +1,7 @@
 # Independent promise check
 
+Status: current.
+
 ## Problem
 
 The author of this check wrote none of the server before it. `docs/guarantees.md` lists what is promised and the test for each

@@ -1,5 +1,7 @@
 # The lock and record protocol
 
+Status: current.
+
 ## Problem
 
 `pipeline` has 21% writes. At 40,000/s and 0.6 ms of CPU each, and 60 to 150 µs for an unbatched call between servers,

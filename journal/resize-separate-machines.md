@@ -1,5 +1,7 @@
 # Adding and retiring servers on separate machines
 
+Status: current.
+
 [Slot moves](slot-moves.md) had run only in the simulation and on one host, and `skerry cluster add --hosts` had never run to its end.
 A model that wrote none of the code followed [the manual](../docs/layout.md) at commit 9020bee: 16 servers grow to 32, then the first 16 retire.
 

@@ -1,5 +1,7 @@
 # Go runtime defaults
 
+Status: current.
+
 A server's live heap is often small, and Go's default collects each time it doubles. Servers that share a host each start one
 scheduler thread per core.
 

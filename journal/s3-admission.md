@@ -1,5 +1,7 @@
 # Admission control
 
+Status: current.
+
 ## Problem
 
 At three times its capacity a server must keep memory bounded and goodput above 80%. A failover stall must cause no 503,

@@ -1,5 +1,7 @@
 # Idle and slow connections
 
+Status: current.
+
 ## Problem
 
 Genomics tools keep thousands of connections open and read them rarely. Idle connections filled the listener, stalled transfers filled the gates

@@ -1,5 +1,7 @@
 # Inputs that are honoured or refused, and what real clients send
 
+Status: current.
+
 ## Problem
 
 The server refused a list of known headers and ignored the rest. An empty `If-Match`, `partNumber` on DELETE, `Content-Range` on PUT and an

@@ -1,5 +1,7 @@
 # One system call per response
 
+Status: current.
+
 ## Problem
 
 net/http flushes its 4 KiB buffer before it writes the rest of a body, and crypto/tls writes each 16 KiB record

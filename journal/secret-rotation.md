@@ -1,5 +1,7 @@
 # Rotating the root key and the cluster secret
 
+Status: current.
+
 ## Problem
 
 The documented root key rotation stopped at its first command, which signed with a key that no server knew yet. A changed cluster secret

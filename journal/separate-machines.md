@@ -1,5 +1,7 @@
 # Latency and faults on separate machines
 
+Status: current.
+
 ## Problem
 
 The first run on 48 four-core machines held 40,000/s, but with a median of 53 ms and a worst p99 of 352 ms against a goal of 50.

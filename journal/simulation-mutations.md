@@ -1,5 +1,7 @@
 # Can the simulation fail?
 
+Status: current.
+
 ## Problem
 
 A simulation that passes proves nothing unless it fails for a wrong protocol. Each row below is one

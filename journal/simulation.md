@@ -1,5 +1,7 @@
 # Simulating the production code
 
+Status: current.
+
 ## Problem
 
 The protocol model covers one key and none of the real code. A simulation of the servers themselves

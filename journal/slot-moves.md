@@ -1,5 +1,7 @@
 # Moving slots between sets
 
+Status: current.
+
 A cluster must grow and shrink while it serves: no key unavailable for over 1.5 s, at most 1.1 times the necessary bytes, a p99
 within 1.5 times. A disk holds 50 million keys in name order, so one slot cannot be scanned cheaply. An earlier draft of the protocol had
 lost data in several ways, so it was modelled first.

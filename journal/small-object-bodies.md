@@ -1,5 +1,7 @@
 # One seek for a cold small GET
 
+Status: current.
+
 ## Problem
 
 A cold GET of 1 to 64 KiB cost 4.3 seeks, because it read `k` = 4 shards, and unbudgeted hedges added more when the disks were

@@ -1,5 +1,7 @@
 # What `healthy` means
 
+Status: current.
+
 ## Problem
 
 Operators restart the next server when the state is `healthy`, so it must cover every acknowledged write. A disk learned that a peer had

@@ -1,5 +1,7 @@
 # When the transport writes
 
+Status: current.
+
 ## Problem
 
 Sixteen servers on one host exchange about 500,000 small calls per second. A socket write and the

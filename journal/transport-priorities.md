@@ -1,5 +1,7 @@
 # Keeping Control latency low beside bulk data
 
+Status: current.
+
 ## Problem
 
 Lease refreshes share one TCP connection with 64 MB heal messages and must keep p99.9 within 25 ms,

@@ -1,5 +1,7 @@
 # Tickets as token ranges
 
+Status: current.
+
 ## Problem
 
 A ticket named one token, so a write needed a round trip to learn it, unless the gateway had used the key in the last 2 s. New keys
