@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/prometheus/common/model"
 
 	"skerry/internal/base/parse"
 )
@@ -70,7 +71,19 @@ func (m checkingMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) er
 			return err
 		}
 	}
+	if target.Type() == reflect.TypeFor[time.Duration]() || target.Type() == reflect.TypeFor[*time.Duration]() {
+		convertDays(ctx.Scan)
+	}
 	return m.decoder.Decode(ctx, target)
+}
+
+// convertDays rewrites a next token such as 30d into the syntax of time.ParseDuration, whose largest unit is the hour.
+func convertDays(scanner *kong.Scanner) {
+	if duration, err := model.ParseDuration(scanner.Peek().String()); err == nil {
+		token := scanner.Pop()
+		token.Value = time.Duration(duration).String()
+		scanner.PushToken(token)
+	}
 }
 
 // peekValues returns the text of the value that is being decoded, or of each element of a list.

@@ -24,7 +24,7 @@ type keyCreateCommand struct {
 	Bucket      []string       `placeholder:"NAME" help:"Restrict the key to these buckets."`
 	Description string         `placeholder:"TEXT" help:"What the key is for."`
 	Policy      string         `placeholder:"FILE" help:"Restrict the key by this IAM policy document."`
-	ExpiresIn   *time.Duration `placeholder:"DURATION" help:"Lifetime of the key, such as 720h (default: unlimited)."`
+	ExpiresIn   *time.Duration `placeholder:"DURATION" help:"Lifetime of the key, such as 12h or 30d (default: unlimited)."`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -27,9 +28,10 @@ func createDocumentedKey(s *session) (key admin.Key) {
 	require.NoError(s.t, err)
 	s.writeFile("pipeline.json", regexp.MustCompile("(?s)```json(.*?)```").FindSubmatch(page)[1])
 	output, err := s.cluster.RunCommand("key", "create", "--config", s.cluster.ConfigFile, "--json",
-		"--policy", filepath.Join(s.directory, "pipeline.json"), "--expires-in", "720h")
+		"--policy", filepath.Join(s.directory, "pipeline.json"), "--expires-in", "30d")
 	require.NoError(s.t, err)
 	require.NoError(s.t, json.Unmarshal(output, &key))
+	assert.WithinDuration(s.t, time.Now().Add(30*24*time.Hour), key.Expires, time.Hour)
 	return key
 }
 

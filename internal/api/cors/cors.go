@@ -128,7 +128,6 @@ func matchesAny(patterns []string, text string) bool {
 
 func (r *Rule) buildHeaders(request Request) http.Header {
 	header := http.Header{}
-	header.Set("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	if slices.Contains(r.AllowedOrigins, wildcard) {
 		header.Set("Access-Control-Allow-Origin", wildcard)
 	} else {

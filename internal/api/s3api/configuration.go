@@ -3,13 +3,11 @@ package s3api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"skerry/internal/api/cors"
-	"skerry/internal/base/strictxml"
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/lifecycle"
@@ -59,24 +57,27 @@ func (c bucketConfiguration[Document]) serveGet(r *request) error {
 	return writeXML(r, c.rootName, document)
 }
 
-func (c bucketConfiguration[Document]) servePut(r *request) error {
+// readBoundedXML returns a body that is safe to pass to package strictxml.
+func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
 	body, err := r.openBody()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	body.Reader = http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), c.maxBytes)
+	body.Reader = http.MaxBytesReader(r.writer, io.NopCloser(body.Reader), maxBytes)
 	data, err := body.ReadAll()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// decodeXML applies the limits that bound the memory of parse.
-	if err := decodeXML(data, new(struct{})); err != nil {
+	// decodeXML applies the limits that bound the memory of a parser.
+	return data, decodeXML(data, new(struct{}))
+}
+
+func (c bucketConfiguration[Document]) servePut(r *request) error {
+	data, err := r.readBoundedXML(c.maxBytes)
+	if err != nil {
 		return err
 	}
 	document, err := c.parse(data)
-	if errors.Is(err, strictxml.ErrUnknownElement) {
-		return newUnsupportedError("%v", err)
-	}
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -131,4 +132,47 @@ func TestLifecycleRuleCannotOverrideADeny(t *testing.T) {
 	f.sendRequest("PUT /bucket/raw/sample?tagging", tagging).expectStatus("403 AccessDenied")
 	f.sendRequest("PUT /bucket/raw/sample?tagging", strings.Replace(tagging, "true", "false", 1)).expectStatus("200")
 	f.sendRequest("PUT /bucket/tmp/sample?tagging", tagging).expectStatus("200")
+}
+
+func TestBucketEncryptionAcceptsOnlyTheActualOne(t *testing.T) {
+	const target = " /bucket?encryption"
+	const document = `<ServerSideEncryptionConfiguration><Rule>
+		<ApplyServerSideEncryptionByDefault><KMSMasterKeyID/><SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault>
+		<BucketKeyEnabled>false</BucketKeyEnabled>
+	</Rule></ServerSideEncryptionConfiguration>`
+	newFixture(t, s3api.Options{}).sendRequest("PUT"+target, document).expectStatus("501 NotImplemented")
+
+	f := newFixture(t, s3api.Options{IsEncrypted: true})
+	f.sendRequest("PUT"+target, document).expectStatus("200")
+	f.sendRequest("PUT /absent?encryption", document).expectStatus("404 NoSuchBucket")
+	f.sendRequest("PUT"+target, "<ServerSideEncryptionConfiguration/>").expectStatus("400 MalformedXML")
+	for original, replacement := range map[string]string{
+		"AES256": "aws:kms", "false": "true", "<KMSMasterKeyID/>": "<KMSMasterKeyID>key</KMSMasterKeyID>", "BucketKeyEnabled": "Other",
+	} {
+		f.sendRequest("PUT"+target, strings.ReplaceAll(document, original, replacement)).expectStatus("501 NotImplemented")
+	}
+	f.sendRequest("DELETE"+target, "").expectStatus("204")
+	f.sendRequest("GET"+target, "").expectTexts("SSEAlgorithm", "AES256")
+}
+
+func TestEmptyContentMD5IsAnInvalidDigest(t *testing.T) {
+	newFixture(t, s3api.Options{}).sendRequest("PUT /bucket/key", "data", "Content-MD5: ").expectStatus("400 InvalidDigest")
+}
+
+func TestCacheableResponsesNameTheHeadersThatTheyDependOn(t *testing.T) {
+	const objectVary = "Vary: Origin, X-Amz-Checksum-Mode, X-Amz-Tagging-Directive"
+	f := newFixture(t, s3api.Options{Internal: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})})
+	etag := f.putObject("key", "data")
+	f.sendRequest("PUT /bucket?cors", corsDocument).expectStatus("200")
+	for _, header := range []string{"Accept: */*", viewerOrigin, "Origin: https://other", "If-None-Match: " + etag} {
+		for _, requestLine := range []string{"GET /bucket/key", "HEAD /bucket/key", "GET /bucket/absent"} {
+			f.sendRequest(requestLine, "", header).expectHeaders(objectVary)
+		}
+	}
+	f.sendRequest("HEAD /bucket", "").expectHeaders("Vary: Origin")
+	f.sendRequest("GET /bucket/key?attributes", "", "X-Amz-Object-Attributes: ETag").
+		expectHeaders("Vary: Origin, X-Amz-Max-Parts, X-Amz-Object-Attributes, X-Amz-Part-Number-Marker")
+	f.sendRequest("OPTIONS /bucket/key", "", "Origin: https://other", "Access-Control-Request-Method: GET").
+		expectHeaders("Vary: Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	f.sendRequest("GET /-/metrics", "").expectHeaders("Cache-Control: no-store")
 }

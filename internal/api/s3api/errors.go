@@ -81,6 +81,7 @@ var errorCodes = [...]struct {
 	{s3error.ErrNoParts, http.StatusBadRequest, "MalformedXML"},
 	{errMalformedXML, http.StatusBadRequest, "MalformedXML"},
 	{strictxml.ErrMalformed, http.StatusBadRequest, "MalformedXML"},
+	{strictxml.ErrUnknownElement, http.StatusNotImplemented, "NotImplemented"},
 	{cors.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{lifecycle.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},

@@ -33,7 +33,6 @@ func addFixedConfigurations(routes *router) {
 	addEmpty("notification", "GetBucketNotificationConfiguration", "NotificationConfiguration")
 	addEmpty("logging", "GetBucketLogging", "BucketLoggingStatus")
 	addEmpty("accelerate", "GetBucketAccelerateConfiguration", "AccelerateConfiguration")
-	addQuery("encryption", "GetBucketEncryption", (*request).getBucketEncryption)
 	addQuery("requestPayment", "GetBucketRequestPayment", func(r *request) error {
 		return writeFixedXML(r, "RequestPaymentConfiguration", requestPaymentResult{Payer: "BucketOwner"})
 	})

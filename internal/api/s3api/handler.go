@@ -86,6 +86,7 @@ func NewHandler(options Options) *Handler {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	hostBucket := findHostBucket(httpRequest.Host, h.options.Domains)
 	if hostBucket == "" && h.options.Internal != nil && strings.HasPrefix(httpRequest.URL.Path, "/-/") {
+		w.Header().Set("Cache-Control", "no-store") // These responses depend on the time, the credentials and Accept.
 		h.options.Internal.ServeHTTP(w, httpRequest)
 		return
 	}

@@ -91,6 +91,14 @@ func (op *operation) acceptsVersion2() bool {
 	return true
 }
 
+// formatVary returns the Vary header of an operation's responses. HTTP caches already know
+// the effect of Range and of the conditions. Any bucket may get CORS rules while a response is cached.
+func (i inputs) formatVary() string {
+	names := slices.Sorted(maps.Keys(i.headers))
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "X-Amz-") })
+	return strings.Join(slices.Insert(names, 0, "Origin"), ", ")
+}
+
 // isS3Header reports whether a header asks for a behaviour of the operation. The others describe
 // the message or its route, and proxies add them freely.
 func isS3Header(name string) bool {
@@ -130,6 +138,8 @@ func checkHeaderValue(name, value string) error {
 		switch name {
 		case cannedACLHeader, storageClassHeader, securityTokenHeader, taggingHeader, "Range":
 			return nil // clients send these for an unset option, and the default is what they mean
+		case "Content-Md5":
+			return newError(http.StatusBadRequest, "InvalidDigest", "Content-MD5 is empty")
 		}
 		return fmt.Errorf("%w: header %s is empty", s3error.ErrInvalidArgument, strings.ToLower(name))
 	}

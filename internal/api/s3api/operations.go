@@ -53,6 +53,9 @@ func addBucketOperations(routes *router) {
 	addOperation(http.MethodDelete, "tagging", "DeleteBucketTagging", (*request).deleteTagging)
 	addOperation(http.MethodGet, "acl", "GetBucketAcl", (*request).getACL)
 	addOperation(http.MethodPut, "acl", "PutBucketAcl", (*request).putACL, bodyInputs, aclInputs)
+	addOperation(http.MethodGet, "encryption", "GetBucketEncryption", (*request).getBucketEncryption)
+	addOperation(http.MethodPut, "encryption", "PutBucketEncryption", (*request).putBucketEncryption, bodyInputs)
+	addOperation(http.MethodDelete, "encryption", "DeleteBucketEncryption", (*request).deleteBucketEncryption)
 
 	addOperation(http.MethodGet, "", "ListObjects", (*request).listObjectsV1, objectListInputs, acceptParameters("marker"))
 	addOperation(http.MethodGet, "list-type", "ListObjectsV2", (*request).listObjectsV2,

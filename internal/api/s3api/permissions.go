@@ -40,6 +40,8 @@ var operationActions = map[string][]policy.Action{
 	"GetBucketPolicy":                    {policy.GetBucketPolicy},
 	"GetBucketPolicyStatus":              {policy.GetBucketPolicyStatus},
 	"GetBucketEncryption":                {policy.GetEncryptionConfiguration},
+	"PutBucketEncryption":                {policy.PutEncryptionConfiguration},
+	"DeleteBucketEncryption":             {policy.PutEncryptionConfiguration},
 	"GetBucketReplication":               {policy.GetReplicationConfiguration},
 	"GetBucketWebsite":                   {policy.GetBucketWebsite},
 	"GetBucketOwnershipControls":         {policy.GetBucketOwnershipControls},

@@ -48,6 +48,7 @@ type request struct {
 	isConnectionActive    bool
 	isConnectionStreaming bool
 	headerValues          []string    // backs the response header's value slices
+	vary                  string      // sent with any response
 	corsHeaders           http.Header // sent with any response
 	isKeptAlive           bool        // sendKeepAlive has sent the response header
 	bodyStatus            int         // sent with the first body bytes
@@ -95,6 +96,7 @@ func (r *request) serve(hostBucket string) error {
 	op, routeErr := r.findOperation()
 	if routeErr == nil {
 		r.observation.Operation = op.name
+		r.vary = op.vary
 	}
 	if err := r.authenticate(hostBucket); err != nil {
 		return err

@@ -30,6 +30,7 @@ type operation struct {
 	name        string
 	subresource string
 	role        access.Role
+	vary        string // the Vary header; empty if responses are not cacheable
 	serve       func(*request) error
 	inputs
 }
@@ -49,6 +50,7 @@ func (r *router) addOperation(selector route, name string, serve func(*request) 
 	op := &operation{name: name, subresource: selector.subresource, role: access.ReadWrite, serve: serve, inputs: mergeInputs(accepted...)}
 	if selector.method == http.MethodGet || selector.method == http.MethodHead {
 		op.role = access.ReadOnly
+		op.vary = op.formatVary()
 	}
 	r.operations[selector] = op
 	maps.Copy(r.parameters, op.parameters)

@@ -30,6 +30,7 @@ const (
 	GetBucketPolicy             Action = "s3:GetBucketPolicy"
 	GetBucketPolicyStatus       Action = "s3:GetBucketPolicyStatus"
 	GetEncryptionConfiguration  Action = "s3:GetEncryptionConfiguration"
+	PutEncryptionConfiguration  Action = "s3:PutEncryptionConfiguration"
 	GetReplicationConfiguration Action = "s3:GetReplicationConfiguration"
 	GetBucketWebsite            Action = "s3:GetBucketWebsite"
 	GetBucketOwnershipControls  Action = "s3:GetBucketOwnershipControls"
@@ -60,7 +61,7 @@ var (
 		GetBucketCORS, PutBucketCORS, GetLifecycleConfiguration, PutLifecycleConfiguration,
 		GetBucketPolicy, GetBucketPolicyStatus, GetEncryptionConfiguration, GetReplicationConfiguration, GetBucketWebsite,
 		GetBucketOwnershipControls, GetBucketPublicAccessBlock, GetBucketNotification, GetBucketLogging,
-		GetAccelerateConfiguration, GetBucketRequestPayment,
+		GetAccelerateConfiguration, GetBucketRequestPayment, PutEncryptionConfiguration,
 	})
 	objectActions = []Action{
 		GetObject, GetObjectAttributes, PutObject, DeleteObject, AbortMultipartUpload, ListMultipartUploadParts,
