@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/base/parse"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/media"
 )
 
 // FormatVersion is the configuration format that this release reads.
@@ -47,6 +48,8 @@ type ServerGroup struct {
 	Disks    Patterns `yaml:"disks,flow"`
 	// Flash is a directory for the indexes and the newest log segments of all disks.
 	Flash string `yaml:"flash,omitempty"`
+	// Media overrides the medium that each disk has measured at its first start.
+	Media media.Type `yaml:"media,omitempty"`
 	// Racks divides the hosts, in order, into equal parts with these labels.
 	Racks Patterns `yaml:"racks,omitempty,flow"`
 }

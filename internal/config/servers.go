@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/storage/media"
 )
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]{0,252})$`)
@@ -28,6 +29,8 @@ type Server struct {
 	S3BindAddress, PeerBindAddress string
 	// FlashDirectory is "" if the server has no flash device.
 	FlashDirectory string
+	// Media is "" unless it is configured.
+	Media media.Type
 }
 
 // ListMachines returns the Machine of each server, by ID.
@@ -222,6 +225,9 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host, rack
 			return err
 		}
 	}
+	if !slices.Contains([]media.Type{"", media.Auto, media.HDD, media.SSD}, group.Media) {
+		return rejectField(path+".media", "is %q, expected auto, hdd or ssd", group.Media)
+	}
 	flashDirectory, err := b.claimFlash(path+".flash", group.Flash, host, disks)
 	if err != nil {
 		return err
@@ -236,6 +242,7 @@ func (b *serverListBuilder) addServer(path string, group ServerGroup, host, rack
 			Disks:       disks,
 		},
 		FlashDirectory:  flashDirectory,
+		Media:           group.Media,
 		S3Port:          group.S3Port,
 		S3BindAddress:   joinHostPort(bindHost, group.S3Port),
 		PeerBindAddress: joinHostPort(bindHost, group.PeerPort),

@@ -251,6 +251,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	owner.Layout = n.Layout
 	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
 	options.Store.FlashDirectory = options.Config.Servers[owner.Index].FlashDirectory
+	options.Store.Media = cmp.Or(options.Store.Media, options.Config.Servers[owner.Index].Media)
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(
 		cmp.Or(int64(options.Config.Memory.IndexCache), int64(len(owner.Paths))*defaultIndexCachePerDisk))

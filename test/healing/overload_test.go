@@ -27,7 +27,7 @@ func (f *fixture) countDiskReads() (readCount uint64) {
 
 // A range costs one read, or seven if it is decoded. The disks could serve 1.6 for each request.
 func TestLateReadsDoNotSustainAnOverload(t *testing.T) {
-	runSimulation(t, testnode.Options{}, func(f *fixture) {
+	runSimulation(t, testnode.Options{Configure: testnode.UseHardDiskMedia}, func(f *fixture) {
 		const objectCount = 16
 		const seekTime, requestInterval = 20 * time.Millisecond, 4 * time.Millisecond
 		f.putEqualObjects(objectCount, fileExtentSize)

@@ -15,6 +15,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/media"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
@@ -124,6 +125,7 @@ func TestRestartAfterCompactionReadsLogOncePerPeer(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Positive(f, f.getStore(damagedServer).Stats().ReclaimedBytes)
 
+		f.cluster.Config.Servers[damagedServer].Media = media.HDD
 		f.cluster.Restart(damagedServer)
 		defer f.faults[damagedServer].Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: ".log", Delay: 10 * time.Millisecond})()
 		f.waitUntilHealthy(10 * time.Second)

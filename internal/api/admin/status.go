@@ -159,6 +159,7 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs
 	status.ReadLatency, status.FsyncLatency = stats.ReadLatency, stats.FsyncLatency
 	status.Encrypted = local.Store.IsEncrypted()
+	status.Media = local.Store.GetMedia()
 	status.Classify(time.Now(), s.options.Healer.Settings().SweepCycle)
 	return status
 }

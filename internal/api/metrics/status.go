@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"skerry/internal/maintenance/health"
+	"skerry/internal/storage/media"
 )
 
 func collectCluster(e emitter, status *health.ClusterStatus) {
@@ -46,6 +47,7 @@ func collectServer(e emitter, server *health.ServerStatus) {
 
 func collectDisk(e emitter, disk *health.DiskStatus) {
 	e.emitBoolean("skerry_disk_healing", disk.State == health.DiskHealing, "1 if the disk lacks records or shards.")
+	e.emitBoolean("skerry_disk_rotating", disk.Media == media.HDD, "1 if the disk's medium is hdd, and 0 if it is ssd.")
 	e.emitBoolean("skerry_disk_slow", disk.Slow, "1 if the disk is much slower than the others in its set.")
 	e.emitBoolean("skerry_disk_full", disk.Full, "1 if the disk refuses new data.")
 	e.emitBoolean("skerry_disk_almost_full", disk.AlmostFull, "1 if less than 10% of the disk is free.")

@@ -121,8 +121,8 @@ func (d *document) addProblems(problems []health.Problem) {
 func FormatDisks(status *health.ClusterStatus) string {
 	var d document
 	d.addSummary(status)
-	const diskMeasurementCount = 10
-	d.startSection("SERVER", "DISK", "SET", "STATE", "FULL", "USED", "FREE", "RECORDS",
+	const diskMeasurementCount = 11
+	d.startSection("SERVER", "DISK", "SET", "STATE", "MEDIA", "FULL", "USED", "FREE", "RECORDS",
 		"READS", "WRITES", "FSYNCS", "READ TIME", "FSYNC TIME", "CORRUPT")
 	for disk := range status.AllDisks() {
 		state := string(disk.State)
@@ -136,7 +136,8 @@ func FormatDisks(status *health.ClusterStatus) string {
 			d.addRow(append([]string{disk.Server, disk.Path, strconv.Itoa(disk.Set), state}, slices.Repeat([]string{"-"}, diskMeasurementCount)...)...)
 			continue
 		}
-		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), state, formatPercent(disk.ComputeFullness()), formatBytes(disk.UsedBytes),
+		d.addRow(disk.Server, disk.Path, strconv.Itoa(disk.Set), state, cmp.Or(string(disk.Media), "-"),
+			formatPercent(disk.ComputeFullness()), formatBytes(disk.UsedBytes),
 			formatBytes(disk.FreeBytes), formatCount(disk.RecordCount), formatCount(disk.Reads), formatCount(disk.Writes),
 			formatCount(disk.Fsyncs), formatDuration(disk.ReadLatency), formatDuration(disk.FsyncLatency),
 			formatCount(disk.CorruptCount))

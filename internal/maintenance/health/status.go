@@ -9,6 +9,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/media"
 )
 
 // State summarizes the redundancy of a set, or of the cluster's worst set.
@@ -154,6 +155,8 @@ type DiskStatus struct {
 	AlmostFull   bool      `json:"almost_full"`
 	SweepOverdue bool      `json:"sweep_overdue"`
 	FailureCount uint64    `json:"failure_count"`
+	// Media is absent for a disk that is out of service.
+	Media media.Type `json:"media,omitempty"`
 	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.
 	LaggingPositions quorum.Mask `json:"lagging_positions"`
 	// Filesystem is equal for disks that share their capacity.

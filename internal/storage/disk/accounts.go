@@ -83,6 +83,9 @@ func decodeAccounts(decoder *wire.Decoder) accounts {
 		return accounts{}
 	}
 	a := accounts{isComplete: decoder.Bool(), nextKey: decoder.Text(), byName: map[string]Totals{}}
+	if !a.isComplete && a.nextKey == "" {
+		return accounts{} // They cover no key.
+	}
 	for range decoder.Count() {
 		var totals Totals
 		name := decoder.Text()

@@ -2,14 +2,11 @@ package disk
 
 import (
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
-	"skerry/internal/testutil/faultfs"
 )
 
 // coldKeyCount records of 1 KiB fill about 250 index blocks.
@@ -67,7 +64,7 @@ func TestLogCompactionReadsIndexInOrder(t *testing.T) {
 
 func TestIndexCompactionReadsAheadOnRotatingDisk(t *testing.T) {
 	runWithColdIndex(t, func(t *testing.T, f *fixture) {
-		f.faults.Inject(faultfs.Fault{Operations: hookfs.Read, Delay: 10 * time.Millisecond})
+		f.makeRotating(testSeekTime)
 		for index := range 20 {
 			records, err := f.Get(formatScatteredKey(index))
 			require.NoError(t, err)

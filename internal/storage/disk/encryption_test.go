@@ -37,6 +37,15 @@ func (f *fixture) requireOnlyOldDataReadable(earlierIdentity []byte) {
 	require.ErrorContains(f.t, err, "needs data key index=1")
 }
 
+// replaceByImage closes the disk, and gives it the identity of a copy.
+func (f *fixture) replaceByImage() {
+	require.NoError(f.t, f.Close())
+	encoded, _, err := NewImageIdentity(f.memory, f.options.Directory)
+	require.NoError(f.t, err)
+	require.NoError(f.t, StageImageIdentity(f.memory, f.options.Directory, encoded))
+	require.NoError(f.t, ActivateImage(f.memory, f.options.Directory))
+}
+
 func TestEarlierIdentityDoesNotDecryptLaterData(t *testing.T) {
 	rotate := func(f *fixture) {
 		f.options.MasterKeys = [][]byte{rotatedMasterKey, previousMasterKey}
@@ -58,13 +67,7 @@ func TestEarlierIdentityDoesNotDecryptLaterData(t *testing.T) {
 			}
 			require.NoError(f.t, f.RaiseVersions(format.Versions{Disk: format.Version3}))
 		}},
-		"copy": {format.Version3, func(f *fixture) {
-			require.NoError(f.t, f.Close())
-			encoded, _, err := NewImageIdentity(f.memory, f.options.Directory)
-			require.NoError(f.t, err)
-			require.NoError(f.t, StageImageIdentity(f.memory, f.options.Directory, encoded))
-			require.NoError(f.t, ActivateImage(f.memory, f.options.Directory))
-		}},
+		"copy": {format.Version3, (*fixture).replaceByImage},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.Test(t, func(t *testing.T) {

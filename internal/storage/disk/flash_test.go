@@ -71,7 +71,7 @@ func TestCommitsOnFlashDoNotWaitForDisk(t *testing.T) {
 		start := time.Now()
 		f.putKeys(60, 2)
 		require.Less(t, time.Since(start), delay/2)
-	}, useFlash)
+	}, useFlash, useHardDisk)
 }
 
 func TestChangeOfFlashSurvivesCrashAtEveryCall(t *testing.T) {

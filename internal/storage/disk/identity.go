@@ -15,6 +15,7 @@ import (
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/media"
 )
 
 // Paths relative to a disk's directory. An open Store creates files only in subdirectories and
@@ -51,6 +52,8 @@ type identityContent struct {
 	wrappedKeys string
 	// keyDiskID is the ID of the disk that generated the last data key, or 0 if that key must be superseded.
 	keyDiskID uint64
+	// media is "" until it has been measured.
+	media media.Type
 }
 
 func (c identityContent) encode() []byte {
@@ -64,6 +67,7 @@ func (c identityContent) encode() []byte {
 	}
 	body = wire.AppendUint64(body, c.imageID)
 	body = wire.AppendUint64(body, c.keyDiskID)
+	body = wire.AppendString(body, string(c.media))
 	return encodeAlignedMetafile(c.versions.Disk, body)
 }
 
@@ -84,6 +88,7 @@ func decodeIdentityContent(version format.Version, body []byte) (identityContent
 	}
 	if decoder.Len() > 0 {
 		content.keyDiskID = decoder.Uint64()
+		content.media = media.Type(decoder.Text())
 	}
 	if err := decoder.Err(); err != nil {
 		return identityContent{}, err

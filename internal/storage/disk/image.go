@@ -69,6 +69,7 @@ func NewImageIdentity(fs vfs.FS, directory string) (encoded []byte, id uint64, e
 		return nil, 0, err
 	}
 	content.imageID = rand.Uint64() | 1
+	content.media = ""
 	return content.encode(), content.imageID, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"path"
 	"time"
 
+	"skerry/internal/storage/media"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -23,6 +25,8 @@ type Options struct {
 	FlashDirectory string
 	// AcceptsFlashLoss lets Open continue with the older segments instead of returning ErrFlashMissing.
 	AcceptsFlashLoss bool
+	// Media overrides the medium that the first Open has measured. Default: media.Auto.
+	Media media.Type
 	// MasterKeys has the encryption key, followed during a rotation by the previous one.
 	MasterKeys [][]byte
 	// RequireEncryption refuses a disk that was formatted without a master key.
@@ -63,6 +67,7 @@ func (o Options) withDefaults() Options {
 	if o.FlashDirectory != "" {
 		o.FlashDirectory = path.Clean(o.FlashDirectory)
 	}
+	o.Media = cmp.Or(o.Media, media.Auto)
 	o.SegmentSize = cmp.Or(o.SegmentSize, 8<<20)
 	o.CheckpointKeyCount = cmp.Or(o.CheckpointKeyCount, 32<<10)
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 128<<20)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/media"
 	"skerry/internal/testutil/faultfs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,13 +31,13 @@ func TestScrubReadsTheMediumAndCachesNothing(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupt)
 }
 
-// makeRotating delays all reads of the log by a seek, and reads until the scheduler has noticed.
+func useHardDisk(options *Options) { options.Media = media.HDD }
+
+// makeRotating reopens the Store as a hard disk, and delays all reads of the log by a seek.
 func (f *fixture) makeRotating(seekTime time.Duration) {
+	useHardDisk(&f.options)
+	f.reopen()
 	f.faults.Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: ".log", Delay: seekTime})
-	for !f.IsRotating() {
-		_, err := f.ReadShard(f.t.Context(), formatKey(0), f.getRecord(0), Scrub)
-		require.NoError(f.t, err)
-	}
 }
 
 func TestRotatingDiskCachesOnlySmallReads(t *testing.T) {

@@ -25,7 +25,8 @@ type recovery struct {
 func (s *Store) recoverDirectory() error {
 	r := &recovery{Store: s}
 	for _, step := range []func() error{
-		r.removeSpare, r.manageSpace, r.repairIdentity, r.loadCatalog, r.bindFlash, r.loadSegments, r.loadIndex,
+		r.removeSpare, r.removeMediaProbe, r.manageSpace, r.repairIdentity, r.applyMedia,
+		r.loadCatalog, r.bindFlash, r.loadSegments, r.loadIndex,
 		r.discardTornTail, r.replayLog, r.dropRolledBackShards, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {

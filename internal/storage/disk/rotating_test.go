@@ -28,8 +28,8 @@ func (f *fixture) countRotatingCalls(operation hookfs.Operation, substrings ...s
 			}
 		}
 	})
-	f.putKeys(1, 1)
 	f.makeRotating(testSeekTime)
+	f.putKeys(1, 1)
 	f.faults.Inject(faultfs.Fault{Operations: hookfs.Sync, Delay: testSeekTime})
 	time.Sleep(2 * healthCheckInterval)
 	count.Store(0)

@@ -37,7 +37,7 @@ func (s *Store) Stats() Stats {
 // GetLoad returns the recent latency and utilization of the disk.
 func (s *Store) GetLoad() scheduler.Load { return s.device.Scheduler.GetLoad() }
 
-// IsRotating reports whether the disk's recent reads took as long as seeks.
+// IsRotating reports whether the disk is a hard disk.
 func (s *Store) IsRotating() bool { return s.device.Scheduler.IsRotating() }
 
 // CountCorruption adds a corrupt extent shard, whose checksums the caller verifies, to Stats.CorruptCount.

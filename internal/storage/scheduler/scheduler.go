@@ -2,7 +2,6 @@
 //
 // A rotating disk runs one call at a time, because a call in the device's queue can be neither
 // overtaken nor cancelled. Any other device runs calls concurrently, up to a limit per Class.
-// The Scheduler tells the two apart by the service time of reads.
 package scheduler
 
 import (
@@ -57,7 +56,6 @@ type request struct {
 
 // Scheduler is safe for concurrent use. The zero value is ready, and assumes flash.
 type Scheduler struct {
-	// isRotating is written with the mutex held.
 	isRotating atomic.Bool
 
 	mutex         sync.Mutex
@@ -67,11 +65,13 @@ type Scheduler struct {
 	// endTimes holds the time at which the latest call of each class returned.
 	endTimes          [ClassCount]time.Time
 	anticipationTimer *time.Timer
-	detector          seekDetector
 	load              loadMeter
 }
 
-// IsRotating reports whether the device's recent reads took as long as seeks.
+// SetRotating states whether the device is a hard disk. No call may be running or waiting.
+func (s *Scheduler) SetRotating(isRotating bool) { s.isRotating.Store(isRotating) }
+
+// IsRotating returns the argument of SetRotating.
 func (s *Scheduler) IsRotating() bool { return s.isRotating.Load() }
 
 // Run runs call on the calling goroutine once the device is available to class. It returns without
@@ -114,7 +114,6 @@ func (s *Scheduler) readUntilPreempted(ctx context.Context, class Class, start, 
 		if err := read(start, end); err != nil {
 			return start, err
 		}
-		held.readSize += end - start
 		if end == size || s.hasForegroundWaiter() {
 			return end, nil
 		}
@@ -139,7 +138,6 @@ func (s *Scheduler) Stop(cause error) {
 type slot struct {
 	class                  Class
 	arrivalTime, startTime time.Time
-	readSize               int
 }
 
 func (s *Scheduler) acquireSlot(ctx context.Context, class Class) (slot, error) {
@@ -202,9 +200,6 @@ func (s *Scheduler) releaseSlot(held *slot) {
 	s.runningCounts[held.class]--
 	s.endTimes[held.class] = now
 	s.load.recordCall(held, now)
-	if held.readSize > 0 {
-		s.isRotating.Store(s.detector.observeRead(held.readSize, now.Sub(held.startTime)))
-	}
 	s.dispatchLocked(now)
 }
 

@@ -26,8 +26,7 @@ type fixture struct {
 func runOnRotatingDisk(t *testing.T, test func(*testing.T, *fixture)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
-		f.readRepeatedly(12, 4096, seekTime)
-		require.True(t, f.IsRotating())
+		f.SetRotating(true)
 		time.Sleep(time.Minute)
 		test(t, f)
 		f.callers.Wait()
@@ -56,29 +55,6 @@ func (f *fixture) startCall(class Class, serviceTime time.Duration, completions 
 		completions <- class
 	})
 	synctest.Wait()
-}
-
-func TestDetectorFollowsServiceTimes(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		f := &fixture{t: t}
-		for range 100 {
-			f.readRepeatedly(1, 4096, 50*time.Millisecond)
-			f.readRepeatedly(19, 4096, 500*time.Microsecond)
-			require.False(t, f.IsRotating(), "flash with 5% slow reads")
-		}
-		for range 100 {
-			f.readRepeatedly(3, 4096, time.Microsecond)
-			f.readRepeatedly(1, 4096, seekTime)
-			if f.IsRotating() {
-				break
-			}
-		}
-		require.True(t, f.IsRotating(), "hard disk with 75% cached reads")
-		f.readRepeatedly(100, 1<<20, 5*time.Millisecond)
-		require.True(t, f.IsRotating(), "sequential reads at 200 MB/s")
-		f.readRepeatedly(12, 4096, 100*time.Microsecond)
-		require.False(t, f.IsRotating(), "flash")
-	})
 }
 
 func TestFlashRunsCallsConcurrently(t *testing.T) {

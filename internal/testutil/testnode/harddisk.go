@@ -3,6 +3,8 @@ package testnode
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/server"
+	"skerry/internal/storage/media"
 	"skerry/internal/testutil/modeldisk"
 )
 
@@ -43,3 +45,6 @@ func (c *Cluster) PowerOff(index int) {
 		disk.DropPageCache()
 	}
 }
+
+// UseHardDiskMedia is an Options.Configure for a test that injects the delays of hard disks after the start.
+func UseHardDiskMedia(options *server.NodeOptions) { options.Store.Media = media.HDD }

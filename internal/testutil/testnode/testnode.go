@@ -145,6 +145,7 @@ func (c *Cluster) Restart(index int) {
 	if c.options.HasHardDisks {
 		options.Store.FS = modeldisk.Mount(c.FS(index), c.GetHardDisks(index))
 		options.Store.SegmentSize = hardDiskSegmentSize
+		UseHardDiskMedia(&options) // A disk may be instant while it starts.
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&options)
