@@ -15,7 +15,11 @@ import (
 	"skerry/internal/kv/sendtime"
 )
 
-const defaultCacheBytes = 512 << 20
+const (
+	defaultCacheBytes = 512 << 20
+	// maxClientCacheBytes bounds the work of the garbage collector. That cache saves network bytes, but no seeks.
+	maxClientCacheBytes = 128 << 20
+)
 
 // Options configures a Service.
 type Options struct {
@@ -39,7 +43,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
 	// Every gateway caches the same popular keys, whereas the holders' caches add up.
-	clientCacheBytes := cacheBytes / 8
+	clientCacheBytes := min(cacheBytes/8, maxClientCacheBytes)
 	stalls := options.Transport.Clock().Stalls()
 	refusals := sendtime.NewRefusals(options.Transport, stalls)
 	return &Service{

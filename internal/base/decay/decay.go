@@ -22,8 +22,11 @@ func (c *Counter) Add(now time.Time) {
 	c.updatedAt = now.UnixNano()
 }
 
-// Value returns the count at now. A clock that steps back does not raise it.
+// Value returns the count at now, which is 0 after a Window without events. A clock that steps back does not raise it.
 func (c *Counter) Value(now time.Time) float64 {
 	elapsed := max(0, now.UnixNano()-c.updatedAt)
+	if time.Duration(elapsed) > Window {
+		return 0
+	}
 	return c.value * math.Exp(-float64(elapsed)/float64(Window))
 }

@@ -16,5 +16,5 @@ func TestValueIsTheRecentCountPerWindow(t *testing.T) {
 	}
 	assert.InDelta(t, 1000, counter.Value(now), 1)
 	assert.InDelta(t, 1000, counter.Value(now.Add(-time.Hour)), 1)
-	assert.Less(t, counter.Value(now.Add(7*Window)), 1.0)
+	assert.Zero(t, counter.Value(now.Add(Window+time.Second)))
 }

@@ -3,120 +3,52 @@
 // which lock holders rely on.
 package lru
 
-import (
-	"container/list"
-	"sync"
+import "hash/maphash"
+
+const (
+	// minShardCost is far above the cost of any entry, so that the shards fill evenly.
+	minShardCost  = 8 << 20
+	maxShardCount = 256
 )
 
-type item[K comparable, V any] struct {
-	key   K
-	value V
-	cost  int64
-}
-
-// Cache is safe for concurrent use.
+// Cache is safe for concurrent use. A large one consists of shards with their own mutexes and eviction orders.
 type Cache[K comparable, V any] struct {
-	mutex              sync.Mutex
-	elements           map[K]*list.Element
-	order              list.List // of *item, least recently used first
-	totalCost, maxCost int64
-	onEvict            func(V)
+	seed   maphash.Seed
+	shards []*shard[K, V]
 }
 
-// New returns an empty cache. onEvict may be nil, and runs without the cache's mutex.
+// New returns an empty cache. onEvict may be nil, and runs without any mutex of the cache.
 func New[K comparable, V any](maxCost int64, onEvict func(V)) *Cache[K, V] {
-	return &Cache[K, V]{elements: map[K]*list.Element{}, maxCost: maxCost, onEvict: onEvict}
-}
-
-// useItem makes key the most recently used and returns its item, or nil.
-func (c *Cache[K, V]) useItem(key K) *item[K, V] {
-	element := c.elements[key]
-	if element == nil {
-		return nil
+	c := &Cache[K, V]{seed: maphash.MakeSeed()}
+	shardCount := min(max(maxCost/minShardCost, 1), maxShardCount)
+	for range shardCount {
+		c.shards = append(c.shards, newShard[K](maxCost/shardCount, onEvict))
 	}
-	c.order.MoveToBack(element)
-	return element.Value.(*item[K, V])
+	return c
 }
 
-func (c *Cache[K, V]) addItem(key K, value V) *item[K, V] {
-	added := &item[K, V]{key: key, value: value}
-	c.elements[key] = c.order.PushBack(added)
-	return added
+func (c *Cache[K, V]) findShard(key K) *shard[K, V] {
+	return c.shards[maphash.Comparable(c.seed, key)%uint64(len(c.shards))]
 }
 
 // Get returns the value of key.
-func (c *Cache[K, V]) Get(key K) (value V, found bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if cached := c.useItem(key); cached != nil {
-		return cached.value, true
-	}
-	return value, false
-}
+func (c *Cache[K, V]) Get(key K) (value V, found bool) { return c.findShard(key).get(key) }
 
 // Set stores value under key.
-func (c *Cache[K, V]) Set(key K, value V, cost int64) {
-	c.update(func() {
-		cached := c.useItem(key)
-		if cached == nil {
-			cached = c.addItem(key, value)
-		}
-		cached.value = value
-		c.setItemCost(cached, cost)
-	})
-}
+func (c *Cache[K, V]) Set(key K, value V, cost int64) { c.findShard(key).set(key, value, cost) }
 
 // GetOrSet stores value unless key is present, and returns the value of key.
 func (c *Cache[K, V]) GetOrSet(key K, value V, cost int64) V {
-	c.update(func() {
-		if cached := c.useItem(key); cached != nil {
-			value = cached.value
-		} else {
-			c.setItemCost(c.addItem(key, value), cost)
-		}
-	})
-	return value
+	return c.findShard(key).getOrSet(key, value, cost)
 }
 
 // SetCost changes the cost of key, if it is present.
-func (c *Cache[K, V]) SetCost(key K, cost int64) {
-	c.update(func() {
-		if cached := c.useItem(key); cached != nil {
-			c.setItemCost(cached, cost)
-		}
-	})
-}
+func (c *Cache[K, V]) SetCost(key K, cost int64) { c.findShard(key).setCost(key, cost) }
 
-func (c *Cache[K, V]) setItemCost(cached *item[K, V], cost int64) {
-	c.totalCost += cost - cached.cost
-	cached.cost = cost
-}
-
-// update calls change under the mutex, and then evicts what exceeds the limit.
-func (c *Cache[K, V]) update(change func()) {
-	var evicted []V
-	c.mutex.Lock()
-	change()
-	for c.totalCost > c.maxCost && c.order.Len() > 1 {
-		oldest := c.order.Remove(c.order.Front()).(*item[K, V])
-		delete(c.elements, oldest.key)
-		c.totalCost -= oldest.cost
-		if c.onEvict != nil {
-			evicted = append(evicted, oldest.value)
-		}
-	}
-	c.mutex.Unlock()
-	for _, oldest := range evicted {
-		c.onEvict(oldest)
-	}
-}
-
-// Values returns all values, least recently used first.
+// Values returns all values. It locks one shard at a time.
 func (c *Cache[K, V]) Values() (values []V) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for element := c.order.Front(); element != nil; element = element.Next() {
-		values = append(values, element.Value.(*item[K, V]).value)
+	for _, s := range c.shards {
+		values = append(values, s.listValues()...)
 	}
 	return values
 }

@@ -5,39 +5,46 @@ import (
 	"time"
 )
 
+// The costs of requests, in the unit of a HedgeBudget.
 const (
-	// requestsPerHedge limits hedges to 5% of the requests to disks. A hedge is sent when disks
-	// are slow, and without a limit it adds the load that makes them slower.
-	requestsPerHedge = 20
-	// maxHedgeBurst is the number of hedge requests that covers the time until the transport
-	// detects a paused server.
-	maxHedgeBurst = 256
-	maxHedgeDebt  = maxHedgeBurst * requestsPerHedge
+	// MessageCost is that of a request that is answered from memory, such as an index read.
+	MessageCost = 1
+	// SeekCost is that of a read of one shard or body.
+	SeekCost = 8
 )
 
-// HedgeBudget is a token bucket for the extra requests that one server sends to a set because
-// other requests are late. Replacing a disk that failed or is known to be stalled is no hedge, and
-// needs no budget. The zero value is a full budget. It is safe for concurrent use.
+const (
+	// creditsPerHedge limits hedges to 10% of the cost of ordinary requests. A hedge is sent
+	// when disks are slow, and without a limit it adds the load that makes them slower.
+	creditsPerHedge = 10
+	// maxHedgeBurst covers the time until a paused server or a slow disk is reported.
+	maxHedgeBurst = 256 * SeekCost
+	maxHedgeDebt  = maxHedgeBurst * creditsPerHedge
+)
+
+// HedgeBudget is a token bucket for all extra requests that one server sends to a set because a disk or a
+// holder is late or busy. Replacing a disk that has failed, or is unresponsive or reported as slow, is
+// no hedge and needs no budget. The zero value is a full budget. It is safe for concurrent use.
 type HedgeBudget struct {
-	// debt is the number of ordinary requests after which the budget is full again.
+	// debt is the cost of the ordinary requests after which the budget is full again.
 	debt atomic.Int64
 }
 
-// CreditRequests adds the budget that requestCount ordinary requests to disks earn.
-func (b *HedgeBudget) CreditRequests(requestCount int) {
+// Credit adds the budget that ordinary requests with cost earn.
+func (b *HedgeBudget) Credit(cost int) {
 	for {
 		debt := b.debt.Load()
-		if debt == 0 || b.debt.CompareAndSwap(debt, max(0, debt-int64(requestCount))) {
+		if debt == 0 || b.debt.CompareAndSwap(debt, max(0, debt-int64(cost))) {
 			return
 		}
 	}
 }
 
-// TrySpend reports whether the budget allows requestCount hedge requests, and if so deducts them.
-func (b *HedgeBudget) TrySpend(requestCount int) bool {
+// TrySpend reports whether the budget allows hedges with cost, and if so deducts them.
+func (b *HedgeBudget) TrySpend(cost int) bool {
 	for {
 		debt := b.debt.Load()
-		newDebt := debt + int64(requestCount)*requestsPerHedge
+		newDebt := debt + int64(cost)*creditsPerHedge
 		if newDebt > maxHedgeDebt {
 			return false
 		}
@@ -47,13 +54,13 @@ func (b *HedgeBudget) TrySpend(requestCount int) bool {
 	}
 }
 
-// AdmitHedge reports whether requestCount requests may replace one that is late, or even stalled.
-// An overloaded set reserves its budget for stalled ones, which elsewhere need none.
-func (s *Set) AdmitHedge(requestCount int, isStalled bool) bool {
+// AdmitHedge reports whether requests with cost may replace one that is late, or even overdue.
+// An overloaded set reserves its budget for overdue ones, which elsewhere need none.
+func (s *Set) AdmitHedge(cost int, isOverdue bool) bool {
 	if s.IsOverloaded() {
-		return isStalled && s.Hedges.TrySpend(requestCount)
+		return isOverdue && s.Hedges.TrySpend(cost)
 	}
-	return isStalled || s.Hedges.TrySpend(requestCount)
+	return isOverdue || s.Hedges.TrySpend(cost)
 }
 
 // LatencyEstimator derives a hedge delay from the latencies of one kind of request. The zero value

@@ -9,10 +9,10 @@ import (
 
 func TestHedgeBudgetFollowsRequestCount(t *testing.T) {
 	var budget HedgeBudget
-	budget.CreditRequests(1000) // A full budget does not grow.
+	budget.Credit(1000) // A full budget does not grow.
 	require.True(t, budget.TrySpend(maxHedgeBurst))
 	require.False(t, budget.TrySpend(1))
-	budget.CreditRequests(250)
+	budget.Credit(12 * creditsPerHedge)
 	require.True(t, budget.TrySpend(12))
 	require.False(t, budget.TrySpend(1))
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"skerry/internal/format/errcode"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -13,31 +15,43 @@ func (s *scriptedSet) reportBusyDisks(diskCount int) {
 	}
 }
 
-func TestOverloadedSetAvoidsOnlyDisksThatAreReportedSlow(t *testing.T) {
+func TestReadsAvoidSlowDisksButNotBusyOnes(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 		s.Health[0].reportedSlow.impose(time.Hour)
-		for range maxLostRaces {
-			s.Health[2].RecordLostRace()
-		}
-		s.reportBusyDisks(s.ParityCount)
-		require.Equal(t, s.AllPositions()&^0b101, s.ReadablePositions())
-
 		s.reportBusyDisks(s.ParityCount + 1)
-		s.Health[1].RecordStall()
-		require.Equal(t, s.AllPositions()&^0b001, s.ReadablePositions())
+		require.Equal(t, s.AllPositions()&^MaskOf(0), s.ReadablePositions())
+
+		for position := range s.ParityCount + 1 {
+			s.Health[position].reportedSlow.impose(time.Hour)
+		}
+		require.Equal(t, s.AllPositions(), s.ReadablePositions(), "parity cannot replace that many")
 	})
 }
 
-func TestOverloadedSetReplacesStalledRequestsWithinItsBudget(t *testing.T) {
+func TestRefusedReadMovesToOtherDisksOnlyIfTheyHaveSpareSeeks(t *testing.T) {
+	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
+		plan := Plan{Initial: 1, Minimum: 1, HedgeCount: 2, ReadsShards: true}
+		s.disks[0].code = errcode.Overloaded
+		result, _ := s.runRound(plan)
+		require.NoError(t, result.Err)
+
+		s.reportBusyDisks(s.ParityCount + 1)
+		result, _ = s.runRound(plan)
+		require.ErrorIs(t, result.Err, errcode.Overloaded)
+		require.Equal(t, MaskOf(0), result.Asked)
+	})
+}
+
+func TestOverloadedSetReplacesOverdueRequestsWithinItsBudget(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 		const replyDelay = 3 * time.Second
 		measureRound := func() time.Duration {
-			_, duration := s.runRound(Plan{Initial: 2, Minimum: 2, HedgeCount: 1, ShardReaderCount: 2, Latency: &LatencyEstimator{}})
+			_, duration := s.runRound(Plan{Initial: 2, Minimum: 2, HedgeCount: 1, ReadsShards: true, Latency: &LatencyEstimator{}})
 			return duration
 		}
 		s.reportBusyDisks(s.ParityCount + 1)
 		s.disks[1].delay = replyDelay
-		require.InDelta(t, stallDelay, measureRound(), float64(stallDelay/3))
+		require.InDelta(t, overdueAge, measureRound(), float64(overdueAge/3))
 
 		for s.Hedges.TrySpend(1) {
 			continue
@@ -45,6 +59,6 @@ func TestOverloadedSetReplacesStalledRequestsWithinItsBudget(t *testing.T) {
 		require.GreaterOrEqual(t, measureRound(), replyDelay)
 
 		time.AfterFunc(time.Second, func() { s.Health[1].reportedSlow.impose(time.Hour) })
-		require.Less(t, measureRound(), 2*stallDelay, "a faulty disk is replaced without a budget")
+		require.Less(t, measureRound(), 2*overdueAge, "a faulty disk is replaced without a budget")
 	})
 }

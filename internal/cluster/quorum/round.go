@@ -19,8 +19,8 @@ const (
 	defaultReplyTimeout = 5 * time.Second
 
 	minHedgeDelay = 10 * time.Millisecond
-	// stallDelay is the age at which a request counts as stalled for Set.AdmitHedge.
-	stallDelay = 750 * time.Millisecond
+	// overdueAge is the age at which a request counts as overdue for Set.AdmitHedge.
+	overdueAge = 750 * time.Millisecond
 	// maxCheckInterval bounds how long a round takes to notice an unresponsive server.
 	maxCheckInterval = 100 * time.Millisecond
 
@@ -50,16 +50,16 @@ type Plan struct {
 	Fatal    errcode.Code  // a refusal that fails the round at once; OK for none
 	Timeout  time.Duration // of each request; 0 for the default
 
-	// Latency, if set, makes the round replace stalled disks, and gives the hedge delay.
+	// Latency, if set, makes the round replace overdue requests, and gives the hedge delay.
 	Latency *LatencyEstimator
 	// MinHedgeDelay, if set, raises the lower bound of the hedge delay.
 	MinHedgeDelay time.Duration
 	// HedgeCount further disks are asked after each hedge delay, within the set's hedge budget.
 	// Such a round reads the disks: it cancels the reads that it no longer needs.
 	HedgeCount int
-	// The disks below the rank ShardReaderCount read shards. Only that is sure to
-	// reach the device, so only their timely replies show that a disk is not slow.
-	ShardReaderCount int
+	// ReadsShards means that each request costs a seek. Unless the hedge budget
+	// pays for other disks, the round then fails if one refuses with errcode.Overloaded.
+	ReadsShards bool
 
 	// AcceptsMissedPurge counts the replies of disks that precede a completed purge. The
 	// caller must not use their records.
@@ -72,12 +72,19 @@ type Plan struct {
 	isGather bool
 }
 
+func (p *Plan) computeCost(requestCount int) int {
+	if p.ReadsShards {
+		return requestCount * SeekCost
+	}
+	return requestCount * MessageCost
+}
+
 // Result is the outcome of a Round.
 type Result struct {
 	Accepted   Mask
 	Asked      Mask
 	PurgeEpoch uint64 // lowest among Accepted
-	// Err is nil, Plan.Fatal, the argument of Abort, or an *Error.
+	// Err is nil, Plan.Fatal, errcode.Overloaded, the argument of Abort, or an *Error.
 	Err error
 }
 
@@ -139,7 +146,7 @@ func (r *Round) initialize(set *Set, plan Plan, exchange Exchange, finish func(R
 	r.exchange = exchange
 	r.finish = finish
 	if plan.HedgeCount > 0 {
-		set.Hedges.CreditRequests(plan.Initial)
+		set.Hedges.Credit(plan.computeCost(plan.Initial))
 	}
 }
 
@@ -153,9 +160,9 @@ func (r *Round) begin(preferred Mask) step {
 	}
 	if r.plan.Latency != nil {
 		r.startTime = time.Now()
-		r.hedgeDelay = min(r.plan.Latency.ComputeHedgeDelay(max(minHedgeDelay, r.plan.MinHedgeDelay)), stallDelay)
+		r.hedgeDelay = min(r.plan.Latency.ComputeHedgeDelay(max(minHedgeDelay, r.plan.MinHedgeDelay)), overdueAge)
 		if r.plan.HedgeCount == 0 {
-			r.hedgeDelay = stallDelay
+			r.hedgeDelay = overdueAge
 		}
 		r.timer = time.AfterFunc(min(r.hedgeDelay, maxCheckInterval), func() { r.performStep(r.checkDelay()) })
 	}
@@ -186,7 +193,7 @@ func (r *Round) GetProgress() (accepted, outstanding Mask) {
 	return r.tally.Accepted, r.asked &^ r.replied
 }
 
-// checkDelay replaces the disks that are unresponsive or stalled, and hedges those that are only late.
+// checkDelay replaces the disks that are unresponsive or slow, and hedges those that are only late.
 func (r *Round) checkDelay() step {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -197,12 +204,11 @@ func (r *Round) checkDelay() step {
 	askCount := max(r.plan.Initial-expected.Count(), 0)
 	age := time.Since(r.startTime)
 	if age >= r.hedgeDelay {
-		r.hedgeDelay = age + min(age, stallDelay/3)
+		r.hedgeDelay = age + min(age, overdueAge/3)
 		hedgeCount := max(r.plan.HedgeCount, 1)
-		isStalled := age >= stallDelay
-		awaitsFaultyDisk := isStalled && r.asked&^r.replied&^r.set.ReadablePositions() != 0
-		if awaitsFaultyDisk || askCount == 0 && r.set.AdmitHedge(hedgeCount, isStalled) {
-			askCount = max(askCount, hedgeCount)
+		awaitsFaultyDisk := r.asked&^r.replied&^r.set.ReadablePositions() != 0
+		if askCount == 0 && (awaitsFaultyDisk || r.set.AdmitHedge(r.plan.computeCost(hedgeCount), age >= overdueAge)) {
+			askCount = hedgeCount
 		}
 	}
 	if askCount > 0 {
@@ -243,8 +249,22 @@ func (r *Round) recordReply(position int, payload transport.Payload, err error) 
 		return step{}, err
 	case err != nil && errors.Is(err, r.plan.Fatal):
 		return r.finishLocked(err), err
+	case r.plan.ReadsShards && errors.Is(err, errcode.Overloaded):
+		return r.replaceBusyDiskLocked(position), err
 	}
 	return r.advanceLocked((failed | superseded).Count()), err
+}
+
+// replaceBusyDiskLocked keeps a read that one disk has refused from becoming several reads of the others.
+func (r *Round) replaceBusyDiskLocked(position int) step {
+	hedgeCount := max(r.plan.HedgeCount, 1)
+	switch {
+	case r.asked != r.initial && r.initial.Has(position): // It has been hedged.
+		return r.advanceLocked(0)
+	case !r.set.ReadablePositions().Has(position), r.set.AdmitHedge(r.plan.computeCost(hedgeCount), false):
+		return r.advanceLocked(hedgeCount)
+	}
+	return r.finishLocked(errcode.Overloaded)
 }
 
 func (r *Round) decodeReplyLocked(position int, payload transport.Payload) (err error) {
@@ -312,8 +332,7 @@ func (r *Round) newErrorLocked() *Error {
 }
 
 func (r *Round) selectTargetsLocked(count int) step {
-	readsOnlyIndexes := r.plan.ShardReaderCount == 0
-	next := step{targets: r.set.selectPositions(count, r.asked|r.plan.Excluded, readsOnlyIndexes), firstRank: r.asked.Count()}
+	next := step{targets: r.set.selectPositions(count, r.asked|r.plan.Excluded, !r.plan.ReadsShards), firstRank: r.asked.Count()}
 	r.asked |= next.targets
 	return next
 }
@@ -322,10 +341,14 @@ func (r *Round) finishLocked(err error) step {
 	r.isRunning = false
 	if r.timer != nil {
 		r.timer.Stop()
-		r.plan.Latency.AddSample(min(r.measureLatencyLocked(), stallDelay))
+		r.plan.Latency.AddSample(min(r.measureLatencyLocked(), overdueAge))
 	}
-	if r.plan.HedgeCount > 0 && err == nil {
-		r.updateHealthLocked()
+	// Without a hedge, a disk that has not replied was merely the last of more than Minimum.
+	hasHedgedIndexRead := r.plan.HedgeCount > 0 && !r.plan.ReadsShards && r.lastHedgeAge > 0
+	if err == nil && hasHedgedIndexRead {
+		for position := range (r.initial &^ r.replied).Positions() {
+			r.set.Health[position].slowIndex.impose(slowIndexPenalty)
+		}
 	}
 	return step{isFinal: true, result: Result{
 		Accepted: r.tally.Accepted, Asked: r.asked, PurgeEpoch: r.tally.LowestPurgeEpoch(), Err: err,
@@ -340,25 +363,6 @@ func (r *Round) measureLatencyLocked() time.Duration {
 		return age - r.lastHedgeAge
 	}
 	return age
-}
-
-func (r *Round) updateHealthLocked() {
-	rank := 0
-	for _, position := range r.set.preference {
-		if !r.initial.Has(position) {
-			continue
-		}
-		readsShards := rank < r.plan.ShardReaderCount
-		rank++
-		switch isTimely := r.replied.Has(position); {
-		case readsShards && isTimely:
-			r.set.Health[position].RecordTimelyRead()
-		case readsShards:
-			r.set.Health[position].RecordLostRace()
-		case !isTimely && r.lastHedgeAge > 0: // Without a hedge, it was merely the last of more than Minimum.
-			r.set.Health[position].slowIndex.impose(slowIndexPenalty)
-		}
-	}
 }
 
 func (r *Round) performStep(next step) {
@@ -381,7 +385,6 @@ func (r *Round) sendRequests(targets Mask, rank int) {
 	options := transport.CallOptions{
 		Class: r.plan.Class, Method: r.plan.Method, Owner: r.plan.Owner, Timeout: cmp.Or(r.plan.Timeout, defaultReplyTimeout),
 	}
-	deferred := r.set.selectDeferred(targets, r.plan.Minimum)
 	for _, position := range r.set.preference {
 		if !targets.Has(position) {
 			continue
@@ -389,7 +392,6 @@ func (r *Round) sendRequests(targets Mask, rank int) {
 		head, tail := r.exchange.AppendRequest(prefix, position, rank)
 		rank++
 		done := func(payload transport.Payload, err error) { r.handleReply(position, payload, err) }
-		options.IsLazy = deferred.Has(position)
 		call := r.set.Transport.StartCall(r.set.Servers[position], options, done, head, tail)
 		if r.plan.HedgeCount > 0 || r.plan.isGather {
 			r.addCall(call)

@@ -180,20 +180,8 @@ func TestRoundHedgesWithinItsBudgetAndCancelsTheLoser(t *testing.T) {
 			continue
 		}
 		_, duration = s.runRound(Plan{Initial: 2, Minimum: 2, HedgeCount: 1, Latency: &LatencyEstimator{}})
-		require.GreaterOrEqual(t, duration, stallDelay)
-		require.Less(t, duration, 2*stallDelay)
-	})
-}
-
-func TestRoundAvoidsADiskThatKeepsLosingRaces(t *testing.T) {
-	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
-		s.disks[1].delay = time.Second
-		plan := Plan{Initial: 2, Minimum: 2, HedgeCount: 1, ShardReaderCount: 2, Latency: &LatencyEstimator{}}
-		for range maxLostRaces {
-			s.runRound(plan)
-		}
-		result, _ := s.runRound(plan)
-		require.EqualValues(t, 0b101, result.Asked)
+		require.GreaterOrEqual(t, duration, overdueAge)
+		require.Less(t, duration, 2*overdueAge)
 	})
 }
 
@@ -202,7 +190,7 @@ func TestRoundReplacesAnUnresponsiveServerWithoutABudget(t *testing.T) {
 		s.network.Pause("server1")
 		result, duration := s.runRound(Plan{Initial: 2, Minimum: 2, Latency: &LatencyEstimator{}})
 		require.EqualValues(t, 0b101, result.Accepted)
-		require.Less(t, duration, stallDelay)
+		require.Less(t, duration, overdueAge)
 	})
 }
 

@@ -23,8 +23,6 @@ type Set struct {
 	// Record rounds and extent reads share Health, which is indexed by position, and Hedges.
 	Health [MaxDiskCount]DiskHealth
 	Hedges HedgeBudget
-	// ForwardHedges limits the reads that this server repeats because their holder is silent.
-	ForwardHedges HedgeBudget
 
 	// preference lists the positions in the order in which they are asked: this
 	// server, then its successors. The order is the same for all sets on the same
@@ -115,9 +113,6 @@ func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) 
 			healthy &^= MaskOf(position)
 		}
 	}
-	if healthy != readable && s.IsOverloaded() {
-		healthy = readable // Avoiding some disks would concentrate the load on the others.
-	}
 	for _, tier := range [...]Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
 		for _, position := range s.preference {
 			selected |= tier &^ excluded & MaskOf(position)
@@ -129,20 +124,9 @@ func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) 
 	return selected
 }
 
-// selectDeferred returns the targets whose requests may wait to share a packet, because their servers are
-// overloaded or have just returned. The other responsive targets still outnumber the requiredCount replies.
-func (s *Set) selectDeferred(targets Mask, requiredCount int) (deferred Mask) {
-	if targets != s.AllPositions() || requiredCount < s.WriteQuorum() {
-		return 0 // Only writes ask every disk although they need no particular one.
-	}
-	responsive := s.ResponsivePositions()
-	for position := range responsive.Positions() {
-		hasSpare := (responsive &^ deferred).Count() > requiredCount+1
-		if hasSpare && s.Transport.Health().SlowStartShare(s.Servers[position]) < health.FullShare {
-			deferred |= MaskOf(position)
-		}
-	}
-	return deferred
+// SelectIndexReaders returns up to count of candidates, preferring disks that answer promptly.
+func (s *Set) SelectIndexReaders(count int, candidates Mask) Mask {
+	return s.selectPositions(count, s.AllPositions()&^candidates, true)
 }
 
 // Notify sends a one-way message that starts with AppendPrefix to each of targets.

@@ -24,8 +24,6 @@ type CallOptions struct {
 	Timeout time.Duration
 	// Owner becomes Request.Owner, unless the peer's protocol precedes format.Protocol5.
 	Owner fair.Owner
-	// IsLazy lets the request wait up to 20 ms to share a write with other traffic.
-	IsLazy bool
 }
 
 // StartCall is Go with further options.
@@ -36,10 +34,6 @@ func (t *Transport) StartCall(peer int, options CallOptions, done func(Payload, 
 		h.argument = encodeTimeout(options.Timeout)
 		call.deadline = t.clock.now() + min(options.Timeout, maxTimeout)
 	}
-	urgency := flushSoon
-	if options.IsLazy {
-		urgency = flushLazily
-	}
 	s, err := t.findSession(peer, h)
 	if err == nil {
 		h.id, err = s.calls.add(call)
@@ -49,7 +43,7 @@ func (t *Transport) StartCall(peer int, options CallOptions, done func(Payload, 
 		return CallHandle{}
 	}
 	h.owner = s.selectOwner(options.Owner)
-	s.sendCopy(h, urgency, parts)
+	s.sendCopy(h, flushSoon, parts)
 	return CallHandle{session: s, id: h.id}
 }
 

@@ -94,19 +94,6 @@ func TestSmallRangeIsHedgedAndThenAvoidsPausedServer(t *testing.T) {
 	})
 }
 
-func TestReadDoesNotDecodeWhenAllDisksAppearHung(t *testing.T) {
-	runCluster(t, 0, func(c *testCluster) {
-		data := testbytes.Generate(0, testextent.StripeSize)
-		extents := c.writeData(data)
-		for position := range testextent.DiskCount {
-			c.gateway.sets.Get(0).Health[position].RecordStall()
-		}
-		before := c.countReadBytes()
-		c.requireRange(extents, data, 0, extent.BlockSize)
-		require.Equal(c, extent.StoredBlockSize, c.countReadBytes()-before)
-	})
-}
-
 func TestDamagedShardIsNeverReturnedAndIsReported(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		data := testbytes.Generate(0, 2*testextent.StripeSize)

@@ -287,7 +287,7 @@ func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged qu
 	for position := range (w.active &^ acknowledged).Positions() {
 		switch {
 		case w.client.isLagging(w.set, position, stripe.round):
-			w.client.sets.Get(w.set).Health[position].RecordStall()
+			w.client.sets.Get(w.set).Health[position].RecordFailure()
 			w.deactivate(position, message.ErrDiskTimeout)
 		case w.isDurable(acknowledged) && stripe.hasLagged(stragglerTimeout):
 			w.deactivate(position, message.ErrDiskTimeout)

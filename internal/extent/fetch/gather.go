@@ -14,6 +14,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
@@ -87,7 +88,7 @@ type Gatherer struct {
 	isRetryPending    bool
 }
 
-// Run returns when each span has its data or an error. It fails only if ctx ends.
+// Run returns when each span has its data or an error. It fails only if ctx ends, or with errcode.Overloaded.
 func (g *Gatherer) Run(ctx context.Context) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel() // removes the reads that nobody awaits from the disks' queues
@@ -106,6 +107,9 @@ func (g *Gatherer) Run(ctx context.Context) error {
 		select {
 		case result := <-g.results:
 			g.finishCall(result)
+			if err := g.checkRefusal(result.call); err != nil {
+				return err
+			}
 		case <-timer.C:
 			g.waited += min(hedgeDelay, message.PollInterval)
 			if len(g.results) == 0 {
@@ -116,9 +120,6 @@ func (g *Gatherer) Run(ctx context.Context) error {
 			timer.Reset(min(hedgeDelay, message.PollInterval))
 		case <-ctx.Done():
 		}
-	}
-	if ctx.Err() == nil && !g.isHealing() {
-		g.recordRaces()
 	}
 	return ctx.Err()
 }
@@ -171,9 +172,6 @@ func (g *Gatherer) addDirectReads(target *Span) {
 		position := target.Extent.FindPosition(r.Index, g.set.DiskCount)
 		if g.readable.Has(position) {
 			g.addRead(target, r, position)
-		} else if g.set.Health[position].IsSlow() && g.fetcher.caller.IsResponsive(g.set.Index, position) {
-			// This read races with the decoding, to detect the disk's recovery.
-			g.addRead(target, r, position).call.isLate = true
 		}
 	}
 }
@@ -230,33 +228,32 @@ func (g *Gatherer) finishCall(result callResult) {
 	}
 	g.fetcher.RecordRotation(g.set.Index, call.position, isRotating)
 	g.policy.latency.AddSample(time.Since(call.startedAt))
-	g.set.Hedges.CreditRequests(1)
+	g.set.Hedges.Credit(quorum.SeekCost)
 }
 
-func (g *Gatherer) recordRaces() {
-	for _, call := range g.calls {
-		if call.isFinished {
-			g.set.Health[call.position].RecordTimelyRead()
-		} else if call.isLate {
-			g.set.Health[call.position].RecordLostRace()
-		}
+// checkRefusal keeps a small read that a busy disk has refused from becoming a read of many others.
+func (g *Gatherer) checkRefusal(call *diskCall) error {
+	isRefused := g.policy.class == transport.Small && errors.Is(call.reads[0].Err, errcode.Overloaded)
+	if isRefused && !call.isLate && !g.set.AdmitHedge(g.computeHedgeCost(), false) {
+		return errcode.Overloaded
 	}
+	return nil
+}
+
+// computeHedgeCost omits the other ranges of a span, which are already sources.
+func (g *Gatherer) computeHedgeCost() int {
+	return max(1, g.Spans[0].Extent.DataShards+1-len(g.Spans[0].Ranges)) * quorum.SeekCost
 }
 
 // markLateCalls hedges the calls to disks that are no longer readable, and others as far as the set admits.
 func (g *Gatherer) markLateCalls(hedgeDelay time.Duration) {
-	// The other ranges of a span are already sources.
-	hedgeCost := max(1, g.Spans[0].Extent.DataShards+1-len(g.Spans[0].Ranges))
 	for _, call := range g.calls {
 		if call.isFinished || call.isLate {
 			continue
 		}
 		age := min(time.Since(call.startedAt), g.waited)
 		isLagging := age >= message.LagTimeout+2*hedgeDelay
-		if isLagging && !g.isHealing() && !g.set.IsOverloaded() {
-			g.set.Health[call.position].RecordStall()
-		}
-		call.isLate = !g.readable.Has(call.position) || age >= hedgeDelay && g.set.AdmitHedge(hedgeCost, isLagging)
+		call.isLate = !g.readable.Has(call.position) || age >= hedgeDelay && g.set.AdmitHedge(g.computeHedgeCost(), isLagging)
 		if call.isLate {
 			g.fetcher.hedgedReads.Add(1)
 		}

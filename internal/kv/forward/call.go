@@ -31,6 +31,7 @@ type callResult[T *Reply | []byte] struct {
 type call[T *Reply | []byte] struct {
 	transport     *transport.Transport
 	server        int
+	handle        transport.CallHandle
 	wasResponsive bool // false for this server itself
 	// results has room for the holder's result and a hedge's, so neither sender blocks.
 	results chan callResult[T]
@@ -48,7 +49,7 @@ func startCall[T *Reply | []byte](
 	}
 	head, data := request.encode(set.AppendPrefix(buffer.Get(HeadBufferSize)[:0]), expiry)
 	options := transport.CallOptions{Class: transport.Small, Method: rpc.Forward, Timeout: replyTimeout, Owner: fair.GetOwner(ctx)}
-	t.StartCall(server, options, func(payload transport.Payload, err error) {
+	started.handle = t.StartCall(server, options, func(payload transport.Payload, err error) {
 		if err != nil {
 			results <- callResult[T]{err: err}
 		} else {

@@ -15,7 +15,11 @@ func sendHedge(ctx context.Context, set *quorum.Set, silentHolder int, request R
 	request.SilentHolder = quorum.MaskOf(silentHolder)
 	request.RelayTargets = 0
 	others := set.ResponsivePositions() &^ request.SilentHolder
-	if others == 0 || !set.ForwardHedges.TrySpend(1) {
+	cost := quorum.MessageCost
+	if request.WithData && request.CachedVersion.IsZero() {
+		cost = set.InlineDataShards() * quorum.SeekCost
+	}
+	if others == 0 || !set.Hedges.TrySpend(cost) {
 		return nil
 	}
 	reply := Send(ctx, set, protocol.SelectHolder(protocol.HashKey(set.Index, request.Key.Name), others), &request)

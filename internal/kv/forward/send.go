@@ -18,9 +18,10 @@ const HeadBufferSize = 2048
 // stall before the failure detector reports it. A late reply alone usually means a busy disk.
 func Send(ctx context.Context, set *quorum.Set, holder int, request *Request) Reply {
 	call := startCall(ctx, set, holder, request, func(payload transport.Payload) *Reply { return new(decodeReply(payload.Bytes)) })
+	defer call.handle.Cancel() // The holder drops the disk reads that nobody awaits.
 	mayHedge := request.Kind == Read && request.SilentHolder == 0 && call.wasResponsive
 	if mayHedge {
-		set.ForwardHedges.CreditRequests(1)
+		set.Hedges.Credit(quorum.MessageCost)
 	}
 	reply, err := call.wait(ctx, mayHedge)
 	if errors.Is(err, errSilent) {
@@ -42,6 +43,7 @@ func Relay(caller *transport.Request, set *quorum.Set, holder int, request Reque
 	request.RelayTargets = 0
 	ctx := caller.Context()
 	call := startCall(ctx, set, holder, &request, transport.Payload.Keep)
+	defer call.handle.Cancel()
 	encoded, err := call.wait(ctx, false)
 	if err != nil {
 		failure := convertFailure(ctx, err)

@@ -10,7 +10,6 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
-	"skerry/internal/kv/forward"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -26,7 +25,7 @@ const (
 var errNeedsRecovery = errors.New("newest version is unmarked")
 
 // acquisition is one round of lock requests. An ordinary round asks a majority,
-// of which only V disks read the key's versions and at most k its shards. A recovery
+// of which only V disks read the key's versions. A recovery
 // round asks every disk for everything. Under the range lock, which has its own majority, a read asks only the V disks.
 type acquisition struct {
 	versionReports
@@ -34,7 +33,6 @@ type acquisition struct {
 	key           *keyState
 	priority      lock.Priority
 	token         uint64
-	withShards    bool
 	rangeGrantors quorum.Mask // empty unless this is a read under the range lock
 	layout        *topology.Topology
 	importing     *topology.Move // nil unless the key's slot is being imported
@@ -48,8 +46,6 @@ func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 	case a.isRecovery:
 		request.Detail = message.DetailShards
 		request.Scope = a.key.key.Scope()
-	case a.withShards && (isReplacement || rank < set.InlineDataShards()):
-		request.Detail = message.DetailShards
 	case isReplacement || rank < set.ValidationQuorum():
 		request.Detail = message.DetailVersions
 	}
@@ -58,7 +54,7 @@ func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 
 func (a *acquisition) countRequiredGrants() int {
 	if a.rangeGrantors != 0 {
-		return max(a.set.ValidationQuorum(), a.set.InlineDataShards())
+		return a.set.ValidationQuorum()
 	}
 	return a.set.LockQuorum()
 }
@@ -66,10 +62,9 @@ func (a *acquisition) countRequiredGrants() int {
 // acquireLockFor replaces the key's lock by one that serves batch.
 func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	var minToken uint64
-	var needsData, isForced bool
+	var isForced bool
 	for _, op := range batch {
 		minToken = max(minToken, op.getMinToken())
-		needsData = needsData || op.WithData || op.Kind == forward.Resolve
 		isForced = isForced || op.IsForced
 	}
 	mode, requiredCount := lock.Read, k.set.LockQuorum()
@@ -83,8 +78,7 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	k.set.View.ObserveToken(minToken)
 	// Data that is cached under the previous lock is usually still current.
 	previous := k.findCachedData()
-	withShards := needsData && previous == nil && !k.expectsLocalBody()
-	held, err := k.acquireLock(mode, withShards)
+	held, err := k.acquireLock(mode)
 	if errors.Is(err, errcode.SlotMoved) || errors.Is(err, record.ErrScopeClosed) {
 		return nil, err
 	}
@@ -106,13 +100,13 @@ func (k *keyState) findCachedData() *record.State {
 	return k.lock.current
 }
 
-func (k *keyState) acquireLock(mode lock.Mode, withShards bool) (held *heldLock, err error) {
+func (k *keyState) acquireLock(mode lock.Mode) (held *heldLock, err error) {
 	k.releaseLock()
 	startTime := time.Now()
 	priority := lock.Priority{StartTime: uint64(startTime.UnixNano()), Position: k.set.Position}
 	isRecovery := false
 	for attempt := 1; ; attempt++ {
-		a := &acquisition{versionReports: versionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority, withShards: withShards}
+		a := &acquisition{versionReports: versionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority}
 		if a.layout, a.importing, err = k.prepareLayout(); err != nil {
 			break
 		}
@@ -157,10 +151,6 @@ func (a *acquisition) planRound() quorum.Plan {
 	}
 	plan.HedgeCount = grantHedgeCount
 	plan.Latency = &k.holder.latency.grant
-	if a.withShards {
-		plan.Latency = &k.holder.latency.grantWithShards
-		plan.ShardReaderCount = k.set.InlineDataShards()
-	}
 	return plan
 }
 

@@ -1,10 +1,12 @@
 package holder
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -49,13 +51,13 @@ func (k *keyState) runBatch(batch []*operation) {
 // answerFromLatest serves a batch that changes nothing. isFresh means that it arrived before held was requested.
 func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh bool) {
 	mustRewrite := held.needsRewrite || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsRewrite(held.latest) })
-	needsData := mustRewrite || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsData(held.latest) })
-	if needsData && !held.latest.HasData() {
-		if err := k.loadData(held); err != nil {
-			held.isBroken.Store(true)
+	if mustRewrite && !held.latest.HasData() {
+		loaded, err := k.loadData(fair.WithOwner(context.Background(), batch[0].caller.Owner), held, held.latest)
+		if err != nil {
 			failOperations(batch, err)
 			return
 		}
+		held.latest = loaded
 	}
 	switch {
 	case mustRewrite:

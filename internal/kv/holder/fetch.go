@@ -2,9 +2,10 @@ package holder
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"time"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -60,6 +61,8 @@ func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.
 	f := &dataFetch{key: key, version: version}
 	plan.Method = rpc.ReadRecords
 	plan.Minimum = 1
+	plan.Owner = fair.GetOwner(ctx)
+	plan.ReadsShards = true
 	defer context.AfterFunc(ctx, func() { f.round.Abort(ctx.Err()) })()
 	err := f.round.Run(set, plan, f).Err
 	defer f.candidates.ReleaseShards()
@@ -69,56 +72,13 @@ func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.
 	} else if err == nil {
 		err = errcode.NewerVersion
 	}
+	if errors.Is(err, record.ErrOverloaded) {
+		return nil, err // Another holder would need more seeks on the same disks.
+	}
 	if err != nil {
 		return nil, wrapUnavailable(fmt.Errorf("read shards of key=%q version=%v: %w", key.Name, version, err))
 	}
 	return state, nil
-}
-
-// minRotatingHedgeDelay is about the time that the slowest of InlineDataShards hard disks needs for a
-// shard. An earlier hedge of a body read would cost their seeks and still lose.
-const minRotatingHedgeDelay = 30 * time.Millisecond
-
-// expectsLocalBody reports whether one read of this server's disk is likely to return the key's Data promptly.
-func (k *keyState) expectsLocalBody() bool {
-	return k.holder.replicas.KeepsBody(k.key) && k.set.ReadablePositions().Has(k.set.Position)
-}
-
-// mayHaveLocalBody reports whether this server's disk has the body of version. If a voting disk was only
-// too late to be among reporters, it assumes so: reading shards instead would make further disks late.
-func (k *keyState) mayHaveLocalBody(version *message.Candidate, reporters quorum.Mask) bool {
-	if reporters.Has(k.set.Position) {
-		return version.BodyDisks.Has(k.set.Position)
-	}
-	return k.holder.replicas.Status(k.set.Index).Voting
-}
-
-// loadData completes held.latest, which is the version that the lock found.
-func (k *keyState) loadData(held *heldLock) error {
-	h := k.holder
-	dataShards := k.set.InlineDataShards()
-	plan := quorum.Plan{Class: transport.Small, Initial: dataShards, HedgeCount: 1, Latency: &h.latency.shards}
-	if held.hasLocalBody && k.expectsLocalBody() {
-		// A round asks the local disk first.
-		plan = quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
-		if store := h.replicas.Store(k.set.Index); store != nil && store.IsRotating() {
-			plan.MinHedgeDelay = minRotatingHedgeDelay
-		}
-	}
-	plan.ShardReaderCount = plan.Initial
-	state, err := h.fetchVersion(context.Background(), record.Key{Set: held.dataSet, Name: k.key.Name}, held.latest.Version, plan)
-	if err != nil {
-		return err
-	}
-	if held.needsRewrite {
-		held.latest = state
-		return nil
-	}
-	k.setCurrent(held, state)
-	if !held.hasLocalBody {
-		h.replicas.RestoreBody(k.key, state.Value, held.purgeEpoch)
-	}
-	return nil
 }
 
 // ReadVersion returns a stored record with its Data, for healing. It takes no lock.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/base/combine"
 	"skerry/internal/base/erasure"
 	"skerry/internal/base/growing"
 	"skerry/internal/base/lru"
@@ -41,23 +42,28 @@ type Holder struct {
 
 	rangeLocks growing.Array[rangeLock] // by set
 	keys       *lru.Cache[record.Key, *keyState]
+	bodies     *bodyCache // nil if the cache is small
+	loads      *combine.Group[loadKey, loadResult]
 	ended      endedWrites
 	workers    worker.Pool
 	isDraining atomic.Bool
 	counters   counters
-	latency    struct{ grant, grantWithShards, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
+	latency    struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
 func New(t *transport.Transport, locks *lock.Service, replicas *replica.Registry, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
+	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{
 		locks:    locks,
 		replicas: replicas,
 		sets:     sets,
 		codec:    erasure.NewCodec(sets.Get(0).DiskCount),
 		clock:    t.Clock().Stalls(),
-		keys:     lru.New[record.Key](cacheBytes, (*keyState).evict),
+		keys:     lru.New[record.Key](keyCacheBytes, (*keyState).evict),
+		bodies:   bodies,
+		loads:    combine.NewGroup[loadKey, loadResult](1, maxSharedLoadDelay),
 		ended:    endedWrites{oldestPending: map[uint64]uint64{}},
 	}
 	t.Handle(rpc.Forward, h.handleForward)
@@ -141,4 +147,5 @@ func (h *Holder) Resume() { h.isDraining.Store(false) }
 func (h *Holder) Close() {
 	h.isDraining.Store(true)
 	h.workers.Close()
+	h.bodies.releaseMemory()
 }

@@ -27,11 +27,12 @@ type heldLock struct {
 	absenceToken uint64
 	importedAt   int64
 	// dataSet stores the version that the lock found: the key's set, or the source of its move.
-	dataSet    int
-	grantors   quorum.Mask
-	lossCount  uint64 // lock.Service.LossCount before the request
-	acquiredAt time.Time
-	isBroken   atomic.Bool // a round under this lock has failed
+	dataSet      int
+	grantors     quorum.Mask
+	lossCount    uint64 // lock.Service.LossCount before the request
+	acquiredAt   time.Time
+	hasLocalBody bool        // this server's disk probably has the whole Data of the version that the lock found
+	isBroken     atomic.Bool // a round under this lock has failed
 
 	// These fields belong to the key's worker.
 	contacted quorum.Mask // disks that may have an entry for the lock
@@ -41,7 +42,6 @@ type heldLock struct {
 	// latest is the version on which the next write builds. It is nil if recovery could not decide.
 	latest       *record.State
 	needsRewrite bool // latest is recovery's choice, and no commit has started
-	hasLocalBody bool // this server's disk probably has the whole Data of the version that the lock found
 
 	// These fields are guarded by the key's mutex.
 	current    *record.State // newest committed version, or nil
@@ -184,6 +184,9 @@ func notifyKey(set *quorum.Set, targets quorum.Mask, method transport.Method, na
 }
 
 func (k *keyState) evict() {
+	if cached := k.findCachedData(); cached != nil {
+		k.holder.bodies.storeData(k.key.Name, &cached.Value)
+	}
 	k.mutex.Lock()
 	k.isEvicted = true
 	k.mutex.Unlock()

@@ -61,7 +61,7 @@ func (op *operation) evaluateAsRead(current *record.State) bool {
 		op.conditionErr = op.Write.Condition.Check(current)
 		return op.conditionErr != nil
 	}
-	return op.Kind == forward.Read && (current.HasData() || !op.needsData(current))
+	return op.Kind == forward.Read
 }
 
 // getMinToken returns the lowest token of a lock that serves op. 0 admits a read lock.
@@ -103,22 +103,30 @@ func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
 // answerOperations answers batch from a committed version that was the newest at some time after they arrived.
 func (k *keyState) answerOperations(held *heldLock, state *record.State, batch []*operation) {
 	for _, op := range batch {
-		reply := k.newReply(held, nil)
-		reply.FirstListedToken = state.Requests.FirstToken
-		switch {
-		case op.Kind == forward.Resolve:
-			reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Version, state.Requests)
-		case op.Kind == forward.Write && op.conditionErr != nil:
-			reply.Err = op.conditionErr
-		case op.Kind == forward.Write:
-			reply.Outcome = protocol.Applied
-		case !state.Exists:
-			reply.Err = record.ErrNotFound
-		}
-		if op.hasLostUpdate() {
-			k.answerConflict(op, reply, state)
+		if op.needsData(state) && !state.HasData() {
+			k.holder.workers.Go(func() { k.loadAndAnswer(held, state, op) })
 		} else {
-			op.answer(reply, state)
+			k.answerOperation(held, state, op)
 		}
+	}
+}
+
+func (k *keyState) answerOperation(held *heldLock, state *record.State, op *operation) {
+	reply := k.newReply(held, nil)
+	reply.FirstListedToken = state.Requests.FirstToken
+	switch {
+	case op.Kind == forward.Resolve:
+		reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Version, state.Requests)
+	case op.Kind == forward.Write && op.conditionErr != nil:
+		reply.Err = op.conditionErr
+	case op.Kind == forward.Write:
+		reply.Outcome = protocol.Applied
+	case !state.Exists:
+		reply.Err = record.ErrNotFound
+	}
+	if op.hasLostUpdate() {
+		k.answerConflict(op, reply, state)
+	} else {
+		op.answer(reply, state)
 	}
 }

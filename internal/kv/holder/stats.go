@@ -56,9 +56,11 @@ type LockInfo struct {
 	RecentWaitCount uint64
 }
 
-// ListLocks returns up to limit held locks: those with most waiters, then the most recently used.
+// ListLocks returns up to limit held locks: those with most waiters, then the newest.
 func (h *Holder) ListLocks(limit int) []LockInfo {
-	return h.selectLocks(limit, 0, func(a, b LockInfo) int { return cmp.Compare(b.WaiterCount, a.WaiterCount) })
+	return h.selectLocks(limit, 0, func(a, b LockInfo) int {
+		return cmp.Or(cmp.Compare(b.WaiterCount, a.WaiterCount), cmp.Compare(a.Age, b.Age))
+	})
 }
 
 // ListContendedKeys returns up to limit held locks on which requests have queued recently, highest RecentWaitCount first.
@@ -68,12 +70,12 @@ func (h *Holder) ListContendedKeys(limit int) []LockInfo {
 
 func (h *Holder) selectLocks(limit int, minRecentWaitCount uint64, compare func(a, b LockInfo) int) (locks []LockInfo) {
 	now := time.Now()
-	for _, k := range slices.Backward(h.keys.Values()) {
+	for _, k := range h.keys.Values() {
 		if info, isHeld := k.describeLock(now); isHeld && info.RecentWaitCount >= minRecentWaitCount {
 			locks = append(locks, info)
 		}
 	}
-	slices.SortStableFunc(locks, compare)
+	slices.SortFunc(locks, compare)
 	return locks[:min(limit, len(locks))]
 }
 

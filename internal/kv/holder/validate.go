@@ -37,7 +37,8 @@ func (k *keyState) validate(held *heldLock, state *record.State, batch ...*opera
 // commit, so a condition that it fails is evaluated again once its commit has ended.
 func (k *keyState) validateLatest(held *heldLock, batch []*operation) {
 	k.mutex.Lock()
-	isCommitted := held.current == held.latest
+	current := held.current
+	isCommitted := current != nil && current.Version == held.latest.Version
 	isInFlight := len(k.commits) > 0
 	if isInFlight {
 		last := k.commits[len(k.commits)-1]
@@ -47,7 +48,7 @@ func (k *keyState) validateLatest(held *heldLock, batch []*operation) {
 	switch {
 	case isInFlight:
 	case isCommitted:
-		k.validate(held, held.latest, batch...)
+		k.validate(held, current, batch...)
 	default:
 		k.retryUnderNewLock(held, batch)
 	}

@@ -33,7 +33,7 @@ func (v *Voter) handleExport(c Call, body []byte) error {
 		}
 		prefix := wire.AppendBool(nil, scope.IsOpen)
 		prefix = wire.AppendUvarint(prefix, scope.MinToken)
-		return v.encodeVersions(c.Request.Context(), prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
+		return v.encodeVersions(c.Request.Context(), prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client)
 	})
 	return nil
 }

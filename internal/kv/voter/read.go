@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
@@ -29,16 +30,19 @@ func (v *Voter) handleRead(c Call, body []byte) error {
 				return nil, err
 			}
 		}
-		return v.encodeVersions(c.Request.Context(), state, request.Keys, records, request.Detail, priority), nil
+		return v.encodeVersions(c.Request.Context(), state, request.Keys, records, request.Detail, priority)
 	})
 	return nil
 }
 
 // encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
-func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority) []byte {
+func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority) (_ []byte, err error) {
 	var shards [][]byte
 	if detail >= message.DetailShards {
-		shards = v.readPayloads(ctx, keys, records, detail, priority, v.ScheduleRepair)
+		shards, err = v.readPayloads(ctx, keys, records, detail, priority, v.ScheduleRepair)
+		if err != nil {
+			return nil, err
+		}
 	}
 	size := len(prefix) + len(keys)
 	for _, versions := range records {
@@ -58,16 +62,18 @@ func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string
 	for _, shard := range shards {
 		buffer.Put(shard)
 	}
-	return reply
+	return reply, nil
 }
 
 // ReadShards returns the shard of every record of every key, in order. An unreadable shard is nil.
 func (v *Voter) ReadShards(ctx context.Context, keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
-	return v.readPayloads(ctx, keys, records, message.DetailShards, priority, onCorrupt)
+	shards, _ := v.readPayloads(ctx, keys, records, message.DetailShards, priority, onCorrupt)
+	return shards
 }
 
 // readPayloads is ReadShards, but with message.DetailBodies it returns the bodies that the disk stores.
-func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+// It also returns errcode.Overloaded, which a requester must not take for a missing shard.
+func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) (_ [][]byte, refusal error) {
 	var refs []disk.ShardRef
 	var resultIndexes []int
 	recordCount := 0
@@ -87,6 +93,8 @@ func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]dis
 		switch {
 		case errors.Is(err, disk.ErrCorrupt):
 			onCorrupt(refs[index].Key)
+		case errors.Is(err, errcode.Overloaded):
+			refusal = err
 		case err != nil:
 		case isBody && detail != message.DetailBodies:
 			shards[resultIndexes[index]] = v.computeShard(stored, shard)
@@ -94,5 +102,5 @@ func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]dis
 			shards[resultIndexes[index]] = append(buffer.Get(len(shard))[:0], shard...)
 		}
 	})
-	return shards
+	return shards, refusal
 }

@@ -67,7 +67,7 @@ func (v *Voter) completeGrant(c Call, table *lock.Table, request message.GrantRe
 	if request.Detail >= message.DetailShards {
 		ctx = c.Request.Context() // costs a timer, so only a shard read can be canceled
 	}
-	return v.encodeVersions(ctx, prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client), nil
+	return v.encodeVersions(ctx, prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client)
 }
 
 func (v *Voter) loadKey(table *lock.Table, key string) (records []disk.Record, newest disk.Version, err error) {

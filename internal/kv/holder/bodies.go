@@ -1,0 +1,89 @@
+package holder
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/VictoriaMetrics/fastcache"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/kv/record"
+)
+
+const (
+	// maxKeyCacheBytes bounds the keys that keep their locks, to at most 131,072. The garbage collector traces
+	// them, listings visit them, and each has an entry in the lock tables of up to 16 disks.
+	maxKeyCacheBytes = 256 << 20
+	// minBodyCacheBytes gives each bucket of fastcache 4 chunks. It evicts a whole chunk at a time.
+	minBodyCacheBytes = 128 << 20
+	// bodyPieceSize lets 8 pieces, with their keys and headers, fill one of fastcache's chunks of 64 KiB.
+	bodyPieceSize = 8<<10 - 64
+)
+
+// bodyCache keeps the Data of evicted keys outside the Go heap. A hit needs a
+// new lock but no seek. Entries are never invalidated, because versions are immutable.
+type bodyCache struct {
+	pieces *fastcache.Cache
+	// Two hashes with secret seeds stand for a name, which can be as long as 1 KiB.
+	seeds [2]maphash.Seed
+}
+
+// divideCache returns the size of the key cache, and a bodyCache with the rest of cacheBytes or nil.
+func divideCache(cacheBytes int64) (keyCacheBytes int64, bodies *bodyCache) {
+	if cacheBytes < maxKeyCacheBytes+minBodyCacheBytes {
+		return cacheBytes, nil
+	}
+	return maxKeyCacheBytes, &bodyCache{
+		pieces: fastcache.New(int(cacheBytes - maxKeyCacheBytes)),
+		seeds:  [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
+	}
+}
+
+func (c *bodyCache) appendPieceKey(b []byte, name string, value *record.Value, offset int) []byte {
+	b = wire.AppendUint64(b, maphash.String(c.seeds[0], name))
+	b = wire.AppendUint64(b, maphash.String(c.seeds[1], name))
+	b = wire.AppendUint64(b, value.Version.Token)
+	b = wire.AppendUint64(b, value.Version.Sequence)
+	return wire.AppendInt(b, offset)
+}
+
+// storeData accepts a nil receiver.
+func (c *bodyCache) storeData(name string, value *record.Value) {
+	if c == nil {
+		return
+	}
+	var key []byte
+	offset := 0
+	for piece := range slices.Chunk(value.Data, bodyPieceSize) {
+		key = c.appendPieceKey(key[:0], name, value, offset)
+		c.pieces.Set(key, piece)
+		offset += len(piece)
+	}
+}
+
+// findData returns the Data of value, or nil. It accepts a nil receiver.
+func (c *bodyCache) findData(name string, value *record.Value) []byte {
+	if c == nil {
+		return nil
+	}
+	key := c.appendPieceKey(nil, name, value, 0)
+	if !c.pieces.Has(key) {
+		return nil
+	}
+	data := make([]byte, 0, value.DataSize)
+	for len(data) < value.DataSize {
+		key = c.appendPieceKey(key[:0], name, value, len(data))
+		var found bool
+		if data, found = c.pieces.HasGet(data, key); !found {
+			return nil
+		}
+	}
+	return data
+}
+
+// releaseMemory accepts a nil receiver.
+func (c *bodyCache) releaseMemory() {
+	if c != nil {
+		c.pieces.Reset()
+	}
+}

@@ -1,0 +1,123 @@
+package holder
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"skerry/internal/base/fair"
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/record"
+)
+
+// A read first learns the key's version, and then loads that version's Data if it is not cached. The load
+// runs apart from the key's worker, so no write waits for its seeks, and it ends when the gateway stops waiting.
+
+const (
+	// minRotatingHedgeDelay is about the time that the slowest of InlineDataShards hard disks needs for a
+	// shard. An earlier hedge of a body read would cost their seeks and still lose.
+	minRotatingHedgeDelay = 30 * time.Millisecond
+	// maxSharedLoadDelay is how long a read waits for another's load of the same version before it starts its own.
+	maxSharedLoadDelay = 5 * time.Second
+)
+
+// loadKey has the owner, so that no read waits in the backlog of another access key.
+type loadKey struct {
+	key     *keyState
+	version versioned.Version
+	owner   fair.Owner
+}
+
+type loadResult struct {
+	state *record.State
+	err   error
+}
+
+// loadAndAnswer answers a read from state, which lacks its Data.
+func (k *keyState) loadAndAnswer(held *heldLock, state *record.State, op *operation) {
+	ctx := op.caller.Context()
+	key := loadKey{key: k, version: state.Version, owner: op.caller.Owner}
+	result, err := k.holder.loads.Do(ctx, key, func() (loadResult, bool) {
+		loaded, err := k.loadCommittedData(ctx, held, state)
+		isShareable := ctx.Err() == nil
+		return loadResult{state: loaded, err: err}, isShareable
+	})
+	if err = errors.Join(err, result.err); err != nil {
+		op.fail(err)
+		return
+	}
+	k.answerOperation(held, result.state, op)
+}
+
+// loadCommittedData is loadData for a committed version, and caches the result.
+func (k *keyState) loadCommittedData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
+	if cached := k.findCachedData(); cached != nil && cached.Version == state.Version {
+		return cached, nil
+	}
+	loaded, err := k.loadData(ctx, held, state)
+	if err != nil {
+		return nil, err
+	}
+	if k.publishData(held, loaded) {
+		k.chargeCache(loaded)
+	}
+	if !held.hasLocalBody {
+		k.holder.replicas.RestoreBody(k.key, loaded.Value, held.purgeEpoch)
+	}
+	return loaded, nil
+}
+
+// publishData reports false if a newer version has become current.
+func (k *keyState) publishData(held *heldLock, loaded *record.State) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	isCurrent := held.current.Version == loaded.Version
+	if isCurrent {
+		held.current = loaded
+	}
+	return isCurrent
+}
+
+// loadData returns state, the version that held found, with its Data.
+func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
+	if data := k.holder.bodies.findData(k.key.Name, &state.Value); data != nil {
+		loaded := *state
+		loaded.Data = data
+		return &loaded, nil
+	}
+	loaded, err := k.holder.fetchVersion(ctx, record.Key{Set: held.dataSet, Name: k.key.Name}, state.Version, k.planLoad(held))
+	// The gateway's next attempt then finds the version again, whose set may have dropped it after a move.
+	mayBeMissing := errors.Is(err, quorum.ErrNoQuorum) || errors.Is(err, errcode.NewerVersion)
+	if mayBeMissing {
+		held.isBroken.Store(true)
+	}
+	return loaded, err
+}
+
+func (k *keyState) planLoad(held *heldLock) quorum.Plan {
+	h := k.holder
+	dataShards := k.set.InlineDataShards()
+	expectsLocalBody := held.hasLocalBody && h.replicas.KeepsBody(k.key) && k.set.ReadablePositions().Has(k.set.Position)
+	if !expectsLocalBody {
+		return quorum.Plan{Class: transport.Small, Initial: dataShards, HedgeCount: 1, Latency: &h.latency.shards}
+	}
+	// A round asks the local disk first.
+	plan := quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
+	if store := h.replicas.Store(k.set.Index); store != nil && store.IsRotating() {
+		plan.MinHedgeDelay = minRotatingHedgeDelay
+	}
+	return plan
+}
+
+// mayHaveLocalBody reports whether this server's disk has the body of version. If a voting disk was only
+// too late to be among reporters, it assumes so: reading shards instead would make further disks late.
+func (k *keyState) mayHaveLocalBody(version *message.Candidate, reporters quorum.Mask) bool {
+	if reporters.Has(k.set.Position) {
+		return version.BodyDisks.Has(k.set.Position)
+	}
+	return k.holder.replicas.Status(k.set.Index).Voting
+}
