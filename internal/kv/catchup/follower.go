@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
@@ -86,7 +87,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.voter.SetBlank(f.isBlank)
 	f.counters.startedBlank.Store(f.isBlank)
 
-	ctx, stop := context.WithCancelCause(ctx)
+	ctx, stop := context.WithCancelCause(fair.WithOwner(ctx, fair.CatchUp))
 	defer stop(nil)
 	worker.Task{
 		Name: "catch-up", Logger: f.logger, Wakeup: f.wakeup,

@@ -10,7 +10,7 @@ import (
 	"skerry/internal/kv/protocol"
 )
 
-// sources are the disks, this one included, whose replies a round of healing counts.
+// sources are the disks, this one included, whose replies a round of catch-up counts.
 type sources struct {
 	set                          *quorum.Set
 	present, voting, blank, lost quorum.Mask
