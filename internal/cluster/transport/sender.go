@@ -108,10 +108,9 @@ func (s *sender) withdrawMessage(message *outboundMessage) {
 	s.delays[class].observeDequeue(0, s.queues[class].getSize(), s.clock.now())
 }
 
-func (s *sender) handleCredit(share Method, byteCount int, requestedAt time.Duration) {
+func (s *sender) handleCredit(byteCount int, requestedAt time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.window.share = share
 	s.window.release(byteCount, s.clock.now()-requestedAt, time.Now())
 	if s.queues[Bulk].getSize()+s.queues[Heal].getSize() > 0 {
 		s.requestFlushLocked(flushNow)

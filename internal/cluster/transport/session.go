@@ -125,9 +125,9 @@ func (s *session) dispatchMessage(h header, payload Payload) {
 	case kindPong:
 		s.sender.handlePong(time.Duration(h.id))
 	case kindCreditRequest:
-		s.sender.enqueueFrame(header{kind: kindCredit, method: s.transport.budget.grantShare(s.peer.index, int(h.argument)), argument: h.argument, id: h.id}, flushNow, nil)
+		s.sender.enqueueFrame(header{kind: kindCredit, argument: h.argument, id: h.id}, flushNow, nil)
 	case kindCredit:
-		s.sender.handleCredit(h.method, int(h.argument), time.Duration(h.id))
+		s.sender.handleCredit(int(h.argument), time.Duration(h.id))
 	case kindClock:
 		s.handleClockFrame(h, payload.Bytes)
 	default:

@@ -57,11 +57,6 @@ func newSocket(conn net.Conn) (*socket, error) {
 	var optionErr error
 	err = raw.Control(func(fd uintptr) {
 		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		if candidate.minRTOMsec > 0 {
-			const tcpRTOMin, tcpDelayedAckMax = 45, 46
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMin, candidate.minRTOMsec*1000)
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpDelayedAckMax, candidate.minRTOMsec*1000)
-		}
 	})
 	if err := errors.Join(err, optionErr); err != nil {
 		return nil, fmt.Errorf("set TCP_NOTSENT_LOWAT=%d: %w", maxUnsentBytes, err)

@@ -95,7 +95,6 @@ type Transport struct {
 	dial          resolver.DialFunc
 	handlers      [math.MaxUint8 + 1]func(*Request)
 	peers         atomic.Pointer[[]*peerState] // by server index
-	budget        receiveBudget
 	flusher       *flusher
 	clock         monotonicClock
 	waiters       sync.Pool // of *callWaiter

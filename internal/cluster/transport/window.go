@@ -35,11 +35,6 @@ type sendWindow struct {
 	sampleCount  int
 	roundMinimum time.Duration
 
-	filter             rateFilter
-	share              Method
-	deliveredBytes     int
-	deliveredAtRequest []int
-
 	period         int64
 	draining       bool
 	active         bool             // credit was released during this period
@@ -73,9 +68,6 @@ func (w *sendWindow) needsCreditRequest() bool {
 func (w *sendWindow) takeCreditRequest() (byteCount int) {
 	if w.needsCreditRequest() {
 		byteCount, w.unrequested = w.unrequested, 0
-		if candidate.design != "delay" {
-			w.deliveredAtRequest = append(w.deliveredAtRequest, w.deliveredBytes)
-		}
 	}
 	return byteCount
 }
@@ -100,10 +92,6 @@ func (w *sendWindow) release(byteCount int, roundTrip time.Duration, wallTime ti
 	w.draining = time.Duration(wallTime.UnixNano())%drainPeriod < drainDuration
 	w.observeRoundTrip(roundTrip, wallTime)
 	w.active = true
-	if candidate.design != "delay" {
-		w.resizeByCandidate(byteCount, roundTrip, wallTime)
-		return
-	}
 	// The first samples of a round were requested under the previous window size.
 	w.sampleCount++
 	if w.sampleCount > creditsPerWindow {
