@@ -25,10 +25,13 @@ type scheduler struct {
 	virtualTime uint64
 }
 
+func (s *scheduler) countWindowedBytes() int {
+	return s.queues[Bulk].getSize() + s.queues[Heal].getSize()
+}
+
 // countSendableBytes returns the queued bytes that the window permits sending.
 func (s *scheduler) countSendableBytes() int {
-	windowed := s.queues[Bulk].getSize() + s.queues[Heal].getSize()
-	return s.queues[Control].getSize() + s.queues[Small].getSize() + min(windowed, s.window.getAvailable())
+	return s.queues[Control].getSize() + s.queues[Small].getSize() + min(s.countWindowedBytes(), s.window.getAvailable())
 }
 
 // selectClass returns Control if it has frames, or else the sendable class that
@@ -61,7 +64,7 @@ func (s *scheduler) chargeClass(class Class, size int) {
 // fillBatch moves frames to b and returns the number of bytes added per class.
 func (s *scheduler) fillBatch(b *batch, now time.Duration) (sizes [ClassCount]int) {
 	for {
-		if byteCount := s.window.takeCreditRequest(); byteCount > 0 {
+		if byteCount := s.window.takeCreditRequest(s.countWindowedBytes() > 0); byteCount > 0 {
 			b.addHeader(header{kind: kindCreditRequest, argument: uint32(byteCount), id: uint64(now)})
 		}
 		class, found := s.selectClass()

@@ -14,6 +14,7 @@ import (
 func TestControlGoesFirstAndOtherClassesShareByWeight(t *testing.T) {
 	s := scheduler{window: newSendWindow()}
 	s.window.size = MaxMessageSize
+	s.window.loss.size = MaxMessageSize
 	body := make([]byte, 32<<20)
 	for class := Small; class < ClassCount; class++ {
 		s.queues[class].pushMessage(newBorrowedMessage(header{kind: kindRequest, class: class, size: len(body)}, [][]byte{body}))
@@ -68,7 +69,6 @@ func measureControlLatency(tb testing.TB, server *Transport, sampleCount int) (l
 
 // The durations are virtual time, so they do not depend on the speed of the host.
 func TestControlLatencyIsBoundedOnSaturatedLink(t *testing.T) {
-	const gigabit = 125_000_000
 	body := make([]byte, 64_000_000)
 	for name, scenario := range map[string]struct {
 		senderCount int
@@ -93,28 +93,4 @@ func TestControlLatencyIsBoundedOnSaturatedLink(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestWindowRequestsCreditAfterShrinking(t *testing.T) {
-	w := newSendWindow()
-	w.size = maxWindow
-	w.consume(maxWindow / 8)
-	require.Zero(t, w.takeCreditRequest())
-
-	w.release(0, time.Millisecond, time.Unix(0, 0))
-	require.Zero(t, w.getAvailable(), "the start of a drain period uses minWindow")
-	require.Equal(t, maxWindow/8, w.takeCreditRequest())
-	w.release(maxWindow/8, time.Millisecond, time.Unix(1, 0))
-	require.Equal(t, maxWindow, w.getAvailable())
-}
-
-func TestUnusedWindowResets(t *testing.T) {
-	w := newSendWindow()
-	w.size = maxWindow
-	start := time.Unix(1, 0)
-	w.release(0, time.Millisecond, start)
-	w.observeRoundTrip(time.Millisecond, start.Add(drainPeriod))
-	require.Equal(t, maxWindow, w.getAvailable())
-	w.observeRoundTrip(time.Millisecond, start.Add(2*drainPeriod))
-	require.Equal(t, initialWindow, w.getAvailable())
 }

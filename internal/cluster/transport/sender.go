@@ -111,8 +111,18 @@ func (s *sender) withdrawMessage(message *outboundMessage) {
 func (s *sender) handleCredit(byteCount int, requestedAt time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.window.release(byteCount, s.clock.now()-requestedAt, time.Now())
-	if s.queues[Bulk].getSize()+s.queues[Heal].getSize() > 0 {
+	s.window.release(byteCount, requestedAt, s.clock.now(), time.Now())
+	if s.window.needsLossSample() {
+		s.window.observeLoss(s.socket.readCounters())
+	}
+	s.useWindowLocked()
+}
+
+// useWindowLocked follows each change of the window. A smaller one may need a credit request to open again.
+func (s *sender) useWindowLocked() {
+	hasBacklog := s.countWindowedBytes() > 0
+	canSend := s.window.getAvailable() > 0 || s.window.needsCreditRequest(hasBacklog)
+	if hasBacklog && canSend {
 		s.requestFlushLocked(flushNow)
 	}
 }
@@ -121,7 +131,8 @@ func (s *sender) handlePong(sentAt time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.clock.now()
-	s.window.observeRoundTrip(now-sentAt, time.Now())
+	s.window.observeRoundTrip(now-sentAt, now, time.Now())
+	s.useWindowLocked()
 	s.session.health.RecordPong(sentAt, now)
 }
 

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +21,9 @@ const (
 	// maxUnsentBytes is TCP_NOTSENT_LOWAT: frames keep their priority only while
 	// they are outside the kernel.
 	maxUnsentBytes = 64 << 10
+	// minRetransmissionTimeout replaces TCP's 200 ms, for which one lost packet
+	// can block all classes and make the peer appear stalled.
+	minRetransmissionTimeout = 20 * time.Millisecond
 )
 
 // socket buffers ciphertext beneath crypto/tls, which would otherwise make one
@@ -26,7 +31,9 @@ const (
 type socket struct {
 	net.Conn
 	reader io.Reader
-	writer *rawsocket.Writer // nil unless Conn is a TCP connection
+	// raw and writer are nil unless Conn is a TCP connection.
+	raw    syscall.RawConn
+	writer *rawsocket.Writer
 	// received is set by every read and cleared by the health monitor.
 	received atomic.Bool
 
@@ -57,13 +64,29 @@ func newSocket(conn net.Conn) (*socket, error) {
 	var optionErr error
 	err = raw.Control(func(fd uintptr) {
 		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		// Linux before 6.15 lacks this option, and takes the value from the route; see docs/deployment.md.
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
 	})
 	if err := errors.Join(err, optionErr); err != nil {
 		return nil, fmt.Errorf("set TCP_NOTSENT_LOWAT=%d: %w", maxUnsentBytes, err)
 	}
+	s.raw = raw
 	s.reader = rawsocket.NewReader(raw)
 	s.writer = rawsocket.NewWriter(raw)
 	return s, nil
+}
+
+// readCounters returns zeros unless Conn is an open TCP connection.
+func (s *socket) readCounters() (counters tcpCounters) {
+	if s.raw == nil {
+		return counters
+	}
+	_ = s.raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			counters = tcpCounters{sentBytes: info.Bytes_sent, retransmittedBytes: info.Bytes_retrans}
+		}
+	})
+	return counters
 }
 
 // startBuffering enables buffering. From then on, sender is corked except while

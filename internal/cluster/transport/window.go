@@ -2,54 +2,65 @@ package transport
 
 import "time"
 
+// A Control frame cannot overtake bytes that were already sent, and TCP fills any queue on the path.
+// The Bulk and Heal bytes in flight are therefore limited to what the connection delivers, at its
+// highest recent rate, in the base round trip plus targetQueueDelay. The rates of all connections
+// through a saturated link add up to its capacity, so its queue stays near targetQueueDelay however
+// many there are. Jitter lowers only some of the samples, and leaves the highest one.
+// See journal/transport-flow-control.md.
 const (
-	// minWindow lets 15 senders saturate one 1 Gbit/s receiver with 8 ms of queue.
-	minWindow     = 64 << 10
-	initialWindow = 128 << 10
-	maxWindow     = 8 << 20
-	// targetQueueDelay is the standing queue above which the window shrinks.
 	targetQueueDelay = 4 * time.Millisecond
+	// windowHeadroom is added to every window. It lets a slow connection gain on faster ones until all are equal.
+	windowHeadroom = 16 << 10
+	// minWindow lets 15 senders saturate one 1 Gbit/s receiver with 4 ms of queue.
+	minWindow = 32 << 10
+	// initialWindow applies while the rate is unknown.
+	initialWindow = 128 << 10
+	maxWindow     = 16 << 20
 	// creditsPerWindow is the number of credit requests per window of bytes.
 	creditsPerWindow = 4
-	// samplesPerRound is the number of round-trip samples per window adjustment.
-	// Their minimum reflects a standing queue but not CPU scheduling noise.
-	samplesPerRound = 4
+	minCreditSize    = minWindow / 2
+
+	// rateLifetime is how long a window can stay too large after other senders begin to share the link.
+	rateLifetime = 500 * time.Millisecond
 
 	// A queue that never drains would become part of the base round trip and grow
 	// without limit. So all connections use minWindow for drainDuration at the
 	// start of each drainPeriod of wall-clock time. Clock skew costs only latency.
-	drainPeriod   = 5 * time.Second
-	drainDuration = 40 * time.Millisecond
-
-	noSample = time.Hour
+	drainPeriod           = 5 * time.Second
+	drainDuration         = 40 * time.Millisecond
+	baseRoundTripLifetime = 2 * drainPeriod
 )
 
-// sendWindow keeps the Bulk and Heal bytes in flight near the bandwidth-delay
-// product, because a Control frame cannot overtake bytes that were already sent.
+// sendWindow limits the Bulk and Heal bytes that one connection has in flight. It performs no I/O.
 type sendWindow struct {
 	size        int
+	isDraining  bool
 	inFlight    int
 	unrequested int // bytes in flight that no credit request covers yet
 
-	limited      bool // the window was full during this round
-	sampleCount  int
-	roundMinimum time.Duration
-
-	period         int64
-	draining       bool
-	active         bool             // credit was released during this period
-	periodMinimums [2]time.Duration // round trips of the current and previous period
+	deliveredBytes int
+	// deliveredAtRequest has deliveredBytes at the time of each unanswered credit request, oldest first.
+	deliveredAtRequest []int
+	bytesPerSecond     recentSamples[float64]
+	roundTrips         recentSamples[time.Duration]
+	loss               lossLimit
 }
 
 func newSendWindow() sendWindow {
-	return sendWindow{size: initialWindow, roundMinimum: noSample, periodMinimums: [2]time.Duration{noSample, noSample}}
+	return sendWindow{
+		size:           initialWindow,
+		bytesPerSecond: recentSamples[float64]{lifetime: rateLifetime},
+		roundTrips:     recentSamples[time.Duration]{lifetime: baseRoundTripLifetime},
+		loss:           lossLimit{size: maxWindow},
+	}
 }
 
 func (w *sendWindow) getLimit() int {
-	if w.draining {
+	if w.isDraining {
 		return minWindow
 	}
-	return w.size
+	return min(w.size, w.loss.size)
 }
 
 func (w *sendWindow) getAvailable() int { return max(0, w.getLimit()-w.inFlight) }
@@ -57,60 +68,50 @@ func (w *sendWindow) getAvailable() int { return max(0, w.getLimit()-w.inFlight)
 func (w *sendWindow) consume(byteCount int) {
 	w.inFlight += byteCount
 	w.unrequested += byteCount
-	w.limited = w.limited || w.inFlight >= w.size
 }
 
-func (w *sendWindow) needsCreditRequest() bool {
-	return w.unrequested >= max(w.getLimit()/creditsPerWindow, minWindow/2)
+// needsCreditRequest also covers the last bytes of a burst. A later request would count them as delivered in its own round trip.
+func (w *sendWindow) needsCreditRequest(hasBacklog bool) bool {
+	isDue := !hasBacklog || w.unrequested >= w.getLimit()/creditsPerWindow
+	return isDue && w.unrequested >= minCreditSize
 }
 
 // takeCreditRequest returns the byte count of the credit request that is due, or 0.
-func (w *sendWindow) takeCreditRequest() (byteCount int) {
-	if w.needsCreditRequest() {
-		byteCount, w.unrequested = w.unrequested, 0
+func (w *sendWindow) takeCreditRequest(hasBacklog bool) (byteCount int) {
+	if !w.needsCreditRequest(hasBacklog) {
+		return 0
 	}
+	w.deliveredAtRequest = append(w.deliveredAtRequest, w.deliveredBytes)
+	byteCount = w.unrequested
+	w.unrequested = 0
 	return byteCount
 }
 
-// observeRoundTrip updates the base round trip. It resets a window that was
-// unused for a whole period, because other senders may now share the link.
-func (w *sendWindow) observeRoundTrip(roundTrip time.Duration, wallTime time.Time) {
-	if period := wallTime.UnixNano() / int64(drainPeriod); period != w.period {
-		w.period = period
-		w.periodMinimums = [2]time.Duration{noSample, w.periodMinimums[0]}
-		if !w.active {
-			w.size = initialWindow
-		}
-		w.active = false
+// release returns byteCount bytes of credit, which answers the request of the time requestedAt.
+func (w *sendWindow) release(byteCount int, requestedAt, now time.Duration, wallTime time.Time) {
+	if len(w.deliveredAtRequest) == 0 {
+		return // The peer has answered a request that was never sent.
 	}
-	w.periodMinimums[0] = min(w.periodMinimums[0], roundTrip)
+	w.inFlight = max(w.unrequested, w.inFlight-byteCount)
+	w.deliveredBytes += byteCount
+	deliveredMeanwhile := w.deliveredBytes - w.deliveredAtRequest[0]
+	w.deliveredAtRequest = w.deliveredAtRequest[1:]
+
+	roundTrip := max(now-requestedAt, time.Microsecond)
+	w.bytesPerSecond.addSample(float64(deliveredMeanwhile)/roundTrip.Seconds(), now)
+	w.observeRoundTrip(roundTrip, now, wallTime)
 }
 
-// release returns byteCount bytes of credit that was requested roundTrip ago.
-func (w *sendWindow) release(byteCount int, roundTrip time.Duration, wallTime time.Time) {
-	w.inFlight = max(w.unrequested, w.inFlight-byteCount)
-	w.draining = time.Duration(wallTime.UnixNano())%drainPeriod < drainDuration
-	w.observeRoundTrip(roundTrip, wallTime)
-	w.active = true
-	// The first samples of a round were requested under the previous window size.
-	w.sampleCount++
-	if w.sampleCount > creditsPerWindow {
-		w.roundMinimum = min(w.roundMinimum, roundTrip)
-	}
-	if w.sampleCount < creditsPerWindow+samplesPerRound {
+// observeRoundTrip accounts for a credit or pong, and resizes the window.
+func (w *sendWindow) observeRoundTrip(roundTrip, now time.Duration, wallTime time.Time) {
+	w.roundTrips.addSample(roundTrip, now)
+	_, highestRate, hasRate := w.bytesPerSecond.getRange(now)
+	w.isDraining = hasRate && time.Duration(wallTime.UnixNano())%drainPeriod < drainDuration
+	if !hasRate {
+		w.size = initialWindow
 		return
 	}
-
-	switch queueDelay := w.roundMinimum - min(w.periodMinimums[0], w.periodMinimums[1]); {
-	case queueDelay > 2*targetQueueDelay:
-		w.size /= 2
-	case queueDelay > targetQueueDelay:
-		w.size -= w.size / 8
-	case w.limited && queueDelay < targetQueueDelay/4:
-		w.size += w.size / 2
-	case w.limited:
-		w.size += minFragmentSize
-	}
-	w.size = min(max(w.size, minWindow), maxWindow)
-	w.limited, w.sampleCount, w.roundMinimum = false, 0, noSample
+	baseRoundTrip, _, _ := w.roundTrips.getRange(now)
+	size := int(highestRate*(baseRoundTrip+targetQueueDelay).Seconds()) + windowHeadroom
+	w.size = min(max(size, minWindow), maxWindow)
 }
