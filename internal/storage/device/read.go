@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
@@ -44,10 +45,14 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 }
 
 func convertSchedulerError(err error) error {
-	if errors.Is(err, scheduler.ErrQueueFull) {
+	switch {
+	case errors.Is(err, scheduler.ErrQueueFull):
 		return errcode.DiskBusy
+	case errors.Is(err, fair.ErrOverloaded):
+		return errcode.Overloaded
+	default:
+		return err
 	}
-	return err
 }
 
 func (d *Device) IsCached(path string, offset int64, size int) bool {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"skerry/internal/base/fair"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 )
@@ -36,6 +37,9 @@ func (s *Store) Stats() Stats {
 
 // GetLoad returns the recent latency and utilization of the disk.
 func (s *Store) GetLoad() scheduler.Load { return s.device.Scheduler.GetLoad() }
+
+// ListUsage returns each owner's recent use of the disk. The unit of cost is a nanosecond of disk time.
+func (s *Store) ListUsage() []fair.Usage { return s.device.Scheduler.ListUsage() }
 
 // IsRotating reports whether the disk is a hard disk.
 func (s *Store) IsRotating() bool { return s.device.Scheduler.IsRotating() }

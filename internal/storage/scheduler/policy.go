@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"time"
 )
 
@@ -31,10 +30,6 @@ const (
 	// particular disk, so it overtakes the other classes until they are this late. They thus never
 	// wait for the whole backlog of an overloaded disk.
 	clientLead = 40 * time.Millisecond
-	// While the oldest Client call has waited for overloadDelay, the newest runs first. In arrival order
-	// every read would soon time out, and the retries would sustain the overload. This is a last resort: a
-	// request needs several disks, so each read that starves wastes those of the others.
-	overloadDelay = 3 * time.Second
 	// anticipationTime is how long the disk stays idle after a foreground call, unless a background
 	// call is due. The next commit usually arrives within it.
 	anticipationTime = 2 * time.Millisecond
@@ -59,7 +54,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		return
 	}
 	for class := range ClassCount {
-		for len(s.queues[class]) > 0 && s.runningCounts[class] < policies[class].flashConcurrency {
+		for s.queues[class].Len() > 0 && s.runningCounts[class] < policies[class].flashConcurrency {
 			s.startNextLocked(class, now)
 		}
 	}
@@ -95,7 +90,7 @@ func (s *Scheduler) findCandidateLocked(isForeground bool, now time.Time) (earli
 			continue
 		}
 		endTime = getLater(endTime, s.endTimes[class])
-		if len(s.queues[class]) == 0 {
+		if s.queues[class].Len() == 0 {
 			continue
 		}
 		first := candidate{class: class, deadline: s.computeDeadlineLocked(class, now)}
@@ -111,19 +106,12 @@ func (s *Scheduler) computeDeadlineLocked(class Class, now time.Time) time.Time 
 		return now.Add(-clientLead)
 	}
 	// The delay restarts after each call, so a class gains no precedence from a long queue.
-	return getLater(s.queues[class][0].arrivalTime, s.endTimes[class]).Add(policies[class].delay)
+	return getLater(s.queues[class].Peek().ArrivalTime, s.endTimes[class]).Add(policies[class].delay)
 }
 
 func (s *Scheduler) startNextLocked(class Class, now time.Time) {
-	queue := s.queues[class]
-	index := 0
-	if class == Client && now.Sub(queue[0].arrivalTime) > overloadDelay {
-		index = len(queue) - 1
-	}
-	next := queue[index]
-	s.queues[class] = slices.Delete(queue, index, index+1)
 	s.runningCounts[class]++
-	next.result <- nil
+	s.queues[class].Pop(now).Value <- nil
 }
 
 func (s *Scheduler) dispatchLaterLocked(delay time.Duration) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -33,13 +34,11 @@ func runOnRotatingDisk(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
-func (f *fixture) readRepeatedly(count, size int, serviceTime time.Duration) {
-	for range count {
-		require.NoError(f.t, f.Read(f.t.Context(), Client, size, func(int, int) error {
-			time.Sleep(serviceTime)
-			return nil
-		}))
-	}
+func (f *fixture) readBlock(ctx context.Context) error {
+	return f.Read(ctx, Client, 4096, func(int, int) error {
+		time.Sleep(seekTime)
+		return nil
+	})
 }
 
 func (f *fixture) occupyDisk(ctx context.Context, class Class, serviceTime time.Duration) error {
@@ -147,24 +146,62 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 	})
 }
 
-// Each read that times out is replaced by four, which exceeds the disk's capacity. Like index reads, none is canceled.
+// Each read that times out is replaced by four, which exceeds the disk's capacity. None is canceled.
 func TestDiskRecoversFromStallDespiteRetries(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
 		const readCount = 8000
-		read := func() { _ = f.occupyDisk(t.Context(), Client, seekTime) }
+		read := func() error { return f.readBlock(t.Context()) }
 		f.startCall(Commit, 10*time.Second, make(chan Class, 1))
 		for index := range readCount {
 			f.callers.Go(func() {
 				retry := time.AfterFunc(5*time.Second, func() {
 					for range 4 {
-						f.callers.Go(read)
+						f.callers.Go(func() { _ = read() })
 					}
 				})
-				read()
-				isTimely := retry.Stop()
+				err := read()
+				isTimely := err == nil && retry.Stop()
 				assert.True(t, isTimely || index < readCount/2, "index=%d", index)
 			})
 			time.Sleep(3 * seekTime)
+		}
+	})
+}
+
+func TestOnlyTheOwnerAboveItsShareIsRefused(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		heavy := fair.WithOwner(t.Context(), fair.HashAccessKey("heavy"))
+		light := fair.WithOwner(t.Context(), fair.HashAccessKey("light"))
+		f.callers.Go(func() {
+			for range 3000 {
+				f.callers.Go(func() {
+					if err := f.readBlock(heavy); err != nil {
+						assert.ErrorIs(t, err, fair.ErrOverloaded)
+					}
+				})
+				time.Sleep(seekTime / 3)
+			}
+		})
+		for range 200 {
+			startTime := time.Now()
+			require.NoError(t, f.readBlock(light))
+			require.LessOrEqual(t, time.Since(startTime), 3*seekTime)
+			time.Sleep(3 * seekTime)
+		}
+		usages := f.ListUsage()
+		require.Len(t, usages, 2)
+		require.Equal(t, fair.GetOwner(heavy), usages[0].Owner)
+		require.Positive(t, usages[0].RefusalRate)
+		require.InEpsilon(t, float64(time.Second), usages[0].CostRate+usages[1].CostRate, 0.02)
+	})
+}
+
+func TestHungDiskIsNotReportedAsOverloaded(t *testing.T) {
+	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		f.startCall(Commit, time.Minute, make(chan Class, 1))
+		for range 10 {
+			f.callers.Go(func() { assert.NoError(t, f.readBlock(t.Context())) })
+			time.Sleep(time.Second)
 		}
 	})
 }
