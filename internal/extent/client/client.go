@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/base/erasure"
+	"skerry/internal/base/growing"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
@@ -60,6 +61,8 @@ type Client struct {
 	readMemory  *semaphore.Weighted
 	// uncopiedWrites bounds the downloads that pass a whole reply buffer to their client.
 	uncopiedWrites *semaphore.Weighted
+
+	progress growing.Array[writeProgress] // by set
 
 	writtenBytes, readBytes, reencoded atomic.Uint64
 

@@ -100,7 +100,7 @@ func TestDataShardCountGrowsWithSize(t *testing.T) {
 	for size, expected := range map[int]int{1: 4, 512 << 10: 4, 513 << 10: 5, 1 << 20: 8, 1536 << 10: 12} {
 		require.Equal(t, expected, chooseDataShards(geometry, size, true), "part size=%d", size)
 	}
-	for size, expected := range map[int]int{1: 2, 640 << 10: 2, 641 << 10: 3, 1 << 20: 4, 3 << 20: 4, 4 << 20: 6, 8 << 20: 12} {
+	for size, expected := range map[int]int{1: 2, 640 << 10: 2, 641 << 10: 3, 1 << 20: 4, 3 << 20: 4, 4 << 20: 6, 8 << 20: 11} {
 		require.Equal(t, expected, chooseDataShards(geometry, size, false), "object size=%d", size)
 	}
 }

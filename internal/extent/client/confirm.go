@@ -38,10 +38,8 @@ func (c *Client) Confirm(ctx context.Context, set int, extents []extent.Extent) 
 	if err != nil || len(deficits) == 0 {
 		return err
 	}
-	for _, d := range deficits {
-		if (d.durable | d.missing).Count() < extent.CountRequiredShards(c.geometry, d.extent) {
-			return c.describeDeficit(d)
-		}
+	if index := slices.IndexFunc(deficits, c.needsReencoding); index >= 0 {
+		return c.describeDeficit(deficits[index])
 	}
 	repairErr := c.repairDeficits(ctx, set, deficits)
 	if deficits, err = c.findDeficits(ctx, set, extents); err != nil || len(deficits) == 0 {
@@ -80,6 +78,11 @@ func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent,
 	return result, nil
 }
 
+// needsReencoding reports whether too few disks are available for a repair to remove d.
+func (c *Client) needsReencoding(d deficit) bool {
+	return (d.durable | d.missing).Count() < extent.CountRequiredShards(c.geometry, d.extent)
+}
+
 func (c *Client) describeDeficit(d deficit) error {
 	err := fmt.Errorf("%v: durableCount=%d, requiredCount=%d: %w",
 		d.extent, d.durable.Count(), extent.CountRequiredShards(c.geometry, d.extent), extent.ErrNotDurable)
@@ -111,14 +114,18 @@ func (c *Client) findBatchDeficits(ctx context.Context, set int, extents []exten
 		if !c.hasWriteQuorum(replies) {
 			return false
 		}
-		if len(c.listDeficits(replies, extents)) == 0 {
+		deficits := c.listDeficits(replies, extents)
+		if len(deficits) == 0 {
 			confirmed = true
 			stopGathering()
 		}
 		if timing.quorumAt.IsZero() {
 			timing.quorumAt = time.Now()
 		}
-		return timing.hasLagged(stragglerTimeout) && c.sets.Get(set).ResponsivePositions()&^replies.Accepted == 0 ||
+		// A short pause of a server is worth waiting for if the alternative is re-encoding.
+		isRepairable := !slices.ContainsFunc(deficits, c.needsReencoding)
+		haveResponsiveDisksAnswered := c.sets.Get(set).ResponsivePositions()&^replies.Accepted == 0
+		return isRepairable && haveResponsiveDisksAnswered && timing.hasLagged(stragglerTimeout) ||
 			timing.hasLagged(message.LagTimeout/2) // Gather then waits as long again.
 	})
 	switch {

@@ -57,6 +57,8 @@ func TestConfirmDoesNotCountSupersededIncarnation(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		extents, view := c.writeData(testbytes.Generate(0, testextent.StripeSize)), c.Nodes[0].Replicas.View(0)
 		view.RaiseIncarnation(5, view.State().Incarnations[5].Next())
+		require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents), "the spare shard is not required")
+		view.RaiseIncarnation(6, view.State().Incarnations[6].Next())
 		require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), extent.ErrNotDurable)
 	})
 }
@@ -66,9 +68,11 @@ func TestReencodeRestoresDurabilityAfterDiskFault(t *testing.T) {
 	for name, injectFault := range testextent.ListFaults() {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, func(c *testCluster) {
-				original := slices.Concat(c.writeData(data[:1000]), c.writeData(data[1000:]))
-				require.NoError(c, c.Nodes[5].Store.RemoveExtents(original[1].ID))
-				injectFault(c.Cluster, 5)
+				original := slices.Concat([]extent.Extent{c.StoreExtent(data[:1000], 2, 0b11_1110)}, c.writeData(data[1000:]))
+				for _, position := range []int{5, 6} { // the spare and one more
+					require.NoError(c, c.Nodes[position].Store.RemoveExtents(original[1].ID))
+					injectFault(c.Cluster, position)
+				}
 				require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, original), extent.ErrNotDurable)
 
 				extents, err := c.gateway.Reencode(c.Context(), 0, original, []byte(testextent.Owner))

@@ -1,14 +1,21 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent/message"
 )
 
-// stragglerTimeout replaces message.LagTimeout for a disk that is unresponsive or not required.
-const stragglerTimeout = 100 * time.Millisecond
+const (
+	// stragglerTimeout is the least time for which an operation waits for a disk that it does not require.
+	stragglerTimeout = 100 * time.Millisecond
+	// lingerTimeout is how much longer a late spare may take to commit its shard. After that it needs a repair.
+	lingerTimeout = 2 * time.Second
+	// maxAvoidedDisks allows for one server that is away and one that lags.
+	maxAvoidedDisks = 2
+)
 
 // selectTargets returns the disks to send a new extent to, and the subset that
 // is expected to store it.
@@ -34,7 +41,59 @@ func (r round) hasLagged(timeout time.Duration) bool {
 	return !r.quorumAt.IsZero() && time.Since(r.quorumAt) > timeout+2*r.quorumAt.Sub(r.startedAt)
 }
 
-// isLagging reports whether to stop waiting for a disk that is pending in r.
-func (c *Client) isLagging(set, position int, r round) bool {
-	return r.hasLagged(message.LagTimeout) || r.hasLagged(stragglerTimeout) && !c.caller.IsResponsive(set, position)
+// writeProgress has the time of each disk's latest acknowledgment to this gateway, by position.
+type writeProgress [quorum.MaxDiskCount]atomic.Pointer[time.Time]
+
+func (p *writeProgress) recordAcknowledgment(position int) { p[position].Store(new(time.Now())) }
+
+func (p *writeProgress) isAdvancing(position int) bool {
+	latest := p[position].Load()
+	return latest != nil && time.Since(*latest) < message.LagTimeout
+}
+
+// deactivateStragglers runs each PollInterval while the writer waits for stripe.
+func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged quorum.Mask) {
+	c := w.client
+	for position := range (w.active &^ acknowledged).Positions() {
+		// A required disk that still advances only slows the stream: a rewrite would add to its load.
+		if stripe.hasLagged(message.LagTimeout) && !c.progress.At(w.set).isAdvancing(position) {
+			c.sets.Get(w.set).Health[position].RecordFailure()
+			w.deactivate(position, message.ErrDiskTimeout)
+		} else if w.isDurable(acknowledged) {
+			w.chargeSpareDisk(position)
+		}
+	}
+}
+
+// chargeSpareDisk counts one PollInterval in which only this disk held up the stream. It drops the disk
+// once such waits are a third of the time. A shorter wait costs less than the repair of the shard.
+func (w *stripeWriter) chargeSpareDisk(position int) {
+	stream := &w.streams[position]
+	stream.causedDelay += message.PollInterval
+	isBottleneck := stream.causedDelay > stragglerTimeout+time.Since(w.openedAt)/3
+	if isBottleneck || !w.client.caller.IsResponsive(w.set, position) {
+		w.client.avoidStraggler(w.set, position)
+		w.deactivate(position, message.ErrDiskTimeout)
+	}
+}
+
+// lingerForSpares lets the pending disks commit their shards of a durable extent in the background.
+func (w *stripeWriter) lingerForSpares(commit *stripeWrite, pending quorum.Mask) {
+	time.AfterFunc(stragglerTimeout+time.Since(commit.startedAt), func() {
+		for position := range pending.Positions() {
+			if stream := &w.streams[position]; stream.ctx.Err() == nil {
+				w.client.avoidStraggler(w.set, position)
+				time.AfterFunc(lingerTimeout, stream.cancel)
+			}
+		}
+	})
+}
+
+// avoidStraggler keeps new extents off a disk until it commits a shard or its penalty ends, so that they
+// have a usable spare and need no repair. Each avoided disk costs space, so few are.
+func (c *Client) avoidStraggler(set, position int) {
+	minWritableCount := max(c.geometry.WriteQuorum()+spareShardCount, c.geometry.DiskCount-maxAvoidedDisks)
+	if members := c.sets.Get(set); members.WritablePositions().Count() > minWritableCount {
+		members.Health[position].RecordFailure()
+	}
 }

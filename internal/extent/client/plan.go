@@ -21,10 +21,10 @@ const (
 	// wideShardSize applies where space counts more than seeks: to parts, which are most of the
 	// bytes, and to format.Version1, whose extents occupy every disk however few data shards they have.
 	wideShardSize = 2 * extent.BlockSize
-	// spareShardCount lets the write of a narrow extent finish without its slowest disk.
+	// spareShardCount lets a write finish without its slowest disk.
 	spareShardCount = 1
-	// minDisksForSparePartShard excludes the sets in which a spare shard would cost too much space.
-	minDisksForSparePartShard = 8
+	// minDisksForWideSpare excludes the sets in which a spare shard would cost too much space.
+	minDisksForWideSpare = 8
 )
 
 func (c *Client) newCoding(set int) extent.Coding {
@@ -34,15 +34,14 @@ func (c *Client) newCoding(set int) extent.Coding {
 	return extent.Coding{Code: extent.CodeReedSolomon, Set: set, UnitSize: c.unitSize}
 }
 
-// computeMaxDataShards leaves ParityCount of the writable disks for parity. A part also leaves a spare
-// shard, because it is confirmed again hours later: the completion can count only the disks that answer
-// then, and would otherwise re-encode the whole upload whenever one server is down.
-func computeMaxDataShards(geometry topology.Geometry, writableCount int, isPart bool) int {
-	requiredCount := max(writableCount, geometry.WriteQuorum())
-	if isPart && geometry.DiskCount >= minDisksForSparePartShard {
-		requiredCount = min(requiredCount, geometry.DiskCount-spareShardCount)
+// computeMaxDataShards leaves ParityCount of the writable disks for parity, and one as a spare. Without
+// it, every write would run at the rate of its slowest disk and start again when one pauses, and so would
+// the confirmation, which for a part follows hours later.
+func computeMaxDataShards(geometry topology.Geometry, writableCount int) int {
+	if geometry.DiskCount >= minDisksForWideSpare {
+		writableCount -= spareShardCount
 	}
-	return requiredCount - geometry.ParityCount
+	return max(writableCount, geometry.WriteQuorum()) - geometry.ParityCount
 }
 
 // chooseDataShards returns the data shard count, before its upper limit, of an extent that is one
@@ -53,9 +52,6 @@ func chooseDataShards(geometry topology.Geometry, size int, isWide bool) int {
 	}
 	smallCount := min(smallObjectDataShards, extent.DivideRoundingUp(size, smallObjectShardSize))
 	largeCount := extent.DivideRoundingUp(size, objectShardSize)
-	if largeCount+geometry.ParityCount+spareShardCount == geometry.DiskCount {
-		largeCount += spareShardCount // an extent that occupies every disk needs no spare
-	}
 	return max(minObjectDataShards, smallCount, largeCount)
 }
 

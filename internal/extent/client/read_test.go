@@ -123,7 +123,7 @@ func TestDamagedShardIsNeverReturnedAndIsReported(t *testing.T) {
 
 func TestReadFailsBeyondParity(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		e := c.writeData(testbytes.Generate(0, testextent.StripeSize))[0]
+		e := c.StoreExtent(testbytes.Generate(0, testextent.StripeSize), testextent.DataShards, 0)
 		for shardIndex := range 3 {
 			c.CorruptShard(c.FindNode(e, shardIndex), e)
 		}

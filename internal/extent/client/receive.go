@@ -116,6 +116,7 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 	if expectedDuration <= maxStripeDuration || w.extent.Code == extent.CodeVersion1 {
 		isAcquired, err = w.acquireFullStripe(ctx, int64(encodedSize), isSlow)
 		if err != nil {
+			source.unread(prefix) // for errRestartExtent
 			return stripeData{}, err
 		}
 	}

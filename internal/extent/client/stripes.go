@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/erasure"
@@ -16,13 +18,11 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-const (
-	// maxStripesInFlight lets reading, encoding and sending overlap.
-	maxStripesInFlight = 3
-	// lingerTimeout is how long shards beyond the required count may take after
-	// an extent is durable. Healing supplies those that take longer.
-	lingerTimeout = 2 * time.Second
-)
+// maxStripesInFlight lets reading, encoding and sending overlap.
+const maxStripesInFlight = 3
+
+// errRestartExtent reports that an extent has lost a required disk while all its bytes are in memory.
+var errRestartExtent = errors.New("extent must be written again")
 
 // stripeWriter encodes one extent and streams it to the disks of its set.
 type stripeWriter struct {
@@ -35,6 +35,7 @@ type stripeWriter struct {
 	active        quorum.Mask // disks that have neither failed nor lagged
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
+	openedAt      time.Time      // of the streams
 	diskErrors    []error
 	isConfirmed   bool // by tryPutConfirmed
 }
@@ -44,17 +45,27 @@ type shardStream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	pending sync.WaitGroup // writes that the commit must follow
+	// causedDelay is the time for which the writer has waited for this disk although it was not required.
+	causedDelay time.Duration
 }
 
 // stripeWrite is one stripe on its way to the disks.
 type stripeWrite struct {
 	round
-	size          int
+	data stripeData
+	// userCount counts the writer and the senders, until each has finished with data.
+	userCount     atomic.Int32
 	shardOffset   int
 	maxStoredSize int
 	commit        bool
 	targets       quorum.Mask
 	results       chan writeResult
+}
+
+func (s *stripeWrite) release() {
+	if s.userCount.Add(-1) == 0 && s.data.size > 0 {
+		s.data.release()
+	}
 }
 
 type writeResult struct {
@@ -66,10 +77,33 @@ type writeResult struct {
 // writeExtent stores the next bytes of source as one extent. With ErrNotDurable
 // it also returns an extent, which is readable but has too few shards.
 func (c *Client) writeExtent(ctx context.Context, target destination, source *bodySource) (extent.Extent, error) {
-	w := c.newStripeWriter(target)
+	for attemptCount := 1; ; attemptCount++ {
+		w := c.newStripeWriter(target)
+		e, err := w.storeExtent(ctx, source)
+		if !errors.Is(err, errRestartExtent) {
+			return e, err
+		}
+		// Each attempt excludes at least one more disk.
+		if attemptCount > c.geometry.ParityCount {
+			return extent.Extent{}, w.describeUnavailability()
+		}
+		c.reencoded.Add(1)
+		target.confirmEarly = nil // It may be called only once.
+	}
+}
+
+// storeExtent is one attempt of writeExtent. With errRestartExtent, it has returned its bytes to source.
+func (w *stripeWriter) storeExtent(ctx context.Context, source *bodySource) (extent.Extent, error) {
+	c := w.client
+	defer func() { w.releaseStripes(len(w.inFlight)) }()
 	if err := w.writeStripes(ctx, source); err != nil {
 		w.cancelStreams()
-		c.Discard(target.set, []extent.Extent{w.extent})
+		c.Discard(w.set, []extent.Extent{w.extent})
+		if errors.Is(err, errRestartExtent) {
+			for _, stripe := range slices.Backward(w.inFlight) {
+				source.unread(stripe.data.bytes[:stripe.data.size])
+			}
+		}
 		return extent.Extent{}, err
 	}
 	if w.isConfirmed {
@@ -91,7 +125,7 @@ func (c *Client) newStripeWriter(target destination) *stripeWriter {
 		client:        c,
 		destination:   target,
 		extent:        extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
-		maxDataShards: computeMaxDataShards(c.geometry, writable.Count(), target.isPart),
+		maxDataShards: computeMaxDataShards(c.geometry, writable.Count()),
 		writable:      writable,
 		active:        targets,
 	}
@@ -99,6 +133,7 @@ func (c *Client) newStripeWriter(target destination) *stripeWriter {
 
 // openStreams follows the choice of the extent's disks.
 func (w *stripeWriter) openStreams() {
+	w.openedAt = time.Now()
 	w.active &= w.extent.GetMembers(w.client.geometry.DiskCount)
 	for position := range w.active.Positions() {
 		stream := &w.streams[position]
@@ -167,13 +202,14 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 func (w *stripeWriter) startStripe(data stripeData) {
 	stripe := &stripeWrite{
 		round:         round{startedAt: time.Now()},
-		size:          data.size,
+		data:          data,
 		shardOffset:   w.extent.ShardSize(),
 		maxStoredSize: extent.ComputeStoredSize(extent.DivideRoundingUp(w.maxSize, w.extent.DataShards)),
 		commit:        data.isLast,
 		targets:       w.active,
 		results:       make(chan writeResult, w.active.Count()),
 	}
+	stripe.userCount.Store(2)
 	w.extent.Size += int64(data.size)
 	w.inFlight = append(w.inFlight, stripe)
 	if !stripe.commit {
@@ -184,9 +220,9 @@ func (w *stripeWriter) startStripe(data stripeData) {
 	c := w.client
 	e := w.extent
 	c.workers.Go(func() {
+		defer stripe.release()
 		shards := make([][]byte, c.geometry.DiskCount)
 		if data.size > 0 {
-			defer data.release()
 			shards = c.codecs.Get(e).EncodeInPlace(data.bytes, data.size, e.DataShards)
 		}
 		var senders sync.WaitGroup
@@ -222,12 +258,15 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	parts[0] = header.AppendTo(c.caller.NewRequest(w.set), extent.ComputeStoredSize(len(unit)))
 	parts = extent.AppendStoredParts(parts, id, shardIndex, stripe.shardOffset, unit)
 	class := transport.Bulk
-	if stripe.shardOffset == 0 && stripe.size <= maxSmallSize {
+	if stripe.shardOffset == 0 && stripe.data.size <= maxSmallSize {
 		class = transport.Small
 	}
 	ctx, cancel := context.WithTimeout(stream.ctx, message.QuorumTimeout)
 	defer cancel()
 	_, err := c.caller.CallDisk(ctx, w.set, position, class, rpc.WriteShard, parts...)
+	if err == nil {
+		c.progress.At(w.set).recordAcknowledgment(position)
+	}
 	switch health := &c.sets.Get(w.set).Health[position]; {
 	case err == nil && stripe.commit:
 		health.RecordDurableWrite()
@@ -239,13 +278,26 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 
 // waitForStripes collects results until at most limit stripes are in flight.
 func (w *stripeWriter) waitForStripes(ctx context.Context, limit int) error {
-	for len(w.inFlight) > limit {
-		if err := w.waitForStripe(ctx, w.inFlight[0]); err != nil {
+	awaited := w.inFlight[:max(0, len(w.inFlight)-limit)]
+	for _, stripe := range awaited {
+		if err := w.waitForStripe(ctx, stripe); err != nil {
 			return err
 		}
-		w.inFlight = w.inFlight[1:]
+		isWhollyInMemory := awaited[0].shardOffset == 0
+		if isWhollyInMemory && !w.isDurable(w.active) {
+			return errRestartExtent
+		}
 	}
+	w.releaseStripes(len(awaited))
 	return ctx.Err()
+}
+
+// releaseStripes forgets the oldest count stripes.
+func (w *stripeWriter) releaseStripes(count int) {
+	for _, stripe := range w.inFlight[:count] {
+		stripe.release()
+	}
+	w.inFlight = w.inFlight[count:]
 }
 
 // waitForStripe returns once every active disk has acknowledged stripe, or
@@ -256,7 +308,7 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 	defer ticker.Stop()
 	for acknowledged := quorum.Mask(0); acknowledged != w.active; {
 		if stripe.commit && w.isDurable(acknowledged) {
-			time.AfterFunc(lingerTimeout, w.cancelStreams)
+			w.lingerForSpares(stripe, w.active&^acknowledged)
 			return nil
 		}
 		select {
@@ -276,23 +328,10 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 			return ctx.Err()
 		}
 		if w.active.Count() < writeQuorum {
-			return fmt.Errorf("write %v: set=%d, diskCount=%d, writeQuorum=%d: %w: %w",
-				w.extent, w.set, w.active.Count(), writeQuorum, extent.ErrUnavailable, errors.Join(w.diskErrors...))
+			return w.describeUnavailability()
 		}
 	}
 	return nil
-}
-
-func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged quorum.Mask) {
-	for position := range (w.active &^ acknowledged).Positions() {
-		switch {
-		case w.client.isLagging(w.set, position, stripe.round):
-			w.client.sets.Get(w.set).Health[position].RecordFailure()
-			w.deactivate(position, message.ErrDiskTimeout)
-		case w.isDurable(acknowledged) && stripe.hasLagged(stragglerTimeout):
-			w.deactivate(position, message.ErrDiskTimeout)
-		}
-	}
 }
 
 func (w *stripeWriter) deactivate(position int, cause error) {
@@ -303,4 +342,9 @@ func (w *stripeWriter) deactivate(position int, cause error) {
 	w.diskErrors = append(w.diskErrors, message.DescribeDiskError(position, cause))
 	w.streams[position].cancel()
 	w.client.notifyDisks(w.set, quorum.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})
+}
+
+func (w *stripeWriter) describeUnavailability() error {
+	return fmt.Errorf("write %v: set=%d, diskCount=%d, writeQuorum=%d: %w: %w",
+		w.extent, w.set, w.active.Count(), w.getQuorumSize(), extent.ErrUnavailable, errors.Join(w.diskErrors...))
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -103,52 +102,4 @@ func (c *Client) copyExtent(ctx context.Context, target destination, original ex
 		return extent.Extent{}, err
 	}
 	return c.writeExtent(ctx, target, source)
-}
-
-// bodySource reads a body one byte ahead, so that the last stripe is known to be
-// the last, and an error that the body reports at its end precedes the commit.
-type bodySource struct {
-	reader       *bufio.Reader
-	expectedSize int64 // negative if unknown
-	readSize     int64
-	atEnd        bool
-}
-
-func newBodySource(body io.Reader, size int64) (*bodySource, error) {
-	// bufio raises the size to its minimum, and passes larger reads through without a copy.
-	source := &bodySource{reader: bufio.NewReaderSize(body, 1), expectedSize: size}
-	_, err := source.fill(nil)
-	return source, err
-}
-
-// limitSize returns size, or the size of the rest of the body if that is known and smaller.
-func (b *bodySource) limitSize(size int) int {
-	if b.expectedSize < 0 {
-		return size
-	}
-	return int(min(int64(size), b.expectedSize-b.readSize))
-}
-
-// fill reads until output is full or the body ends. Unlike io.ReadFull, it
-// distinguishes the body's own io.ErrUnexpectedEOF from its end.
-func (b *bodySource) fill(output []byte) (size int, err error) {
-	for size < len(output) && err == nil {
-		var readSize int
-		readSize, err = b.reader.Read(output[size:])
-		size += readSize
-	}
-	if err == nil {
-		_, err = b.reader.Peek(1)
-	}
-	b.readSize += int64(size)
-	b.atEnd = err == io.EOF // An error that wraps io.EOF is a failure.
-	switch {
-	case err != nil && !b.atEnd:
-		return 0, fmt.Errorf("read body at offset=%d: %w", b.readSize, err)
-	case b.atEnd && b.readSize < b.expectedSize:
-		return 0, fmt.Errorf("body has size=%d, expected %d: %w", b.readSize, b.expectedSize, io.ErrUnexpectedEOF)
-	case !b.atEnd && b.readSize == b.expectedSize:
-		return 0, fmt.Errorf("body exceeds its declared size=%d", b.expectedSize)
-	}
-	return size, nil
 }

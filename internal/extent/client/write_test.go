@@ -62,19 +62,22 @@ func TestSmallExtentTakesOneRoundTripDespitePausedServer(t *testing.T) {
 	})
 }
 
-func TestUploadSurvivesDiskFault(t *testing.T) {
+func TestUploadSurvivesFaultsBeyondItsSpare(t *testing.T) {
 	data := testbytes.Generate(0, 4*testextent.StripeSize+5)
 	for name, injectFault := range testextent.ListFaults() {
 		for stage, offset := range map[string]int{"early": 100, "before commit": len(data)} {
 			t.Run(name+"/"+stage, func(t *testing.T) {
 				runCluster(t, 0, func(c *testCluster) {
 					startedAt := time.Now()
-					extents, err := c.writeBody(newInterruptedReader(data, offset, func() { injectFault(c.Cluster, 5) }), -1)
+					extents, err := c.writeBody(newInterruptedReader(data, offset, func() {
+						injectFault(c.Cluster, 5)
+						injectFault(c.Cluster, 6)
+					}), -1)
 					require.NoError(c, err)
 					require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
 					require.Less(c, time.Since(startedAt), 2*message.LagTimeout, "virtual time")
 					for _, e := range extents {
-						require.Equal(c, testextent.DataShards-1, e.DataShards)
+						require.Equal(c, testextent.DataShards-2, e.DataShards)
 					}
 					c.requireRange(extents, data, 0, len(data))
 					c.requireSurvivesLoss(extents, data)
