@@ -145,6 +145,7 @@ func TestObjectBeyondCapacityOfRepairQueueIsRetried(t *testing.T) {
 func TestObjectsReturnAfterTooManyDisksWereReplacedByMistake(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putAllSizes("a")
+		f.removeSpareParity(fmt.Sprint("a/", fileExtentSize))
 		time.Sleep(2 * time.Second)
 		originals := map[int]*vfs.MemFS{}
 		for _, index := range []int{1, 2, 3} {
@@ -177,6 +178,7 @@ func TestObjectsReturnAfterTooManyDisksWereReplacedByMistake(t *testing.T) {
 func TestUnrepairableObjectIsListedAndRetried(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putObject("large", fileExtentSize)
+		f.removeSpareParity("large")
 		f.putObject("small", loggedExtentSize)
 		time.Sleep(2 * time.Second)
 		restoreFiles := f.hideExtentFiles(1, 2)

@@ -35,6 +35,7 @@ func TestStateIsUnavailableWhileLargeReadsFail(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		for index := range objectCount {
 			f.putObject(fmt.Sprint(index), 4<<20)
+			f.removeSpareParity(fmt.Sprint(index))
 		}
 		c := f.cluster
 		setLinks := func(link memnet.Link) {

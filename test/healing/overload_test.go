@@ -31,6 +31,9 @@ func TestLateReadsDoNotSustainAnOverload(t *testing.T) {
 		const objectCount = 16
 		const seekTime, requestInterval = 20 * time.Millisecond, 4 * time.Millisecond
 		f.putEqualObjects(objectCount, fileExtentSize)
+		for index := range objectCount {
+			f.removeSpareParity(fmt.Sprint(index))
+		}
 		for _, fs := range f.faults {
 			fs.Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: "extents", Delay: seekTime})
 		}

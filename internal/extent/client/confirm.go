@@ -66,8 +66,8 @@ func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent,
 		deficits = deficits[1:]
 		group.Go(func() (err error) {
 			// Where a part has more data shards than an object of its size, its copy keeps them.
-			isPart := e.DataShards > chooseDataShards(c.geometry, int(e.Size), false)
-			target := destination{set: set, dataID: extent.GetDataID(e.ID), owner: owner, isPart: isPart}
+			isWide := e.DataShards > chooseDataShards(c.geometry, int(e.Size), false)
+			target := destination{set: set, dataID: extent.GetDataID(e.ID), owner: owner, isWide: isWide}
 			result[index], err = c.reencodeExtent(ctx, target, e)
 			return err
 		})

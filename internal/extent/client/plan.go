@@ -66,7 +66,7 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
 	e.StartsGroup = e.Code != extent.CodeVersion1 && w.partNumber%container.GroupLength == 1
 	e.DataShards = w.maxDataShards
 	if endsBody {
-		isWide := e.Code == extent.CodeVersion1 || w.isPart
+		isWide := e.Code == extent.CodeVersion1 || w.isWide
 		unitCount := extent.DivideRoundingUp(size, e.GetUnitSize())
 		e.DataShards = min(e.DataShards, max(unitCount, chooseDataShards(geometry, size, isWide)))
 	}
@@ -87,4 +87,14 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
 		e.Rotation = (position + 1) % geometry.DiskCount
 	}
 	return e
+}
+
+// CanShrink reports whether a copy of e, written with WriteRequest.OmitsSpare, would take less space.
+// objectSize excludes the objects that have few data shards in order to save seeks.
+func CanShrink(geometry topology.Geometry, e extent.Extent, objectSize int64) bool {
+	maxDataShards := geometry.WriteQuorum()
+	isLargeObject := objectSize > int64(computeMaxDataShards(geometry, geometry.DiskCount)-1)*objectShardSize
+	fillsAllShards := chooseDataShards(geometry, int(e.Size), true) >= maxDataShards
+	hasExtraParity := e.GetMembers(geometry.DiskCount).Count()*maxDataShards > geometry.DiskCount*e.DataShards
+	return isLargeObject && fillsAllShards && hasExtraParity
 }

@@ -45,7 +45,7 @@ func (x *putExchange) IsComplete(accepted quorum.Mask) bool {
 // extent may be written again under the same ID.
 func (w *stripeWriter) tryPutConfirmed(ctx context.Context, data stripeData, source *bodySource) bool {
 	isWholeBody := source.atEnd && source.readSize == int64(data.size)
-	if w.confirmEarly == nil || w.isPart || !isWholeBody || data.size > maxPutSize {
+	if w.confirmEarly == nil || w.isWide || !isWholeBody || data.size > maxPutSize {
 		return false
 	}
 	c := w.client

@@ -121,11 +121,15 @@ func (w *stripeWriter) storeExtent(ctx context.Context, source *bodySource) (ext
 
 func (c *Client) newStripeWriter(target destination) *stripeWriter {
 	targets, writable := c.selectTargets(target.set)
+	maxDataShards := computeMaxDataShards(c.geometry, writable.Count())
+	if target.omitsSpare {
+		maxDataShards = c.geometry.WriteQuorum()
+	}
 	return &stripeWriter{
 		client:        c,
 		destination:   target,
 		extent:        extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
-		maxDataShards: computeMaxDataShards(c.geometry, writable.Count()),
+		maxDataShards: maxDataShards,
 		writable:      writable,
 		active:        targets,
 	}
@@ -327,7 +331,7 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if w.active.Count() < writeQuorum {
+		if w.active.Count() < writeQuorum || w.omitsSpare && !w.isDurable(w.active) {
 			return w.describeUnavailability()
 		}
 	}

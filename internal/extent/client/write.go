@@ -18,6 +18,8 @@ type WriteRequest struct {
 	// PartNumber is 0 for a whole object. A part uses the widest code, and the disks store
 	// consecutive parts adjacently.
 	PartNumber int
+	// OmitsSpare selects the code that takes the least space. The write then fails unless every disk stores its shard.
+	OmitsSpare bool
 	// Body is read up to io.EOF on the calling goroutine. Write wraps its errors.
 	Body io.Reader
 	// Size is the exact size of Body, or -1 if it is unknown.
@@ -40,7 +42,8 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 	}
 	target := destination{
 		set: request.Set, dataID: request.DataID, owner: request.Owner,
-		isPart: request.PartNumber > 0, partNumber: request.PartNumber, confirmEarly: request.ConfirmEarly,
+		omitsSpare: request.OmitsSpare, isWide: request.PartNumber > 0 || request.OmitsSpare,
+		partNumber: request.PartNumber, confirmEarly: request.ConfirmEarly,
 	}
 	var extents []extent.Extent
 	for !source.atEnd {
@@ -66,7 +69,8 @@ type destination struct {
 	set          int
 	dataID       extent.DataID
 	owner        []byte
-	isPart       bool
+	isWide       bool // space counts more than seeks
+	omitsSpare   bool
 	partNumber   int // 0 if it is unknown
 	confirmEarly EarlyConfirmer
 }

@@ -215,14 +215,19 @@ func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garb
 }
 
 // matchesPartCount spares a multipart object without garbage the read of its layout, which would cost
-// each disk of the set several seeks on other disks in every scan. owners must cover all its parts.
+// each disk of the set several seeks on other disks in every scan.
 func (f *Finder) matchesPartCount(objectName string, owners map[disk.ExtentID]string) bool {
 	versions, err := f.Store.Get(objectName)
 	if err != nil || len(versions) != 1 {
 		return false
 	}
 	value, err := record.ParseValue(versions[0])
-	return err == nil && reference.MatchesPartCount(value, maps.Keys(owners))
+	if err != nil || !reference.MatchesPartCount(value, maps.Keys(owners)) {
+		return false
+	}
+	// Transcoding leaves one such list under the parts' names and one under the object's, which may be on different pages.
+	all := ownedShards{}
+	return f.listOwnedShards(objectName, all) == nil && len(all[objectName]) == len(owners)
 }
 
 // removeReferenced deletes from owners the extents that the local records of the

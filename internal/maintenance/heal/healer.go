@@ -11,6 +11,7 @@ import (
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/repair"
 	"skerry/internal/maintenance/scrub"
+	"skerry/internal/maintenance/transcode"
 )
 
 const (
@@ -65,6 +66,7 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		{Name: "garbage scan", Step: finder.RunScanStep},
 		{Name: "search for moved extents", Step: gc.NewForeignFinder(finder).RunStep},
 		{Name: "garbage collection", Step: collector.RunStep},
+		{Name: "transcoding", Step: transcode.New(d, transcode.DefaultPolicy()).RunStep},
 		{Name: "upload expiry", Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Step: h.expirer.RunPurgeStep},
 		{Name: "load measurement", Step: d.RunLoadStep},

@@ -59,6 +59,8 @@ type relocation struct {
 	target     Target
 	initialSet int
 	admitCopy  AdmitCopy
+	// transcodedSize is the size of the object whose extents are to shrink within their set, or 0 for a move.
+	transcodedSize int64
 	// copies maps an extent to its replacement. Garbage collection removes those that are never committed.
 	copies     map[disk.ExtentID][]extent.Extent
 	releasePin func() // nil before the first copy
@@ -79,10 +81,19 @@ func (r *relocation) end() {
 	}
 }
 
-// copyExtent does nothing if e is in the target's set or has a copy there.
+// isObsolete reports whether the relocation replaces e.
+func (r *relocation) isObsolete(e extent.Extent) bool {
+	isForeign := e.ResolveSet(r.initialSet) != r.target.Key.Set
+	if r.transcodedSize > 0 {
+		return !isForeign && extentclient.CanShrink(r.writer.layout.Current().Geometry, e, r.transcodedSize)
+	}
+	return isForeign
+}
+
+// copyExtent does nothing if e may stay or has a copy.
 func (r *relocation) copyExtent(ctx context.Context, e extent.Extent, partNumber int) (err error) {
 	extents, set := r.writer.extents, r.target.Key.Set
-	if e.ResolveSet(r.initialSet) == set || r.copies[e.ID] != nil {
+	if !r.isObsolete(e) || r.copies[e.ID] != nil {
 		return nil
 	}
 	// The copy keeps the DataID, which all extents of a record share.
@@ -99,6 +110,7 @@ func (r *relocation) copyExtent(ctx context.Context, e extent.Extent, partNumber
 	reading.Go(func() { writer.CloseWithError(extents.Read(ctx, r.initialSet, []extent.Extent{e}, 0, e.Size, writer)) })
 	r.copies[e.ID], err = extents.Write(ctx, extentclient.WriteRequest{
 		Set: set, DataID: dataID, Owner: []byte(r.target.Key.Name), PartNumber: partNumber, Body: body, Size: e.Size,
+		OmitsSpare: r.transcodedSize > 0,
 	})
 	cancel()
 	reader.Close()
@@ -117,7 +129,7 @@ func (r *relocation) substituteCopies(extents []extent.Extent) (substituted []ex
 	return substituted
 }
 
-// swapBatch copies the first foreign extents of stored, and commits them unless the record has changed.
+// swapBatch copies the first obsolete extents of stored, and commits them unless the record has changed.
 func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, extents []extent.Extent) error {
 	parsed, err := stored.ParseLayout()
 	if err != nil {

@@ -1,0 +1,158 @@
+// Package transcode regains the space of spare shards once a set is getting full.
+//
+// An upload has one data shard less than its set allows, so that it need not wait for its slowest disk,
+// and fewer still during an outage. Transcoding rewrites such an object with the most data shards. That
+// reads and writes all of it, so it waits until the space is needed and the object is likely to stay.
+package transcode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"skerry/internal/base/fair"
+	"skerry/internal/base/wire"
+	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format"
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/protocol"
+	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/object/reference"
+	"skerry/internal/storage/disk"
+)
+
+const (
+	stateName = "transcode/position"
+	// pageSize bounds the records of one index scan.
+	pageSize = 1024
+	// copiesPerSet is the mean number of running copies in a set without clients. The duty cycle scales it down.
+	copiesPerSet = 4
+	// idleInterval is how soon transcoding notices that it is needed or possible again.
+	idleInterval = time.Minute
+	// passInterval separates the passes over the index, each of which reads this disk's share of the extent lists.
+	passInterval = 24 * time.Hour
+)
+
+// Policy selects the objects to transcode.
+type Policy struct {
+	// MinUsedRatio is the part of a disk's capacity that must be in use.
+	MinUsedRatio float64
+	// MinAge excludes the temporary files of a pipeline.
+	MinAge time.Duration
+}
+
+// DefaultPolicy starts early enough to finish before a set that fills in a year needs the space.
+func DefaultPolicy() Policy { return Policy{MinUsedRatio: 0.7, MinAge: 24 * time.Hour} }
+
+// Transcoder rewrites the objects for whose keys its disk's server is the preferred holder.
+type Transcoder struct {
+	*local.Disk
+	policy Policy
+	// nextName is the position in the index. It is empty between passes.
+	nextName string
+}
+
+// New returns a Transcoder that resumes the pass of d.
+func New(d *local.Disk, policy Policy) *Transcoder {
+	return &Transcoder{Disk: d, policy: policy, nextName: local.LoadState(d.Store, stateName, (*wire.Decoder).Text)}
+}
+
+// RunStep transcodes the objects of one page of the index. One that fails is left to the next pass.
+func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
+	if !t.isSpaceNeeded() || !t.isSetComplete() {
+		return idleInterval, nil
+	}
+	ctx = fair.WithOwner(ctx, fair.Move)
+	startTime := time.Now()
+	names, nextName, err := t.listCandidates()
+	if err != nil {
+		return 0, err
+	}
+	layouts := t.ReadLayouts(ctx, names)
+	t.throttleSince(ctx, startTime)
+	for index, name := range names {
+		if !t.isWorthTranscoding(layouts[index].Extents) {
+			continue
+		}
+		if !t.isSetComplete() {
+			return idleInterval, nil
+		}
+		err := t.References.TranscodeObject(ctx, name, t.newCopyThrottle())
+		if ctx.Err() != nil {
+			return 0, ctx.Err()
+		}
+		if err != nil {
+			t.Logger.Warn("transcoding failed and will be retried in the next pass", "name", name, "cause", err)
+		}
+	}
+	t.nextName = nextName
+	var delay time.Duration
+	if nextName == "" {
+		delay = passInterval
+	}
+	return delay, t.SaveState(stateName, wire.AppendString(nil, nextName))
+}
+
+func (t *Transcoder) isSpaceNeeded() bool {
+	stats := t.Store.Stats()
+	return float64(stats.CapacityBytes-stats.FreeBytes) >= t.policy.MinUsedRatio*float64(stats.CapacityBytes)
+}
+
+// isSetComplete reports whether every disk can store a shard, and no rebuild needs the disks' time.
+func (t *Transcoder) isSetComplete() bool {
+	usable := t.FindServingDisks() & t.Set.WritablePositions() &^ t.FindLostDisks()
+	return usable == t.Set.AllPositions() && t.IsVoting() && t.Store.FormatVersion() > format.Version1
+}
+
+// listCandidates returns this disk's objects on one page, and the start of the next page or "".
+func (t *Transcoder) listCandidates() (names []string, nextName string, err error) {
+	scannedCount := 0
+	err = t.Store.Scan(t.nextName, "", func(name string, versions []disk.Record) (string, bool) {
+		if scannedCount == pageSize || len(names) == local.LayoutBatchSize {
+			nextName = name
+			return "", false
+		}
+		scannedCount++
+		if t.isCandidate(name, versions[len(versions)-1]) {
+			names = append(names, name)
+		}
+		return "", true
+	})
+	return names, nextName, err
+}
+
+func (t *Transcoder) isCandidate(name string, newest disk.Record) bool {
+	if newest.Flags&disk.HasExtents == 0 || protocol.FindRange(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
+		return false
+	}
+	parsed, _ := recordname.Parse(name)
+	value, err := record.ParseValue(newest)
+	// A wrong clock only changes when the work is done.
+	return parsed.Kind == recordname.KindObject && err == nil && time.Since(value.ModTime) >= t.policy.MinAge
+}
+
+// isWorthTranscoding also requires ample room for the copy, which coexists with the original until it is complete.
+func (t *Transcoder) isWorthTranscoding(extents []extent.Extent) bool {
+	size := extent.SumSizes(extents)
+	canShrink := slices.ContainsFunc(extents, func(e extent.Extent) bool { return extentclient.CanShrink(t.Set.Geometry, e, size) })
+	bytesPerDisk := uint64(size) / uint64(t.Set.WriteQuorum())
+	// Each disk of the set may be transcoding one object.
+	return canShrink && bytesPerDisk*uint64(t.Set.DiskCount) < t.Store.Stats().FreeBytes
+}
+
+func (t *Transcoder) newCopyThrottle() reference.AdmitCopy {
+	resumedAt := time.Now()
+	return func(ctx context.Context, _ int64) {
+		t.throttleSince(ctx, resumedAt)
+		resumedAt = time.Now()
+	}
+}
+
+// throttleSince pauses in proportion to the work that began at startTime.
+func (t *Transcoder) throttleSince(ctx context.Context, startTime time.Time) {
+	t.Pacer.ThrottleToShare(ctx, time.Since(startTime), func() float64 {
+		return t.Pacer.DutyCycle(t.Set.Index) * min(1, copiesPerSet/float64(t.Set.DiskCount))
+	})
+}

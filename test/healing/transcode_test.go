@@ -1,0 +1,152 @@
+package healing
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/extent"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/maintenance/transcode"
+	"skerry/internal/object"
+	"skerry/internal/server"
+	"skerry/internal/testutil/testnode"
+)
+
+// removeSpareParity transcodes an object, so that it survives the loss of only ParityCount shards.
+func (f *fixture) removeSpareParity(key string) {
+	name := f.getGateway().LocateObject(bucket, key).Name
+	require.NoError(f, f.cluster.Nodes[0].References.TranscodeObject(f.Context(), name, func(context.Context, int64) {}))
+}
+
+// runTranscoders runs one pass on each running server.
+func (f *fixture) runTranscoders(policy transcode.Policy) {
+	for _, node := range f.cluster.Nodes {
+		if node == nil {
+			continue
+		}
+		services := local.Services{
+			Replicas: node.Replicas, Records: node.Records, References: node.References, Pacer: node.Pacer,
+			Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
+		}
+		_, err := transcode.New(local.NewDisk(services, node.Replicas.Store(0)), policy).RunStep(f.Context())
+		require.NoError(f, err)
+	}
+}
+
+// measureSpaceRatio returns the stored extent bytes per object byte.
+func (f *fixture) measureSpaceRatio() float64 {
+	var storedBytes, objectBytes float64
+	for index := range f.cluster.Nodes {
+		for _, info := range f.listExtents(index) {
+			storedBytes += float64(info.Size)
+		}
+	}
+	for _, data := range f.expected {
+		objectBytes += float64(len(data))
+	}
+	return storedBytes / objectBytes
+}
+
+// partlyFullFS reports that usedPercent of it is in use.
+type partlyFullFS struct {
+	vfs.FS
+	usedPercent *atomic.Uint64
+}
+
+func (fs partlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: (100 - fs.usedPercent.Load()) << 30}, nil
+}
+
+func TestTranscodingShrinksOldObjectsOfAFullSet(t *testing.T) {
+	var usedPercent atomic.Uint64
+	configure := func(node *server.NodeOptions) { node.Store.FS = partlyFullFS{node.Store.FS, &usedPercent} }
+	setUsage := func(percent uint64) {
+		usedPercent.Store(percent)
+		time.Sleep(15 * time.Second)
+	}
+	anyAge := transcode.Policy{MinUsedRatio: transcode.DefaultPolicy().MinUsedRatio}
+	runSimulation(t, testnode.Options{ServerCount: 16, Configure: configure}, func(f *fixture) {
+		f.completeUpload(f.uploadParts("multipart", 3))
+		f.cluster.Stop(damagedServer)
+		time.Sleep(3 * time.Second)
+		f.putObject("degraded", 2*fileExtentSize)
+		listExtents := func() []extent.Extent { return slices.Concat(f.readLayout("multipart"), f.readLayout("degraded")) }
+		original := listExtents()
+		f.runTranscoders(anyAge)
+		require.Equal(f, original, listExtents(), "a disk is away")
+
+		f.cluster.Restart(damagedServer)
+		f.cluster.WaitUntilHealthy()
+		setUsage(60)
+		f.runTranscoders(anyAge)
+		require.Equal(f, original, listExtents(), "the set has enough space")
+		setUsage(72)
+		f.runTranscoders(transcode.DefaultPolicy())
+		require.Equal(f, original, listExtents(), "the objects are new")
+		require.Greater(f, f.measureSpaceRatio(), 1.45)
+
+		request := object.GetRequest{Bucket: bucket, Key: "multipart"}
+		before, err := f.getGateway().GetObject(f.Context(), request)
+		require.NoError(f, err)
+		f.runTranscoders(anyAge)
+		transcoded := listExtents()
+		f.runTranscoders(anyAge)
+		require.Equal(f, transcoded, listExtents(), "a second pass")
+		f.waitUntil(2*time.Minute, "the originals are collected", func() bool { return f.measureSpaceRatio() <= 1.36 })
+		after, err := f.getGateway().GetObject(f.Context(), request)
+		require.NoError(f, err)
+		require.Equal(f, before.Info, after.Info)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestCrashDuringTranscodingLosesNoDataAndLeavesNoGarbage(t *testing.T) {
+	t.Parallel()
+	for name, crashesBeforeSwap := range map[string]bool{"before the swap": true, "after the swap": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, testnode.Options{}, func(f *fixture) {
+				const partCount = 3
+				f.completeUpload(f.uploadParts("key", partCount))
+				original := f.readLayout("key")
+				// These objects put the copies and the originals on different pages of the garbage scan.
+				otherCount := 520
+				if crashesBeforeSwap {
+					otherCount = 0
+				}
+				for index := range otherCount {
+					f.putObject(fmt.Sprint("another", index), loggedExtentSize)
+				}
+				ctx, cancel := context.WithCancel(f.Context())
+				defer cancel()
+				var copiedBytes int64
+				name := f.getGateway().LocateObject(bucket, "key").Name
+				_ = f.cluster.Nodes[0].References.TranscodeObject(ctx, name, func(_ context.Context, size int64) {
+					copiedBytes += size
+					if crashesBeforeSwap && copiedBytes > original[0].Size {
+						cancel()
+					}
+				})
+				time.Sleep(12 * time.Second) // The disks save their positions in the change log, so only the scan remains.
+				require.Greater(f, len(f.listExtents(1)), partCount+otherCount)
+				for index := range f.cluster.Nodes {
+					f.cluster.Crash(index)
+				}
+				for index := range f.cluster.Nodes {
+					f.cluster.Restart(index)
+				}
+				f.cluster.WaitUntilHealthy()
+				require.Equal(f, crashesBeforeSwap, slices.Equal(original, f.readLayout("key")))
+				f.waitForExtentCount(garbageScanTimeout, partCount+otherCount)
+				f.requireFullRedundancy()
+			})
+		})
+	}
+}
