@@ -69,3 +69,21 @@ func TestSetRestartsAfterAPurgeWithLostDisks(t *testing.T) {
 		})
 	}
 }
+
+// The mark of the tombstone omits a slow disk, which is then asked for a write that no disk has any more.
+func TestPurgedTombstoneMakesNoPeerLag(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		writeText(t, c.Nodes[holder].Records, key, "old")
+		time.Sleep(3 * time.Second)
+		c.Network.SetBlackhole(c.Address((holder+1)%4), c.Address(holder), true)
+		_, err := c.Nodes[holder].Records.Write(t.Context(), key, record.Write{Delete: true})
+		require.NoError(t, err)
+		time.Sleep(1100 * time.Millisecond) // A mark waits 1 s for the last acknowledgment.
+		c.Network.ClearFaults()
+		time.Sleep(300 * time.Millisecond)
+		require.Equal(t, 1, purgeTombstones(t, c))
+		require.Zero(t, c.Nodes[holder].Replicas.FindLaggingPeers(t.Context())[key.Set])
+	})
+}

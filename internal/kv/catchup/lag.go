@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -41,15 +42,24 @@ func (s *Source) FindLaggingPeers(ctx context.Context) quorum.Mask {
 	var targets quorum.Mask
 	for peer := range (s.peers &^ lagging).Positions() {
 		changes := s.missed.filterUnconfirmed(writes, peer, maxConfirmCount)
-		switch {
-		case len(changes) == maxConfirmCount:
+		if len(changes) == maxConfirmCount {
 			lagging |= quorum.MaskOf(peer)
-		case len(changes) > 0:
+			continue
+		}
+		changes = slices.DeleteFunc(changes, s.isRemoved)
+		if len(changes) > 0 {
 			targets |= quorum.MaskOf(peer)
 			requests[peer] = message.AppendChanges(nil, changes)
 		}
 	}
 	return lagging | targets&^s.queryPeers(ctx, targets, &requests)
+}
+
+// isRemoved reports whether a purge or a slot move has removed change from this disk. The peers
+// remove it too, so all of them would seem to lack it.
+func (s *Source) isRemoved(change disk.Change) bool {
+	records, err := s.store.Get(change.Key)
+	return err == nil && !slices.ContainsFunc(records, func(r disk.Record) bool { return r.Version.Compare(change.Version) >= 0 })
 }
 
 // queryPeers returns the targets that durably hold every write in their request.
