@@ -53,7 +53,7 @@ type Options struct {
 	ExtraConfig string
 	// Environment holds NAME=value entries for every process.
 	Environment []string
-	// InjectsFaults selects a binary that supports AddBadSectors, SetClockOffset and Freeze.
+	// InjectsFaults selects a binary that supports AddBadSectors, SetDisksFull, SetClockOffset and Freeze.
 	InjectsFaults bool
 }
 

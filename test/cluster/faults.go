@@ -81,6 +81,14 @@ func (c *Cluster) CountFailedReads() (readCount int) {
 	return readCount
 }
 
+// SetDisksFull makes the disks of running servers report less free space than their reserve, or ends that.
+func (c *Cluster) SetDisksFull(isFull bool, servers ...int) {
+	c.t.Helper()
+	for _, server := range servers {
+		c.injectFaults(server, injection.Request{HasFullDisks: &isFull})
+	}
+}
+
 // SetClockOffset steps the wall clock of a running server.
 func (c *Cluster) SetClockOffset(server int, offset time.Duration) {
 	c.t.Helper()

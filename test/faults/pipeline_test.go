@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,7 +31,10 @@ var (
 	pipelineKeyCount    = flag.Int("pipeline.keys", 1000, "number of index files in TestPipeline")
 	pipelineFileSize    = flag.String("pipeline.file-size", "2MiB", "size of the 16 large files in TestPipeline")
 	pipelineRate        = flag.Int("pipeline.rate", 100, "operations per second in TestPipeline")
-	pipelinePause       = flag.Duration("pipeline.pause", 7*time.Second, "length of the pause in TestPipeline")
+	pipelinePause       = flag.Duration("pipeline.pause", 7*time.Second, "length of the pause and the link outage in TestPipeline")
+
+	pipelineHidesDisconnects = flag.Bool("pipeline.hide-disconnects", true,
+		"remove abortonclose from the proxy of half of the clients in TestPipeline, so that it does not tell a server that they have left")
 )
 
 const (
@@ -39,12 +43,18 @@ const (
 	badSectorsPerFile = 8
 )
 
-// The workload `pipeline` runs through HAProxy while one server is paused and one disk of
-// the same set is rebuilt. As many sources as the parity permits have unreadable sectors.
+// The workload `pipeline` runs through HAProxy while one server is paused and one disk of the same set is rebuilt.
+// As many sources as the parity permits have unreadable sectors. Half of the clients reach the proxy over a
+// link that is down for as long as the pause, and then delivers the requests that they have abandoned.
 func TestPipelineBehindProxyDuringPauseAndRebuild(t *testing.T) {
 	f := startFixture(t, cluster.Options{ServerCount: *pipelineServerCount, DisksPerServer: *pipelineDiskCount, InjectsFaults: true}, recoveryTimeout)
-	// Without abortonclose, HAProxy does not tell a server that a client has left.
-	endpoint := f.StartHAProxy("option abortonclose", "", "maxconn 400", "maxconn 9000")
+	replacements := []string{"maxconn 400", "maxconn 9000"}
+	shippedEndpoint := f.StartHAProxy(replacements...)
+	link := cluster.StartLink(t, shippedEndpoint, cluster.LinkOptions{})
+	endpoint := shippedEndpoint
+	if *pipelineHidesDisconnects {
+		endpoint = f.StartHAProxy(append(replacements, "option abortonclose", "")...)
+	}
 	f.startPipeline(endpoint, "--phase", "load")()
 	f.waitUntilHealthy()
 
@@ -56,17 +66,23 @@ func TestPipelineBehindProxyDuringPauseAndRebuild(t *testing.T) {
 	for _, source := range members[1:f.config.Topology.Geometry.ParityCount] {
 		f.AddBadSectors(source.Server, f.selectUsedSectors(source)...)
 	}
-	writes := f.prepareStaleWrites(pausedEndpoint, replaced.Server)
+	writes := f.prepareStaleWrites("paused/", pausedEndpoint, replaced.Server)
+	delayedWrites := f.prepareStaleWrites("delayed/", link.Endpoint, replaced.Server)
 
-	waitForReport := f.startPipeline(endpoint, "--phase", "run", "--rate", strconv.Itoa(*pipelineRate), "--warm-up", "0s",
+	waitForReport := f.startPipeline(endpoint+","+link.Endpoint, "--phase", "run", "--rate", strconv.Itoa(*pipelineRate), "--warm-up", "0s",
 		"--duration", (*pipelinePause + 2*faultFreeDuration).String())
 	time.Sleep(faultFreeDuration)
 	f.pauseAndWait(paused)
 	pauseTime := time.Now()
+	restoreLink := link.Cut()
 	f.ReplaceDisk(replaced.Server, replaced.Disk)
-	writes.sendAndOverwrite()
+	var clients sync.WaitGroup
+	clients.Go(writes.sendAndOverwrite)
+	clients.Go(delayedWrites.sendAndOverwrite)
+	clients.Wait()
 	time.Sleep(*pipelinePause - time.Since(pauseTime))
 	f.Resume(paused)
+	restoreLink()
 
 	report := waitForReport()
 	f.Logf("the pause began %v after the load", pauseTime.Sub(report.StartTime))
@@ -74,6 +90,7 @@ func TestPipelineBehindProxyDuringPauseAndRebuild(t *testing.T) {
 	assert.Zero(f, report.AuditFailures)
 	writes.requireNoEffect()
 	f.Logf("healthy %v after the replacement; %d reads met a bad sector", time.Since(pauseTime), f.CountFailedReads())
+	delayedWrites.requireNoEffect()
 	assert.Positive(f, f.CountFailedReads())
 }
 

@@ -32,7 +32,7 @@ func TestResumedGatewayAppliesNoWriteThatAProxyKeptOpen(t *testing.T) {
 	for name, stall := range map[string]func(*fixture, int){"paused": (*fixture).pauseAndWait, "frozen": (*fixture).Freeze} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, cluster.Options{InjectsFaults: name == "frozen"}, recoveryTimeout)
-			writes := f.prepareStaleWrites(f.startProxyForServer(0), 1)
+			writes := f.prepareStaleWrites("stale/", f.startProxyForServer(0), 1)
 			stall(f, 0)
 			writes.sendAndOverwrite()
 			f.Resume(0)
@@ -54,13 +54,13 @@ type staleWrites struct {
 	requests map[string]func(context.Context) error // by key
 }
 
-// prepareStaleWrites creates the keys through directServer. The writes will go to endpoint.
-func (f *fixture) prepareStaleWrites(endpoint string, directServer int) *staleWrites {
+// prepareStaleWrites creates keys under prefix through directServer. The writes will go to endpoint.
+func (f *fixture) prepareStaleWrites(prefix, endpoint string, directServer int) *staleWrites {
 	w := &staleWrites{fixture: f, direct: f.NewS3Client(directServer, f.AccessKey, f.SecretKey), requests: map[string]func(context.Context) error{}}
 	require.NoError(f, putText(f.Context(), w.direct, staleSourceKey, staleContent))
 	for _, connection := range []string{"new", "reused"} {
 		for _, kind := range []string{"put", "delete", "bulk-delete", "copy", "completion"} {
-			key := "stale/" + connection + "/" + kind
+			key := prefix + connection + "/" + kind
 			require.NoError(f, putText(f.Context(), w.direct, key, "initial"))
 			transport := f.HTTPClient.Transport.(*http.Transport).Clone()
 			client := s3.New(w.direct.Options(), func(options *s3.Options) {
@@ -113,7 +113,7 @@ func (w *staleWrites) uploadStalePart(key string) *s3.CompleteMultipartUploadInp
 	}
 }
 
-// sendAndOverwrite sends the writes to the stalled server. Each client times out, and writes its key through another server.
+// sendAndOverwrite sends the writes into the stall or the outage. Each client times out, and writes its key through another server.
 func (w *staleWrites) sendAndOverwrite() {
 	ctx, cancel := context.WithTimeout(w.Context(), history.ReorderingLimit+time.Second)
 	defer cancel()

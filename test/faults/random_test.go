@@ -51,14 +51,34 @@ func TestRandomFaults(t *testing.T) {
 		in.takeSnapshot()
 	}
 	in.restoreRedundancy()
+	in.killUntilOutcomesAreFinal()
 	f.readBack()
 	f.purgeTombstone()
 	in.logEvent("restart with empty disks")
 	f.restartWithEmptyDisks(in.random.Perm(*serverCount)[:in.parityCount], nil)
 	f.waitUntilHealthy()
+	f.writeWithSkewedClocks("skewed/")
 	f.Logf("%d reads met a bad sector", f.CountFailedReads())
 	in.restartWithout(in.random.Perm(*serverCount)[:in.parityCount])
 	f.readBack()
+}
+
+// killUntilOutcomesAreFinal kills parityCount servers of a healthy cluster under load, and reads every
+// key after history.FinalityLimit. The failed writes on their disks must not appear when they return.
+func (in *injector) killUntilOutcomesAreFinal() {
+	if *serverCount < 4*in.parityCount {
+		return // The limit does not hold for such a set.
+	}
+	in.startClients()
+	in.waitForWrites(history.FormatSharedKey(0), 5)
+	servers := in.random.Perm(*serverCount)[:in.parityCount]
+	in.logEvent("kill until outcomes are final", servers...)
+	restartServers := in.killServers(servers)
+	in.stopClients()
+	in.recorder.WaitForFinality()
+	in.readBack()
+	restartServers()
+	in.waitUntilHealthy()
 }
 
 // restartWithout kills all servers and starts all but absent.
@@ -111,6 +131,8 @@ func (in *injector) listFaults() []fault {
 		{"corrupt", 1, true, in.corruptDisks},
 		{"bad sectors", 1, true, in.addBadSectors},
 		{"freeze behind a proxy", 1, false, in.freezeBehindProxy},
+		{"cut client links", 1, false, func(servers []int) func() { return in.cutClientLinks(servers[0], in.drawPrefix("delayed")) }},
+		{"fill disks", in.parityCount + 1, false, func(servers []int) func() { return in.fillDisks(servers, in.drawPrefix("full")) }},
 		{"step clock", 1, false, in.stepClock},
 		{"exhaust descriptors", 1, false, func(servers []int) func() { return in.ExhaustDescriptors(servers[0]) }},
 		{rollbackName, 1, true, in.restoreSnapshot},
@@ -158,13 +180,18 @@ func (in *injector) logEvent(name string, servers ...int) {
 	in.Logf("%.3f: %s %v", time.Since(in.recorder.StartTime).Seconds(), name, servers)
 }
 
+// drawPrefix returns a prefix of keys that nothing else writes.
+func (in *injector) drawPrefix(name string) string {
+	return fmt.Sprintf("%s/%d/", name, in.random.Uint32())
+}
+
 func (in *injector) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(in.random.Int64N(int64(limit))))
 }
 
 func (in *injector) startClients() {
 	in.clientsStartTime = time.Now()
-	in.stopClients = in.startWorkload(history.Workload{Seed: in.random.Uint64(), ClientCount: 32, Rate: *requestRate})
+	in.stopClients = in.startWorkload(history.Workload{Seed: in.random.Uint64(), ClientCount: 32, SkewedClientCount: 8, Rate: *requestRate})
 }
 
 // restoreRedundancy requires healing to complete under load. It then stops the
@@ -287,7 +314,7 @@ func (in *injector) stepClock(servers []int) (end func()) {
 func (in *injector) freezeBehindProxy(servers []int) (end func()) {
 	in.Freeze(servers[0])
 	overwriteTime := time.Now().Add(history.ReorderingLimit + 500*time.Millisecond)
-	keys := formatKeys(fmt.Sprintf("proxied/%d/", in.random.Uint32()), *serverCount)
+	keys := formatKeys(in.drawPrefix("proxied"), *serverCount)
 	waitForWrites := startTasks(in.T, len(keys), func(_ context.Context, index int) {
 		in.recorder.Put(servers[0], history.Write{Key: keys[index], Interruption: history.Interruption{KeepsConnection: true}})
 	})

@@ -89,3 +89,13 @@ func TestCheckKeyLimitsLateWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckKeyLimitsUnknownOutcomes(t *testing.T) {
+	checkWithReadAt := func(call int) error {
+		failed := newOperation(0, 5, Put, "failed", Unknown)
+		failed.Finality = FinalityLimit
+		return CheckKey([]*Operation{failed, newOperation(call, call+5, Get, absent, NotFound), newOperation(30_000, 30_005, Get, "failed", Succeeded)})
+	}
+	assert.NoError(t, checkWithReadAt(14_900))
+	assert.ErrorContains(t, checkWithReadAt(15_100), "applied too late")
+}

@@ -14,15 +14,19 @@ const (
 	// ReorderingLimit is the documented bound: a write never replaces one that began more
 	// than this long after its own Delivery, whether or not its connection stays open.
 	ReorderingLimit = 5 * time.Second
+	// FinalityLimit is the documented time with a write quorum after which an Unknown write has applied or never will.
+	FinalityLimit = 15 * time.Second
 )
 
 // register is the sequential specification of one key.
 type register struct {
 	etag string
-	// limitsLateWrites adds MaxWriteDelay and ReorderingLimit to linearizability.
+	// limitsLateWrites adds MaxWriteDelay, ReorderingLimit and FinalityLimit to linearizability.
 	limitsLateWrites bool
 	// latestCall is the latest Call among the acknowledged writes that have taken effect.
 	latestCall time.Duration
+	// latestRead is the latest Call among the reads that have taken effect.
+	latestRead time.Duration
 	// pending holds the Unknown writes that may still take effect. They are applied
 	// only when an observation requires it, which keeps the search polynomial in their number.
 	pending []*Operation
@@ -74,7 +78,11 @@ func (r register) explainOutcome(op *Operation, pendingCount int) (successors []
 		return nil
 	case op.IsWrite() && op.Outcome == Succeeded:
 		return []register{r.applyWrite(op)}
+	case op.IsWrite():
+		return []register{r}
 	default:
+		r.latestRead = max(r.latestRead, op.Call)
+		r.pending = slices.DeleteFunc(slices.Clone(r.pending), r.isExpired)
 		return []register{r}
 	}
 }
@@ -105,9 +113,10 @@ func (r register) applyWrite(write *Operation) register {
 	return r
 }
 
-// isExpired reports whether write would replace one that began too much later.
+// isExpired reports whether write would replace one that began too much later, or appear after its outcome was final.
 func (r register) isExpired(write *Operation) bool {
 	isPastDisconnection := r.latestCall > write.Return+MaxWriteDelay
 	isPastDelivery := write.Delivery != 0 && r.latestCall > write.Delivery+ReorderingLimit
-	return r.limitsLateWrites && (isPastDisconnection || isPastDelivery)
+	isPastFinality := write.Finality != 0 && r.latestRead > write.Finality
+	return r.limitsLateWrites && (isPastDisconnection || isPastDelivery || isPastFinality)
 }

@@ -49,7 +49,7 @@ func (c Condition) isMetBy(etag string) bool {
 	return (c.IfMatch == "" || c.IfMatch == etag) && (!c.IfAbsent || etag == absent)
 }
 
-// Operation is one request for one key, without retries, and its result.
+// Operation is one request for one key, and its result. It is sent again only after a definite refusal.
 type Operation struct {
 	Kind   Kind
 	Key    string
@@ -66,8 +66,11 @@ type Operation struct {
 	Err error
 	// Call and Return are offsets from the creation of the Recorder.
 	Call, Return time.Duration
-	// Delivery is when the last byte reached the server's socket. It is 0 if the client cannot know that.
+	// Delivery is when the last byte reached the server's socket, or would have without a link outage.
+	// It is 0 if the client cannot know that.
 	Delivery time.Duration
+	// Finality is when an Unknown write has applied or never will. It is 0 if no such time is known.
+	Finality time.Duration
 }
 
 // IsWrite reports whether op can change its key.

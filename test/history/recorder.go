@@ -40,8 +40,22 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
+// ClientOptions describes how one client differs from the others.
+type ClientOptions struct {
+	// ClockSkew is how far the clock with which it signs is ahead. Such a client repeats a write that is refused as late.
+	ClockSkew time.Duration
+	// CommitEndpoint, if set, receives the requests that change an object, in place of the server's endpoint.
+	CommitEndpoint string
+}
+
 // Recorder is an S3 client that records its operations. It is safe for concurrent use.
 type Recorder struct {
+	*recording
+	client ClientOptions
+}
+
+// recording is the state that a Recorder shares with the results of WithClient.
+type recording struct {
 	// StartTime is the origin of Operation.Call and Operation.Return.
 	StartTime time.Time
 
@@ -59,7 +73,7 @@ type Recorder struct {
 // NewRecorder returns a Recorder with an empty history.
 func NewRecorder(options Options) *Recorder {
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
-	return &Recorder{
+	return &Recorder{recording: &recording{
 		StartTime: time.Now(),
 		options:   options,
 		signer:    sigv4.NewSigner(options.AccessKey, options.SecretKey, cmp.Or(options.Region, sigv4.DefaultRegion)),
@@ -69,7 +83,24 @@ func NewRecorder(options Options) *Recorder {
 		},
 		contents:   map[string]content{},
 		operations: map[string][]*Operation{},
+	}}
+}
+
+// WithClient returns a Recorder for another client, which adds to the same history.
+func (r *Recorder) WithClient(client ClientOptions) *Recorder {
+	return &Recorder{recording: r.recording, client: client}
+}
+
+// WaitForFinality sleeps for FinalityLimit, during which a write quorum of every set must vote and no server may
+// be paused. The outcomes of the writes that returned before the call are then final. No request may be running.
+func (r *Recorder) WaitForFinality() {
+	finalityTime := time.Since(r.StartTime) + FinalityLimit
+	for _, op := range r.ListOperations(r.ListKeys()...) {
+		if op.Outcome == Unknown && op.Finality == 0 {
+			op.Finality = finalityTime
+		}
 	}
+	time.Sleep(FinalityLimit)
 }
 
 // Close closes the idle connections. The Recorder remains usable.

@@ -42,6 +42,18 @@ func TestRecorderDetectsWrongResponses(t *testing.T) {
 	}
 }
 
+func TestRecorderClassifiesRefusedWrites(t *testing.T) {
+	for status, expected := range map[int]Outcome{
+		http.StatusBadRequest: Failed, http.StatusForbidden: Failed, http.StatusInsufficientStorage: Failed, http.StatusServiceUnavailable: Unknown,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		t.Cleanup(server.Close)
+		recorder := NewRecorder(Options{Endpoints: []string{server.URL}, Bucket: "bucket"})
+		t.Cleanup(recorder.Close)
+		assert.Equal(t, expected, recorder.Put(0, Write{Key: "key"}).Outcome, "status=%d", status)
+	}
+}
+
 func serveOneObject(t *testing.T, alterBody func([]byte) []byte) (url string) {
 	var stored atomic.Pointer[[]byte]
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -24,6 +25,10 @@ const (
 	proxyTimeout = 2 * time.Minute
 	// maxBufferedBodySize fits the receive buffer of a server that does not read.
 	maxBufferedBodySize = 32 << 10
+	// maxAttemptCount is the default of the AWS SDKs.
+	maxAttemptCount = 3
+	// lateRefusalText is part of the message of a 503 that refuses a write for its signing time.
+	lateRefusalText = "signing time"
 )
 
 var errTruncatedUpload = errors.New("the client disconnected during the upload")
@@ -39,12 +44,13 @@ type Interruption struct {
 }
 
 type request struct {
-	server int
-	method string
-	key    string // "" addresses the bucket
-	query  url.Values
-	header http.Header
-	body   []byte
+	server   int
+	endpoint string // replaces that of server, if set
+	method   string
+	key      string // "" addresses the bucket
+	query    url.Values
+	header   http.Header
+	body     []byte
 	Interruption
 }
 
@@ -62,8 +68,23 @@ type response struct {
 func quoteETag(etag string) string   { return `"` + etag + `"` }
 func unquoteETag(etag string) string { return strings.Trim(etag, `"`) }
 
-// sendRequest makes one attempt. It reports a response that no fault justifies as a violation.
+// sendRequest makes one attempt, unless the client's clock is wrong and the server refuses it for that.
 func (r *Recorder) sendRequest(q request) response {
+	for attemptCount := 1; ; attemptCount++ {
+		answer := r.attemptRequest(q)
+		isRefusedAsLate := answer.status == http.StatusServiceUnavailable && bytes.Contains(answer.body, []byte(lateRefusalText))
+		if isRefusedAsLate {
+			answer.outcome = Failed
+		}
+		if !isRefusedAsLate || r.client.ClockSkew == 0 || attemptCount == maxAttemptCount {
+			return answer
+		}
+		time.Sleep(retryDelay)
+	}
+}
+
+// attemptRequest reports a response that no fault justifies as a violation.
+func (r *Recorder) attemptRequest(q request) response {
 	timeout := r.options.Timeout
 	if q.KeepsConnection {
 		timeout = max(timeout, proxyTimeout)
@@ -74,7 +95,7 @@ func (r *Recorder) sendRequest(q request) response {
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
 	var delivery atomic.Int64
 	trace.WroteRequest = func(httptrace.WroteRequestInfo) {
-		if len(q.body) <= maxBufferedBodySize {
+		if len(q.body) <= maxBufferedBodySize || q.endpoint != "" {
 			delivery.Store(int64(time.Since(r.StartTime)))
 		}
 		if q.ResponseTimeout > 0 {
@@ -93,26 +114,27 @@ func (r *Recorder) sendRequest(q request) response {
 	answer := response{status: reply.StatusCode, header: reply.Header, contentLength: int(reply.ContentLength), endTime: time.Now()}
 	answer.delivery = time.Duration(delivery.Load())
 	answer.body, answer.err = io.ReadAll(reply.Body)
-	if isRefusedForClockSkew(reply) {
+	if r.isRefusedForClockSkew(reply) {
 		answer.outcome = Failed
 		answer.err = fmt.Errorf("status=%d from a server with date=%q", answer.status, reply.Header.Get("Date"))
 		return answer
 	}
-	if !answer.classifyOutcome() {
+	isRead := q.method == http.MethodGet || q.method == http.MethodHead
+	if !answer.classifyOutcome() || isRead && answer.status == http.StatusInsufficientStorage {
 		r.reportViolation("unexpected response at %.6f: server=%d %s key=%q query=%q: %v",
 			answer.endTime.Sub(r.StartTime).Seconds(), q.server, q.method, q.key, q.query.Encode(), answer.err)
 	}
 	return answer
 }
 
-// isRefusedForClockSkew reports whether the server's clock is too far off for it to accept any signature.
-func isRefusedForClockSkew(reply *http.Response) bool {
+// isRefusedForClockSkew reports whether the server's clock is too far from the client's for it to accept a signature.
+func (r *Recorder) isRefusedForClockSkew(reply *http.Response) bool {
 	date, err := http.ParseTime(reply.Header.Get("Date"))
-	return reply.StatusCode == http.StatusForbidden && err == nil && time.Since(date).Abs() > 15*time.Minute
+	return reply.StatusCode == http.StatusForbidden && err == nil && (time.Since(date)+r.client.ClockSkew).Abs() > 15*time.Minute
 }
 
 func (r *Recorder) exchangeHeaders(ctx context.Context, q request) (*http.Response, error) {
-	target := r.options.Endpoints[q.server] + "/" + r.options.Bucket
+	target := cmp.Or(q.endpoint, r.options.Endpoints[q.server]) + "/" + r.options.Bucket
 	if q.key != "" {
 		target += "/" + string(sigv4.AppendEscaped(nil, r.options.Prefix+q.key, true))
 	}
@@ -127,7 +149,7 @@ func (r *Recorder) exchangeHeaders(ctx context.Context, q request) (*http.Respon
 	message.URL.RawQuery, message.ContentLength = q.query.Encode(), int64(len(q.body))
 	maps.Copy(message.Header, q.header)
 	// Without a payload hash, only the server's own length check rejects a truncated upload.
-	r.signer.Sign(message, sigv4.UnsignedPayload)
+	r.signer.SignAt(message, sigv4.UnsignedPayload, time.Now().Add(r.client.ClockSkew))
 	return r.transport.RoundTrip(message)
 }
 
@@ -146,6 +168,9 @@ func (a *response) classifyOutcome() (isPermitted bool) {
 		a.outcome = PreconditionFailed
 	default:
 		a.outcome, a.err = Unknown, fmt.Errorf("status=%d code=%s: %s", a.status, failure.Code, failure.Message)
+		if a.status < http.StatusInternalServerError || a.status == http.StatusInsufficientStorage {
+			a.outcome = Failed
+		}
 		return a.status == http.StatusServiceUnavailable || a.status == http.StatusInsufficientStorage ||
 			a.status == http.StatusRequestedRangeNotSatisfiable || failure.Code == "RequestTimeout"
 	}

@@ -17,6 +17,8 @@ const (
 	// maxInlineSize separates objects that are stored with their record from those in extents.
 	maxInlineSize = 128 << 10
 	maxExtentSize = 2 << 20
+	// maxClockSkew leaves a delayed request one minute of the 15 for which its signature is valid.
+	maxClockSkew = 14 * time.Minute
 )
 
 // Workload configures RunWorkload.
@@ -24,6 +26,8 @@ type Workload struct {
 	Seed uint64
 	// ClientCount is the number of concurrent clients. The default is 16.
 	ClientCount int
+	// SkewedClientCount of the clients have clocks that are between 1 s and maxClockSkew off, either way.
+	SkewedClientCount int
 	// KeyCount is the number of keys that the clients share, with Zipf popularity.
 	// The default is 256. Each client also creates keys that are never overwritten.
 	KeyCount int
@@ -46,6 +50,9 @@ func (r *Recorder) RunWorkload(ctx context.Context, workload Workload) {
 		c := &client{
 			recorder: r, random: random, popularity: rand.NewZipf(random, 1.2, 2, uint64(keyCount-1)),
 			name: fmt.Sprintf("%d-%d", workload.Seed, index), server: index % len(r.options.Endpoints), etags: map[string]string{},
+		}
+		if index < workload.SkewedClientCount {
+			c.recorder = r.WithClient(ClientOptions{ClockSkew: c.chooseClockSkew()})
 		}
 		clients.Go(func() { c.sendRequests(ctx, meanInterval) })
 	}
@@ -177,6 +184,14 @@ func (c *client) chooseInterruption() Interruption {
 	default:
 		return Interruption{}
 	}
+}
+
+func (c *client) chooseClockSkew() time.Duration {
+	skew := time.Duration(c.chooseLogUniform(int(time.Second), int(maxClockSkew)))
+	if c.random.IntN(2) == 0 {
+		return -skew
+	}
+	return skew
 }
 
 func (c *client) chooseLogUniform(minimum, maximum int) int {

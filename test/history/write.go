@@ -44,6 +44,7 @@ func (r *Recorder) Put(server int, write Write) *Operation {
 		op.Call = time.Since(r.StartTime) // The object must not be visible before its completion.
 	}
 	commit.header, commit.Interruption = write.formatHeader(), write.Interruption
+	commit.endpoint = r.client.CommitEndpoint
 	return r.endOperation(op, r.sendRequest(commit))
 }
 
@@ -73,7 +74,8 @@ func (r *Recorder) uploadParts(server int, key string, body []byte) (completion 
 func (r *Recorder) Delete(server int, key string, responseTimeout time.Duration) *Operation {
 	op := r.beginOperation(Delete, server, key)
 	return r.endOperation(op, r.sendRequest(request{
-		server: server, method: http.MethodDelete, key: key, Interruption: Interruption{ResponseTimeout: responseTimeout},
+		server: server, endpoint: r.client.CommitEndpoint, method: http.MethodDelete, key: key,
+		Interruption: Interruption{ResponseTimeout: responseTimeout},
 	}))
 }
 

@@ -21,8 +21,11 @@ func NewSigner(accessKey, secretKey, region string) *Signer {
 // Sign sets the Authorization header of r. The signature covers the method,
 // URL, host and x-amz-* headers, so those must be final. payloadHash is
 // HashPayload(body), EmptyPayloadHash or UnsignedPayload.
-func (s *Signer) Sign(r *http.Request, payloadHash string) {
-	timestamp, key := s.getCurrentKey()
+func (s *Signer) Sign(r *http.Request, payloadHash string) { s.SignAt(r, payloadHash, time.Now()) }
+
+// SignAt is Sign for a client whose clock shows now.
+func (s *Signer) SignAt(r *http.Request, payloadHash string, now time.Time) {
+	timestamp, key := s.getKeyAt(now)
 	r.Header[dateHeader] = []string{timestamp}
 	r.Header[payloadHashHeader] = []string{payloadHash}
 	canonical := newCanonicalRequest(r, payloadHash)
@@ -34,7 +37,7 @@ func (s *Signer) Sign(r *http.Request, payloadHash string) {
 
 // Presign adds a signature that is valid for lifetime to the query of r.URL.
 func (s *Signer) Presign(r *http.Request, lifetime time.Duration) {
-	timestamp, key := s.getCurrentKey()
+	timestamp, key := s.getKeyAt(time.Now())
 	canonical := newCanonicalRequest(r, UnsignedPayload)
 	query := canonical.query
 	query.Set("X-Amz-Algorithm", algorithm)
@@ -48,8 +51,8 @@ func (s *Signer) Presign(r *http.Request, lifetime time.Duration) {
 	r.URL.RawQuery = string(appendCanonicalQuery(nil, query))
 }
 
-func (s *Signer) getCurrentKey() (timestamp string, key *signingKey) {
-	timestamp = time.Now().UTC().Format(timestampFormat)
+func (s *Signer) getKeyAt(now time.Time) (timestamp string, key *signingKey) {
+	timestamp = now.UTC().Format(timestampFormat)
 	return timestamp, s.keys.getKey(keyID{s.secretKey, timestamp[:dateLength] + "/" + s.region + scopeSuffix})
 }
 

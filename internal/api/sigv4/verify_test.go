@@ -99,7 +99,7 @@ func TestVerifyAcceptsDateHeader(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		r := httptest.NewRequest(http.MethodGet, "/", nil)
 		r.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-		timestamp, key := newExampleSigner().getCurrentKey()
+		timestamp, key := newExampleSigner().getKeyAt(time.Now())
 		digest := (&canonicalRequest{request: r, signedHeaders: "date;host", payloadHash: EmptyPayloadHash}).computeDigest()
 		result := key.signDigest(algorithm, timestamp, digest[:])
 		r.Header.Set("Authorization", algorithm+" Credential="+exampleAccessKey+"/"+key.scope+",SignedHeaders=date;host,Signature="+string(result[:]))

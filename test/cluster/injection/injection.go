@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/testutil/faultfs"
@@ -27,6 +28,8 @@ const (
 // Request asks a process to inject faults.
 type Request struct {
 	BadSectors []faultfs.Sector
+	// HasFullDisks, if set, replaces the value of Process.HasFullDisks.
+	HasFullDisks *bool
 	// ClockOffset, if set, is added to the wall clock until the process ends.
 	ClockOffset *time.Duration
 	// Freezes stops the process together with its clocks, until SIGCONT.
@@ -63,6 +66,7 @@ func ReadState(prefix string) (state State, err error) {
 type Process struct {
 	Prefix         string
 	BadSectors     *faultfs.BadSectors
+	HasFullDisks   *atomic.Bool
 	SetClockOffset func(time.Duration)
 	Freeze         func()
 }
@@ -85,6 +89,9 @@ func (p *Process) serveRequests(initial State) {
 		var request Request
 		hasRequest := readJSON(p.Prefix+requestSuffix, &request) == nil
 		p.addBadSectors(request.BadSectors)
+		if request.HasFullDisks != nil {
+			p.HasFullDisks.Store(*request.HasFullDisks)
+		}
 		if request.ClockOffset != nil {
 			p.SetClockOffset(*request.ClockOffset)
 		}
