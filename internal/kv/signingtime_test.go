@@ -167,3 +167,20 @@ func TestDelayedRequestDoesNotUndoADeletionThatAMoveLeftBehind(t *testing.T) {
 		require.ErrorIs(t, newSignedWrite(m.key, "delayed", 20*time.Second).send(t.Context(), m.Nodes[0]), record.ErrTooLate)
 	})
 }
+
+// The header of the second request arrives before the first is refused, so it cannot be a reaction to that.
+func TestConcurrentDelayedRequestsDoNotCountAsARetry(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		writeText(t, c.Nodes[0].Records, key, "newer")
+		first := newSignedWrite(key, "delayed", 20*time.Second)
+		second := first
+		second.bodyPause = time.Second
+		result := make(chan error)
+		go func() { result <- second.send(t.Context(), c.Nodes[2]) }()
+		time.Sleep(second.bodyPause / 2)
+		require.ErrorIs(t, first.send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+		require.ErrorIs(t, <-result, record.ErrTooLate)
+		requireText(t, c, key, "newer")
+	})
+}

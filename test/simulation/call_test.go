@@ -1,19 +1,19 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/kv/sendtime"
+	"skerry/internal/base/clock"
+	"skerry/internal/kv/record"
 )
 
 var (
 	errNoServer     = errors.New("no server is running")
 	errDisconnected = errors.New("the connection was closed")
-	errLeftOpen     = errors.New("the client timed out, and its proxy keeps the connection open")
+	errLeftOpen     = errors.New("the client timed out, but its gateway sees an open connection")
 )
 
 // pause describes a period in which a process does not run.
@@ -23,47 +23,35 @@ type pause struct {
 	endTime          atomic.Int64 // a value of getElapsed; the maximum until the process resumes
 }
 
-// receiveRequest does what the HTTP server does for a request whose last byte was sent at sendTime.
-func (c *client) receiveRequest(ctx context.Context, gateway *process, sendTime time.Duration) context.Context {
-	stalls := gateway.Transport.Clock().Stalls()
-	latest := gateway.latestPause.Load()
-	wasSentDuringPause := latest != nil && int64(sendTime) <= latest.endTime.Load()
-	var sentAfter time.Duration
-	if wasSentDuringPause {
-		sentAfter = latest.lastClockReading
-	} else {
-		sentAfter = stalls.Now()
-	}
-	if wasSentDuringPause && latest.isClockFrozen && hasProcessClocks && c.random.drawBool(0.3) {
-		// A frozen machine drops packets, and TCP doubles its retransmission timeout after each loss.
-		time.Sleep(time.Duration(c.random.Float64() * float64(c.getElapsed()-sendTime)))
-	}
-	arrival := stalls.BeginArrival(sentAfter)
-	arrival.Complete(0)
-	return sendtime.WithRequest(ctx, sendtime.NewRequest(arrival, sendtime.Signature{}))
+// callServer is sendRequest for a presigned request to any gateway.
+func callServer[T any](c *client, name string, request func(context.Context, *process) (T, error)) (T, error) {
+	gateway := c.selectGateway()
+	return sendRequest(c, gateway, c.newTransmission(gateway), name, request)
 }
 
-// callServer runs request on a server, and waits until it returns, the client times out or the server crashes.
+// sendRequest runs request on gateway, and waits until it returns, the client times out or the server crashes.
 // A timeout cancels the request's context, unless the client uses a proxy.
-func callServer[T any](c *client, name string, request func(context.Context, *process) (T, error)) (result T, err error) {
-	processes := c.listProcesses()
-	if len(processes) == 0 {
+func sendRequest[T any](c *client, gateway *process, sent transmission, name string, request func(context.Context, *process) (T, error)) (result T, err error) {
+	if gateway == nil {
 		return result, errNoServer
 	}
-	gateway := cmp.Or(c.gateway, drawElement(c.random, processes...))
 	ctx, disconnect := context.WithCancel(gateway.lifetime)
 	type response struct {
 		result T
 		err    error
 	}
 	responses := make(chan response, 1)
-	sendTime := c.getElapsed()
-	c.runInBackground(gateway, func() {
+	c.background.Go(func() {
 		defer disconnect()
-		result, err := request(c.receiveRequest(ctx, gateway, sendTime), gateway)
-		if ctx.Err() == nil {
-			responses <- response{result: result, err: err}
+		if sent.isDelayed() && !clock.Sleep(ctx, sent.headerTime-sent.sendTime) {
+			return
 		}
+		gateway.runInProcess(func() {
+			result, err := request(c.receiveRequest(ctx, gateway, sent), gateway)
+			if ctx.Err() == nil {
+				responses <- response{result: result, err: err}
+			}
+		})
 	})
 	select {
 	case received := <-responses:
@@ -71,22 +59,52 @@ func callServer[T any](c *client, name string, request func(context.Context, *pr
 	case <-gateway.lifetime.Done():
 		err = errDisconnected
 	case <-time.After(c.drawTimeout()):
-		err = errLeftOpen
-		if !c.usesProxy {
-			disconnect()
-			err = errDisconnected
-		}
+		err = c.abandonRequest(sent, disconnect)
 	}
-	c.logEvent("request %s gateway=%d start=%.6f error=%v", name, gateway.host.index, sendTime.Seconds(), err)
-	if err == nil {
-		c.addCount("succeeded."+name, 1)
-	}
+	c.logEvent("request %s gateway=%d start=%.6f header=%.6f delivery=%.6f signed=%t clockSkew=%v error=%v", name, gateway.host.index,
+		sent.sendTime.Seconds(), sent.headerTime.Seconds(), sent.deliveryTime.Seconds(), sent.isSigned(), sent.clockSkew, err)
+	c.countResponse(name, sent, err)
 	classified := classifyError(err)
-	c.addCount("outcome."+string(classified), 1)
-	if c.mustSucceed && (classified == unknown || classified == notApplied) {
+	mayBeRetried := sent.isSigned() && errors.Is(err, record.ErrTooLate)
+	if c.mustSucceed && (classified == unknown || classified == notApplied) && !mayBeRetried {
 		c.reportViolation("availability: %s on server=%d failed: %v", name, gateway.host.index, err)
 	}
 	return result, err
+}
+
+// abandonRequest closes the connection of a client that has timed out, and returns the request's error.
+func (c *client) abandonRequest(sent transmission, disconnect func()) error {
+	remainingDelay := sent.deliveryTime - c.getElapsed()
+	switch {
+	case c.usesProxy:
+		return errLeftOpen
+	case remainingDelay > 0:
+		// The FIN follows the request, and may need a retransmission of its own.
+		finDelay := remainingDelay + c.random.drawDuration(10*time.Microsecond, time.Second)
+		c.background.Go(func() {
+			time.Sleep(finDelay)
+			disconnect()
+		})
+		return errLeftOpen
+	default:
+		disconnect()
+		return errDisconnected
+	}
+}
+
+func (c *client) countResponse(name string, sent transmission, err error) {
+	c.addCount("outcome."+string(classifyError(err)), 1)
+	if sent.isDelayed() {
+		c.addCount("delayedRequests", 1)
+	}
+	switch {
+	case err == nil:
+		c.addCount("succeeded."+name, 1)
+	case errors.Is(err, record.ErrTooLate):
+		c.addCount("refused.late", 1)
+	case isInsufficientStorage(err):
+		c.addCount("refused.full", 1)
+	}
 }
 
 func classifyEnding(err error) ending {

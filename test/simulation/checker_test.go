@@ -10,9 +10,10 @@ import (
 
 // newOperation returns an operation that runs between two times, in seconds.
 func newOperation(kind operationKind, etag string, result outcome, call, response int64) operation {
+	callTime := time.Duration(call) * time.Second
 	return operation{
-		kind: kind, etag: etag, outcome: result, ending: answered, sendTime: time.Duration(call) * time.Second,
-		call: instant{call, time.Duration(call) * time.Second}, response: instant{response, time.Duration(response) * time.Second},
+		kind: kind, etag: etag, outcome: result, ending: answered, transmission: transmission{sendTime: callTime, deliveryTime: callTime},
+		call: instant{call, callTime}, response: instant{response, time.Duration(response) * time.Second},
 	}
 }
 
@@ -30,6 +31,17 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 	}
 	proxiedWrite := write("a", unknown, 0)
 	proxiedWrite.ending = leftOpen
+	// delay returns an abandoned write that is signed at 0 s and delivered at 20 s.
+	delay := func(clockSkew time.Duration) operation {
+		op := proxiedWrite
+		op.deliveryTime = 20 * time.Second
+		op.clockSkew = clockSkew
+		op.signature.Time = time.Unix(0, 0).Add(clockSkew)
+		op.signature.Fingerprint = 1
+		return op
+	}
+	presignedWrite := delay(0)
+	presignedWrite.signature.Time = time.Time{}
 	slowWrite := newOperation(writeObject, "a", succeeded, 0, 20)
 	disconnectedWrite := newOperation(writeObject, "a", unknown, 0, 0)
 	disconnectedWrite.ending = disconnected
@@ -45,6 +57,17 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		"proxied write overtakes":           {"", []operation{proxiedWrite, write("b", succeeded, 5), read("a", 8)}},
 		"old proxied write overtakes":       {"reordering", []operation{proxiedWrite, write("b", succeeded, 6), read("a", 8)}},
 		"disconnected write overtakes":      {"reordering", []operation{disconnectedWrite, write("b", succeeded, 5), read("a", 8)}},
+		"delayed write applies":             {"", []operation{delay(0), read(absent, 19), read("a", 21)}},
+		"delayed write overtakes":           {"reordering", []operation{delay(0), write("b", succeeded, 6), read("a", 21)}},
+		"presigned write overtakes":         {"", []operation{presignedWrite, write("b", succeeded, 6), read("a", 21)}},
+		"identical writes overtake":         {"", []operation{delay(0), delay(0), write("b", succeeded, 6), read("a", 21)}},
+		"fast clock conceals a delay":       {"", []operation{delay(3 * time.Second), write("b", succeeded, 8), read("a", 21)}},
+		"delay exceeds a fast clock":        {"reordering", []operation{delay(3 * time.Second), write("b", succeeded, 9), read("a", 21)}},
+		"future signature overtakes":        {"reordering", []operation{delay(10 * time.Minute), write("b", succeeded, 6), read("a", 21)}},
+		"slow clock conceals nothing":       {"reordering", []operation{delay(-time.Minute), write("b", succeeded, 6), read("a", 21)}},
+		"failed write is read late":         {"", []operation{write("a", unknown, 0), read(absent, 114), read("a", 200)}},
+		"failed write resurfaces":           {"finality", []operation{write("a", unknown, 0), read(absent, 116), read("a", 200)}},
+		"failed deletion resurfaces":        {"finality", []operation{write("a", succeeded, 0), write(absent, unknown, 2), read("a", 116), read(absent, 200)}},
 		"slow write applies":                {"", []operation{slowWrite, read(absent, 15), read("a", 21)}},
 		"slow write overtakes":              {"reordering", []operation{slowWrite, write("b", succeeded, 6), read("a", 21)}},
 		"running write enters a new bucket": {"", append([]operation{proxiedWrite, read("a", 6)}, recreation...)},
@@ -59,7 +82,7 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		"deleted bucket accepts a write":    {"linearizability", []operation{deletion, write("a", succeeded, 0)}},
 		"empty prefix is listed":            {"linearizability", []operation{newOperation(listPrefix, absent, succeeded, 0, 1)}},
 	} {
-		var h history
+		h := history{quorumPeriods: []period{{start: 100 * time.Second, end: 115 * time.Second}}}
 		for _, op := range test.operations {
 			h.addOperation(op)
 		}

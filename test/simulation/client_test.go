@@ -6,10 +6,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"skerry/internal/api/s3api"
 	"skerry/internal/base/clock"
 	"skerry/internal/extent"
 	"skerry/internal/format"
@@ -22,6 +24,9 @@ import (
 const (
 	contentPoolSize = codec.MinPartBytes + 1<<20
 	requestTimeout  = 30 * time.Second
+	// maxAttemptCount and maxRetryDelay are the defaults of the AWS SDKs.
+	maxAttemptCount = 3
+	maxRetryDelay   = 2 * time.Second
 
 	burstClientCount, burstRequestCount = 4, 4
 	// maxBurstClientCount bounds the checker's search, which is exponential in the concurrency.
@@ -43,6 +48,8 @@ type workload struct {
 	activeBurstClients atomic.Int32
 	// latestKey is the key of the latest write to start or be acknowledged.
 	latestKey atomic.Pointer[objectKey]
+	// reservedKey, if set, is a key that only a schedule may use, so that no overwrite conceals its result.
+	reservedKey atomic.Pointer[objectKey]
 
 	mutex       sync.Mutex
 	contents    map[string][]byte    // by ETag
@@ -84,7 +91,11 @@ func (w *workload) listKeys(firstGroup int) (keys []objectKey) {
 }
 
 func (w *workload) newClient() *client {
-	return &client{workload: w, random: w.random.forkGenerator(), usesProxy: w.random.drawBool(w.plan.proxyProbability)}
+	c := &client{workload: w, random: w.random.forkGenerator(), usesProxy: w.random.drawBool(w.plan.proxyProbability)}
+	if c.random.drawBool(w.plan.skewProbability) {
+		c.clockSkew = drawClientClockSkew(c.random)
+	}
+	return c
 }
 
 func (w *workload) startClients() {
@@ -147,6 +158,10 @@ type client struct {
 	random generator
 	// mustSucceed makes an unanswered request a violation.
 	mustSucceed bool
+	// mustBeAdmitted makes it a violation if every attempt of a write is refused as late.
+	mustBeAdmitted bool
+	// clockSkew is how far the clock with which the client signs is ahead.
+	clockSkew time.Duration
 	// usesProxy keeps the connection to the server open after a timeout.
 	usesProxy bool
 	// gateway and timeout replace the random choices, if they are set.
@@ -164,7 +179,9 @@ func (c *client) sendRequests() {
 		if c.random.drawBool(0.6) {
 			key = keys[popularity.Uint64()]
 		}
-		kinds[c.random.drawIndex(c.plan.requestWeights)].send(c, key)
+		if reserved := c.reservedKey.Load(); reserved == nil || *reserved != key {
+			kinds[c.random.drawIndex(c.plan.requestWeights)].send(c, key)
+		}
 	}
 }
 
@@ -200,12 +217,17 @@ func classifyError(err error) outcome {
 		return noSuchKey
 	case errors.Is(err, s3error.ErrNoSuchBucket):
 		return noSuchBucket
-	case errors.Is(err, errNoServer), errors.Is(err, s3error.ErrBucketNotEmpty), errors.Is(err, s3error.ErrInvalidPart),
-		errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):
+	case s3api.FindErrorStatus(err) < http.StatusInternalServerError, isInsufficientStorage(err):
+		return notApplied
+	case errors.Is(err, errNoServer), errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):
 		return notApplied
 	default:
 		return unknown
 	}
+}
+
+func isInsufficientStorage(err error) bool {
+	return s3api.FindErrorStatus(err) == http.StatusInsufficientStorage
 }
 
 // recordOperation adds an operation that has just ended with err to the history.
@@ -215,6 +237,9 @@ func (c *client) recordOperation(op operation, err error) {
 	op.response = c.takeInstant()
 	c.history.addOperation(op)
 	c.logEvent("  %v", op)
+	if op.kind == readObject && isInsufficientStorage(err) {
+		c.reportViolation("availability: a read of key=%v was answered with 507: %v", op.key, err)
+	}
 	if op.outcome == succeeded && op.etag != absent {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -242,14 +267,32 @@ func (op operation) getCondition() object.Condition {
 	return object.Condition{IfMatch: op.ifMatch}
 }
 
-// sendMutation runs and records op. It offers the injector the gateway or the key's holder as a target.
+// sendMutation runs and records op. Like an SDK, it signs and sends it again if it is refused as late.
 func (c *client) sendMutation(name string, op operation, request func(context.Context, *process) error) error {
+	err := c.attemptMutation(name, op, request)
+	for attemptCount := 1; errors.Is(err, record.ErrTooLate) && c.bodyDelay == 0; attemptCount++ {
+		if attemptCount == maxAttemptCount {
+			if c.mustSucceed || c.mustBeAdmitted {
+				c.reportViolation("availability: %s with clockSkew=%v was refused %d times: %v", name, c.clockSkew, attemptCount, err)
+			}
+			break
+		}
+		time.Sleep(c.random.drawDuration(time.Millisecond, maxRetryDelay))
+		err = c.attemptMutation(name, op, request)
+	}
+	return err
+}
+
+// attemptMutation sends op once. It offers the injector the gateway or the key's holder as a target.
+func (c *client) attemptMutation(name string, op operation, request func(context.Context, *process) error) error {
 	if op.call == (instant{}) {
 		op.call = c.takeInstant()
 	}
-	op.sendTime = c.getElapsed()
+	gateway := c.selectGateway()
+	op.transmission = c.newWriteTransmission(gateway, name, op)
+	op.processingTime = c.bodyDelay
 	targetsHolder := c.random.drawBool(0.75)
-	_, err := callServer(c, name, func(ctx context.Context, gateway *process) (struct{}, error) {
+	_, err := sendRequest(c, gateway, op.transmission, name, func(ctx context.Context, gateway *process) (struct{}, error) {
 		target := gateway.host.index
 		if targetsHolder {
 			target = gateway.Records.FindHolder(gateway.Objects.LocateObject(op.key.getBucket(), op.key.String()))

@@ -50,6 +50,11 @@ type host struct {
 	badSectors *faultfs.BadSectors
 	maxEpoch   atomic.Uint64           // of the layouts that it receives; 0 for no limit
 	process    atomic.Pointer[process] // nil while the host is down
+	freeBytes  atomic.Uint64           // of each disk; 0 for no limit
+	// clientOutageEnd is the value of getElapsed before which no request of a client arrives.
+	clientOutageEnd atomic.Int64
+	// maxClockError covers the wall clocks of all its processes so far.
+	maxClockError time.Duration
 }
 
 // process is one run of a server.
@@ -62,6 +67,7 @@ type process struct {
 	closeNode   func()
 	isPaused    atomic.Bool // set only by the injector
 	latestPause atomic.Pointer[pause]
+	clockError  atomic.Int64 // see getClockError
 	// dialFaultCount is the number of active faults that keep the process from opening connections.
 	dialFaultCount atomic.Int32
 	// lifetime ends with the crash, after which nothing that the process does is visible.
@@ -120,6 +126,7 @@ func (c *cluster) startHost(h *host) {
 	c.logEvent("start server=%d clockSkew=%v", h.index, skew)
 	c.resetConnections(h)
 	p.setClockSkew(skew)
+	p.addClockError(skew)
 	var err error
 	p.runInProcess(func() {
 		p.Node, err = server.NewNode(server.NodeOptions{
@@ -146,19 +153,11 @@ func (c *cluster) startHost(h *host) {
 	h.process.Store(p)
 }
 
-func (c *cluster) drawClockSkew(h *host) time.Duration {
-	if h.index < c.plan.wrongClockCount {
-		skew := c.random.drawDuration(day, 30*day)
-		return drawElement(c.random, skew, -skew)
-	}
-	return time.Duration((2*c.random.Float64() - 1) * float64(c.plan.maxClockSkew))
-}
-
 // addDiskLatency leaves out fsyncs of the index and the identity, because mutexes are held
 // across them, and a goroutine that waits for a mutex stops the standard virtual clock.
 func (c *cluster) addDiskLatency(h *host) vfs.FS {
 	random := c.random.forkGenerator()
-	return hookfs.Wrap(h.fs, func(call hookfs.Call) (int, error) {
+	return hookfs.Wrap(faultfs.WithDiskUsage(h.fs, h.getDiskUsage), func(call hookfs.Call) (int, error) {
 		if call.Operation == hookfs.Sync && isDataFile(call.Path) {
 			offerEvent(c.fsyncStarts, h.index)
 			time.Sleep(random.drawDuration(c.plan.maxFsyncLatency/10, c.plan.maxFsyncLatency))

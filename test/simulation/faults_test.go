@@ -31,7 +31,9 @@ func listFaultKinds() []faultKind {
 		{"linkLoss", 4, (*injector).blockLinks},
 		{"linkDelay", 3, (*injector).delayLinks},
 		{"connectionReset", 3, (*injector).resetLinks},
+		{"clientLinkOutage", 3, (*injector).cutClientLinks},
 		{"diskError", 2, (*injector).failDisk},
+		{"fullDisks", 2, (*injector).fillDisks},
 		{"wipe", 2, (*injector).wipeServers},
 		{"rollback", 3, (*injector).rollBackServers},
 		{"lagThenDataLoss", 3, (*injector).loseDataAfterLag},
@@ -109,6 +111,7 @@ func (in *injector) pauseFor(target *host, duration time.Duration) {
 	in.logEvent("pause server=%d duration=%v frozenTime=%v", target.index, duration, frozenTime)
 	in.network.Pause(target.address)
 	p.pauseGoroutines(frozenTime)
+	p.addClockError(-frozenTime)
 	in.faults[target.index].resumeTime = in.recordFaultEnd(duration)
 }
 

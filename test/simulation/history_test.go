@@ -81,8 +81,12 @@ type operation struct {
 	outcome        outcome
 	ending         ending
 	call, response instant
-	// sendTime is when a write was sent. It is later than call for a repeated completion.
-	sendTime time.Duration
+	// transmission is set for a write. Its sendTime is later than call for a repeated completion.
+	transmission
+	hasBody bool
+	// processingTime is how long the gateway works on a write before it can commit it.
+	processingTime time.Duration
+	writeLimits    // set by the checker
 }
 
 func (op operation) String() string {
@@ -93,14 +97,19 @@ func (op operation) String() string {
 type history struct {
 	mutex      sync.Mutex
 	operations map[int][]operation // by group
+	// quorumPeriods are periods without faults in which a write quorum of every set voted, in order.
+	quorumPeriods []period
+	// serverClockError is the final result of getMajorityClockError.
+	serverClockError time.Duration
+}
+
+func (h *history) addQuorumPeriod(added period) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.quorumPeriods = append(h.quorumPeriods, added)
 }
 
 func (h *history) addOperation(op operation) {
-	// An operation that had no effect and observed nothing constrains nothing. If a
-	// write reported as not applied is read later, that read has no explanation.
-	if op.outcome == notApplied || op.outcome == unknown && op.kind == readObject {
-		return
-	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.operations == nil {
@@ -112,8 +121,8 @@ func (h *history) addOperation(op operation) {
 // checkConsistency returns one violation per group whose history Porcupine does not accept in time.
 func (h *history) checkConsistency() (violations []string) {
 	for _, group := range slices.Sorted(maps.Keys(h.operations)) {
-		events := convertOperations(h.operations[group])
-		switch porcupine.CheckOperationsTimeout(newModel(group, true), events, checkerTimeout) {
+		events := convertOperations(h.listConstraints(group))
+		switch porcupine.CheckOperationsTimeout(newModel(group, withFinality), events, checkerTimeout) {
 		case porcupine.Illegal:
 			violations = append(violations, describeIllegalHistory(group, events))
 		case porcupine.Unknown:
@@ -123,13 +132,35 @@ func (h *history) checkConsistency() (violations []string) {
 	return violations
 }
 
+// listConstraints returns the operations of group that the checker must explain, with their limits.
+func (h *history) listConstraints(group int) (constraints []operation) {
+	for index, op := range h.operations[group] {
+		// An operation that had no effect and observed nothing constrains nothing. If a
+		// write reported as not applied is read later, that read has no explanation.
+		if op.outcome == notApplied || op.outcome == unknown && op.kind == readObject {
+			continue
+		}
+		if op.kind == writeObject {
+			op.writeLimits = h.computeWriteLimits(h.operations[group], index)
+		}
+		constraints = append(constraints, op)
+	}
+	return constraints
+}
+
 // describeIllegalHistory tells a late write, which is linearizable, from other violations.
 func describeIllegalHistory(group int, events []porcupine.Operation) string {
-	unlimited := newModel(group, false)
-	if porcupine.CheckOperationsTimeout(unlimited, events, checkerTimeout) == porcupine.Ok {
-		return fmt.Sprintf("reordering: only a write that applied too late explains %v", findUnexplained(newModel(group, true), events))
+	isLegal := func(level strictness) bool {
+		return porcupine.CheckOperationsTimeout(newModel(group, level), events, checkerTimeout) == porcupine.Ok
 	}
-	return fmt.Sprintf("linearizability: no order explains %v", findUnexplained(unlimited, events))
+	switch {
+	case isLegal(withReorderingLimit):
+		return fmt.Sprintf("finality: only a failed write that became visible too late explains %v", findUnexplained(newModel(group, withFinality), events))
+	case isLegal(onlyLinearizability):
+		return fmt.Sprintf("reordering: only a write that applied too late explains %v", findUnexplained(newModel(group, withReorderingLimit), events))
+	default:
+		return fmt.Sprintf("linearizability: no order explains %v", findUnexplained(newModel(group, onlyLinearizability), events))
+	}
 }
 
 // convertOperations shortens the search with what the whole history says about unanswered

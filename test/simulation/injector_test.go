@@ -40,6 +40,8 @@ type injector struct {
 	activeFaults context.Context
 	// newestFaultEnd is when the newest fault ends, and lastFaultEnd when all have ended.
 	newestFaultEnd, lastFaultEnd time.Time
+	// fullReportEnd is the time from which no holder takes a filled disk for full.
+	fullReportEnd time.Time
 
 	hardwareMove      *hardwareMove // nil if none is running
 	hardwareMoveCount int
@@ -69,6 +71,8 @@ func (in *injector) injectFaults() {
 	for _, state := range in.faults {
 		in.superviseHosts(time.Until(state.resumeTime), nil)
 	}
+	in.waitForClientBacklog()
+	in.superviseHosts(min(spaceReportDelay, time.Until(in.fullReportEnd)), nil)
 	in.superviseHosts(supervisionInterval, nil)
 }
 

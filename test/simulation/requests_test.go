@@ -89,9 +89,11 @@ func (c *client) putContent(key objectKey, size int) {
 
 func (c *client) storeObject(op operation, content []byte) {
 	key := op.key
+	op.hasBody = len(content) > 0
 	_ = c.sendMutation("PutObject", op, func(ctx context.Context, gateway *process) error {
 		body := newBody(content)
-		body.Reader = io.MultiReader(delayReader(c.bodyDelay), body.Reader)
+		half := len(content) / 2
+		body.Reader = io.MultiReader(bytes.NewReader(content[:half]), findBodyGap(ctx), delayReader(c.bodyDelay), bytes.NewReader(content[half:]))
 		_, err := gateway.Objects.PutObject(ctx, object.PutRequest{
 			Bucket: key.getBucket(), Key: key.String(), Body: body, Condition: op.getCondition(),
 		})

@@ -32,7 +32,7 @@ type scenario struct {
 	cacheBytes         int64
 	maxClockSkew       time.Duration
 	preemptionPeriod   uint64
-	// wrongClockCount servers, a minority, have clocks that are days off, whatever maxClockSkew is.
+	// wrongClockCount servers, a minority, have clocks that are up to 30 days off, whatever maxClockSkew is.
 	wrongClockCount int
 
 	faultDuration, maxFaultInterval time.Duration
@@ -44,7 +44,9 @@ type scenario struct {
 	hasExtents              bool
 	ifMatchProbability      float64
 	proxyProbability        float64
-	requestWeights          []int // parallel to listRequestKinds
+	// skewProbability is the share of the clients whose clocks are wrong.
+	skewProbability float64
+	requestWeights  []int // parallel to listRequestKinds
 }
 
 // selectGeometry depends on seed modulo 20, and the first 8 seeds cover every geometry.
@@ -85,6 +87,7 @@ func newScenario(seed uint64, random generator) *scenario {
 		formatVersion:      drawElement(random, format.Version1, format.Newest, format.Newest, format.Newest),
 		scheduleIndex:      random.IntN(2 * len(listSchedules())),
 		proxyProbability:   drawElement(random, 0, 0.5, 1),
+		skewProbability:    drawElement(random, 0, 0, 0.3),
 		cacheBytes:         drawElement[int64](random, 64<<10, 0, 0),
 		maxClockSkew:       drawElement(random, 0, time.Second, time.Minute, 10*day),
 		preemptionPeriod:   drawElement[uint64](random, 200, 2000, 2000),

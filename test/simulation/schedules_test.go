@@ -22,6 +22,10 @@ func listSchedules() []schedule {
 		{name: "stalledGateway", run: (*injector).stallGateway},
 		{name: "stalledHolder", run: (*injector).stallHolder},
 		{name: "slowWrite", run: (*injector).overtakeSlowWrite},
+		{name: "clientLinkOutage", run: (*injector).delayWritesBeforeGateway},
+		{name: "skewedClient", run: (*injector).writeWithSkewedClock},
+		{name: "fullSet", run: (*injector).writeToFullSet},
+		{name: "returningFailedWrite", run: (*injector).returnWithFailedWrite},
 		{name: "replacementAfterPurge", run: (*injector).replaceDisksAfterPurge},
 		{name: "replacementDuringCommit", run: (*injector).replaceDiskDuringCommit},
 		{name: "replacementDuringUpload", run: (*injector).replaceDiskDuringUpload},
@@ -113,7 +117,7 @@ func (in *injector) overwriteAndRead(key objectKey, delay time.Duration) {
 	endTime := time.Now().Add(delay)
 	in.superviseHosts(reorderingLimit+time.Millisecond, nil)
 	writer := in.load.newClient()
-	writer.gateway = drawElement(in.random, slices.DeleteFunc(in.listProcesses(), func(p *process) bool { return p.isPaused.Load() })...)
+	writer.gateway = in.drawReachableGateway()
 	writer.startWrites(key)
 	in.superviseHosts(time.Until(endTime), nil)
 	for range 2 {

@@ -71,6 +71,7 @@ func checkSeed(t *testing.T, seed uint64) {
 // by itself and to serve every object after the loss of ParityCount servers.
 func runScenario(c *cluster, operations *history) {
 	defer c.stopHosts()
+	defer func() { operations.serverClockError = c.getMajorityClockError() }()
 	if !c.waitForStatus(isHealthy) {
 		return
 	}
@@ -92,6 +93,9 @@ func runScenario(c *cluster, operations *history) {
 	}
 	if c.plan.formatVersion != format.Newest && c.random.drawBool(0.5) {
 		faults.finalizeAfterRecovery(verifier)
+	}
+	if c.random.drawBool(0.3) {
+		faults.waitForFinality()
 	}
 	for _, key := range load.listKeys(temporaryGroup) {
 		verifier.getObject(key)

@@ -8,21 +8,23 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
+// strictness selects the promises that a model checks. Each level includes the lower ones.
+type strictness int
+
 const (
-	// reorderingLimit is the documented bound: a write never replaces one that began more than
-	// this long after it was sent. It is repeated here so that a change of the product fails the test.
-	reorderingLimit = 5 * time.Second
-	// abandonedWriteLifetime is how long after its response or the end of its connection a
-	// write may still overtake newer ones: the lifetime of a write ticket, plus one second.
-	abandonedWriteLifetime = 4 * time.Second
+	// onlyLinearizability lets an unanswered write apply at any time.
+	onlyLinearizability strictness = iota
+	withReorderingLimit
+	withFinality
 )
 
 // groupState is the sequential specification of a group of keys and its bucket.
 type groupState struct {
 	hasBucket bool
 	etags     [keysPerGroup]string
-	// limitsLateWrites adds the documented bounds to linearizability, which lets an unanswered write apply at any time.
-	limitsLateWrites bool
+	level     strictness
+	// latestReads holds the latest call time among each key's reads.
+	latestReads [keysPerGroup]time.Duration
 	// latestCalls holds the latest call time among each key's acknowledged or observed writes.
 	latestCalls [keysPerGroup]time.Duration
 	// latestBucketDeletion is the latest call time among the acknowledged deletions of the bucket.
@@ -32,10 +34,10 @@ type groupState struct {
 	pending []*operation
 }
 
-func newModel(group int, limitsLateWrites bool) porcupine.Model {
+func newModel(group int, level strictness) porcupine.Model {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any {
-			return []any{groupState{hasBucket: group != temporaryGroup, limitsLateWrites: limitsLateWrites}}
+			return []any{groupState{hasBucket: group != temporaryGroup, level: level}}
 		},
 		Step: func(state, input, _ any) []any { return state.(groupState).listSuccessors(input.(*operation)) },
 		Equal: func(first, second any) bool {
@@ -80,26 +82,21 @@ func (s groupState) applyOperation(op *operation) (next groupState, isAllowed bo
 	return next, isAllowed
 }
 
-// getDeadline returns the latest call time of a write that op may replace.
-func (op *operation) getDeadline() time.Duration {
-	deadline := op.sendTime + reorderingLimit
-	if op.ending == leftOpen {
-		return deadline
-	}
-	return min(deadline, op.response.elapsed+abandonedWriteLifetime)
-}
-
 // isExpired reports whether op is a write that may no longer take effect.
 func (s groupState) isExpired(op *operation) bool {
-	if !s.limitsLateWrites || op.kind != writeObject {
+	if s.level == onlyLinearizability || op.kind != writeObject {
 		return false
 	}
 	precedesBucketDeletion := op.ending == answered && s.latestBucketDeletion > op.response.elapsed
-	return precedesBucketDeletion || s.latestCalls[op.key.index] > op.getDeadline()
+	isFinal := s.level == withFinality && s.latestReads[op.key.index] > op.finalityTime
+	return precedesBucketDeletion || isFinal || s.latestCalls[op.key.index] > op.deadline
 }
 
 // explainOutcome returns the state after op, and whether its known outcome is correct in s.
 func (s groupState) explainOutcome(op *operation) (next groupState, isCorrect bool) {
+	if op.kind == readObject {
+		s.latestReads[op.key.index] = max(s.latestReads[op.key.index], op.call.elapsed)
+	}
 	switch op.outcome {
 	case preconditionFailed:
 		return s, !s.meetsCondition(op)
@@ -141,6 +138,7 @@ func applyOnePending(states []groupState) (successors []groupState) {
 		var effects []operation
 		for _, op := range state.pending {
 			effect := operation{kind: op.kind, key: op.key, etag: op.etag, ifAbsent: op.ifAbsent}
+			effect.finalityTime = op.finalityTime // The order of pending covers only the other limit.
 			if !state.meetsCondition(op) || slices.Contains(effects, effect) {
 				continue
 			}
@@ -154,5 +152,5 @@ func applyOnePending(states []groupState) (successors []groupState) {
 
 // comparePending puts writes with If-Match first, which no later state admits, and then those that expire sooner.
 func comparePending(a, b *operation) int {
-	return cmp.Or(cmp.Compare(b.ifMatch, a.ifMatch), cmp.Compare(a.getDeadline(), b.getDeadline()), cmp.Compare(a.response.sequence, b.response.sequence))
+	return cmp.Or(cmp.Compare(b.ifMatch, a.ifMatch), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.response.sequence, b.response.sequence))
 }

@@ -202,3 +202,6 @@ func (r *request) writeError(err error) {
 	encoded.WriteString("</Error>")
 	_ = r.writeEncodedXML(failure.status, encoded.Bytes()) // fails only if the client has disconnected
 }
+
+// FindErrorStatus returns the HTTP status with which a request answers err.
+func FindErrorStatus(err error) int { return classifyError(err).status }

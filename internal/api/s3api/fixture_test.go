@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,8 @@ type fixture struct {
 	address string
 	client  *http.Client
 	signer  *sigv4.Signer // nil sends unsigned requests
+	// clockSkew is how far the clock with which the client signs is ahead.
+	clockSkew time.Duration
 }
 
 func newFixture(t testing.TB, options s3api.Options) *fixture {
@@ -78,7 +81,7 @@ func (f *fixture) buildRequest(requestLine, body string, headers ...string) *htt
 		}
 	}
 	if f.signer != nil {
-		f.signer.Sign(r, payloadHash)
+		f.signer.SignAt(r, payloadHash, time.Now().Add(f.clockSkew))
 	}
 	return r
 }

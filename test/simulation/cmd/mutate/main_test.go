@@ -16,7 +16,7 @@ func TestEveryMutationApplies(t *testing.T) {
 	for _, m := range listAllMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			_, source, err := m.mutateSource("../../../..")
-			require.NoError(t, err, "update mutations.go or moves.go")
+			require.NoError(t, err, "update the mutation in this directory")
 			_, err = format.Source([]byte(source))
 			require.NoError(t, err)
 		})

@@ -1,0 +1,91 @@
+package main
+
+const abandonedAttemptsTest = "kv:TestAbandonedAttemptsDoNotCountAsARetry"
+
+// lateWriteMutations remove the rules for writes that are delayed before their gateway, refused or unanswered.
+var lateWriteMutations = []mutation{
+	{
+		name: "signing-time", directory: "kv/sendtime", function: "estimateTransitTime",
+		original: "return max(lag, 0)", replacement: "return 0", violations: "reordering", schedule: "clientLinkOutage",
+	},
+	{
+		name: "future-signature", directory: "kv/sendtime", function: "estimateTransitTime",
+		original: "return maxLag", replacement: "return 0", violations: "reordering", schedule: "clientLinkOutage",
+	},
+	{
+		name: "body-pause", directory: "kv/sendtime", function: "RecordBodyWait",
+		replacement: "return", violations: "reordering", schedule: "clientLinkOutage",
+	},
+	{
+		name: "late-replacement", directory: "kv/protocol", function: "MayReplaceLate",
+		replacement: "return true", violations: "reordering", schedule: "clientLinkOutage",
+	},
+	{
+		name: "absence-after-purge", directory: "kv/protocol", function: "EstimateAbsenceTime",
+		replacement: "return importedAt", test: "kv:TestDelayedRequestDoesNotUndoAPurgedDeletion",
+	},
+	{
+		name: "absence-after-move", directory: "kv/protocol", function: "EstimateAbsenceTime",
+		original: "purgedUntil.After(importedAt)", replacement: "true", test: "kv:TestDelayedRequestDoesNotUndoADeletionThatAMoveLeftBehind",
+	},
+	{
+		name: "retry-of-skewed-client", directory: "kv/sendtime", function: "isRetryOf",
+		replacement: "return false", violations: "availability", schedule: "skewedClient",
+	},
+	{
+		name: "retry-after-refusal", directory: "kv/sendtime", function: "isRetryOf",
+		original: "followsRefusal &&", replacement: "(followsRefusal || true) &&", test: "kv:TestConcurrentDelayedRequestsDoNotCountAsARetry",
+	},
+	{
+		name: "retry-delay", directory: "kv/sendtime", function: "isRetryOf",
+		original: "isPrompt &&", replacement: "(isPrompt || true) &&", test: abandonedAttemptsTest,
+	},
+	{
+		name: "retry-lag", directory: "kv/sendtime", function: "isRetryOf",
+		original: "lagDifference.Abs()", replacement: "0*lagDifference", test: abandonedAttemptsTest,
+	},
+	{
+		name: "retry-disconnection", directory: "kv/sendtime", function: "RefuseUnlessRetry",
+		original: "ctx, disconnectDelay", replacement: "ctx, 0", test: abandonedAttemptsTest,
+	},
+	{
+		name: "upload-creation-time", directory: "kv/client", function: "checkModTime",
+		original: "w.SentAfter.After(sendTime)", replacement: "false", test: "api/s3api:TestMultipartOverwriteWithASkewedClockNeedsNoRetry",
+	},
+	{
+		name: "required-freshness", directory: "kv/client", function: "readPredecessor",
+		original: "w.MustBeFresh", replacement: "false", test: "kv:TestDelayedWriteThatMustBeFreshIsRefused",
+	},
+	{
+		name: "late-bucket-change", directory: "kv/client", function: "CheckReplacement",
+		replacement: "return nil", test: "api/s3api:TestChangesOfTagsAndBucketsWithASkewedClockSucceedOnTheirRetry",
+	},
+	{
+		name: "stall-before-authentication", directory: "kv/sendtime", function: "HasEarlyStall",
+		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeIsRefused",
+	},
+	{
+		name: "age-of-clock-samples", directory: "cluster/quorum", function: "Now",
+		original: ".EstimateWallTime", replacement: ".WallTime", test: "kv:TestOldClockSamplesDoNotDelayTheTimeOfASet",
+	},
+	{
+		name: "earliest-set-time", directory: "cluster/quorum", function: "EarliestNow",
+		replacement: "return s.Now()", violations: "reordering", schedule: "clientLinkOutage",
+	},
+	{
+		name: "early-refusal-of-full-sets", directory: "kv/holder", function: "refuseIfFull",
+		replacement: "return false", test: "kv:TestWriteThatIsRefusedAsFullNeverApplies",
+	},
+	{
+		name: "unknown-outcome-of-full-sets", directory: "kv/client", function: "resolveWrite",
+		original: "newUnknownOutcome(failure.Err)", replacement: "failure", violations: "linearizability", schedule: "fullSet",
+	},
+	{
+		name: "recovery-of-uncommitted-versions", directory: "kv/protocol", function: "RecoverVersion",
+		original: "!canCommit:", replacement: "!canCommit && !report.IsDecodable:", violations: "finality", schedule: "returningFailedWrite",
+	},
+	{
+		name: "copy-of-uncommitted-versions", directory: "kv/protocol", function: "MayBeCommitted",
+		replacement: "return true", violations: "finality", schedule: "returningFailedWrite",
+	},
+}
