@@ -37,6 +37,27 @@ linters:
           files: ["**/internal/storage/**", "!$test"]
           deny: *higher-layers
           allow: [skerry/internal/base, skerry/internal/format, skerry/internal/cluster, skerry/internal/storage]
+        # Inside the storage layer the order is volume, wal, tablestore, shardstore, migrate, disk.
+        storage-volume:
+          list-mode: lax
+          files: ["**/storage/volume/**", "!$test"]
+          deny: [{pkg: skerry/internal/storage/wal, desc: it comes later in the storage layer}]
+        storage-wal:
+          list-mode: lax
+          files: ["**/storage/volume/**", "**/storage/wal/**", "!$test"]
+          deny: [{pkg: skerry/internal/storage/tablestore, desc: it comes later in the storage layer}]
+        storage-tablestore:
+          list-mode: lax
+          files: ["**/storage/volume/**", "**/storage/wal/**", "**/storage/tablestore/**", "!$test"]
+          deny: [{pkg: skerry/internal/storage/shardstore, desc: it comes later in the storage layer}]
+        storage-shardstore:
+          list-mode: lax
+          files: ["**/storage/volume/**", "**/storage/wal/**", "**/storage/tablestore/**", "**/storage/shardstore/**", "!$test"]
+          deny: [{pkg: skerry/internal/storage/migrate, desc: it comes later in the storage layer}]
+        storage-migrate:
+          list-mode: lax
+          files: ["**/storage/volume/**", "**/storage/wal/**", "**/storage/tablestore/**", "**/storage/shardstore/**", "**/storage/migrate/**", "!$test"]
+          deny: [{pkg: skerry/internal/storage/disk, desc: it comes later in the storage layer}]
         kv:
           list-mode: lax
           files: ["**/internal/kv/**", "!$test"]

@@ -121,7 +121,7 @@ func TestScanRemovesFenceFromReferencedPart(t *testing.T) {
 		require.NoError(f, err)
 		time.Sleep(garbageScanTimeout)
 		for index := range f.cluster.Nodes {
-			assert.False(f, f.listExtents(index)[0].Fenced)
+			assert.False(f, f.listExtents(index)[0].Quarantined)
 		}
 		f.completeUpload(upload)
 		f.requireFullRedundancy()

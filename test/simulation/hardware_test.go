@@ -14,7 +14,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
 )
 
@@ -96,7 +96,7 @@ func (m *hardwareMove) replaceDisks(ctx context.Context, p *process) error {
 func (m *hardwareMove) copyDisk(ctx context.Context, source *diskcopy.Source, closed diskcopy.ClosedDisk) error {
 	directory := m.machine.Disks[closed.Index]
 	files, err := source.ListFiles(closed.Index)
-	if err := errors.Join(err, disk.PrepareImage(m.fs, directory)); err != nil {
+	if err := errors.Join(err, volume.PrepareImage(m.fs, directory)); err != nil {
 		return err
 	}
 	for _, file := range files {
@@ -108,12 +108,12 @@ func (m *hardwareMove) copyDisk(ctx context.Context, source *diskcopy.Source, cl
 			return err
 		}
 	}
-	for _, subdirectory := range disk.ListImageDirectories() {
+	for _, subdirectory := range volume.ListImageDirectories() {
 		if err := device.SyncDirectory(m.fs, m.fs.PathJoin(directory, subdirectory)); err != nil {
 			return err
 		}
 	}
-	return disk.StageImageIdentity(m.fs, directory, closed.Identity)
+	return volume.StageImageIdentity(m.fs, directory, closed.Identity)
 }
 
 // activateCopies first updates the layout, so that an unanswered binding cannot take effect
@@ -198,7 +198,7 @@ func (in *injector) abandonMachine(m *hardwareMove) {
 	h := m.host
 	// A disk that was wiped during the copy has an ID that the layout does not refuse.
 	hasOtherDisk := slices.ContainsFunc(m.machine.Disks, func(path string) bool {
-		id, err := disk.ReadID(h.fs, path)
+		id, err := volume.ReadID(h.fs, path)
 		return err != nil || !m.boundLayout.Servers[h.index].IsDiskReplaced(id)
 	})
 	if hasOtherDisk {

@@ -158,8 +158,8 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes
 	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs
 	status.ReadLatency, status.FsyncLatency = stats.ReadLatency, stats.FsyncLatency
-	status.Encrypted = local.Store.IsEncrypted()
-	status.Media = local.Store.GetMedia()
+	status.Encrypted = local.Store.Volume.IsEncrypted()
+	status.Media = local.Store.Volume.GetMedia()
 	status.Classify(time.Now(), s.options.Healer.Settings().SweepCycle)
 	return status
 }

@@ -10,7 +10,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -40,7 +40,7 @@ func requireVersions(t *testing.T, c *testnode.Cluster, expected format.Versions
 		require.Equal(t, expected.Cluster, node.Gate.Version(), "server=%d", index)
 		durable := c.FS(index).CrashClone(vfs.CrashCloneCfg{})
 		for _, path := range c.Config.Servers[index].Disks {
-			actual, err := disk.ReadVersions(durable, path)
+			actual, err := volume.ReadVersions(durable, path)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "server=%d, path=%s", index, path)
 		}

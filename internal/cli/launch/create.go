@@ -15,6 +15,7 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/server"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 // CreateOptions selects the steps that need all servers to be on this machine.
@@ -77,7 +78,7 @@ func FormatServers(cluster *config.Config, layout *topology.Topology, firstID in
 func CheckUnformatted(servers []config.Server) error {
 	for _, member := range servers {
 		for _, path := range member.Disks {
-			if identity, err := disk.ReadIdentity(vfs.Default, path); err == nil {
+			if identity, err := volume.ReadIdentity(vfs.Default, path); err == nil {
 				return fmt.Errorf("%s is a disk of cluster %s; refusing to overwrite it", path, identity.ClusterID)
 			} else if !errors.Is(err, disk.ErrUnformatted) {
 				return err

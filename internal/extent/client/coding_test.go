@@ -69,7 +69,7 @@ func TestPlaceholdersDoNotCountAsShards(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		extents := c.writeData(testbytes.Generate(0, 200_000))
 		for shardIndex := range 2 {
-			require.NoError(c, c.FindNode(extents[0], shardIndex).Store.SetExtentFences(true, extents[0].ID))
+			require.NoError(c, c.FindNode(extents[0], shardIndex).Store.SetQuarantine(true, extents[0].ID))
 		}
 		require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, extents), extent.ErrQuarantined)
 		holders, _ := c.gateway.Locate(c.Context(), 0, []disk.ExtentID{extents[0].ID})

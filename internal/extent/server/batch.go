@@ -21,7 +21,7 @@ func (s *Server) serveBatch(request diskRequest) []byte {
 	for _, id := range ids {
 		info, err := request.Store.StatExtent(id)
 		err = cmp.Or(actionErr, err)
-		reports = message.ShardReport{Status: message.ClassifyError(err), Quarantined: info.Fenced, StoredSize: info.Size}.AppendTo(reports)
+		reports = message.ShardReport{Status: message.ClassifyError(err), Quarantined: info.Quarantined, StoredSize: info.Size}.AppendTo(reports)
 	}
 	return append(request.Set.AppendReplyPrefix(nil, request.viewDigest, epochs, 0), reports...)
 }
@@ -29,9 +29,9 @@ func (s *Server) serveBatch(request diskRequest) []byte {
 func (s *Server) applyAction(request diskRequest, a message.Action, ids []disk.ExtentID) error {
 	switch a {
 	case message.ActionQuarantine, message.ActionUnquarantine:
-		return request.Store.SetExtentFences(a == message.ActionQuarantine, ids...)
+		return request.Store.SetQuarantine(a == message.ActionQuarantine, ids...)
 	case message.ActionRemoveQuarantined:
-		return request.Store.RemoveFencedExtents(ids...)
+		return request.Store.RemoveQuarantined(ids...)
 	case message.ActionAbort:
 		s.getDiskState(request.Set.Index).abortUploads(ids)
 	case message.ActionDiscard:

@@ -9,7 +9,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/diskcopy"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -24,8 +24,8 @@ func TestBindingActivatesTheCopyAndStopsItsOriginal(t *testing.T) {
 		closed := suspension.Disks[0]
 		machine := c.Topology.Servers[0].Machine
 		fs := vfs.NewMem()
-		require.NoError(t, disk.PrepareImage(fs, machine.Disks[0]))
-		require.NoError(t, disk.StageImageIdentity(fs, machine.Disks[0], closed.Identity))
+		require.NoError(t, volume.PrepareImage(fs, machine.Disks[0]))
+		require.NoError(t, volume.StageImageIdentity(fs, machine.Disks[0], closed.Identity))
 		activateCopies := func() []string {
 			paths, err := diskcopy.ActivateCopies(fs, node.Layout.Current(), 0, machine.Disks)
 			require.NoError(t, err)

@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/flash"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/pagecache"
+	"skerry/internal/storage/volume"
 )
 
 const (
@@ -39,7 +39,7 @@ type File struct {
 
 // checkFileName confines both sides of a copy to the files of a disk.
 func checkFileName(name string) error {
-	if path.Clean(name) != name || !slices.Contains(disk.ListImageDirectories(), path.Dir(name)) || !disk.IsImageFile(name) {
+	if path.Clean(name) != name || !slices.Contains(volume.ListImageDirectories(), path.Dir(name)) || !volume.IsImageFile(name) {
 		return fmt.Errorf("name=%q is not a file of a disk", name)
 	}
 	return nil
@@ -49,7 +49,7 @@ func checkFileName(name string) error {
 func listImageFiles(fs vfs.FS, roots ...string) ([]File, error) {
 	var files []File
 	start := time.Now()
-	for _, subdirectory := range disk.ListImageDirectories() {
+	for _, subdirectory := range volume.ListImageDirectories() {
 		names, err := listNames(fs, roots, subdirectory)
 		if err != nil {
 			return nil, err
@@ -57,7 +57,7 @@ func listImageFiles(fs vfs.FS, roots ...string) ([]File, error) {
 		for _, name := range names {
 			name = path.Join(subdirectory, name)
 			info, err := fs.Stat(locateFile(fs, roots, name))
-			if errors.Is(err, os.ErrNotExist) || !disk.IsImageFile(name) {
+			if errors.Is(err, os.ErrNotExist) || !volume.IsImageFile(name) {
 				continue
 			} else if err != nil {
 				return nil, err
@@ -97,7 +97,7 @@ func locateFile(fs vfs.FS, roots []string, name string) (filePath string) {
 
 // listRoots returns the disk's directory, and then its directory on flash if it has one.
 func (s *Source) listRoots(local localdisk.Status) ([]string, error) {
-	flashDirectory, err := disk.ReadFlashDirectory(s.FS, local.Path)
+	flashDirectory, err := volume.ReadFlashDirectory(s.FS, local.Path)
 	if flashDirectory == "" {
 		return []string{local.Path}, err
 	}
@@ -153,7 +153,7 @@ func (s *Source) SendFile(ctx context.Context, index int, name string, output io
 		if err != nil {
 			return fmt.Errorf("read %s of %s at offset=%d: %w", name, local.Path, offset, err)
 		}
-		if disk.IsExtentFile(name) {
+		if volume.IsExtentFile(name) {
 			_ = pagecache.Evict(file, offset, readSize) // It only keeps the index in memory.
 		}
 		if _, err := output.Write(buffer[:size]); err != nil || size < readSize {

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 // holeSize is the alignment of the shards in a container.
@@ -66,7 +66,7 @@ func (i *image) copyFiles(ctx context.Context, files []File, isSourceClosed bool
 			return fmt.Errorf("copy %s to %s: %w", file.Name, i.directory, err)
 		}
 	}
-	for _, subdirectory := range disk.ListImageDirectories() {
+	for _, subdirectory := range volume.ListImageDirectories() {
 		if err := device.SyncDirectory(vfs.Default, filepath.Join(i.directory, subdirectory)); err != nil {
 			return err
 		}

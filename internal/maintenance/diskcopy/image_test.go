@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/testbytes"
 )
 
@@ -35,7 +35,7 @@ type copyFixture struct {
 
 func newCopyFixture(t *testing.T) *copyFixture {
 	f := &copyFixture{t: t, sourceDirectory: t.TempDir(), targetDirectory: t.TempDir(), beforeOpen: func() {}, readErr: io.EOF}
-	require.NoError(t, disk.PrepareImage(vfs.Default, f.sourceDirectory))
+	require.NoError(t, volume.PrepareImage(vfs.Default, f.sourceDirectory))
 	var err error
 	f.target, err = NewTarget(f, topology.Machine{Disks: []string{f.targetDirectory}}, []int{0})
 	require.NoError(t, err)

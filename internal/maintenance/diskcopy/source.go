@@ -17,8 +17,8 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
+	"skerry/internal/storage/volume"
 )
 
 // suspensionTimeout returns the disks to service if the Target sends no request for this long.
@@ -125,11 +125,11 @@ func (s *Source) closeDisk(ctx context.Context, index int, active *activeSuspens
 	if err := s.Disks.Suspend(ctx, index, active.ctx.Done()); err != nil {
 		return closed, err
 	}
-	closed.Previous, err = disk.ReadID(s.FS, local.Path)
+	closed.Previous, err = volume.ReadID(s.FS, local.Path)
 	if err != nil {
 		return closed, err
 	}
-	closed.Identity, closed.Next, err = disk.NewImageIdentity(s.FS, local.Path)
+	closed.Identity, closed.Next, err = volume.NewImageIdentity(s.FS, local.Path)
 	return closed, err
 }
 

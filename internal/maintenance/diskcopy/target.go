@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 const (
@@ -60,10 +60,10 @@ func NewTarget(remote Remote, machine topology.Machine, indexes []int) (*Target,
 
 func (t *Target) addImage(index int) error {
 	directory := t.machine.Disks[index]
-	if err := disk.PrepareImage(vfs.Default, directory); err != nil {
+	if err := volume.PrepareImage(vfs.Default, directory); err != nil {
 		return err
 	}
-	lock, err := disk.LockImage(vfs.Default, directory)
+	lock, err := volume.LockImage(vfs.Default, directory)
 	if err != nil {
 		return fmt.Errorf("exclude other copies: %w", err)
 	}
@@ -142,7 +142,7 @@ func (t *Target) completeImages(ctx context.Context, suspension Suspension) (rep
 		return nil, err
 	}
 	for _, closed := range suspension.Disks {
-		if err := disk.StageImageIdentity(vfs.Default, t.machine.Disks[closed.Index], closed.Identity); err != nil {
+		if err := volume.StageImageIdentity(vfs.Default, t.machine.Disks[closed.Index], closed.Identity); err != nil {
 			return nil, err
 		}
 		replacements = append(replacements, closed.DiskReplacement)
@@ -159,15 +159,15 @@ func ActivateCopies(fs vfs.FS, layout *topology.Topology, server int, paths []st
 	}
 	isBound := func(diskID uint64, err error) bool { return err == nil && layout.Servers[server].IsCopyBound(diskID) }
 	for _, path := range paths {
-		if isBound(disk.ReadStagedID(fs, path)) {
-			if err := disk.WriteLayout(fs, path, encoded); err != nil {
+		if isBound(volume.ReadStagedID(fs, path)) {
+			if err := volume.WriteLayout(fs, path, encoded); err != nil {
 				return nil, err
 			}
-			if err := disk.ActivateImage(fs, path); err != nil {
+			if err := volume.ActivateImage(fs, path); err != nil {
 				return nil, err
 			}
 		}
-		if isBound(disk.ReadID(fs, path)) {
+		if isBound(volume.ReadID(fs, path)) {
 			activePaths = append(activePaths, path)
 		}
 	}

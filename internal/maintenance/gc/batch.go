@@ -128,7 +128,7 @@ func (b *batch) dropReferenced(ctx context.Context, rewrite bool) {
 				unreferenced = append(unreferenced, due)
 			}
 		}
-		if slices.ContainsFunc(referenced, func(due *candidate) bool { return due.Fenced }) {
+		if slices.ContainsFunc(referenced, func(due *candidate) bool { return due.Quarantined }) {
 			if err := b.Extents.Unquarantine(ctx, b.Set.Index, listIDs(referenced)); err != nil {
 				return err
 			}
@@ -159,7 +159,7 @@ func (b *batch) takeProven() (proven []*candidate) {
 func (b *batch) proveUnreferenced(ctx context.Context) error {
 	candidates := b.listCandidates()
 	for _, due := range candidates {
-		due.Fenced = true // A failed call may quarantine some shards.
+		due.Quarantined = true // A failed call may quarantine some shards.
 	}
 	quarantines, err := b.Extents.Quarantine(ctx, b.Set.Index, listIDs(candidates))
 	if err != nil {

@@ -256,5 +256,5 @@ func (f *Finder) removeReferenced(ctx context.Context, objectName string, object
 
 func (f *Finder) isQuarantined(id disk.ExtentID) bool {
 	info, err := f.Store.StatExtent(id)
-	return err == nil && info.Fenced
+	return err == nil && info.Quarantined
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -27,7 +27,7 @@ func TestPeersRefuseAReplacedDisk(t *testing.T) {
 		// With another layout of the same epoch, the server never learns of its replacement.
 		encoded, err := c.Topology.NewDraft().Encode()
 		require.NoError(t, err)
-		require.NoError(t, disk.WriteLayout(c.FS(replaced), testnode.DiskPath(0), encoded))
+		require.NoError(t, volume.WriteLayout(c.FS(replaced), testnode.DiskPath(0), encoded))
 
 		c.Restart(replaced)
 		time.Sleep(10 * time.Second)

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 // identityTimeout bounds how long a hung disk delays the start. If only that disk shows the newer
@@ -21,7 +21,7 @@ func RefuseDowngrade(fs vfs.FS, paths []string) error {
 	results := make(chan error, len(paths))
 	for _, path := range paths {
 		go func() {
-			_, err := disk.ReadVersions(fs, path)
+			_, err := volume.ReadVersions(fs, path)
 			results <- err
 		}()
 	}

@@ -48,7 +48,7 @@ func (t *VersionTracker) Attach(store *disk.Store) {
 	t.mutex.Lock()
 	t.stores[store.Identity().Set] = store
 	t.mutex.Unlock()
-	t.RaiseVersions(store.Versions())
+	t.RaiseVersions(store.Volume.Versions())
 }
 
 // Detach forgets the store of set.
@@ -74,7 +74,7 @@ func (t *VersionTracker) RecordVersions(versions format.Versions) error {
 	// The finalizing server informs the peers.
 	t.raiseTarget(versions, func(format.Versions) {})
 	for _, store := range t.applyTarget() {
-		if store.Versions().Includes(versions) {
+		if store.Volume.Versions().Includes(versions) {
 			return nil
 		}
 	}
@@ -106,11 +106,11 @@ func (t *VersionTracker) applyTarget() []*disk.Store {
 
 	var writes sync.WaitGroup
 	for _, store := range stores {
-		if store.Versions().Includes(target) {
+		if store.Volume.Versions().Includes(target) {
 			continue
 		}
 		writes.Go(func() {
-			if err := store.RaiseVersions(target); err != nil {
+			if err := store.Volume.RaiseVersions(target); err != nil {
 				t.logger.Warn("disk did not record the format version", "set", store.Identity().Set, "cause", err)
 			}
 		})

@@ -242,3 +242,28 @@ func (d *Device) Probe() error {
 	}
 	return nil
 }
+
+// ClassifyWriteError fails only the request for a lack of space or of another resource. Any
+// other error takes the disk offline.
+func (d *Device) ClassifyWriteError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, errcode.DiskOffline), errors.Is(err, errcode.DiskBusy), errors.Is(err, errcode.DiskFull), errors.Is(err, errcode.ShardNotFound):
+		return err
+	case IsOutOfSpace(err):
+		return fmt.Errorf("%w: %w", errcode.DiskFull, err)
+	case IsResourceExhausted(err):
+		return fmt.Errorf("%w: %w", errcode.DiskBusy, err)
+	default:
+		return d.Stop(fmt.Errorf("write file: %w", err))
+	}
+}
+
+// SleepWhileOnline returns false if the device stops before duration has passed.
+func (d *Device) SleepWhileOnline(duration time.Duration) bool {
+	select {
+	case <-d.Stopped:
+		return false
+	case <-time.After(duration):
+		return d.GetError() == nil
+	}
+}

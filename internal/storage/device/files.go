@@ -3,6 +3,9 @@ package device
 import (
 	"errors"
 	"os"
+	"syscall"
+
+	"skerry/internal/format/errcode"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,6 +28,19 @@ func SyncDirectory(fs vfs.FS, path string) error {
 // IgnoreNotExist maps the error for an absent file to nil.
 func IgnoreNotExist(err error) error {
 	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// IsOutOfSpace reports whether err means that a filesystem or a quota is full.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IgnoreNotFound maps errcode.ShardNotFound to nil.
+func IgnoreNotFound(err error) error {
+	if errors.Is(err, errcode.ShardNotFound) {
 		return nil
 	}
 	return err

@@ -1,4 +1,4 @@
-package disk
+package disk_test
 
 import (
 	"errors"
@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testdisk"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,12 +25,12 @@ var (
 )
 
 // newBenchmarkFixture uses the default options and a directory under $TMPDIR.
-func newBenchmarkFixture(b *testing.B) *fixture {
+func newBenchmarkFixture(b *testing.B) *testdisk.Fixture {
 	cache := pebble.NewCache(64 << 20)
 	b.Cleanup(cache.Unref)
-	return newFixture(b, func(options *Options) {
+	return testdisk.New(b, func(options *disk.Options) {
 		// Close waits for the running compaction, which covers gigabytes after a bulk load.
-		*options = Options{FS: vfs.Default, Directory: b.TempDir(), Cache: cache, IOTimeout: 10 * time.Minute}
+		*options = disk.Options{FS: vfs.Default, Directory: b.TempDir(), Cache: cache, IOTimeout: 10 * time.Minute}
 	})
 }
 
@@ -45,20 +47,15 @@ func measureLiveHeapMiB() float64 {
 	return float64(stats.HeapAlloc) / (1 << 20)
 }
 
-// formatScatteredKey maps consecutive indexes to 40-byte keys in pseudorandom order.
-func formatScatteredKey(index int) string {
-	return fmt.Sprintf("ogenomes\x00index/%016x/part.bai", uint64(index)*0x9e3779b97f4a7c15)
-}
-
 func retryWhileBusy(b *testing.B, mutate func() error) {
 	for err := mutate(); err != nil; err = mutate() {
-		require.ErrorIs(b, err, ErrBusy)
+		require.ErrorIs(b, err, disk.ErrBusy)
 		time.Sleep(time.Millisecond)
 	}
 }
 
 // putAndMark waits for fsync at every 16th token.
-func (f *fixture) putAndMark(b *testing.B, key string, record Record, shard []byte) {
+func putAndMark(f *testdisk.Fixture, b *testing.B, key string, record disk.Record, shard []byte) {
 	retryWhileBusy(b, func() error {
 		_, err := f.Put(key, record, shard, func(error) {})
 		return errors.Join(err, f.Mark(key, record.Version))
@@ -73,11 +70,11 @@ func BenchmarkPutAndMark(b *testing.B) {
 	for _, shardSize := range []int{1 << 10, 4 << 10} {
 		for _, newKeyPercent := range []int{0, 25, 100} {
 			b.Run(fmt.Sprintf("shard=%d/newKeys=%d%%", shardSize, newKeyPercent), func(b *testing.B) {
-				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), Record{Header: testbytes.Generate(1, 80)}
+				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), disk.Record{Header: testbytes.Generate(1, 80)}
 				keys := make([]string, b.N)
 				for index := range keys {
-					if keys[index] = formatScatteredKey(index); index%100 >= newKeyPercent {
-						keys[index] = formatScatteredKey(rand.IntN(250))
+					if keys[index] = testdisk.FormatScatteredKey(index); index%100 >= newKeyPercent {
+						keys[index] = testdisk.FormatScatteredKey(rand.IntN(250))
 					}
 				}
 				b.ReportAllocs()
@@ -85,7 +82,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 				start := getProcessCPUTime(b)
 				for _, key := range keys {
 					record.Version.Token++
-					f.putAndMark(b, key, record, shard)
+					putAndMark(f, b, key, record, shard)
 				}
 				require.NoError(b, f.Close())
 				b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
@@ -95,11 +92,11 @@ func BenchmarkPutAndMark(b *testing.B) {
 	}
 }
 
-func (f *fixture) loadRecords(b *testing.B, firstIndex, count, shardSize int) {
-	shard, record := testbytes.Generate(0, shardSize), Record{Version: Version{Token: 1 << 40}, Flags: Marked, Header: testbytes.Generate(1, 80)}
+func loadRecords(f *testdisk.Fixture, b *testing.B, firstIndex, count, shardSize int) {
+	shard, record := testbytes.Generate(0, shardSize), disk.Record{Version: disk.Version{Token: 1 << 40}, Flags: disk.Marked, Header: testbytes.Generate(1, 80)}
 	for index := range count {
 		retryWhileBusy(b, func() error {
-			_, err := f.Put(formatScatteredKey(firstIndex+index), record, shard, nil)
+			_, err := f.Put(testdisk.FormatScatteredKey(firstIndex+index), record, shard, nil)
 			return err
 		})
 	}
@@ -107,26 +104,26 @@ func (f *fixture) loadRecords(b *testing.B, firstIndex, count, shardSize int) {
 }
 
 // newRecoveredFixture loads records, crashes just below both checkpoint thresholds, and restarts.
-func newRecoveredFixture(b *testing.B, recordCount int) *fixture {
+func newRecoveredFixture(b *testing.B, recordCount int) *testdisk.Fixture {
 	f := newBenchmarkFixture(b)
 	tailCount := min(recordCount, 30_000)
 	start, startCPUTime := time.Now(), getProcessCPUTime(b)
-	f.loadRecords(b, tailCount, recordCount-tailCount, 16)
+	loadRecords(f, b, tailCount, recordCount-tailCount, 16)
 	b.Logf("load: %v, %v CPU per record, heap %.0f MiB, %+v", time.Since(start),
 		(getProcessCPUTime(b)-startCPUTime)/time.Duration(recordCount), measureLiveHeapMiB(), f.Stats())
-	require.NoError(b, f.requestCheckpoint(checkpointRequest{}))
-	f.loadRecords(b, 0, tailCount, 4<<10)
-	_ = f.device.Stop(errors.New("simulated crash"))
+	require.NoError(b, f.Checkpoint())
+	loadRecords(f, b, 0, tailCount, 4<<10)
+	_ = f.Volume.Device.Stop(errors.New("simulated crash"))
 	require.NoError(b, f.Close())
 	start = time.Now()
-	f.open()
+	f.Open()
 	b.Logf("open after crash: %v, heap %.0f MiB", time.Since(start), measureLiveHeapMiB())
 	return f
 }
 
-func (f *fixture) measureScan(pageSize int) time.Duration {
-	firstKey, start := formatScatteredKey(rand.Int()), time.Now()
-	require.NoError(f.t, f.Scan(firstKey, "", func(string, []Record) (string, bool) {
+func measureScan(f *testdisk.Fixture, pageSize int) time.Duration {
+	firstKey, start := testdisk.FormatScatteredKey(rand.Int()), time.Now()
+	require.NoError(f.T, f.Scan(firstKey, "", func(string, []disk.Record) (string, bool) {
 		pageSize--
 		return "", pageSize > 0
 	}))
@@ -142,8 +139,8 @@ func BenchmarkLargeDisk(b *testing.B) {
 		b.Run(fmt.Sprint("scan=", pageSize), func(b *testing.B) {
 			var elapsed, baselineElapsed time.Duration
 			for b.Loop() {
-				elapsed += f.measureScan(pageSize)
-				baselineElapsed += baseline.measureScan(pageSize)
+				elapsed += measureScan(f, pageSize)
+				baselineElapsed += measureScan(baseline, pageSize)
 			}
 			b.ReportMetric(float64(elapsed)/float64(b.N), "ns/op")
 			b.ReportMetric(float64(elapsed)/float64(baselineElapsed), "ratio-to-baseline")
@@ -153,7 +150,7 @@ func BenchmarkLargeDisk(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				if records, err := f.Get(formatScatteredKey(offset*recordCount + rand.IntN(recordCount))); err != nil || len(records) != 1-offset {
+				if records, err := f.Get(testdisk.FormatScatteredKey(offset*recordCount + rand.IntN(recordCount))); err != nil || len(records) != 1-offset {
 					b.Fatalf("recordCount=%d, expected %d: %v", len(records), 1-offset, err)
 				}
 			}
@@ -166,7 +163,7 @@ func BenchmarkLargeDisk(b *testing.B) {
 func BenchmarkIdle(b *testing.B) {
 	storeCount := float64(*benchmarkStoreCount)
 	for range *benchmarkStoreCount {
-		newBenchmarkFixture(b).putKeys(1, 1)
+		newBenchmarkFixture(b).PutKeys(1, 1)
 	}
 	heapMiB, start := measureLiveHeapMiB(), getProcessCPUTime(b)
 	for b.Loop() {
@@ -180,19 +177,19 @@ func BenchmarkIdle(b *testing.B) {
 // reports the directory's size after 30 idle seconds.
 func BenchmarkSpaceAfterChurn(b *testing.B) {
 	f, data, liveSizes := newBenchmarkFixture(b), testbytes.Generate(0, 8<<10), make([]int, 100_000)
-	liveSize, record := 0, Record{Header: data[:80]}
+	liveSize, record := 0, disk.Record{Header: data[:80]}
 	for b.Loop() {
 		index, shard := rand.IntN(len(liveSizes)), data[:1<<10+rand.IntN(7<<10)]
 		if record.Flags = 0; rand.IntN(5) == 0 {
-			record.Flags, shard = Tombstone, nil
+			record.Flags, shard = disk.Tombstone, nil
 		}
 		record.Version.Token++
-		f.putAndMark(b, formatScatteredKey(index), record, shard)
+		putAndMark(f, b, testdisk.FormatScatteredKey(index), record, shard)
 		liveSize, liveSizes[index] = liveSize+len(shard)-liveSizes[index], len(shard)
 	}
 	time.Sleep(30 * time.Second)
 	require.NoError(b, f.Close())
-	_, totalSize := listFiles(b, vfs.Default, f.options.Directory)
+	_, totalSize := testdisk.ListFiles(b, vfs.Default, f.Options.Directory)
 	b.ReportMetric(float64(totalSize)/float64(liveSize), "bytes/live-shard-byte")
-	b.ReportMetric(float64(f.indexBytes)/(1<<20), "index-MiB")
+	b.ReportMetric(float64(f.GetUsage().IndexBytes)/(1<<20), "index-MiB")
 }

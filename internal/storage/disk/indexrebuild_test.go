@@ -1,7 +1,9 @@
-package disk
+package disk_test
 
 import (
 	"testing"
+
+	"skerry/internal/storage/volume"
 
 	"github.com/stretchr/testify/require"
 )
@@ -9,12 +11,12 @@ import (
 // BenchmarkIndexRebuild opens a disk with -disk.records records and no index.
 func BenchmarkIndexRebuild(b *testing.B) {
 	f := newBenchmarkFixture(b)
-	f.loadRecords(b, 0, *benchmarkRecordCount, 16)
+	loadRecords(f, b, 0, *benchmarkRecordCount, 16)
 	require.NoError(b, f.Close())
 	startCPUTime := getProcessCPUTime(b)
 	for b.Loop() {
-		require.NoError(b, f.options.FS.RemoveAll(f.resolvePath(indexDirectory)))
-		f.open()
+		require.NoError(b, f.Options.FS.RemoveAll(f.Volume.ResolvePath(volume.IndexDirectory)))
+		f.Open()
 		require.NoError(b, f.Close())
 	}
 	recordCount := float64(*benchmarkRecordCount)

@@ -1,4 +1,4 @@
-package disk
+package disk_test
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -18,9 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testdisk"
 )
 
 var seedCount = flag.Int("disk.seeds", 12, "number of model seeds, and of flipped bytes per file")
@@ -29,7 +33,7 @@ const modelKeyCount = 40
 
 type modelRecord struct {
 	Token     uint64
-	Flags     Flags
+	Flags     disk.Flags
 	Header    string
 	ShardHash uint64
 }
@@ -44,7 +48,7 @@ func (m modelState) update(key string, modify func([]modelRecord) []modelRecord)
 	records := modify(slices.Clone(m.Records[key]))
 	slices.SortFunc(records, func(a, b modelRecord) int { return cmp.Compare(a.Token, b.Token) })
 	for index, record := range slices.Backward(records) {
-		if record.Flags&Marked != 0 {
+		if record.Flags&disk.Marked != 0 {
 			records = records[index:]
 			break
 		}
@@ -60,10 +64,10 @@ func (m modelState) put(key string, added modelRecord) modelState {
 	return m.update(key, func(records []modelRecord) []modelRecord {
 		for index, held := range records {
 			if held.Token == added.Token {
-				if added.Flags&NoShard == 0 {
+				if added.Flags&disk.NoShard == 0 {
 					records[index] = added
 				}
-				records[index].Flags |= (held.Flags | added.Flags) & Marked
+				records[index].Flags |= (held.Flags | added.Flags) & disk.Marked
 				return records
 			}
 		}
@@ -75,7 +79,7 @@ func (m modelState) mark(key string, token uint64) modelState {
 	return m.update(key, func(records []modelRecord) []modelRecord {
 		for index := range records {
 			if records[index].Token == token {
-				records[index].Flags |= Marked
+				records[index].Flags |= disk.Marked
 			}
 		}
 		return records
@@ -90,14 +94,14 @@ func (m modelState) remove(key string, upTo uint64) modelState {
 
 // modelRun applies random operations to a Store and to the model.
 type modelRun struct {
-	*fixture
+	*testdisk.Fixture
 	random *rand.Rand
 	step   int
 	// states has one element per mutation since Open. A crash must keep states[durableIndex].
 	states       []modelState
 	durableIndex atomic.Int64
 	// cursor was the head of the change log when the model was cursorState.
-	cursor      Cursor
+	cursor      disk.Cursor
 	cursorState modelState
 }
 
@@ -105,20 +109,20 @@ func (m *modelRun) getCurrentState() modelState { return m.states[len(m.states)-
 
 func (m *modelRun) applyRandomMutation() (err error) {
 	m.step++
-	state, key := m.getCurrentState(), formatKey(m.random.IntN(1+m.random.IntN(modelKeyCount)))
-	version := Version{Token: uint64(m.step)}
+	state, key := m.getCurrentState(), testdisk.FormatKey(m.random.IntN(1+m.random.IntN(modelKeyCount)))
+	version := disk.Version{Token: uint64(m.step)}
 	if held := state.Records[key]; len(held) > 0 && m.random.IntN(2) == 0 {
 		version.Token = held[m.random.IntN(len(held))].Token - uint64(m.random.IntN(50)/49)
 	}
 	switch choice := m.random.IntN(20); {
 	case choice < 11:
-		flags := []Flags{0, 0, 0, Marked, Marked, Tombstone, NoShard, NoShard | Marked}[m.random.IntN(8)]
+		flags := []disk.Flags{0, 0, 0, disk.Marked, disk.Marked, disk.Tombstone, disk.NoShard, disk.NoShard | disk.Marked}[m.random.IntN(8)]
 		var shard []byte
-		if flags&(NoShard|Tombstone) == 0 {
+		if flags&(disk.NoShard|disk.Tombstone) == 0 {
 			shard = testbytes.Generate(m.step, m.random.IntN(6000))
 		}
 		header, index := fmt.Sprint("header", m.step), int64(len(m.states))
-		_, err = m.Put(key, Record{Version: version, Flags: flags, Header: []byte(header)}, shard, func(err error) {
+		_, err = m.Put(key, disk.Record{Version: version, Flags: flags, Header: []byte(header)}, shard, func(err error) {
 			if err == nil {
 				m.durableIndex.Store(index)
 			}
@@ -135,7 +139,7 @@ func (m *modelRun) applyRandomMutation() (err error) {
 	if err == nil {
 		m.states = append(m.states, state)
 	}
-	if errors.Is(err, ErrBusy) {
+	if errors.Is(err, disk.ErrBusy) {
 		return nil
 	}
 	return err
@@ -143,20 +147,20 @@ func (m *modelRun) applyRandomMutation() (err error) {
 
 func (m *modelRun) readActualState() (modelState, error) {
 	actual := modelState{Records: map[string][]modelRecord{}, Value: string(m.State("name"))}
-	var refs []ShardRef
-	err := m.Scan("", "", func(key string, records []Record) (string, bool) {
+	var refs []disk.ShardRef
+	err := m.Scan("", "", func(key string, records []disk.Record) (string, bool) {
 		if fetched, err := m.Get(key); err == nil {
-			require.True(m.t, slices.EqualFunc(records, fetched, func(a, b Record) bool { return a.Version == b.Version && a.Flags == b.Flags }))
+			require.True(m.T, slices.EqualFunc(records, fetched, func(a, b disk.Record) bool { return a.Version == b.Version && a.Flags == b.Flags }))
 		}
 		for _, record := range records {
 			actual.Records[key] = append(actual.Records[key], modelRecord{Token: record.Version.Token, Flags: record.Flags, Header: string(record.Header)})
-			refs = append(refs, ShardRef{key, record})
+			refs = append(refs, disk.ShardRef{Key: key, Record: record})
 		}
 		return "", true
 	})
-	m.ReadShards(m.t.Context(), refs, Heal, func(index int, shard []byte, readErr error) {
-		if refs[index].Record.Flags&NoShard != 0 {
-			require.ErrorIs(m.t, readErr, ErrNotFound)
+	m.ReadShards(m.T.Context(), refs, disk.Heal, func(index int, shard []byte, readErr error) {
+		if refs[index].Record.Flags&disk.NoShard != 0 {
+			require.ErrorIs(m.T, readErr, disk.ErrNotFound)
 			readErr = nil
 		}
 		records := actual.Records[refs[index].Key]
@@ -169,22 +173,22 @@ func (m *modelRun) readActualState() (modelState, error) {
 // verifyChanges checks that the change log names every version that is new since m.cursor.
 func (m *modelRun) verifyChanges() error {
 	position, ok := m.Resolve(m.cursor)
-	require.True(m.t, ok)
-	reported := map[Change]bool{}
+	require.True(m.T, ok)
+	reported := map[disk.Change]bool{}
 	for position != m.Head().Position {
-		changes, next, err := m.ReadChanges(m.t.Context(), position, 1+m.random.IntN(50))
+		changes, next, err := m.ReadChanges(m.T.Context(), position, 1+m.random.IntN(50))
 		if err != nil {
 			return err
 		}
 		for _, change := range changes {
-			reported[Change{Key: change.Key, Version: change.Version}] = true
+			reported[disk.Change{Key: change.Key, Version: change.Version}] = true
 		}
 		position = next
 	}
 	for key, records := range m.getCurrentState().Records {
 		for _, record := range records {
 			wasHeld := slices.ContainsFunc(m.cursorState.Records[key], func(r modelRecord) bool { return r.Token == record.Token })
-			require.True(m.t, wasHeld || reported[Change{Key: key, Version: Version{Token: record.Token}}], "key=%s record=%v", key, record)
+			require.True(m.T, wasHeld || reported[disk.Change{Key: key, Version: disk.Version{Token: record.Token}}], "key=%s record=%v", key, record)
 		}
 	}
 	return nil
@@ -201,7 +205,7 @@ func (m *modelRun) runStep() error {
 		if err != nil {
 			return err
 		}
-		require.Equal(m.t, m.getCurrentState(), actual)
+		require.Equal(m.T, m.getCurrentState(), actual)
 		return m.verifyChanges()
 	}
 	return m.applyRandomMutation()
@@ -212,57 +216,57 @@ func (m *modelRun) runStep() error {
 func (m *modelRun) runUntilCrash() {
 	fault := faultfs.NewIOError(hookfs.Write | hookfs.Sync | hookfs.Create | hookfs.Modify | hookfs.Remove)
 	fault.SkipCount = m.random.Int64N(1000)
-	m.faults.Inject(fault)
+	m.Faults.Inject(fault)
 	const maxCallDelay = time.Millisecond
-	m.faults.Inject(faultfs.Fault{Delay: time.Duration(m.random.IntN(2)) * maxCallDelay})
+	m.Faults.Inject(faultfs.Fault{Delay: time.Duration(m.random.IntN(2)) * maxCallDelay})
 	for range 400 {
 		if err := m.runStep(); err != nil {
-			require.ErrorIs(m.t, err, fault.Err)
+			require.ErrorIs(m.T, err, fault.Err)
 			break
 		}
 	}
 	durableIndex := m.durableIndex.Load()
 	crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * m.random.IntN(3), RNG: m.random}
-	image := m.memory.CrashClone(crash)
+	image := m.Memory.CrashClone(crash)
 	_ = m.Close()
 	time.Sleep(maxCallDelay) // Close does not wait for a directory listing, which must not outlive the bubble.
-	rebuildsIndex := m.random.IntN(4) == 0 && !m.history.logIncomplete
+	rebuildsIndex := m.random.IntN(4) == 0 && m.GetUsage().LogReproducesIndex
 	if rebuildsIndex {
-		require.NoError(m.t, image.RemoveAll(m.flash.Resolve(m.resolvePath(indexDirectory))))
+		require.NoError(m.T, image.RemoveAll(path.Join(cmp.Or(m.Volume.GetFlashDirectory(), m.Options.Directory), volume.IndexDirectory)))
 	}
 
 	// A second crash interrupts the recovery.
-	m.setFilesystem(image)
+	m.SetFilesystem(image)
 	fault.SkipCount = m.random.Int64N(100)
-	m.faults.Inject(fault)
-	if store, err := Open(m.options); err == nil {
+	m.Faults.Inject(fault)
+	if store, err := disk.Open(m.Options); err == nil {
 		m.Store = store
 	}
-	m.openImage(image.CrashClone(crash))
+	m.OpenImage(image.CrashClone(crash))
 
 	actual, err := m.readActualState()
-	require.NoError(m.t, err)
+	require.NoError(m.T, err)
 	if !slices.ContainsFunc(m.states[durableIndex:], func(state modelState) bool { return reflect.DeepEqual(state, actual) }) {
-		require.Equal(m.t, m.states[durableIndex], actual, "the recovered state is no prefix")
+		require.Equal(m.T, m.states[durableIndex], actual, "the recovered state is no prefix")
 	}
 	m.states = []modelState{actual}
 	m.durableIndex.Store(0)
 	if rebuildsIndex || m.random.IntN(3) == 0 {
 		m.cursor, m.cursorState = m.Head(), actual
 	}
-	require.NoError(m.t, m.verifyChanges())
+	require.NoError(m.T, m.verifyChanges())
 }
 
 func TestModel(t *testing.T) { runModel(t, *seedCount) }
 
-func TestModelWithEncryption(t *testing.T) { runModel(t, *seedCount, useMasterKey) }
+func TestModelWithEncryption(t *testing.T) { runModel(t, *seedCount, testdisk.UseMasterKey) }
 
-func runModel(t *testing.T, seedCount int, configure ...func(*Options)) {
+func runModel(t *testing.T, seedCount int, configure ...func(*disk.Options)) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runInEachLogLayout(t, func(t *testing.T, f *fixture) {
+			testdisk.RunInEachLogLayout(t, func(t *testing.T, f *testdisk.Fixture) {
 				m := &modelRun{
-					fixture: f,
+					Fixture: f,
 					random:  rand.New(rand.NewPCG(seed, 0)),
 					states:  []modelState{{Records: map[string][]modelRecord{}}},
 				}
@@ -270,7 +274,7 @@ func runModel(t *testing.T, seedCount int, configure ...func(*Options)) {
 				for range 8 {
 					m.runUntilCrash()
 				}
-			}, func(options *Options) {
+			}, func(options *disk.Options) {
 				options.CheckpointKeyCount = 16
 				for _, apply := range configure {
 					apply(options)
@@ -278,4 +282,8 @@ func runModel(t *testing.T, seedCount int, configure ...func(*Options)) {
 			})
 		})
 	}
+}
+
+func TestModelWithFlash(t *testing.T) {
+	runModel(t, *seedCount/3, testdisk.UseFlash, testdisk.UseMasterKey)
 }

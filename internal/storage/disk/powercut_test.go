@@ -1,4 +1,4 @@
-package disk
+package disk_test
 
 import (
 	"errors"
@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
+	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -27,53 +29,53 @@ type interruptedWrite struct {
 }
 
 // streamShard writes shard in two calls that share a sector.
-func (f *fixture) streamShard(shard WholeShard) {
+func streamShard(f *testdisk.Fixture, shard disk.WholeShard) {
 	const firstSize = 5000
-	writer, err := f.CreateExtent(shard.NewShard, int64(len(shard.Data)), Bulk)
-	require.NoError(f.t, err)
+	writer, err := f.CreateExtent(shard.NewShard, int64(len(shard.Data)), disk.Bulk)
+	require.NoError(f.T, err)
 	_, err = writer.WriteAt(shard.Data[:firstSize], 0)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	_, err = writer.WriteAt(shard.Data[firstSize:], firstSize)
-	require.NoError(f.t, err)
-	require.NoError(f.t, writer.Commit())
+	require.NoError(f.T, err)
+	require.NoError(f.T, writer.Commit())
 }
 
 // recordInterruptedWrites writes every kind of file, and takes an image for each unsynced file before each sync.
-func (f *fixture) recordInterruptedWrites() (writes []interruptedWrite) {
+func recordInterruptedWrites(f *testdisk.Fixture) (writes []interruptedWrite) {
 	var mutex sync.Mutex
 	var acknowledgedCount atomic.Int64
 	crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))}
-	f.observeCalls(func(call hookfs.Call) {
+	f.ObserveCalls(func(call hookfs.Call) {
 		if call.Operation != hookfs.Sync {
 			return
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		count := int(acknowledgedCount.Load())
-		image := f.memory.CrashClone(crash)
-		for _, sector := range f.faults.ListUnsyncedSectors() {
+		image := f.Memory.CrashClone(crash)
+		for _, sector := range f.Faults.ListUnsyncedSectors() {
 			writes = append(writes, interruptedWrite{image: image, sector: sector, acknowledgedCount: count})
 		}
 	})
 	for index := range 4 {
-		require.NoError(f.t, f.putKey(index, 1))
-		f.streamShard(newTestShard(index, largeShardSize))
+		require.NoError(f.T, f.PutKey(index, 1))
+		streamShard(f, testdisk.GenerateExtentShard(index, testdisk.LargeShardSize))
 		acknowledgedCount.Add(1)
-		time.Sleep(f.options.CheckpointInterval / 2)
+		time.Sleep(f.Options.CheckpointInterval / 2)
 	}
-	require.NoError(f.t, f.RaiseVersions(format.Versions{Disk: format.Newest, Cluster: format.Newest}))
-	require.NoError(f.t, f.Close())
+	require.NoError(f.T, f.Volume.RaiseVersions(format.Versions{Disk: format.Newest, Cluster: format.Newest}))
+	require.NoError(f.T, f.Close())
 	return writes
 }
 
 // openImageAsServer is openImage, but repeats an Open that has found the index damaged.
-func (f *fixture) openImageAsServer(image *vfs.MemFS) {
-	f.setFilesystem(image)
-	store, err := Open(f.options)
-	if errors.Is(err, ErrDamaged) {
-		store, err = Open(f.options)
+func openImageAsServer(f *testdisk.Fixture, image *vfs.MemFS) {
+	f.SetFilesystem(image)
+	store, err := disk.Open(f.Options)
+	if errors.Is(err, disk.ErrDamaged) {
+		store, err = disk.Open(f.Options)
 	}
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	f.Store = store
 }
 
@@ -81,34 +83,34 @@ func TestDestroyedSectorOfAnInterruptedWriteLosesNothingAcknowledged(t *testing.
 	for name, layout := range map[string]struct {
 		version      format.Version
 		isPrewriting bool
-		configure    []func(*Options)
+		configure    []func(*disk.Options)
 	}{
 		"version 1":   {version: format.Version1},
 		"appended":    {version: format.Version2},
 		"pre-written": {version: format.Newest, isPrewriting: true},
-		"flash":       {version: format.Newest, configure: []func(*Options){useFlash, useMasterKey}},
+		"flash":       {version: format.Newest, configure: []func(*disk.Options){testdisk.UseFlash, testdisk.UseMasterKey}},
 	} {
 		for _, isUnreadable := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isUnreadable=%t", name, isUnreadable), func(t *testing.T) {
 				virtualtime.Test(t, func(t *testing.T) {
-					f := newFixtureWithFormat(t, layout.version, layout.configure...)
-					f.isPrewriting = layout.isPrewriting
-					writes := f.recordInterruptedWrites()
+					f := testdisk.NewWithFormat(t, layout.version, layout.configure...)
+					f.IsPrewriting = layout.isPrewriting
+					writes := recordInterruptedWrites(f)
 					require.Greater(t, len(writes), 15)
 					for _, write := range writes {
 						image := write.image.CrashClone(vfs.CrashCloneCfg{})
 						isDestroyed, err := faultfs.DestroySector(image, write.sector)
 						require.NoError(t, err)
-						f.badSectors.Clear("/")
+						f.BadSectors.Clear("/")
 						if isDestroyed && isUnreadable {
-							f.badSectors.Add(write.sector.Path, write.sector.Offset)
+							f.BadSectors.Add(write.sector.Path, write.sector.Offset)
 						}
 						t.Logf("destroyed sector=%+v", write.sector)
-						f.openImageAsServer(image)
-						f.requireKeys(write.acknowledgedCount, 1)
+						openImageAsServer(f, image)
+						f.RequireKeys(write.acknowledgedCount, 1)
 						for index := range write.acknowledgedCount {
-							shard := newTestShard(index, largeShardSize)
-							f.requireExtent(shard.ID, shard.Data)
+							shard := testdisk.GenerateExtentShard(index, testdisk.LargeShardSize)
+							f.RequireExtent(shard.ID, shard.Data)
 						}
 						require.NoError(t, f.Close())
 					}

@@ -2,20 +2,19 @@ package disk
 
 import (
 	"skerry/internal/base/fair"
-	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 )
 
 // Stats does no I/O. RecordCount and UsedBytes lag until the next checkpoint.
 func (s *Store) Stats() Stats {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	usage := s.GetUsage()
+	space := &s.Volume.Space
 	d := s.device
 	stats := Stats{
-		CapacityBytes:  uint64(s.space.capacity.Load()),
-		UsedBytes:      uint64(s.log.size+s.summary.extentFileBytes) + s.indexBytes,
-		RecordCount:    uint64(max(s.summary.recordCount, int64(len(s.active.tables[log.RecordTable].byKey)))),
-		ExtentBytes:    uint64(s.summary.sumExtentBytes()),
+		CapacityBytes:  uint64(space.GetCapacity()),
+		UsedBytes:      uint64(s.Log.GetSize()) + usage.ExtentFileBytes + usage.IndexBytes,
+		RecordCount:    usage.RecordCount,
+		ExtentBytes:    usage.ExtentBytes,
 		Reads:          d.Reads.Load(),
 		ReadBytes:      d.ReadBytes.Load(),
 		IndexReads:     d.IndexReads.Load(),
@@ -26,10 +25,10 @@ func (s *Store) Stats() Stats {
 		FsyncLatency:   d.FsyncLatency.Get(),
 		CorruptCount:   d.CorruptCount.Load(),
 		ReclaimedBytes: d.ReclaimedBytes.Load(),
-		LogIncomplete:  s.damage.hasUnreportedKeys(),
+		LogIncomplete:  usage.LogIncomplete,
 	}
-	stats.FreeBytes = min(uint64(max(0, s.space.free.Load()-s.space.reserve.Load())), stats.CapacityBytes)
-	if s.flashSpace.getAvailable(false) <= 0 {
+	stats.FreeBytes = min(uint64(max(0, space.GetAvailable(false))), stats.CapacityBytes)
+	if s.Volume.FlashSpace.GetAvailable(false) <= 0 {
 		stats.FreeBytes = 0
 	}
 	return stats

@@ -1,166 +1,150 @@
+// Package disk is the storage engine of one disk. It assembles these packages, each of which imports
+// only those before it:
+//
+//   - volume: the directory, with its identity, keys, free space and flash binding
+//   - wal: the segmented, checksummed log, which is the source of truth
+//   - tablestore: records and state values, as an index over that log
+//   - shardstore: extent shards, in containers or in the log
+//   - migrate: the conversion of shards from earlier format versions
+//
+// docs/disk-format.md describes the files and the recovery rules.
+//
+// # Lock order
+//
+// A goroutine acquires these mutexes only in this order, and holds none of them during I/O:
+//
+//  1. tablestore.Store.mutex, which orders all mutations
+//  2. shardstore.Store.mutex, which protects the allocation of container space
+//  3. wal.Log.mutex, which protects the segments and the pending groups
+//
+// Two locks are held during I/O. That of tablestore's account cache precedes all of the above. That of
+// volume's identity file is held with none of them. The mutexes of the lower packages, such as device and
+// scheduler, come last. The callback of a Put runs without any lock.
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
-
-	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
-	"skerry/internal/storage/encryption"
-	"skerry/internal/storage/flash"
-	"skerry/internal/storage/index"
+	"skerry/internal/storage/migrate"
+	"skerry/internal/storage/shardstore"
+	"skerry/internal/storage/tablestore"
+	"skerry/internal/storage/volume"
+	"skerry/internal/storage/wal"
 )
 
-// healthCheckInterval is the period of checking the identity file and the free space.
-const healthCheckInterval = time.Second
+// HealthCheckInterval is the period of checking the identity file and the free space.
+const HealthCheckInterval = time.Second
 
-// Store is the storage engine of one disk. It is safe for concurrent use.
+// These aliases give the embedded fields of Store distinct names.
+type (
+	Tables = tablestore.Store
+	Shards = shardstore.Store
+)
+
+// Store is an open disk. It has the methods for records of Tables, and those for extents of Shards.
+// It is safe for concurrent use.
 type Store struct {
-	// encryption lies below device.FS.
-	encryption *encryption.FS
-	// flash lies below encryption.
-	flash *flash.FS
+	*Tables
+	*Shards
+	Volume *volume.Volume
+	Log    *wal.Log
 
-	options  Options
-	label    label
-	identity identityState
-	runID    uint64
-	device   *device.Device
-	index    *index.Index
-	space    space
-	// flashSpace has no limit if the disk uses no flash.
-	flashSpace space
-	// isBallastSettled is set if the ballast file needs no allocation. Only manageSpace uses it.
-	isBallastSettled bool
-	// verifiedIdentity is used only by checkHealth.
-	verifiedIdentity verifiedFile
-
-	containers   containerState
-	accountCache accountCache
-	logProbes    singleflight.Group
-
-	commitSignal, checkpointSignal, compactionSignal chan struct{}
-	prewriteSignal                                   chan struct{}
-	checkpointRequests                               chan checkpointRequest
+	options Options
+	device  *device.Device
 	// released is closed when all files are closed and the directory is unlocked.
 	released chan struct{}
-
-	// mutex protects the following fields. It is never held during I/O.
-	mutex     sync.Mutex
-	log       logState
-	waiters   []waiter
-	lazyTimer *time.Timer
-	changes   recentChanges
-	history   history
-	damage    logDamage
-	state     map[string][]byte
-	// The current records are snapshot, then frozen (which a checkpoint is moving into the index),
-	// then active (the entries from activeStart on).
-	snapshot       *index.Snapshot
-	frozen, active *overlay
-	activeStart    uint64
-	summary        summary
-	indexBytes     uint64
 }
 
 // Open recovers the formatted directory and starts a new run. It rebuilds a damaged index from
 // the log. If any record may have been lost, it durably deletes the values of SetState.
 func Open(options Options) (*Store, error) {
-	options = options.withDefaults()
-	stored := flash.NewFS(options.FS, options.Directory)
-	encrypted := encryption.NewFS(stored)
-	d := device.New(encrypted, stored, options.FS.PathJoin(options.Directory, identityFile), options.getHandleCapacity())
-	s := &Store{
-		options:            options,
-		runID:              rand.Uint64() | 1,
-		encryption:         encrypted,
-		flash:              stored,
-		device:             d,
-		commitSignal:       make(chan struct{}, 1),
-		checkpointSignal:   make(chan struct{}, 1),
-		compactionSignal:   make(chan struct{}, 1),
-		prewriteSignal:     make(chan struct{}, 1),
-		checkpointRequests: make(chan checkpointRequest),
-		released:           make(chan struct{}),
-		state:              map[string][]byte{},
-		active:             &overlay{},
-		accountCache:       accountCache{lock: semaphore.NewWeighted(1)},
-	}
-	s.containers.writer = container.NewWriter(containerDevice{store: s})
+	s := newStore(options.withDefaults())
 	ready := make(chan struct{})
-	go d.RunWatchdog(options.IOTimeout, s.released)
+	go s.device.RunWatchdog(s.options.IOTimeout, s.released)
 	go func() {
 		defer close(s.released)
-		_ = d.Stop(s.run(ready))
+		_ = s.device.Stop(s.run(ready))
 	}()
 	select {
 	case <-ready:
 		return s, nil
-	case <-d.Stopped:
+	case <-s.device.Stopped:
 		return nil, errors.Join(s.Err(), s.waitUntilReleased())
 	}
+}
+
+func newStore(options Options) *Store {
+	s := &Store{options: options, released: make(chan struct{})}
+	s.Volume = volume.New(volume.Options{
+		FS:                options.FS,
+		Directory:         options.Directory,
+		FlashDirectory:    options.FlashDirectory,
+		AcceptsFlashLoss:  options.AcceptsFlashLoss,
+		Media:             options.Media,
+		MasterKeys:        options.MasterKeys,
+		RequireEncryption: options.RequireEncryption,
+		HandleCapacity:    options.getHandleCapacity(),
+		Logger:            options.Logger,
+	})
+	s.device = s.Volume.Device
+	s.Log = wal.New(s.Volume, wal.Options{SegmentSize: options.SegmentSize, GetRoundTrip: options.GetRoundTrip})
+	s.Tables = tablestore.New(s.Volume, s.Log, tablestore.Options{
+		Cache:              options.Cache,
+		MaxOpenTables:      options.MaxOpenFiles - options.getHandleCapacity(),
+		SegmentSize:        options.SegmentSize,
+		CheckpointKeyCount: options.CheckpointKeyCount,
+		CheckpointBytes:    options.CheckpointBytes,
+		CheckpointInterval: options.CheckpointInterval,
+		MinArchivedChanges: options.MinArchivedChanges,
+		MaxPendingBytes:    options.MaxPendingBytes,
+		MeasureRecord:      options.MeasureRecord,
+		DescribeExtent:     shardstore.DescribeExtent,
+		ObserveAwaitedPut:  func(flags Flags) time.Duration { return s.ObserveAwaitedPut(flags) }, // s.Shards is set below
+		OnIndexRebuild:     options.OnIndexRebuild,
+	})
+	s.Shards = shardstore.New(s.Volume, s.Log, tablestore.NewTables(s.Tables), options.SegmentSize)
+	return s
 }
 
 // run owns the Store's files and goroutines. It has a goroutine of its own, so that neither Open
 // nor Close waits for a hung system call.
 func (s *Store) run(ready chan<- struct{}) error {
-	fs := s.device.FS
-	if err := s.loadIdentity(); err != nil {
-		return err
-	}
-	if err := createDirectories(fs, listSubdirectories(fs, s.options.Directory)...); err != nil {
-		return err
-	}
-	lock, err := fs.Lock(s.resolvePath(lockFile))
+	lock, err := s.Volume.Lock()
 	if err != nil {
-		return fmt.Errorf("lock directory=%q: %w", s.options.Directory, err)
+		return err
 	}
 	var workers sync.WaitGroup
 	if s.device.RunCritical("recover", s.recoverDirectory) == nil {
 		s.device.IsServing.Store(true)
-		s.openRecentSegments()
-		for _, worker := range []func(){
-			s.runCommitter, s.runPrewriter, s.runCheckpointer, s.runCompactor, s.runHealthChecks, s.runReclaimer, s.runConverter,
-		} {
+		s.Log.OpenRecentSegments()
+		converter := migrate.NewConverter(s.Volume, tablestore.NewTables(s.Tables), s.Shards)
+		for _, worker := range []func(){s.Log.Run, s.Tables.Run, s.Shards.Run, converter.Run, s.runHealthChecks} {
 			workers.Go(worker)
 		}
 		close(ready)
 	}
 	<-s.device.Stopped
-	s.failWaiters()
 	workers.Wait()
-	s.closeIndex()
+	s.CloseIndex()
 	s.device.Handles.Close()
 	return errors.Join(s.Err(), lock.Close())
 }
 
-func (s *Store) failWaiters() {
-	s.mutex.Lock()
-	waiters := s.waiters
-	s.waiters = nil
-	if s.lazyTimer != nil {
-		s.lazyTimer.Stop()
+func (s *Store) recoverDirectory() error {
+	// On a full disk, the other steps need the space of the spare file.
+	if err := s.Log.RemoveSpare(); err != nil {
+		return err
 	}
-	s.mutex.Unlock()
-	for _, pending := range waiters {
-		pending.done(s.Err())
+	if err := s.Volume.Recover(); err != nil {
+		return err
 	}
-}
-
-func (s *Store) closeIndex() {
-	if s.index != nil {
-		s.snapshot.Release()
-		s.index.Close()
-		s.index = nil
-		s.snapshot = nil
-	}
+	return s.Recover(s.VerifyRecentWrites)
 }
 
 // Close makes earlier mutations durable, unless the disk is offline, and releases the directory.
@@ -169,17 +153,11 @@ func (s *Store) Close() error {
 	s.device.IsServing.Store(false)
 	var err error
 	if s.Err() == nil {
-		s.sealSegment() // the next Open then need not search its unused end
+		s.Log.SealSegment() // the next Open then need not search its unused end
 		err = s.Checkpoint()
 	}
 	_ = s.device.Stop(device.ErrClosed)
 	return errors.Join(err, s.waitUntilReleased())
-}
-
-func (s *Store) sealSegment() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sealSegmentLocked()
 }
 
 func (s *Store) waitUntilReleased() error {
@@ -196,8 +174,8 @@ func (s *Store) waitUntilReleased() error {
 	}
 }
 
-// Identity returns the identity that Format stored.
-func (s *Store) Identity() Identity { return s.label.Identity }
+// Released is closed when all files are closed and the directory is unlocked.
+func (s *Store) Released() <-chan struct{} { return s.released }
 
 // Failed is closed when a fault takes the disk offline. The owner then closes the Store and may
 // open it again. Close alone does not close the channel.
@@ -206,12 +184,16 @@ func (s *Store) Failed() <-chan struct{} { return s.device.Failed }
 // Err returns nil while the Store is online, and afterwards ErrOffline with its cause.
 func (s *Store) Err() error { return s.device.GetError() }
 
-func (s *Store) resolvePath(relativePath string) string {
-	return s.device.FS.PathJoin(s.options.Directory, relativePath)
+// Sync returns when every earlier mutation is durable.
+func (s *Store) Sync(ctx context.Context) error { return s.Log.Sync(ctx) }
+
+// RunImageRead runs read, which accesses the disk's files directly, as maintenance I/O.
+func (s *Store) RunImageRead(ctx context.Context, read func() error) error {
+	return s.device.RunQueued(ctx, Maintenance, read)
 }
 
 func (s *Store) runHealthChecks() {
-	ticker := time.NewTicker(healthCheckInterval)
+	ticker := time.NewTicker(HealthCheckInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -224,17 +206,11 @@ func (s *Store) runHealthChecks() {
 }
 
 func (s *Store) checkHealth() error {
-	if err := s.checkIdentity(); err != nil {
+	if err := s.Volume.CheckDirectory(); err != nil {
 		return err
 	}
-	for _, relativePath := range []string{lockFile, indexDirectory} {
-		if _, err := s.device.FS.Stat(s.resolvePath(relativePath)); err != nil {
-			return err
-		}
-	}
-	s.device.Handles.Expire()
-	if err := s.index.OpenNewTables(); err != nil {
+	if err := s.OpenNewIndexTables(); err != nil {
 		return err
 	}
-	return s.manageSpace()
+	return s.Volume.ManageSpace(s.Log.MeasureBacklog())
 }

@@ -1,12 +1,6 @@
-// Package disk stores the records, inline shards and extent shards of one disk.
-//
-// A segmented, checksummed log is the source of truth. Pebble, with its WAL disabled, is an
-// ordered index over the log, and an in-memory overlay holds the changes that the index lacks.
-// docs/disk-format.md describes the files and the recovery rules.
 package disk
 
 import (
-	"errors"
 	"time"
 
 	"skerry/internal/format/errcode"
@@ -14,21 +8,24 @@ import (
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
+	"skerry/internal/storage/shardstore"
+	"skerry/internal/storage/tablestore"
+	"skerry/internal/storage/volume"
 )
 
 // Size limits of the Store's arguments, in bytes.
 const (
 	MaxKeySize    = log.MaxKeySize
 	MaxHeaderSize = log.MaxHeaderSize
-	MaxShardSize  = 4 << 20
-	MaxStateSize  = log.MaxShardSize
-	MaxOwnerSize  = 4 << 10
-	MaxExtentSize = 1 << 30
+	MaxShardSize  = tablestore.MaxShardSize
+	MaxStateSize  = tablestore.MaxStateSize
+	MaxOwnerSize  = shardstore.MaxOwnerSize
+	MaxExtentSize = shardstore.MaxExtentSize
 )
 
 var (
 	// ErrUnformatted reports a directory without an identity file.
-	ErrUnformatted = errors.New("disk is not formatted")
+	ErrUnformatted = volume.ErrUnformatted
 	// ErrOffline is wrapped, together with the cause, by every error of a failed or closed Store.
 	ErrOffline error = errcode.DiskOffline
 	// ErrDamaged reports a checksum failure in record headers, the index or the identity.
@@ -42,14 +39,8 @@ var (
 	// ErrNotFound reports an extent or shard that the Store does not hold.
 	ErrNotFound error = errcode.ShardNotFound
 	// ErrTrimmed reports a change log position that is no longer retained.
-	ErrTrimmed = errors.New("change log position is no longer retained")
+	ErrTrimmed = tablestore.ErrTrimmed
 )
-
-// Identity names the position of a disk in a cluster.
-type Identity struct {
-	ClusterID     string
-	Set, Position int
-}
 
 // Package versioned describes these types and flags.
 type (
@@ -67,11 +58,20 @@ const (
 	HasBody    = log.HasBody
 )
 
-// ShardRef names a shard for ReadShards.
-type ShardRef struct {
-	Key    string
-	Record Record
-}
+// The parts of a Store describe these types.
+type (
+	Identity     = volume.Identity
+	Cursor       = tablestore.Cursor
+	ShardRef     = tablestore.ShardRef
+	MeasureFunc  = tablestore.MeasureFunc
+	Totals       = tablestore.Totals
+	ExtentID     = shardstore.ExtentID
+	ExtentInfo   = shardstore.ExtentInfo
+	ExtentRead   = shardstore.ExtentRead
+	ExtentWriter = shardstore.ExtentWriter
+	NewShard     = shardstore.NewShard
+	WholeShard   = shardstore.WholeShard
+)
 
 // Priority is the scheduling class of a call.
 type Priority = scheduler.Class
@@ -85,23 +85,8 @@ const (
 	Scrub       = scheduler.Scrub
 )
 
-// Cursor is a change log position within the run (one Open of the Store) that reported it.
-type Cursor struct{ Run, Position uint64 }
-
 // Change describes one Put.
 type Change = versioned.Change
-
-// ExtentID names an extent.
-type ExtentID [16]byte
-
-// ExtentInfo describes this disk's shard of an extent.
-type ExtentInfo struct {
-	ID      ExtentID
-	Size    int64
-	Owner   []byte
-	Created time.Time
-	Fenced  bool
-}
 
 // Stats is a snapshot of a Store's gauges, and of its counters since Open.
 type Stats struct {

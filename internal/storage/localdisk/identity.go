@@ -11,6 +11,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 const unknownSet = -1
@@ -92,7 +93,7 @@ func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
 	}
 	sets := slices.Repeat([]int{unknownSet}, len(s.Paths))
 	for index, path := range s.Paths {
-		identity, err := disk.ReadIdentity(fs, path)
+		identity, err := volume.ReadIdentity(fs, path)
 		if errors.Is(err, disk.ErrUnformatted) {
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 // layoutWriteInterval lets a burst of epochs share one write, and spaces the attempts on a full disk.
@@ -25,12 +25,12 @@ func writeLayout(fs vfs.FS, path string, layout *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteLayout(fs, path, encoded)
+	return volume.WriteLayout(fs, path, encoded)
 }
 
 // loadLayout installs the layout of the disk at path, which must belong to this cluster, and returns its epoch.
 func (s Server) loadLayout(fs vfs.FS, path string) (epoch uint64, err error) {
-	encoded, err := disk.ReadLayout(fs, path)
+	encoded, err := volume.ReadLayout(fs, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return topology.InitialEpoch, nil
 	} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 const (
@@ -137,7 +138,7 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 }
 
 func (s *supervisor) usesFlash() bool {
-	directory, err := disk.ReadFlashDirectory(s.manager.options.Store.FS, s.path)
+	directory, err := volume.ReadFlashDirectory(s.manager.options.Store.FS, s.path)
 	return directory != "" || err != nil // The file exists, but is unreadable.
 }
 
@@ -150,7 +151,7 @@ func (s *supervisor) replaceFlash(ctx context.Context) error {
 }
 
 func (s *supervisor) readIdentity() (disk.Identity, error) {
-	identity, err := disk.ReadIdentity(s.manager.options.Store.FS, s.path)
+	identity, err := volume.ReadIdentity(s.manager.options.Store.FS, s.path)
 	if errors.Is(err, disk.ErrDamaged) {
 		err = errCorruptIdentity
 	}
@@ -169,7 +170,7 @@ func (s *supervisor) claimStoredIdentity() error {
 	if err := options.checkIdentity(identity); err != nil {
 		return err
 	}
-	diskID, err := disk.ReadID(options.Store.FS, s.path)
+	diskID, err := volume.ReadID(options.Store.FS, s.path)
 	if err != nil {
 		return err
 	}

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"skerry/internal/storage/volume"
 
-	"skerry/internal/storage/disk"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 var errSuspended = errors.New("it is closed for the last pass of `skerry disk copy`")
@@ -78,7 +78,7 @@ func (s Server) IsReplaced(fs vfs.FS) bool {
 
 func (s Server) countReplacedDisks(fs vfs.FS) (replacedCount, formattedCount int) {
 	for _, path := range s.Paths {
-		diskID, err := disk.ReadID(fs, path)
+		diskID, err := volume.ReadID(fs, path)
 		if err != nil {
 			continue
 		}

@@ -6,13 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/encryption"
+	"skerry/internal/storage/volume"
 )
 
 // ReadPlaintext decrypts the file at storedPath, on the disk in directory. Offsets are the same in both forms.
 func ReadPlaintext(fs vfs.FS, directory string, masterKeys [][]byte, storedPath string) ([]byte, error) {
-	decrypted, err := disk.DecryptFiles(fs, directory, masterKeys)
+	decrypted, err := volume.DecryptFiles(fs, directory, masterKeys)
 	if err != nil {
 		return nil, err
 	}

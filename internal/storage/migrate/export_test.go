@@ -1,0 +1,6 @@
+package migrate
+
+const (
+	ConversionPollInterval = conversionPollInterval
+	ConversionRetryDelay   = conversionRetryDelay
+)

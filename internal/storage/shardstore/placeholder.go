@@ -1,0 +1,31 @@
+package shardstore
+
+import (
+	"errors"
+	"time"
+
+	"skerry/internal/format"
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/log"
+	"skerry/internal/storage/scheduler"
+	"skerry/internal/storage/tablestore"
+)
+
+// PutPlaceholder is PutExtent for an empty shard of an upload, but never blocks: it does not look for
+// an earlier shard whose space it would have to free. So id must never have had a nonempty shard on
+// this disk. The entry shares a later commit. At format version 1 it returns errors.ErrUnsupported.
+func (s *Store) PutPlaceholder(id ExtentID, owner []byte) error {
+	if s.volume.FormatVersion() == format.Version1 {
+		return errors.ErrUnsupported
+	}
+	if len(owner) > MaxOwnerSize {
+		return log.NewSizeError("ownerSize", len(owner), MaxOwnerSize)
+	}
+	s.observeUpload(scheduler.Bulk)
+	stored := storedExtent{ExtentInfo: ExtentInfo{Owner: owner, Created: time.Now()}, placement: placedInLog}
+	put := log.NewPutEntry(log.ExtentTable, string(id[:]), versioned.Record{Flags: versioned.Marked, Header: stored.encodeHeader()}, nil)
+	return s.tables.Mutate(func(mutation tablestore.Mutation) error {
+		put.Version = mutation.GetNextVersion()
+		return mutation.Append(&put)
+	})
+}

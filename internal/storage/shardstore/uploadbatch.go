@@ -1,0 +1,51 @@
+package shardstore
+
+import (
+	"time"
+
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/scheduler"
+)
+
+// observeUpload notes the arrival of a whole shard, and returns how long it waits for others.
+func (s *Store) observeUpload(priority scheduler.Class) (flushDelay time.Duration) {
+	if priority != scheduler.Bulk || !s.volume.IsRotating() {
+		return 0
+	}
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cadence.ObserveArrival(now)
+	return s.cadence.ComputeFlushDelay(now)
+}
+
+// ObserveAwaitedPut implements tablestore.Options.ObserveAwaitedPut. It delays the commit of a record that belongs
+// to a batch of uploads. Any earlier commit includes the record, so a disk with small writes delays nothing.
+func (s *Store) ObserveAwaitedPut(flags versioned.Flags) (commitDelay time.Duration) {
+	if flags&versioned.HasExtents == 0 {
+		s.hasSmallWrites.Store(true)
+	}
+	if !isBatchedRecord(flags) || !s.log.CommitsToRotatingDisk() {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.cadence.ComputeCommitDelay(time.Now())
+}
+
+// isBatchedRecord selects the records of uploads, and the tombstones that garbage collection rewrites.
+func isBatchedRecord(flags versioned.Flags) bool {
+	const rewrittenTombstone = versioned.Tombstone | versioned.Essential
+	return flags&versioned.HasExtents != 0 || flags&rewrittenTombstone == rewrittenTombstone
+}
+
+// expectRewrites follows the quarantine of shardCount shards, whose records garbage collection rewrites next.
+func (s *Store) expectRewrites(shardCount int) {
+	const minBatchedRewrites = 8
+	if shardCount < minBatchedRewrites {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cadence.StartBatching(time.Now())
+}

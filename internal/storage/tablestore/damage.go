@@ -1,0 +1,154 @@
+package tablestore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"skerry/internal/base/clock"
+	"skerry/internal/format/errcode"
+	"skerry/internal/storage/log"
+	"skerry/internal/storage/scheduler"
+)
+
+const (
+	// maxLostKeys bounds the keys that wait for TakeLostKeys. A sweep finds the others.
+	maxLostKeys = 64 << 10
+	// Each compaction of a damaged segment scans the index.
+	minSalvageRetryDelay = 5 * time.Second
+	maxSalvageRetryDelay = 6 * time.Hour
+)
+
+// damagedSegment is a segment that compaction must replace. A read error or a wrong byte may be
+// transient, and on more than m disks at once, so the segment is deleted only when every shard in it
+// has been copied, repaired or superseded.
+type damagedSegment struct {
+	start uint64
+	// retryTime is zero until a compaction has listed the lost shards.
+	retryTime time.Time
+	backoff   clock.Backoff
+}
+
+// logDamage is the known damage that has not been repaired. Store.mutex protects it. It need not be
+// durable, because the next scan of the log finds the same damage.
+type logDamage struct {
+	segments []damagedSegment
+	lostKeys map[string]bool
+	// lostExtents have their shards in the log.
+	lostExtents []ExtentID
+}
+
+func (d *logDamage) findSegment(start uint64) *damagedSegment {
+	for index := range d.segments {
+		if d.segments[index].start == start {
+			return &d.segments[index]
+		}
+	}
+	return nil
+}
+
+func (d *logDamage) addSegment(start uint64) *damagedSegment {
+	if d.findSegment(start) == nil {
+		backoff := clock.Backoff{Min: minSalvageRetryDelay, Max: maxSalvageRetryDelay}
+		d.segments = append(d.segments, damagedSegment{start: start, backoff: backoff})
+	}
+	return d.findSegment(start)
+}
+
+func (d *logDamage) removeSegment(start uint64) {
+	d.segments = slices.DeleteFunc(d.segments, func(damaged damagedSegment) bool { return damaged.start == start })
+}
+
+// hasUnreportedKeys reports whether TakeLostKeys or TakeLostExtents will, or may, have a result for the known damage.
+func (d *logDamage) hasUnreportedKeys() bool {
+	hasUnexaminedSegment := slices.ContainsFunc(d.segments, func(damaged damagedSegment) bool { return damaged.retryTime.IsZero() })
+	return hasUnexaminedSegment || len(d.lostKeys) > 0 || len(d.lostExtents) > 0
+}
+
+// readLog is wal.Log.Read, and has a damaged segment replaced.
+func (s *Store) readLog(ctx context.Context, b []byte, position uint64, priority scheduler.Class) error {
+	err := s.log.Read(ctx, b, position, priority)
+	if errors.Is(err, errcode.ShardCorrupt) {
+		s.reportDamagedSegment(position)
+	}
+	return err
+}
+
+// reportDamagedSegment has the segment that contains position compacted.
+func (s *Store) reportDamagedSegment(position uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	damaged := s.log.FindSegment(position)
+	if damaged.Contains(position) && s.damage.findSegment(damaged.Start) == nil {
+		s.damage.addSegment(damaged.Start)
+		s.compactionSignal.Send()
+	}
+}
+
+// postponeCompaction gives the healer time to repair the lost shards of the segment at start.
+func (s *Store) postponeCompaction(start uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	damaged := s.damage.addSegment(start)
+	damaged.retryTime = time.Now().Add(damaged.backoff.NextDelay())
+}
+
+// listDamagedSegments returns those whose compaction is due.
+func (s *Store) listDamagedSegments() (due []log.Span) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, damaged := range s.damage.segments {
+		if !time.Now().Before(damaged.retryTime) {
+			due = append(due, s.log.FindSegment(damaged.start).Span)
+		}
+	}
+	return due
+}
+
+// reportLostShard notes that compaction cannot copy the shard of key from the segment at start.
+func (s *Store) reportLostShard(start uint64, t log.Table, key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t == log.RecordTable {
+		s.damage.addLostKey(key)
+		return
+	}
+	// An extent shard stays intact, and is not rewritten, if only its entry's header is damaged.
+	// Reporting it again would interrupt the state healthy at each retry.
+	damaged := s.damage.findSegment(start)
+	isRetry := damaged != nil && !damaged.retryTime.IsZero()
+	if !isRetry && len(s.damage.lostExtents) < maxLostKeys {
+		s.damage.lostExtents = append(s.damage.lostExtents, ExtentID([]byte(key)))
+	}
+}
+
+func (d *logDamage) addLostKey(key string) {
+	if d.lostKeys == nil {
+		d.lostKeys = map[string]bool{}
+	}
+	if len(d.lostKeys) < maxLostKeys {
+		d.lostKeys[key] = true
+	}
+}
+
+// TakeLostKeys returns, once each, the keys with a shard that compaction found corrupt or
+// unreadable. Any reader that meets damage in the log starts such a compaction. The records of these
+// keys are intact, and the caller restores their shards with Put. It does no I/O.
+func (s *Store) TakeLostKeys() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keys := slices.Sorted(maps.Keys(s.damage.lostKeys))
+	s.damage.lostKeys = nil
+	return keys
+}
+
+// TakeLostExtents is TakeLostKeys for extent shards. The caller verifies them before it repairs them.
+func (s *Store) TakeLostExtents() []ExtentID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := s.damage.lostExtents
+	s.damage.lostExtents = nil
+	return ids
+}

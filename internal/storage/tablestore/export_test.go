@@ -1,0 +1,40 @@
+package tablestore
+
+import (
+	"context"
+
+	"skerry/internal/storage/log"
+)
+
+const (
+	MaxLogScanSize           = maxLogScanSize
+	MaxPostponedIntervals    = maxPostponedIntervals
+	PostponedBacklogDivisor  = postponedBacklogDivisor
+	RecordsPerArchivedChange = recordsPerArchivedChange
+)
+
+func (s *Store) ReportDamagedSegment(position uint64) { s.reportDamagedSegment(position) }
+
+func (s *Store) PostponeCompaction(start uint64) { s.postponeCompaction(start) }
+
+func (s *Store) CompactSegment(bounds log.Span) error {
+	return (&compactor{store: s}).compactSegments([]log.Span{bounds})
+}
+
+func (s *Store) CompactIndex(ctx context.Context) error {
+	return s.index.DB.Compact(ctx, []byte{0}, []byte{0xff}, false)
+}
+
+func (s *Store) getSummary() summary {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.summary
+}
+
+func (s *Store) CountArchivedChanges() int64 { return s.getSummary().archivedChangeCount }
+
+func (s *Store) EncodeAccounts() []byte { return appendAccounts(nil, s.getSummary().accounts) }
+
+func (s *Store) GetFirstUncountedKey() string { return s.getSummary().accounts.nextKey }
+
+func (s *Store) GetOptions() Options { return s.options }

@@ -1,0 +1,265 @@
+package tablestore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/log"
+	"skerry/internal/storage/scheduler"
+	"skerry/internal/storage/volume"
+)
+
+// segmentCompaction makes one sealed segment obsolete.
+type segmentCompaction struct {
+	*compactor
+	source log.Span
+	// isOldest is set if no earlier segment outlives source.
+	isOldest bool
+	// damageEnd is the end of the last bytes of the source that are no valid entry, or 0.
+	damageEnd      uint64
+	lostShardCount int
+	// lookups caches records for frequently overwritten keys. A stale result is safe: it can only
+	// overstate what must be copied, and relocateRecord checks again.
+	lookups map[string][]versioned.Record
+	// batch holds the entries that wait for copyBatch, and batchSize their size in the log.
+	batch     []*log.Entry
+	batchSize int
+}
+
+// copyEntries returns errcode.ShardCorrupt if the source has live shards that could not be copied.
+func (c *segmentCompaction) copyEntries() error {
+	var copyErr error
+	scanErr := c.store.log.NewReader(context.Background(), scheduler.Maintenance).Scan(c.source, func(e *log.Entry) bool {
+		switch e.Kind {
+		case log.KindDamaged, log.KindTruncated:
+			c.damageEnd = e.Location.GetEnd()
+		case log.KindPadding:
+		default:
+			copyErr = c.addToBatch(e)
+		}
+		return copyErr == nil
+	})
+	if err := errors.Join(scanErr, copyErr); err != nil {
+		return err
+	}
+	if err := c.copyBatch(); err != nil {
+		return err
+	}
+	for t := log.Table(0); t < log.TableCount && c.damageEnd > 0; t++ {
+		if err := c.restoreRecords(t); err != nil {
+			return err
+		}
+	}
+	if c.lostShardCount > 0 {
+		return c.store.device.ReportCorruption(fmt.Errorf("lostShardCount=%d", c.lostShardCount))
+	}
+	if c.damageEnd > 0 {
+		c.reportDroppedEntries()
+	}
+	return nil
+}
+
+func (c *segmentCompaction) addToBatch(e *log.Entry) error {
+	cloned := *e
+	cloned.Header = bytes.Clone(e.Header)
+	cloned.Shard = bytes.Clone(e.Shard)
+	c.batch = append(c.batch, &cloned)
+	c.batchSize += int(e.Location.Size)
+	if c.batchSize < maxRelocationBatchSize && len(c.batch) < maxRelocationBatchCount {
+		return nil
+	}
+	return c.copyBatch()
+}
+
+// copyBatch visits the keys in order, so that it reads each block of the index once.
+func (c *segmentCompaction) copyBatch() error {
+	slices.SortFunc(c.batch, func(a, b *log.Entry) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), strings.Compare(a.Key, b.Key), cmp.Compare(a.Location.Position, b.Location.Position))
+	})
+	for _, e := range c.batch {
+		copyEntry := c.copyVersion
+		if e.Kind == log.KindRemove {
+			copyEntry = c.copyRemoval
+		}
+		startTime := time.Now()
+		if err := copyEntry(e); err != nil {
+			return err
+		}
+		c.store.paceIndexLookup(time.Since(startTime))
+	}
+	c.batch = nil
+	c.batchSize = 0
+	return nil
+}
+
+// paceIndexLookup delays background work after a lookup that needed a seek. The scheduler cannot tell
+// its reads from those of clients, so consecutive ones would saturate the disk.
+func (s *Store) paceIndexLookup(duration time.Duration) {
+	const minSeekDuration, pauseDuration = 4 * time.Millisecond, 60 * time.Millisecond
+	if duration >= minSeekDuration && !s.volume.Space.IsLow() && s.device.IsFileRotating(s.volume.ResolvePath(volume.IndexDirectory)) {
+		s.device.SleepWhileOnline(pauseDuration)
+	}
+}
+
+// restoreRecords calls restoreRecord for the records of t that are left in the source after its valid
+// entries were copied. Only the index knows their keys, and it is not ordered by position.
+func (c *segmentCompaction) restoreRecords(t log.Table) error {
+	var restoreErr error
+	scanErr := c.store.scanTable(t, "", "", func(key string, records []versioned.Record) (string, bool) {
+		for _, record := range records {
+			if restoreErr == nil && record.Location.Size > 0 && c.source.Contains(record.Location.Position) {
+				restoreErr = c.restoreRecord(t, key, record)
+			}
+		}
+		return "", restoreErr == nil
+	})
+	return errors.Join(scanErr, restoreErr)
+}
+
+// restoreRecord replaces the damaged entry of record from the index and from memory, or else reports
+// its shard as lost.
+func (c *segmentCompaction) restoreRecord(t log.Table, key string, record versioned.Record) error {
+	s := c.store
+	var shard []byte
+	if t == log.StateTable {
+		shard = s.State(key)
+	} else if record.ShardSize > 0 && record.Flags&versioned.NoShard == 0 {
+		c.lostShardCount++
+		s.reportLostShard(c.source.Start, t, key)
+		return nil
+	}
+	_, err := c.appendCopy(log.Entry{Table: t, Key: key, Shard: shard, ShardChecksum: xxh3.Hash(shard)}, record)
+	return err
+}
+
+// reportDroppedEntries handles the invalid bytes of the source. They may have held a change, or a
+// mark or removal whose effect only the index retains.
+func (c *segmentCompaction) reportDroppedEntries() {
+	s := c.store
+	s.device.CorruptCount.Add(1)
+	s.volume.Logger.Warn("compaction dropped damaged log entries", "position", c.source.Start)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.history.logIncomplete = true
+	s.history.changeFloor = max(s.history.changeFloor, min(c.damageEnd, s.changes.End))
+}
+
+// copyRemoval keeps a removal while an earlier segment may hold a version that it dropped.
+func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
+	if c.isOldest {
+		return nil
+	}
+	s, removal := c.store, log.NewVersionEntry(log.KindRemove, e.Table, e.Key, e.Version)
+	err := s.updateKey(e.Table, e.Key, func(records []versioned.Record) error {
+		switch {
+		case s.history.isDiscarded(e):
+			return nil
+		case len(records) > 0 && records[0].Version.Compare(e.Version) <= 0:
+			// A removed version was put again, and a copy of the removal would drop it.
+			s.history.logIncomplete = true
+			return nil
+		default:
+			return s.appendLocked(&removal, nil)
+		}
+	})
+	return errors.Join(err, c.limitUnsyncedSize(removal.Location))
+}
+
+// copyVersion handles a put or a mark of a version that the Store may still hold.
+func (c *segmentCompaction) copyVersion(e *log.Entry) error {
+	s := c.store
+	records, isCached := c.lookups[e.Key]
+	if !isCached || e.Table != log.RecordTable {
+		var err error
+		if records, err = s.getRecords(e.Table, e.Key); err != nil {
+			return err
+		}
+		if len(c.lookups) >= maxCachedLookups {
+			clear(c.lookups)
+		}
+		if e.Table == log.RecordTable {
+			c.lookups[e.Key] = records
+		}
+	}
+	index, found := findVersion(records, e.Version)
+	if !found {
+		return nil
+	}
+	if e.IsChange() {
+		s.mutex.Lock()
+		s.active.archivedChanges = append(s.active.archivedChanges, newLoggedChange(e))
+		s.mutex.Unlock()
+	}
+	for held := &records[index]; c.dependsOnSource(held); {
+		current, err := c.relocateRecord(e, *held)
+		if err != nil {
+			return err
+		}
+		*held = current
+	}
+	return nil
+}
+
+// dependsOnSource reports whether the source holds record, or may hold its only mark.
+func (c *segmentCompaction) dependsOnSource(record *versioned.Record) bool {
+	return record.Location.Size > 0 &&
+		(c.source.Contains(record.Location.Position) || record.Flags&versioned.Marked != 0 && !record.Location.HasMark)
+}
+
+// relocateRecord copies held, a version of e's key. It returns the current record of that version, or
+// the zero Record if nothing is left to copy.
+func (c *segmentCompaction) relocateRecord(e *log.Entry, held versioned.Record) (versioned.Record, error) {
+	s := c.store
+	stored := *e
+	isValid := true
+	if held.Location != e.Location {
+		data := make([]byte, held.Location.Size)
+		err := s.readLog(context.Background(), data, held.Location.Position, scheduler.Maintenance)
+		if device.IgnoreNotFound(err) != nil && !errors.Is(err, errcode.ShardCorrupt) {
+			return versioned.Record{}, err
+		}
+		stored, isValid = log.DecodeEntry(data, held.Location.Position, s.volume.Salt())
+	}
+	switch {
+	case isValid && stored.IsShardValid():
+		return c.appendCopy(stored, held)
+	case c.source.Contains(held.Location.Position):
+		return versioned.Record{}, c.restoreRecord(e.Table, e.Key, held)
+	default:
+		s.reportDamagedSegment(held.Location.Position)
+		mark := log.NewVersionEntry(log.KindMark, e.Table, e.Key, held.Version)
+		return versioned.Record{}, s.updateKey(e.Table, e.Key, func([]versioned.Record) error { return s.appendLocked(&mark, nil) })
+	}
+}
+
+// appendCopy appends copied as the new entry of expected, unless that record has moved. It returns
+// the current record of the version, or the zero Record if the Store no longer holds it.
+func (c *segmentCompaction) appendCopy(copied log.Entry, expected versioned.Record) (current versioned.Record, err error) {
+	s := c.store
+	err = s.updateKey(copied.Table, copied.Key, func(records []versioned.Record) error {
+		index, found := findVersion(records, expected.Version)
+		if !found {
+			return nil
+		}
+		copied.Operation = log.Operation{Record: records[index], Kind: log.KindRelocate}
+		if copied.Location == expected.Location {
+			if err := s.appendLocked(&copied, nil); err != nil {
+				return err
+			}
+		}
+		current = copied.Record
+		return nil
+	})
+	return current, errors.Join(err, c.limitUnsyncedSize(current.Location))
+}

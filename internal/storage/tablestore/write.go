@@ -1,0 +1,155 @@
+package tablestore
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/log"
+)
+
+const (
+	// maxCheckpointBacklog bounds the overlay, in multiples of the checkpoint thresholds.
+	maxCheckpointBacklog = 4
+	// BusyRetryDelay is the pause before a mutation is repeated after errcode.DiskBusy.
+	BusyRetryDelay = 5 * time.Millisecond
+)
+
+// Put adds a version of key, unless a newer marked version exists. Repeating a version replaces
+// its shard and keeps its mark, except that a NoShard record replaces nothing. A Marked version
+// drops older ones. Put returns the change log position just after its entry.
+//
+// Like Mark, Remove and SetState, Put never blocks, copies its arguments and is visible on return.
+// Mutations become durable in call order. Unless Put returns an error, done (optional) runs once
+// on another goroutine, after fsync or after the disk has failed. It must not block.
+// Without done, the entry shares a later fsync.
+func (s *Store) Put(key string, record versioned.Record, shard []byte, done func(error)) (position uint64, err error) {
+	if len(shard) > MaxShardSize {
+		return 0, log.NewSizeError("shardSize", len(shard), MaxShardSize)
+	}
+	if len(record.Header) > log.MaxHeaderSize {
+		return 0, log.NewSizeError("headerSize", len(record.Header), log.MaxHeaderSize)
+	}
+	record.Header = bytes.Clone(record.Header)
+	put := log.NewPutEntry(log.RecordTable, key, record, shard)
+
+	if err := s.appendChange(&put, done); err != nil {
+		return 0, err
+	}
+	if done != nil {
+		s.log.RequestCommit(s.options.ObserveAwaitedPut(record.Flags))
+	}
+	return put.Location.GetEnd(), nil
+}
+
+func (s *Store) appendChange(put *log.Entry, done func(error)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.appendLocked(put, done); err != nil {
+		return err
+	}
+	s.changes.add(newLoggedChange(put))
+	return nil
+}
+
+// Mark sets the Marked flag of version and drops older versions. It has no effect unless the
+// Store holds version. It shares a later fsync.
+func (s *Store) Mark(key string, version versioned.Version) error {
+	return s.appendLazily(log.NewVersionEntry(log.KindMark, log.RecordTable, key, version))
+}
+
+// Remove drops the versions of key up to and including upTo. It shares a later fsync.
+func (s *Store) Remove(key string, upTo versioned.Version) error {
+	return s.appendLazily(log.NewVersionEntry(log.KindRemove, log.RecordTable, key, upTo))
+}
+
+// DiscardRecords durably drops every record. It keeps state values and extents.
+func (s *Store) DiscardRecords() error {
+	return s.requestCheckpoint(checkpointRequest{discardsRecords: true})
+}
+
+func (s *Store) appendLazily(e log.Entry) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.appendLocked(&e, nil)
+}
+
+// appendLocked adds e to the log and the overlay, which retains e.Header.
+func (s *Store) appendLocked(e *log.Entry, done func(error)) error {
+	if err := s.admitLocked(e); err != nil {
+		return err
+	}
+	if err := s.log.Append(e, done); err != nil {
+		return err
+	}
+	s.active.add(e, s.options.DescribeExtent)
+	if s.hasBacklogLocked(1) {
+		s.checkpointSignal.Send()
+	}
+	return nil
+}
+
+func (s *Store) admitLocked(e *log.Entry) error {
+	if err := s.device.GetError(); err != nil {
+		return err
+	}
+	if len(e.Key) > log.MaxKeySize {
+		return log.NewSizeError("keySize", len(e.Key), log.MaxKeySize)
+	}
+	// Entries that free space or keep the replica voting may use the reserve and longer queues.
+	// That includes records with extents, which garbage collection rewrites before it frees any.
+	isEssential := e.Kind != log.KindPut || e.Table == log.StateTable || e.Flags&(versioned.Tombstone|versioned.HasExtents|versioned.Essential) != 0
+	e.Flags &^= versioned.Essential
+	scale := 1
+	if isEssential {
+		scale = 2
+	}
+	if s.log.GetPendingSize() >= int64(scale)*s.options.MaxPendingBytes || s.hasBacklogLocked(scale*maxCheckpointBacklog) {
+		s.log.RequestCommit(0)
+		return errcode.DiskBusy
+	}
+	return s.volume.AllocateLogSpace(e.GetMaxSize(), isEssential)
+}
+
+// hasBacklogLocked reports whether the active overlay has reached factor checkpoint thresholds.
+func (s *Store) hasBacklogLocked(factor int) bool {
+	return s.active.keyCount >= factor*s.options.CheckpointKeyCount ||
+		int64(s.log.GetEnd()-s.activeStart) >= int64(factor)*s.options.CheckpointBytes
+}
+
+// getNextVersionLocked returns a version above all that it returned for earlier entries.
+func (s *Store) getNextVersionLocked() versioned.Version {
+	return versioned.Version{Token: s.log.GetEnd()}
+}
+
+// updateKey calls update with s.mutex held and with the current records of key. It repeats the
+// call while update returns errcode.DiskBusy.
+func (s *Store) updateKey(t log.Table, key string, update func(records []versioned.Record) error) error {
+	for {
+		err := s.tryUpdateKey(t, key, update)
+		if !errors.Is(err, errcode.DiskBusy) {
+			return err
+		}
+		time.Sleep(BusyRetryDelay)
+	}
+}
+
+func (s *Store) tryUpdateKey(t log.Table, key string, update func(records []versioned.Record) error) error {
+	v, err := s.acquireView()
+	if err != nil {
+		return err
+	}
+	defer v.Release()
+	records, err := v.getIndexed(t, key)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if v.active != s.active {
+		return errcode.DiskBusy
+	}
+	return update(v.applyOverlaysLocked(t, key, records))
+}

@@ -1,0 +1,78 @@
+package volume
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/format"
+	"skerry/internal/storage/device"
+	"skerry/internal/storage/encryption"
+)
+
+// Format creates a disk in directory, for a cluster whose active format is version. The directory must
+// hold neither an identity nor foreign files. Format deletes the log, index and extents of a previous
+// disk, and calls createFiles before it writes the identity.
+//
+// Unless masterKey is nil, the disk is encrypted under it.
+// Such a disk has at least format.Version2, even if its server has not learned the cluster's version yet.
+func Format(fs vfs.FS, directory string, identity Identity, version format.Version, masterKey []byte, createFiles func() error) error {
+	content := identityContent{
+		label:    label{Identity: identity, salt: rand.Uint64()},
+		versions: format.Versions{Disk: version, Cluster: version},
+	}
+	if masterKey != nil {
+		wrappedKeys, err := encryption.WrapKeys(masterKey, [][]byte{encryption.GenerateDataKey()})
+		if err != nil {
+			return err
+		}
+		content.wrappedKeys = string(wrappedKeys)
+		content.keyDiskID = content.getDiskID()
+		content.versions.Disk = max(version, format.Version2)
+	}
+	if err := formatDirectory(fs, directory, content, createFiles); err != nil {
+		return fmt.Errorf("format directory=%q: %w", directory, err)
+	}
+	return nil
+}
+
+func formatDirectory(fs vfs.FS, directory string, content identityContent, createFiles func() error) error {
+	if err := content.versions.Validate(); err != nil {
+		return err
+	}
+	if err := checkUnformatted(fs, directory); err != nil {
+		return err
+	}
+	subdirectories := listSubdirectories(fs, directory)
+	for _, path := range subdirectories {
+		if err := fs.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	if err := CreateDirectories(fs, subdirectories...); err != nil {
+		return err
+	}
+	if err := createFiles(); err != nil {
+		return err
+	}
+	path := fs.PathJoin(directory, identityFile)
+	return replaceFile(fs, path, path+TemporarySuffix, content.encode())
+}
+
+// checkUnformatted returns an error if directory holds an identity or foreign files.
+func checkUnformatted(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	if device.IgnoreNotExist(err) != nil {
+		return err
+	}
+	for _, name := range names {
+		switch name {
+		case LogDirectory, IndexDirectory, ExtentDirectory, identityFile + TemporarySuffix, "lost+found":
+		default:
+			return fmt.Errorf("directory is not empty: name=%q: %w", name, os.ErrExist)
+		}
+	}
+	return nil
+}
