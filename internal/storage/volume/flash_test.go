@@ -123,12 +123,22 @@ func TestAcceptedLossOfFlashKeepsMovedSegmentsAndDropsState(t *testing.T) {
 		f.PutKeys(200, 1)
 		testdisk.WaitForMaintenance()
 		require.NoError(t, f.PutKey(200, 1))
+		// Compaction may have copied any key back to flash.
+		var movedIndexes []int
+		for index := range 200 {
+			if !f.Volume.IsOnFlash(f.Log.FindSegment(f.GetRecord(index).Location.Position).Path) {
+				movedIndexes = append(movedIndexes, index)
+			}
+		}
+		require.Greater(t, len(movedIndexes), 100)
 		head := f.Head()
 		f.Options.AcceptsFlashLoss = true
 		f.OpenImageWithout(f.Volume.GetFlashDirectory())
 		f.Options.AcceptsFlashLoss = false
 		for range 2 {
-			f.RequireKeys(100, 1)
+			for _, index := range movedIndexes {
+				f.RequireKey(index, 1)
+			}
 			require.Nil(t, f.State("cursor"))
 			require.Nil(t, f.State("epoch"))
 			_, isResolved := f.Resolve(head)

@@ -57,11 +57,17 @@ func (f *Fixture) GetRecord(index int) disk.Record {
 	return records[0]
 }
 
+// RequireKey checks the shard that PutKey has written.
+func (f *Fixture) RequireKey(index, token int) {
+	shard, err := f.ReadShard(f.T.Context(), FormatKey(index), f.GetRecord(index), disk.Client)
+	require.NoError(f.T, err)
+	require.Equal(f.T, GenerateShard(index, token), shard)
+}
+
+// RequireKeys checks the shards that PutKeys has written.
 func (f *Fixture) RequireKeys(keyCount, token int) {
 	for index := range keyCount {
-		shard, err := f.ReadShard(f.T.Context(), FormatKey(index), f.GetRecord(index), disk.Client)
-		require.NoError(f.T, err)
-		require.Equal(f.T, GenerateShard(index, token), shard)
+		f.RequireKey(index, token)
 	}
 }
 
