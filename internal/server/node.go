@@ -138,7 +138,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Layout.AddPreparer(func(layout *topology.Topology) { n.Transport.SetServers(layout.Servers) })
+	n.Layout.AddPreparer(n.Transport.SetLayout)
 	n.Layout.AddPreparer(func(layout *topology.Topology) { n.Pacer.SetHasMoves(len(layout.Moves) > 0) })
 	n.Upgrade.InformPeers = n.Transport.RenewHandshakes
 	if err := n.createServices(cluster, options.Logger); err != nil {

@@ -47,6 +47,8 @@ func collectExtents(e emitter, stats extentclient.Stats, fetched fetch.Stats, se
 
 func collectPeer(e emitter, stats transport.PeerStats) {
 	e.emitBoolean("skerry_peer_responsive", stats.Responsive, "1 if the peer is connected and answers in time.")
+	e.emitGauge("skerry_peer_health", float64(stats.Health), "0 healthy, 1 busy, 2 stalled, 3 stuttering, 4 slow, 5 silent, 6 disconnected.")
+	e.emitCounter("skerry_peer_unresponsive_total", stats.UnresponsiveCount, "Times that the peer stopped being responsive.")
 	e.emitGauge("skerry_peer_holder_share_ratio", stats.HolderShare, "Fraction of its keys that the peer gets; below 1 after an outage or overload.")
 	e.emitGauge("skerry_peer_round_trip_seconds", stats.RoundTrip.Seconds(), "Moving average of the round trip of a ping.")
 	e.emitCounter("skerry_peer_connections_total", stats.ConnectCount, "Connections established.")

@@ -3,7 +3,6 @@ package health
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -26,7 +25,6 @@ type Connection struct {
 	detector *Detector
 	peer     *peerState
 	link     Link
-	isSilent atomic.Bool
 
 	mutex sync.Mutex // guards probe
 	probe probe
@@ -61,7 +59,7 @@ func (c *Connection) RecordPong(sentAt, now time.Duration) {
 // RecordLoad accounts for an announcement of the peer.
 func (c *Connection) RecordLoad(load Load) {
 	c.peer.setLoad(load, c.detector.stalls.Now())
-	c.detector.classifyUptime(c.peer, load.uptime)
+	c.peer.classifyUptime(load.uptime)
 }
 
 // advanceTick updates the peer's health, and sends a ping if one is due.
@@ -70,16 +68,15 @@ func (c *Connection) advanceTick(medianRoundTrip time.Duration) {
 	if isPingDue {
 		c.link.RequestWrite()
 	}
-	if health == healthDead {
+	if health == Disconnected {
 		c.link.Close(fmt.Errorf("ping unanswered for %v", disconnectTimeout))
 	}
-	c.isSilent.Store(health == healthSilent)
-	if c.peer.setResponsive(c, health == healthResponsive) {
+	if c.peer.setState(c, health) {
 		c.detector.logger.Info("peer health changed", "peer", c.peer.index, "health", health, "round_trip", c.detector.RoundTrip(c.peer.index))
 	}
 }
 
-func (c *Connection) advanceProbe(hasPendingCalls, hasReceived bool, medianRoundTrip time.Duration) (health peerHealth, isPingDue bool) {
+func (c *Connection) advanceProbe(hasPendingCalls, hasReceived bool, medianRoundTrip time.Duration) (health State, isPingDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.probe.probePendingCalls(hasPendingCalls)

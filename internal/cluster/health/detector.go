@@ -26,38 +26,49 @@ type Detector struct {
 	stalls *stall.Monitor
 	logger *slog.Logger
 	peers  atomic.Pointer[[]*peerState] // by server index
+	groups atomic.Pointer[[]*group]
 
 	lastIsolatedAt   atomic.Int64 // by stalls; when at most half of the servers were last connected
-	medianUptime     atomic.Int64 // of all servers, at the latest tick
 	typicalRoundTrip atomic.Int64
 	overload         overloadDetector
 }
 
-// NewDetector returns the Detector of the server with index self. SetServers must be called next.
+// NewDetector returns the Detector of the server with index self. SetLayout must be called next.
 func NewDetector(self int, stalls *stall.Monitor, logger *slog.Logger) *Detector {
 	d := &Detector{self: self, stalls: stalls, logger: logger}
 	d.peers.Store(new([]*peerState))
 	return d
 }
 
-// SetServers adopts the servers of a layout. Calls must not be concurrent.
-func (d *Detector) SetServers(servers []topology.Server) {
+// SetLayout adopts the servers and groups of layout. Calls must not be concurrent.
+func (d *Detector) SetLayout(layout *topology.Topology) {
 	peers := slices.Clone(d.listPeers())
-	for index, server := range servers {
-		if index == len(peers) {
-			peers = append(peers, &peerState{index: index})
-			peers[index].isResponsive.Store(index == d.self)
+	for index := len(peers); index < len(layout.Servers); index++ {
+		peers = append(peers, &peerState{index: index})
+		if index != d.self {
+			peers[index].state.Store(int32(Disconnected))
 		}
-		peers[index].isServing.Store(server.State.IsServing())
+	}
+	var groups []*group
+	for _, members := range layout.ListGroups() {
+		g := &group{}
+		for _, index := range members {
+			g.members = append(g.members, peers[index])
+		}
+		for _, peer := range g.members {
+			peer.isServing.Store(layout.Servers[peer.index].State.IsServing())
+			peer.group.Store(g)
+		}
+		groups = append(groups, g)
 	}
 	d.peers.Store(&peers)
+	d.groups.Store(&groups)
 }
 
 // Run evaluates all peers once per tickInterval, until ctx ends.
 func (d *Detector) Run(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	roundTrips := make([]time.Duration, 0, len(d.listPeers()))
 	for {
 		select {
 		case <-ctx.Done():
@@ -65,30 +76,31 @@ func (d *Detector) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		d.stalls.Now() // The absence of these readings is a stall.
-		median := d.computeMedianRoundTrip(roundTrips)
-		d.updateOverload(median, roundTrips)
-		d.updateSlowStart()
-		for _, peer := range d.listPeers() {
-			if connection := peer.connection.Load(); connection != nil {
-				connection.advanceTick(median)
-			}
+		d.updateOverload()
+		d.updateIsolation()
+		for _, g := range *d.groups.Load() {
+			d.updateSlowStart(g)
+			g.advanceProbes()
 		}
 	}
 }
 
-// computeMedianRoundTrip returns the lower median over the connected peers.
-func (d *Detector) computeMedianRoundTrip(scratch []time.Duration) time.Duration {
-	for index, peer := range d.listPeers() {
-		if peer.isConnected() {
-			scratch = append(scratch, d.RoundTrip(index))
-		}
+// GetState returns the health of peer.
+func (d *Detector) GetState(peer int) State {
+	state := d.getPeer(peer).getState()
+	if d.SlowStartShare(peer) < FullShare {
+		return max(state, Busy)
 	}
-	return computeLowerMedian(scratch)
+	return state
 }
 
-// IsResponsive reports whether peer is connected, answers pings, and is not far
-// slower than the median peer. It is a routing hint and costs one atomic load.
-func (d *Detector) IsResponsive(peer int) bool { return d.getPeer(peer).isResponsive.Load() }
+// IsResponsive is GetState(peer).IsResponsive(), without reading a clock.
+func (d *Detector) IsResponsive(peer int) bool { return d.getPeer(peer).getState().IsResponsive() }
+
+// CountUnresponsive returns how often peer has stopped being responsive.
+func (d *Detector) CountUnresponsive(peer int) uint64 {
+	return d.getPeer(peer).unresponsiveCount.Load()
+}
 
 // WatchUnresponsive returns a channel that is closed when IsResponsive(peer) next becomes false.
 func (d *Detector) WatchUnresponsive(peer int) <-chan struct{} {
@@ -96,12 +108,9 @@ func (d *Detector) WatchUnresponsive(peer int) <-chan struct{} {
 }
 
 // IsSilent reports whether peer is disconnected or leaves pings unanswered. A slow peer is unresponsive, but not silent.
-func (d *Detector) IsSilent(peer int) bool {
-	connection := d.getPeer(peer).connection.Load()
-	return peer != d.self && (connection == nil || connection.isSilent.Load())
-}
+func (d *Detector) IsSilent(peer int) bool { return d.getPeer(peer).getState() >= Silent }
 
-// IsStuttering reports whether peer has stalled repeatedly in the last seconds.
+// IsStuttering reports whether peer has stalled repeatedly in the last seconds, even if it is Silent now.
 func (d *Detector) IsStuttering(peer int) bool {
 	connection := d.getPeer(peer).connection.Load()
 	return connection != nil && connection.isStuttering()

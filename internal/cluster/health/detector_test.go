@@ -141,3 +141,16 @@ func TestServersAgreeOnTheShareAfterAnOverload(t *testing.T) {
 		require.InDelta(t, 1, c.Servers[0].PeerStats()[1].HolderShare, 0)
 	})
 }
+
+func TestPeerThatSendsDataIsNotStalledHoweverLateItsPongs(t *testing.T) {
+	testmesh.Run(t, 4, func(t *testing.T, c *testmesh.Mesh) {
+		c.Network.SetLink(c.Addresses[0], c.Addresses[1], memnet.Link{Delay: 600 * time.Millisecond})
+		for range 500 {
+			c.Servers[1].Notify(0, transport.Small, testmesh.MethodDiscard)
+			time.Sleep(10 * time.Millisecond)
+			require.Contains(t, []health.State{health.Healthy, health.Slow}, c.Servers[0].Health().GetState(1))
+		}
+		require.Equal(t, health.Slow, c.Servers[0].Health().GetState(1))
+		require.EqualValues(t, 1, c.Servers[0].PeerStats()[1].UnresponsiveCount)
+	})
+}

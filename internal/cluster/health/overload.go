@@ -1,13 +1,12 @@
 package health
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 )
 
 // A server that lacks CPU time delays all its messages, long before a peer would call it slow.
-// It recognizes that by comparing its median round trip with those that its peers announce, and
+// It recognizes that by comparing its median round trip with those that its group announces, and
 // then announces an uptime of 0, which moves its keys to other holders. Only the server itself
 // decides, because gateways that disagreed about a holder would compete for its locks.
 // See journal/overloaded-holders.md.
@@ -22,7 +21,7 @@ const (
 	overloadScore = excessWeight * int(time.Second/tickInterval)
 	// sheddingDuration is long, because the round trip may be normal only thanks to the shedding.
 	sheddingDuration = 30 * time.Second
-	// At most 1/maxSheddingDivisor of the servers shed their keys, so that the others can carry them.
+	// At most 1/maxSheddingDivisor of a group's servers shed their keys, so that the others can carry them.
 	maxSheddingDivisor = 4
 )
 
@@ -34,8 +33,8 @@ type overloadDetector struct {
 	sheddingEnd     atomic.Int64 // by Detector.stalls
 }
 
-// clusterLoad summarizes the latest Load of the connected peers.
-type clusterLoad struct {
+// loadSummary summarizes the latest Load of several connected peers.
+type loadSummary struct {
 	typicalRoundTrip time.Duration // median of their median round trips
 	peerCount        int
 	sheddingCount    int
@@ -46,7 +45,7 @@ func (d *overloadDetector) isShedding(now time.Duration) bool {
 }
 
 // advanceTick accounts for one tickInterval, and reports whether shedding starts.
-func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load clusterLoad) (startsShedding bool) {
+func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load loadSummary) (startsShedding bool) {
 	d.medianRoundTrip.Store(int64(medianRoundTrip))
 	limit := load.typicalRoundTrip*time.Duration(overloadPercent)/100 + overloadMargin
 	if medianRoundTrip > limit {
@@ -64,9 +63,10 @@ func (d *overloadDetector) advanceTick(now, medianRoundTrip time.Duration, load 
 }
 
 // updateOverload runs at each tick.
-func (d *Detector) updateOverload(medianRoundTrip time.Duration, scratch []time.Duration) {
-	load := d.measureClusterLoad(scratch)
-	d.typicalRoundTrip.Store(int64(load.typicalRoundTrip))
+func (d *Detector) updateOverload() {
+	medianRoundTrip := computeMedianRoundTrip(d.listPeers())
+	d.typicalRoundTrip.Store(int64(summarizeLoad(d.listPeers()).typicalRoundTrip))
+	load := summarizeLoad(d.getPeer(d.self).group.Load().members)
 	if !d.overload.advanceTick(d.stalls.Now(), medianRoundTrip, load) {
 		return
 	}
@@ -79,8 +79,9 @@ func (d *Detector) updateOverload(medianRoundTrip time.Duration, scratch []time.
 	}
 }
 
-func (d *Detector) measureClusterLoad(roundTrips []time.Duration) (load clusterLoad) {
-	for _, peer := range d.listPeers() {
+func summarizeLoad(peers []*peerState) (load loadSummary) {
+	roundTrips := make([]time.Duration, 0, len(peers))
+	for _, peer := range peers {
 		if !peer.isConnected() {
 			continue
 		}
@@ -93,15 +94,6 @@ func (d *Detector) measureClusterLoad(roundTrips []time.Duration) (load clusterL
 	load.peerCount = len(roundTrips)
 	load.typicalRoundTrip = computeLowerMedian(roundTrips)
 	return load
-}
-
-// computeLowerMedian sorts durations. It returns 0 if there are none.
-func computeLowerMedian(durations []time.Duration) time.Duration {
-	if len(durations) == 0 {
-		return 0
-	}
-	slices.Sort(durations)
-	return durations[(len(durations)-1)/2]
 }
 
 // MedianRoundTrip returns the median of the round trips to the connected peers.

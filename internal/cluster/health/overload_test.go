@@ -24,7 +24,7 @@ func TestOverloadDetector(t *testing.T) {
 		"too few servers remain": {excessiveTickCount: 60, peerCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			load := clusterLoad{typicalRoundTrip: 5 * time.Millisecond, peerCount: test.peerCount, sheddingCount: test.sheddingCount}
+			load := loadSummary{typicalRoundTrip: 5 * time.Millisecond, peerCount: test.peerCount, sheddingCount: test.sheddingCount}
 			var detector overloadDetector
 			startCount := 0
 			for tick := range 2000 {

@@ -10,17 +10,20 @@ import (
 type peerState struct {
 	index         int
 	isServing     atomic.Bool // by the newest layout
+	group         atomic.Pointer[group]
+	groupUptime   atomic.Int64 // median of the group, at the latest tick
 	isInSlowStart atomic.Bool
 	roundTrip     atomic.Int64
 
 	// mutex guards the following fields. The atomic ones may be read without it.
-	mutex          sync.Mutex
-	connection     atomic.Pointer[Connection] // nil while disconnected, and for this server
-	isResponsive   atomic.Bool
-	onUnresponsive chan struct{} // nil without watchers
-	processID      uint64        // of the process that announced load
-	load           Load
-	loadReceivedAt time.Duration // by Detector.stalls
+	mutex             sync.Mutex
+	connection        atomic.Pointer[Connection] // nil while disconnected, and for this server
+	state             atomic.Int32               // the State that the pings show, which is never Busy
+	unresponsiveCount atomic.Uint64
+	onUnresponsive    chan struct{} // nil without watchers
+	processID         uint64        // of the process that announced load
+	load              Load
+	loadReceivedAt    time.Duration // by Detector.stalls
 }
 
 func (p *peerState) isConnected() bool { return p.connection.Load() != nil }
@@ -33,33 +36,39 @@ func (p *peerState) attachConnection(connection *Connection, processID uint64) {
 		p.load = Load{}
 	}
 	p.connection.Store(connection)
-	p.setResponsiveLocked(true)
+	p.setStateLocked(Healthy)
 }
 
 func (p *peerState) detachConnection() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.setResponsiveLocked(false)
+	p.setStateLocked(Disconnected)
 	p.connection.Store(nil)
 }
 
-// setResponsive reports whether it changed the state. It ignores a connection that has been detached.
-func (p *peerState) setResponsive(connection *Connection, isResponsive bool) bool {
+func (p *peerState) getState() State { return State(p.state.Load()) }
+
+// setState reports whether the peer's responsiveness has changed. It ignores a connection that has been detached.
+func (p *peerState) setState(connection *Connection, state State) (hasChanged bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connection.Load() != connection {
 		return false
 	}
-	return p.setResponsiveLocked(isResponsive)
+	return p.setStateLocked(state)
 }
 
-func (p *peerState) setResponsiveLocked(isResponsive bool) (hasChanged bool) {
-	hasChanged = p.isResponsive.Swap(isResponsive) != isResponsive
-	if !isResponsive && p.onUnresponsive != nil {
+func (p *peerState) setStateLocked(state State) (hasChanged bool) {
+	wasResponsive := p.getState().IsResponsive()
+	p.state.Store(int32(state))
+	if wasResponsive && !state.IsResponsive() {
+		p.unresponsiveCount.Add(1)
+	}
+	if !state.IsResponsive() && p.onUnresponsive != nil {
 		close(p.onUnresponsive)
 		p.onUnresponsive = nil
 	}
-	return hasChanged
+	return wasResponsive != state.IsResponsive()
 }
 
 func (p *peerState) watchUnresponsive() <-chan struct{} {

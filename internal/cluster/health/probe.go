@@ -18,7 +18,7 @@ const (
 	disconnectTimeout = 5 * time.Second
 
 	// A peer is slow after its round trip has exceeded slowMargin plus slowFactor
-	// times the median for slowDuration, and until it falls below 3/4 of that.
+	// times its group's median for slowDuration, and until it falls below 3/4 of that.
 	slowFactor   = 4
 	slowMargin   = 50 * time.Millisecond
 	slowDuration = 500 * time.Millisecond
@@ -30,17 +30,6 @@ const (
 	stallMemory       = 3 * time.Second
 	// smoothingDivisor is the inverse weight of a new round-trip sample.
 	smoothingDivisor = 4
-)
-
-type peerHealth string
-
-const (
-	healthResponsive peerHealth = "responsive"
-	healthSlow       peerHealth = "slow"
-	healthStuttering peerHealth = "stuttering"
-	healthStalled    peerHealth = "stalled"
-	healthSilent     peerHealth = "silent"
-	healthDead       peerHealth = "dead"
 )
 
 type pingState uint8
@@ -110,7 +99,7 @@ func (p *probe) recordPong(sample, now time.Duration) {
 
 // advanceTick accounts for one tickInterval. received states whether any bytes
 // arrived during it.
-func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHealth {
+func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) State {
 	p.stateAge += tickInterval
 	p.silenceAge += tickInterval
 	if received || p.state == pingAnswered {
@@ -119,7 +108,7 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 	limit := slowMargin + slowFactor*medianRoundTrip
 	if p.state != pingAnswered {
 		if p.stateAge >= disconnectTimeout {
-			return healthDead
+			return Disconnected
 		}
 		if p.silenceAge >= max(silenceTimeout, limit) || p.stateAge >= max(pongTimeout, limit) {
 			p.missingPongCount = recoveryPongCount
@@ -144,15 +133,15 @@ func (p *probe) advanceTick(received bool, medianRoundTrip time.Duration) peerHe
 	}
 	switch {
 	case p.missingPongCount > 0:
-		return healthSilent
+		return Silent
 	case p.slowAge >= slowDuration:
-		return healthSlow
+		return Slow
 	case p.stallCount >= stutterStallCount:
-		return healthStuttering
+		return Stuttering
 	case isStalled && p.silenceAge >= stallTimeout && p.stateAge > stallTimeout: // The first tick began before the ping.
-		return healthStalled
+		return Stalled
 	default:
-		return healthResponsive
+		return Healthy
 	}
 }
 

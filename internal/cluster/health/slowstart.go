@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -44,37 +43,53 @@ func (d *Detector) getPeerUptime(peer *peerState) time.Duration {
 	return load.uptime + age
 }
 
-// updateSlowStart runs at each tick.
-func (d *Detector) updateSlowStart() {
-	now := d.stalls.Now()
-	peers := d.listPeers()
-	uptimes := make([]time.Duration, len(peers))
-	// Servers that have not joined yet or are retired may be switched off without an outage.
-	var countedIndexes []int
-	connectedCount := 0
-	for index, peer := range peers {
-		uptimes[index] = d.getPeerUptime(peer)
-		isConnected := index == d.self || peer.isConnected()
-		if isConnected {
-			connectedCount++
+// isReachable reports whether peer is connected, or is this server.
+func (d *Detector) isReachable(peer *peerState) bool {
+	return peer.index == d.self || peer.isConnected()
+}
+
+// isExpected is false for a server that has not joined yet or is retired, which may be switched off without an outage.
+func (d *Detector) isExpected(peer *peerState) bool {
+	return d.isReachable(peer) || peer.isServing.Load()
+}
+
+// updateIsolation runs at each tick.
+func (d *Detector) updateIsolation() {
+	var reachableCount, expectedCount int
+	for _, peer := range d.listPeers() {
+		if d.isReachable(peer) {
+			reachableCount++
 		}
-		if isConnected || peer.isServing.Load() {
-			countedIndexes = append(countedIndexes, index)
+		if d.isExpected(peer) {
+			expectedCount++
 		}
 	}
-	if 2*connectedCount <= len(countedIndexes) {
-		d.lastIsolatedAt.Store(int64(now))
-	}
-	slices.SortFunc(countedIndexes, func(a, b int) int { return cmp.Compare(uptimes[a], uptimes[b]) })
-	d.medianUptime.Store(int64(uptimes[countedIndexes[len(countedIndexes)/2]]))
-	for index, peer := range peers {
-		d.classifyUptime(peer, uptimes[index])
+	if 2*reachableCount <= expectedCount {
+		d.lastIsolatedAt.Store(int64(d.stalls.Now()))
 	}
 }
 
-func (d *Detector) classifyUptime(peer *peerState, uptime time.Duration) {
-	hasReturnedLate := uptime < time.Duration(d.medianUptime.Load())-startSkew
-	peer.isInSlowStart.Store(hasReturnedLate && uptime < slowStartDelay+slowStartDuration)
+// updateSlowStart runs at each tick.
+func (d *Detector) updateSlowStart(g *group) {
+	uptimes := make([]time.Duration, 0, len(g.members))
+	for _, peer := range g.members {
+		if d.isExpected(peer) {
+			uptimes = append(uptimes, d.getPeerUptime(peer))
+		}
+	}
+	if len(uptimes) == 0 {
+		return
+	}
+	slices.Sort(uptimes)
+	for _, peer := range g.members {
+		peer.groupUptime.Store(int64(uptimes[len(uptimes)/2]))
+		peer.classifyUptime(d.getPeerUptime(peer))
+	}
+}
+
+func (p *peerState) classifyUptime(uptime time.Duration) {
+	hasReturnedLate := uptime < time.Duration(p.groupUptime.Load())-startSkew
+	p.isInSlowStart.Store(hasReturnedLate && uptime < slowStartDelay+slowStartDuration)
 }
 
 // SlowStartShare returns the part of its usual work, from 0 to FullShare, that peer should get now.

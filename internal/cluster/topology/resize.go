@@ -102,8 +102,11 @@ func (t *Topology) checkRemoval(ids []int) error {
 func (t *Topology) ListGroup(ids ...int) []int {
 	group := slices.Compact(slices.Sorted(slices.Values(ids)))
 	for index := 0; index < len(group); index++ {
-		for _, set := range t.ListServerSets(group[index]) {
-			for _, disk := range t.Sets[set].Disks {
+		for _, set := range t.Sets {
+			if _, isMember := set.FindPosition(group[index]); !isMember {
+				continue
+			}
+			for _, disk := range set.Disks {
 				if !slices.Contains(group, disk.Server) {
 					group = append(group, disk.Server)
 				}
@@ -112,6 +115,23 @@ func (t *Topology) ListGroup(ids ...int) []int {
 	}
 	slices.Sort(group)
 	return group
+}
+
+// ListGroups partitions all servers into their groups. Without sets, they form one.
+func (t *Topology) ListGroups() (groups [][]int) {
+	remaining := make([]int, len(t.Servers))
+	for id := range remaining {
+		remaining[id] = id
+	}
+	if len(t.Sets) == 0 {
+		return [][]int{remaining}
+	}
+	for len(remaining) > 0 {
+		group := t.ListGroup(remaining[0])
+		groups = append(groups, group)
+		remaining = slices.DeleteFunc(remaining, func(id int) bool { return slices.Contains(group, id) })
+	}
+	return groups
 }
 
 // HasSets reports whether any set is in state.

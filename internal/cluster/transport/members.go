@@ -6,13 +6,14 @@ import (
 	"skerry/internal/cluster/topology"
 )
 
-// SetServers adopts the servers of a layout: it connects to new ones, and stops dialing retired
+// SetLayout adopts the servers of layout: it connects to new ones, and stops dialing retired
 // ones. A retired server that still runs stays connected, so that it can finish its clients' requests.
-func (t *Transport) SetServers(servers []topology.Server) {
+func (t *Transport) SetLayout(layout *topology.Topology) {
+	servers := layout.Servers
 	t.membershipMutex.Lock()
 	defer t.membershipMutex.Unlock()
 	t.clusterClock.SetServerCount(len(servers))
-	t.health.SetServers(servers)
+	t.health.SetLayout(layout)
 	peers := slices.Clone(t.listPeers())
 	knownCount := len(peers)
 	for index := range servers {
@@ -27,13 +28,13 @@ func (t *Transport) SetServers(servers []topology.Server) {
 	}
 }
 
-// listConfiguredServers describes the servers until SetServers is called.
-func listConfiguredServers(addresses []string) []topology.Server {
+// newConfiguredLayout describes the servers until SetLayout is called.
+func newConfiguredLayout(addresses []string) *topology.Topology {
 	servers := make([]topology.Server, len(addresses))
 	for index, address := range addresses {
 		servers[index] = topology.Server{Machine: topology.Machine{PeerAddress: address}, State: topology.Active}
 	}
-	return servers
+	return &topology.Topology{Servers: servers}
 }
 
 // setDialing determines whether peers get a goroutine that connects to them.

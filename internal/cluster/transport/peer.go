@@ -98,7 +98,10 @@ type PeerStats struct {
 	Peer       int
 	Connected  bool
 	Responsive bool
-	RoundTrip  time.Duration
+	Health     health.State
+	// UnresponsiveCount is the number of times that Responsive became false.
+	UnresponsiveCount uint64
+	RoundTrip         time.Duration
 	// HolderShare is the fraction of its keys that this server sends to the peer.
 	HolderShare float64
 	// LastError states why the peer is disconnected, if that is known.
@@ -124,7 +127,9 @@ func (t *Transport) PeerStats() []PeerStats {
 	stats := make([]PeerStats, t.CountServers())
 	for index, peer := range t.listPeers() {
 		stats[index] = peer.collectStats()
-		stats[index].Responsive = t.health.IsResponsive(index)
+		stats[index].Health = t.health.GetState(index)
+		stats[index].Responsive = stats[index].Health.IsResponsive()
+		stats[index].UnresponsiveCount = t.health.CountUnresponsive(index)
 		stats[index].RoundTrip = t.health.RoundTrip(index)
 		if stats[index].Responsive {
 			stats[index].HolderShare = float64(t.health.SlowStartShare(index)) / health.FullShare

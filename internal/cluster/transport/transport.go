@@ -67,7 +67,7 @@ var (
 type Options struct {
 	// Self is this server's index in Addresses.
 	Self int
-	// Addresses are those of the configuration. SetServers may add others.
+	// Addresses are those of the configuration. SetLayout may add others.
 	Addresses []string
 	// Listener accepts peer connections and is closed by Transport.Close. The
 	// default listens on Addresses[Self] with TCP.
@@ -155,7 +155,7 @@ func New(options Options) (*Transport, error) {
 	t.flusher = newFlusher(t.clock, t.health.TypicalRoundTrip)
 	t.waiters.New = func() any { return newCallWaiter() }
 	t.peers.Store(new([]*peerState))
-	t.SetServers(listConfiguredServers(options.Addresses))
+	t.SetLayout(newConfiguredLayout(options.Addresses))
 	self := t.getPeer(options.Self)
 	self.session.Store(newSession(t, self))
 	return t, nil
