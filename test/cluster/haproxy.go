@@ -37,7 +37,8 @@ func (c *Cluster) StartHAProxy(replacements ...string) (endpoint string) {
 	common, serverLine, found := strings.Cut(template, "# One line per server:")
 	require.True(c.t, found)
 	content := strings.NewReplacer(
-		":443", address, "/etc/haproxy/s3.pem", c.CertificateFile, "/etc/haproxy/skerry-ca.pem", c.CertificateFile,
+		":443", address, "127.0.0.1:8999", formatAddress(ReservePorts(c.t, 1)),
+		"/etc/haproxy/s3.pem", c.CertificateFile, "/etc/haproxy/skerry-ca.pem", c.CertificateFile,
 	).Replace(common)
 	for server, url := range c.Endpoints {
 		content += strings.NewReplacer(

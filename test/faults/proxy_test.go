@@ -42,6 +42,34 @@ func TestResumedGatewayAppliesNoWriteThatAProxyKeptOpen(t *testing.T) {
 	}
 }
 
+func TestProxyReleasesTheRequestsOfAStalledServer(t *testing.T) {
+	t.Parallel()
+	f := cluster.New(t, cluster.Options{HTTPS: true})
+	// In rotation, the stalled server gets some of the requests of each kind.
+	endpoint := f.StartHAProxy("leastconn", "roundrobin")
+	client := s3.New(f.NewS3Client(1, f.AccessKey, f.SecretKey).Options(), func(options *s3.Options) {
+		options.BaseEndpoint = &endpoint
+		options.HTTPClient = f.HTTPClient
+	})
+	ctx := newRecoveryContext(t)
+	_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	require.NoError(t, putText(ctx, client, "read", currentContent))
+	f.Pause(0)
+	var requests sync.WaitGroup
+	for index := range 4 * len(f.Endpoints) {
+		requests.Go(func() {
+			_, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: new("read")})
+			assert.NoError(t, err)
+		})
+		requests.Go(func() {
+			assert.NotErrorIs(t, putText(ctx, client, fmt.Sprint("written", index), currentContent), context.DeadlineExceeded)
+		})
+	}
+	requests.Wait()
+	f.Resume(0)
+}
+
 // startProxyForServer starts an HAProxy that sends every request to server, and does not report a client's disconnection.
 func (f *fixture) startProxyForServer(server int) (endpoint string) {
 	return f.StartHAProxy("option abortonclose", "", "balance leastconn", fmt.Sprintf("use-server server%d if TRUE", server), " check inter", " inter")

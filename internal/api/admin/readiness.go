@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/format/rpc"
@@ -22,28 +25,46 @@ const (
 	startupQuorumPollInterval = 20 * time.Millisecond
 	// readinessMaxAge bounds the peer traffic that unauthenticated probes can cause.
 	readinessMaxAge = 100 * time.Millisecond
+	// readinessTimeout is well below the time after which packaging/haproxy.cfg takes a server for stalled.
+	readinessTimeout = 250 * time.Millisecond
 )
 
-type readiness struct {
-	err     error
-	checked time.Time
+// sharedResult lets concurrent and frequent callers share one evaluation per readinessMaxAge.
+type sharedResult[T any] struct {
+	evaluations singleflight.Group // serializes access to evaluatedAt
+	evaluatedAt time.Time
+	latest      atomic.Pointer[T]
 }
 
-// CheckReadiness returns nil if this server can serve requests, or else the
-// reason. After startup one set with quorum suffices, because a load balancer
-// would otherwise remove every server when a single set fails.
+// getResult returns the previous result, or nil, if ctx ends first. The evaluation then continues.
+func (r *sharedResult[T]) getResult(ctx context.Context, evaluate func() T) *T {
+	done := r.evaluations.DoChan("", func() (any, error) {
+		if time.Since(r.evaluatedAt) >= readinessMaxAge {
+			r.latest.Store(new(evaluate()))
+			r.evaluatedAt = time.Now()
+		}
+		return nil, nil
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	return r.latest.Load()
+}
+
+// CheckReadiness returns nil if this server should get requests, or else the reason. A set without
+// quorum counts only if most peers reach more sets, because a load balancer would otherwise remove
+// every server when a single set fails. Silent peers delay it by at most readinessTimeout.
 func (s *CommandServer) CheckReadiness() error {
 	if s.isDraining() {
 		return errors.New("the server is draining")
 	}
-	_, err, _ := s.readinessChecks.Do("", func() (any, error) {
-		if time.Since(s.readiness.checked) >= readinessMaxAge {
-			s.readiness = readiness{err: s.evaluateReadiness(), checked: time.Now()}
-			s.hasBeenReady = s.hasBeenReady || s.readiness.err == nil
-		}
-		return nil, s.readiness.err
-	})
-	return err
+	ctx, cancel := context.WithTimeout(s.ctx, readinessTimeout)
+	defer cancel()
+	if result := s.readiness.getResult(ctx, s.evaluateReadiness); result != nil {
+		return *result
+	}
+	return errors.New("too few peers have answered yet")
 }
 
 // WaitForQuorum returns once this server reaches the write quorum of every set,
@@ -91,7 +112,42 @@ func (s *CommandServer) evaluateReadiness() error {
 	if isStarting && s.hasJoiningDisk() {
 		return errors.New("local disks are catching up")
 	}
+	if availableCount < setCount && s.isCutOff(availableCount) {
+		return fmt.Errorf("this server reaches the write quorum of %d of %d sets, and most of its peers reach more", availableCount, setCount)
+	}
+	s.hasBeenReady = true
 	return nil
+}
+
+// isCutOff reports whether most of the servers that answer reach more sets than the ownCount of this one.
+// Their counts lie between two of this server's in time, so a set that fails or returns for all makes no difference.
+func (s *CommandServer) isCutOff(ownCount int) bool {
+	if !clock.Sleep(s.ctx, readinessMaxAge) {
+		return false
+	}
+	peerCounts, failures := callAllServers[int](s.ctx, s, rpc.CountAvailableSets, noArguments{})
+	var answerCount, higherCount int
+	for server, peerCount := range peerCounts {
+		if failures[server] != nil {
+			continue
+		}
+		answerCount++
+		if peerCount > ownCount {
+			higherCount++
+		}
+	}
+	if 2*higherCount <= answerCount {
+		return false
+	}
+	laterCount, _ := s.countAvailableSets(s.ctx)
+	return laterCount <= ownCount
+}
+
+func (s *CommandServer) reportAvailableSets(context.Context, noArguments) (int, error) {
+	return *s.availableSetCount.getResult(context.Background(), func() int {
+		availableCount, _ := s.countAvailableSets(s.ctx)
+		return availableCount
+	}), nil
 }
 
 func (s *CommandServer) hasJoiningDisk() bool {

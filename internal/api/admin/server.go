@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/api/metrics/traffic"
 	"skerry/internal/cluster/topology"
@@ -82,10 +81,9 @@ type CommandServer struct {
 	cancel context.CancelFunc
 	calls  errgroup.Group
 
-	// readinessChecks serializes access to the two fields after it.
-	readinessChecks singleflight.Group
-	readiness       readiness
-	hasBeenReady    bool
+	readiness         sharedResult[error]
+	availableSetCount sharedResult[int]
+	hasBeenReady      bool // belongs to evaluateReadiness
 }
 
 // NewCommandServer registers the admin methods; call it before the transport starts.
@@ -96,6 +94,7 @@ func NewCommandServer(options Options) *CommandServer {
 	s.calls.SetLimit(maxActiveCalls)
 	handleMethod(s, rpc.DescribeServer, s.describeServer)
 	handleMethod(s, rpc.ListVotingSets, s.listVotingSets)
+	handleMethod(s, rpc.CountAvailableSets, s.reportAvailableSets)
 	handleMethod(s, rpc.DescribeFormats, s.describeFormats)
 	handleMethod(s, rpc.RecordFormats, s.recordFormats)
 	handleMethod(s, rpc.DescribeSecrets, s.describeSecrets)

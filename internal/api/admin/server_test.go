@@ -154,6 +154,49 @@ func TestReadinessDoesNotWaitForAPausedServer(t *testing.T) {
 	})
 }
 
+func TestOnlyAServerThatIsCutOffFromAGroupIsNotReady(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 32})
+		nearGroup := c.Topology.ListGroups()[0]
+		farGroup := c.Topology.ListGroups()[1]
+		cutOff := func(server int) {
+			for _, peer := range farGroup {
+				c.Network.SetBlackhole(c.Address(server), c.Address(peer), true)
+				c.Network.SetBlackhole(c.Address(peer), c.Address(server), true)
+			}
+		}
+		checkReadiness := func(server int) error {
+			start := time.Now()
+			defer func() { assert.Less(t, time.Since(start), 300*time.Millisecond, "virtual time") }()
+			return c.Nodes[server].Admin.CheckReadiness()
+		}
+		for server := range c.Nodes {
+			require.NoError(t, checkReadiness(server))
+		}
+		cutOff(nearGroup[0])
+		for range 5 {
+			time.Sleep(400 * time.Millisecond)
+			_ = checkReadiness(nearGroup[0])
+			require.NoError(t, checkReadiness(nearGroup[1]))
+			require.NoError(t, checkReadiness(farGroup[0]))
+		}
+		require.ErrorContains(t, checkReadiness(nearGroup[0]), "1 of 2 sets, and most of its peers reach more")
+
+		requireReadyFor := func(duration time.Duration) {
+			for start := time.Now(); time.Since(start) < duration; time.Sleep(50 * time.Millisecond) {
+				require.NoError(t, checkReadiness(nearGroup[1]), "no server is better off")
+			}
+		}
+		for _, server := range nearGroup {
+			cutOff(server)
+		}
+		requireReadyFor(2 * time.Second)
+		c.Network.ClearFaults()
+		requireReadyFor(2 * time.Second)
+		require.NoError(t, checkReadiness(nearGroup[0]))
+	})
+}
+
 func TestReadinessFollowsQuorumAndDrain(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, service *admin.CommandServer) {
 		c.Stop(6)

@@ -75,6 +75,8 @@ const (
 	Drain            Method = 110
 	ReadUsage        Method = 111
 	RefreshQuotas    Method = 112
+
+	CountAvailableSets Method = 120
 )
 
 // Upgrades and secrets, in package api/admin.
