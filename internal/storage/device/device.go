@@ -66,7 +66,7 @@ type Device struct {
 	epoch                 atomic.Uint32
 	activeCalls           [2]atomic.Int32
 	consecutiveReadErrors atomic.Int32
-	isSlow                atomic.Bool
+	hasStuckCall          atomic.Bool
 	counters
 }
 

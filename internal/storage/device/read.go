@@ -20,6 +20,11 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 	if err := d.GetError(); err != nil {
 		return err
 	}
+	// A move reads as a client does, but no client waits for it.
+	isClientClass := priority == scheduler.Client || priority == scheduler.Bulk
+	if isClientClass && fair.GetOwner(ctx) == fair.Move {
+		priority = scheduler.Heal
+	}
 	// Scrub verifies the medium. Every other read of cached bytes need not wait for the device.
 	queue := d.selectScheduler(path)
 	isRotating := queue.IsRotating()

@@ -7,24 +7,20 @@ import (
 )
 
 const (
-	// lateCallDuration is the period of the watchdog. A call that spans a whole period is late.
-	lateCallDuration = 250 * time.Millisecond
+	watchdogPeriod = 250 * time.Millisecond
+	// stuckCallDuration exceeds the longest flush of a healthy hard disk.
+	stuckCallDuration = time.Second
 	// minWatchdogTickCount is the smallest number of ticks in a timeout. The watchdog counts
 	// ticks, not elapsed time, so a pause of the process is not attributed to the disk.
 	minWatchdogTickCount = 10
-	// The lateness of a device rises with each tick that finds a late call, and falls with each other.
-	// Reads that avoid a slow device cost many seeks, so one long sync must not reach slowLateness.
-	slowLateness = 4
-	maxLateness  = 2 * slowLateness
 )
 
-// RunWatchdog maintains IsSlow, and takes the device offline if a call lasts longer than timeout.
+// RunWatchdog watches calls that have not returned. It takes the device offline if one lasts longer than timeout.
 func (d *Device) RunWatchdog(timeout time.Duration, done <-chan struct{}) {
-	period := min(lateCallDuration, timeout/minWatchdogTickCount)
+	period := min(watchdogPeriod, timeout/minWatchdogTickCount)
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
-	lateness := 0
-	for stallDuration := time.Duration(0); stallDuration < timeout; {
+	for callAge := time.Duration(0); callAge < timeout; {
 		select {
 		case <-done:
 			return
@@ -32,17 +28,17 @@ func (d *Device) RunWatchdog(timeout time.Duration, done <-chan struct{}) {
 		}
 		if previous := (d.epoch.Load() + 1) % 2; d.activeCalls[previous].Load() == 0 {
 			d.epoch.Add(1)
-			stallDuration = 0
-			lateness = max(lateness-1, 0)
+			callAge = 0
 		} else {
-			stallDuration += period
-			lateness = min(lateness+1, maxLateness)
+			callAge += period
 		}
-		d.isSlow.Store(lateness >= slowLateness)
+		d.hasStuckCall.Store(callAge >= stuckCallDuration)
 	}
 	_ = d.Stop(fmt.Errorf("a system call exceeded IOTimeout=%v: %w", timeout, os.ErrDeadlineExceeded))
 	close(d.Hung)
 }
 
-// IsSlow reports whether calls have been late for most of the last seconds.
-func (d *Device) IsSlow() bool { return d.isSlow.Load() }
+// IsSlow reports whether a running call, or most recent ones, took far longer than on any healthy device.
+func (d *Device) IsSlow() bool {
+	return d.hasStuckCall.Load() || d.Scheduler.IsSlow() || d.flashScheduler.IsSlow()
+}

@@ -19,7 +19,7 @@ type Load struct {
 	ForegroundCount int
 	// ForegroundP99 is the 99th percentile of their queueing and service time, or 0 without calls.
 	ForegroundP99 time.Duration
-	// Utilization is the service time of each class per elapsed time. It can exceed 1 on flash.
+	// Utilization is the disk time of each class per elapsed time.
 	// Commits expand to fill the time that the other classes leave.
 	Utilization [ClassCount]float64
 }
@@ -48,10 +48,10 @@ func (m *loadMeter) advanceWindows(now time.Time) {
 	}
 }
 
-func (m *loadMeter) recordCall(call *slot, endTime time.Time) {
+func (m *loadMeter) recordCall(call *slot, diskTime time.Duration, endTime time.Time) {
 	m.advanceWindows(endTime)
 	window := &m.current
-	window.serviceTimes[call.class] += endTime.Sub(call.startTime)
+	window.serviceTimes[call.class] += diskTime
 	if call.class.isForeground() {
 		window.latencies[window.foregroundCount%maxWindowSamples] = endTime.Sub(call.arrivalTime)
 		window.foregroundCount++

@@ -1,51 +1,38 @@
 package scheduler
 
-import (
-	"time"
-)
+import "time"
 
-// policy holds the parameters of one Class. journal/disk-scheduler.md has their measurements.
+// A hard disk serves one class at a time. Client reads come first, because each waits for one particular
+// disk, whereas a write waits only for a quorum. Every other class has a share of the disk's time: it becomes
+// *due*, and overtakes Client reads, when it has waited so long that its mean call would use just that share.
+// Time that Client reads and due classes leave goes to transfers, and only then to further commits.
+//
+// All times here are multiples of measured ones, so they fit any drive. See journal/disk-time-shares.md.
+
+// policy holds the parameters of one Class.
 type policy struct {
 	// flashConcurrency bounds the running calls on a device without seeks.
 	flashConcurrency int
-	// delay is the time from the arrival of a call to its deadline. A rotating disk runs the call
-	// with the earliest deadline, so a call is overtaken for a bounded time and no class starves.
-	delay time.Duration
-	// maxReadSize is the most bytes that are read while a foreground call waits.
-	maxReadSize int
+	// share is the part of a hard disk's time for which the class overtakes Client reads.
+	share float64
 }
 
 var policies = [ClassCount]policy{
-	Client: {flashConcurrency: 32, maxReadSize: MaxTransferSize},
-	Commit: {flashConcurrency: 16, delay: 10 * time.Millisecond, maxReadSize: MaxTransferSize},
-	Bulk:   {flashConcurrency: 16, delay: 20 * time.Millisecond, maxReadSize: MaxTransferSize},
-	// The healer paces itself by Load. With smaller reads, a busy disk cannot supply its target rate.
-	Heal:        {flashConcurrency: 2, delay: 5 * time.Millisecond, maxReadSize: 2 * MaxTransferSize},
-	Maintenance: {flashConcurrency: 4, delay: 60 * time.Millisecond, maxReadSize: MaxTransferSize},
-	Scrub:       {flashConcurrency: 1, delay: 200 * time.Millisecond, maxReadSize: MaxTransferSize},
+	Client:      {flashConcurrency: 32},
+	Commit:      {flashConcurrency: 16, share: 0.25},
+	Bulk:        {flashConcurrency: 16, share: 0.15},
+	Heal:        {flashConcurrency: 2, share: 0.15},
+	Maintenance: {flashConcurrency: 4, share: 0.08},
+	Scrub:       {flashConcurrency: 1, share: 0.04},
 }
 
 const (
-	// clientLead is how far in the past the deadline of a Client call lies. A read waits for one
-	// particular disk, so it overtakes the other classes until they are this late. They thus never
-	// wait for the whole backlog of an overloaded disk.
-	clientLead = 40 * time.Millisecond
-	// anticipationTime is how long the disk stays idle after a foreground call, unless a background
-	// call is due. The next commit usually arrives within it.
-	anticipationTime = 2 * time.Millisecond
+	// readDepth is the number of Client reads that a hard disk gets at once. It serves the nearest first, which
+	// shortens a backlog. A deeper queue is faster still, but lets one owner's reads overtake another's for too long.
+	readDepth = 4
+	// turnSeekCount is the time, in seeks, after which a long read yields. It then needs a seek to continue.
+	turnSeekCount = 3
 )
-
-// candidate is the first waiting call of a class. The zero value denotes none.
-type candidate struct {
-	class    Class
-	deadline time.Time
-}
-
-func (c candidate) exists() bool { return !c.deadline.IsZero() }
-
-func (c candidate) precedes(other candidate) bool {
-	return c.exists() && (!other.exists() || !c.deadline.After(other.deadline))
-}
 
 // dispatchLocked starts the waiting calls that may run at now.
 func (s *Scheduler) dispatchLocked(now time.Time) {
@@ -54,76 +41,94 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		return
 	}
 	for class := range ClassCount {
-		for s.queues[class].Len() > 0 && s.runningCounts[class] < policies[class].flashConcurrency {
+		for s.classes[class].isWaiting() && s.hasRoomLocked(class) {
 			s.startNextLocked(class, now)
 		}
 	}
 }
 
 func (s *Scheduler) dispatchRotatingLocked(now time.Time) {
-	if isIdle := s.runningCounts == [ClassCount]int{}; !isIdle {
-		return
+	for {
+		class := s.selectClassLocked(now)
+		if !s.classes[class].isWaiting() || !s.hasRoomLocked(class) {
+			return
+		}
+		s.startNextLocked(class, now)
 	}
-	foreground, foregroundEnd := s.findCandidateLocked(true, now)
-	background, backgroundEnd := s.findCandidateLocked(false, now)
-	if background.exists() {
-		// Foreground calls that arrived during one background call precede the next, of any class.
-		background.deadline = getLater(background.deadline, backgroundEnd)
-	}
-	anticipationEnd := foregroundEnd.Add(anticipationTime)
+}
+
+// hasRoomLocked reports whether a call of class may run beside the running ones.
+func (s *Scheduler) hasRoomLocked(class Class) bool {
+	ownCount := s.classes[class].runningCount
 	switch {
-	case foreground.precedes(background):
-		s.startNextLocked(foreground.class, now)
-	case !background.exists():
-	case now.Before(anticipationEnd) && anticipationEnd.Before(background.deadline):
-		s.dispatchLaterLocked(anticipationEnd.Sub(now))
+	case !s.IsRotating():
+		return ownCount < policies[class].flashConcurrency
+	case class == Client:
+		return s.runningCount == ownCount && ownCount < readDepth
 	default:
-		s.startNextLocked(background.class, now)
+		return s.runningCount == 0
 	}
 }
 
-// findCandidateLocked returns the call with the earliest deadline among the foreground or the
-// background classes, and the time at which their latest call returned.
-func (s *Scheduler) findCandidateLocked(isForeground bool, now time.Time) (earliest candidate, endTime time.Time) {
-	for class := range ClassCount {
-		if class.isForeground() != isForeground {
+// selectClassLocked returns the class that a hard disk serves next, or any if no call is waiting.
+func (s *Scheduler) selectClassLocked(now time.Time) Class {
+	transfer, hasTransfer := s.findNextTransferLocked()
+	switch {
+	case s.isDueLocked(Commit, now):
+		return Commit
+	case hasTransfer && s.isDueLocked(transfer, now):
+		return transfer
+	case s.classes[Client].isWaiting():
+		return Client
+	case hasTransfer:
+		return transfer
+	default:
+		return Commit
+	}
+}
+
+// findNextTransferLocked returns the waiting transfer class that is due first.
+func (s *Scheduler) findNextTransferLocked() (next Class, found bool) {
+	for _, class := range transferClasses {
+		if !s.classes[class].isWaiting() {
 			continue
 		}
-		endTime = getLater(endTime, s.endTimes[class])
-		if s.queues[class].Len() == 0 {
-			continue
-		}
-		first := candidate{class: class, deadline: s.computeDeadlineLocked(class, now)}
-		if first.precedes(earliest) {
-			earliest = first
+		if !found || s.computeDueTimeLocked(class).Before(s.computeDueTimeLocked(next)) {
+			next = class
+			found = true
 		}
 	}
-	return earliest, endTime
+	return next, found
 }
 
-func (s *Scheduler) computeDeadlineLocked(class Class, now time.Time) time.Time {
-	if class == Client {
-		return now.Add(-clientLead)
+func (s *Scheduler) isDueLocked(class Class, now time.Time) bool {
+	return s.classes[class].isWaiting() && !now.Before(s.computeDueTimeLocked(class))
+}
+
+// computeDueTimeLocked requires a waiting class that has a share.
+func (s *Scheduler) computeDueTimeLocked(class Class) time.Time {
+	state := &s.classes[class]
+	startTime := state.endTime
+	if class != Commit {
+		// An occasional transfer is far below its share, but need not delay the reads that it finds.
+		startTime = getLater(startTime, state.queue.Peek().ArrivalTime)
 	}
-	// The delay restarts after each call, so a class gains no precedence from a long queue.
-	return getLater(s.queues[class].Peek().ArrivalTime, s.endTimes[class]).Add(policies[class].delay)
+	share := policies[class].share
+	return startTime.Add(time.Duration(float64(state.meanDiskTime) * (1 - share) / share))
 }
 
-func (s *Scheduler) startNextLocked(class Class, now time.Time) {
-	s.runningCounts[class]++
-	s.queues[class].Pop(now).Value <- nil
-}
-
-func (s *Scheduler) dispatchLaterLocked(delay time.Duration) {
-	if s.anticipationTimer != nil {
-		s.anticipationTimer.Reset(delay)
-		return
+// mustYield reports whether the long read that has held should stop for a Client read or a commit.
+// Their mean disk times measure a seek.
+func (s *Scheduler) mustYield(held *slot) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	isTurnOver := func(waiting Class) bool {
+		return now.Sub(held.startTime) >= turnSeekCount*s.classes[waiting].meanDiskTime
 	}
-	s.anticipationTimer = time.AfterFunc(delay, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.dispatchLocked(time.Now())
-	})
+	delaysRead := s.classes[Client].isWaiting() && isTurnOver(Client)
+	delaysCommit := s.isDueLocked(Commit, now) && isTurnOver(Commit)
+	return delaysRead || delaysCommit
 }
 
 func getLater(a, b time.Time) time.Time {

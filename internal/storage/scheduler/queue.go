@@ -29,7 +29,33 @@ type slot struct {
 	owner                  fair.Owner
 	arrivalTime, startTime time.Time
 	// estimate is the disk time that owner has been charged in advance.
-	estimate time.Duration
+	estimate         time.Duration
+	hasSeveralSlices bool
+}
+
+// classState holds the calls of one Class. Scheduler.mutex protects it.
+type classState struct {
+	queue        fair.Queue[chan error]
+	runningCount int
+	// endTime is the time at which the latest call returned.
+	endTime time.Time
+	// meanDiskTime is a moving average of the time for which a call occupies the device.
+	meanDiskTime time.Duration
+}
+
+func (c *classState) isWaiting() bool { return c.queue.Len() > 0 }
+
+func (c *classState) hasRunSince(startTime time.Time) bool {
+	return c.runningCount > 0 || c.endTime.After(startTime)
+}
+
+func (c *classState) recordCall(call *slot, diskTime time.Duration, now time.Time) {
+	const sampleCount = 16
+	c.endTime = now
+	c.queue.CorrectCost(call.owner, int64(diskTime-call.estimate), now)
+	// Without a bound, one call during a stall of the process would postpone the next ones for seconds.
+	maxSample := 4*c.meanDiskTime + slowReadTime
+	c.meanDiskTime += (min(diskTime, maxSample) - c.meanDiskTime) / sampleCount
 }
 
 // Stop makes waiting and later calls return cause.
@@ -38,8 +64,8 @@ func (s *Scheduler) Stop(cause error) {
 	defer s.mutex.Unlock()
 	s.stopCause = cause
 	for class := range ClassCount {
-		for s.queues[class].Len() > 0 {
-			s.queues[class].Pop(time.Now()).Value <- cause
+		for s.classes[class].queue.Len() > 0 {
+			s.classes[class].queue.Pop(time.Now()).Value <- cause
 		}
 	}
 }
@@ -74,15 +100,15 @@ func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := call.arrivalTime
-	queue := &s.queues[call.class]
-	call.estimate = max(s.lastServiceTimes[call.class], time.Microsecond)
+	queue := &s.classes[call.class].queue
+	call.estimate = max(s.classes[call.class].meanDiskTime, time.Microsecond)
 	queue.MaxWait = maxReadWait
 	queue.MaxCredit = creditCallCount * int64(call.estimate)
 	switch {
 	case s.stopCause != nil:
 		return nil, s.stopCause
-	case !s.IsRotating() && s.runningCounts[call.class] < policies[call.class].flashConcurrency:
-		s.runningCounts[call.class]++
+	case !s.IsRotating() && s.hasRoomLocked(call.class):
+		s.countRunningLocked(call.class, 1)
 		queue.RecordStart(call.owner, int64(call.estimate), now)
 		return nil, nil
 	case mayRefuse && s.isProgressingLocked(now) && queue.CheckBacklog(call.owner, now) != nil:
@@ -105,7 +131,7 @@ func (s *Scheduler) expireWaiter(class Class, waiting *waiter) {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isProgressingLocked(now) && s.queues[class].Expire(waiting, now) {
+	if s.isProgressingLocked(now) && s.classes[class].queue.Expire(waiting, now) {
 		waiting.Value <- fair.ErrOverloaded
 	}
 }
@@ -114,25 +140,29 @@ func (s *Scheduler) expireWaiter(class Class, waiting *waiter) {
 func (s *Scheduler) removeWaiter(class Class, waiting *waiter) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.queues[class].Remove(waiting)
+	return s.classes[class].queue.Remove(waiting)
+}
+
+func (s *Scheduler) startNextLocked(class Class, now time.Time) {
+	s.countRunningLocked(class, 1)
+	s.classes[class].queue.Pop(now).Value <- nil
+}
+
+func (s *Scheduler) countRunningLocked(class Class, difference int) {
+	s.classes[class].runningCount += difference
+	s.runningCount += difference
 }
 
 func (s *Scheduler) releaseSlot(held *slot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	serviceTime := now.Sub(getLater(held.startTime, s.lastEndTime))
-	s.runningCounts[held.class]--
-	s.endTimes[held.class] = now
+	// Until the previous call returned, this one only waited in the device's queue.
+	diskTime := now.Sub(getLater(held.startTime, s.lastEndTime))
 	s.lastEndTime = now
-	s.lastServiceTimes[held.class] = serviceTime
-	s.queues[held.class].CorrectCost(held.owner, int64(serviceTime-held.estimate), now)
-	s.load.recordCall(held, now)
+	s.countRunningLocked(held.class, -1)
+	s.classes[held.class].recordCall(held, diskTime, now)
+	s.load.recordCall(held, diskTime, now)
+	s.judgeCallLocked(held, diskTime, now)
 	s.dispatchLocked(now)
-}
-
-func (s *Scheduler) hasForegroundWaiter() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.queues[Client].Len()+s.queues[Commit].Len() > 0
 }

@@ -1,7 +1,7 @@
 // Package scheduler orders all I/O of one disk.
 //
-// A rotating disk runs one call at a time, because a call in the device's queue can be neither
-// overtaken nor cancelled. Any other device runs calls concurrently, up to a limit per Class.
+// A hard disk is shared by measured disk time, among classes (policy.go) and among the owners within
+// each (queue.go). Any other device runs calls concurrently, up to a limit per Class.
 package scheduler
 
 import (
@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"skerry/internal/base/fair"
 )
 
 // Class is a kind of I/O.
@@ -33,6 +31,9 @@ const (
 	ClassCount
 )
 
+// transferClasses are the classes whose calls are long, and for which no small request waits.
+var transferClasses = []Class{Bulk, Heal, Maintenance, Scrub}
+
 // isForeground reports whether c determines the latency of small requests.
 func (c Class) isForeground() bool { return c == Client || c == Commit }
 
@@ -40,24 +41,23 @@ const (
 	// MaxTransferSize is the most bytes that one call should transfer. A hard disk needs about
 	// one seek time for them, so they use half of its bandwidth and delay a commit by two seeks.
 	MaxTransferSize = 2<<20 + 256<<10
+	// sliceSize is the unit of a long read on a hard disk, whose read-ahead covers the pause between two. The kernel
+	// would split a larger one into several commands, which the drive may serve out of order, with a seek each.
+	sliceSize = 1 << 20
 )
 
 // Scheduler is safe for concurrent use. The zero value is ready, and assumes flash.
 type Scheduler struct {
 	isRotating atomic.Bool
 
-	mutex         sync.Mutex
-	stopCause     error
-	queues        [ClassCount]fair.Queue[chan error]
-	runningCounts [ClassCount]int
-	// endTimes holds the time at which the latest call of each class returned.
-	endTimes [ClassCount]time.Time
-	// lastEndTime is the latest of endTimes.
-	lastEndTime time.Time
-	// lastServiceTimes holds the disk time of the latest call of each class, which estimates that of the next.
-	lastServiceTimes  [ClassCount]time.Duration
-	anticipationTimer *time.Timer
-	load              loadMeter
+	mutex        sync.Mutex
+	stopCause    error
+	classes      [ClassCount]classState
+	runningCount int
+	// lastEndTime is the time at which the latest call returned.
+	lastEndTime                  time.Time
+	load                         loadMeter
+	readSlowness, commitSlowness slownessDetector
 }
 
 // SetRotating states whether the device is a hard disk. No call may be running or waiting.
@@ -98,17 +98,19 @@ func (s *Scheduler) readUntilPreempted(ctx context.Context, class Class, start, 
 		return start, err
 	}
 	defer s.releaseSlot(&held)
-	maxReadSize := policies[class].maxReadSize
 	for {
-		// Ranges of equal size leave no short remainder that would cost a seek of its own.
-		rangeCount := (size - start + maxReadSize - 1) / maxReadSize
-		end = start + (size-start)/rangeCount
+		end = size
+		if s.IsRotating() {
+			end = min(start+sliceSize, size)
+		}
 		if err := read(start, end); err != nil {
 			return start, err
 		}
-		if end == size || s.hasForegroundWaiter() {
+		// The last slice takes less time than the seek that would return to it.
+		if end == size || size-end > sliceSize && s.mustYield(&held) {
 			return end, nil
 		}
+		held.hasSeveralSlices = true
 		start = end
 	}
 }

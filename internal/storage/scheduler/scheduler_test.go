@@ -22,6 +22,20 @@ type fixture struct {
 	Scheduler
 	t       *testing.T
 	callers sync.WaitGroup
+
+	deviceMutex sync.Mutex
+	busyUntil   time.Time
+}
+
+// computeCompletionTime lets a rotating device serve one call at a time.
+func (f *fixture) computeCompletionTime(serviceTime time.Duration) time.Time {
+	if !f.IsRotating() {
+		return time.Now().Add(serviceTime)
+	}
+	f.deviceMutex.Lock()
+	defer f.deviceMutex.Unlock()
+	f.busyUntil = getLater(f.busyUntil, time.Now()).Add(serviceTime)
+	return f.busyUntil
 }
 
 func runOnRotatingDisk(t *testing.T, test func(*testing.T, *fixture)) {
@@ -36,14 +50,14 @@ func runOnRotatingDisk(t *testing.T, test func(*testing.T, *fixture)) {
 
 func (f *fixture) readBlock(ctx context.Context) error {
 	return f.Read(ctx, Client, 4096, func(int, int) error {
-		time.Sleep(seekTime)
+		time.Sleep(time.Until(f.computeCompletionTime(seekTime)))
 		return nil
 	})
 }
 
 func (f *fixture) occupyDisk(ctx context.Context, class Class, serviceTime time.Duration) error {
 	return f.Run(ctx, class, func() error {
-		time.Sleep(serviceTime)
+		time.Sleep(time.Until(f.computeCompletionTime(serviceTime)))
 		return nil
 	})
 }
@@ -70,15 +84,18 @@ func TestFlashRunsCallsConcurrently(t *testing.T) {
 	})
 }
 
-func TestRotatingDiskRunsOneCallAtATimeInClassOrder(t *testing.T) {
+func TestRotatingDiskRunsOneClassAtATime(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
+		for class := range ClassCount {
+			f.repeatCall(100, class, seekTime)
+		}
 		startTime := time.Now()
 		completions := make(chan Class, ClassCount)
-		for _, class := range []Class{Heal, Scrub, Maintenance, Bulk, Commit, Client} {
+		for _, class := range []Class{Heal, Scrub, Maintenance, Bulk, Client, Commit} {
 			f.startCall(class, seekTime, completions)
 			time.Sleep(time.Microsecond)
 		}
-		for _, expected := range []Class{Heal, Client, Commit, Bulk, Maintenance, Scrub} {
+		for _, expected := range []Class{Heal, Commit, Client, Bulk, Maintenance, Scrub} {
 			require.Equal(t, expected, <-completions)
 		}
 		require.Equal(t, 6*seekTime, time.Since(startTime))
@@ -123,7 +140,7 @@ func TestNoClassStarvesUnderOverload(t *testing.T) {
 
 func TestLargeReadYieldsToACommit(t *testing.T) {
 	runOnRotatingDisk(t, func(t *testing.T, f *fixture) {
-		const size = 10*MaxTransferSize + 1
+		const size = 10*sliceSize + 1
 		readSize := 0
 		f.callers.Go(func() {
 			assert.NoError(t, f.Read(t.Context(), Bulk, size, func(start, end int) error {
@@ -134,12 +151,13 @@ func TestLargeReadYieldsToACommit(t *testing.T) {
 			}))
 		})
 		synctest.Wait()
+		startTime := time.Now()
 		require.NoError(t, f.occupyDisk(t.Context(), Commit, seekTime))
+		require.Equal(t, 3*seekTime, time.Since(startTime))
 		f.callers.Wait()
 		require.Equal(t, size, readSize)
 
 		load := f.GetLoad()
-		require.Equal(t, 3*seekTime, load.ForegroundP99)
 		require.InEpsilon(t, 22*load.Utilization[Commit], load.Utilization[Bulk], 0.01)
 		time.Sleep(3 * loadWindowDuration)
 		require.Equal(t, Load{IsRotating: true}, f.GetLoad())
@@ -182,10 +200,10 @@ func TestOnlyTheOwnerAboveItsShareIsRefused(t *testing.T) {
 				time.Sleep(seekTime / 3)
 			}
 		})
-		for range 200 {
+		for range 100 {
 			startTime := time.Now()
 			require.NoError(t, f.readBlock(light))
-			require.LessOrEqual(t, time.Since(startTime), 3*seekTime)
+			require.LessOrEqual(t, time.Since(startTime), (readDepth+2)*seekTime)
 			time.Sleep(3 * seekTime)
 		}
 		usages := f.ListUsage()

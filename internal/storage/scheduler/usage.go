@@ -17,7 +17,7 @@ func (s *Scheduler) ListUsage() []fair.Usage {
 	defer s.mutex.Unlock()
 	totals := map[fair.Owner]fair.Usage{}
 	for class := range ClassCount {
-		for _, usage := range s.queues[class].ListUsage(now) {
+		for _, usage := range s.classes[class].queue.ListUsage(now) {
 			totals[usage.Owner] = addUsages(usage, totals[usage.Owner])
 		}
 	}

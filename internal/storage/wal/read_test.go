@@ -71,6 +71,7 @@ func TestCancelledReadsCostNoSeek(t *testing.T) {
 			readers.Go(func() { _, _ = f.ReadShard(ctx, testdisk.FormatKey(0), record, disk.Client) })
 		}
 		readers.Wait()
-		require.Equal(t, before+3, f.Stats().Reads)
+		const roundCount, readDepth = 3, 4
+		require.Equal(t, before+roundCount*readDepth, f.Stats().Reads)
 	})
 }

@@ -27,8 +27,11 @@ type Disk struct {
 }
 
 // New returns a disk with the "datasheet" drive of package drivemodel.
-func New() *Disk {
-	return &Disk{model: drivemodel.Model{Drive: drivemodel.Drives["datasheet"]}, inodes: map[string]*inode{}}
+func New() *Disk { return NewWithDrive("datasheet") }
+
+// NewWithDrive returns a disk with one of drivemodel.Drives.
+func NewWithDrive(name string) *Disk {
+	return &Disk{model: drivemodel.Model{Drive: drivemodel.Drives[name]}, inodes: map[string]*inode{}}
 }
 
 // SetInstant makes all I/O free, for example while a test loads its data, or restores the service times.
@@ -44,6 +47,19 @@ func (d *Disk) DropPageCache() {
 	for _, file := range d.inodes {
 		clear(file.cachedPages)
 	}
+}
+
+// ReadRange returns when the drive has read access.
+func (d *Disk) ReadRange(access drivemodel.Range) {
+	d.executeCommand(d.model.AcceptRead(time.Now(), access))
+}
+
+// SyncRanges returns when the drive has written and flushed dirtyRanges.
+func (d *Disk) SyncRanges(dirtyRanges ...drivemodel.Range) {
+	for _, dirty := range dirtyRanges {
+		d.executeCommand(d.model.AcceptWrite(time.Now(), dirty, dirty.End-dirty.Start))
+	}
+	d.executeCommand(d.model.AcceptFlush(time.Now()))
 }
 
 // executeCommand returns when the drive has served command, which may be nil.

@@ -2,7 +2,6 @@ package modeldisk
 
 import (
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -84,7 +83,7 @@ func (f *file) delayRead(offset int64, size int) {
 	if size == 0 || !f.isDirect && f.IsCached(offset, size) {
 		return
 	}
-	f.disk.executeCommand(f.disk.model.AcceptRead(time.Now(), f.inode.locateBytes(offset, size)))
+	f.disk.ReadRange(f.inode.locateBytes(offset, size))
 	f.cachePages(offset, size)
 }
 
@@ -134,13 +133,7 @@ func (f *file) takeDirtyRanges() []drivemodel.Range {
 	return ranges
 }
 
-func (f *file) delaySync() {
-	model := &f.disk.model
-	for _, dirty := range f.takeDirtyRanges() {
-		f.disk.executeCommand(model.AcceptWrite(time.Now(), dirty, dirty.End-dirty.Start))
-	}
-	f.disk.executeCommand(model.AcceptFlush(time.Now()))
-}
+func (f *file) delaySync() { f.disk.SyncRanges(f.takeDirtyRanges()...) }
 
 func (f *file) Sync() error {
 	f.delaySync()

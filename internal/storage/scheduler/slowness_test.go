@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
+)
+
+const degradedReadTime = 100 * time.Millisecond
+
+func runOnBothMedia(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Run("hdd", func(t *testing.T) { runOnRotatingDisk(t, test) })
+	t.Run("ssd", func(t *testing.T) { virtualtime.Test(t, func(t *testing.T) { test(t, &fixture{t: t}) }) })
+}
+
+func (f *fixture) repeatCall(count int, class Class, serviceTime time.Duration) {
+	for range count {
+		assert.NoError(f.t, f.occupyDisk(f.t.Context(), class, serviceTime))
+	}
+}
+
+func TestDegradedDiskIsSlowUntilItsReadsAreFastAgain(t *testing.T) {
+	runOnBothMedia(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			require.False(t, f.IsSlow())
+			f.repeatCall(1, Client, degradedReadTime)
+			f.repeatCall(3, Commit, seekTime)
+		}
+		require.True(t, f.IsSlow())
+
+		time.Sleep(probationInterval)
+		require.False(t, f.IsSlow(), "an avoided disk must get another read")
+		f.repeatCall(1, Client, degradedReadTime)
+		for range slowScore {
+			require.True(t, f.IsSlow())
+			f.repeatCall(1, Client, seekTime)
+		}
+		require.False(t, f.IsSlow())
+	})
+}
+
+func TestDiskWithSlowCommitsIsSlow(t *testing.T) {
+	runOnBothMedia(t, func(t *testing.T, f *fixture) {
+		f.repeatCall(slowScore, Commit, 2*slowCommitTime)
+		require.True(t, f.IsSlow())
+	})
+}
+
+func TestBusyDiskIsNeverSlow(t *testing.T) {
+	runOnBothMedia(t, func(t *testing.T, f *fixture) {
+		f.callers.Go(func() { f.repeatCall(20, Bulk, 600*time.Millisecond) })
+		f.callers.Go(func() { f.repeatCall(100, Commit, seekTime) })
+		for range 1000 {
+			f.callers.Go(func() {
+				f.repeatCall(1, Client, seekTime)
+				assert.False(t, f.IsSlow())
+			})
+		}
+		f.callers.Wait()
+	})
+}
+
+func TestOneStallOfManyCallsDoesNotMakeADiskSlow(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := &fixture{t: t}
+		for range 2 * slowScore {
+			f.callers.Go(func() { f.repeatCall(1, Client, time.Minute) })
+		}
+		f.callers.Wait()
+		require.False(t, f.IsSlow())
+	})
+}
