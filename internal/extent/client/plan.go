@@ -70,9 +70,10 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
 		unitCount := extent.DivideRoundingUp(size, e.GetUnitSize())
 		e.DataShards = min(e.DataShards, max(unitCount, chooseDataShards(geometry, size, isWide)))
 	}
-	// A random rotation spreads reads over all disks. The extents of one upload share it, so that
-	// the shards that are adjacent on a disk are all data or all parity.
-	e.Rotation = int(w.dataID[0]) % geometry.DiskCount
+	// The parts of a group share a rotation, so that the shards that are adjacent on a disk are all data or
+	// all parity. The data of the next group continues on the next disk, so that a download loads all equally.
+	groupIndex := max(0, w.partNumber-1) / container.GroupLength
+	e.Rotation = (int(w.dataID[0]) + groupIndex*e.DataShards) % geometry.DiskCount
 
 	shardCount := e.DataShards + geometry.ParityCount + spareShardCount
 	if e.Code != extent.CodeVersion1 && shardCount < geometry.DiskCount && shardCount <= w.writable.Count() {

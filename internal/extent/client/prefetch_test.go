@@ -36,3 +36,17 @@ func TestRangeOfAdjacentPartsReadsEachHardDiskOnce(t *testing.T) {
 		c.requireSurvivesLoss(extents, data)
 	})
 }
+
+func TestGroupsOfPartsLoadAllDisksEqually(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		dataID, data := extent.NewDataID(), testbytes.Generate(0, 1<<20)
+		var dataShardCounts [testextent.DiskCount]int
+		for group := range testextent.DiskCount {
+			e := c.writePart(dataID, 1+group*container.GroupLength, data)[0]
+			for shardIndex := range e.DataShards {
+				dataShardCounts[e.FindPosition(shardIndex, testextent.DiskCount)]++
+			}
+		}
+		require.Equal(c, slices.Min(dataShardCounts[:]), slices.Max(dataShardCounts[:]))
+	})
+}
