@@ -20,6 +20,8 @@ const (
 	// batchingStep, and at most maxBatchingDelay from the arrival of the oldest.
 	batchingStep     = 25 * time.Millisecond
 	maxBatchingDelay = 150 * time.Millisecond
+	// fullBatchSize ends a Delay. That many bytes take longer than the seeks that a larger batch would save.
+	fullBatchSize = 6 << 20
 
 	// MaxIdleFlushSize bounds a flush that delays no small request. A hard disk then spends nine
 	// tenths of its time transferring.
@@ -109,7 +111,7 @@ type Delay struct {
 	OnDurable func() error
 }
 
-// WriteAfter is Write, but starts no flush before delay has passed. It shares an earlier one.
+// WriteAfter is Write, but starts no flush before delay has passed or the batch is full. It shares an earlier one.
 func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk) error {
 	own := &request{chunks: chunks, class: class, delay: delay, arrivalTime: time.Now(), done: make(chan struct{})}
 	for _, chunk := range chunks {
@@ -128,10 +130,8 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 		}
 		own.isWritten = true
 	}
-	w.mutex.Lock()
-	w.queue = append(w.queue, own)
-	w.mutex.Unlock()
-	if delay.Duration > 0 {
+	queuedSize := w.enqueueRequest(own)
+	if delay.Duration > 0 && queuedSize < fullBatchSize {
 		select {
 		case <-own.done:
 			return own.err
@@ -150,6 +150,17 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 			<-w.flushing
 		}
 	}
+}
+
+// enqueueRequest returns the size of all waiting requests.
+func (w *Writer) enqueueRequest(added *request) (queuedSize int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.queue = append(w.queue, added)
+	for _, queued := range w.queue {
+		queuedSize += queued.size
+	}
+	return queuedSize
 }
 
 func (w *Writer) flushOldestRequests() {

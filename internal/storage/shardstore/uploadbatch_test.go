@@ -84,3 +84,24 @@ func TestBatchedUploadsDoNotDelaySmallWrites(t *testing.T) {
 		require.Less(t, time.Since(startTime), 3*testdisk.SeekTime, "one commit for the record, and one for its mark")
 	})
 }
+
+func TestFullBatchDoesNotWaitForItsTick(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		const shardCount = 8
+		f.CountRotatingCalls(hookfs.Sync, shardstore.ContainerSuffix)
+		putShards := func(firstIndex, size int) time.Duration {
+			startTime := time.Now()
+			var uploads sync.WaitGroup
+			for index := range shardCount {
+				uploads.Go(func() {
+					assert.NoError(t, f.PutExtents(disk.Bulk, testdisk.GenerateExtentShard(firstIndex+index, size)))
+				})
+			}
+			uploads.Wait()
+			return time.Since(startTime)
+		}
+		putShards(0, shardstore.MinBatchedExtentSize) // starts the batching
+		time.Sleep(time.Until(time.Now().Truncate(container.BatchPeriod).Add(container.BatchPeriod)))
+		require.Less(t, putShards(shardCount, 768<<10), container.BatchPeriod)
+	})
+}
