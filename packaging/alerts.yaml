@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} {{ $labels.disk }} has {{ $value | humanizePercentage }} free space.'
           description: 'Delete objects, and check `skerry uploads`.'
+      - alert: SkerryIndexMemory
+        expr: skerry_disk_index_bytes / (skerry_disk_index_memory_bytes > 0) > 0.8
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The index of {{ $labels.instance }} {{ $labels.disk }} fills {{ $value | humanizePercentage }} of its memory.'
+          description: 'Add memory or flash. Beyond 100%, lookups cost seeks.'
       - alert: SkerrySweepOverdue
         expr: skerry_sweep_overdue == 1
         for: 1h

@@ -268,6 +268,10 @@ func (n *Node) createDiskManager(options NodeOptions) {
 			n.Healer.Attach(store)
 			n.Mover.Attach(store)
 		},
+		OnInitialIndexLoad: func() {
+			n.Admin.ExtendStartup()
+			n.Transport.Health().RestartSlowStart()
+		},
 		Detach: func(set int) {
 			n.Mover.Detach(set)
 			n.Healer.Detach(set)

@@ -18,6 +18,9 @@ const (
 	objectCacheDivisor = 16
 	indexCacheDivisor  = 32
 	minDefaultCache    = 32 << 20
+	// A server needs 1/workingMemoryDivisor of its memory for buffers, garbage, recent log entries and the kernel.
+	workingMemoryDivisor = 4
+	minIndexMemory       = 32 << 20
 
 	// The disks keep at most 1/diskDescriptorDivisor of the descriptors open for reads, and as many
 	// are left for files that are being written.
@@ -53,13 +56,28 @@ func readHostResources() (hostResources, error) {
 	return hostResources{systemMemoryBytes: systemBytes, cgroupMemoryBytes: cgroupBytes, descriptorLimit: descriptors.Cur}, nil
 }
 
-// applyDefaults sets the cache sizes that the configuration omits, and the descriptors of each disk.
+// applyDefaults sets the cache sizes that the configuration omits, and the descriptors and index memory of each disk.
 func (r hostResources) applyDefaults(options *NodeOptions) {
 	cluster := *options.Config
 	cluster.Memory = r.completeCacheSizes(cluster.Memory, cluster.CountColocatedServers(options.Self))
 	options.Config = &cluster
 
-	options.Store.MaxOpenFiles = r.computeMaxOpenFiles(len(cluster.Servers[options.Self].Disks))
+	diskCount := len(cluster.Servers[options.Self].Disks)
+	options.Store.MaxOpenFiles = r.computeMaxOpenFiles(diskCount)
+	options.Store.IndexMemoryBytes = r.computeIndexMemory(cluster.Memory, cluster.CountColocatedServers(options.Self)) / int64(diskCount)
+}
+
+// computeIndexMemory returns the bytes of page cache that remain for the indexes of a server.
+func (r hostResources) computeIndexMemory(caches config.Memory, colocatedCount int) int64 {
+	serverBytes := int64(r.computeServerMemory(colocatedCount))
+	cacheBytes := int64(caches.ObjectCache + caches.IndexCache)
+	return max(serverBytes-serverBytes/workingMemoryDivisor-cacheBytes, minIndexMemory)
+}
+
+// computeServerMemory assumes that colocated servers also share their cgroup, as those of "skerry dev" do.
+func (r hostResources) computeServerMemory(colocatedCount int) config.ByteSize {
+	hostBytes := min(r.systemMemoryBytes, cmp.Or(r.cgroupMemoryBytes, r.systemMemoryBytes))
+	return config.ByteSize(hostBytes / uint64(colocatedCount))
 }
 
 // computeMaxOpenFiles returns the number of descriptors that one disk keeps open for reads.
@@ -80,11 +98,8 @@ func (r hostResources) countClientDescriptors(diskCount, peerCount int) (int, er
 	return limit - reservedCount, nil
 }
 
-// completeCacheSizes assumes that colocated servers also share their cgroup, as those of
-// "skerry dev" do. If each has its own, the caches are smaller than they could be.
 func (r hostResources) completeCacheSizes(configured config.Memory, colocatedCount int) config.Memory {
-	hostBytes := min(r.systemMemoryBytes, cmp.Or(r.cgroupMemoryBytes, r.systemMemoryBytes))
-	serverBytes := config.ByteSize(hostBytes / uint64(colocatedCount))
+	serverBytes := r.computeServerMemory(colocatedCount)
 	configured.ObjectCache = cmp.Or(configured.ObjectCache, max(serverBytes/objectCacheDivisor, minDefaultCache))
 	configured.IndexCache = cmp.Or(configured.IndexCache, max(serverBytes/indexCacheDivisor, minDefaultCache))
 	return configured

@@ -15,6 +15,7 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/maintenance/upgrade"
 	"skerry/internal/storage/localdisk"
+	"skerry/internal/storage/pagecache"
 )
 
 // replacedStopTimeout leaves the time to answer the request that replaced the disks.
@@ -64,6 +65,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	resources.applyDefaults(&nodeOptions)
+	if err := pagecache.CheckResidencyQueries(); err != nil {
+		options.Logger.Error("cached reads will wait behind the seeks of hard disks; add mincore to SystemCallFilter", "cause", err)
+	}
 	if nodeOptions.AuditOutputs, err = openAuditOutputs(options.Config.Audit, self.Name, options.Logger); err != nil {
 		return err
 	}

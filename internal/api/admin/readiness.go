@@ -67,6 +67,9 @@ func (s *CommandServer) CheckReadiness() error {
 	return errors.New("too few peers have answered yet")
 }
 
+// ExtendStartup restarts the startupGrace, for a disk that makes progress towards opening.
+func (s *CommandServer) ExtendStartup() { s.startupExtension.Store(int64(time.Since(s.started))) }
+
 // WaitForQuorum returns once this server reaches the write quorum of every set,
 // or after startupQuorumTimeout.
 func (s *CommandServer) WaitForQuorum(ctx context.Context) {
@@ -105,7 +108,7 @@ func (s *CommandServer) countAvailableSets(ctx context.Context) (availableCount,
 
 func (s *CommandServer) evaluateReadiness() error {
 	availableCount, setCount := s.countAvailableSets(s.ctx)
-	isStarting := !s.hasBeenReady && time.Since(s.started) < startupGrace
+	isStarting := !s.hasBeenReady && time.Since(s.started) < time.Duration(s.startupExtension.Load())+startupGrace
 	if availableCount == 0 || isStarting && availableCount < setCount {
 		return fmt.Errorf("%d of %d sets have write quorum", availableCount, setCount)
 	}

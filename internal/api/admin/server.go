@@ -69,6 +69,8 @@ type Options struct {
 type CommandServer struct {
 	options Options
 	started time.Time
+	// startupExtension is the time.Duration from started to the last ExtendStartup.
+	startupExtension atomic.Int64
 	// drainStart is nil unless the server is draining.
 	drainStart atomic.Pointer[time.Time]
 	requests   requestTracker

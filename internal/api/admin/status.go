@@ -159,6 +159,9 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs
 	status.ReadLatency, status.FsyncLatency = stats.ReadLatency, stats.FsyncLatency
 	status.Encrypted = local.Store.Volume.IsEncrypted()
+	status.IndexBytes = stats.IndexBytes
+	status.IndexMemoryBytes = stats.IndexMemoryBytes
+	status.IndexEvictedBytes = stats.IndexEvictedBytes
 	status.Media = local.Store.Volume.GetMedia()
 	status.Classify(time.Now(), s.options.Healer.Settings().SweepCycle)
 	return status

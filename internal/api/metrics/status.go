@@ -54,6 +54,11 @@ func collectDisk(e emitter, disk *health.DiskStatus) {
 	e.emitBoolean("skerry_sweep_overdue", disk.SweepOverdue, "1 if no sweep of the disk has completed for 1.5 times `heal.sweep_cycle`.")
 	e.emitGauge("skerry_disk_capacity_bytes", float64(disk.CapacityBytes), "Size of the filesystem.")
 	e.emitGauge("skerry_disk_free_bytes", float64(disk.FreeBytes), "Space available for new data.")
+	e.emitGauge("skerry_disk_index_bytes", float64(disk.IndexBytes), "Size of the index.")
+	e.emitGauge("skerry_disk_index_evicted_bytes", float64(disk.IndexEvictedBytes),
+		"Part of a hard disk's index that its last check had to read into memory again.")
+	e.emitGauge("skerry_disk_index_memory_bytes", float64(disk.IndexMemoryBytes),
+		"Page cache that the index may fill, or 0 if it is not on a hard disk.")
 	e.emitGauge("skerry_disk_used_bytes", float64(disk.UsedBytes), "Space used by the log, index and extents.")
 	e.emitGauge("skerry_disk_records", float64(disk.RecordCount), "Estimated number of records.")
 	e.emitCounter("skerry_disk_reads_total", disk.Reads, "Read operations.")

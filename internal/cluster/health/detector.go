@@ -28,9 +28,9 @@ type Detector struct {
 	peers  atomic.Pointer[[]*peerState] // by server index
 	groups atomic.Pointer[[]*group]
 
-	lastIsolatedAt   atomic.Int64 // by stalls; when at most half of the servers were last connected
-	typicalRoundTrip atomic.Int64
-	overload         overloadDetector
+	lastUnavailableAt atomic.Int64 // by stalls; when at most half of the servers were last connected, or RestartSlowStart
+	typicalRoundTrip  atomic.Int64
+	overload          overloadDetector
 }
 
 // NewDetector returns the Detector of the server with index self. SetLayout must be called next.

@@ -23,9 +23,12 @@ const (
 // getUptime returns how long this server has run without a stall or overload while it reached most of its peers.
 func (d *Detector) getUptime() time.Duration {
 	now := d.stalls.Now()
-	outageEnd := max(d.stalls.FindLatestStallEnd(minOutage), time.Duration(d.lastIsolatedAt.Load()))
+	outageEnd := max(d.stalls.FindLatestStallEnd(minOutage), time.Duration(d.lastUnavailableAt.Load()))
 	return max(0, now-max(outageEnd, time.Duration(d.overload.sheddingEnd.Load())))
 }
+
+// RestartSlowStart states that this server is not available yet, although it reaches its peers.
+func (d *Detector) RestartSlowStart() { d.lastUnavailableAt.Store(int64(d.stalls.Now())) }
 
 // getPeerUptime returns the getUptime of peer, or 0 while it is disconnected.
 func (d *Detector) getPeerUptime(peer *peerState) time.Duration {
@@ -65,7 +68,7 @@ func (d *Detector) updateIsolation() {
 		}
 	}
 	if 2*reachableCount <= expectedCount {
-		d.lastIsolatedAt.Store(int64(d.stalls.Now()))
+		d.lastUnavailableAt.Store(int64(d.stalls.Now()))
 	}
 }
 

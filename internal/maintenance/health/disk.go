@@ -12,6 +12,8 @@ const (
 	fullRatio        = 0.02
 	maxFullFreeBytes = 1 << 30
 	almostFullRatio  = 0.1
+	// indexMemoryRatio leaves time to add memory or flash before an index outgrows the page cache.
+	indexMemoryRatio = 0.8
 	// overdueCycleCount leaves half a cycle of slack for a sweep that yields to clients and rebuilds.
 	overdueCycleCount = 1.5
 )
@@ -42,6 +44,11 @@ func (d *DiskStatus) getUnverifiedSince() time.Time {
 		}
 	}
 	return d.Since
+}
+
+// LacksIndexMemory reports whether the index is on a hard disk, and will soon exceed its share of the page cache.
+func (d *DiskStatus) LacksIndexMemory() bool {
+	return d.IndexMemoryBytes > 0 && float64(d.IndexBytes) > indexMemoryRatio*float64(d.IndexMemoryBytes)
 }
 
 func (d *DiskStatus) isVoting() bool { return d.Voting }

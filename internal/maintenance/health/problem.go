@@ -29,6 +29,7 @@ const (
 	ProblemDiskFull           ProblemKind = "disk_full"
 	ProblemDiskAlmostFull     ProblemKind = "disk_almost_full"
 	ProblemDiskSlow           ProblemKind = "disk_slow"
+	ProblemIndexMemory        ProblemKind = "index_memory"
 	ProblemDiskErrors         ProblemKind = "disk_errors"
 	ProblemSweepOverdue       ProblemKind = "sweep_overdue"
 	ProblemCertificateRenewal ProblemKind = "certificate_renewal"
@@ -81,6 +82,7 @@ var problemClasses = []problemClass{
 	{kind: ProblemHealingStalled, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskAlmostFull, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskSlow, severity: Warning, listLimit: 12},
+	{kind: ProblemIndexMemory, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskErrors, severity: Warning, listLimit: 12},
 	{kind: ProblemSweepOverdue, severity: Warning, listLimit: 3},
 	{kind: ProblemCertificateRenewal, severity: Warning, listLimit: 3},
@@ -181,6 +183,10 @@ func (d diagnosis) examineOpenDisk(subject string, disk *DiskStatus) {
 	if disk.Slow {
 		const precision = 100 * time.Microsecond
 		d.add(ProblemDiskSlow, subject, fmt.Sprintf("read %v, fsync %v", disk.ReadLatency.Round(precision), disk.FsyncLatency.Round(precision)))
+	}
+	if disk.LacksIndexMemory() {
+		d.add(ProblemIndexMemory, subject, fmt.Sprintf("its index has %s, and beyond %s lookups cost seeks; add memory or flash",
+			humanize.IBytes(disk.IndexBytes), humanize.IBytes(disk.IndexMemoryBytes)))
 	}
 	if disk.FailureCount > 0 || disk.CorruptCount > 0 {
 		d.add(ProblemDiskErrors, subject, fmt.Sprintf("has had %s and %s",

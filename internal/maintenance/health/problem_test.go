@@ -72,6 +72,16 @@ func TestDiskProblemsAreOrderedByUrgency(t *testing.T) {
 	assert.Contains(t, status.Problems[1].Detail, "fsync 250ms")
 }
 
+func TestIndexOfAHardDiskIsAProblemBeforeItOutgrowsItsMemory(t *testing.T) {
+	status := summarizeChanged(t, func(disks []*DiskStatus) {
+		for index, memoryBytes := range []uint64{0, 120, 130} {
+			disks[index].IndexBytes = 100
+			disks[index].IndexMemoryBytes = memoryBytes
+		}
+	})
+	require.Equal(t, []string{"index_memory server1 /mnt/disk1"}, listProblems(status))
+}
+
 func TestUnlistedProblemsAreCounted(t *testing.T) {
 	status := summarizeChanged(t, fillDisks)
 	assert.Equal(t, NoSpace, status.Sets[1].Outage)

@@ -161,6 +161,11 @@ type DiskStatus struct {
 	LaggingPositions quorum.Mask `json:"lagging_positions"`
 	// Filesystem is equal for disks that share their capacity.
 	Filesystem string `json:"filesystem,omitempty"`
+	// IndexMemoryBytes is the disk's share of the page cache, and IndexEvictedBytes what it last had to read
+	// again. Both are absent unless the index is on a hard disk.
+	IndexBytes        uint64 `json:"index_bytes"`
+	IndexMemoryBytes  uint64 `json:"index_memory_bytes,omitempty"`
+	IndexEvictedBytes uint64 `json:"index_evicted_bytes,omitempty"`
 	Capacity
 	RecordCount  uint64        `json:"record_count"`
 	Reads        uint64        `json:"reads"`

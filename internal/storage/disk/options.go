@@ -3,6 +3,7 @@ package disk
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"path"
 	"time"
 
@@ -53,6 +54,10 @@ type Options struct {
 	IOTimeout time.Duration
 	// MeasureRecord enables ReadAccounts, from format version 2.
 	MeasureRecord MeasureFunc
+	// IndexMemoryBytes is the part of the page cache that the index may fill. Default: no limit.
+	IndexMemoryBytes int64
+	// OnIndexLoad, if not nil, receives the completed fraction while Open reads the index of a hard disk into memory.
+	OnIndexLoad func(fraction float64)
 	// OnIndexRebuild, if not nil, receives the replayed fraction of the log while Open rebuilds the index.
 	OnIndexRebuild func(fraction float64)
 	// GetRoundTrip returns the typical round trip to other servers, by which commits are paced. Default: no pacing.
@@ -67,6 +72,10 @@ func (o Options) withDefaults() Options {
 	if o.FlashDirectory != "" {
 		o.FlashDirectory = path.Clean(o.FlashDirectory)
 	}
+	if o.OnIndexLoad == nil {
+		o.OnIndexLoad = func(float64) {}
+	}
+	o.IndexMemoryBytes = cmp.Or(o.IndexMemoryBytes, math.MaxInt64)
 	o.Media = cmp.Or(o.Media, media.Auto)
 	o.SegmentSize = cmp.Or(o.SegmentSize, 8<<20)
 	o.CheckpointKeyCount = cmp.Or(o.CheckpointKeyCount, 32<<10)

@@ -106,6 +106,8 @@ func newStore(options Options) *Store {
 		MeasureRecord:      options.MeasureRecord,
 		DescribeExtent:     shardstore.DescribeExtent,
 		ObserveAwaitedPut:  func(flags Flags) time.Duration { return s.ObserveAwaitedPut(flags) }, // s.Shards is set below
+		IndexMemoryBytes:   options.IndexMemoryBytes,
+		OnIndexLoad:        options.OnIndexLoad,
 		OnIndexRebuild:     options.OnIndexRebuild,
 	})
 	s.Shards = shardstore.New(s.Volume, s.Log, tablestore.NewTables(s.Tables), options.SegmentSize)

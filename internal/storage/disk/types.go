@@ -95,6 +95,9 @@ type Stats struct {
 	CapacityBytes, FreeBytes, UsedBytes uint64
 	// ExtentBytes is the size of the extent shards at the last checkpoint.
 	ExtentBytes uint64
+	// IndexBytes is the size of the index. If that is on a hard disk, IndexMemoryBytes is the value of Options,
+	// and IndexEvictedBytes how much of the index the last check had to read again. Otherwise both are 0.
+	IndexBytes, IndexMemoryBytes, IndexEvictedBytes uint64
 	// RecordCount is an estimate.
 	RecordCount uint64
 	// Reads and ReadBytes cover the log and extent files. IndexReads counts block cache misses.

@@ -76,7 +76,9 @@ type Options struct {
 	// Attach follows each successful open, and Detach precedes each close.
 	Attach func(*disk.Store)
 	Detach func(set int)
-	Logger *slog.Logger
+	// OnInitialIndexLoad, if not nil, is called repeatedly while a disk reads its index after the server's start.
+	OnInitialIndexLoad func()
+	Logger             *slog.Logger
 }
 
 // Manager runs one supervisor per configured path.

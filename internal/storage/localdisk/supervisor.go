@@ -55,6 +55,7 @@ type supervisor struct {
 	failureCount     uint64
 	storeFailure     error // why the last open store was closed
 	wasAutoFormatted bool
+	hasAttemptedOpen bool
 	acceptsFlashLoss bool
 }
 
@@ -216,7 +217,7 @@ func (s *supervisor) openStore() error {
 	options := s.manager.options.Store
 	options.Directory = s.path
 	options.AcceptsFlashLoss = s.acceptsFlashLoss
-	store, err := s.openAndReportRebuild(options)
+	store, err := s.openAndReportProgress(options)
 	if err != nil {
 		return err
 	}
@@ -229,25 +230,34 @@ func (s *supervisor) openStore() error {
 	return nil
 }
 
-// openAndReportRebuild is disk.Open. An index rebuild can take an hour, for which the state failed
-// would have the operator replace a disk that is about to return.
-func (s *supervisor) openAndReportRebuild(options disk.Options) (store *disk.Store, err error) {
-	fractions := make(chan float64)
+// openAndReportProgress is disk.Open. Reading the index can take a minute and rebuilding it an hour, for
+// which the state failed would have the operator replace a disk that is about to return.
+func (s *supervisor) openAndReportProgress(options disk.Options) (store *disk.Store, err error) {
+	reports := make(chan error)
 	opened := make(chan struct{})
-	options.OnIndexRebuild = func(fraction float64) {
+	reportProgress := func(format string, fraction float64) {
 		select {
-		case fractions <- fraction:
+		case reports <- fmt.Errorf(format+"; it returns to service by itself", 100*fraction):
 		case <-opened:
 		}
 	}
+	isFirstOpen := !s.hasAttemptedOpen
+	s.hasAttemptedOpen = true
+	options.OnIndexLoad = func(fraction float64) {
+		if onLoad := s.manager.options.OnInitialIndexLoad; isFirstOpen && onLoad != nil {
+			onLoad()
+		}
+		reportProgress("reading its index into memory, %.0f%% done", fraction)
+	}
+	options.OnIndexRebuild = func(fraction float64) { reportProgress("rebuilding its index, %.0f%% of the log read", fraction) }
 	go func() {
 		defer close(opened)
 		store, err = disk.Open(options)
 	}()
 	for {
 		select {
-		case fraction := <-fractions:
-			s.publishStatus(Opening, nil, fmt.Errorf("rebuilding its index, %.0f%% of the log read; it returns to service by itself", 100*fraction))
+		case report := <-reports:
+			s.publishStatus(Opening, nil, report)
 		case <-opened:
 			return store, err
 		}

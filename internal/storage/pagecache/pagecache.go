@@ -50,6 +50,14 @@ func Contains(file vfs.File, offset int64, size int) bool {
 	return errno == 0 && !slices.ContainsFunc(residency, func(page byte) bool { return page&1 == 0 })
 }
 
+// CheckResidencyQueries returns an error if a system call filter makes Contains always false.
+func CheckResidencyQueries() error {
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, 0, 0, 0); errno != 0 {
+		return os.NewSyscallError("mincore", errno)
+	}
+	return nil
+}
+
 // Evict drops the clean pages of size bytes at offset. A size of 0 extends to the end of the file.
 func Evict(file vfs.File, offset, size int64) error {
 	if file.Fd() == vfs.InvalidFd {

@@ -36,7 +36,7 @@ type ExtentVerifier func(catalogEnd uint64) (removals []log.Entry, err error)
 func (s *Store) Recover(verifyExtents ExtentVerifier) error {
 	r := &recovery{Store: s, verifyExtents: verifyExtents}
 	for _, step := range []func() error{
-		r.loadCatalog, r.bindFlash, r.loadSegments, r.loadIndex,
+		r.loadCatalog, r.bindFlash, r.loadSegments, r.preloadIndex, r.loadIndex,
 		r.discardTornTail, r.replayLog, r.dropLostExtents, r.recoverState, r.startRun,
 	} {
 		if err := step(); err != nil {
@@ -59,6 +59,15 @@ func (r *recovery) recordFlashLoss(cause error) error {
 
 func (r *recovery) loadSegments() error {
 	return r.log.LoadSegments(r.catalog.spans, r.reportMissingLog)
+}
+
+// preloadIndex precedes the replay, which looks up each of its keys. The disk takes no request before, so
+// its set avoids it instead of queueing lookups behind seeks.
+func (r *recovery) preloadIndex() error {
+	if r.preloader.IsRequired() && !r.catalog.rebuildingIndex {
+		r.preloader.LoadTables(r.options.OnIndexLoad)
+	}
+	return nil
 }
 
 func (r *recovery) discardTornTail() error {

@@ -34,6 +34,7 @@ type Options struct {
 	Cache *pebble.Cache
 	// MaxOpenTables bounds the descriptors of the index.
 	MaxOpenTables      int
+	IndexMemoryBytes   int64
 	SegmentSize        int64
 	CheckpointKeyCount int
 	CheckpointBytes    int64
@@ -43,8 +44,8 @@ type Options struct {
 	MeasureRecord      MeasureFunc
 	DescribeExtent     DescribeFunc
 	// ObserveAwaitedPut follows each Put that has a callback, and returns how long its commit may be delayed.
-	ObserveAwaitedPut func(versioned.Flags) time.Duration
-	OnIndexRebuild    func(fraction float64)
+	ObserveAwaitedPut           func(versioned.Flags) time.Duration
+	OnIndexLoad, OnIndexRebuild func(fraction float64)
 }
 
 // Store holds the tables of one disk. After Recover it is safe for concurrent use.
@@ -54,6 +55,7 @@ type Store struct {
 	device       *device.Device
 	log          *wal.Log
 	index        *index.Index
+	preloader    *index.Preloader
 	runID        uint64
 	accountCache accountCache
 
@@ -83,6 +85,7 @@ func New(v *volume.Volume, entries *wal.Log, options Options) *Store {
 		volume:             v,
 		device:             v.Device,
 		log:                entries,
+		preloader:          index.NewPreloader(v.Device, v.ResolvePath(volume.IndexDirectory), options.IndexMemoryBytes),
 		runID:              rand.Uint64() | 1,
 		accountCache:       accountCache{lock: semaphore.NewWeighted(1)},
 		checkpointSignal:   worker.NewWakeup(),
@@ -93,11 +96,12 @@ func New(v *volume.Volume, entries *wal.Log, options Options) *Store {
 	}
 }
 
-// Run writes checkpoints and compacts the log until the device stops.
+// Run writes checkpoints, compacts the log and keeps the index in memory until the device stops.
 func (s *Store) Run() {
 	var workers sync.WaitGroup
 	workers.Go(s.runCheckpointer)
 	workers.Go(s.runCompactor)
+	workers.Go(s.preloader.Run)
 	workers.Wait()
 }
 
@@ -118,9 +122,9 @@ func (s *Store) CloseIndex() {
 type Usage struct {
 	RecordCount, ExtentBytes uint64
 	// ExtentFileBytes is the part of ExtentBytes outside the log.
-	ExtentFileBytes uint64
-	IndexBytes      uint64
-	LogIncomplete   bool
+	ExtentFileBytes                                 uint64
+	IndexBytes, IndexMemoryBytes, IndexEvictedBytes uint64
+	LogIncomplete                                   bool
 	// LogReproducesIndex is false if a rebuild of the index would count as a loss of records.
 	LogReproducesIndex bool
 }
@@ -129,7 +133,7 @@ type Usage struct {
 func (s *Store) GetUsage() Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Usage{
+	usage := Usage{
 		RecordCount:        uint64(max(s.summary.recordCount, int64(len(s.active.tables[log.RecordTable].byKey)))),
 		ExtentBytes:        uint64(s.summary.sumExtentBytes()),
 		ExtentFileBytes:    uint64(s.summary.extentFileBytes),
@@ -137,4 +141,9 @@ func (s *Store) GetUsage() Usage {
 		LogIncomplete:      s.damage.hasUnreportedKeys(),
 		LogReproducesIndex: !s.history.logIncomplete,
 	}
+	if s.preloader.IsRequired() {
+		usage.IndexMemoryBytes = uint64(s.options.IndexMemoryBytes)
+		usage.IndexEvictedBytes = uint64(s.preloader.GetEvictedBytes())
+	}
+	return usage
 }

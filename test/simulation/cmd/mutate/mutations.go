@@ -52,6 +52,11 @@ var mutations = []mutation{
 		replacement: "return true", violations: "content",
 	},
 	{
+		name: "sector-padding", directory: "storage/log", function: "NewPaddingEntry",
+		original: "pagecache.RoundUp(shardOffset)", replacement: "shardOffset",
+		test: "internal/storage/disk:TestDestroyedSectorOfAnInterruptedWriteLosesNothingAcknowledged",
+	},
+	{
 		name: "extent-checksum", directory: "extent", function: "computeChecksum",
 		replacement: "return 0", violations: "content",
 	},
