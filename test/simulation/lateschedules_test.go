@@ -145,10 +145,11 @@ func (in *injector) removeHostsFor(hosts []*host, duration time.Duration) (retur
 // quorum of every set votes throughout, the outcomes of all earlier writes are final afterwards.
 func (in *injector) waitForFinality(absent ...*host) {
 	startTime := in.getElapsed()
-	voters := slices.Clone(in.hosts)
+	voters := slices.DeleteFunc(slices.Clone(in.hosts), in.isRetired)
+	minVoterCount := len(voters) - in.plan.ParityCount
 	lacksQuorum := func() bool {
 		voters = slices.DeleteFunc(voters, func(h *host) bool { return slices.Contains(absent, h) || !in.isVoting(h.process.Load()) })
-		return len(in.hosts)-len(voters) > in.plan.ParityCount
+		return len(voters) < minVoterCount
 	}
 	if in.plan.hasFinality() && !in.superviseUntil(finalityLimit, lacksQuorum) {
 		in.logEvent("outcomes are final")
