@@ -85,9 +85,7 @@ func (in *injector) injectRandomFaults(duration time.Duration) {
 		if in.plan.movesHardware && in.completeHardwareMove() && in.random.drawBool(0.7) {
 			in.startHardwareMove(drawElement(in.random, target, drawElement(in.random, in.hosts...)))
 		}
-		in.logEvent("fault %s server=%d", kind.name, target.index)
-		in.addCount("fault."+kind.name, 1)
-		kind.inject(in, target)
+		in.injectFault(kind, target)
 		key := *in.load.latestKey.Load()
 		if in.random.drawBool(0.5) {
 			in.load.startBurst(key, 0, true)
@@ -100,6 +98,12 @@ func (in *injector) injectRandomFaults(duration time.Duration) {
 		}
 	}
 	in.waitForHardwareMove()
+}
+
+func (in *injector) injectFault(kind faultKind, target *host) {
+	in.logEvent("fault %s server=%d", kind.name, target.index)
+	in.addCount("fault."+kind.name, 1)
+	kind.inject(in, target)
 }
 
 // waitForRecovery lets the active faults end, and reports whether the cluster becomes healthy.

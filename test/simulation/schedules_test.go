@@ -32,6 +32,7 @@ func listSchedules() []schedule {
 		{name: "readDuringCatchUp", run: (*injector).readDuringCatchUp},
 		{name: "isolatedSpeculation", run: (*injector).isolateSpeculativeWrite},
 		{name: "hotKey", run: (*injector).overloadKey},
+		{name: "transcode", run: (*injector).transcodeDuringFault},
 		{name: "memoryRestore", run: (*injector).restoreWithMemory},
 	}
 }
@@ -191,6 +192,27 @@ func (in *injector) readDuringCatchUp() {
 	in.addDelay(listLinks(others, hosts[1:2]), time.Second, 10*time.Millisecond)
 	in.superviseUntil(time.Second, func() bool { return wiped.process.Load().Replicas.Status(0).Joined })
 	reader.statObject(key)
+}
+
+// transcodeDuringFault replaces the extents of a large object by smaller copies, during a random fault and a burst of requests.
+func (in *injector) transcodeDuringFault() {
+	key := objectKey{group: in.plan.groupCount - 1}
+	operator := in.load.newClient()
+	operator.timeout = requestTimeout
+	operator.gateway = in.drawReachableGateway()
+	in.hasAuditedExtent = true
+	operator.putContent(key, min(in.plan.DiskCount<<19, 5<<20))
+	in.load.clients.Go(func() {
+		_, _ = callServer(operator, "TranscodeObject", func(ctx context.Context, gateway *process) (struct{}, error) {
+			name := gateway.Objects.LocateObject(key.getBucket(), key.String()).Name
+			return struct{}{}, gateway.References.TranscodeObject(ctx, name, func(context.Context, int64) { in.addCount("transcodedPieces", 1) })
+		})
+	})
+	time.Sleep(in.random.drawDuration(in.plan.link.Delay, 30*in.plan.link.Delay+4*in.plan.maxFsyncLatency))
+	in.load.startBurst(key, 0, in.random.drawBool(0.5))
+	kind := drawElement(in.random, listFaultKinds()...)
+	in.injectFault(kind, drawElement(in.random, operator.gateway.host, drawElement(in.random, in.hosts...)))
+	in.load.startBurst(key, time.Until(in.newestFaultEnd), false)
 }
 
 // restoreWithMemory takes a snapshot of a running virtual machine, reboots the machine,
