@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"skerry/internal/base/fair"
 )
 
 // Group limits the concurrent calls of each key. It is safe for concurrent use.
@@ -70,6 +72,7 @@ func (g *Group[Key, Result]) waitForTurn(ctx context.Context, key Key) notificat
 		case received := <-self:
 			return received
 		case <-timeout:
+			fair.ReleasePermit(ctx) // The calls are stuck, so the one that answers this request may be too.
 			g.promoteIfQueued(key, self)
 		case <-ctx.Done():
 			g.dequeue(key, self)

@@ -41,6 +41,9 @@ type Client struct {
 	absenceTokens     growing.Array[atomic.Uint64] // by set
 	firstListedTokens *lru.Cache[record.Key, uint64]
 
+	outages          growing.Array[setOutages] // by set
+	lastAnswerSecond atomic.Int64              // Unix time of the latest answer of any set
+
 	scanLatency            quorum.LatencyEstimator
 	resolutions, failovers atomic.Uint64
 }

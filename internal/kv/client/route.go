@@ -40,6 +40,11 @@ type route struct {
 	firstFailure time.Time
 	firstMovedAt time.Time // of the current run of errcode.SlotMoved replies
 	backoff      clock.Backoff
+
+	isUnreachable    bool // no server of the set was responsive at the latest selectHolder
+	needsWriteQuorum bool // of the latest request
+	role             outageRole
+	outageEndCount   uint64 // when role was assigned
 }
 
 func (c *Client) newRoute(key record.Key) route {
@@ -60,7 +65,8 @@ func (c *Client) FindHolder(key record.Key) int {
 func (r *route) selectHolder() {
 	r.relocate()
 	r.responsive = r.set.ResponsivePositions()
-	if r.responsive == 0 {
+	r.isUnreachable = r.responsive == 0
+	if r.isUnreachable {
 		r.responsive = r.set.AllPositions()
 	}
 	if r.responsive&^r.excluded == 0 {
@@ -113,10 +119,14 @@ func (r *route) prepareRetry(ctx context.Context, cause error) error {
 	if !isPersistent {
 		return ctx.Err()
 	}
-	if time.Since(r.firstFailure) > retryTimeout {
+	if time.Since(r.firstFailure) > retryTimeout || !r.joinOutage(ctx) {
 		return fmt.Errorf("%w after attemptCount=%d in set=%d: %v", record.ErrUnavailable, r.failureCount, r.set.Index, cause)
 	}
-	r.backoff.Sleep(ctx)
+	for r.backoff.Sleep(ctx) {
+		if !r.isAttemptFutile() || time.Since(r.firstFailure) > retryTimeout {
+			break
+		}
+	}
 	return ctx.Err()
 }
 
@@ -140,6 +150,10 @@ func (r *route) call(ctx context.Context, request *forward.Request) forward.Repl
 
 // send forwards request once, to the selected holder.
 func (r *route) send(ctx context.Context, request *forward.Request) forward.Reply {
+	r.needsWriteQuorum = request.Kind != forward.Read
+	if r.isUnreachable && !r.joinOutage(ctx) {
+		return forward.Reply{Err: errSetUnreachable, Outcome: protocol.NotApplied}
+	}
 	request.Key = r.key
 	request.IsForced = r.failureCount > immediateRetryCount
 	request.RelayTargets = 0
@@ -147,6 +161,10 @@ func (r *route) send(ctx context.Context, request *forward.Request) forward.Repl
 		request.RelayTargets = r.set.AllPositions() &^ r.responsive &^ r.excluded
 	}
 	reply := forward.Send(ctx, r.set, r.holder, request)
+	isAbandoned := errors.Is(reply.Err, context.Canceled) || errors.Is(reply.Err, context.DeadlineExceeded)
+	if !isAbandoned && !isRetryable(reply.Err) {
+		r.recordAnswer()
+	}
 	r.set.View.ObserveToken(reply.HighestToken)
 	if epoch := r.client.absenceTokens.At(r.set.Index); reply.AbsenceToken > epoch.Load() {
 		epoch.Store(reply.AbsenceToken)

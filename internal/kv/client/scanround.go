@@ -54,6 +54,9 @@ func (c *Client) planScan(ctx context.Context, method transport.Method, diskCoun
 func (c *Client) fetchPages(ctx context.Context, scans []*setScan, pageSize int, isStrict bool) error {
 	for _, scan := range scans {
 		scan.request.LiveKeyLimit = pageSize
+		if scan.set.ResponsivePositions().Count() < scan.set.ValidationQuorum() {
+			fair.ReleasePermit(ctx) // The round may wait for its whole timeout.
+		}
 	}
 	if len(scans) > 1 && !isStrict {
 		scans = c.fetchPagesInBatch(ctx, scans, pageSize >= minPageSizeForSpare)
