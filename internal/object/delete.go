@@ -28,8 +28,11 @@ func (s *Store) DeleteObject(ctx context.Context, bucket, key string, condition 
 	return s.deleteEntry(ctx, bucket, entry)
 }
 
-// DeleteObjects deletes entries concurrently and returns the result of each.
-func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []DeleteEntry) (results []error, err error) {
+// StepRunner calls step, which writes one key of set, when the load of the cluster allows it.
+type StepRunner func(ctx context.Context, set int, step func(context.Context) error) error
+
+// DeleteObjects deletes entries concurrently, each through runStep, and returns the result of each.
+func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []DeleteEntry, runStep StepRunner) (results []error, err error) {
 	if len(entries) > codec.MaxPageEntries {
 		return nil, fmt.Errorf("%w: %d keys, maximum %d", s3error.ErrInvalidRequest, len(entries), codec.MaxPageEntries)
 	}
@@ -39,7 +42,9 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 	}
 	return recordio.RunConcurrently(len(entries), func(index int) error {
 		write := client.ClientWrite{Key: s.LocateObject(bucket, entries[index].Key)}
-		return s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
+		return runStep(ctx, write.Key.Set, func(ctx context.Context) error {
+			return s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
+		})
 	}), nil
 }
 

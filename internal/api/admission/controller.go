@@ -2,16 +2,19 @@
 //
 // A small request holds a slot only while the cluster works on it: its body is read before, and its response
 // is written after. A streamed transfer or a large XML document holds bytes of a buffer pool instead, unless
-// its client is slow. Slow clients therefore cannot starve the others.
+// its client is slow. Slow clients therefore cannot starve the others. Each of these resources is a fair.Semaphore,
+// which gives the access keys equal shares.
 package admission
 
 import (
 	"cmp"
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 )
 
 const (
@@ -23,8 +26,11 @@ const (
 	TransferReservationBytes = 1 << 20
 
 	// maxAnonymousRequests bounds the work that precedes authentication. It has its
-	// own gate, so that anonymous clients cannot take the capacity of signed requests.
+	// own limit, so that anonymous clients cannot take the capacity of signed requests.
 	maxAnonymousRequests = 32
+
+	// maxBulkWait is the wait of a transfer or a batch. It leaves time to execute within deltalake's 30-second timeout.
+	maxBulkWait = 15 * time.Second
 )
 
 // Pool identifies a budget of buffer memory.
@@ -40,7 +46,7 @@ const (
 
 // Options configures NewController.
 type Options struct {
-	// MaxRequests bounds the small requests that execute at once. 0 means 1,024.
+	// MaxRequests is the number of slots for small requests, as a soft limit of fair.Semaphore. 0 means 1,024.
 	MaxRequests int
 	// MaxBufferedBytes bounds the buffers that streamed transfers reserve, half
 	// for uploads and half for downloads. Large XML bodies get a further quarter. 0 means 2 GiB.
@@ -54,39 +60,67 @@ type Stats struct {
 
 // Controller is the admission control of one server.
 type Controller struct {
-	requests, anonymous *gate
-	pools               [poolCount]*gate
-	cpu                 *cpuGate
-	refusals            refusalSchedule
+	processors *processorLimiter
+	anonymous  *fair.Semaphore
+	pools      [poolCount]*fair.Semaphore
+	batchKeys  *fair.Semaphore
+	refusals   refusalSchedule
+
+	mutex        sync.RWMutex // protects the maps
+	sets         map[int]*fair.Semaphore
+	accessKeyIDs map[fair.Owner]string
 }
 
 // NewController returns a Controller. It has no goroutines.
 func NewController(options Options) *Controller {
 	transferBytes := cmp.Or(options.MaxBufferedBytes, defaultMaxBufferedBytes) / 2
 	maxRequests := cmp.Or(options.MaxRequests, defaultMaxRequests)
+	processorCount := runtime.GOMAXPROCS(0)
 	return &Controller{
-		requests:  newGate(int64(maxRequests), 1),
-		anonymous: newGate(maxAnonymousRequests, 1),
-		pools: [poolCount]*gate{
-			Uploads:   newGate(transferBytes, TransferReservationBytes),
-			Downloads: newGate(transferBytes, TransferReservationBytes),
-			Documents: newGate(transferBytes/2, TransferReservationBytes),
+		processors: newProcessorLimiter(minRequestsPerProcessor*processorCount, maxRequests, measureSchedulingDelay),
+		anonymous:  fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxAnonymousRequests, MaxWait: maxProcessorWait}),
+		pools: [poolCount]*fair.Semaphore{
+			Uploads:   newPool(transferBytes),
+			Downloads: newPool(transferBytes),
+			Documents: newPool(transferBytes / 2),
 		},
-		cpu:      newCPUGate(minRequestsPerProcessor*runtime.GOMAXPROCS(0), maxRequests, measureSchedulingDelay),
-		refusals: refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*runtime.GOMAXPROCS(0))},
+		batchKeys:    fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
+		refusals:     refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
+		sets:         map[int]*fair.Semaphore{},
+		accessKeyIDs: map[fair.Owner]string{},
 	}
+}
+
+func newPool(byteCount int64) *fair.Semaphore {
+	return fair.NewSemaphore(fair.SemaphoreOptions{Limit: byteCount, MaxWait: maxBulkWait})
+}
+
+// WithAccessKey returns a context whose work belongs to an authenticated access key.
+func (c *Controller) WithAccessKey(ctx context.Context, accessKeyID string) context.Context {
+	owner := fair.HashAccessKey(accessKeyID)
+	if c.FindAccessKeyID(owner) == "" {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.accessKeyIDs[owner] = accessKeyID
+	}
+	return fair.WithOwner(ctx, owner)
+}
+
+// FindAccessKeyID returns "" unless owner is an access key that has sent this server a request.
+func (c *Controller) FindAccessKeyID(owner fair.Owner) string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.accessKeyIDs[owner]
 }
 
 // Stats returns the current state.
 func (c *Controller) Stats() Stats {
-	cpuWaiterCount := int64(c.cpu.countWaiters()) // These hold slots of c.requests.
-	stats := Stats{
-		ActiveRequests: max(c.requests.used.Load()-cpuWaiterCount, 0),
-		QueuedRequests: cpuWaiterCount + c.requests.queued.Load(),
-	}
+	slots := c.processors.slots.GetOccupancy()
+	stats := Stats{ActiveRequests: slots.HeldWeight, QueuedRequests: slots.QueuedCount + c.batchKeys.GetOccupancy().QueuedCount}
 	for _, pool := range c.pools {
-		stats.QueuedRequests += pool.queued.Load()
-		stats.BufferedBytes += pool.used.Load()
+		buffers := pool.GetOccupancy()
+		stats.QueuedRequests += buffers.QueuedCount
+		stats.BufferedBytes += buffers.HeldWeight
 	}
 	return stats
 }

@@ -4,32 +4,36 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/base/fair"
 )
 
 // A client is slow if the server is waiting for it at the end of an interval in which less than
-// minBytesPerInterval moved. That is 1 MiB/s, at which a full gate would saturate 10 Gbit/s.
+// minBytesPerInterval moved. That is 1 MiB/s, at which a full pool would saturate 10 Gbit/s.
 const (
 	rateCheckInterval   = 250 * time.Millisecond
 	minBytesPerInterval = 256 << 10
 )
 
-// Transfer is the admission of a streamed upload or download. It returns its permit as soon as
-// its client proves slow, so that such clients cannot fill a gate. Package extent keeps only
+// Transfer is the admission of a streamed upload or download. It returns its buffers as soon as
+// its client proves slow, so that such clients cannot fill a pool. Package extent keeps only
 // small buffers for a slow transfer, and package httpserver bounds their number.
 type Transfer struct {
 	isWaitingForClient atomic.Bool
 	intervalBytes      atomic.Int64
 
-	mutex  sync.Mutex // protects permit and timer
-	permit permit
-	timer  *time.Timer
+	buffers *fair.Permit
+
+	mutex sync.Mutex  // protects timer
+	timer *time.Timer // nil after finish
 }
 
-func (t *Transfer) holdPermit(acquired permit) {
+func startTransfer(buffers *fair.Permit) *Transfer {
+	t := &Transfer{buffers: buffers}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.permit = acquired
 	t.timer = time.AfterFunc(rateCheckInterval, t.checkRate)
+	return t
 }
 
 func (t *Transfer) checkRate() {
@@ -37,9 +41,8 @@ func (t *Transfer) checkRate() {
 	defer t.mutex.Unlock()
 	movedBytes := t.intervalBytes.Swap(0)
 	if movedBytes < minBytesPerInterval && t.isWaitingForClient.Load() {
-		t.permit.release()
-	}
-	if t.permit.gate != nil {
+		t.buffers.Release()
+	} else if t.timer != nil {
 		t.timer.Reset(rateCheckInterval)
 	}
 }
@@ -59,8 +62,6 @@ func (t *Transfer) TrackClientIO(move func([]byte) (int, error), p []byte) (int,
 func (t *Transfer) finish() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.permit.release()
-	if t.timer != nil {
-		t.timer.Stop()
-	}
+	t.timer.Stop()
+	t.timer = nil
 }

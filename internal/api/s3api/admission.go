@@ -5,6 +5,8 @@ import (
 
 	"skerry/internal/api/admission"
 	"skerry/internal/api/httpserver"
+	"skerry/internal/base/fair"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
 )
 
@@ -13,7 +15,7 @@ import (
 const maxSmallBytes = object.MaxInlineBytes
 
 // admit waits until the request may execute.
-func (r *request) admit() error {
+func (r *request) admit() (err error) {
 	if err := r.activateConnection(); err != nil {
 		return err
 	}
@@ -24,7 +26,8 @@ func (r *request) admit() error {
 	if err := r.body.prefetch(int(size)); err != nil {
 		return err
 	}
-	return r.ticket.AdmitRequest(r.ctx)
+	r.ctx, err = r.ticket.AdmitRequest(r.ctx)
+	return err
 }
 
 // reserveBuffers replaces what the request holds with byteCount bytes of pool.
@@ -74,7 +77,7 @@ func (r *request) deactivateConnection() {
 	}
 }
 
-// isRefusal reports whether err means that this server refused a request because of its load.
+// isRefusal reports whether err means that a queue or the connection limit refused a request.
 func isRefusal(err error) bool {
-	return errors.Is(err, admission.ErrSlowDown) || errors.Is(err, httpserver.ErrConnectionLimit)
+	return errors.Is(err, fair.ErrOverloaded) || errors.Is(err, record.ErrOverloaded) || errors.Is(err, httpserver.ErrConnectionLimit)
 }

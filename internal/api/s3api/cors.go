@@ -49,7 +49,8 @@ func (r *request) prepareCORSHeaders() {
 func (r *request) applyCORSRules(crossOrigin cors.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, corsLookupTimeout)
 	defer cancel()
-	if err := r.ticket.AdmitAnonymous(ctx); err != nil {
+	ctx, err := r.ticket.AdmitAnonymous(ctx)
+	if err != nil {
 		return err
 	}
 	defer r.ticket.Release()

@@ -82,7 +82,12 @@ func (r *request) deleteObjects() error {
 		validTargets = append(validTargets, target)
 		entries = append(entries, target.buildEntry())
 	}
-	entryErrors, err := r.objects.DeleteObjects(r.ctx, r.bucket, entries)
+	if err := r.ticket.AdmitBatch(r.ctx, len(document.Objects)); err != nil {
+		return err
+	}
+	entryErrors, err := runWithKeepAlive(r, func() ([]error, error) {
+		return r.objects.DeleteObjects(r.ctx, r.bucket, entries, r.options.Admission.RunBatchStep)
+	})
 	if err != nil {
 		return err
 	}

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"skerry/internal/api/admission"
 	"skerry/internal/api/cors"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/strictxml"
 	"skerry/internal/extent"
 	"skerry/internal/format"
@@ -56,7 +56,7 @@ var errorCodes = [...]struct {
 	status int
 	code   string
 }{
-	{admission.ErrSlowDown, http.StatusServiceUnavailable, "SlowDown"},
+	{fair.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{httpserver.ErrConnectionLimit, http.StatusServiceUnavailable, "SlowDown"},
 	{s3error.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
 	{s3error.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},

@@ -14,7 +14,6 @@ import (
 	"skerry/internal/api/admission"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/sigv4"
-	"skerry/internal/base/fair"
 	"skerry/internal/kv/client"
 	"skerry/internal/object/access"
 	"skerry/internal/object/codec"
@@ -101,7 +100,7 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.authenticate(hostBucket); err != nil {
 		return err
 	}
-	r.ctx = fair.WithOwner(r.ctx, fair.HashAccessKey(r.accessKey.ID))
+	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
 	if !r.accessKey.Role.Includes(access.ReadOnly) {
 		return newError(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
 	}

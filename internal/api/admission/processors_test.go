@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/fair"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -34,10 +35,16 @@ func (p *fifoProcessor) measureDelay() time.Duration {
 	return delay
 }
 
+func acquireSlot(ctx context.Context, limiter *processorLimiter) (*Ticket, error) {
+	ticket := (&Controller{processors: limiter}).NewTicket()
+	_, err := ticket.AdmitRequest(ctx)
+	return &ticket, err
+}
+
 // closedLoop is a fixed number of clients, whose requests use a fifoProcessor and then wait for I/O.
 type closedLoop struct {
 	processor    fifoProcessor
-	gate         *cpuGate
+	limiter      *processorLimiter
 	servedCount  atomic.Int64
 	refusedCount atomic.Int64
 }
@@ -45,18 +52,19 @@ type closedLoop struct {
 // startClosedLoop runs defaultMaxRequests clients until the test ends.
 func startClosedLoop(t *testing.T, cpuTime, ioTime time.Duration) *closedLoop {
 	loop := &closedLoop{}
-	loop.gate = newCPUGate(minRequestsPerProcessor, defaultMaxRequests, loop.processor.measureDelay)
+	loop.limiter = newProcessorLimiter(minRequestsPerProcessor, defaultMaxRequests, loop.processor.measureDelay)
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
 	for range defaultMaxRequests {
 		clients.Go(func() {
 			for t.Context().Err() == nil {
-				if loop.gate.acquire(t.Context()) != nil {
+				slot, err := acquireSlot(t.Context(), loop.limiter)
+				if err != nil {
 					loop.refusedCount.Add(1)
 					continue
 				}
 				time.Sleep(loop.processor.reserveTime(cpuTime) + ioTime)
-				loop.gate.release()
+				slot.Release()
 				loop.servedCount.Add(1)
 			}
 		})
@@ -64,9 +72,9 @@ func startClosedLoop(t *testing.T, cpuTime, ioTime time.Duration) *closedLoop {
 	return loop
 }
 
-func TestCPUGateKeepsTheRunQueueShortAtFullThroughput(t *testing.T) {
+func TestProcessorLimiterKeepsTheRunQueueShortAtFullThroughput(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		// Without the gate, the run queue holds 410 ms.
+		// Without the limiter, the run queue holds 410 ms.
 		const cpuTime = 400 * time.Microsecond
 		loop := startClosedLoop(t, cpuTime, 5*time.Millisecond)
 		time.Sleep(2 * time.Second)
@@ -80,69 +88,39 @@ func TestCPUGateKeepsTheRunQueueShortAtFullThroughput(t *testing.T) {
 	})
 }
 
-func TestCPUGateDoesNotLimitRequestsThatWaitForDisks(t *testing.T) {
+func TestProcessorLimiterDoesNotLimitRequestsThatWaitForDisks(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		loop := startClosedLoop(t, 10*time.Microsecond, time.Second)
 		for range 100 {
 			time.Sleep(50 * time.Millisecond)
-			require.Zero(t, loop.gate.countWaiters())
+			require.Zero(t, loop.limiter.slots.GetOccupancy().QueuedCount)
 		}
 	})
 }
 
-// newSaturatedCPUGate returns a gate whose only slot is taken, and the scheduling delay that it measures.
-func newSaturatedCPUGate(t *testing.T) (*cpuGate, *atomic.Int64) {
-	var delay atomic.Int64
-	delay.Store(int64(time.Second))
-	g := newCPUGate(1, defaultMaxRequests, func() time.Duration { return time.Duration(delay.Load()) })
-	require.NoError(t, g.acquire(t.Context()))
-	require.NoError(t, g.acquire(t.Context()))
-	g.release()
-	time.Sleep(time.Second)
-	return g, &delay
-}
-
-func TestCPUGateRefusesWaitersWithoutLosingSlots(t *testing.T) {
+func TestProcessorLimiterRecoversWhileItsSlotsAreHeld(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		g, _ := newSaturatedCPUGate(t)
+		var delay atomic.Int64
+		delay.Store(int64(time.Second))
+		limiter := newProcessorLimiter(1, defaultMaxRequests, func() time.Duration { return time.Duration(delay.Load()) })
+		_, err := acquireSlot(t.Context(), limiter)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
 		startTime := time.Now()
-		canceled, cancel := context.WithCancel(t.Context())
-		cancel()
-		require.ErrorIs(t, g.acquire(canceled), ErrSlowDown)
-		require.ErrorIs(t, g.acquire(t.Context()), ErrSlowDown)
-		g.release()
-		require.NoError(t, g.acquire(t.Context()))
-		assert.Equal(t, cpuQueueTimeout, time.Since(startTime))
-	})
-}
+		_, err = acquireSlot(t.Context(), limiter)
+		require.ErrorIs(t, err, fair.ErrOverloaded)
+		assert.Equal(t, maxProcessorWait, time.Since(startTime))
 
-func TestCPUGateRecoversWhileItsSlotsAreHeld(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		g, delay := newSaturatedCPUGate(t)
 		var waiters sync.WaitGroup
 		for range defaultMaxRequests - 1 {
-			waiters.Go(func() { assert.NoError(t, g.acquire(t.Context())) })
+			waiters.Go(func() {
+				_, err := acquireSlot(t.Context(), limiter)
+				assert.NoError(t, err)
+			})
 		}
 		synctest.Wait()
-		require.Equal(t, defaultMaxRequests-1, g.countWaiters())
+		require.EqualValues(t, defaultMaxRequests-1, limiter.slots.GetOccupancy().QueuedCount)
 		delay.Store(0)
 		waiters.Wait()
-	})
-}
-
-func TestSmallRequestHoldsACPUSlot(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		controller := NewController(Options{})
-		controller.cpu, _ = newSaturatedCPUGate(t)
-		admitAndRelease := func() error {
-			ticket := controller.NewTicket()
-			defer ticket.Release()
-			return ticket.AdmitRequest(t.Context())
-		}
-		require.ErrorIs(t, admitAndRelease(), ErrSlowDown)
-		controller.cpu.release()
-		require.NoError(t, admitAndRelease())
-		require.NoError(t, admitAndRelease())
-		assert.Zero(t, controller.Stats())
 	})
 }
