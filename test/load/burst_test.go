@@ -1,0 +1,51 @@
+package load
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/testutil/virtualtime"
+)
+
+// burstRate is about three times the reads that the disks can serve beside the pipeline.
+const burstRate = 3000
+
+func TestBurstOfAnotherAccessKeyLeavesThePipelineFast(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := startCluster(t, heal.Settings{})
+		keys := c.createObjects("cold", busySet, coldKeyCount)
+		p := c.startPipeline(c.createClient("pipeline"), keys)
+		job := c.createClient("job")
+		job.maxAttempts = 1
+
+		reads := c.startGenerator(burstRate, keys, job.getObject)
+		burst := sleepInterval("burst", 5*time.Second)
+		reads.cancel()
+		time.Sleep(3 * time.Second)
+		recovered := sleepInterval("recovered", 2*time.Second)
+
+		p.assertLatency(burst, 150*time.Millisecond)
+		p.assertLatency(recovered, 100*time.Millisecond)
+		reads.stop()
+		assert.GreaterOrEqual(t, reads.summarizeInterval(burst).successRate, 800.0, "the job must get the spare capacity")
+	})
+}
+
+// The clients give up long before a queue would refuse their reads, so only cancellation keeps the disks from them.
+func TestAbandonedReadsDoNotDelayTheRecovery(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := startCluster(t, heal.Settings{})
+		keys := c.createObjects("cold", busySet, coldKeyCount)
+		sender := c.createClient("pipeline")
+		p := c.startPipeline(sender, keys)
+		job := &client{cluster: c, signer: sender.signer, timeout: 30 * time.Millisecond, maxAttempts: 1}
+
+		reads := c.startGenerator(burstRate, keys, job.getObject)
+		time.Sleep(time.Second)
+		reads.stop()
+		p.assertLatency(sleepInterval("recovered", 2*time.Second), 100*time.Millisecond)
+	})
+}

@@ -1,0 +1,117 @@
+// Package load tests that a cluster on hard disks holds its peak load through bursts, cleanups, reboots and outages.
+//
+// The tests run in virtual time, so their latencies do not depend on the machine. Processors
+// are infinitely fast there: only disks, the network, queues and timers take time.
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/server"
+	"skerry/internal/testutil/memnet"
+	"skerry/internal/testutil/testnode"
+)
+
+const (
+	// The cluster has three groups of 16 servers, as in production, but one set in each instead of 12.
+	groupCount      = 3
+	serversPerGroup = 16
+	bucket          = "bucket"
+	// The caches are so small that most reads of a set's keys miss them.
+	objectCacheBytes = 64 << 10
+	indexCacheBytes  = 1 << 20
+)
+
+// cluster is a testnode.Cluster behind a load balancer.
+type cluster struct {
+	*testnode.Cluster
+	t *testing.T
+	// gateways has nil for each server that the load balancer omits.
+	gateways [groupCount * serversPerGroup]atomic.Pointer[http.Handler]
+}
+
+func startCluster(t *testing.T, settings heal.Settings) *cluster {
+	c := &cluster{t: t}
+	c.Cluster = testnode.Start(t, testnode.Options{
+		ServerCount: len(c.gateways), HasHardDisks: true, Heal: settings,
+		Configure: func(options *server.NodeOptions) {
+			configuration := *options.Config
+			configuration.Memory.ObjectCache = objectCacheBytes
+			configuration.Memory.IndexCache = indexCacheBytes
+			options.Config = &configuration
+		},
+	})
+	c.Network.SetDefaultLink(memnet.Link{Delay: 100 * time.Microsecond})
+	for index := range c.gateways {
+		c.addGateway(index)
+	}
+	require.Equal(t, http.StatusOK, c.createClient("administrator").sendRequest(request{method: http.MethodPut}).Code)
+	return c
+}
+
+func (c *cluster) addGateway(index int) {
+	c.gateways[index].Store(new(c.Nodes[index].NewHTTPHandler(c.Config, slog.New(slog.DiscardHandler))))
+}
+
+func (c *cluster) removeGateway(index int) { c.gateways[index].Store(nil) }
+
+// selectGateway returns the first gateway at or after the server with the given index, modulo the number of servers.
+func (c *cluster) selectGateway(index int) http.Handler {
+	for ; ; index++ {
+		if handler := c.gateways[index%len(c.gateways)].Load(); handler != nil {
+			return *handler
+		}
+	}
+}
+
+// listServers returns the indexes of the group that stores set.
+func (c *cluster) listServers(set int) (indexes []int) {
+	for _, disk := range c.Topology.Sets[set].Disks {
+		indexes = append(indexes, disk.Server)
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// generateKeys returns count keys of set.
+func (c *cluster) generateKeys(prefix string, set, count int) (keys []string) {
+	for number := 0; len(keys) < count; number++ {
+		key := fmt.Sprintf("%s/%d", prefix, number)
+		if c.Topology.LocateSet(bucket, key) == set {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// createObjects stores count objects in set, and returns their keys.
+func (c *cluster) createObjects(prefix string, set, count int) []string {
+	c.SetDisksInstant(true)
+	defer c.SetDisksInstant(false)
+	const concurrency = 256
+	loader, keys := c.createClient("loader"), c.generateKeys(prefix, set, count)
+	worker.RunConcurrently(keys, concurrency, func(_ int, key string) { assert.True(c.t, loader.putObject(key)) })
+	return keys
+}
+
+// rebootServer follows the procedure of a rolling reboot for one server.
+func (c *cluster) rebootServer(index int) {
+	c.removeGateway(index)
+	time.Sleep(time.Until(c.Nodes[index].Admin.StartDraining(context.Background())))
+	c.PowerOff(index)
+	c.Restart(index)
+	c.WaitUntilHealthy()
+	c.addGateway(index)
+}
