@@ -32,7 +32,7 @@ func runCluster(t *testing.T, serverCount int, test func(*testing.T, *testnode.C
 	})
 }
 
-func writeText(t *testing.T, records *kv.Service, key record.Key, text string) {
+func writeText(t *testing.T, records *kv.Store, key record.Key, text string) {
 	t.Helper()
 	_, err := records.Write(t.Context(), key, record.Write{ETag: text, Data: []byte(text)})
 	require.NoError(t, err)

@@ -17,7 +17,7 @@ import (
 )
 
 // startOverwrites starts writes of the texts 0 to writeCount-1 in order, faster than any of them can finish.
-func startOverwrites(t *testing.T, writers *sync.WaitGroup, records *kv.Service, key record.Key, writeCount int) {
+func startOverwrites(t *testing.T, writers *sync.WaitGroup, records *kv.Store, key record.Key, writeCount int) {
 	for index := range writeCount {
 		writers.Go(func() {
 			_, err := records.Write(t.Context(), key, record.Write{Data: []byte(strconv.Itoa(index))})

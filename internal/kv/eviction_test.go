@@ -17,7 +17,7 @@ import (
 )
 
 // An evicted key keeps its queue, while later requests get a second queue and lock in the same
-// process. The range fence admits both, so a speculative write of the first does not fence the second.
+// process. The partition fence admits both, so a speculative write of the first does not fence the second.
 func TestAbandonedWriteOfAnEvictedKeyDoesNotReplaceALaterOne(t *testing.T) {
 	const (
 		readDelay    = 400 * time.Millisecond
@@ -25,15 +25,15 @@ func TestAbandonedWriteOfAnEvictedKeyDoesNotReplaceALaterOne(t *testing.T) {
 	)
 	virtualtime.Test(t, func(t *testing.T) {
 		var disks [4]*faultfs.FS
-		c := &rangeCluster{t: t, Cluster: testnode.Start(t, testnode.Options{ServerCount: len(disks), Configure: func(node *server.NodeOptions) {
+		c := &partitionCluster{t: t, Cluster: testnode.Start(t, testnode.Options{ServerCount: len(disks), Configure: func(node *server.NodeOptions) {
 			node.Config.Memory.ObjectCache = 1 // Each key evicts the previous one.
 			disks[node.Self] = faultfs.New(node.Store.FS)
 			node.Store.FS = disks[node.Self]
 		}})}
-		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), rangeBucket))
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), partitionBucket))
 		key := c.newKey()
 		writeText(t, c.getOwner(), key, "initial")
-		c.lockRange()
+		c.lockPartition()
 		time.Sleep(time.Minute) // The shards leave the write buffers.
 
 		for _, fs := range disks {

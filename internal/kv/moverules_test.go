@@ -208,7 +208,7 @@ func TestHedgedReadDoesNotMissAnExportedKey(t *testing.T) {
 	})
 }
 
-func TestWriteUnderARangeLockImportsItsKey(t *testing.T) {
+func TestWriteUnderAPartitionLockImportsItsKey(t *testing.T) {
 	runSlotMove(t, func(t *testing.T, m *slotMove) {
 		write := newForwardedWrite(t, m.Cluster, m.key)
 		require.Equal(t, protocol.Applied, write.send(forward.Write, 1).Outcome)

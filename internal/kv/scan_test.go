@@ -144,7 +144,7 @@ func TestScanMatchesModel(t *testing.T) {
 	})
 }
 
-func writeRandomKeys(t *testing.T, records *kv.Service, random *rand.Rand, isLive map[string]bool, setCount, writeCount int) {
+func writeRandomKeys(t *testing.T, records *kv.Store, random *rand.Rand, isLive map[string]bool, setCount, writeCount int) {
 	for range writeCount {
 		number := random.IntN(150)
 		name := fmt.Sprintf("K%d%c%d", number%25, "/-"[number%7/6], number)
@@ -154,7 +154,7 @@ func writeRandomKeys(t *testing.T, records *kv.Service, random *rand.Rand, isLiv
 	}
 }
 
-func requireRandomScan(t *testing.T, records *kv.Service, random *rand.Rand, isLive map[string]bool) {
+func requireRandomScan(t *testing.T, records *kv.Store, random *rand.Rand, isLive map[string]bool) {
 	request := record.ScanRequest{Prefix: "K", StartAt: fmt.Sprint("K", random.IntN(25)), Delimiter: "/"[:random.IntN(2)], Limit: 1 + random.IntN(60)}
 	var expected []string
 	for name := range isLive {

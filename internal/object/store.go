@@ -20,7 +20,7 @@ import (
 // Options are the dependencies of a Store.
 type Options struct {
 	Layout  *topology.Tracker
-	Records *kv.Service
+	Records *kv.Store
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
@@ -31,7 +31,7 @@ type Options struct {
 // Store executes the S3 operations on objects. It has no state and no background goroutines.
 type Store struct {
 	layout     *topology.Tracker
-	records    *kv.Service
+	records    *kv.Store
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer

@@ -82,10 +82,10 @@ type Node struct {
 	LayoutRecord *membership.Record
 
 	Transport     *transport.Transport
-	Locks         *lock.Service
+	Locks         *lock.Manager
 	Sets          *quorum.Sets
 	Replicas      *replica.Registry
-	Records       *kv.Service
+	Records       *kv.Store
 	Extents       *extentclient.Client
 	ExtentFetcher *fetch.Fetcher
 	ExtentServer  *extentserver.Server
@@ -188,7 +188,7 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 }
 
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {
-	n.Locks = lock.NewService(n.Transport, n.Layout, logger)
+	n.Locks = lock.NewManager(n.Transport, n.Layout, logger)
 	n.Locks.ObserveRefresh = n.Metrics.ObserveRefresh
 	n.Sets = quorum.NewSets(n.Transport, n.Layout)
 	n.Replicas = replica.NewRegistry(replica.Options{
@@ -203,7 +203,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		SweepCycle: cluster.Heal.SweepCycle, GarbageGrace: cluster.Heal.GarbageGrace,
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 	}.ApplyDefaults()
-	n.Records = kv.NewService(kv.Options{
+	n.Records = kv.NewStore(kv.Options{
 		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
 		TombstoneAge: healSettings.TombstoneAge,
 	})

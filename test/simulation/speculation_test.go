@@ -29,7 +29,7 @@ func (in *injector) isolateSpeculativeWrite() {
 	writer.gateway = holder
 	writer.timeout = 100 * time.Millisecond
 	holder.runInProcess(holder.Records.ReleaseIdleLocks)
-	writer.putUnconditionally(key) // requests the range lock
+	writer.putUnconditionally(key) // requests the partition lock
 
 	delay := in.drawLongDelay()
 	in.changeLinks(append(listLinks(hosts[:1], hosts[1:]), listLinks(hosts[1:], hosts[:1])...), delay, in.network.SetBlackhole)

@@ -22,7 +22,7 @@ import (
 )
 
 // startOverwrites overwrites each key once per interval until stop is called.
-func startOverwrites(t *testing.T, records *kv.Service, interval time.Duration, keys ...record.Key) (stop func()) {
+func startOverwrites(t *testing.T, records *kv.Store, interval time.Duration, keys ...record.Key) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	for _, key := range keys {

@@ -49,7 +49,7 @@ type Options struct {
 	Transport    *transport.Transport
 	Disks        *localdisk.Manager
 	Replicas     *replica.Registry
-	Records      *kv.Service
+	Records      *kv.Store
 	Extents      *extentclient.Client
 	Buckets      *bucket.Catalog
 	References   *reference.Tracker

@@ -35,8 +35,8 @@ type Sources struct {
 	Audit         *audit.Log
 	Admission     *admission.Controller
 	Transport     *transport.Transport
-	Locks         *lock.Service
-	Records       *kv.Service
+	Locks         *lock.Manager
+	Records       *kv.Store
 	Extents       *extentclient.Client
 	ExtentFetcher *fetch.Fetcher
 	ExtentServer  *extentserver.Server

@@ -23,7 +23,7 @@ func collectRecords(e emitter, stats kv.Stats) {
 	e.emitCounter("skerry_lock_revocations_total", stats.RevocationCount, "Locks released for another server.")
 	e.emitCounter("skerry_record_commits_total", stats.CommitCount, "Quorum commits.")
 	e.emitCounter("skerry_record_writes_total", stats.CommittedWriteCount, "Committed writes; concurrent writes of a key share a commit.")
-	e.emitCounter("skerry_record_speculative_writes_total", stats.SpeculativeWriteCount, "Writes that a range lock spared their lock round.")
+	e.emitCounter("skerry_record_speculative_writes_total", stats.SpeculativeWriteCount, "Writes that a partition lock spared their lock round.")
 	e.emitCounter("skerry_record_recoveries_total", stats.RecoveryCount, "Lock acquisitions that found an unfinished write.")
 	e.emitCounter("skerry_record_failovers_total", stats.FailoverCount, "Requests sent again after a lock holder failed.")
 }

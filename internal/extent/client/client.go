@@ -33,7 +33,7 @@ const (
 type Options struct {
 	Transport *transport.Transport
 	Sets      *quorum.Sets
-	Locks     *lock.Service
+	Locks     *lock.Manager
 	Fetcher   *fetch.Fetcher
 	// Gate selects the coding of new extents.
 	Gate *format.Gate
@@ -50,7 +50,7 @@ type Client struct {
 	fetcher   *fetch.Fetcher
 	sets      *quorum.Sets
 	geometry  topology.Geometry
-	locks     *lock.Service
+	locks     *lock.Manager
 	logger    *slog.Logger
 	gate      *format.Gate
 	codecs    extent.Codecs

@@ -31,7 +31,7 @@ const (
 	PreparePurge   Method = 21
 	CompletePurge  Method = 22
 	ConfirmWrites  Method = 23
-	GrantRange     Method = 24
+	GrantPartition Method = 24
 	FenceEpoch     Method = 25
 	ExportRecord   Method = 26
 	ScanBatch      Method = 27

@@ -78,7 +78,7 @@ func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (inco
 	usable := c.peers & c.set.ResponsivePositions() & c.set.ReadablePositions() &^ c.slowSources.list()
 	requests := shardRequests{detail: message.DetailBodies}
 	for _, job := range jobs {
-		position := protocol.FindRange(c.set.Index, job.Key, c.set.AllPositions())
+		position := protocol.FindPartition(c.set.Index, job.Key, c.set.AllPositions())
 		if usable.Has(position) && len(requests.keys[position]) < bodyBatchSize {
 			requests.targets |= quorum.MaskOf(position)
 			requests.keys[position] = append(requests.keys[position], job.ScannedKey)

@@ -26,16 +26,16 @@ var errNeedsRecovery = errors.New("newest version is unmarked")
 
 // acquisition is one round of lock requests. An ordinary round asks a majority,
 // of which only V disks read the key's versions. A recovery
-// round asks every disk for everything. Under the range lock, which has its own majority, a read asks only the V disks.
+// round asks every disk for everything. Under the partition lock, which has its own majority, a read asks only the V disks.
 type acquisition struct {
 	versionReports
-	round         quorum.Round
-	key           *keyState
-	priority      lock.Priority
-	token         uint64
-	rangeGrantors quorum.Mask // empty unless this is a read under the range lock
-	layout        *topology.Topology
-	importing     *topology.Move // nil unless the key's slot is being imported
+	round             quorum.Round
+	key               *keyState
+	priority          lock.Priority
+	token             uint64
+	partitionGrantors quorum.Mask // empty unless this is a read under the partition lock
+	layout            *topology.Topology
+	importing         *topology.Move // nil unless the key's slot is being imported
 }
 
 func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
@@ -53,7 +53,7 @@ func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 }
 
 func (a *acquisition) countRequiredGrants() int {
-	if a.rangeGrantors != 0 {
+	if a.partitionGrantors != 0 {
 		return a.set.ValidationQuorum()
 	}
 	return a.set.LockQuorum()
@@ -112,8 +112,8 @@ func (k *keyState) acquireLock(mode lock.Mode) (held *heldLock, err error) {
 		}
 		if mode == lock.Write || isRecovery {
 			a.token = k.set.View.AllocateToken(k.set.Transport.Self())
-		} else if k.isInOwnRange() {
-			a.rangeGrantors = k.holder.findRangeGrantors(k.set, k.set.View.HighestToken()+1)
+		} else if k.isInOwnPartition() {
+			a.partitionGrantors = k.holder.findPartitionGrantors(k.set, k.set.View.HighestToken()+1)
 		}
 		held, err = a.requestGrants()
 		if errors.Is(err, errNeedsRecovery) {
@@ -163,7 +163,7 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	result := a.round.Run(k.set, a.planRound(), a)
 	defer a.candidates.ReleaseShards()
 	held.purgeEpoch = result.PurgeEpoch
-	held.grantors = result.Accepted | a.rangeGrantors
+	held.grantors = result.Accepted | a.partitionGrantors
 	held.contacted = result.Asked
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, k.set.Index, held.purgeEpoch)
 	held.importedAt = a.layout.Sets[k.set.Index].ImportedAt

@@ -34,25 +34,25 @@ const (
 
 // Holder is one server's lock holder.
 type Holder struct {
-	locks    *lock.Service
+	locks    *lock.Manager
 	replicas *replica.Registry
 	sets     *quorum.Sets
 	codec    *erasure.Codec
 	clock    *stall.Monitor
 
-	rangeLocks growing.Array[rangeLock] // by set
-	keys       *lru.Cache[record.Key, *keyState]
-	bodies     *bodyCache // nil if the cache is small
-	loads      *combine.Group[loadKey, loadResult]
-	ended      endedWrites
-	workers    worker.Pool
-	isDraining atomic.Bool
-	counters   counters
-	latency    struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
+	partitionLocks growing.Array[partitionLock] // by set
+	keys           *lru.Cache[record.Key, *keyState]
+	bodies         *bodyCache // nil if the cache is small
+	loads          *combine.Group[loadKey, loadResult]
+	ended          endedWrites
+	workers        worker.Pool
+	isDraining     atomic.Bool
+	counters       counters
+	latency        struct{ grant, export, unlocked, validate, body, shards, healShards quorum.LatencyEstimator }
 }
 
 // New registers the holder's methods on t. cacheBytes bounds its cached locks and data.
-func New(t *transport.Transport, locks *lock.Service, replicas *replica.Registry, cacheBytes int64) *Holder {
+func New(t *transport.Transport, locks *lock.Manager, replicas *replica.Registry, cacheBytes int64) *Holder {
 	sets := replicas.Sets()
 	keyCacheBytes, bodies := divideCache(cacheBytes)
 	h := &Holder{

@@ -29,7 +29,7 @@ type heldLock struct {
 	// dataSet stores the version that the lock found: the key's set, or the source of its move.
 	dataSet      int
 	grantors     quorum.Mask
-	lossCount    uint64 // lock.Service.LossCount before the request
+	lossCount    uint64 // lock.Manager.LossCount before the request
 	acquiredAt   time.Time
 	hasLocalBody bool        // this server's disk probably has the whole Data of the version that the lock found
 	isBroken     atomic.Bool // a round under this lock has failed

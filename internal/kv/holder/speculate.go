@@ -8,7 +8,7 @@ import (
 	"skerry/internal/kv/record"
 )
 
-// trySpeculativeWrite serves op in one round under the range lock, and reports false if it needs a key lock.
+// trySpeculativeWrite serves op in one round under the partition lock, and reports false if it needs a key lock.
 // The round leaves this server with the key's write lock.
 func (k *keyState) trySpeculativeWrite(op *operation) bool {
 	if !k.maySpeculate(op) {
@@ -19,7 +19,7 @@ func (k *keyState) trySpeculativeWrite(op *operation) bool {
 	if held == nil {
 		return false
 	}
-	// The range lock may have been renewed after this server was frozen, which reveals the freeze.
+	// The partition lock may have been renewed after this server was frozen, which reveals the freeze.
 	if k.refuseIfExpired(op) {
 		return true
 	}
@@ -38,10 +38,10 @@ func (k *keyState) trySpeculativeWrite(op *operation) bool {
 // maySpeculate admits only a write that is right after any version. Recovery may choose it even if its base was outdated.
 func (k *keyState) maySpeculate(op *operation) bool {
 	isIndependent := op.isBlindWrite() && !op.Write.KeepModTime
-	return isIndependent && k.isInOwnRange() && !k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
+	return isIndependent && k.isInOwnPartition() && !k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
 }
 
-// newSpeculativeLock returns a lock with a token of the range lock and the local base, or nil if one is missing.
+// newSpeculativeLock returns a lock with a token of the partition lock and the local base, or nil if one is missing.
 func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
 	state := k.set.View.State()
 	layout := k.holder.sets.Layout.Current()
@@ -56,17 +56,17 @@ func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
 	if !op.Ticket.Authorizes(token) {
 		return nil
 	}
-	// The range lock does not fence this process's own locks. After an eviction, the key's new state may have
+	// The partition lock does not fence this process's own locks. After an eviction, the key's new state may have
 	// one with a lower token, and keep committing below a speculative version that has failed.
 	if cached, _ := k.holder.keys.Get(k.key); cached != k {
 		return nil
 	}
 	responsive := k.set.ResponsivePositions()
-	grantors := k.holder.findRangeGrantors(k.set, token) & responsive
+	grantors := k.holder.findPartitionGrantors(k.set, token) & responsive
 	if grantors.Count() < k.set.LockQuorum() || responsive.Count() < k.set.WriteQuorum() {
 		return nil
 	}
-	// A move's fence covers only the tokens of earlier range locks. The replies to a later one reveal the fence.
+	// A move's fence covers only the tokens of earlier partition locks. The replies to a later one reveal the fence.
 	if !protocol.IsLayoutCurrent(layout, k.set.View.State()) {
 		return nil
 	}

@@ -27,7 +27,7 @@ type LockStats struct {
 	RecoveryCount         uint64        // acquisitions that found an unmarked version
 	CommitCount           uint64
 	CommittedWriteCount   uint64 // exceeds CommitCount by the effect of batching
-	SpeculativeWriteCount uint64 // writes that a range lock spared their lock round
+	SpeculativeWriteCount uint64 // writes that a partition lock spared their lock round
 }
 
 // LockStats returns the current counters.

@@ -95,38 +95,38 @@ func decodePin(request *transport.Request) (name string, pin pinGrant) {
 // Pin wins a lock on name from a majority of the servers of a set. Unlike a key
 // lock, a pin is not revoked while its holder's lease lives, and a conflicting
 // request fails with ErrConflict instead of waiting.
-func (s *Service) Pin(ctx context.Context, setIndex int, name string, mode Mode) (release func(), err error) {
-	id, set := rand.Uint64(), &s.layout.Current().Sets[setIndex]
+func (m *Manager) Pin(ctx context.Context, setIndex int, name string, mode Mode) (release func(), err error) {
+	id, set := rand.Uint64(), &m.layout.Current().Sets[setIndex]
 	message := encodePin(name, pinGrant{id: id, mode: mode})
-	s.pins.mutex.Lock()
-	s.pins.held[id] = heldPin{set, message}
-	s.pins.mutex.Unlock()
+	m.pins.mutex.Lock()
+	m.pins.held[id] = heldPin{set, message}
+	m.pins.mutex.Unlock()
 	release = sync.OnceFunc(func() {
-		s.pins.mutex.Lock()
-		delete(s.pins.held, id)
-		s.pins.mutex.Unlock()
+		m.pins.mutex.Lock()
+		delete(m.pins.held, id)
+		m.pins.mutex.Unlock()
 		for _, ref := range set.Disks {
-			s.transport.NotifyLazy(ref.Server, transport.Control, rpc.Unpin, message)
+			m.transport.NotifyLazy(ref.Server, transport.Control, rpc.Unpin, message)
 		}
 	})
-	if err := s.requestPin(ctx, set, message); err != nil {
+	if err := m.requestPin(ctx, set, message); err != nil {
 		release()
 		return nil, fmt.Errorf("pin name=%q mode=%v in set=%d: %w", name, mode, setIndex, err)
 	}
 	return release, nil
 }
 
-func (s *Service) requestPin(ctx context.Context, set *topology.Set, message []byte) error {
+func (m *Manager) requestPin(ctx context.Context, set *topology.Set, message []byte) error {
 	results := make(chan error, len(set.Disks))
 	for _, ref := range set.Disks {
-		s.transport.Go(ref.Server, transport.Control, rpc.Pin, pinTimeout, func(payload transport.Payload, err error) {
+		m.transport.Go(ref.Server, transport.Control, rpc.Pin, pinTimeout, func(payload transport.Payload, err error) {
 			if err == nil && !wire.NewDecoder(payload.Bytes).Bool() {
 				err = ErrConflict
 			}
 			results <- err
 		}, message)
 	}
-	majority := s.layout.Current().Geometry.LockQuorum()
+	majority := m.layout.Current().Geometry.LockQuorum()
 	for grantCount, failureCount := 0, 0; grantCount < majority; {
 		select {
 		case <-ctx.Done():
@@ -144,58 +144,58 @@ func (s *Service) requestPin(ctx context.Context, set *topology.Set, message []b
 	return nil
 }
 
-func (s *Service) handlePin(request *transport.Request) {
+func (m *Manager) handlePin(request *transport.Request) {
 	name, pin := decodePin(request)
 	var conflicts []pinGrant
-	s.pins.mutex.Lock()
-	s.pins.cancelRetention(pin)
-	grants := s.pins.granted[name]
+	m.pins.mutex.Lock()
+	m.pins.cancelRetention(pin)
+	grants := m.pins.granted[name]
 	for _, other := range grants {
 		if other != pin && (other.mode == Write || pin.mode == Write) {
 			conflicts = append(conflicts, other)
 		}
 	}
 	if len(conflicts) == 0 && !slices.Contains(grants, pin) {
-		s.pins.granted[name] = append(grants, pin)
+		m.pins.granted[name] = append(grants, pin)
 	}
-	s.pins.mutex.Unlock()
+	m.pins.mutex.Unlock()
 	request.Reply(wire.AppendBool(nil, len(conflicts) == 0))
 	for _, other := range conflicts {
-		s.transport.Notify(other.server, transport.Control, rpc.CheckPin, encodePin(name, other))
+		m.transport.Notify(other.server, transport.Control, rpc.CheckPin, encodePin(name, other))
 	}
 }
 
-func (s *Service) handleUnpin(request *transport.Request) {
+func (m *Manager) handleUnpin(request *transport.Request) {
 	name, pin := decodePin(request)
-	s.pins.mutex.Lock()
-	defer s.pins.mutex.Unlock()
-	s.pins.removeGrant(name, pin)
+	m.pins.mutex.Lock()
+	defer m.pins.mutex.Unlock()
+	m.pins.removeGrant(name, pin)
 }
 
 // handleCheckPin repeats a release that the lock server has not received.
-func (s *Service) handleCheckPin(request *transport.Request) {
+func (m *Manager) handleCheckPin(request *transport.Request) {
 	_, pin := decodePin(request)
-	s.pins.mutex.Lock()
-	_, isHeld := s.pins.held[pin.id]
-	s.pins.mutex.Unlock()
+	m.pins.mutex.Lock()
+	_, isHeld := m.pins.held[pin.id]
+	m.pins.mutex.Unlock()
 	if !isHeld {
-		s.transport.Notify(request.From, transport.Control, rpc.Unpin, request.Payload.Bytes)
+		m.transport.Notify(request.From, transport.Control, rpc.Unpin, request.Payload.Bytes)
 	}
 }
 
 // dropPins removes the pins of a holder whose lease expired: write pins at once, and read pins
 // unless restorePins asks for them within ReadPinRetention.
-func (s *Service) dropPins(server int) {
-	s.pins.mutex.Lock()
-	defer s.pins.mutex.Unlock()
-	for name, grants := range s.pins.granted {
+func (m *Manager) dropPins(server int) {
+	m.pins.mutex.Lock()
+	defer m.pins.mutex.Unlock()
+	for name, grants := range m.pins.granted {
 		for _, pin := range slices.Clone(grants) {
 			switch {
 			case pin.server != server:
 			case pin.mode == Write:
-				s.pins.removeGrant(name, pin)
+				m.pins.removeGrant(name, pin)
 			default:
-				s.pins.startRetention(name, pin)
+				m.pins.startRetention(name, pin)
 			}
 		}
 	}
@@ -203,16 +203,16 @@ func (s *Service) dropPins(server int) {
 
 // restorePins asks a lock server that dropped this holder's pins to grant them
 // again, so that a long transfer keeps its majority through a rolling restart.
-func (s *Service) restorePins(server int) {
+func (m *Manager) restorePins(server int) {
 	var messages [][]byte
-	s.pins.mutex.Lock()
-	for _, pin := range s.pins.held {
+	m.pins.mutex.Lock()
+	for _, pin := range m.pins.held {
 		if _, isMember := pin.set.FindPosition(server); isMember {
 			messages = append(messages, pin.message)
 		}
 	}
-	s.pins.mutex.Unlock()
+	m.pins.mutex.Unlock()
 	for _, message := range messages {
-		s.transport.Go(server, transport.Small, rpc.Pin, pinTimeout, func(transport.Payload, error) {}, message)
+		m.transport.Go(server, transport.Small, rpc.Pin, pinTimeout, func(transport.Payload, error) {}, message)
 	}
 }

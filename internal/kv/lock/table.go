@@ -51,7 +51,7 @@ type tableShard struct {
 
 // Table holds the key locks and fencing tokens of one incarnation of a disk.
 type Table struct {
-	service    *Service
+	manager    *Manager
 	set        *quorum.Set
 	sendRevoke func(holders quorum.Mask, key string, requester Priority)
 	seeds      [2]maphash.Seed
@@ -61,9 +61,9 @@ type Table struct {
 
 // NewTable returns a table that refuses tokens up to floor. It calls sendRevoke
 // to ask holders to release a key.
-func (s *Service) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holders quorum.Mask, key string, requester Priority)) *Table {
+func (m *Manager) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holders quorum.Mask, key string, requester Priority)) *Table {
 	t := &Table{
-		service: s, set: set, sendRevoke: sendRevoke, lastSweep: time.Now(),
+		manager: m, set: set, sendRevoke: sendRevoke, lastSweep: time.Now(),
 		seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
 	}
 	t.visitShards(func(shard *tableShard, _ *effects) {
@@ -73,9 +73,9 @@ func (s *Service) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holder
 		}
 	})
 	set.View.Merge(quorum.SetState{TokenFloor: floor | 1})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.tables = append(slices.Clone(s.tables), t)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.tables = append(slices.Clone(m.tables), t)
 	return t
 }
 
@@ -87,9 +87,9 @@ func (t *Table) Close() {
 		}
 		shard.entries, shard.queues = nil, nil
 	})
-	t.service.mutex.Lock()
-	defer t.service.mutex.Unlock()
-	t.service.tables = slices.DeleteFunc(slices.Clone(t.service.tables), func(other *Table) bool { return other == t })
+	t.manager.mutex.Lock()
+	defer t.manager.mutex.Unlock()
+	t.manager.tables = slices.DeleteFunc(slices.Clone(t.manager.tables), func(other *Table) bool { return other == t })
 }
 
 // effects are callbacks that run after a shard's mutex is released, because a reply to the

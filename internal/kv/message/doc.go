@@ -12,7 +12,7 @@
 //   - rpc.ReadRecords takes a ReadRequest and returns a source state byte and each key's versions.
 //   - rpc.ScanRecords takes a ScanRequest and returns what ScanMerger.Add reads.
 //   - rpc.RepairRecord is one-way and takes a key that the disk should repair.
-//   - rpc.GrantRange takes a RangeRequest.
+//   - rpc.GrantPartition takes a PartitionRequest.
 //   - rpc.ExportRecord takes an ExportRequest, and returns whether the scope is open and then what rpc.GrantLock does.
 //   - rpc.ScanBatch takes a quorum.Batch of rpc.ScanRecords requests.
 package message

@@ -66,8 +66,8 @@ func FuzzScanRequest(f *testing.F) {
 	fuzzRoundTrip(f, ScanRequest{Prefix: "a", StartAt: "ab", Delimiter: "/", LiveKeyLimit: 9, IsListing: true}, ReadScanRequest, (*ScanRequest).Append)
 }
 
-func FuzzRangeRequest(f *testing.F) {
-	fuzzRoundTrip(f, RangeRequest{Process: 1, FirstToken: 8, LastToken: 16}, ReadRangeRequest, (*RangeRequest).Append)
+func FuzzPartitionRequest(f *testing.F) {
+	fuzzRoundTrip(f, PartitionRequest{Process: 1, FirstToken: 8, LastToken: 16}, ReadPartitionRequest, (*PartitionRequest).Append)
 }
 
 func FuzzExportRequest(f *testing.F) {

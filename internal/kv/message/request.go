@@ -184,22 +184,22 @@ func readKeys(d *wire.Decoder) []string {
 	return keys
 }
 
-// RangeRequest asks for the lock on the range of the sender's position.
-type RangeRequest struct {
+// PartitionRequest asks for the lock on the range of the sender's position.
+type PartitionRequest struct {
 	Process               uint64
 	FirstToken, LastToken uint64
 }
 
 // Append appends the encoding of r to b.
-func (r RangeRequest) Append(b []byte) []byte {
+func (r PartitionRequest) Append(b []byte) []byte {
 	b = wire.AppendUint64(b, r.Process)
 	b = wire.AppendUvarint(b, r.FirstToken)
 	return wire.AppendUvarint(b, r.LastToken)
 }
 
-// ReadRangeRequest decodes a value written by RangeRequest.Append.
-func ReadRangeRequest(d *wire.Decoder) RangeRequest {
-	return RangeRequest{Process: d.Uint64(), FirstToken: d.Uvarint(), LastToken: d.Uvarint()}
+// ReadPartitionRequest decodes a value written by PartitionRequest.Append.
+func ReadPartitionRequest(d *wire.Decoder) PartitionRequest {
+	return PartitionRequest{Process: d.Uint64(), FirstToken: d.Uvarint(), LastToken: d.Uvarint()}
 }
 
 // ExportRequest asks a disk of a move's source for the versions of a key.

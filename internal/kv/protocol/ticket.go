@@ -14,7 +14,7 @@ import (
 // skips as many tokens, of which there are 2^51.
 const ticketTokenCount = 1 << 16
 
-// Ticket is the range of lock tokens under which a gateway lets a holder apply a write.
+// Ticket is the interval of lock tokens under which a gateway lets a holder apply a write.
 //
 // The upper bound makes the write apply at most once. If it gets no answer, its gateway has the
 // key rewritten under a higher token. Every lock that exists then is fenced, and every later one

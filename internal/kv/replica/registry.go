@@ -32,7 +32,7 @@ const reopenDelay = 100 * time.Millisecond
 type Options struct {
 	Transport *transport.Transport
 	Sets      *quorum.Sets
-	Locks     *lock.Service
+	Locks     *lock.Manager
 	Pacer     catchup.Pacer
 	Logger    *slog.Logger
 

@@ -15,7 +15,7 @@ import (
 
 // KeepsBody reports whether the disk should store the body of the key name.
 func (v *Voter) KeepsBody(name string) bool {
-	isPreferred := protocol.FindRange(v.set.Index, name, v.set.AllPositions()) == v.set.Position
+	isPreferred := protocol.FindPartition(v.set.Index, name, v.set.AllPositions()) == v.set.Position
 	return isPreferred && v.set.InlineDataShards() > 1 && v.store.FormatVersion() >= format.Version2
 }
 

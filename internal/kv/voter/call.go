@@ -20,7 +20,7 @@ const ReplyPrefixCapacity = 256
 func ListHandlers() map[rpc.Method]func(*Voter, Call, []byte) error {
 	return map[rpc.Method]func(*Voter, Call, []byte) error{
 		rpc.GrantLock:      (*Voter).handleGrant,
-		rpc.GrantRange:     (*Voter).handleGrantRange,
+		rpc.GrantPartition: (*Voter).handleGrantPartition,
 		rpc.FenceEpoch:     (*Voter).handleFenceEpoch,
 		rpc.ExportRecord:   (*Voter).handleExport,
 		rpc.ReleaseLock:    (*Voter).handleRelease,

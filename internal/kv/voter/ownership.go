@@ -87,7 +87,7 @@ func (v *Voter) handleFenceEpoch(c Call, body []byte) error {
 	}
 	v.Serve(c, func() ([]byte, error) {
 		err := v.SyncLayoutEpoch(context.Background(), epoch)
-		v.observeRangeTokens()
+		v.observePartitionTokens()
 		return nil, err
 	})
 	return nil

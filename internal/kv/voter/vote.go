@@ -14,13 +14,13 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// admitToken records the token of a write lock on key, and refuses one that a range lock fences.
+// admitToken records the token of a write lock on key, and refuses one that a partition lock fences.
 func (v *Voter) admitToken(key string, sender int, process, token uint64) error {
 	v.set.View.ObserveToken(token)
 	if err := v.raiseTokenCeiling(token); err != nil {
 		return err
 	}
-	return v.checkRange(key, sender, process, token)
+	return v.checkPartition(key, sender, process, token)
 }
 
 func (v *Voter) handleGrant(c Call, body []byte) error {
@@ -35,7 +35,7 @@ func (v *Voter) handleGrant(c Call, body []byte) error {
 			return err
 		}
 		if strings.HasPrefix(request.Key, recordname.ScopeRecordPrefix) {
-			v.observeRangeTokens() // A scope's MinToken must exceed them.
+			v.observePartitionTokens() // A scope's MinToken must exceed them.
 		}
 	}
 	priority := lock.Priority{StartTime: request.StartTime, Position: c.Sender}

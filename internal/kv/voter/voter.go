@@ -44,7 +44,7 @@ type Options struct {
 	Writes WriteTracker
 
 	Layout  *topology.Tracker
-	Locks   *lock.Service
+	Locks   *lock.Manager
 	Codec   *erasure.Codec
 	Workers *worker.Pool
 	// GetStoredEpoch returns the epoch of the newest layout that is durable on this server.
@@ -75,7 +75,7 @@ type Voter struct {
 	// durableIncarnations is what this disk has recorded of its peers.
 	durableIncarnations [quorum.MaxDiskCount]quorum.Incarnation
 
-	ranges     [quorum.MaxDiskCount]rangeState
+	partitions [quorum.MaxDiskCount]partitionState
 	scopes     scopeTable
 	tombstones tombstoneRuns
 }

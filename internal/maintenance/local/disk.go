@@ -28,7 +28,7 @@ const stateFormatVersion = 1
 // Services are the parts of a server that background tasks use.
 type Services struct {
 	Replicas      *replica.Registry
-	Records       *kv.Service
+	Records       *kv.Store
 	Extents       *extentclient.Client
 	Reconstructor *extentrepair.Reconstructor
 	References    *reference.Tracker

@@ -29,7 +29,7 @@ const (
 // retire the previous set, so the newest layout is always in a set that serves.
 type Record struct {
 	Layout  *topology.Tracker
-	Records *kv.Service
+	Records *kv.Store
 	Gate    *format.Gate
 }
 

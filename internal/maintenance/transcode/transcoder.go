@@ -124,7 +124,7 @@ func (t *Transcoder) listCandidates() (names []string, nextName string, err erro
 }
 
 func (t *Transcoder) isCandidate(name string, newest disk.Record) bool {
-	if newest.Flags&disk.HasExtents == 0 || protocol.FindRange(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
+	if newest.Flags&disk.HasExtents == 0 || protocol.FindPartition(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
 		return false
 	}
 	parsed, _ := recordname.Parse(name)

@@ -29,7 +29,7 @@ const (
 // Options are the dependencies and configuration of a KeyStore.
 type Options struct {
 	Layout  *topology.Tracker
-	Records *kv.Service
+	Records *kv.Store
 	Gate    *format.Gate
 	// Stalls measures ages. Unlike the system clocks, it includes the time for which the machine was frozen.
 	Stalls *stall.Monitor

@@ -22,7 +22,7 @@ const copyTimeout = 10 * time.Second
 // store keeps the key table in several sets. An update needs a majority of the
 // copies, and a read merges enough copies to intersect every majority.
 type store struct {
-	records *kv.Service
+	records *kv.Store
 	layout  *topology.Tracker
 	keyring keyring
 	// decoded has, for each set, the copy that was read last, to avoid decrypting it again.

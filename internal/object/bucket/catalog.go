@@ -17,7 +17,7 @@ import (
 type Options struct {
 	Layout       *topology.Tracker
 	LayoutRecord topology.Updater
-	Records      *kv.Service
+	Records      *kv.Store
 	Gate         *format.Gate
 	Logger       *slog.Logger
 }
@@ -26,7 +26,7 @@ type Options struct {
 type Catalog struct {
 	layout       *topology.Tracker
 	layoutRecord topology.Updater
-	records      *kv.Service
+	records      *kv.Store
 	gate         *format.Gate
 	logger       *slog.Logger
 }

@@ -19,7 +19,7 @@ import (
 // Options are the dependencies of a Coordinator.
 type Options struct {
 	Layout  *topology.Tracker
-	Records *kv.Service
+	Records *kv.Store
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
@@ -31,7 +31,7 @@ type Options struct {
 // so any server can continue an upload that another one began.
 type Coordinator struct {
 	layout  *topology.Tracker
-	records *kv.Service
+	records *kv.Store
 	extents *extentclient.Client
 	buckets *bucket.Catalog
 	writer  *reference.Writer

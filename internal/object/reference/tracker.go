@@ -26,7 +26,7 @@ const partCheckConcurrency = 256
 // clients read. It has no state and no background goroutines.
 type Tracker struct {
 	layout  *topology.Tracker
-	records *kv.Service
+	records *kv.Store
 	writer  *Writer
 }
 

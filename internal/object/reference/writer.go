@@ -26,7 +26,7 @@ import (
 // Options are the dependencies of a Writer.
 type Options struct {
 	Layout  *topology.Tracker
-	Records *kv.Service
+	Records *kv.Store
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 }
@@ -34,7 +34,7 @@ type Options struct {
 // Writer commits object and part records. It has no state and no background goroutines.
 type Writer struct {
 	layout  *topology.Tracker
-	records *kv.Service
+	records *kv.Store
 	extents *extentclient.Client
 	buckets *bucket.Catalog
 }
@@ -153,7 +153,7 @@ func (w *Writer) RewriteObject(ctx context.Context, key record.Key) (codec.Objec
 	return codec.DecodeObject(value)
 }
 
-// rewriteRecord is kv.Service.Rewrite, and opens the scope of key if that is necessary.
+// rewriteRecord is kv.Store.Rewrite, and opens the scope of key if that is necessary.
 func (w *Writer) rewriteRecord(ctx context.Context, key record.Key) (value record.Value, err error) {
 	name, _ := recordname.Parse(key.Name)
 	err = w.buckets.RunInScope(ctx, name.Bucket, name.Key, func() (err error) {

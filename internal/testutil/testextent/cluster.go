@@ -42,7 +42,7 @@ type Node struct {
 	FS            *HangingFS
 	Transport     *transport.Transport
 	Sets          *quorum.Sets
-	Locks         *lock.Service
+	Locks         *lock.Manager
 	Replicas      *replica.Registry
 	Fetcher       *fetch.Fetcher
 	Reconstructor *repair.Reconstructor
@@ -93,7 +93,7 @@ func (c *Cluster) startNode(layout *topology.Topology, position int) *Node {
 	node.Store, err = disk.Open(disk.Options{FS: node.FS, Directory: "disk", Logger: logger})
 	require.NoError(c, err)
 	tracker := topology.NewTracker(layout)
-	locks := lock.NewService(peers, tracker, logger)
+	locks := lock.NewManager(peers, tracker, logger)
 	replicas := replica.NewRegistry(replica.Options{
 		Transport: peers, Sets: quorum.NewSets(peers, tracker), Locks: locks, Pacer: pace.New(), Logger: logger,
 	})

@@ -39,7 +39,7 @@ func Run(t *testing.T, test func(*testing.T, voter.Options)) {
 		t.Cleanup(workers.Close)
 		test(t, voter.Options{
 			Set: set, Store: store, Queue: queue, Writes: catchup.NewMissedWrites(set, store),
-			Layout: layout, Locks: lock.NewService(mesh.Servers[0], layout, slog.New(slog.DiscardHandler)),
+			Layout: layout, Locks: lock.NewManager(mesh.Servers[0], layout, slog.New(slog.DiscardHandler)),
 			Codec: erasure.NewCodec(serverCount), Workers: workers,
 			GetStoredEpoch:     func() uint64 { return layout.Current().Epoch },
 			WaitForStoredEpoch: func(context.Context, uint64, time.Duration) {},

@@ -13,7 +13,7 @@ import (
 )
 
 // Scan iterates over all pages of request, which must have no delimiter. An error is the last element.
-func Scan(ctx context.Context, records *kv.Service, request record.ScanRequest) iter.Seq2[record.ScanEntry, error] {
+func Scan(ctx context.Context, records *kv.Store, request record.ScanRequest) iter.Seq2[record.ScanEntry, error] {
 	return func(yield func(record.ScanEntry, error) bool) {
 		for {
 			entries, truncated, err := records.Scan(ctx, request)
@@ -56,7 +56,7 @@ func FindCommonPrefix(key, prefix, delimiter string) (commonPrefix string, found
 }
 
 // ReadUpload returns the upload record at key, or ErrNoSuchUpload.
-func ReadUpload(ctx context.Context, records *kv.Service, key record.Key) (codec.UploadRecord, error) {
+func ReadUpload(ctx context.Context, records *kv.Store, key record.Key) (codec.UploadRecord, error) {
 	value, err := records.Get(ctx, key, false)
 	if errors.Is(err, record.ErrNotFound) {
 		err = s3error.ErrNoSuchUpload

@@ -13,7 +13,7 @@ import (
 // Swap replaces a bucket, scope or upload record if its revision is
 // unchanged; the empty revision requires absence. A revision is a random ETag,
 // which a recovery or rewrite preserves, unlike the record's version.
-func Swap(ctx context.Context, records *kv.Service, key record.Key, revision string, meta, data []byte) (nextRevision string, err error) {
+func Swap(ctx context.Context, records *kv.Store, key record.Key, revision string, meta, data []byte) (nextRevision string, err error) {
 	write := record.Write{ETag: NewRevision(), Meta: meta, Data: data}
 	return write.ETag, WriteIfRevision(ctx, records, key, revision, write)
 }
@@ -22,7 +22,7 @@ func Swap(ctx context.Context, records *kv.Service, key record.Key, revision str
 func NewRevision() string { return strconv.FormatUint(rand.Uint64(), 36) }
 
 // WriteIfRevision applies write if the record at key has revision, and returns ErrConflict otherwise.
-func WriteIfRevision(ctx context.Context, records *kv.Service, key record.Key, revision string, write record.Write) error {
+func WriteIfRevision(ctx context.Context, records *kv.Store, key record.Key, revision string, write record.Write) error {
 	write.Condition.IfMatch = revision
 	if revision == "" {
 		write.Condition.IfNoneMatch = "*"

@@ -59,6 +59,6 @@ func (c *command) runScenario() error {
 		return err
 	}
 	fmt.Print(result.formatTable())
-	// A read lock under a range lock is in the tables of only V disks.
+	// A read lock under a partition lock is in the tables of only V disks.
 	return result.check(c, cluster.Topology.Geometry.ValidationQuorum())
 }

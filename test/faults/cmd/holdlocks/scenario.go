@@ -131,7 +131,7 @@ func (s *scenario) readOwnKeys(ctx context.Context) error {
 	for index := range s.LockCount {
 		key := s.Objects.LocateObject(bucket, strconv.Itoa(index))
 		set := s.Replicas.Sets().Get(key.Set)
-		if protocol.FindRange(key.Set, key.Name, set.AllPositions()) != set.Position {
+		if protocol.FindPartition(key.Set, key.Name, set.AllPositions()) != set.Position {
 			continue
 		}
 		request := &forward.Request{Kind: forward.Read, Key: key, IsForced: true}

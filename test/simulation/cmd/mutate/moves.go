@@ -145,9 +145,9 @@ var moveMutations = []mutation{
 		original: "role.HasAllKeys()", replacement: "role.IsServing()", violations: "linearizability",
 	},
 	{
-		name: "import-under-range-locks", directory: "kv/holder", function: "newSpeculativeLock",
+		name: "import-under-partition-locks", directory: "kv/holder", function: "newSpeculativeLock",
 		original: "role != protocol.Owner", replacement: "!role.IsServing()",
-		test: "kv:TestWriteUnderARangeLockImportsItsKey",
+		test: "kv:TestWriteUnderAPartitionLockImportsItsKey",
 	},
 	{
 		name: "epoch-before-hiding", directory: "kv/voter", function: "FindRole",

@@ -77,7 +77,7 @@ var mutations = []mutation{
 		replacement: "return false", violations: "reordering", schedule: "stalledHolder",
 	},
 	{
-		name: "range-fence", directory: "kv/protocol", function: "Admits",
+		name: "partition-fence", directory: "kv/protocol", function: "Admits",
 		replacement: "return true", violations: "reordering|linearizability", schedule: "isolatedSpeculation",
 	},
 	{

@@ -12,35 +12,35 @@ import (
 	"skerry/internal/kv/protocol"
 )
 
-// rangeContentionTime is how long a disk refuses to lock a range after another holder used one of
+// partitionContentionTime is how long a disk refuses to lock a partition after another holder used one of
 // its keys. The lock would make the next commit of each of that holder's keys fail.
-const rangeContentionTime = 2 * time.Second
+const partitionContentionTime = 2 * time.Second
 
-// rangeState is one disk's part of a range lock. It needs no release, since any holder can skip its tokens.
-type rangeState struct {
+// partitionState is one disk's part of a partition lock. It needs no release, since any holder can skip its tokens.
+type partitionState struct {
 	mutex       sync.Mutex
-	fence       protocol.RangeFence
+	fence       protocol.PartitionFence
 	contendedAt time.Time
 }
 
-func (s *rangeState) getFence() protocol.RangeFence {
+func (s *partitionState) getFence() protocol.PartitionFence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.fence
 }
 
-func (s *rangeState) recordContention() {
+func (s *partitionState) recordContention() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.contendedAt = time.Now()
 }
 
 // grant also returns the token that a fenced request must exceed.
-func (s *rangeState) grant(request message.RangeRequest) (fencedToken uint64, err error) {
+func (s *partitionState) grant(request message.PartitionRequest) (fencedToken uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case time.Since(s.contendedAt) < rangeContentionTime:
+	case time.Since(s.contendedAt) < partitionContentionTime:
 		return 0, errcode.LockCanceled
 	case !s.fence.Admits(request.Process, request.FirstToken):
 		return s.fence.LastToken, errcode.Fenced
@@ -49,9 +49,9 @@ func (s *rangeState) grant(request message.RangeRequest) (fencedToken uint64, er
 	return 0, nil
 }
 
-func (v *Voter) handleGrantRange(c Call, body []byte) error {
+func (v *Voter) handleGrantPartition(c Call, body []byte) error {
 	d := wire.NewDecoder(body)
-	request := message.ReadRangeRequest(d)
+	request := message.ReadPartitionRequest(d)
 	if _, err := v.getTable(c, d, true); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (v *Voter) handleGrantRange(c Call, body []byte) error {
 	if err := v.raiseTokenCeiling(request.LastToken); err != nil {
 		return err
 	}
-	if fencedToken, err := v.ranges[c.Sender].grant(request); err != nil {
+	if fencedToken, err := v.partitions[c.Sender].grant(request); err != nil {
 		v.set.View.ObserveToken(fencedToken)
 		return err
 	}
@@ -68,27 +68,27 @@ func (v *Voter) handleGrantRange(c Call, body []byte) error {
 	return nil
 }
 
-// checkRange refuses a token for key that a range lock reserves for another process.
+// checkPartition refuses a token for key that a partition lock reserves for another process.
 // The reply then makes the sender skip the lock's tokens.
-func (v *Voter) checkRange(key string, sender int, process, token uint64) error {
+func (v *Voter) checkPartition(key string, sender int, process, token uint64) error {
 	if !strings.HasPrefix(key, recordname.ScopedKeyPrefix) {
 		return nil
 	}
-	index := protocol.FindRange(v.set.Index, key, v.set.AllPositions())
+	index := protocol.FindPartition(v.set.Index, key, v.set.AllPositions())
 	if sender != index {
-		v.ranges[index].recordContention()
+		v.partitions[index].recordContention()
 	}
-	if fence := v.ranges[index].getFence(); !fence.Admits(process, token) {
+	if fence := v.partitions[index].getFence(); !fence.Admits(process, token) {
 		v.set.View.ObserveToken(fence.LastToken)
 		return errcode.Fenced
 	}
 	return nil
 }
 
-// observeRangeTokens makes this disk's replies reveal the token of every speculative write
-// under the range locks that it granted, although it may have received none of them.
-func (v *Voter) observeRangeTokens() {
-	for index := range v.ranges {
-		v.set.View.ObserveToken(v.ranges[index].getFence().LastToken)
+// observePartitionTokens makes this disk's replies reveal the token of every speculative write
+// under the partition locks that it granted, although it may have received none of them.
+func (v *Voter) observePartitionTokens() {
+	for index := range v.partitions {
+		v.set.View.ObserveToken(v.partitions[index].getFence().LastToken)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"skerry/internal/format/versioned"
 )
 
-func TestRangeFenceAdmitsOnlyItsProcess(t *testing.T) {
+func TestPartitionFenceAdmitsOnlyItsProcess(t *testing.T) {
 	const first, second, other = 1, 2, 3
-	fence := RangeFence{}.Extend(first, 100).Extend(first, 200).Extend(first, 150)
+	fence := PartitionFence{}.Extend(first, 100).Extend(first, 200).Extend(first, 150)
 	require.True(t, fence.Admits(first, 50), "a renewal keeps the owner's key locks")
 	require.False(t, fence.Admits(other, 200))
 	require.True(t, fence.Admits(other, 202))

@@ -7,38 +7,38 @@ import (
 	"skerry/internal/format/versioned"
 )
 
-// A range consists of the objects of a set that have the same preferred holder. That holder may lock
-// the range, and then replace any of its keys with a speculative write: one round, without a key lock.
+// A partition consists of the objects of a set that have the same preferred holder. That holder may lock
+// the partition, and then replace any of its keys with a speculative write: one round, without a key lock.
 //
-// The range lock stands in for the fencing of a key lock. The write round itself stands in for its read.
+// The partition lock stands in for the fencing of a key lock. The write round itself stands in for its read.
 
-// RangeTokenCount is the number of tokens that a range lock covers. Another holder skips them to
-// take a key of the range. It is below ticketTokenCount, so that this invalidates no ticket.
-const RangeTokenCount = ticketTokenCount / 2
+// PartitionTokenCount is the number of tokens that a partition lock covers. Another holder skips them to
+// take a key of the partition. It is below ticketTokenCount, so that this invalidates no ticket.
+const PartitionTokenCount = ticketTokenCount / 2
 
-// FindRange returns the range of the key name, which is the position of its preferred holder.
-func FindRange(set int, name string, allPositions diskset.Mask) int {
+// FindPartition returns the partition of the key name, which is the position of its preferred holder.
+func FindPartition(set int, name string, allPositions diskset.Mask) int {
 	return SelectHolder(HashKey(set, name), allPositions)
 }
 
-// RangeFence is one disk's promise that only one process uses the tokens up to LastToken for the keys of a range.
+// PartitionFence is one disk's promise that only one process uses the tokens up to LastToken for the keys of a partition.
 //
 // A speculative write that fails can remain on a few disks, and no majority knows its token. Because a
 // majority has this fence, every write that begins later still has a higher token, and supersedes it.
-type RangeFence struct {
+type PartitionFence struct {
 	Process   uint64
 	LastToken uint64
 	// Floor is the LastToken of the previous process, whose tokens Process does not know.
 	Floor uint64
 }
 
-// Admits reports whether process may use token for a key of the range.
-func (f RangeFence) Admits(process, token uint64) bool {
+// Admits reports whether process may use token for a key of the partition.
+func (f PartitionFence) Admits(process, token uint64) bool {
 	return token > f.LastToken || process == f.Process && token > f.Floor
 }
 
-// Extend returns the fence after a range lock of process up to lastToken. f must admit the lock's first token.
-func (f RangeFence) Extend(process, lastToken uint64) RangeFence {
+// Extend returns the fence after a partition lock of process up to lastToken. f must admit the lock's first token.
+func (f PartitionFence) Extend(process, lastToken uint64) PartitionFence {
 	if process != f.Process {
 		f.Floor = f.LastToken
 	}

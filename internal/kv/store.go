@@ -21,10 +21,10 @@ const (
 	maxClientCacheBytes = 128 << 20
 )
 
-// Options configures a Service.
+// Options configures a Store.
 type Options struct {
 	Transport *transport.Transport
-	Locks     *lock.Service
+	Locks     *lock.Manager
 	Replicas  *replica.Registry
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
@@ -32,21 +32,21 @@ type Options struct {
 	TombstoneAge time.Duration
 }
 
-// Service is one server's gateway and holder.
-type Service struct {
+// Store is one server's gateway and holder.
+type Store struct {
 	*client.Client
 	*holder.Holder
 	*sendtime.Refusals
 }
 
-// NewService registers the holder's methods on the transport.
-func NewService(options Options) *Service {
+// NewStore registers the holder's methods on the transport.
+func NewStore(options Options) *Store {
 	cacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
 	// Every gateway caches the same popular keys, whereas the holders' caches add up.
 	clientCacheBytes := min(cacheBytes/8, maxClientCacheBytes)
 	stalls := options.Transport.Clock().Stalls()
 	refusals := sendtime.NewRefusals(options.Transport, stalls)
-	return &Service{
+	return &Store{
 		Client: client.New(client.Options{
 			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, CacheBytes: clientCacheBytes, TombstoneAge: options.TombstoneAge,
 		}),
@@ -62,6 +62,6 @@ type Stats struct {
 }
 
 // Stats returns the current counters.
-func (s *Service) Stats() Stats {
+func (s *Store) Stats() Stats {
 	return Stats{ForwardStats: s.ForwardStats(), LockStats: s.LockStats()}
 }

@@ -51,7 +51,7 @@ type grantedLease struct {
 // heldLease is this holder's view of one lock server.
 type heldLease struct {
 	generation atomic.Uint64
-	lastLoss   atomic.Uint64 // value of Service.lossCount after the latest loss
+	lastLoss   atomic.Uint64 // value of Manager.lossCount after the latest loss
 }
 
 // Stats counts events since the start of the process.
@@ -62,8 +62,8 @@ type Stats struct {
 	LossCount    uint64 // leases that this holder lost
 }
 
-// Service is one server's lock server and lease holder.
-type Service struct {
+// Manager is one server's lock server and lease holder.
+type Manager struct {
 	// ObserveRefresh, if set before Start, receives the round trip of each refresh.
 	ObserveRefresh func(time.Duration)
 
@@ -84,113 +84,113 @@ type Service struct {
 	running sync.WaitGroup
 }
 
-// NewService registers the lock methods on t.
-func NewService(t *transport.Transport, layout *topology.Tracker, logger *slog.Logger) *Service {
-	s := &Service{
+// NewManager registers the lock methods on t.
+func NewManager(t *transport.Transport, layout *topology.Tracker, logger *slog.Logger) *Manager {
+	m := &Manager{
 		transport: t, layout: layout, logger: logger, bootID: rand.Uint64() | 1,
 		pins: pinState{granted: map[string][]pinGrant{}, held: map[uint64]heldPin{}},
 		stop: make(chan struct{}),
 	}
-	t.Handle(rpc.RefreshLeases, s.handleRefresh)
-	t.Handle(rpc.Pin, s.handlePin)
-	t.Handle(rpc.Unpin, s.handleUnpin)
-	t.Handle(rpc.CheckPin, s.handleCheckPin)
-	return s
+	t.Handle(rpc.RefreshLeases, m.handleRefresh)
+	t.Handle(rpc.Pin, m.handlePin)
+	t.Handle(rpc.Unpin, m.handleUnpin)
+	t.Handle(rpc.CheckPin, m.handleCheckPin)
+	return m
 }
 
 // Start begins to refresh and expire leases.
-func (s *Service) Start() {
-	s.running.Go(func() { s.runPeriodically(s.sendRefreshes) })
-	s.running.Go(func() { s.runPeriodically(s.expireLeases) })
+func (m *Manager) Start() {
+	m.running.Go(func() { m.runPeriodically(m.sendRefreshes) })
+	m.running.Go(func() { m.runPeriodically(m.expireLeases) })
 }
 
 // Close stops refreshing, so that this server's remaining locks expire.
-func (s *Service) Close() {
-	close(s.stop)
-	s.running.Wait()
+func (m *Manager) Close() {
+	close(m.stop)
+	m.running.Wait()
 }
 
-func (s *Service) runPeriodically(task func()) {
+func (m *Manager) runPeriodically(task func()) {
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()
 	for {
 		task()
 		select {
-		case <-s.stop:
+		case <-m.stop:
 			return
 		case <-ticker.C:
 		}
 	}
 }
 
-func (s *Service) sendRefreshes() {
-	message, startTime := wire.AppendUint64(nil, s.bootID), time.Now()
-	for server := range s.transport.CountServers() {
-		s.transport.Go(server, transport.Control, rpc.RefreshLeases, leaseIntervalCount*refreshInterval,
+func (m *Manager) sendRefreshes() {
+	message, startTime := wire.AppendUint64(nil, m.bootID), time.Now()
+	for server := range m.transport.CountServers() {
+		m.transport.Go(server, transport.Control, rpc.RefreshLeases, leaseIntervalCount*refreshInterval,
 			func(payload transport.Payload, err error) {
 				if err == nil {
-					s.recordRefresh(server, wire.NewDecoder(payload.Bytes).Uint64(), time.Since(startTime))
+					m.recordRefresh(server, wire.NewDecoder(payload.Bytes).Uint64(), time.Since(startTime))
 				}
 			}, message)
 	}
 }
 
-func (s *Service) recordRefresh(server int, generation uint64, roundTrip time.Duration) {
-	s.refreshCount.Add(1)
-	if s.ObserveRefresh != nil && server != s.transport.Self() {
-		s.ObserveRefresh(roundTrip)
+func (m *Manager) recordRefresh(server int, generation uint64, roundTrip time.Duration) {
+	m.refreshCount.Add(1)
+	if m.ObserveRefresh != nil && server != m.transport.Self() {
+		m.ObserveRefresh(roundTrip)
 	}
-	if previous := s.held.At(server).generation.Swap(generation); previous != 0 && previous != generation {
-		s.held.At(server).lastLoss.Store(s.lossCount.Add(1))
-		s.restorePins(server)
+	if previous := m.held.At(server).generation.Swap(generation); previous != 0 && previous != generation {
+		m.held.At(server).lastLoss.Store(m.lossCount.Add(1))
+		m.restorePins(server)
 	}
 }
 
 // BootID identifies this process.
-func (s *Service) BootID() uint64 { return s.bootID }
+func (m *Manager) BootID() uint64 { return m.bootID }
 
 // LossCount returns the number of leases lost so far, for use with HasLostLease.
-func (s *Service) LossCount() uint64 { return s.lossCount.Load() }
+func (m *Manager) LossCount() uint64 { return m.lossCount.Load() }
 
 // HasLostLease reports whether server dropped this holder's locks after LossCount returned since.
-func (s *Service) HasLostLease(server int, since uint64) bool {
-	return s.held.At(server).lastLoss.Load() > since
+func (m *Manager) HasLostLease(server int, since uint64) bool {
+	return m.held.At(server).lastLoss.Load() > since
 }
 
-func (s *Service) handleRefresh(request *transport.Request) {
+func (m *Manager) handleRefresh(request *transport.Request) {
 	bootID := wire.NewDecoder(request.Payload.Bytes).Uint64()
-	s.mutex.Lock()
-	lease := s.granted.At(request.From)
+	m.mutex.Lock()
+	lease := m.granted.At(request.From)
 	if lease.bootID == 0 || lease.bootID == bootID {
 		lease.bootID, lease.missedTicks = bootID, 0
 	} else {
 		// The holder restarted. The next tick drops the locks of its previous process.
 		lease.missedTicks = leaseIntervalCount
 	}
-	generation := s.bootID + lease.generation // never 0, and new after a restart
-	s.mutex.Unlock()
+	generation := m.bootID + lease.generation // never 0, and new after a restart
+	m.mutex.Unlock()
 	request.Reply(wire.AppendUint64(nil, generation))
 }
 
-func (s *Service) expireLeases() {
+func (m *Manager) expireLeases() {
 	var expired []int
-	s.mutex.Lock()
-	for server := range s.transport.CountServers() {
-		lease := s.granted.At(server)
+	m.mutex.Lock()
+	for server := range m.transport.CountServers() {
+		lease := m.granted.At(server)
 		lease.missedTicks++
 		if lease.missedTicks == leaseIntervalCount+1 {
 			if lease.bootID != 0 {
-				s.expiryCount.Add(1)
-				s.logger.Warn("lease expired", "holder", server)
+				m.expiryCount.Add(1)
+				m.logger.Warn("lease expired", "holder", server)
 			}
 			lease.bootID, lease.generation = 0, lease.generation+2
 			expired = append(expired, server)
 		}
 	}
-	tables := s.tables
-	s.mutex.Unlock()
+	tables := m.tables
+	m.mutex.Unlock()
 	for _, server := range expired {
-		s.dropPins(server)
+		m.dropPins(server)
 		for _, table := range tables {
 			table.dropHolder(server)
 		}
@@ -201,14 +201,14 @@ func (s *Service) expireLeases() {
 }
 
 // Stats returns the current counters.
-func (s *Service) Stats() Stats {
+func (m *Manager) Stats() Stats {
 	stats := Stats{
-		RefreshCount: s.refreshCount.Load(), ExpiryCount: s.expiryCount.Load(),
-		LossCount: s.lossCount.Load(),
+		RefreshCount: m.refreshCount.Load(), ExpiryCount: m.expiryCount.Load(),
+		LossCount: m.lossCount.Load(),
 	}
-	s.mutex.Lock()
-	tables := s.tables
-	s.mutex.Unlock()
+	m.mutex.Lock()
+	tables := m.tables
+	m.mutex.Unlock()
 	for _, table := range tables {
 		stats.GrantedCount += table.countEntries()
 	}

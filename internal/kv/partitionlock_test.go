@@ -17,39 +17,39 @@ import (
 )
 
 const (
-	rangeBucket = "bucket"
-	rangeOwner  = 3
+	partitionBucket = "bucket"
+	partitionOwner  = 3
 )
 
-// rangeCluster has 4 servers, and generates keys in the range of rangeOwner in set 0.
-type rangeCluster struct {
+// partitionCluster has 4 servers, and generates keys in the partition of partitionOwner in set 0.
+type partitionCluster struct {
 	*testnode.Cluster
 	t        *testing.T
 	keyCount int
 }
 
-func runRangeCluster(t *testing.T, test func(*testing.T, *rangeCluster)) {
+func runPartitionCluster(t *testing.T, test func(*testing.T, *partitionCluster)) {
 	t.Helper()
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
-		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), rangeBucket))
-		test(t, &rangeCluster{Cluster: c, t: t})
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), partitionBucket))
+		test(t, &partitionCluster{Cluster: c, t: t})
 	})
 }
 
-func (c *rangeCluster) getOwner() *kv.Service { return c.Nodes[rangeOwner].Records }
+func (c *partitionCluster) getOwner() *kv.Store { return c.Nodes[partitionOwner].Records }
 
-func (c *rangeCluster) newKey() record.Key {
+func (c *partitionCluster) newKey() record.Key {
 	for {
 		c.keyCount++
-		key := c.Nodes[0].Objects.LocateObject(rangeBucket, fmt.Sprint(c.keyCount))
-		if key.Set == 0 && protocol.FindRange(0, key.Name, 0b1111) == rangeOwner {
+		key := c.Nodes[0].Objects.LocateObject(partitionBucket, fmt.Sprint(c.keyCount))
+		if key.Set == 0 && protocol.FindPartition(0, key.Name, 0b1111) == partitionOwner {
 			return key
 		}
 	}
 }
 
-// lockRange writes tombstones until one of them is speculative.
-func (c *rangeCluster) lockRange() {
+// lockPartition writes tombstones until one of them is speculative.
+func (c *partitionCluster) lockPartition() {
 	c.t.Helper()
 	initialCount := c.getOwner().Stats().SpeculativeWriteCount
 	for attempt := 0; c.getOwner().Stats().SpeculativeWriteCount == initialCount; attempt++ {
@@ -60,17 +60,17 @@ func (c *rangeCluster) lockRange() {
 	}
 }
 
-func (c *rangeCluster) isolateOwner() {
-	for peer := range rangeOwner {
-		c.Network.SetBlackhole(c.Address(rangeOwner), c.Address(peer), true)
-		c.Network.SetBlackhole(c.Address(peer), c.Address(rangeOwner), true)
+func (c *partitionCluster) isolateOwner() {
+	for peer := range partitionOwner {
+		c.Network.SetBlackhole(c.Address(partitionOwner), c.Address(peer), true)
+		c.Network.SetBlackhole(c.Address(peer), c.Address(partitionOwner), true)
 	}
 }
 
 // reconnectOwner discards the messages that were sent during the isolation.
-func (c *rangeCluster) reconnectOwner() {
-	for peer := range rangeOwner {
-		c.Network.ResetConnections(c.Address(rangeOwner), c.Address(peer))
+func (c *partitionCluster) reconnectOwner() {
+	for peer := range partitionOwner {
+		c.Network.ResetConnections(c.Address(partitionOwner), c.Address(peer))
 	}
 	c.Network.ClearFaults()
 	time.Sleep(10 * time.Second)
@@ -78,11 +78,11 @@ func (c *rangeCluster) reconnectOwner() {
 }
 
 // abandonSpeculativeWrite isolates the owner, and leaves an empty version of key on its disk alone.
-func (c *rangeCluster) abandonSpeculativeWrite(key record.Key) {
+func (c *partitionCluster) abandonSpeculativeWrite(key record.Key) {
 	c.t.Helper()
 	c.isolateOwner()
 	for range 100 {
-		c.Nodes[rangeOwner].Replicas.View(0).AllocateToken(rangeOwner) // No peer learns of these tokens.
+		c.Nodes[partitionOwner].Replicas.View(0).AllocateToken(partitionOwner) // No peer learns of these tokens.
 	}
 	initialCount := c.getOwner().Stats().SpeculativeWriteCount
 	ctx, cancel := context.WithTimeout(c.t.Context(), 50*time.Millisecond)
@@ -94,11 +94,11 @@ func (c *rangeCluster) abandonSpeculativeWrite(key record.Key) {
 
 func TestWritesWithoutAKeyLockTakeOneRound(t *testing.T) {
 	const roundTrip = 20 * time.Millisecond
-	runRangeCluster(t, func(t *testing.T, c *rangeCluster) {
+	runPartitionCluster(t, func(t *testing.T, c *partitionCluster) {
 		overwritten, deleted, created := c.newKey(), c.newKey(), c.newKey()
 		writeText(t, c.getOwner(), overwritten, "old")
 		writeText(t, c.getOwner(), deleted, "old")
-		c.lockRange()
+		c.lockPartition()
 		c.getOwner().ReleaseIdleLocks()
 		c.Network.SetDefaultLink(memnet.Link{Delay: roundTrip / 2})
 		for key, write := range map[record.Key]record.Write{
@@ -116,13 +116,13 @@ func TestWritesWithoutAKeyLockTakeOneRound(t *testing.T) {
 	})
 }
 
-func TestRangeLockIsRenewedBeforeItsTokensRunOut(t *testing.T) {
-	runRangeCluster(t, func(t *testing.T, c *rangeCluster) {
-		c.lockRange()
+func TestPartitionLockIsRenewedBeforeItsTokensRunOut(t *testing.T) {
+	runPartitionCluster(t, func(t *testing.T, c *partitionCluster) {
+		c.lockPartition()
 		initialCount := c.getOwner().Stats().AcquisitionCount
 		for range 20 {
-			for range protocol.RangeTokenCount / 5 {
-				c.Nodes[rangeOwner].Replicas.View(0).AllocateToken(rangeOwner)
+			for range protocol.PartitionTokenCount / 5 {
+				c.Nodes[partitionOwner].Replicas.View(0).AllocateToken(partitionOwner)
 			}
 			writeText(t, c.getOwner(), c.newKey(), "text")
 		}
@@ -131,9 +131,9 @@ func TestRangeLockIsRenewedBeforeItsTokensRunOut(t *testing.T) {
 }
 
 func TestAbandonedSpeculativeWriteDoesNotReplaceALaterOne(t *testing.T) {
-	runRangeCluster(t, func(t *testing.T, c *rangeCluster) {
+	runPartitionCluster(t, func(t *testing.T, c *partitionCluster) {
 		key := c.newKey()
-		c.lockRange()
+		c.lockPartition()
 		c.abandonSpeculativeWrite(key)
 		time.Sleep(2 * record.ReorderingLimit)
 		writeText(t, c.Nodes[0].Records, key, "later")
@@ -143,13 +143,13 @@ func TestAbandonedSpeculativeWriteDoesNotReplaceALaterOne(t *testing.T) {
 }
 
 func TestAbandonedSpeculativeWriteDoesNotAppearInARecreatedBucket(t *testing.T) {
-	runRangeCluster(t, func(t *testing.T, c *rangeCluster) {
+	runPartitionCluster(t, func(t *testing.T, c *partitionCluster) {
 		key := c.newKey()
-		c.lockRange()
+		c.lockPartition()
 		c.abandonSpeculativeWrite(key)
 		time.Sleep(time.Second)
-		require.NoError(t, c.Nodes[0].Buckets.DeleteBucket(t.Context(), rangeBucket))
-		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), rangeBucket))
+		require.NoError(t, c.Nodes[0].Buckets.DeleteBucket(t.Context(), partitionBucket))
+		require.NoError(t, c.Nodes[0].Buckets.CreateBucket(t.Context(), partitionBucket))
 		c.reconnectOwner()
 		_, err := c.getOwner().Get(t.Context(), key, false)
 		require.ErrorIs(t, err, record.ErrNotFound)
@@ -158,13 +158,13 @@ func TestAbandonedSpeculativeWriteDoesNotAppearInARecreatedBucket(t *testing.T) 
 
 // "Not applied" would make the gateway of the missed write send it again.
 func TestSpeculativeWriteKeepsARequestThatItsDiskMissed(t *testing.T) {
-	runRangeCluster(t, func(t *testing.T, c *rangeCluster) {
+	runPartitionCluster(t, func(t *testing.T, c *partitionCluster) {
 		key := c.newKey()
 		missed := newForwardedWrite(t, c.Cluster, key)
 		missed.request.Ticket.MaxToken *= 2
 		require.Equal(t, protocol.Applied, missed.send(forward.Write, 1).Outcome)
-		c.lockRange()
-		store := c.Nodes[rangeOwner].Replicas.Store(0)
+		c.lockPartition()
+		store := c.Nodes[partitionOwner].Replicas.Store(0)
 		records, err := store.Get(key.Name)
 		require.NoError(t, err)
 		require.NoError(t, store.Remove(key.Name, records[0].Version))
