@@ -10,7 +10,8 @@ import (
 
 // fingerprintHeaders tell requests for one URL apart, and are the same in every attempt of a request.
 var fingerprintHeaders = [...]string{
-	"Amz-Sdk-Invocation-Id", "Content-Md5", "X-Amz-Content-Sha256", "X-Amz-Checksum-Crc32", "If-Match", "If-None-Match", copySourceHeader,
+	"Amz-Sdk-Invocation-Id", "X-Forwarded-For", "Content-Md5", "X-Amz-Content-Sha256", "X-Amz-Checksum-Crc32",
+	"If-Match", "If-None-Match", copySourceHeader,
 }
 
 // trackArrival makes the send time of a mutating request available to package kv, which

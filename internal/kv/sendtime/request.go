@@ -23,7 +23,8 @@ const (
 	// maxLag is the largest difference between the clocks at which a signature is accepted.
 	maxLag = 15 * time.Minute
 	// minBodyPause is the shortest wait for body bytes that counts as an outage and not as a slow transfer.
-	minBodyPause = 2 * time.Second
+	// A shorter one fits between protocol.FreshnessLimit and the documented limit.
+	minBodyPause = time.Second
 	// minEarlyStall is the time within which the revocation of an access key takes effect.
 	minEarlyStall = 3 * time.Second
 )
