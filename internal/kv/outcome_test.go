@@ -17,6 +17,7 @@ import (
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/object/s3error"
 	"skerry/internal/server"
@@ -194,4 +195,37 @@ func TestFailedWriteDoesNotApplyWhenItsOnlyDiskReturns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFailoverOfANewKeyIsResolvedAfterAPurge(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const tombstoneAge = 8 * time.Second
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{TombstoneAge: tombstoneAge}})
+		key := record.Key{Name: "New"}
+		holder := c.Nodes[0].Records.FindHolder(key)
+		gateway := (holder + 1) % 4
+		records := c.Nodes[gateway].Records
+		_, err := records.Write(t.Context(), record.Key{Name: "Deleted"}, record.Write{Delete: true})
+		require.NoError(t, err)
+		time.Sleep(tombstoneAge / 2)
+
+		// The gateway chooses its ticket before it checks its client, and the purge completes in between.
+		ctx := &interruptingContext{Context: t.Context(), interrupt: sync.OnceFunc(func() {
+			require.Equal(t, 1, purgeTombstones(t, c))
+			c.Network.Pause(c.Address(holder))
+		})}
+		_, err = records.Write(ctx, key, record.Write{Data: []byte("data")})
+		require.NoError(t, err)
+		require.NotZero(t, records.Stats().SettlementCount)
+	})
+}
+
+type interruptingContext struct {
+	context.Context
+	interrupt func()
+}
+
+func (c *interruptingContext) Err() error {
+	c.interrupt()
+	return c.Context.Err()
 }

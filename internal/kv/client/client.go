@@ -40,6 +40,7 @@ type Client struct {
 	// token of the set, or the entry in firstListedTokens. A wrong guess can only leave an outcome unknown.
 	absenceTokens     growing.Array[atomic.Uint64] // by set
 	firstListedTokens *lru.Cache[record.Key, uint64]
+	tokenHistories    growing.Array[tokenHistory] // by set
 
 	outages          growing.Array[setOutages] // by set
 	lastAnswerSecond atomic.Int64              // Unix time of the latest answer of any set

@@ -73,7 +73,8 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	isConfirmed := request.Write.ConfirmedToken != 0 && request.Ticket == (protocol.Ticket{}) && request.Key == r.key
 	if request.Write.Confirm == nil {
 		firstListedToken, _ := c.firstListedTokens.Get(r.key)
-		minToken := max(firstListedToken, c.absenceTokens.At(r.set.Index).Load(), r.set.View.State().PurgeFloor)
+		recentToken := c.tokenHistories.At(r.set.Index).findRecentToken(r.set.View.HighestToken(), c.tombstoneAge/samplesPerTombstoneAge)
+		minToken := max(firstListedToken, recentToken, c.absenceTokens.At(r.set.Index).Load(), r.set.View.State().PurgeFloor)
 		minToken = protocol.ComputeAbsenceToken(c.sets.Layout.Current(), r.set.Index, minToken)
 		request.Ticket = protocol.NewOpenTicket(minToken, r.set.View.HighestToken())
 	} else if isConfirmed {

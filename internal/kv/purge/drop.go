@@ -2,7 +2,6 @@ package purge
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -70,21 +69,14 @@ func (p *Purger) hasDroppedAll(layout *topology.Topology) bool {
 // dropPage returns the start of the next page, or "" after the last.
 func (p *Purger) dropPage(ctx context.Context, layout *topology.Topology, startAt string, observeDrop DropObserver) (nextKey string, err error) {
 	var foreign []disk.ShardRef
-	remainingCount := p.pacer.AdmitScan(ctx)
-	err = p.store.Scan(startAt, "", func(key string, records []disk.Record) (string, bool) {
-		if remainingCount == 0 {
-			nextKey = strings.Clone(key)
-			return "", false
-		}
-		remainingCount--
+	nextKey, err = p.scanPage(ctx, startAt, func(key string, records []disk.Record) {
 		if p.mayDrop(layout, key) {
 			newest := records[len(records)-1]
 			newest.Header = slices.Clone(newest.Header)
 			foreign = append(foreign, disk.ShardRef{Key: strings.Clone(key), Record: newest})
 		}
-		return "", true
 	})
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	if err != nil {
 		return "", err
 	}
 	for _, newest := range foreign {

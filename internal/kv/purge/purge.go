@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
@@ -22,16 +24,29 @@ const (
 	purgeLockKey = "!purge"
 	// maxPurgeBytes bounds the keys of one purge, which travel in one message.
 	maxPurgeBytes = 8 << 20
+	// Each purge invalidates the set's locks and forces a checkpoint on every disk, so purges are few and large.
+	// A disk spreads each phase over time, because all disks of the set work on it at once.
+	maxPurgeCount     = 1 << 16
+	tombstonesPerStep = 64
+	stepInterval      = 2 * time.Millisecond // A step takes about a tenth of this.
 )
 
-// Purge removes committed tombstones that isOld accepts from every disk of the set.
+// Purge removes committed tombstones that isOld accepts from every disk of the set, with one scan of the index.
 // Package protocol describes its two phases.
 func (p *Purger) Purge(ctx context.Context, isOld func(disk.Record) bool) (purgedCount int, err error) {
-	tombstones, err := p.findTombstones(isOld)
-	if err != nil || len(tombstones) == 0 {
-		return 0, err
+	for startAt, hasMore := "", true; hasMore; hasMore = startAt != "" {
+		var tombstones []disk.Change
+		tombstones, startAt, err = p.findTombstones(ctx, startAt, isOld)
+		if err != nil || len(tombstones) == 0 {
+			return purgedCount, err
+		}
+		batchCount, err := p.runPurge(ctx, tombstones, 0)
+		purgedCount += batchCount
+		if err != nil {
+			return purgedCount, err
+		}
 	}
-	return p.runPurge(ctx, tombstones, 0)
+	return purgedCount, nil
 }
 
 // runPurge also requires, unless droppedEpoch is 0, that each disk has dropped the slots that had left by that layout epoch.
@@ -80,17 +95,40 @@ func (p *Purger) runPurge(ctx context.Context, tombstones []disk.Change, dropped
 	return len(confirmed), nil
 }
 
-func (p *Purger) findTombstones(isOld func(disk.Record) bool) (tombstones []disk.Change, err error) {
+// findTombstones scans from startAt until it has the tombstones of one purge. nextKey is "" at the end of the index.
+func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(disk.Record) bool) (tombstones []disk.Change, nextKey string, err error) {
 	size := 0
-	err = p.store.Scan("", "", func(key string, records []disk.Record) (string, bool) {
-		if protocol.IsPurgeable(records) && isOld(records[0]) && p.mayPurge(key) {
-			p.set.View.ObserveToken(records[0].Version.Token)
-			tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
-			size += len(key) + message.RecordOverheadBytes
+	for {
+		startAt, err = p.scanPage(ctx, startAt, func(key string, records []disk.Record) {
+			if protocol.IsPurgeable(records) && isOld(records[0]) && p.mayPurge(key) {
+				p.set.View.ObserveToken(records[0].Version.Token)
+				tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
+				size += len(key) + message.RecordOverheadBytes
+			}
+		})
+		isFull := size >= maxPurgeBytes || len(tombstones) >= maxPurgeCount
+		if err != nil || startAt == "" || isFull {
+			return tombstones, startAt, err
 		}
-		return "", size < maxPurgeBytes
-	})
-	return tombstones, err
+	}
+}
+
+// visitInSteps calls visit for each tombstone. It follows the clock, so that the disks stay
+// at about the same key: a sweep or a read would copy a tombstone back from a disk that still has it.
+func visitInSteps(ctx context.Context, tombstones []disk.Change, visit func(disk.Change) error) error {
+	nextStep := time.Now()
+	for step := range slices.Chunk(tombstones, tombstonesPerStep) {
+		if !clock.Sleep(ctx, time.Until(nextStep)) {
+			return ctx.Err()
+		}
+		nextStep = nextStep.Add(stepInterval)
+		for _, tombstone := range step {
+			if err := visit(tombstone); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
@@ -109,18 +147,22 @@ func (p *Purger) handlePreparePurge(c voter.Call, body []byte) error {
 				return nil, err
 			}
 		}
-		for _, tombstone := range tombstones {
+		err = visitInSteps(c.Request.Context(), tombstones, func(tombstone disk.Change) error {
 			// The sender's mark proves the commit, and this disk's own mark may have been lost.
 			markErr := p.store.Mark(tombstone.Key, tombstone.Version)
 			records, err := p.store.Get(tombstone.Key)
 			if err = errors.Join(err, markErr); err != nil {
-				return nil, err
+				return err
 			}
 			holdsTombstone := protocol.ConfirmsTombstone(records, tombstone.Version)
 			isHeld = wire.AppendBool(isHeld, holdsTombstone && p.mayPurge(tombstone.Key))
 			if !holdsTombstone {
 				p.voter.ScheduleRepair(tombstone.Key)
 			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 		if err := p.voter.PreparePurgeEpoch(purgeLockKey, c.Sender, token, epoch); err != nil {
 			return nil, err
@@ -142,10 +184,9 @@ func (p *Purger) handleCompletePurge(c voter.Call, body []byte) error {
 		if err := p.voter.SavePurgeFloor(); err != nil {
 			return nil, err
 		}
-		for _, tombstone := range tombstones {
-			if err := p.voter.RemoveVersions(context.Background(), tombstone); err != nil {
-				return nil, err
-			}
+		ctx := c.Request.Context()
+		if err := visitInSteps(ctx, tombstones, func(tombstone disk.Change) error { return p.voter.RemoveVersions(ctx, tombstone) }); err != nil {
+			return nil, err
 		}
 		return nil, p.store.Sync(context.Background())
 	})

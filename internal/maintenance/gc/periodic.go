@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
 )
 
-const (
-	maxExpiryInterval = 10 * time.Minute
-	// largePurgeCount is a lower bound of the tombstones in a purge that reached
-	// its size limit, after which another follows at once.
-	largePurgeCount = 2048
-)
+const maxExpiryInterval = 10 * time.Minute
 
 // Expirer removes a set's abandoned uploads and old tombstones.
 //
@@ -52,20 +48,14 @@ func (e *Expirer) RunPurgeStep(ctx context.Context) (time.Duration, error) {
 	if !e.waitForTurn(ctx, e.TombstoneAge) || e.Set.ResponsivePositions() != e.Set.AllPositions() {
 		return 0, nil
 	}
-	for {
-		startTime := time.Now()
-		majorityTime, err := e.Set.MajorityTime()
-		if err != nil {
-			return 0, err
-		}
-		purgedCount, err := e.Replicas.Purge(ctx, e.Set.Index, func(tombstone disk.Record) bool {
-			value, err := record.ParseValue(tombstone)
-			return err == nil && majorityTime.Sub(value.ModTime) >= e.TombstoneAge
-		})
-		e.PurgedTombstones.Add(uint64(purgedCount))
-		if err != nil || purgedCount < largePurgeCount {
-			return 0, err
-		}
-		e.ThrottleSince(ctx, startTime)
+	majorityTime, err := e.Set.MajorityTime()
+	if err != nil {
+		return 0, err
 	}
+	purgedCount, err := e.Replicas.Purge(fair.WithOwner(ctx, fair.Purge), e.Set.Index, func(tombstone disk.Record) bool {
+		value, err := record.ParseValue(tombstone)
+		return err == nil && majorityTime.Sub(value.ModTime) >= e.TombstoneAge
+	})
+	e.PurgedTombstones.Add(uint64(purgedCount))
+	return 0, err
 }
