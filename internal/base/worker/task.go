@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 )
 
 // failureReportDelay is how long a task must fail before the cause is logged. Shorter failures are
@@ -21,7 +22,9 @@ type Step func(ctx context.Context) (delay time.Duration, err error)
 // Task is a background loop.
 type Task struct {
 	Name string
-	Step Step
+	// Owner is charged for the requests and the I/O of Step. The zero value keeps the owner of Run's context.
+	Owner fair.Owner
+	Step  Step
 	// Backoff replaces the delay of a Step that returns an error.
 	Backoff clock.Backoff
 	// Wakeup, if not nil, ends the delay of a Step that succeeded.
@@ -44,6 +47,7 @@ func (f *Failure) GetError() error {
 
 // Run calls Step until ctx ends.
 func (t Task) Run(ctx context.Context) {
+	ctx = fair.WithOwner(ctx, cmp.Or(t.Owner, fair.GetOwner(ctx)))
 	var firstFailure time.Time
 	failure := cmp.Or(t.Failure, &Failure{})
 	for ctx.Err() == nil {

@@ -90,7 +90,10 @@ func (g *Gatherer) addSources(target *Span, r extent.ShardRange, sources *rangeS
 	diskCount := g.set.DiskCount
 	candidates := e.GetMembers(diskCount) &^ sources.requested
 	if g.isHealing() {
-		candidates &^= quorum.MaskOf(g.set.Position)
+		// The shards under repair are absent or corrupt.
+		for _, repaired := range target.Ranges {
+			candidates &^= quorum.MaskOf(e.FindPosition(repaired.Index, diskCount))
+		}
 	}
 	missingCount := e.DataShards - sources.expected.Count()
 	if g.policy.class == transport.Small {

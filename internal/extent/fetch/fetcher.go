@@ -24,8 +24,6 @@ type Fetcher struct {
 
 	// rotatingDisks has, by set, a quorum.Mask from the latest replies.
 	rotatingDisks growing.Array[atomic.Uint32]
-	// healCallCounts has the outstanding reads of repairs, by the set and position of their source.
-	healCallCounts growing.Array[[quorum.MaxDiskCount]atomic.Int32]
 
 	hedgedReads, degradedReads atomic.Uint64
 }
@@ -46,10 +44,17 @@ func New(peers *transport.Transport, sets *quorum.Sets) *Fetcher {
 // Close waits for the outstanding calls.
 func (f *Fetcher) Close() { f.workers.Close() }
 
-// NewGatherer prepares one read from set. class is transport.Small, transport.Bulk or transport.Heal.
+// NewGatherer prepares one read from set. class is transport.Small or transport.Bulk.
 // retryTimeout is how long a span that lacks sources waits for connections or for busy disks.
 func (f *Fetcher) NewGatherer(set int, class transport.Class, retryTimeout time.Duration) Gatherer {
 	return Gatherer{fetcher: f, set: f.sets.Get(set), policy: f.policies[class], retryTimeout: retryTimeout}
+}
+
+// NewRepairGatherer prepares a read that decodes every range. sourceOrder lists all positions of set by preference.
+func (f *Fetcher) NewRepairGatherer(set int, sourceOrder []int) Gatherer {
+	g := f.NewGatherer(set, transport.Heal, 0)
+	copy(g.sourceOrder[:], sourceOrder)
+	return g
 }
 
 // HasRotatingDisks reports whether reads from set cost seeks. A disk finds that out only after several reads.

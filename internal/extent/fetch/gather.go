@@ -1,10 +1,8 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -54,6 +52,7 @@ type diskCall struct {
 	position           int
 	reads              []*message.RangeRead
 	startedAt          time.Time
+	latency            time.Duration
 	isFinished, isLate bool
 }
 
@@ -134,34 +133,30 @@ func (g *Gatherer) ReleaseBuffers() {
 
 func (g *Gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
-// orderSources starts at a random position, to spread the load. A rebuild advances at the rate of its
-// busiest source, so it prefers the disks on which it has the fewest calls outstanding.
-//
-// Another disk that is being rebuilt has the fewest, because it refuses at once. It comes last: each
-// refusal makes it repair that shard out of order, at the cost of a seek on every source.
+// orderSources starts at a random position, to spread the load. A repair has its own order.
 func (g *Gatherer) orderSources() {
-	order := g.sourceOrder[:g.set.DiskCount]
-	first := rand.IntN(len(order))
-	for step := range order {
-		order[step] = (first + step) % len(order)
-	}
-	if !g.isHealing() {
+	if g.isHealing() {
 		return
 	}
-	var callCounts [quorum.MaxDiskCount]int32
-	for position := range callCounts {
-		callCounts[position] = g.fetcher.healCallCounts.At(g.set.Index)[position].Load()
-		if g.set.Health[position].LacksShards() {
-			callCounts[position] = math.MaxInt32
-		}
+	first := rand.IntN(g.set.DiskCount)
+	for step := range g.set.DiskCount {
+		g.sourceOrder[step] = (first + step) % g.set.DiskCount
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(callCounts[a], callCounts[b]) })
 }
 
-func (g *Gatherer) countHealCall(position int, delta int32) {
-	if g.isHealing() {
-		g.fetcher.healCallCounts.At(g.set.Index)[position].Add(delta)
+// ReportSources describes the reads of Run. A read that was abandoned counts with its age.
+func (g *Gatherer) ReportSources() (report message.SourceReport) {
+	for _, call := range g.calls {
+		latency := call.latency
+		if !call.isFinished {
+			latency = time.Since(call.startedAt)
+		}
+		report.Latencies[call.position] = max(report.Latencies[call.position], latency)
+		if slices.ContainsFunc(call.reads, isMissing) {
+			report.Incomplete |= quorum.MaskOf(call.position)
+		}
 	}
+	return report
 }
 
 func (g *Gatherer) addDirectReads(target *Span) {
@@ -195,10 +190,8 @@ func (g *Gatherer) sendCalls(ctx context.Context) {
 		g.calls = append(g.calls, call)
 		call.startedAt = time.Now()
 		request := message.AppendReadRequest(g.fetcher.caller.NewRequest(g.set.Index), call.reads)
-		g.countHealCall(call.position, 1)
 		g.fetcher.workers.Go(func() {
 			reply, err := g.fetcher.caller.CallDisk(ctx, g.set.Index, call.position, g.policy.class, rpc.ReadShard, request)
-			g.countHealCall(call.position, -1)
 			select {
 			case g.results <- callResult{call: call, reply: reply, err: err}:
 			case <-ctx.Done():
@@ -211,6 +204,7 @@ func (g *Gatherer) sendCalls(ctx context.Context) {
 func (g *Gatherer) finishCall(result callResult) {
 	call := result.call
 	call.isFinished = true
+	call.latency = time.Since(call.startedAt)
 	isRotating, err := false, result.err
 	if err == nil {
 		g.buffers = append(g.buffers, result.reply)
@@ -223,11 +217,8 @@ func (g *Gatherer) finishCall(result callResult) {
 		}
 		return
 	}
-	if g.isHealing() && slices.ContainsFunc(call.reads, isMissing) {
-		g.set.Health[call.position].RecordMissingShard()
-	}
 	g.fetcher.RecordRotation(g.set.Index, call.position, isRotating)
-	g.policy.latency.AddSample(time.Since(call.startedAt))
+	g.policy.latency.AddSample(call.latency)
 	g.set.Hedges.Credit(quorum.SeekCost)
 }
 

@@ -30,7 +30,7 @@ func TestBatchedRepairReadsEachSourceOnce(t *testing.T) {
 
 		readCount := c.CountReads()
 		syncCount := c.Nodes[0].Store.Stats().Fsyncs
-		require.Equal(c, make([]error, len(items)), c.Nodes[0].Reconstructor.RepairShards(c.Context(), c.Nodes[0].Disk, items, nil))
+		require.Equal(c, make([]error, len(items)), c.Nodes[0].Reconstructor.RepairShards(c.Context(), c.Nodes[0].Disk, items, repair.Options{}))
 		require.Equal(c, testextent.DataShards-1, c.CountReads()-readCount)
 		require.EqualValues(c, 2, c.Nodes[0].Store.Stats().Fsyncs-syncCount, "the container and the log")
 
@@ -41,7 +41,7 @@ func TestBatchedRepairReadsEachSourceOnce(t *testing.T) {
 		c.CorruptShard(c.Nodes[3], extents[0])
 		c.CorruptShard(c.Nodes[2], extents[1])
 		c.CorruptShard(c.Nodes[3], extents[1])
-		errs := c.Nodes[0].Reconstructor.RepairShards(c.Context(), c.Nodes[0].Disk, items, nil)
+		errs := c.Nodes[0].Reconstructor.RepairShards(c.Context(), c.Nodes[0].Disk, items, repair.Options{})
 		require.ErrorIs(c, errs[0], extent.ErrUnavailable)
 		for index := 1; index < len(extents); index++ {
 			require.NoError(c, errs[index])

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
 	"skerry/internal/kv/repairqueue"
@@ -46,14 +47,35 @@ func (s *Server) serveRepair(request diskRequest) ([]byte, error) {
 	})
 }
 
-// serveExtent runs a long operation, which ends with its request or the Server.
 func (s *Server) serveExtent(request diskRequest, operation func(ctx context.Context, e extent.Extent) error) error {
 	e := message.ReadExtent(request.body, extent.NewListCodec(), request.Set.DiskCount)
 	if request.body.Err() != nil {
 		return request.body.Err()
 	}
-	ctx, cancel := context.WithCancel(request.Context())
+	ctx, cancel := s.deriveContext(request)
 	defer cancel()
-	defer context.AfterFunc(s.lifetime, cancel)()
 	return operation(ctx, e)
+}
+
+// adaptRepairHandler returns the handler of a method whose body is a message.RepairBatch.
+func (s *Server) adaptRepairHandler(serve func(context.Context, *quorum.Set, message.RepairBatch) []byte) func(diskRequest) ([]byte, error) {
+	return func(request diskRequest) ([]byte, error) {
+		batch, err := message.ReadRepairBatch(request.body, request.Set.DiskCount)
+		if err != nil || len(batch.Ranges) == 0 {
+			return nil, err
+		}
+		ctx, cancel := s.deriveContext(request)
+		defer cancel()
+		return serve(ctx, request.Set, batch), nil
+	}
+}
+
+// deriveContext returns the context of a long operation, which ends with its request or the Server.
+func (s *Server) deriveContext(request diskRequest) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(request.Context())
+	stopWatching := context.AfterFunc(s.lifetime, cancel)
+	return ctx, func() {
+		stopWatching()
+		cancel()
+	}
 }

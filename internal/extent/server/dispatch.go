@@ -63,6 +63,9 @@ func (s *Server) registerHandlers() {
 		rpc.RepairShard:    s.serveRepair,
 		rpc.GetExtentOwner: serveGetOwner,
 		rpc.ListExtents:    serveList,
+		rpc.DecodeShards:   s.adaptRepairHandler(s.reconstructor.ServeDecode),
+		rpc.OfferShards:    s.adaptRepairHandler(s.reconstructor.ServeOffer),
+		rpc.DeliverShards:  s.adaptRepairHandler(s.reconstructor.ServeDelivery),
 	} {
 		handler := func(request diskRequest) []byte { return message.AppendStatus(serve(request)) }
 		s.transport.Handle(method, func(request *transport.Request) {

@@ -58,6 +58,9 @@ const (
 	GetExtentOwner Method = 65
 	ListExtents    Method = 66
 	PutShard       Method = 67
+	DecodeShards   Method = 70
+	OfferShards    Method = 71
+	DeliverShards  Method = 72
 )
 
 // Administration, in package api/admin.

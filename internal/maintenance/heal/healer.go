@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/worker"
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
@@ -56,19 +57,19 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		cancel:    cancel,
 	}
 	for _, task := range []worker.Task{
-		{Name: "extent healing", Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup, Failure: h.trackFailure()},
-		{Name: "extent healing in physical order", Step: h.rebuilder.RunPhysicalStep, Wakeup: h.rebuilder.PhysicalWakeup},
-		{Name: "repair queue", Step: repairer.RunQueueStep, Failure: h.trackFailure()},
-		{Name: "scheduled sweep", Step: h.sweeper.RunScheduledStep, Failure: h.trackFailure()},
-		{Name: "on-demand sweep", Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup, Failure: h.trackFailure()},
-		{Name: "sweep after a queue overflow", Step: h.sweeper.RunOverflowStep, Failure: h.trackFailure()},
-		{Name: "garbage search", Step: finder.RunChangesStep},
-		{Name: "garbage scan", Step: finder.RunScanStep},
-		{Name: "search for moved extents", Step: gc.NewForeignFinder(finder).RunStep},
-		{Name: "garbage collection", Step: collector.RunStep},
+		{Name: "extent healing", Owner: fair.Repair, Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup, Failure: h.trackFailure()},
+		{Name: "extent healing in physical order", Owner: fair.Repair, Step: h.rebuilder.RunPhysicalStep, Wakeup: h.rebuilder.PhysicalWakeup},
+		{Name: "repair queue", Owner: fair.Repair, Step: repairer.RunQueueStep, Failure: h.trackFailure()},
+		{Name: "scheduled sweep", Owner: fair.Sweep, Step: h.sweeper.RunScheduledStep, Failure: h.trackFailure()},
+		{Name: "on-demand sweep", Owner: fair.Sweep, Step: h.sweeper.RunRequestedStep, Wakeup: requests.Wakeup, Failure: h.trackFailure()},
+		{Name: "sweep after a queue overflow", Owner: fair.Sweep, Step: h.sweeper.RunOverflowStep, Failure: h.trackFailure()},
+		{Name: "garbage search", Owner: fair.Collection, Step: finder.RunChangesStep},
+		{Name: "garbage scan", Owner: fair.Collection, Step: finder.RunScanStep},
+		{Name: "search for moved extents", Owner: fair.Collection, Step: gc.NewForeignFinder(finder).RunStep},
+		{Name: "garbage collection", Owner: fair.Collection, Step: collector.RunStep},
 		{Name: "transcoding", Step: transcode.New(d, transcode.DefaultPolicy()).RunStep},
-		{Name: "upload expiry", Step: h.expirer.RunExpiryStep},
-		{Name: "tombstone purge", Step: h.expirer.RunPurgeStep},
+		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
+		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
 		{Name: "load measurement", Step: d.RunLoadStep},
 		{Name: "progress measurement", Step: h.runProgressStep},
 	} {

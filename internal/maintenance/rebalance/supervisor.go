@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/growing"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
@@ -63,6 +64,7 @@ func (s *Supervisor) Attach(store *disk.Store) {
 	} {
 		task.Backoff = clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 		task.Logger = m.Logger
+		task.Owner = fair.Move
 		tasks.Go(func() { task.Run(ctx) })
 	}
 	s.movers.At(m.Set.Index).Store(m)

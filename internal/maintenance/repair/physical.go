@@ -47,6 +47,9 @@ func newPhysicalPass(r *Repairer) *physicalPass {
 
 // run returns at the end of the pass, or when ctx ends.
 func (p *physicalPass) run(ctx context.Context) {
+	deliveries := &deliveryTracker{Repairer: p.Repairer}
+	stopDeliveries := p.Reconstructor.AcceptDeliveries(p.Shards(), deliveries)
+	defer stopDeliveries()
 	pages := make(chan []*missingShard, prefetchedPageCount)
 	var lister sync.WaitGroup
 	defer lister.Wait()
@@ -61,10 +64,12 @@ func (p *physicalPass) run(ctx context.Context) {
 	p.repairShards(ctx, func(yield func(*missingShard) bool) {
 		for page := range pages {
 			for _, shard := range page {
-				yield(shard) // repairShards consumes the whole sequence.
+				if deliveries.waitUntilDue(ctx, shard) {
+					yield(shard) // repairShards consumes the whole sequence.
+				}
 			}
 		}
-	})
+	}, true)
 }
 
 // selectPeer keeps the peer if it is usable, and otherwise restarts with the next usable one.

@@ -131,7 +131,7 @@ func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue
 		infos[index].Owner, ownerErrors[index] = r.findOwner(ctx, infos[index].ID)
 	})
 	shards, failures := r.inspectListedShards(ctx, newLayoutCache(r.Disk), infos)
-	r.repairShards(ctx, slices.Values(shards))
+	r.repairShards(ctx, slices.Values(shards), false)
 	if ctx.Err() != nil {
 		return
 	}

@@ -134,7 +134,7 @@ func (r *Repairer) inspectShard(ctx context.Context, e extent.Extent, verify boo
 // repairJobs rebuilds the missing shards of inspected jobs, in order, and queues the jobs that
 // fail. It returns an error only if ctx has ended.
 func (r *Repairer) repairJobs(ctx context.Context, jobs []*job) error {
-	r.repairShards(ctx, slices.Values(listShards(jobs)))
+	r.repairShards(ctx, slices.Values(listShards(jobs)), false)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

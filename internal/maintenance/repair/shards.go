@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
-	"skerry/internal/extent/localshard"
 	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/maintenance/pace"
 )
@@ -17,8 +16,8 @@ const (
 	// A batch is one request to each source, and one read there if its shards are adjacent.
 	maxBatchShards = 256
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
-	// batches share its flushes. Package extent bounds their memory.
-	batchConcurrency = 64
+	// batches share its flushes. That is a dozen being decoded, and two flushes of an idle hard disk.
+	batchConcurrency = 40
 )
 
 // Amount measures extent shards.
@@ -63,21 +62,22 @@ func (s *missingShard) getAmount() Amount {
 }
 
 // repairShards rebuilds shards in batches of consecutive ones, and sets the err of those that fail.
-func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingShard]) {
+// isShared is as in extentrepair.Options.
+func (r *Repairer) repairShards(ctx context.Context, shards iter.Seq[*missingShard], isShared bool) {
 	var batches errgroup.Group
 	batches.SetLimit(batchConcurrency)
 	getMaxBytes := func() int64 { return r.Pacer.SelectBatchBytes(r.Set.Index) }
 	for batch := range splitIntoBatches(shards, getMaxBytes) {
 		batchBytes := sumShardSizes(batch)
 		// Batches that waited for the pacer at the same time would all start at the same time.
-		var admit localshard.Admit
+		options := extentrepair.Options{IsShared: isShared}
 		if batchBytes <= pace.MaxBatchBytes {
 			r.admitBatch(ctx, int(batchBytes))
 		} else {
-			admit = r.admitBytes // one large shard, in several steps
+			options.Admit = r.admitBytes // one large shard, in several steps
 		}
 		batches.Go(func() error {
-			r.repairBatch(ctx, batch, admit)
+			r.repairBatch(ctx, batch, options)
 			return nil
 		})
 	}
@@ -135,11 +135,11 @@ func sumShardSizes(shards []*missingShard) (size int64) {
 }
 
 // repairBatch repairs each shard once, even if the queue and the rebuild both found it absent.
-func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard, admit localshard.Admit) {
+func (r *Repairer) repairBatch(ctx context.Context, batch []*missingShard, options extentrepair.Options) {
 	claimed, attempts := r.claimShards(batch)
 	r.rebuildShards(ctx, slices.DeleteFunc(slices.Clone(claimed), func(shard *missingShard) bool {
 		return shard.isAbsent && r.Shards().CheckShard(shard.extent) == nil
-	}), admit)
+	}), options)
 	r.releaseShards(claimed)
 	for index, attempt := range attempts {
 		if attempt != batch[index] {
@@ -174,12 +174,12 @@ func (r *Repairer) releaseShards(claimed []*missingShard) {
 	}
 }
 
-func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard, admit localshard.Admit) {
+func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard, options extentrepair.Options) {
 	items := make([]extentrepair.Item, len(shards))
 	for index, shard := range shards {
-		items[index] = extentrepair.Item{Extent: shard.extent, Owner: shard.owner}
+		items[index] = extentrepair.Item{Extent: shard.extent, Owner: shard.owner, CompletesObject: shard.completesObject}
 	}
-	for index, err := range r.Reconstructor.RepairShards(ctx, r.Shards(), items, admit) {
+	for index, err := range r.Reconstructor.RepairShards(ctx, r.Shards(), items, options) {
 		shards[index].err = err
 		if err == nil {
 			r.countRepaired(shards[index].getAmount())

@@ -1,0 +1,111 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"skerry/internal/cluster/quorum"
+	"skerry/internal/extent/message"
+)
+
+const (
+	// maxDecodingBytes bounds the shards that are being decoded for one disk. Busy hard disks take half a
+	// second for a batch, so that permits 100 MB/s. More would only lengthen the queues of the sources.
+	maxDecodingBytes = 48 << 20
+	// loadRetention makes a source's load reflect about the last ten batches, which are those in flight.
+	loadRetention = 0.9
+)
+
+// balancer spreads the batches of one local disk over the decoders and the sources of its set. A rebuild
+// advances at the rate of its busiest source, and each decoder sees too few batches to know which that is.
+// It is safe for concurrent use.
+type balancer struct {
+	set           *quorum.Set
+	decodingBytes *semaphore.Weighted
+
+	mutex       sync.Mutex
+	lastDecoder int
+	// These are indexed by position.
+	decodingCounts [quorum.MaxDiskCount]int
+	latencies      [quorum.MaxDiskCount]time.Duration // of the latest read
+	loads          [quorum.MaxDiskCount]float64       // expected latencies of the recent reads
+}
+
+func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
+	current := r.balancers.At(set.Index)
+	if current.Load() == nil {
+		// The sets of a server share their peers, so each starts with another decoder.
+		current.CompareAndSwap(nil, &balancer{set: set, decodingBytes: semaphore.NewWeighted(maxDecodingBytes), lastDecoder: set.Index})
+	}
+	return current.Load()
+}
+
+// findSources returns the other disks that probably have their shards, and answer in time.
+func (b *balancer) findSources() (sources quorum.Mask) {
+	for position := range b.set.ReadablePositions().Positions() {
+		if position != b.set.Position && !b.set.Health[position].LacksShards() {
+			sources |= quorum.MaskOf(position)
+		}
+	}
+	return sources
+}
+
+// orderSources returns all positions, for a batch that reads the first readCount of them. Each source is
+// among those in inverse proportion to its latency.
+//
+// Another disk that is being rebuilt has the lowest latency, because it refuses at once. It comes last:
+// each refusal makes it repair that shard out of order, at the cost of a seek on every source.
+func (b *balancer) orderSources(readCount int) []int {
+	sources := b.findSources()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	order := slices.SortedStableFunc(sources.Positions(), func(first, second int) int { return cmp.Compare(b.loads[first], b.loads[second]) })
+	for rank, position := range order {
+		b.loads[position] *= loadRetention
+		if rank < readCount {
+			b.loads[position] += float64(max(b.latencies[position], time.Millisecond))
+		}
+	}
+	return slices.AppendSeq(order, (b.set.AllPositions() &^ sources).Positions())
+}
+
+func (b *balancer) recordReport(report message.SourceReport) {
+	for position := range (report.Incomplete & b.set.AllPositions()).Positions() {
+		b.set.Health[position].RecordMissingShard()
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for position, latency := range report.Latencies {
+		b.latencies[position] = cmp.Or(latency, b.latencies[position])
+	}
+}
+
+// acquireDecoder returns the next in turn of the sources that are decoding the fewest batches, so that a
+// slow server gets fewer. The caller must pass it to releaseDecoder.
+func (b *balancer) acquireDecoder() (decoder int, found bool) {
+	candidates := b.findSources() & findCapablePeers(b.set)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for step := range b.set.DiskCount {
+		position := (b.lastDecoder + 1 + step) % b.set.DiskCount
+		if candidates.Has(position) && (!found || b.decodingCounts[position] < b.decodingCounts[decoder]) {
+			decoder = position
+			found = true
+		}
+	}
+	if found {
+		b.lastDecoder = decoder
+		b.decodingCounts[decoder]++
+	}
+	return decoder, found
+}
+
+func (b *balancer) releaseDecoder(decoder int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.decodingCounts[decoder]--
+}
