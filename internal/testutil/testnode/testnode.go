@@ -24,6 +24,7 @@ import (
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/modeldisk"
+	"skerry/internal/testutil/sparsefs"
 )
 
 // The root access key of every Cluster.
@@ -47,6 +48,8 @@ type Options struct {
 	FormatVersion format.Version
 	// HasHardDisks gives every disk the service times of package modeldisk. It requires virtual time, and rules out Crash.
 	HasHardDisks bool
+	// IsSparse turns encryption off and applies package sparsefs, so that large objects of zeros take little memory. It rules out restarts.
+	IsSparse bool
 	// Seed determines the network's jitter.
 	Seed   uint64
 	Logger *slog.Logger
@@ -78,7 +81,7 @@ func NewConfig(t testing.TB, options Options) *config.Config {
 	serverCount, diskCount := cmp.Or(options.ServerCount, 8), cmp.Or(options.DisksPerServer, 1)
 	file := config.File{
 		InitialFormatVersion: int(options.FormatVersion),
-		RequireEncryption:    options.FormatVersion != format.Version1,
+		RequireEncryption:    options.FormatVersion != format.Version1 && !options.IsSparse,
 		Servers:              []config.ServerGroup{describeGroup(0, serverCount, diskCount)},
 		S3:                   config.S3{AllowHTTP: true},
 		Heal: config.Heal{
@@ -142,8 +145,11 @@ func (c *Cluster) Restart(index int) {
 		Listener: listener, Dial: c.Network.Dialer(c.Address(index)),
 		Store: disk.Options{FS: c.FS(index), SegmentSize: SegmentSize},
 	}
+	if c.options.IsSparse {
+		options.Store.FS = sparsefs.Wrap(options.Store.FS)
+	}
 	if c.options.HasHardDisks {
-		options.Store.FS = modeldisk.Mount(c.FS(index), c.GetHardDisks(index))
+		options.Store.FS = modeldisk.Mount(options.Store.FS, c.GetHardDisks(index))
 		options.Store.SegmentSize = hardDiskSegmentSize
 		UseHardDiskMedia(&options) // A disk may be instant while it starts.
 	}
