@@ -139,7 +139,6 @@ func NewNode(options NodeOptions) (*Node, error) {
 		return nil, err
 	}
 	n.Layout.AddPreparer(n.Transport.SetLayout)
-	n.Layout.AddPreparer(func(layout *topology.Topology) { n.Pacer.SetHasMoves(len(layout.Moves) > 0) })
 	n.Upgrade.InformPeers = n.Transport.RenewHandshakes
 	if err := n.createServices(cluster, options.Logger); err != nil {
 		n.Transport.Close()

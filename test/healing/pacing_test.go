@@ -7,33 +7,27 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/maintenance/pace"
-	"skerry/internal/storage/hookfs"
-	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
 
-// The fixture's requests bypass HTTP, so only the disks' reports reach the pacer.
-func TestDutyCycleFollowsDiskLatencyOfClientsOnly(t *testing.T) {
-	runSimulation(t, testnode.Options{}, func(f *fixture) {
+func TestDutyCycleFollowsTheStateOfTheSet(t *testing.T) {
+	runSimulation(t, testnode.Options{Configure: testnode.UseHardDiskMedia}, func(f *fixture) {
 		pacer := f.cluster.Nodes[damagedServer].Pacer
 		floor := pace.DefaultLimits().MinDutyCycle
-		slowServers := []int{0, 1, 2}
-		for _, index := range slowServers {
-			f.faults[index].Inject(faultfs.Fault{Operations: hookfs.Sync, Delay: 60 * time.Millisecond}) // 5 ms above the target
-		}
 		time.Sleep(5 * time.Second)
-		for range 10 {
-			for _, index := range slowServers {
-				require.NoError(f, f.getStore(index).SetState("background", []byte("commit")))
-			}
-			time.Sleep(time.Second)
-			assert.EqualValues(f, 1, pacer.DutyCycle(0), "slow commits without clients")
-		}
+		assert.EqualValues(f, 1, pacer.DutyCycle(0), "no clients")
 
-		defer f.startSteadyLoad()()
+		go func() {
+			// The fixture's requests bypass HTTP, where the pacer observes them.
+			for clock.Sleep(f.Context(), 50*time.Millisecond) {
+				pacer.ObserveClientLatency(time.Millisecond)
+			}
+		}()
 		time.Sleep(10 * time.Second)
-		assert.InDelta(f, floor, pacer.DutyCycle(0), 1e-9, "slow commits of clients on other servers")
+		assert.InDelta(f, floor, pacer.DutyCycle(0), 1e-9, "clients")
+		assert.EqualValues(f, pace.MaxBatchBytes, pacer.SelectBatchBytes(0), "hard disks")
 
 		for _, index := range []int{6, 7} {
 			f.cluster.Stop(index)

@@ -6,11 +6,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/kv/catchup/catchuppb"
-	"skerry/internal/storage/disk"
 )
-
-// minReadUtilization is the share of time in small reads from which a disk counts as having clients.
-const minReadUtilization = 0.02
 
 // DiskReport is what a disk last said about itself. It serves pacing and progress, never safety.
 type DiskReport struct {
@@ -18,8 +14,6 @@ type DiskReport struct {
 	Time                     time.Time
 	IsBlank, IsRotating      bool
 	RecordCount, ExtentBytes uint64
-	// ForegroundP99 is the recent tail latency of the disk's client reads and commits, or 0 without clients.
-	ForegroundP99 time.Duration
 }
 
 // DiskReports has one report per position of a set.
@@ -50,27 +44,16 @@ func (s *Source) ListReports() DiskReports {
 
 func (s *Source) buildReport() *catchuppb.DiskReport {
 	stats := s.store.Stats()
-	load := s.store.GetLoad()
-	// Compaction and healing also commit. Without clients, nobody waits for those commits.
-	if !s.hasRecentWrites.Load() && load.Utilization[disk.Client] < minReadUtilization {
-		load.ForegroundP99 = 0
-	}
-	return &catchuppb.DiskReport{
-		RecordCount: stats.RecordCount, ExtentBytes: stats.ExtentBytes,
-		ForegroundP99Nanoseconds: int64(load.ForegroundP99), IsRotating: load.IsRotating,
-	}
+	return &catchuppb.DiskReport{RecordCount: stats.RecordCount, ExtentBytes: stats.ExtentBytes, IsRotating: s.store.IsRotating()}
 }
 
 // publishReports replaces the reports of this disk and of the polled ones.
 func (s *Source) publishReports(polled map[int]pollReply, blank quorum.Mask) {
-	headPosition := s.store.Head().Position
-	s.hasRecentWrites.Store(s.reportedHeadPosition.Swap(headPosition) != headPosition && s.voter.IsVoting())
 	reports := slices.Clone(s.ListReports())
 	update := func(position int, report *catchuppb.DiskReport) {
 		reports[position] = DiskReport{
 			Time: time.Now(), IsBlank: blank.Has(position), IsRotating: report.GetIsRotating(),
 			RecordCount: report.GetRecordCount(), ExtentBytes: report.GetExtentBytes(),
-			ForegroundP99: time.Duration(report.GetForegroundP99Nanoseconds()),
 		}
 	}
 	update(s.set.Position, s.buildReport())

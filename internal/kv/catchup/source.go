@@ -24,9 +24,6 @@ type Source struct {
 	missed *MissedWrites
 
 	reports atomic.Pointer[DiskReports]
-	// hasRecentWrites is set if the change log of a voting disk grew between its last two reports.
-	hasRecentWrites      atomic.Bool
-	reportedHeadPosition atomic.Uint64
 }
 
 // NewSource returns the Source of the disk of v, which must store its versions through missed.

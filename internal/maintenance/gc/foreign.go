@@ -99,7 +99,7 @@ func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate)
 		}
 	}
 	admitCopy := func(ctx context.Context, size int64) {
-		b.Pacer.WaitForMoveBytes(ctx, b.Pacer.DutyCycle(b.Set.Index), size)
+		b.Pacer.WaitForBytes(ctx, b.Set.Index, b.Pacer.DutyCycle(b.Set.Index), size)
 	}
 	for _, name := range local.RemoveDuplicates(names) {
 		if err := b.References.RelocateRecord(ctx, name, admitCopy); err != nil {

@@ -70,7 +70,7 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 		{Name: "transcoding", Step: transcode.New(d, transcode.DefaultPolicy()).RunStep},
 		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
-		{Name: "load measurement", Step: d.RunLoadStep},
+		{Name: "state of the set", Step: d.RunSetStateStep},
 		{Name: "progress measurement", Step: h.runProgressStep},
 	} {
 		task.Step = h.stopOnDiskFailure(task.Step)

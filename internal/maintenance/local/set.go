@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"skerry/internal/cluster/quorum"
@@ -13,7 +12,7 @@ import (
 const (
 	// lostDiskTimeout exceeds a reboot, after which a disk returns with its data.
 	lostDiskTimeout = 15 * time.Minute
-	// maxReportAge excludes the latency of a disk that has stopped answering.
+	// maxReportAge excludes a disk that has stopped answering.
 	maxReportAge = 5 * time.Second
 	// minRebuildBytes keeps the small differences between disks from looking like a rebuild.
 	minRebuildBytes = 256 << 20
@@ -57,30 +56,19 @@ func (d *Disk) FindServingDisks() (serving quorum.Mask) {
 	return serving & d.Set.ResponsivePositions()
 }
 
-// RunLoadStep reports the state of the set's disks to the pacer.
-func (d *Disk) RunLoadStep(context.Context) (time.Duration, error) {
-	d.Pacer.ObserveSet(d.Set.Index, d.MeasureLoad())
-	return pace.SetLoadInterval, nil
+// RunSetStateStep reports the state of the set's disks to the pacer.
+func (d *Disk) RunSetStateStep(context.Context) (time.Duration, error) {
+	d.Pacer.ObserveSet(d.Set.Index, pace.SetState{LostDiskCount: d.FindLostDisks().Count(), IsRotating: d.IsSetRotating()})
+	return pace.SetStateInterval, nil
 }
 
-// MeasureLoad summarizes the latest reports of the set's disks.
-func (d *Disk) MeasureLoad() pace.SetLoad {
-	load := pace.SetLoad{LostDiskCount: d.FindLostDisks().Count()}
-	var latencies []time.Duration
+// IsSetRotating reports whether the set has so many hard disks that reads cannot avoid them.
+func (d *Disk) IsSetRotating() bool {
 	rotatingCount := 0
 	for _, report := range d.Replicas.ListDiskReports(d.Set.Index) {
-		if time.Since(report.Time) <= maxReportAge {
-			latencies = append(latencies, report.ForegroundP99)
-		}
 		if report.IsRotating {
 			rotatingCount++
 		}
 	}
-	// The slowest disk is ignored: one that is failing must not hold the rebuild at its floor.
-	slices.Sort(latencies)
-	if len(latencies) > 0 {
-		load.TailLatency = latencies[max(0, len(latencies)-2)]
-	}
-	load.IsRotating = rotatingCount > d.Set.ParityCount
-	return load
+	return rotatingCount > d.Set.ParityCount
 }

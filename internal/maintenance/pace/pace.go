@@ -1,11 +1,10 @@
 // Package pace limits background work by its effect on client latency.
 //
 // All limits follow from a duty cycle. A worker that calls Throttle after each batch works for that
-// share of the time. A rebuild instead runs continuously, at a rate that rises with it.
+// share of the time. A rebuild or a move instead runs continuously, at a rate that rises with it.
 //
-// The duty cycle of a set is the lower of two. One follows the latency of this server's requests,
-// which shows a shortage of CPU or network. The other follows the latency of the set's disks, which
-// a server's requests hardly show, since they spread over all sets. Neither falls below the floor.
+// The duty cycle follows the latency of this server's requests, which shows a shortage of CPU or
+// network, and never falls below the floor. The time of a hard disk is divided by its scheduler.
 package pace
 
 import (
@@ -37,24 +36,21 @@ type Status struct {
 // Pacer controls the background workers of one server. It is safe for
 // concurrent use and runs no goroutine.
 type Pacer struct {
-	sampleCount    atomic.Uint64
-	records, bytes rateLimit
+	sampleCount atomic.Uint64
 
 	mutex    sync.Mutex // guards the fields below
 	limits   Limits
 	requests requestController
-	sets     map[int]setController
+	sets     map[int]*setPacing
 }
 
 // New returns a Pacer with DefaultLimits.
 func New() *Pacer {
 	limits := DefaultLimits()
 	return &Pacer{
-		records:  newRateLimit(recordRate, minRecordBatchSize, rotatingRecordBatchSize),
-		bytes:    newRateLimit(byteRate, ByteBatchUnit, rotatingByteBatchSize),
 		limits:   limits,
 		requests: requestController{dutyCycle: limits.MinDutyCycle, lastUpdate: time.Now()},
-		sets:     map[int]setController{},
+		sets:     map[int]*setPacing{},
 	}
 }
 
@@ -79,7 +75,7 @@ func (p *Pacer) Status() Status {
 	return Status{
 		Limits:          p.limits,
 		DutyCycle:       p.requests.selectDutyCycle(now, p.limits),
-		BaselineLatency: p.requests.baseline.Quantile(tailQuantile),
+		BaselineLatency: p.requests.getBaseline(),
 	}
 }
 
@@ -93,20 +89,21 @@ func (p *Pacer) ObserveClientLatency(latency time.Duration) {
 	}
 }
 
-// ObserveSet records the state of a set's disks. Callers report it every SetLoadInterval.
-func (p *Pacer) ObserveSet(set int, load SetLoad) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.sets[set] = p.sets[set].adjust(load, p.limits)
-}
-
-// DutyCycle returns the share of the time that background work on set may use.
-func (p *Pacer) DutyCycle(set int) float64 {
+// HasClients reports whether this server has answered a request recently.
+func (p *Pacer) HasClients() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
 	p.requests.update(now, p.limits)
-	return p.sets[set].limit(p.requests.selectDutyCycle(now, p.limits), p.limits)
+	return !p.requests.isIdle(now)
+}
+
+// WaitForCalibration pauses a move while the servers measure their baselines. All sets move at once, so even
+// their work at the floor would raise those. A dutyCycle at the maximum means that there are no clients, or no feedback.
+func (p *Pacer) WaitForCalibration(ctx context.Context, dutyCycle float64) {
+	if dutyCycle < p.Status().MaxDutyCycle {
+		clock.Sleep(ctx, computeCalibrationWait(time.Now()))
+	}
 }
 
 // Throttle pauses a worker of set whose last batch took worked, or until ctx ends.
@@ -133,10 +130,4 @@ func (p *Pacer) recordWork(worked time.Duration) {
 	defer p.mutex.Unlock()
 	p.requests.update(time.Now(), p.limits)
 	p.requests.activity += float64(worked) / float64(activityTimeConstant)
-}
-
-func (p *Pacer) getSetLoad(set int) SetLoad {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.sets[set].load
 }

@@ -14,8 +14,9 @@ import (
 
 // docs/healing.md states these rates for the default floor.
 const (
-	floorRecordRate = 3300
-	floorByteRate   = 62e6
+	floorRecordRate       = 3300
+	floorByteRate         = 62e6
+	floorRotatingByteRate = 280e6
 )
 
 func assertFloorRate(t *testing.T, documented, actual float64) {

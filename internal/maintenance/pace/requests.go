@@ -2,6 +2,7 @@ package pace
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"skerry/internal/base/histogram"
@@ -22,9 +23,12 @@ const (
 	// at its floor, so that the baseline follows the load during a long rebuild.
 	calibrationPeriod   = 20 * time.Second
 	calibrationDuration = time.Second
+	// calibrationDelay lets the last batches end before a calibration counts.
+	calibrationDelay = 200 * time.Millisecond
+	// baselineSampleCount requests give one measurement of the p99.
+	baselineSampleCount = 500
 
-	// These are time constants of exponential decay.
-	baselineTimeConstant = 5 * time.Second
+	// activityTimeConstant is that of an exponential decay.
 	activityTimeConstant = 2 * time.Second
 
 	// maxIncrease and maxDecrease bound one adjustment of log(duty cycle).
@@ -37,24 +41,35 @@ const (
 type requestController struct {
 	samples   histogram.Recorder
 	dutyCycle float64
-	baseline  histogram.Histogram
 	activity  float64 // smoothed worker time per unit of time
-	moves     moveController
 
-	lastUpdate, lastSample, lastBaseline, lastCalibration time.Time
+	// baselines are the latest three measurements. Their median counts, so that one burst of slow requests does
+	// not raise the target. In a decaying histogram, such a burst would determine the p99 for minutes.
+	baselines    [3]time.Duration
+	nextBaseline histogram.Histogram
+
+	lastUpdate, lastSample time.Time
 }
 
-func (c *requestController) isCalibrating(now time.Time) bool {
-	return now.Sub(c.lastCalibration) < calibrationDuration
+// computeCalibrationWait returns the rest of the current calibration, or 0. The wall clock makes those of
+// all servers coincide. With separate ones, each would take the effect of the others' work for the baseline.
+func computeCalibrationWait(now time.Time) time.Duration {
+	return max(0, calibrationDuration-now.Sub(now.Truncate(calibrationPeriod)))
 }
+
+func isCalibrating(now time.Time) bool { return computeCalibrationWait(now) > 0 }
 
 func (c *requestController) isIdle(now time.Time) bool { return now.Sub(c.lastSample) >= idleTimeout }
+
+func (c *requestController) getBaseline() time.Duration {
+	return slices.Sorted(slices.Values(c.baselines[:]))[1]
+}
 
 func (c *requestController) selectDutyCycle(now time.Time, limits Limits) float64 {
 	switch {
 	case c.isIdle(now):
 		return limits.MaxDutyCycle
-	case c.isCalibrating(now):
+	case isCalibrating(now):
 		return limits.MinDutyCycle
 	default:
 		return c.dutyCycle
@@ -68,46 +83,40 @@ func (c *requestController) update(now time.Time, limits Limits) {
 		return
 	}
 	wasInactive := c.activity < limits.MinDutyCycle/2
-	wasCalibrating := c.isCalibrating(c.lastUpdate)
-	// The first window of a calibration still shows the effect of earlier work.
-	wasAtFloor := c.selectDutyCycle(c.lastUpdate, limits) == limits.MinDutyCycle && c.lastUpdate.After(c.lastCalibration)
+	wasCalibrating := isCalibrating(c.lastUpdate)
+	isCalibrated := wasCalibrating && isCalibrating(c.lastUpdate.Add(-calibrationDelay))
 	c.lastUpdate = now
-	c.activity *= computeDecay(elapsed, activityTimeConstant)
+	c.activity *= math.Exp(-float64(elapsed) / float64(activityTimeConstant))
 
 	window := c.samples.Drain()
 	if len(window) == 0 {
 		return
 	}
 	c.lastSample = now
-	c.moves.addWindow(window, now.Add(-elapsed), now, limits)
 	if wasInactive {
 		// Latency says nothing about a duty cycle that no worker has used.
-		c.dutyCycle = limits.clamp(1.25 * limits.MinDutyCycle)
-		c.lastCalibration = now.Add(-calibrationDuration)
+		c.dutyCycle = limits.MinDutyCycle
 	} else if !wasCalibrating {
 		c.dutyCycle = limits.clamp(c.dutyCycle * c.computeAdjustment(window))
 	}
-	if wasInactive || wasAtFloor {
-		c.baseline.Scale(computeDecay(now.Sub(c.lastBaseline), baselineTimeConstant))
-		c.baseline.Merge(window)
-		c.lastBaseline = now
-	}
-	if now.Sub(c.lastCalibration) >= calibrationPeriod {
-		c.lastCalibration = now
+	if wasInactive || isCalibrated {
+		c.addToBaseline(window)
 	}
 }
 
-// computeAdjustment is an integral controller whose equilibrium has
-// 1-tailQuantile of the samples above the target latency.
+func (c *requestController) addToBaseline(window histogram.Histogram) {
+	c.nextBaseline.Merge(window)
+	if c.nextBaseline.Count() >= baselineSampleCount {
+		c.baselines = [3]time.Duration{c.baselines[1], c.baselines[2], c.nextBaseline.Quantile(tailQuantile)}
+		c.nextBaseline = nil
+	}
+}
+
+// computeAdjustment is an integral controller whose equilibrium has 1-tailQuantile of the requests above the
+// target. A window with few requests takes a smaller step up. Otherwise maxDecrease would cut the weight of each slow request.
 func (c *requestController) computeAdjustment(window histogram.Histogram) (factor float64) {
-	excessRatio := window.CountAbove(computeTargetLatency(c.baseline.Quantile(tailQuantile))) / (window.Count() * (1 - tailQuantile))
-	return math.Exp(max(-maxDecrease, maxIncrease*(1-excessRatio)))
-}
-
-func computeTargetLatency(baseline time.Duration) time.Duration {
-	return max(minTargetLatency, time.Duration(latencyTolerance*float64(baseline)))
-}
-
-func computeDecay(elapsed, timeConstant time.Duration) float64 {
-	return math.Exp(-float64(elapsed) / float64(timeConstant))
+	targetLatency := max(minTargetLatency, time.Duration(latencyTolerance*float64(c.getBaseline())))
+	expectedCount := window.Count() * (1 - tailQuantile)
+	excessCount := window.CountAbove(targetLatency) - expectedCount
+	return math.Exp(max(-maxDecrease, -maxIncrease*excessCount/max(expectedCount, maxIncrease/maxDecrease)))
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"skerry/internal/base/histogram"
 )
 
 // simulateMove returns the mean duty cycle of ten minutes of a move that follow one minute without.
@@ -17,21 +15,21 @@ func simulateMove(requestsPerWindow int, computeSlowdown func(dutyCycle float64)
 	const idleWindowCount, moveWindowCount = 600, 6000
 	random := rand.New(rand.NewPCG(1, 2))
 	limits := DefaultLimits()
-	var c moveController
+	var c requestController
 	now := time.Unix(1e9, 0)
 	for index := range idleWindowCount + moveWindowCount {
-		c.hasMoves = index >= idleWindowCount
 		slowdown := 1.0
-		if c.hasMoves && computeCalibrationWait(now) == 0 {
-			slowdown = computeSlowdown(limits.clamp(c.dutyCycle))
-			meanDutyCycle += limits.clamp(c.dutyCycle) / moveWindowCount
+		if index >= idleWindowCount && !isCalibrating(now) {
+			dutyCycle := c.selectDutyCycle(now, limits)
+			c.activity = dutyCycle
+			slowdown = computeSlowdown(dutyCycle)
+			meanDutyCycle += dutyCycle / moveWindowCount
 		}
-		var window histogram.Histogram
 		for range requestsPerWindow {
-			window.Add(time.Duration(slowdown * float64(10*time.Millisecond) * math.Exp(random.NormFloat64()/2)))
+			c.samples.Add(time.Duration(slowdown * float64(10*time.Millisecond) * math.Exp(random.NormFloat64()/2)))
 		}
-		c.addWindow(window, now, now.Add(controlInterval), limits)
 		now = now.Add(controlInterval)
+		c.update(now, limits)
 	}
 	return meanDutyCycle
 }
@@ -41,6 +39,7 @@ func TestMoveDutyCycleFollowsItsEffectAtAnyRequestRate(t *testing.T) {
 		harmless := simulateMove(requestsPerWindow, func(float64) float64 { return 1 })
 		assert.Greater(t, harmless, 0.6, "requestsPerWindow=%d", requestsPerWindow)
 		harmful := simulateMove(requestsPerWindow, func(dutyCycle float64) float64 { return 1.2 + 1.5*dutyCycle })
+		t.Logf("requestsPerWindow=%d harmless=%.2f harmful=%.2f", requestsPerWindow, harmless, harmful)
 		assert.Less(t, harmful, 0.14, "requestsPerWindow=%d", requestsPerWindow)
 	}
 }

@@ -1,6 +1,7 @@
 package pace_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -11,42 +12,48 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-// convergeSet reports a disk latency that rises by 30 ms from an idle to an unlimited rebuild.
-func convergeSet(pacer *pace.Pacer, idleLatency time.Duration, lostDiskCount int) float64 {
-	for range 30 {
-		latency := idleLatency + time.Duration(pacer.DutyCycle(0)*float64(30*time.Millisecond))
-		pacer.ObserveSet(0, pace.SetLoad{TailLatency: latency, LostDiskCount: lostDiskCount})
-	}
-	return pacer.DutyCycle(0)
+func TestHardDisksStayAtTheFloorWhileThereAreClients(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		pacer := pace.New()
+		floor := pace.DefaultLimits().MinDutyCycle
+		pacer.ObserveSet(1, pace.SetState{IsRotating: true, LostDiskCount: 1})
+		pacer.ObserveSet(2, pace.SetState{IsRotating: true, LostDiskCount: 3})
+		assert.EqualValues(t, 1, pacer.DutyCycle(1), "no clients")
+
+		unaffected := newLinearModel(2*time.Millisecond, 0)
+		runLoad(t, pacer, 5*time.Second, false, unaffected)
+		runLoad(t, pacer, 25*time.Second, true, unaffected)
+		assert.Greater(t, pacer.DutyCycle(0), 0.5, "flash")
+		assert.InDelta(t, floor, pacer.DutyCycle(1), 1e-9)
+		assert.InDelta(t, 3*floor, pacer.DutyCycle(2), 1e-9, "three lost disks")
+
+		require.NoError(t, pacer.SetLimits(pace.Limits{MinDutyCycle: floor, MaxDutyCycle: floor}))
+		assert.InDelta(t, floor, pacer.DutyCycle(2), 1e-9, "the operator's maximum")
+	})
 }
 
-func TestDutyCycleFollowsDisksOfSet(t *testing.T) {
-	pacer := pace.New()
-	floor := pace.DefaultLimits().MinDutyCycle
-	assert.InDelta(t, floor, convergeSet(pacer, 60*time.Millisecond, 1), 1e-9, "peak")
-	assert.EqualValues(t, 1, pacer.DutyCycle(1), "another set")
-	assert.InDelta(t, 0.5, convergeSet(pacer, 40*time.Millisecond, 1), 0.02, "moderate load")
-	assert.EqualValues(t, 1, convergeSet(pacer, 10*time.Millisecond, 1), "off-peak")
-	assert.InDelta(t, 3*floor, convergeSet(pacer, 60*time.Millisecond, 3), 1e-9, "peak with three lost disks")
-
-	require.NoError(t, pacer.SetLimits(pace.Limits{MinDutyCycle: floor, MaxDutyCycle: floor}))
-	assert.InDelta(t, floor, pacer.DutyCycle(0), 1e-9, "the operator's maximum")
+func TestEachSetGetsTheFloorRate(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		pacer := newPacerAtFloor(t)
+		var rebuilds sync.WaitGroup
+		for set := range 12 {
+			rebuilds.Go(func() {
+				rate, _ := measureAdmission(100*time.Millisecond, func() int { return pacer.AdmitBytes(t.Context(), set, 16<<20) })
+				assertFloorRate(t, floorByteRate, rate)
+				rate, _ = measureAdmission(100*time.Millisecond, func() int { return pacer.AdmitRecords(t.Context(), set, 1024) })
+				assertFloorRate(t, floorRecordRate, rate)
+			})
+		}
+		rebuilds.Wait()
+	})
 }
 
 func TestHardDisksGetLargeBatchesAtFloorRate(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		pacer := pace.New()
-		pacer.ObserveSet(0, pace.SetLoad{TailLatency: time.Second, LostDiskCount: 1, IsRotating: true})
+		pacer := newPacerAtFloor(t)
+		pacer.ObserveSet(0, pace.SetState{LostDiskCount: 1, IsRotating: true})
 		rate, batchSize := measureAdmission(time.Millisecond, func() int { return pacer.AdmitBytes(t.Context(), 0, 16<<20) })
-		assertFloorRate(t, floorByteRate, rate)
+		assertFloorRate(t, floorRotatingByteRate, rate)
 		assert.GreaterOrEqual(t, batchSize, 2<<20)
 	})
-}
-
-func TestOnlyHardDisksStartAtFloorAfterIdlePeriod(t *testing.T) {
-	pacer := pace.New()
-	pacer.ObserveSet(0, pace.SetLoad{TailLatency: time.Millisecond})
-	assert.EqualValues(t, 1, pacer.DutyCycle(0))
-	pacer.ObserveSet(1, pace.SetLoad{TailLatency: 55 * time.Millisecond, IsRotating: true})
-	assert.InDelta(t, pace.DefaultLimits().MinDutyCycle, pacer.DutyCycle(1), 1e-9)
 }

@@ -17,9 +17,13 @@ const (
 	baseConcurrency = 9
 )
 
-// getDutyCycle includes the destination's, because the servers of a retiring source may get no requests.
+// getDutyCycle follows the destination's servers if this one gets no requests, as is usual while it retires.
 func (p *importPass) getDutyCycle() float64 {
-	return min(p.Pacer.GetMoveDutyCycle(p.move.Source), p.destinationReport.Load().GetDutyCycle())
+	dutyCycle := p.Pacer.DutyCycle(p.move.Source)
+	if p.Pacer.HasClients() {
+		return dutyCycle
+	}
+	return min(dutyCycle, p.destinationReport.Load().GetDutyCycle())
 }
 
 // throttleWork pauses so that the duration worked is the given share of the time.
@@ -38,7 +42,7 @@ func computeConcurrency(dutyCycle float64) float64 {
 // selectBatchSize spreads the imports evenly. Each costs as much as a PUT, so a burst of them delays clients.
 func (p *importPass) selectBatchSize() int {
 	size := max(1, int(math.Round(computeConcurrency(p.getDutyCycle()))))
-	if p.MeasureLoad().IsRotating {
+	if p.IsSetRotating() {
 		return max(size, minRotatingBatchSize)
 	}
 	return size
@@ -59,11 +63,11 @@ func (p *importPass) newCopyThrottle() reference.AdmitCopy {
 	resumedAt := time.Now()
 	return func(ctx context.Context, size int64) {
 		var worked time.Duration
-		if !p.MeasureLoad().IsRotating {
+		if !p.IsSetRotating() {
 			worked = time.Since(resumedAt)
 		}
 		p.throttleWork(ctx, worked, p.getDutyCycle)
-		p.Pacer.WaitForMoveBytes(ctx, p.getDutyCycle(), size)
+		p.Pacer.WaitForBytes(ctx, p.Set.Index, p.getDutyCycle(), size)
 		p.progress.addCopies(0, size)
 		resumedAt = time.Now()
 	}

@@ -40,7 +40,7 @@ func (m *mover) buildReport() *rebalancepb.SetReport {
 	stats := m.Store.Stats()
 	usableBytes := stats.FreeBytes + stats.UsedBytes // Other files may share the filesystem.
 	return &rebalancepb.SetReport{
-		DutyCycle:        m.Pacer.GetMoveDutyCycle(m.Set.Index),
+		DutyCycle:        m.Pacer.DutyCycle(m.Set.Index),
 		LostDiskCount:    uint32(m.FindLostDisks().Count()),
 		ServingDiskCount: uint32(m.FindServingDisks().Count()),
 		DroppedEpoch:     m.droppedEpoch.Load(),

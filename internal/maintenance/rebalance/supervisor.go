@@ -53,7 +53,7 @@ func NewSupervisor(services local.Services, t *transport.Transport, layoutRecord
 func (s *Supervisor) Attach(store *disk.Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
-	m := &mover{Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord, reportLimiter: rate.NewLimiter(rate.Every(pace.SetLoadInterval), 1)}
+	m := &mover{Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord, reportLimiter: rate.NewLimiter(rate.Every(pace.SetStateInterval), 1)}
 	m.stop = func() {
 		cancel()
 		tasks.Wait()

@@ -309,13 +309,12 @@ func (x *PollReply) GetRemainingChangeCount() uint64 {
 
 // DiskReport lets peers pace their healing and estimate its size.
 type DiskReport struct {
-	state                    protoimpl.MessageState `protogen:"open.v1"`
-	RecordCount              uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	ExtentBytes              uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
-	ForegroundP99Nanoseconds int64                  `protobuf:"varint,3,opt,name=foreground_p99_nanoseconds,json=foregroundP99Nanoseconds,proto3" json:"foreground_p99_nanoseconds,omitempty"`
-	IsRotating               bool                   `protobuf:"varint,4,opt,name=is_rotating,json=isRotating,proto3" json:"is_rotating,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount   uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	ExtentBytes   uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	IsRotating    bool                   `protobuf:"varint,4,opt,name=is_rotating,json=isRotating,proto3" json:"is_rotating,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -358,13 +357,6 @@ func (x *DiskReport) GetRecordCount() uint64 {
 func (x *DiskReport) GetExtentBytes() uint64 {
 	if x != nil {
 		return x.ExtentBytes
-	}
-	return 0
-}
-
-func (x *DiskReport) GetForegroundP99Nanoseconds() int64 {
-	if x != nil {
-		return x.ForegroundP99Nanoseconds
 	}
 	return 0
 }
@@ -510,14 +502,13 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x18\n" +
 	"\achanges\x18\x06 \x01(\fR\achanges\x122\n" +
 	"\x06report\x18\a \x01(\v2\x1a.skerry.catchup.DiskReportR\x06report\x124\n" +
-	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\"\xb1\x01\n" +
+	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\"y\n" +
 	"\n" +
 	"DiskReport\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12!\n" +
-	"\fextent_bytes\x18\x02 \x01(\x04R\vextentBytes\x12<\n" +
-	"\x1aforeground_p99_nanoseconds\x18\x03 \x01(\x03R\x18foregroundP99Nanoseconds\x12\x1f\n" +
+	"\fextent_bytes\x18\x02 \x01(\x04R\vextentBytes\x12\x1f\n" +
 	"\vis_rotating\x18\x04 \x01(\bR\n" +
-	"isRotating\",\n" +
+	"isRotatingJ\x04\b\x03\x10\x04\",\n" +
 	"\x0eScanLogRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"`\n" +
 	"\fScanLogReply\x12\x12\n" +
