@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/server"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -70,5 +71,28 @@ func TestCollectionSharesFlushesBetweenObjects(t *testing.T) {
 		startCount := f.getStore(0).Stats().Fsyncs
 		f.waitForExtentCount(2*time.Minute, 0)
 		assert.Less(f, f.getStore(0).Stats().Fsyncs-startCount, uint64(objectCount/4))
+	})
+}
+
+func TestTwoRebuildsOfASetShareTheirReads(t *testing.T) {
+	configure := func(options *server.NodeOptions) {
+		options.BeforeStart = func(node *server.Node) { setLowestRate(t, node) }
+	}
+	runSimulation(t, testnode.Options{ServerCount: 8, ParityCount: 2, Configure: configure}, func(f *fixture) {
+		const objectCount, objectSize = 24, 9 << 20
+		f.putEqualObjects(objectCount, objectSize)
+		time.Sleep(time.Minute)
+		sumSourceBytes := func() (size uint64) {
+			for _, index := range []int{0, 1, 2, 4, 5, 6} {
+				size += f.getStore(index).Stats().ReadBytes
+			}
+			return size
+		}
+		startBytes := sumSourceBytes()
+		f.cluster.ReplaceDisk(3, 0)
+		f.cluster.ReplaceDisk(7, 0)
+		f.cluster.WaitUntilHealthy()
+		assert.Less(f, float64(sumSourceBytes()-startBytes), 1.3*objectCount*objectSize)
+		assert.True(f, f.hasExtentCount(objectCount))
 	})
 }

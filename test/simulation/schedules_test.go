@@ -34,6 +34,9 @@ func listSchedules() []schedule {
 		{name: "hotKey", run: (*injector).overloadKey},
 		{name: "transcode", run: (*injector).transcodeDuringFault},
 		{name: "memoryRestore", run: (*injector).restoreWithMemory},
+		{name: "stalledDecoder", run: (*injector).stallDecoder},
+		{name: "crashedDecoder", run: (*injector).crashDecoder},
+		{name: "corruptDecoderSource", run: (*injector).corruptDecoderSource},
 	}
 }
 

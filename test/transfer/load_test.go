@@ -29,7 +29,7 @@ const (
 	rangeSize    = 64 << 10
 )
 
-// A request that gets SlowDown is retried as by "skerry bench".
+// A request that gets status 503 is retried as by "skerry bench".
 const (
 	maxAttempts = 3
 	retryDelay  = 100 * time.Millisecond
@@ -80,12 +80,12 @@ func (l *peakLoad) startOperation(ctx context.Context, name string, rate float64
 				gateway := l.gateways[random.IntN(len(l.gateways))]
 				startTime := time.Now()
 				err := execute(gateway, random)
-				for attempt := 1; attempt < maxAttempts && errors.Is(err, errcode.Overloaded); attempt++ {
+				for attempt := 1; attempt < maxAttempts && isRetryable(err); attempt++ {
 					l.refusalCount.Add(1)
 					time.Sleep(retryDelay)
 					err = execute(gateway, random)
 				}
-				if errors.Is(err, errcode.Overloaded) {
+				if isRetryable(err) {
 					l.failureCount.Add(1)
 				} else {
 					assert.NoError(l.t, err, name)
@@ -118,4 +118,8 @@ func (l *peakLoad) takeLatencies() (description string) {
 		description += fmt.Sprintf(" %s=%v", name, l.latencies[name].Drain().Quantile(0.99).Round(time.Millisecond))
 	}
 	return fmt.Sprintf("p99:%s, %d retries, %d failures", description, l.refusalCount.Swap(0), l.failureCount.Swap(0))
+}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, errcode.Overloaded) || errors.Is(err, errcode.SetUnavailable)
 }

@@ -23,19 +23,19 @@ const (
 // that one stops or reaches shards that this disk has, the deliveries end, and so does the wait.
 type deliveryTracker struct {
 	*Repairer
-	// lastAcceptTime is that of the latest shard from a lower position.
-	lastAcceptTime atomic.Pointer[time.Time]
+	// lastOfferTime is when a lower position last offered a shard that the disk lacked.
+	lastOfferTime atomic.Pointer[time.Time]
 }
 
 // AcceptShard implements extentrepair.Recipient. A delivery never replaces a shard, which may be quarantined.
 func (t *deliveryTracker) AcceptShard(requester int, e extent.Extent) bool {
-	if t.isUnderRepair(e) || !extent.IsDamage(t.Shards().CheckShard(e)) {
+	if !extent.IsDamage(t.Shards().CheckShard(e)) {
 		return false
 	}
 	if requester < t.Set.Position {
-		t.lastAcceptTime.Store(new(time.Now()))
+		t.lastOfferTime.Store(new(time.Now()))
 	}
-	return true
+	return !t.isUnderRepair(e)
 }
 
 func (t *deliveryTracker) isUnderRepair(e extent.Extent) bool {
@@ -51,8 +51,8 @@ func (t *deliveryTracker) CountDelivered(item extentrepair.Item) {
 }
 
 func (t *deliveryTracker) expectsDeliveries() bool {
-	lastAcceptTime := t.lastAcceptTime.Load()
-	return lastAcceptTime != nil && time.Since(*lastAcceptTime) < deliveryTimeout
+	lastOfferTime := t.lastOfferTime.Load()
+	return lastOfferTime != nil && time.Since(*lastOfferTime) < deliveryTimeout
 }
 
 // waitUntilDue returns true once the pass should repair shard itself, or false if that has been delivered.
