@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +46,27 @@ func emptyDisk(f *fixture) (replace func()) {
 	return func() { f.cluster.ReplaceDisk(damagedServer, 0) }
 }
 
+func TestDiskWhoseWritesLackSpaceIsFull(t *testing.T) {
+	runSimulation(t, testnode.Options{DisksPerServer: 2}, func(f *fixture) {
+		f.putAllSizes("before")
+		f.cluster.FS(damagedServer).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+		clearFault := injectFault(faultfs.NewOutOfSpace())(f)
+		f.putAllSizes("during")
+		f.requireExpectedObjects()
+		time.Sleep(30 * time.Second)
+
+		status := f.cluster.GetStatus()
+		full := status.Servers[damagedServer].Disks[0]
+		assert.Equal(f, health.Degraded, status.State)
+		assert.True(f, full.State.IsInService())
+		assert.True(f, full.Full)
+		f.putAllSizes("before")
+
+		clearFault()
+		f.requireFullRedundancy()
+	})
+}
+
 func TestServerSurvivesDiskFault(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -56,7 +78,7 @@ func TestServerSurvivesDiskFault(t *testing.T) {
 		"failed fsync": {injectFault(faultfs.NewIOError(hookfs.Sync)), "input/output error"},
 		"hung fsync":   {injectFault(faultfs.Fault{Operations: hookfs.Sync, Hang: true}), "timeout"},
 		"hung disk":    {injectFault(faultfs.Fault{Hang: true}), "timeout"},
-		"ENOSPC":       {injectFault(faultfs.NewOutOfSpace()), "no space left"},
+		"fsync ENOSPC": {injectFault(faultfs.Fault{Operations: hookfs.Sync, Err: syscall.ENOSPC}), "no space left"},
 		"read-only":    {injectFault(faultfs.NewReadOnly()), "read-only"},
 		"unmount":      {func(f *fixture) func() { return f.unmountDisk(damagedServer) }, "not formatted|identity"},
 		"emptied":      {emptyDisk, "not formatted|identity"},

@@ -56,6 +56,8 @@ type Device struct {
 	IsServing atomic.Bool
 	// LacksDescriptors is set if the latest attempt to open a file failed for lack of a resource.
 	LacksDescriptors atomic.Bool
+	// LacksSpace is set by a call that fails with ENOSPC or EDQUOT. The owner clears it once space has returned.
+	LacksSpace atomic.Bool
 
 	stopOnce sync.Once
 	err      atomic.Pointer[error]
@@ -101,6 +103,9 @@ func (d *Device) observeCall(call hookfs.Call) (int, error) {
 		defer d.FsyncLatency.observeSince(time.Now())
 	}
 	size, err := call.Run()
+	if IsOutOfSpace(err) {
+		d.LacksSpace.Store(true)
+	}
 	if call.OpensDescriptor {
 		d.LacksDescriptors.Store(IsResourceExhausted(err))
 	}
@@ -159,14 +164,15 @@ func IsResourceExhausted(err error) bool {
 }
 
 // RunCritical runs call if the device is online, and takes it offline if call fails. It repeats
-// call while that fails for lack of a resource, so call must be idempotent.
+// call while that fails for lack of a resource or of space, so call must be idempotent.
 func (d *Device) RunCritical(description string, call func() error) error {
 	for d.GetError() == nil {
 		err := call()
 		if err == nil {
 			break
 		}
-		if !IsResourceExhausted(err) || !d.IsServing.Load() {
+		isShortage := IsResourceExhausted(err) || IsOutOfSpace(err)
+		if !isShortage || !d.IsServing.Load() {
 			return d.Stop(fmt.Errorf("%s: %w", description, err))
 		}
 		time.Sleep(resourceRetryDelay)

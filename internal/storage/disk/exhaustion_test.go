@@ -1,10 +1,17 @@
 package disk_test
 
 import (
+	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,5 +99,64 @@ func TestStoreThatStoppedWhileBusyIsNotBusy(t *testing.T) {
 		require.ErrorIs(t, f.Err(), disk.ErrOffline)
 		require.ErrorIs(t, f.Err(), syscall.EMFILE)
 		require.NotErrorIs(t, f.Err(), disk.ErrBusy)
+	})
+}
+
+// The filesystem reports free space throughout, as it does for a user who has reached a quota.
+func TestUnannouncedLackOfSpaceMakesTheDiskFullUntilItEnds(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		for skipCount := range int64(12) {
+			testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+				f.Memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+				f.PutKeys(7, 1)
+				clearFault := f.Faults.Inject(faultfs.Fault{Operations: hookfs.Write | hookfs.Create, Err: errno, SkipCount: skipCount})
+				keyCount := 7
+				var acknowledgments sync.WaitGroup
+				for ; f.Stats().FreeBytes > 0 || keyCount == 7; keyCount++ {
+					acknowledgments.Add(1)
+					record := disk.Record{Version: disk.Version{Token: 1}}
+					_, err := f.Put(testdisk.FormatKey(keyCount), record, testdisk.GenerateShard(keyCount, 1), func(err error) {
+						assert.NoError(t, err)
+						acknowledgments.Done()
+					})
+					require.NoError(t, err)
+					time.Sleep(2 * disk.HealthCheckInterval)
+					synctest.Wait()
+				}
+				require.ErrorIs(t, f.PutKey(0, 2), disk.ErrFull)
+				f.RequireKeys(keyCount, 1)
+
+				clearFault()
+				acknowledgments.Wait()
+				time.Sleep(2 * disk.HealthCheckInterval)
+				require.NoError(t, f.PutKey(keyCount, 1))
+				f.OpenImage(f.CloneDurableFiles())
+				f.RequireKeys(keyCount+1, 1)
+			}, testdisk.UseMasterKey)
+		}
+	}
+}
+
+func TestPartialWritesOfAFullFilesystemAreRepeated(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		var isFull atomic.Bool
+		var writeCount atomic.Int64
+		f.Options.FS = hookfs.Wrap(f.Options.FS, func(call hookfs.Call) (int, error) {
+			if call.Operation != hookfs.Write || !isFull.Load() || writeCount.Add(1)%2 == 0 {
+				return call.Run()
+			}
+			size, err := call.File.WriteAt(call.Data[:len(call.Data)/2], call.Offset)
+			return size, errors.Join(err, syscall.ENOSPC)
+		})
+		f.Reopen()
+		cursor := f.Head()
+		isFull.Store(true)
+		f.PutKeys(20, 1)
+		testdisk.WaitForMaintenance()
+		isFull.Store(false)
+		f.OpenImage(f.CloneDurableFiles())
+		f.RequireKeys(20, 1)
+		_, isRetained := f.Resolve(cursor)
+		require.True(t, isRetained, "a rebuild of the index trims the change log")
 	})
 }

@@ -3,6 +3,7 @@ package disk_test
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,12 +31,12 @@ func putUntilError(f *testdisk.Fixture, token int) (int, error) {
 
 func TestFaultTakesDiskOffline(t *testing.T) {
 	faults := map[string]faultfs.Fault{
-		"write error":  faultfs.NewIOError(hookfs.Write),
-		"fsync error":  faultfs.NewIOError(hookfs.Sync),
-		"device error": faultfs.NewIOError(0),
-		"out of space": faultfs.NewOutOfSpace(),
-		"read-only":    faultfs.NewReadOnly(),
-		"hung fsync":   {Operations: hookfs.Sync, Hang: true},
+		"write error":           faultfs.NewIOError(hookfs.Write),
+		"fsync error":           faultfs.NewIOError(hookfs.Sync),
+		"device error":          faultfs.NewIOError(0),
+		"out of space in fsync": {Operations: hookfs.Sync, Err: syscall.ENOSPC},
+		"read-only":             faultfs.NewReadOnly(),
+		"hung fsync":            {Operations: hookfs.Sync, Hang: true},
 	}
 	for name, fault := range faults {
 		for _, fault.PathContains = range []string{".log", "catalog", ".sst", "MANIFEST"} {

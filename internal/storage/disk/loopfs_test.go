@@ -2,7 +2,9 @@ package disk_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -69,4 +71,22 @@ func TestExt4Frozen(t *testing.T) {
 	<-f.Released()
 	f.Open()
 	f.RequireKeys(100, 1)
+}
+
+func TestExt4WithoutInodesIsFullAndAcceptsDeletions(t *testing.T) {
+	f, _ := testdisk.NewOnExt4(t)
+	directory := f.Volume.ResolvePath("foreign")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	var stats syscall.Statfs_t
+	require.NoError(t, syscall.Statfs(directory, &stats))
+	const remainingCount = 100
+	for index := range stats.Ffree - remainingCount {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), nil, 0o600))
+	}
+	testdisk.WaitUntil(t, func() bool { return errors.Is(f.PutKey(100, 1), disk.ErrFull) })
+	f.RequireKeys(100, 1)
+	require.NoError(t, f.PutTombstone(0, 2))
+	require.NoError(t, f.Checkpoint())
+	require.NoError(t, os.RemoveAll(directory))
+	testdisk.WaitUntil(t, func() bool { return f.PutKey(100, 1) == nil })
 }

@@ -23,6 +23,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,7 @@ func (s *Store) run(ready chan<- struct{}) error {
 	var workers sync.WaitGroup
 	if s.device.RunCritical("recover", s.recoverDirectory) == nil {
 		s.device.IsServing.Store(true)
+		_ = s.manageSpace() // allocates the ballast; the first health check reports an error
 		s.Log.OpenRecentSegments()
 		converter := migrate.NewConverter(s.Volume, tablestore.NewTables(s.Tables), s.Shards)
 		for _, worker := range []func(){s.Log.Run, s.Tables.Run, s.Shards.Run, converter.Run, s.runHealthChecks} {
@@ -138,7 +140,12 @@ func (s *Store) run(ready chan<- struct{}) error {
 	return errors.Join(s.Err(), lock.Close())
 }
 
-func (s *Store) recoverDirectory() error {
+func (s *Store) recoverDirectory() (err error) {
+	defer func() {
+		if err != nil && s.device.LacksSpace.Load() {
+			err = errors.Join(err, s.Volume.ReleaseBallast()) // for the next Open
+		}
+	}()
 	// On a full disk, the other steps need the space of the spare file.
 	if err := s.Log.RemoveSpare(); err != nil {
 		return err
@@ -208,11 +215,11 @@ func (s *Store) runHealthChecks() {
 }
 
 func (s *Store) checkHealth() error {
-	if err := s.Volume.CheckDirectory(); err != nil {
+	// A repair of the directory may be waiting for the space of the ballast.
+	if err := cmp.Or(s.Volume.CheckDirectory(), s.manageSpace()); err != nil {
 		return err
 	}
-	if err := s.OpenNewIndexTables(); err != nil {
-		return err
-	}
-	return s.Volume.ManageSpace(s.Log.MeasureBacklog())
+	return s.OpenNewIndexTables()
 }
+
+func (s *Store) manageSpace() error { return s.Volume.ManageSpace(s.Log.MeasureBacklog()) }

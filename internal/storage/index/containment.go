@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -44,10 +43,7 @@ func (x *Index) runCall(call hookfs.Call) (int, error) {
 		return 0, err
 	default:
 		err := x.device.RunCritical("write index", func() error {
-			size, err := call.Run()
-			if err != nil && size > 0 {
-				return x.device.Stop(fmt.Errorf("write index partially: %w", err)) // it cannot be repeated
-			}
+			_, err := call.Run()
 			if call.Operation == hookfs.Remove && errors.Is(err, os.ErrNotExist) {
 				return nil
 			}
@@ -104,11 +100,19 @@ type indexFile struct {
 	vfs.File
 	path   string
 	device *device.Device
+	offset int64 // of the next Write
+}
+
+// Write names its offset, so that runCall can repeat it after a full filesystem has taken a part of data.
+func (f *indexFile) Write(data []byte) (int, error) {
+	size, err := f.WriteAt(data, f.offset)
+	f.offset += int64(size)
+	return size, err
 }
 
 // SyncTo is called after every maintenanceWriteSize bytes. On a rotating disk it syncs them,
 // because commits would otherwise wait for the transfer of a whole table.
-func (f indexFile) SyncTo(int64) (fullSync bool, err error) {
+func (f *indexFile) SyncTo(int64) (fullSync bool, err error) {
 	if !f.device.IsFileRotating(f.path) {
 		return false, nil
 	}
@@ -133,7 +137,7 @@ func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		// An error takes the device offline.
 		_ = fs.device.RunCritical("sync index directory", func() error { return device.SyncDirectory(fs.FS, fs.PathDir(path)) })
 	}
-	return indexFile{File: file, path: path, device: fs.device}, nil
+	return &indexFile{File: file, path: path, device: fs.device}, nil
 }
 
 func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

@@ -25,13 +25,20 @@ func newTemporaryIdentityPath(fs vfs.FS, directory string) string {
 // earlier versions. fs must not encrypt.
 func replaceIdentityFile(fs vfs.FS, directory, relativePath string, encoded []byte) error {
 	path := fs.PathJoin(directory, relativePath)
-	if err := fs.Link(path, newTemporaryIdentityPath(fs, directory)); device.IgnoreNotExist(err) != nil {
+	previousPath := newTemporaryIdentityPath(fs, directory)
+	if err := fs.Link(path, previousPath); device.IgnoreNotExist(err) != nil {
 		return err
 	}
 	if err := device.SyncDirectory(fs, fs.PathJoin(directory, LogDirectory)); err != nil {
 		return err
 	}
-	if err := replaceFile(fs, path, newTemporaryIdentityPath(fs, directory), encoded); err != nil {
+	nextPath := newTemporaryIdentityPath(fs, directory)
+	err := replaceFile(fs, path, nextPath, encoded)
+	if device.IsOutOfSpace(err) {
+		// The call is repeated until space returns, so its files must not accumulate.
+		return errors.Join(err, device.IgnoreNotExist(eraseFile(fs, nextPath)), device.IgnoreNotExist(fs.Remove(previousPath)))
+	}
+	if err != nil {
 		return err
 	}
 	// Only now is it certain that no temporary name is a link to the current file.

@@ -53,8 +53,3 @@ func (v *Volume) measureMediaOnce() error {
 	v.Logger.Info("measured the disk's medium", "media", content.media)
 	return v.writeIdentity(&content)
 }
-
-// removeMediaProbe deletes the file of a measurement that a crash has interrupted.
-func (v *Volume) removeMediaProbe() error {
-	return device.IgnoreNotExist(v.Device.StoredFS.Remove(v.ResolvePath(mediaProbeFile)))
-}

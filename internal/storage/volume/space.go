@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/storage/device"
 )
 
 const (
@@ -16,7 +16,8 @@ const (
 	maxReserveBytes = 4 << 30
 	// maxMetadataReserve bounds the part of the reserve that only the index and catalog may use.
 	maxMetadataReserve = 32 << 20
-	maxBallastSize     = 256 << 20
+	// maxInodeReserve covers the files of a compaction of the index.
+	maxInodeReserve = 1024
 )
 
 // Space estimates the filesystem's free bytes between two measurements.
@@ -55,17 +56,20 @@ func (s *Space) Allocate(size int, mayUseReserve bool) error {
 func (s *Space) IsLow() bool { return s.free.Load() < 2*s.reserve.Load() }
 
 // update records a measurement, of which pendingSize bytes are promised. A filesystem that reports no
-// usage has no limit.
-func (s *Space) update(usage vfs.DiskUsage, pendingSize int64) {
+// usage has no limit. If isFull is set, only the reserve counts as free, whatever usage says.
+func (s *Space) update(usage vfs.DiskUsage, pendingSize int64, isFull bool) {
 	capacity := int64(usage.TotalBytes)
-	if capacity == 0 {
-		s.free.Store(math.MaxInt64)
-		s.reserve.Store(maxReserveBytes)
-		return
+	free, reserve := int64(math.MaxInt64), int64(maxReserveBytes)
+	if capacity > 0 {
+		free = int64(usage.AvailBytes) - pendingSize
+		reserve = min(max(capacity/50, minReserveBytes), maxReserveBytes, capacity/4)
+	}
+	if isFull {
+		free = min(free, reserve)
 	}
 	s.capacity.Store(capacity)
-	s.reserve.Store(min(max(capacity/50, minReserveBytes), maxReserveBytes, capacity/4))
-	s.free.Store(int64(usage.AvailBytes) - pendingSize)
+	s.reserve.Store(reserve)
+	s.free.Store(free)
 }
 
 // AllocateLogSpace charges both devices, because each segment on flash moves to the disk.
@@ -89,16 +93,31 @@ func (v *Volume) ChargeLogSpace(size int64) {
 // IsLogSpaceLow reports whether Space.IsLow holds for either device.
 func (v *Volume) IsLogSpaceLow() bool { return v.Space.IsLow() || v.FlashSpace.IsLow() }
 
-// readUsage returns the zero value if directory is "", or if its filesystem reports no usage.
-func (v *Volume) readUsage(directory string) (vfs.DiskUsage, error) {
+// measureFilesystem updates space from the filesystem of directory, which may be "" for none.
+func (v *Volume) measureFilesystem(space *Space, directory string, pendingSize int64) error {
 	if directory == "" {
-		return vfs.DiskUsage{}, nil
+		space.update(vfs.DiskUsage{}, 0, false)
+		return nil
 	}
 	usage, err := v.Device.FS.GetDiskUsage(directory)
-	if errors.Is(err, vfs.ErrUnsupported) {
-		return vfs.DiskUsage{}, nil
+	if err != nil && !errors.Is(err, vfs.ErrUnsupported) {
+		return err
 	}
-	return usage, err
+	lacksInodes := err == nil && v.lacksInodes(directory)
+	// A user's quota, for example, shows only in failed calls.
+	space.update(usage, pendingSize, lacksInodes || v.Device.LacksSpace.Load())
+	return nil
+}
+
+// lacksInodes reports whether the filesystem of directory has only the inodes left that deletions need.
+func (v *Volume) lacksInodes(directory string) bool {
+	opened, err := v.Device.StoredFS.OpenDir(directory)
+	if err != nil {
+		return false // CheckDirectory reports a lasting cause
+	}
+	defer opened.Close()
+	var stats unix.Statfs_t
+	return unix.Fstatfs(int(opened.Fd()), &stats) == nil && stats.Ffree < min(stats.Files/4, maxInodeReserve)
 }
 
 // LogBacklog describes the bytes of the log that will still take space from a filesystem.
@@ -109,51 +128,8 @@ type LogBacklog struct {
 
 // measureSpace refreshes v.Space and v.FlashSpace.
 func (v *Volume) measureSpace(backlog LogBacklog) error {
-	usage, err := v.readUsage(v.options.Directory)
-	if err != nil {
+	if err := v.measureFilesystem(&v.Space, v.options.Directory, max(backlog.PendingBytes, backlog.FlashBytes)); err != nil {
 		return err
 	}
-	flashUsage, err := v.readUsage(v.flash.Directory())
-	if err != nil {
-		return err
-	}
-	v.FlashSpace.update(flashUsage, backlog.PendingBytes)
-	v.Space.update(usage, max(backlog.PendingBytes, backlog.FlashBytes))
-	return nil
-}
-
-// ManageSpace measures the free space and maintains the ballast: a preallocated file that is
-// deleted when another program has consumed the reserve. Only a filesystem's root directory has
-// one, because directories that share a filesystem would multiply it.
-func (v *Volume) ManageSpace(backlog LogBacklog) error {
-	if err := v.measureSpace(backlog); err != nil {
-		return err
-	}
-	fs, path := v.Device.FS, v.ResolvePath(ballastFile)
-	size := min(v.Space.reserve.Load()/2, maxBallastSize)
-	if v.Space.free.Load() < size {
-		v.isBallastSettled = false
-		return errors.Join(device.IgnoreNotExist(fs.Remove(path)), v.measureSpace(backlog))
-	}
-	if v.isBallastSettled || v.Space.IsLow() {
-		return nil
-	}
-	v.isBallastSettled = true
-	if !isMountPoint(fs, v.options.Directory) {
-		return nil
-	}
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := file.Preallocate(0, size); err != nil {
-		v.Logger.Warn("cannot preallocate the ballast file", "size", size, "error", err)
-	}
-	return errors.Join(file.Close(), v.measureSpace(backlog))
-}
-
-func isMountPoint(fs vfs.FS, directory string) bool {
-	info, err := fs.Stat(directory)
-	parentInfo, parentErr := fs.Stat(directory + "/..")
-	return err == nil && parentErr == nil && info.DeviceID() != parentInfo.DeviceID()
+	return v.measureFilesystem(&v.FlashSpace, v.flash.Directory(), backlog.PendingBytes)
 }

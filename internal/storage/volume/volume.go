@@ -45,8 +45,8 @@ type Volume struct {
 	flash      *flash.FS
 	label      label
 	identity   identityState
-	// isBallastSettled is set if the ballast file needs no allocation. Only ManageSpace uses it.
-	isBallastSettled bool
+	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.
+	isBallastAllocated bool
 	// verifiedIdentity is used only by CheckDirectory.
 	verifiedIdentity verifiedFile
 }
@@ -81,8 +81,10 @@ func (v *Volume) Lock() (io.Closer, error) {
 // Recover measures the free space, brings the identity file up to date, and selects the medium. It must
 // precede the creation of any encrypted file.
 func (v *Volume) Recover() error {
-	if err := v.removeMediaProbe(); err != nil {
-		return err
+	for _, interruptedProbe := range []string{mediaProbeFile, spaceProbeFile} {
+		if err := v.Device.StoredFS.Remove(v.ResolvePath(interruptedProbe)); device.IgnoreNotExist(err) != nil {
+			return err
+		}
 	}
 	if err := v.ManageSpace(LogBacklog{}); err != nil {
 		return err
