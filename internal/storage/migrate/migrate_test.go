@@ -99,3 +99,15 @@ func TestStartListsNoExtentDirectory(t *testing.T) {
 		testdisk.WaitForMaintenance()
 	})
 }
+
+func TestOrphanedContainerOfAnEncryptedDiskIsFreedAfterTheLossOfItsLog(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		f.PutShards(1, testdisk.LargeShardSize)
+		require.NoError(t, f.Checkpoint())
+		storedPath, err := f.Volume.FindStoredPath(f.Log.FindSegment(0).Path)
+		require.NoError(t, err)
+		f.OpenImageWithout(storedPath)
+		testdisk.WaitForMaintenance()
+		require.Empty(t, f.ListPaths(volume.ExtentDirectory))
+	}, testdisk.UseMasterKey, func(options *disk.Options) { options.SegmentSize = 1 << 20 })
+}

@@ -132,7 +132,7 @@ func (v *Volume) ListLargeDirectory(directory string) ([]string, error) {
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		names, err = v.options.FS.List(directory)
+		names, err = v.encryption.List(directory)
 		result <- err
 	}()
 	select {
