@@ -61,7 +61,7 @@ func (h *DiskHealth) RecordFailure() { h.failed.impose(failurePenalty) }
 // RecordDurableWrite notes an acknowledged write, which ends the effect of failures.
 func (h *DiskHealth) RecordDurableWrite() { h.failed.clear() }
 
-// RecordMissingShard notes a healing read of a shard that the disk does not have.
+// RecordMissingShard notes a read of a shard that the disk does not have.
 func (h *DiskHealth) RecordMissingShard() { h.missingShard.impose(missingShardPenalty) }
 
 // LacksShards reports whether the disk is probably being healed itself.

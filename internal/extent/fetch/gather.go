@@ -133,15 +133,23 @@ func (g *Gatherer) ReleaseBuffers() {
 
 func (g *Gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
-// orderSources starts at a random position, to spread the load. A repair has its own order.
+// orderSources starts at a random position, to spread the load. A disk that is being rebuilt comes last: it
+// may lack the shard, and a read waits for its long flushes. A repair has its own order.
 func (g *Gatherer) orderSources() {
 	if g.isHealing() {
 		return
 	}
 	first := rand.IntN(g.set.DiskCount)
+	order := g.sourceOrder[:0]
+	var rebuilding []int
 	for step := range g.set.DiskCount {
-		g.sourceOrder[step] = (first + step) % g.set.DiskCount
+		if position := (first + step) % g.set.DiskCount; g.set.Health[position].LacksShards() {
+			rebuilding = append(rebuilding, position)
+		} else {
+			order = append(order, position)
+		}
 	}
+	copy(g.sourceOrder[len(order):], rebuilding)
 }
 
 // ReportSources describes the reads of Run. A read that was abandoned counts with its age.
@@ -216,6 +224,9 @@ func (g *Gatherer) finishCall(result callResult) {
 			read.Err = err
 		}
 		return
+	}
+	if slices.ContainsFunc(call.reads, isMissing) {
+		g.set.Health[call.position].RecordMissingShard()
 	}
 	g.fetcher.RecordRotation(g.set.Index, call.position, isRotating)
 	g.policy.latency.AddSample(call.latency)

@@ -34,3 +34,19 @@ func TestRangeIsDecodedUntilTooManyShardsAreCorrupt(t *testing.T) {
 		require.ErrorIs(c, fetchFirstUnit().Err, extent.ErrUnavailable)
 	})
 }
+
+func TestDecodingAvoidsADiskThatLacksShards(t *testing.T) {
+	testextent.Run(t, func(c *testextent.Cluster) {
+		e := c.StoreExtent(testbytes.Generate(0, testextent.StripeSize), testextent.DataShards, 0)
+		c.CorruptShard(c.FindNode(e, 0), e)
+		rebuilding := c.FindNode(e, 1)
+		require.NoError(c, rebuilding.Store.RemoveExtents(e.ID))
+		for range 20 {
+			gatherer := c.Nodes[7].Fetcher.NewGatherer(0, transport.Bulk, 0)
+			gatherer.Spans = []*fetch.Span{{Extent: e, Ranges: []extent.ShardRange{e.LocateBytes(0)}}}
+			require.NoError(c, gatherer.Run(c.Context()))
+			require.NoError(c, gatherer.Spans[0].Err)
+		}
+		require.LessOrEqual(c, rebuilding.Server.Stats().DamagedShardCount, uint64(1))
+	})
+}

@@ -27,9 +27,9 @@ const (
 	// segmentsPerContainer relates the size of a container to that of a log segment. The default of
 	// 1 GiB gives a 20 TB disk 20,000 files, whose inodes stay cached.
 	segmentsPerContainer = 128
-	// maxHealFlushSize lets a disk that serves clients receive a rebuild at its floor rate. A larger
+	// maxHealFlushSize lets a disk that serves clients receive a rebuild as fast as its sources read. A larger
 	// flush puts the reads that wait behind it into the p99.
-	maxHealFlushSize = 13 << 19 // two batches
+	maxHealFlushSize = 19 << 19 // two batches
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
 	minServingUtilization = 0.02
 )
