@@ -23,11 +23,17 @@ func TestContendedKeysAreRankedByRecentWaits(t *testing.T) {
 		}
 		createContention("Earlier", time.Second)
 		time.Sleep(40 * time.Second)
+		createContention("Earlier", 10*time.Millisecond)
 		createContention("Current", 100*time.Millisecond)
 		report, err := service.ListLocks(t.Context(), admin.LockRequest{Limit: 2, Contended: true})
 		require.NoError(t, err)
 		require.Len(t, report.Locks, 2)
 		assert.Equal(t, "Current", report.Locks[0].Key)
 		assert.Greater(t, report.Locks[1].TotalWaits, report.Locks[0].TotalWaits)
+
+		time.Sleep(11 * time.Second)
+		report, err = service.ListLocks(t.Context(), admin.LockRequest{Limit: 2, Contended: true})
+		require.NoError(t, err)
+		assert.Empty(t, report.Locks)
 	})
 }
