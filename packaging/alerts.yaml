@@ -138,7 +138,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The p99 of small requests is {{ $value | humanizeDuration }}.'
-          description: 'Run `skerry status --disks`, `skerry peers` and `skerry locks --contended`.'
+          description: 'Run `skerry load`, `skerry status --disks`, `skerry peers` and `skerry locks --contended`.'
       - alert: SkerrySlowLocks
         expr: rate(skerry_lock_wait_seconds_sum[5m]) / rate(skerry_lock_wait_seconds_count[5m]) > 0.25
         for: 10m

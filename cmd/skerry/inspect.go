@@ -128,6 +128,14 @@ func (c *locksCommand) Run(ctx context.Context) error {
 	})
 }
 
+type loadCommand struct{ adminFlags }
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	return runRequest(ctx, c.adminFlags, report.FormatLoad, func(ctx context.Context, s *session) (admin.LoadReport, error) {
+		return s.GetLoad(ctx)
+	})
+}
+
 type peersCommand struct {
 	adminFlags
 	Links bool `help:"List every connection instead of one summary per server."`

@@ -21,6 +21,7 @@ type commandLine struct {
 	Status  statusCommand  `cmd:"" group:"Inspect:" help:"Show servers, disks, sets, capacity and healing."`
 	Locate  locateCommand  `cmd:"" group:"Inspect:" help:"Show where an object's shards are, and their state."`
 	Locks   locksCommand   `cmd:"" group:"Inspect:" help:"List held locks with their holders and waiters."`
+	Load    loadCommand    `cmd:"" group:"Inspect:" help:"Show which resources are saturated, and by which access key or task."`
 	Peers   peersCommand   `cmd:"" group:"Inspect:" help:"Show round trips and queues between servers."`
 	Uploads uploadsCommand `cmd:"" group:"Inspect:" help:"Show the space held by open multipart uploads."`
 

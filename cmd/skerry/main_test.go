@@ -197,6 +197,7 @@ func TestOperatorCommandsOverTLS(t *testing.T) {
 	runCommand(0, "status --wait-healthy 1m --json", `"state": "healthy"`)
 	runCommand(0, "status --disks", `server3 .*disk1 +1 +online`)
 	runCommand(0, "can-stop server0", "safe to stop server0")
+	runCommand(0, "load", `(?i)saturated`)
 	runCommand(0, "peers", `server2 +3/3`)
 	runCommand(0, "peers --links", `server2 +server3`)
 	runCommand(0, "uploads", "0 open uploads")

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"net/http"
 
-	"skerry/internal/api/admission"
 	"skerry/internal/api/console"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/s3api"
@@ -16,15 +15,14 @@ import (
 // admin API, metrics and the console.
 func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.Handler {
 	internalRoutes := http.NewServeMux()
-	controller := admission.NewController(admission.Options{MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers)})
 	handler := s3api.NewHandler(s3api.Options{
 		Buckets: n.Buckets, Objects: n.Objects, Uploads: n.Uploads,
 		Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, IsEncrypted: cluster.RequireEncryption,
-		Admission: controller, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
+		Admission: n.Admission, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
 	})
 	n.Admin.RegisterRoutes(internalRoutes)
 	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
-		Recorder: n.Metrics, Admin: n.Admin, Audit: n.Audit, Admission: controller, Transport: n.Transport,
+		Recorder: n.Metrics, Admin: n.Admin, Audit: n.Audit, Admission: n.Admission, Transport: n.Transport,
 		Locks: n.Locks, Records: n.Records, Extents: n.Extents,
 		ExtentFetcher: n.ExtentFetcher, ExtentServer: n.ExtentServer, Reconstructor: n.Reconstructor,
 	}, logger)))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/admission"
 	"skerry/internal/api/audit"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/metrics/traffic"
@@ -101,6 +102,7 @@ type Node struct {
 	Expiry        *expiry.Scheduler
 	Quotas        *quota.Enforcer
 	Disks         *localdisk.Manager
+	Admission     *admission.Controller
 	Admin         *admin.CommandServer
 	Audit         *audit.Log
 	Metrics       *metrics.Recorder
@@ -146,7 +148,11 @@ func NewNode(options NodeOptions) (*Node, error) {
 	}
 	n.gossip = membership.StartGossip(n.Transport, n.Layout, options.Logger)
 	n.createDiskManager(options)
+	n.Admission = admission.NewController(admission.Options{
+		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
+	})
 	n.Admin = admin.NewCommandServer(admin.Options{
+		Admission: n.Admission,
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
 		},

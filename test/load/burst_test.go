@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -21,8 +22,10 @@ func TestBurstOfAnotherAccessKeyLeavesThePipelineFast(t *testing.T) {
 		job := c.createClient("job")
 		job.maxAttempts = 1
 
+		assert.Empty(t, c.findSaturatingOwners())
 		reads := c.startGenerator(burstRate, keys, job.getObject)
 		burst := sleepInterval("burst", 5*time.Second)
+		assert.Equal(t, map[admission.Resource]string{admission.ResourceDisk: job.accessKeyID}, c.findSaturatingOwners())
 		reads.cancel()
 		time.Sleep(3 * time.Second)
 		recovered := sleepInterval("recovered", 2*time.Second)

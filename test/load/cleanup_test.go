@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -29,6 +30,7 @@ func TestBulkDeletionAndPurgeLeaveThePipelineFast(t *testing.T) {
 			}
 			requests.Wait()
 		})
+		assert.Equal(t, map[admission.Resource]string{admission.ResourceSet: cleaner.accessKeyID}, c.findSaturatingOwners())
 		purge := measureInterval("purge", func() {
 			require.Eventually(t, func() bool { return c.countPurgedTombstones() >= len(deletedKeys) }, time.Minute, time.Second)
 		})

@@ -48,6 +48,7 @@ func (c *cluster) createClient(name string) *client {
 type request struct {
 	method, target string
 	body           []byte
+	metadata       string // value of one user metadata header
 }
 
 // sendRequest returns the response to the last attempt. After a timeout, that has no status of success.
@@ -68,6 +69,9 @@ func (c *client) sendAttempt(gateway http.Handler, r request) *httptest.Response
 	defer disconnect()
 	defer time.AfterFunc(c.timeout, disconnect).Stop()
 	httpRequest := httptest.NewRequestWithContext(ctx, r.method, "/"+bucket+r.target, bytes.NewReader(r.body))
+	if r.metadata != "" {
+		httpRequest.Header.Set("X-Amz-Meta-Value", r.metadata)
+	}
 	c.signer.Sign(httpRequest, sigv4.HashPayload(r.body))
 	response := httptest.NewRecorder()
 	gateway.ServeHTTP(response, httpRequest)

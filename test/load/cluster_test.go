@@ -5,7 +5,6 @@
 package load
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/base/worker"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/server"
@@ -98,20 +98,26 @@ func (c *cluster) generateKeys(prefix string, set, count int) (keys []string) {
 
 // createObjects stores count objects in set, and returns their keys.
 func (c *cluster) createObjects(prefix string, set, count int) []string {
-	c.SetDisksInstant(true)
-	defer c.SetDisksInstant(false)
-	const concurrency = 256
 	loader, keys := c.createClient("loader"), c.generateKeys(prefix, set, count)
-	worker.RunConcurrently(keys, concurrency, func(_ int, key string) { assert.True(c.t, loader.putObject(key)) })
+	c.loadKeys(keys, func(_ int, key string) { assert.True(c.t, loader.putObject(key)) })
 	return keys
 }
 
-// rebootServer follows the procedure of a rolling reboot for one server.
-func (c *cluster) rebootServer(index int) {
-	c.removeGateway(index)
-	time.Sleep(time.Until(c.Nodes[index].Admin.StartDraining(context.Background())))
-	c.PowerOff(index)
-	c.Restart(index)
-	c.WaitUntilHealthy()
-	c.addGateway(index)
+// loadKeys calls store for each of keys, while disks take no time.
+func (c *cluster) loadKeys(keys []string, store func(index int, key string)) {
+	const concurrency = 256
+	c.SetDisksInstant(true)
+	defer c.SetDisksInstant(false)
+	worker.RunConcurrently(keys, concurrency, store)
+}
+
+// findSaturatingOwners returns what an operator sees: the largest owner of each kind of saturated resource.
+func (c *cluster) findSaturatingOwners() map[admission.Resource]string {
+	owners := map[admission.Resource]string{}
+	for _, summary := range c.GetRunningNode().Admin.GetLoad(c.t.Context()).Summarize() {
+		if len(summary.Saturated) > 0 {
+			owners[summary.Resource] = summary.Owners[0].Name
+		}
+	}
+	return owners
 }

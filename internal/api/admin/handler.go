@@ -33,7 +33,7 @@ type ErrorResponse struct {
 }
 
 // monitorQueries are the routes that a key with role monitor may use.
-var monitorQueries = []string{"config", "status", "peers", "locks", "uploads", "usage", "upgrade", "layout"}
+var monitorQueries = []string{"config", "status", "load", "peers", "locks", "uploads", "usage", "upgrade", "layout"}
 
 // RegisterRoutes adds the health checks and the admin API to routes. Every
 // other path under /-/ without a route of its own also requires an admin key.
@@ -49,6 +49,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 
 	api := http.NewServeMux()
 	handleQuery(api, "status", func(ctx context.Context, _ url.Values) (*health.ClusterStatus, error) { return s.GetStatus(ctx), nil })
+	handleQuery(api, "load", func(ctx context.Context, _ url.Values) (LoadReport, error) { return s.GetLoad(ctx), nil })
 	handleQuery(api, "peers", func(ctx context.Context, _ url.Values) (PeerReport, error) { return s.ListPeers(ctx), nil })
 	handleQuery(api, "config", func(context.Context, url.Values) (PublicConfig, error) { return s.GetPublicConfig(), nil })
 	handleQuery(api, "upgrade", func(ctx context.Context, _ url.Values) (UpgradeStatus, error) { return s.GetUpgradeStatus(ctx), nil })

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/api/admission"
 	"skerry/internal/api/metrics/traffic"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
@@ -46,6 +47,7 @@ type Options struct {
 	LayoutRecord topology.Updater
 	ListMoves    func() []health.MoveProgress
 	ReadAccounts func(context.Context, *disk.Store) (map[string]disk.Totals, error)
+	Admission    *admission.Controller
 	Transport    *transport.Transport
 	Disks        *localdisk.Manager
 	Replicas     *replica.Registry
@@ -100,6 +102,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.DescribeFormats, s.describeFormats)
 	handleMethod(s, rpc.RecordFormats, s.recordFormats)
 	handleMethod(s, rpc.DescribeSecrets, s.describeSecrets)
+	handleMethod(s, rpc.GetLoad, func(context.Context, noArguments) ([]ResourceLoad, error) { return s.GetLocalLoad(), nil })
 	handleMethod(s, rpc.ListPeers, s.listLocalPeers)
 	handleMethod(s, rpc.ListLocks, s.listLocalLocks)
 	handleMethod(s, rpc.ReplaceDisk, s.replaceLocalDisk)

@@ -115,6 +115,11 @@ func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 	}
 }
 
+// GetLoad calls admin.CommandServer.GetLoad.
+func (c *Client) GetLoad(ctx context.Context) (admin.LoadReport, error) {
+	return sendQuery[admin.LoadReport](ctx, c, "load", nil)
+}
+
 // ListPeers calls admin.CommandServer.ListPeers.
 func (c *Client) ListPeers(ctx context.Context) (admin.PeerReport, error) {
 	return sendQuery[admin.PeerReport](ctx, c, "peers", nil)

@@ -21,6 +21,8 @@ const (
 	minRequestsPerProcessor = 32
 	// Each timely sample raises the limit by 1/limitGrowthDivisor.
 	limitGrowthDivisor = 16
+	// meanDelaySampleCount is the time constant of the delay that operators see.
+	meanDelaySampleCount = 32
 	// maxProcessorWait outlasts a failover, and leaves a write time to apply while it is fresh. Without
 	// it, clients that choose their server at random accumulate at the slowest one.
 	maxProcessorWait = 2 * time.Second
@@ -32,6 +34,7 @@ type processorLimiter struct {
 	slots              *fair.Semaphore
 	minLimit, maxLimit int64
 	measureDelay       func() time.Duration
+	meanDelay          atomic.Int64 // moving average of the samples, in nanoseconds
 	isSampling         atomic.Bool
 }
 
@@ -59,6 +62,7 @@ func (l *processorLimiter) scheduleSample() {
 }
 
 func (l *processorLimiter) adjustLimit(schedulingDelay time.Duration) {
+	l.meanDelay.Add((int64(schedulingDelay) - l.meanDelay.Load()) / meanDelaySampleCount)
 	occupancy := l.slots.GetOccupancy()
 	limit := occupancy.Limit
 	if schedulingDelay <= maxSchedulingDelay {

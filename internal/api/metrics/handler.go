@@ -74,7 +74,8 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 		collectServer(e, server)
 	}
 	e.emitCounter("skerry_audit_dropped_lines_total", c.Audit.GetDroppedCount(), "Audit log lines that could not be written.")
-	collectAdmission(e, c.Admission.Stats())
+	collectAdmission(e, c.Admission)
+	collectLoad(e, c.Admin.GetLocalLoad())
 	collectRecords(e, c.Records.Stats())
 	collectLeases(e, c.Locks.Stats())
 	collectExtents(e, c.Extents.Stats(), c.ExtentFetcher.Stats(), c.ExtentServer.Stats(), c.Reconstructor.Stats())

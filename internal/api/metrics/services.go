@@ -11,8 +11,10 @@ import (
 	"skerry/internal/kv/lock"
 )
 
-func collectAdmission(e emitter, stats admission.Stats) {
-	e.emitGauge("skerry_s3_active_requests", float64(stats.ActiveRequests), "Small requests that are executing.")
+func collectAdmission(e emitter, controller *admission.Controller) {
+	stats := controller.Stats()
+	e.emitGauge("skerry_s3_active_requests", float64(stats.ActiveRequests), "Slots held by executing small requests and deletions.")
+	e.emitGauge("skerry_s3_request_slots", float64(controller.GetSlotLimit()), "Current limit of slots; below `s3.max_requests` while processors are short.")
 	e.emitGauge("skerry_s3_queued_requests", float64(stats.QueuedRequests), "Requests that wait for admission.")
 	e.emitGauge("skerry_s3_buffered_bytes", float64(stats.BufferedBytes), "Memory reserved by bulk transfers.")
 }

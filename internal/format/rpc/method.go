@@ -80,6 +80,7 @@ const (
 	RefreshQuotas    Method = 112
 
 	CountAvailableSets Method = 120
+	GetLoad            Method = 121
 )
 
 // Upgrades and secrets, in package api/admin.
