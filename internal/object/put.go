@@ -59,9 +59,11 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	if body.Size > codec.MaxPutBytes {
 		return codec.Info{}, fmt.Errorf("%w: size=%d, maximum %d", s3error.ErrEntityTooLarge, body.Size, codec.MaxPutBytes)
 	}
-	if err := s.applyQuota(ctx, target.Bucket, &body); err != nil {
+	endWrite, err := s.applyQuota(ctx, target.Bucket, &body)
+	if err != nil {
 		return codec.Info{}, err
 	}
+	defer endWrite()
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
 		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata)

@@ -5,12 +5,23 @@ import (
 	"io"
 )
 
-// applyQuota admits body into bucket. A body of unknown size is checked again at its end.
-func (s *Store) applyQuota(ctx context.Context, bucket string, body *Body) error {
-	if body.Size < 0 {
-		body.Reader = &measuredReader{source: body.Reader, checkSize: func(size int64) error { return s.admitWrite(ctx, bucket, size) }}
+// applyQuota admits body into bucket until endWrite. A body of unknown size is admitted again at its end.
+func (s *Store) applyQuota(ctx context.Context, bucket string, body *Body) (endWrite func(), err error) {
+	endWrite, err = s.admitWrite(ctx, bucket, max(body.Size, 0))
+	if err != nil || body.Size >= 0 {
+		return endWrite, err
 	}
-	return s.admitWrite(ctx, bucket, max(body.Size, 0))
+	endWrite()
+	// Another goroutine may read the body, even after the write has failed.
+	ctx, cancel := context.WithCancel(ctx)
+	body.Reader = &measuredReader{source: body.Reader, checkSize: func(size int64) error {
+		endWrite, err := s.admitWrite(ctx, bucket, size)
+		if err == nil {
+			context.AfterFunc(ctx, endWrite)
+		}
+		return err
+	}}
+	return cancel, nil
 }
 
 // measuredReader replaces io.EOF with the error of checkSize, if any.

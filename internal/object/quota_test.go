@@ -23,7 +23,7 @@ func setQuota(f *testobject.Fixture, maxBytes *int64) {
 func requireUsage(f *testobject.Fixture, expected codec.Usage) {
 	f.Helper()
 	time.Sleep(testobject.RaceDelay) // A write is acknowledged before it has reached the last disk.
-	usage, err := f.Cluster.Nodes[2].Admin.MeasureUsage(f.Ctx, nil)
+	usage, err := f.Cluster.Nodes[2].Admin.MeasureUsage(f.Ctx, nil, false)
 	require.NoError(f, err)
 	require.Equal(f, expected, usage[testobject.Bucket])
 }

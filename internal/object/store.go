@@ -24,8 +24,8 @@ type Options struct {
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
-	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes.
-	AdmitWrite func(ctx context.Context, bucket string, size int64) error
+	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite.
+	AdmitWrite func(ctx context.Context, bucket string, size int64) (endWrite func(), err error)
 }
 
 // Store executes the S3 operations on objects. It has no state and no background goroutines.
@@ -35,7 +35,7 @@ type Store struct {
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
-	admitWrite func(ctx context.Context, bucket string, size int64) error
+	admitWrite func(ctx context.Context, bucket string, size int64) (endWrite func(), err error)
 }
 
 // NewStore returns a Store that is safe for concurrent use.

@@ -37,12 +37,14 @@ type QuotaRequest struct {
 type setUsageRequest struct {
 	Set     int      `json:"set"`
 	Buckets []string `json:"buckets"`
+	// MustBeCurrent forbids a cached result.
+	MustBeCurrent bool `json:"must_be_current,omitempty"`
 }
 
 // ReportUsage returns the usage and quota of every bucket.
 func (s *CommandServer) ReportUsage(ctx context.Context) (UsageReport, error) {
 	report := UsageReport{Buckets: []BucketUsage{}}
-	usage, err := s.MeasureUsage(ctx, nil)
+	usage, err := s.MeasureUsage(ctx, nil, false)
 	if err != nil {
 		return report, err
 	}
@@ -67,7 +69,7 @@ func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (Buc
 		return BucketUsage{}, fmt.Errorf("%w: a quota of %d bytes is not positive", ErrInvalidRequest, *request.QuotaBytes)
 	}
 	// Measuring first refuses a quota that could not be enforced yet.
-	usage, err := s.MeasureUsage(ctx, []string{request.Bucket})
+	usage, err := s.MeasureUsage(ctx, []string{request.Bucket}, false)
 	if err != nil {
 		return BucketUsage{}, err
 	}
@@ -85,7 +87,8 @@ func (s *CommandServer) refreshLocalQuotas(ctx context.Context, _ noArguments) (
 }
 
 // MeasureUsage adds up the counters of one disk of each set, for buckets or, if that is nil, for all.
-func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map[string]codec.Usage, error) {
+// The disks may reuse a recent result unless mustBeCurrent.
+func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error) {
 	if err := s.options.Gate.Require(format.Version2, "bucket usage"); err != nil {
 		return nil, err
 	}
@@ -94,7 +97,7 @@ func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map
 	group, ctx := errgroup.WithContext(ctx)
 	for index, set := range sets {
 		group.Go(func() (err error) {
-			usageBySet[index], err = s.measureSet(ctx, set, buckets)
+			usageBySet[index], err = s.measureSet(ctx, set, setUsageRequest{Set: set.Index, Buckets: buckets, MustBeCurrent: mustBeCurrent})
 			return err
 		})
 	}
@@ -111,7 +114,7 @@ func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string) (map
 }
 
 // measureSet asks the disks in an order that all servers share, so that they share one disk's cached result.
-func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets []string) (map[string]codec.Usage, error) {
+func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, request setUsageRequest) (map[string]codec.Usage, error) {
 	lastErr := errors.New("no server is responsive")
 	for offset := range set.DiskCount {
 		position := (set.Index + offset) % set.DiskCount
@@ -119,7 +122,7 @@ func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, buckets
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, queryTimeout)
-		usage, err := callServer[map[string]codec.Usage](callContext, s, set.Servers[position], rpc.ReadUsage, setUsageRequest{Set: set.Index, Buckets: buckets})
+		usage, err := callServer[map[string]codec.Usage](callContext, s, set.Servers[position], rpc.ReadUsage, request)
 		cancel()
 		if err == nil {
 			return usage, nil
@@ -137,6 +140,11 @@ func (s *CommandServer) readLocalUsage(ctx context.Context, request setUsageRequ
 	store := replicas.Store(request.Set)
 	if store == nil || !replicas.Status(request.Set).Voting {
 		return nil, errors.New("the disk is offline or catching up")
+	}
+	if request.MustBeCurrent {
+		if err := store.ExpireCachedAccounts(ctx); err != nil {
+			return nil, err
+		}
 	}
 	accounts, err := s.options.ReadAccounts(ctx, store)
 	all := codec.SumAccounts(accounts)

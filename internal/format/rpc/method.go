@@ -101,5 +101,11 @@ const (
 	ReportSet Method = 150
 )
 
+// Quotas, in package maintenance/quota.
+const (
+	ReserveQuota    Method = 160
+	ListActiveBytes Method = 161
+)
+
 // FirstTestMethod and the numbers above it are reserved for test programs.
 const FirstTestMethod Method = 250

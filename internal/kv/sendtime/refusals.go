@@ -122,23 +122,9 @@ func (r *Refusals) recordAttempt(ctx context.Context, request *Request, fingerpr
 	message = wire.AppendUint64(message, uint64(request.arrival.Age()))
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	reply, err := r.transport.Call(ctx, r.selectRecorder(fingerprint), transport.Small, rpc.RecordRefusal, message)
+	recorder := r.transport.SelectResponsiveServer(fingerprint, format.Protocol5)
+	reply, err := r.transport.Call(ctx, recorder, transport.Small, rpc.RecordRefusal, message)
 	return err == nil && wire.NewDecoder(reply).Bool()
-}
-
-// selectRecorder returns the responsive server with the highest rendezvous score.
-func (r *Refusals) selectRecorder(fingerprint uint64) (recorder int) {
-	t := r.transport
-	var highestScore uint64
-	for server := range t.CountServers() {
-		canRecord := server == t.Self() || t.Health().IsResponsive(server) && t.Protocol(server) >= format.Protocol5
-		score := xxh3.HashSeed(wire.AppendInt(nil, server), fingerprint)
-		if canRecord && score >= highestScore {
-			recorder = server
-			highestScore = score
-		}
-	}
-	return recorder
 }
 
 func (r *Refusals) handleRecord(caller *transport.Request) {

@@ -1,7 +1,9 @@
 // Package quota refuses writes into buckets that are full.
 //
-// Each gateway decides by itself, from a periodic measurement of the cluster plus what it has
-// admitted since. A write below the quota therefore costs no message, and the quota is not exact.
+// Every gateway measures the usage periodically. Between two measurements it may admit a small share of
+// a bucket's free space by itself, so a write far below the quota costs no message. Any other write
+// reserves its size at the bucket's coordinator, a server that all gateways choose alike. The coordinator
+// stores nothing: its successor learns the usage, and the writes in progress, by measuring.
 package quota
 
 import (
@@ -9,66 +11,55 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/worker"
+	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
+	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 )
 
-// ErrExceeded reports a write that would take its bucket over its quota.
-var ErrExceeded = errors.New("bucket quota exceeded")
+// maxWaiterCount keeps the writes into a full bucket from taking all request slots of the gateway.
+const maxWaiterCount = 512
 
-const (
-	// The cost of a measurement grows with the number of quotas, and so does its interval.
-	baseInterval     = 5 * time.Second
-	intervalPerQuota = 20 * time.Millisecond
-	// minIntervalDivisor limits how much more often refused writes can cause a measurement.
-	minIntervalDivisor = 10
-	// refreshTimeout bounds the wait for a measurement.
-	refreshTimeout = 1500 * time.Millisecond
-	// maxWaiterCount keeps the writes into a full bucket from taking all request slots of the gateway.
-	maxWaiterCount = 128
+var (
+	// ErrExceeded reports a write that would take its bucket over its quota.
+	ErrExceeded = errors.New("bucket quota exceeded")
+	// errUndecided reports a write that may fit, if the bucket's latest writes were overwrites or have failed.
+	errUndecided = fmt.Errorf("%w: the bucket is written faster than its usage can be measured", record.ErrOverloaded)
 )
 
 // Options are the dependencies of an Enforcer.
 type Options struct {
-	ListQuotas   func(context.Context) (map[string]int64, error)
-	MeasureUsage func(ctx context.Context, buckets []string) (map[string]codec.Usage, error)
+	ListQuotas func(context.Context) (map[string]int64, error)
+	// MeasureUsage may return the disks' cached counters unless mustBeCurrent.
+	MeasureUsage func(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error)
 	Logger       *slog.Logger
 }
 
-// Enforcer applies the quotas on one gateway. It is safe for concurrent use.
+// Enforcer applies the quotas on one server. It is safe for concurrent use.
 type Enforcer struct {
-	options Options
-	current atomic.Pointer[measurement]
-	wakeup  worker.Wakeup
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	// startedCount numbers the measurements.
-	startedCount atomic.Uint64
-	waiterCount  atomic.Int64
+	options   Options
+	transport *transport.Transport
+	current   atomic.Pointer[measurement]
+	wakeup    worker.Wakeup
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	// startedCount numbers the measurements, and awaitedNumber is the latest one that a caller waits for.
+	startedCount, awaitedNumber atomic.Uint64
+	waiterCount                 atomic.Int64
 }
 
-type measurement struct {
-	number   uint64
-	budgets  map[string]*budget // by bucket; read-only
-	replaced chan struct{}
-}
-
-type budget struct {
-	maxBytes  int64
-	usedBytes atomic.Int64 // measured, plus admitted since
-}
-
-// NewEnforcer returns an Enforcer that knows no quota until Start.
-func NewEnforcer() *Enforcer {
-	e := &Enforcer{wakeup: worker.NewWakeup()}
+// NewEnforcer registers its methods on t. It knows no quota until Start.
+func NewEnforcer(t *transport.Transport) *Enforcer {
+	e := &Enforcer{transport: t, wakeup: worker.NewWakeup()}
 	e.current.Store(&measurement{replaced: make(chan struct{})})
+	t.Handle(rpc.ReserveQuota, e.handleReservation)
+	t.Handle(rpc.ListActiveBytes, e.handleActiveBytes)
 	return e
 }
 
@@ -90,76 +81,64 @@ func (e *Enforcer) Close() {
 	e.running.Wait()
 }
 
-func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
-	next := &measurement{number: e.startedCount.Add(1), budgets: map[string]*budget{}, replaced: make(chan struct{})}
-	limits, err := e.options.ListQuotas(ctx)
-	if err != nil {
-		return 0, err
+// AdmitWrite counts size bytes against the quota of bucket, or returns ErrExceeded or record.ErrOverloaded.
+// The caller must call endWrite once the write has succeeded or failed.
+func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (endWrite func(), err error) {
+	limited := e.current.Load().ledgers[bucket]
+	if limited == nil {
+		return func() {}, nil
 	}
-	if len(limits) > 0 {
-		usage, err := e.options.MeasureUsage(ctx, slices.Sorted(maps.Keys(limits)))
-		if err != nil {
-			return 0, err
-		}
-		for bucket, maxBytes := range limits {
-			next.budgets[bucket] = &budget{maxBytes: maxBytes}
-			next.budgets[bucket].usedBytes.Store(usage[bucket].ObjectBytes + usage[bucket].UploadBytes)
+	if !limited.admitLocally(size, e.transport.CountServers()) {
+		if err := e.requestReservation(ctx, bucket, size); err != nil {
+			return nil, err
 		}
 	}
-	close(e.current.Swap(next).replaced)
-	interval := baseInterval + time.Duration(len(limits))*intervalPerQuota
-	minInterval := interval / minIntervalDivisor
-	clock.Sleep(ctx, minInterval)
-	return interval - minInterval, nil
+	limited.activeBytes.Add(size)
+	return func() { limited.activeBytes.Add(-size) }, nil
 }
 
-// Refresh waits up to refreshTimeout for a measurement that starts after the call.
-func (e *Enforcer) Refresh(ctx context.Context) {
-	lastStarted := e.startedCount.Load()
-	e.wakeup.Send()
+func (e *Enforcer) requestReservation(ctx context.Context, bucket string, size int64) error {
 	defer e.waiterCount.Add(-1)
-	if e.waiterCount.Add(1) <= maxWaiterCount {
-		e.waitForMeasurement(ctx, lastStarted+1)
+	if e.waiterCount.Add(1) > maxWaiterCount {
+		return errUndecided
+	}
+	result, err := e.callCoordinator(ctx, bucket, size)
+	if err != nil && ctx.Err() == nil {
+		// A quota must not make its bucket depend on one server.
+		result = e.reserveBytes(ctx, bucket, size)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case result.outcome == reserved:
+		return nil
+	case result.outcome == blockedByReservations:
+		return errUndecided
+	default:
+		return fmt.Errorf("%w: %d bytes are stored or being uploaded, the write has %d, and the quota is %d", ErrExceeded, result.usedBytes, size, result.maxBytes)
 	}
 }
 
-// WaitUntilLoaded waits up to refreshTimeout for the first measurement.
-func (e *Enforcer) WaitUntilLoaded(ctx context.Context) { e.waitForMeasurement(ctx, 1) }
-
-func (e *Enforcer) waitForMeasurement(ctx context.Context, minNumber uint64) {
+// reserveBytes is the coordinator's decision. Its ledger overlooks the deletions, overwrites and
+// failures since the last measurement, so a write that does not fit waits for further ones.
+func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) decision {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	for current := e.current.Load(); current.number < minNumber; current = e.current.Load() {
-		select {
-		case <-current.replaced:
-		case <-ctx.Done():
-			return
+	if limited := e.current.Load().ledgers[bucket]; limited != nil && !limited.isCoordinating() {
+		e.Refresh(ctx) // Another server may have been the coordinator until now.
+	}
+	for hasMeasured := false; ; hasMeasured = true {
+		limited := e.current.Load().ledgers[bucket]
+		if limited == nil {
+			return decision{outcome: reserved}
 		}
-	}
-}
-
-// AdmitWrite counts size bytes against the quota of bucket, or returns ErrExceeded.
-func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) error {
-	if e.reserveBytes(bucket, size) == nil {
-		return nil
-	}
-	// The count overlooks deletions, overwrites and failed writes since the measurement.
-	e.Refresh(ctx)
-	return e.reserveBytes(bucket, size)
-}
-
-func (e *Enforcer) reserveBytes(bucket string, size int64) error {
-	limited := e.current.Load().budgets[bucket]
-	if limited == nil {
-		return nil
-	}
-	for {
-		used := limited.usedBytes.Load()
-		if size > limited.maxBytes-used {
-			return fmt.Errorf("%w: %d bytes are in use, the write has %d, and the quota is %d", ErrExceeded, used, size, limited.maxBytes)
+		result := limited.reserveBytes(size)
+		if result.outcome == reserved || result.outcome == blockedByStoredBytes && hasMeasured {
+			return result
 		}
-		if limited.usedBytes.CompareAndSwap(used, used+size) {
-			return nil
+		e.Refresh(ctx)
+		if ctx.Err() != nil {
+			return result
 		}
 	}
 }

@@ -53,7 +53,7 @@ func TestMovingObjectsCountOnce(t *testing.T) {
 		}
 		f.WaitUntilSettled()
 		f.WaitUntilHealthy()
-		usage, err := f.Nodes[0].Admin.MeasureUsage(f.ctx, nil)
+		usage, err := f.Nodes[0].Admin.MeasureUsage(f.ctx, nil, false)
 		require.NoError(f, err)
 		require.Equal(f, expected, usage[bucket])
 	})

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"skerry/internal/base/wire"
+	"skerry/internal/format"
+)
+
+// ListResponsiveServers returns this server, and the responsive ones that have at least minProtocol.
+func (t *Transport) ListResponsiveServers(minProtocol format.Protocol) (servers []int) {
+	for server := range t.CountServers() {
+		if server == t.Self() || t.Health().IsResponsive(server) && t.Protocol(server) >= minProtocol {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// SelectResponsiveServer returns the element of ListResponsiveServers with the highest rendezvous
+// score for keyHash. Servers that agree on the health of their peers select the same one.
+func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Protocol) int {
+	computeScore := func(server int) uint64 { return xxh3.HashSeed(wire.AppendInt(nil, server), keyHash) }
+	return slices.MaxFunc(t.ListResponsiveServers(minProtocol), func(a, b int) int { return cmp.Compare(computeScore(a), computeScore(b)) })
+}

@@ -1,0 +1,103 @@
+package quota
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"skerry/internal/base/clock"
+)
+
+const (
+	// The cost of a measurement grows with the number of quotas, and so does its interval.
+	baseInterval     = 5 * time.Second
+	intervalPerQuota = 20 * time.Millisecond
+	// restFactor limits the time that waiting writes can make the disks count to a fifth.
+	restFactor = 4
+	// settleDelay lets an acknowledged write or deletion reach the disks outside its quorum, of which one may be measured.
+	settleDelay = 100 * time.Millisecond
+	// refreshTimeout bounds the wait for a measurement.
+	refreshTimeout = 1500 * time.Millisecond
+)
+
+// measurement is the list of quotas at one time.
+type measurement struct {
+	number   uint64
+	ledgers  map[string]*ledger // by bucket; the map is read-only, and its ledgers pass to the next measurement
+	replaced chan struct{}
+}
+
+func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
+	previous := e.current.Load()
+	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{})}
+	limits, err := e.options.ListQuotas(ctx)
+	if err != nil {
+		return 0, err
+	}
+	mustBeExact := e.awaitedNumber.Load() > previous.number
+	included := map[string]admissions{}
+	for bucket := range limits {
+		next.ledgers[bucket] = cmp.Or(previous.ledgers[bucket], &ledger{})
+		included[bucket] = next.ledgers[bucket].beginMeasurement()
+		mustBeExact = mustBeExact || next.ledgers[bucket].isCoordinating()
+	}
+	usages, diskTime, err := e.readUsages(ctx, limits, mustBeExact)
+	if err != nil {
+		return 0, err
+	}
+	for bucket, measured := range usages {
+		next.ledgers[bucket].applyMeasurement(measured, included[bucket])
+	}
+	e.current.Store(next)
+	close(previous.replaced)
+
+	interval := baseInterval + time.Duration(len(limits))*intervalPerQuota
+	minInterval := min(restFactor*diskTime, interval)
+	clock.Sleep(ctx, minInterval)
+	return interval - minInterval, nil
+}
+
+// readUsages measures the buckets of limits. An exact result includes every write that was admitted
+// before the call: the gateways are asked first, so a write that they no longer report is on the disks.
+func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, mustBeExact bool) (usages map[string]usage, diskTime time.Duration, err error) {
+	if len(limits) == 0 {
+		return nil, 0, nil
+	}
+	var uploadingBytes map[string]int64
+	if mustBeExact {
+		uploadingBytes = e.sumActiveBytes(ctx)
+		clock.Sleep(ctx, settleDelay)
+	}
+	started := time.Now()
+	stored, err := e.options.MeasureUsage(ctx, slices.Sorted(maps.Keys(limits)), mustBeExact)
+	usages = map[string]usage{}
+	for bucket, maxBytes := range limits {
+		usages[bucket] = usage{maxBytes: maxBytes, storedBytes: stored[bucket].ObjectBytes + stored[bucket].UploadBytes, uploadingBytes: uploadingBytes[bucket]}
+	}
+	return usages, time.Since(started), err
+}
+
+// Refresh waits up to refreshTimeout for an exact measurement that starts after the call.
+func (e *Enforcer) Refresh(ctx context.Context) {
+	number := e.startedCount.Load() + 1
+	e.awaitedNumber.Store(number)
+	e.wakeup.Send()
+	e.waitForMeasurement(ctx, number)
+}
+
+// WaitUntilLoaded waits up to refreshTimeout for the first measurement.
+func (e *Enforcer) WaitUntilLoaded(ctx context.Context) { e.waitForMeasurement(ctx, 1) }
+
+func (e *Enforcer) waitForMeasurement(ctx context.Context, minNumber uint64) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	for current := e.current.Load(); current.number < minNumber; current = e.current.Load() {
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
