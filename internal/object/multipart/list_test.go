@@ -1,10 +1,15 @@
 package multipart_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/cluster/transport"
+	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/multipart"
 	"skerry/internal/testutil/testobject"
 )
@@ -27,5 +32,30 @@ func TestListUploads(t *testing.T) {
 				request.KeyMarker, request.UploadIDMarker = listing.NextKeyMarker, listing.NextUploadIDMarker
 			}
 		})
+	})
+}
+
+func TestListingSkipsTheUploadsOfAListedPrefix(t *testing.T) {
+	const prefixCount, uploadsPerPrefix = 10, 500
+	testobject.Run(t, func(f *testobject.Fixture) {
+		require.NoError(f, errors.Join(recordio.RunConcurrently(prefixCount*uploadsPerPrefix, func(index int) error {
+			request := multipart.CreateUploadRequest{Bucket: testobject.Bucket, Key: fmt.Sprintf("run%d/%d", index%prefixCount, index)}
+			return testobject.GetError(f.Writer.Uploads.CreateUpload(f.Ctx, request))
+		})...))
+		time.Sleep(time.Minute) // The background messages about these writes end.
+		countReceivedBytes := func() (total uint64) {
+			for _, peer := range f.Reader.Transport.PeerStats() {
+				total += peer.ReceivedBytes[transport.Small] + peer.ReceivedBytes[transport.Bulk]
+			}
+			return total
+		}
+		measureListing := func(delimiter string, expectedCount int) (receivedBytes uint64) {
+			before := countReceivedBytes()
+			listing, err := f.Reader.Uploads.ListUploads(f.Ctx, multipart.ListUploadsRequest{Bucket: testobject.Bucket, Delimiter: delimiter, Limit: 999})
+			require.NoError(f, err)
+			require.Equal(f, expectedCount, len(listing.Uploads)+len(listing.Prefixes))
+			return countReceivedBytes() - before
+		}
+		require.Less(f, measureListing("/", prefixCount), 2*measureListing("", 999))
 	})
 }
