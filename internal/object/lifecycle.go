@@ -20,6 +20,12 @@ import (
 
 var errRulesChanged = errors.New("the lifecycle configuration has changed")
 
+// LifecycleDeletion is an object or upload that a rule has deleted.
+type LifecycleDeletion struct {
+	recordname.Name
+	RuleID string
+}
+
 // LifecyclePass applies one version of a bucket's lifecycle rules to the keys of one set, a page at a time.
 // Any number of passes may run at once. One pass is not safe for concurrent use.
 type LifecyclePass struct {
@@ -70,10 +76,10 @@ func (p *LifecyclePass) readDocument(ctx context.Context) ([]byte, error) {
 // IsDone reports whether the pass has visited every key, or has found that the rules have changed.
 func (p *LifecyclePass) IsDone() bool { return len(p.scans) == 0 }
 
-// ExpirePage deletes the expired objects or uploads of the next page, and returns their names, also
+// ExpirePage deletes the expired objects or uploads of the next page, and returns them, also
 // together with an error. A page that cannot be read is repeated by the next call. A key that
 // cannot be decoded or deleted is left to the next pass, so that it does not block the later keys.
-func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []recordname.Name, firstErr error) {
+func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDeletion, firstErr error) {
 	if p.IsDone() {
 		return nil, nil
 	}
@@ -92,46 +98,51 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []recordname.Na
 	}
 	expired, firstErr := p.selectExpired(entries, now)
 	for batch := range slices.Chunk(expired, recordio.MaxConcurrency) {
-		names, err := p.deleteBatch(ctx, batch)
+		deletions, err := p.deleteBatch(ctx, batch)
 		if errors.Is(err, errRulesChanged) {
 			p.scans = nil
 			break
 		}
-		deleted = append(deleted, names...)
+		deleted = append(deleted, deletions...)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return deleted, firstErr
 }
 
-func (p *LifecyclePass) selectExpired(entries []record.ScanEntry, now time.Time) (expired []record.ScanEntry, firstErr error) {
+// expiredEntry is a scanned record that a rule deletes.
+type expiredEntry struct {
+	record.ScanEntry
+	ruleID string
+}
+
+func (p *LifecyclePass) selectExpired(entries []record.ScanEntry, now time.Time) (expired []expiredEntry, firstErr error) {
 	for _, entry := range entries {
-		isExpired, err := p.isExpired(entry, now)
+		expiry, err := p.findExpiry(entry)
 		if err != nil {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("record %q: %w", entry.Key.Name, err))
-		} else if isExpired {
-			expired = append(expired, entry)
+		} else if expiry.IsDue(now) {
+			expired = append(expired, expiredEntry{ScanEntry: entry, ruleID: expiry.RuleID})
 		}
 	}
 	return expired, firstErr
 }
 
-func (p *LifecyclePass) isExpired(entry record.ScanEntry, now time.Time) (bool, error) {
+func (p *LifecyclePass) findExpiry(entry record.ScanEntry) (lifecycle.Expiry, error) {
 	name, _ := recordname.Parse(entry.Key.Name)
 	if name.Kind == recordname.KindUpload {
-		// Upload.Initiated comes from one gateway's clock. The record's time was checked against the set's.
 		upload, err := codec.DecodeUpload(entry.Key, entry.Value)
-		return upload.State == codec.UploadOpen && p.rules.IsUploadExpired(name.Key, upload.ModTime, now), err
+		if upload.State != codec.UploadOpen {
+			return lifecycle.Expiry{}, err
+		}
+		// Upload.Initiated comes from one gateway's clock. The record's time was checked against the set's.
+		return p.rules.FindUploadExpiry(name.Key, upload.ModTime), err
 	}
 	stored, err := codec.DecodeObject(entry.Value)
-	candidate := lifecycle.Object{Key: name.Key, Size: stored.Size, ModTime: stored.ModTime}
-	for _, tag := range stored.Tags {
-		candidate.Tags = append(candidate.Tags, lifecycle.Tag(tag))
-	}
-	return p.rules.IsObjectExpired(candidate, now), err
+	return p.rules.FindObjectExpiry(lifecycle.NewObject(name.Key, &stored.Info)), err
 }
 
 // deleteBatch deletes the scanned versions of entries, or returns errRulesChanged.
-func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEntry) (deleted []recordname.Name, err error) {
+func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry) (deleted []LifecycleDeletion, err error) {
 	// The age limit of a client's write starts before the rules are read. A server
 	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
 	contexts := make([]context.Context, len(entries))
@@ -155,7 +166,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []record.ScanEn
 	for index, result := range results {
 		if result == nil {
 			name, _ := recordname.Parse(entries[index].Key.Name)
-			deleted = append(deleted, name)
+			deleted = append(deleted, LifecycleDeletion{Name: name, RuleID: entries[index].ruleID})
 		} else if !recordio.IsConditionFailure(result) {
 			err = cmp.Or(err, result)
 		}

@@ -44,6 +44,7 @@ import (
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/reference"
+	"skerry/internal/object/rulecache"
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
@@ -107,6 +108,8 @@ type Node struct {
 	Audit         *audit.Log
 	Metrics       *metrics.Recorder
 	Traffic       *traffic.History
+
+	LifecycleRules *rulecache.Cache
 
 	// Gate holds the cluster's active format version, which Upgrade raises.
 	Gate    *format.Gate
@@ -178,7 +181,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Quotas.Start(quota.Options{ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
 	n.Expiry = expiry.StartScheduler(expiry.Options{
 		Sets: n.Sets, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
-		Gate: n.Gate, Pacer: n.Pacer, ObserveDeletion: n.observeExpiry, Logger: options.Logger,
+		Gate: n.Gate, Pacer: n.Pacer, Logger: options.Logger,
 	})
 	return n, nil
 }

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"skerry/internal/format/recordname"
-	"skerry/internal/maintenance/expiry"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/reference"
+	"skerry/internal/object/rulecache"
 )
 
 // createObjectLayer builds the S3 semantics on n.Records and n.Extents.
@@ -20,6 +20,7 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 	n.Buckets = bucket.NewCatalog(bucket.Options{
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, Logger: logger,
 	})
+	n.LifecycleRules = rulecache.New(n.Transport, n.Buckets)
 	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
 	n.References = reference.NewTracker(writer)
 	n.Objects = object.NewStore(object.Options{
@@ -32,10 +33,6 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 
 func (n *Node) listLifecycleRevisions(ctx context.Context) (map[string]string, error) {
 	return n.Buckets.ListConfigurations(ctx, recordname.KindLifecycle)
-}
-
-func (n *Node) beginLifecyclePass(ctx context.Context, set int, bucketName string) (expiry.Pass, error) {
-	return n.Objects.BeginLifecyclePass(ctx, set, bucketName)
 }
 
 func (n *Node) expireUploads(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error) {

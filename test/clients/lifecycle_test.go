@@ -65,7 +65,7 @@ func TestLifecycleRulesApplyWithAServerDown(t *testing.T) {
 		require.NoError(t, err)
 		auditLog = append(auditLog, lines...)
 	}
-	assert.Contains(t, summarizeAuditLog(t, auditLog), "LifecycleDeleteObject scratch raw/tagged 204")
+	assert.Contains(t, summarizeAuditLog(t, auditLog), "LifecycleDeleteObject scratch raw/tagged tag 204")
 }
 
 func TestMinIOClientAddsLifecycleRules(t *testing.T) {

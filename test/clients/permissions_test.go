@@ -140,7 +140,7 @@ func summarizeAuditLog(t *testing.T, log []byte) string {
 	for line := range bytes.Lines(log) {
 		var e audit.Entry
 		require.NoError(t, json.Unmarshal(line, &e))
-		fields := strings.Fields(fmt.Sprintln(e.Client, e.AccessKey, e.Operation, e.CreatedKey, e.Bucket, e.Key, e.Prefix, e.Source, e.Range, e.Status, e.Error))
+		fields := strings.Fields(fmt.Sprintln(e.Client, e.AccessKey, e.Operation, e.CreatedKey, e.Bucket, e.Key, e.Prefix, e.Source, e.Range, e.Rule, e.Status, e.Error))
 		for _, deletion := range e.Deletions {
 			fields = append(fields, deletion.Key, deletion.Error)
 		}

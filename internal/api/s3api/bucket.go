@@ -97,7 +97,11 @@ func (r *request) headBucket() error {
 }
 
 func (r *request) deleteBucket() error {
-	return r.writeEmpty(http.StatusNoContent, r.buckets.DeleteBucket(r.ctx, r.bucket))
+	if err := r.buckets.DeleteBucket(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	r.options.LifecycleRules.AnnounceChange(r.ctx, r.bucket)
+	return r.writeEmpty(http.StatusNoContent, nil)
 }
 
 func (r *request) getBucketLocation() error {

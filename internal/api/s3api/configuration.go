@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,8 +19,6 @@ type bucketConfiguration[Document any] struct {
 	absentCode string // the S3 error code for a bucket without the document
 	maxBytes   int64
 	parse      func([]byte) (*Document, error)
-	// authorize, if set, checks that the request's access key may cause the effects of a new document.
-	authorize func(*request, *Document) error
 }
 
 var (
@@ -31,16 +28,20 @@ var (
 	}
 	lifecycleConfiguration = bucketConfiguration[lifecycle.Configuration]{
 		kind: recordname.KindLifecycle, rootName: "LifecycleConfiguration", absentCode: "NoSuchLifecycleConfiguration",
-		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse, authorize: (*request).authorizeLifecycleRules,
+		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse,
 	}
 )
 
-// loadDocument returns nil if bucket has no document.
-func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, buckets *bucket.Catalog, name string) (*Document, error) {
-	data, err := buckets.GetBucketConfiguration(ctx, name, c.kind)
+// loadDocument returns nil if bucketName has no document.
+func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, buckets *bucket.Catalog, bucketName string) (*Document, error) {
+	data, err := buckets.GetBucketConfiguration(ctx, bucketName, c.kind)
 	if err != nil || data == nil {
 		return nil, err
 	}
+	return c.parseStored(data)
+}
+
+func (c bucketConfiguration[Document]) parseStored(data []byte) (*Document, error) {
 	document, err := c.parse(data)
 	if err != nil {
 		// The cause is not wrapped, because it is no error of this client.
@@ -49,10 +50,14 @@ func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, buckets
 	return document, nil
 }
 
-func (c bucketConfiguration[Document]) serveGet(r *request) error {
-	document, err := c.loadDocument(r.ctx, r.buckets, r.bucket)
-	if document == nil {
-		return cmp.Or(err, newError(http.StatusNotFound, c.absentCode, "the bucket has no %s", c.rootName))
+// writeDocument answers with the stored data, which is nil if the bucket has no document.
+func (c bucketConfiguration[Document]) writeDocument(r *request, data []byte) error {
+	if data == nil {
+		return newError(http.StatusNotFound, c.absentCode, "the bucket has no %s", c.rootName)
+	}
+	document, err := c.parseStored(data)
+	if err != nil {
+		return err
 	}
 	return writeXML(r, c.rootName, document)
 }
@@ -72,23 +77,11 @@ func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
 	return data, decodeXML(data, new(struct{}))
 }
 
-func (c bucketConfiguration[Document]) servePut(r *request) error {
-	data, err := r.readBoundedXML(c.maxBytes)
-	if err != nil {
-		return err
+// readRequest returns the valid document in the body of r.
+func (c bucketConfiguration[Document]) readRequest(r *request) (data []byte, document *Document, err error) {
+	if data, err = r.readBoundedXML(c.maxBytes); err != nil {
+		return nil, nil, err
 	}
-	document, err := c.parse(data)
-	if err != nil {
-		return err
-	}
-	if c.authorize != nil {
-		if err := c.authorize(r, document); err != nil {
-			return err
-		}
-	}
-	return r.writeEmpty(http.StatusOK, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, data))
-}
-
-func (c bucketConfiguration[Document]) serveDelete(r *request) error {
-	return r.writeEmpty(http.StatusNoContent, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, c.kind, nil))
+	document, err = c.parse(data)
+	return data, document, err
 }

@@ -50,6 +50,7 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
+	r.setExpirationHeader(&info)
 	return writeXML(r, "CopyObjectResult", copyResult{formatXMLTime(info.ModTime), newXMLETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type()})
 }
 

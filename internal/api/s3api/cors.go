@@ -16,6 +16,26 @@ const (
 	corsLookupTimeout = 3 * time.Second
 )
 
+func (r *request) getCORSRules() error {
+	data, err := r.buckets.GetBucketConfiguration(r.ctx, r.bucket, corsConfiguration.kind)
+	if err != nil {
+		return err
+	}
+	return corsConfiguration.writeDocument(r, data)
+}
+
+func (r *request) putCORSRules() error {
+	data, _, err := corsConfiguration.readRequest(r)
+	if err != nil {
+		return err
+	}
+	return r.writeEmpty(http.StatusOK, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, corsConfiguration.kind, data))
+}
+
+func (r *request) deleteCORSRules() error {
+	return r.writeEmpty(http.StatusNoContent, r.buckets.SetBucketConfiguration(r.ctx, r.bucket, corsConfiguration.kind, nil))
+}
+
 // servePreflight answers the unsigned OPTIONS request with which a browser asks for permission.
 func (r *request) servePreflight() error {
 	r.observation.Operation = "Preflight"

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"skerry/internal/api/admission"
 	"skerry/internal/object"
@@ -93,10 +94,10 @@ func parseRangeBound(text string) (bound int64, valid bool) {
 // matchesIfRange reports whether a resumed download still refers to this version.
 func (r *request) matchesIfRange(info *codec.Info) bool {
 	validator := r.header.Get("If-Range")
-	return validator == "" || validator == quoteETag(info.ETag) || validator == formatModTime(info)
+	return validator == "" || validator == quoteETag(info.ETag) || validator == formatHTTPTime(info.ModTime)
 }
 
-func formatModTime(info *codec.Info) string { return info.ModTime.UTC().Format(http.TimeFormat) }
+func formatHTTPTime(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
 
 // handleReadError handles the failures whose response describes the object.
 func (r *request) handleReadError(info *codec.Info, err error) error {
@@ -114,7 +115,7 @@ func (r *request) handleReadError(info *codec.Info, err error) error {
 
 func (r *request) setValidatorHeaders(info *codec.Info) {
 	r.setHeader("ETag", quoteETag(info.ETag))
-	r.setHeader("Last-Modified", formatModTime(info))
+	r.setHeader("Last-Modified", formatHTTPTime(info.ModTime))
 }
 
 func (r *request) setObjectHeaders(result *object.Object) (status int, err error) {
@@ -122,6 +123,7 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 		return 0, err
 	}
 	r.setValidatorHeaders(&result.Info)
+	r.setExpirationHeader(&result.Info)
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(result.Length, 10))
 	if result.PartCount > 0 && r.query.Has("partNumber") {

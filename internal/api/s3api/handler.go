@@ -18,6 +18,7 @@ import (
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/rulecache"
 )
 
 // Options configures NewHandler.
@@ -26,6 +27,8 @@ type Options struct {
 	Objects *object.Store
 	Uploads *multipart.Coordinator
 	Keys    *access.KeyStore
+	// LifecycleRules supplies the headers that announce an expiry.
+	LifecycleRules *rulecache.Cache
 	// Region is reported as the location of every bucket. "" means us-east-1.
 	Region string
 	// Domains enables virtual-host addressing for the hosts BUCKET.DOMAIN.

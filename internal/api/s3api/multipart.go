@@ -77,6 +77,7 @@ func (r *request) createUpload() error {
 	}
 	r.setHeader(checksumAlgorithmHeader, upload.Algorithm.String())
 	r.setHeader(checksumTypeHeader, string(upload.ChecksumType))
+	r.setAbortHeaders(upload.Initiated)
 	return writeXML(r, "InitiateMultipartUploadResult", createUploadResult(upload.UploadRef))
 }
 
@@ -117,6 +118,7 @@ func (r *request) completeUpload() error {
 	if r.http.TLS != nil {
 		location.Scheme = "https"
 	}
+	r.setExpirationHeader(&info)
 	return writeXML(r, "CompleteMultipartUploadResult", completeResult{
 		location.String(), r.bucket, r.key, newXMLETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type(),
 	})

@@ -71,16 +71,15 @@ func addRuleOperations(routes *router) {
 	newRoute := func(method, subresource string) route {
 		return route{method: method, kind: bucketResource, subresource: subresource}
 	}
-	routes.addOperation(newRoute(http.MethodGet, "cors"), "GetBucketCors", corsConfiguration.serveGet)
-	routes.addOperation(newRoute(http.MethodPut, "cors"), "PutBucketCors", corsConfiguration.servePut, bodyInputs)
-	routes.addOperation(newRoute(http.MethodDelete, "cors"), "DeleteBucketCors", corsConfiguration.serveDelete)
+	routes.addOperation(newRoute(http.MethodGet, "cors"), "GetBucketCors", (*request).getCORSRules)
+	routes.addOperation(newRoute(http.MethodPut, "cors"), "PutBucketCors", (*request).putCORSRules, bodyInputs)
+	routes.addOperation(newRoute(http.MethodDelete, "cors"), "DeleteBucketCors", (*request).deleteCORSRules)
 	// mc always asks for the time of the last change, and accepts a response without it.
-	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", lifecycleConfiguration.serveGet,
+	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", (*request).getLifecycleRules,
 		acceptParameters("withUpdatedAt"))
-	// The minimum size concerns transitions, which no stored rule has.
-	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", lifecycleConfiguration.servePut,
-		bodyInputs, acceptHeaders("X-Amz-Transition-Default-Minimum-Object-Size"))
-	routes.addOperation(newRoute(http.MethodDelete, "lifecycle"), "DeleteBucketLifecycle", lifecycleConfiguration.serveDelete)
+	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", (*request).putLifecycleRules,
+		bodyInputs, acceptHeaders(minimumSizeHeader))
+	routes.addOperation(newRoute(http.MethodDelete, "lifecycle"), "DeleteBucketLifecycle", (*request).deleteLifecycleRules)
 }
 
 func addObjectOperations(routes *router) {

@@ -80,6 +80,7 @@ func (r *request) listParts() error {
 		return err
 	}
 	page.setResult(listing.Parts, listing.Truncated)
+	r.setAbortHeaders(listing.Upload.Initiated)
 	return writeXML(r, "ListPartsResult", listPartsResult{r.bucket, newUploadEntry(listing.Upload), page})
 }
 
@@ -109,7 +110,7 @@ func (r *request) getObjectAttributes() error {
 			return fmt.Errorf("%w: x-amz-object-attributes has the unknown attribute %q", s3error.ErrInvalidArgument, name)
 		}
 	}
-	r.setHeader("Last-Modified", formatModTime(&info))
+	r.setHeader("Last-Modified", formatHTTPTime(info.ModTime))
 	return writeXML(r, "GetObjectAttributesResponse", result)
 }
 

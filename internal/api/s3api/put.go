@@ -29,6 +29,7 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
+	r.setExpirationHeader(&info)
 	r.writeUploadResult(info.ETag, info.Checksum, info.Checksum.Type())
 	return nil
 }

@@ -107,5 +107,10 @@ const (
 	ListActiveBytes Method = 161
 )
 
+// Lifecycle rules, in package object/rulecache.
+const (
+	InvalidateRules Method = 165
+)
+
 // FirstTestMethod and the numbers above it are reserved for test programs.
 const FirstTestMethod Method = 250

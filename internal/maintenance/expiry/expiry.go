@@ -19,7 +19,6 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
-	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/pace"
 )
 
@@ -37,8 +36,8 @@ const (
 
 // Pass applies one version of a bucket's lifecycle rules to the keys of one set.
 type Pass interface {
-	// ExpirePage deletes the expired objects or uploads of the next page, and returns their names, also together with an error.
-	ExpirePage(ctx context.Context) (deleted []recordname.Name, err error)
+	// ExpirePage deletes the expired objects or uploads of the next page.
+	ExpirePage(ctx context.Context) error
 	// IsDone reports whether no page remains.
 	IsDone() bool
 }
@@ -52,9 +51,7 @@ type Options struct {
 	BeginPass func(ctx context.Context, set int, bucket string) (Pass, error)
 	Gate      *format.Gate
 	Pacer     *pace.Pacer
-	// ObserveDeletion is called for each object or upload that this server deletes.
-	ObserveDeletion func(recordname.Name)
-	Logger          *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Scheduler runs one server's lifecycle passes.
@@ -196,9 +193,5 @@ func (s *Scheduler) expirePage(ctx context.Context, j *job) error {
 		}
 		j.pass = pass
 	}
-	deleted, err := j.pass.ExpirePage(ctx)
-	for _, name := range deleted {
-		s.options.ObserveDeletion(name)
-	}
-	return err
+	return j.pass.ExpirePage(ctx)
 }

@@ -3,7 +3,6 @@ package quota
 import (
 	"context"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -55,18 +54,9 @@ func (e *Enforcer) handleReservation(caller *transport.Request) {
 func (e *Enforcer) sumActiveBytes(ctx context.Context) map[string]int64 {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	gateways := e.transport.ListResponsiveServers(format.Protocol5)
-	replies := make([][]byte, len(gateways))
-	var calls sync.WaitGroup
-	for index, gateway := range gateways {
-		calls.Go(func() {
-			// The writes of a gateway that does not answer are unlikely to finish.
-			replies[index], _ = e.transport.Call(ctx, gateway, transport.Small, rpc.ListActiveBytes, nil)
-		})
-	}
-	calls.Wait()
 	totals := map[string]int64{}
-	for _, reply := range replies {
+	// The writes of a gateway that does not answer are unlikely to finish.
+	for _, reply := range e.transport.CallResponsiveServers(ctx, format.Protocol5, rpc.ListActiveBytes, nil) {
 		d := wire.NewDecoder(reply)
 		for d.Bool() {
 			bucket := d.Text()

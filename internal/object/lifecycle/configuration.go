@@ -3,6 +3,7 @@
 package lifecycle
 
 import (
+	"crypto/sha256"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ type Expiration struct {
 // UploadExpiration is the age at which a multipart upload is aborted.
 type UploadExpiration struct{ DaysAfterInitiation int }
 
-// Parse returns a valid Configuration, ErrInvalid, or an error of strictxml.Unmarshal.
+// Parse returns a valid Configuration in which every rule has an ID, ErrInvalid, or an error of strictxml.Unmarshal.
 // A stored rule with a predicate of a later release is therefore an error and deletes nothing.
 func Parse(document []byte) (*Configuration, error) {
 	var configuration Configuration
@@ -96,7 +97,18 @@ func Parse(document []byte) (*Configuration, error) {
 		}
 		usedIDs[*rule.ID] = true
 	}
+	configuration.generateMissingIDs(document)
 	return &configuration, nil
+}
+
+// generateMissingIDs derives the IDs from document, which is stored unchanged, so that every server finds the same ones.
+func (c *Configuration) generateMissingIDs(document []byte) {
+	digest := sha256.Sum256(document)
+	for index, rule := range c.Rules {
+		if rule.ID == nil || *rule.ID == "" {
+			c.Rules[index].ID = new(fmt.Sprintf("%x-%d", digest[:8], index+1))
+		}
+	}
 }
 
 func (r *Rule) validate() error {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"skerry/internal/object/codec"
 )
 
 // Object holds the attributes that rules test.
@@ -14,19 +16,51 @@ type Object struct {
 	ModTime time.Time
 }
 
-// IsObjectExpired reports whether a rule deletes object at now.
-func (c *Configuration) IsObjectExpired(object Object, now time.Time) bool {
-	return slices.ContainsFunc(c.Rules, func(rule Rule) bool {
-		return rule.expiresObjects() && rule.getPredicates().match(object) && rule.Expiration.isDue(object.ModTime, now)
-	})
+// NewObject describes the object that has info and key.
+func NewObject(key string, info *codec.Info) Object {
+	object := Object{Key: key, Size: info.Size, ModTime: info.ModTime}
+	for _, tag := range info.Tags {
+		object.Tags = append(object.Tags, Tag(tag))
+	}
+	return object
 }
 
-// IsUploadExpired reports whether a rule aborts the multipart upload of key at now.
-func (c *Configuration) IsUploadExpired(key string, initiated, now time.Time) bool {
-	return slices.ContainsFunc(c.Rules, func(rule Rule) bool {
-		return rule.abortsUploads() && rule.getPredicates().match(Object{Key: key}) &&
-			hasReachedAge(initiated, rule.AbortIncompleteMultipartUpload.DaysAfterInitiation, now)
-	})
+// Expiry is the time from which a rule deletes an object or upload. The zero value means never.
+type Expiry struct {
+	Time   time.Time
+	RuleID string
+}
+
+// IsScheduled is false for the zero value.
+func (e Expiry) IsScheduled() bool { return e.RuleID != "" }
+
+// IsDue reports whether the rule applies at now.
+func (e Expiry) IsDue(now time.Time) bool { return e.IsScheduled() && !now.Before(e.Time) }
+
+func (e *Expiry) keepEarliest(rule *Rule, due time.Time) {
+	if !e.IsScheduled() || due.Before(e.Time) {
+		*e = Expiry{Time: due, RuleID: *rule.ID}
+	}
+}
+
+// FindObjectExpiry returns the earliest deletion of object.
+func (c *Configuration) FindObjectExpiry(object Object) (expiry Expiry) {
+	for _, rule := range c.Rules {
+		if rule.expiresObjects() && rule.getPredicates().match(object) {
+			expiry.keepEarliest(&rule, rule.Expiration.computeDueTime(object.ModTime))
+		}
+	}
+	return expiry
+}
+
+// FindUploadExpiry returns the earliest abort of a multipart upload of key.
+func (c *Configuration) FindUploadExpiry(key string, initiated time.Time) (expiry Expiry) {
+	for _, rule := range c.Rules {
+		if rule.abortsUploads() && rule.getPredicates().match(Object{Key: key}) {
+			expiry.keepEarliest(&rule, addDays(initiated, rule.AbortIncompleteMultipartUpload.DaysAfterInitiation))
+		}
+	}
+	return expiry
 }
 
 // IsExpiryTag reports whether tag is in the filter of a rule that can delete the object at key.
@@ -98,15 +132,15 @@ func (p Predicates) match(object Object) bool {
 	return true
 }
 
-func (e *Expiration) isDue(modTime, now time.Time) bool {
+func (e *Expiration) computeDueTime(modTime time.Time) time.Time {
 	if e.Date != nil {
-		return !now.Before(*e.Date)
+		return *e.Date
 	}
-	return hasReachedAge(modTime, *e.Days, now)
+	return addDays(modTime, *e.Days)
 }
 
-// hasReachedAge counts whole days from the first midnight UTC after start, as Amazon S3 does.
-func hasReachedAge(start time.Time, days int, now time.Time) bool {
+// addDays counts whole days from the first midnight UTC after start, as Amazon S3 does.
+func addDays(start time.Time, days int) time.Time {
 	nextMidnight := start.Truncate(day).Add(day)
-	return now.Sub(nextMidnight) >= time.Duration(days)*day
+	return nextMidnight.Add(time.Duration(days) * day)
 }

@@ -95,8 +95,8 @@ func TestRulesSelectObjects(t *testing.T) {
 		for _, rule := range rules {
 			configuration, err := parseRules(rule)
 			require.NoError(t, err, rule)
-			assert.Equal(t, expected, configuration.IsObjectExpired(object, dueAt), rule)
-			assert.False(t, configuration.IsObjectExpired(object, dueAt.Add(-time.Second)), rule)
+			assert.Equal(t, expected, configuration.FindObjectExpiry(object).IsDue(dueAt), rule)
+			assert.False(t, configuration.FindObjectExpiry(object).IsDue(dueAt.Add(-time.Second)), rule)
 		}
 	}
 }

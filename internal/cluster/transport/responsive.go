@@ -2,7 +2,9 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,4 +27,21 @@ func (t *Transport) ListResponsiveServers(minProtocol format.Protocol) (servers 
 func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Protocol) int {
 	computeScore := func(server int) uint64 { return xxh3.HashSeed(wire.AppendInt(nil, server), keyHash) }
 	return slices.MaxFunc(t.ListResponsiveServers(minProtocol), func(a, b int) int { return cmp.Compare(computeScore(a), computeScore(b)) })
+}
+
+// CallResponsiveServers calls all of ListResponsiveServers at once, and returns the replies of those that succeed.
+func (t *Transport) CallResponsiveServers(ctx context.Context, minProtocol format.Protocol, method Method, request []byte) (replies [][]byte) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, server := range t.ListResponsiveServers(minProtocol) {
+		calls.Go(func() {
+			if reply, err := t.Call(ctx, server, Small, method, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies = append(replies, reply)
+			}
+		})
+	}
+	calls.Wait()
+	return replies
 }

@@ -1,0 +1,85 @@
+package s3api
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"skerry/internal/object/codec"
+	"skerry/internal/object/lifecycle"
+	"skerry/internal/object/s3error"
+)
+
+// The minimum size concerns transitions, which no rule has. Terraform waits until it reads back what it has sent.
+const (
+	minimumSizeHeader  = "X-Amz-Transition-Default-Minimum-Object-Size"
+	defaultMinimumSize = "all_storage_classes_128K"
+	varyingMinimumSize = "varies_by_storage_class"
+	// varyingMinimumSizeMarker ends a stored document that has that setting. XML parsers skip it.
+	varyingMinimumSizeMarker = "<?minimum-size " + varyingMinimumSize + "?>"
+)
+
+func (r *request) getLifecycleRules() error {
+	data, err := r.buckets.GetBucketConfiguration(r.ctx, r.bucket, lifecycleConfiguration.kind)
+	if err != nil {
+		return err
+	}
+	if bytes.HasSuffix(data, []byte(varyingMinimumSizeMarker)) {
+		r.setHeader(minimumSizeHeader, varyingMinimumSize)
+	} else {
+		r.setHeader(minimumSizeHeader, defaultMinimumSize)
+	}
+	return lifecycleConfiguration.writeDocument(r, data)
+}
+
+func (r *request) putLifecycleRules() error {
+	data, rules, err := lifecycleConfiguration.readRequest(r)
+	if err != nil {
+		return err
+	}
+	if err := r.authorizeLifecycleRules(rules); err != nil {
+		return err
+	}
+	switch minimumSize := r.header.Get(minimumSizeHeader); minimumSize {
+	case "", defaultMinimumSize:
+	case varyingMinimumSize:
+		data = append(data, varyingMinimumSizeMarker...)
+	default:
+		return fmt.Errorf("%w: %s is %q, expected %s or %s", s3error.ErrInvalidArgument, minimumSizeHeader, minimumSize, defaultMinimumSize, varyingMinimumSize)
+	}
+	return r.writeEmpty(http.StatusOK, r.storeLifecycleRules(data))
+}
+
+func (r *request) deleteLifecycleRules() error {
+	return r.writeEmpty(http.StatusNoContent, r.storeLifecycleRules(nil))
+}
+
+func (r *request) storeLifecycleRules(data []byte) error {
+	defer r.options.LifecycleRules.AnnounceChange(r.ctx, r.bucket) // A write that fails may have been applied too.
+	return r.buckets.SetBucketConfiguration(r.ctx, r.bucket, lifecycleConfiguration.kind, data)
+}
+
+// setExpirationHeader announces the deletion of the request's object.
+func (r *request) setExpirationHeader(info *codec.Info) {
+	rules := r.options.LifecycleRules.GetRules(r.ctx, r.bucket)
+	if rules == nil {
+		return
+	}
+	if expiry := rules.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() {
+		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(expiry.Time)+`", rule-id="`+url.PathEscape(expiry.RuleID)+`"`)
+	}
+}
+
+// setAbortHeaders announces the abort of the request's multipart upload.
+func (r *request) setAbortHeaders(initiated time.Time) {
+	rules := r.options.LifecycleRules.GetRules(r.ctx, r.bucket)
+	if rules == nil {
+		return
+	}
+	if expiry := rules.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() {
+		r.setHeader("X-Amz-Abort-Date", formatHTTPTime(expiry.Time))
+		r.setHeader("X-Amz-Abort-Rule-Id", url.PathEscape(expiry.RuleID))
+	}
+}
