@@ -25,11 +25,10 @@ import (
 const (
 	// pollInterval is how soon new rules apply, a failed page is retried, and a failed server's sets are taken over.
 	pollInterval = 20 * time.Second
-	// The delay between two passes is idleFactor times the work of the first, within these limits.
-	// A small bucket is therefore checked often, and a large one costs the disks little.
+	// idleFactor is the ratio of a server's time between passes to its time in them; see computePassDelay.
 	idleFactor      = 1000
 	minPassInterval = time.Minute
-	maxPassInterval = 24 * time.Hour
+	day             = 24 * time.Hour
 	// warningInterval limits the log during an outage, in which every job fails.
 	warningInterval = 10 * time.Minute
 )
@@ -98,13 +97,7 @@ func (s *Scheduler) run(ctx context.Context) {
 		// Listing the rules needs every set. Without it, the known jobs continue.
 		s.reportFailure(ctx, s.refreshJobs(ctx))
 		nextPoll = time.Now().Add(pollInterval)
-		for ctx.Err() == nil && time.Now().Before(nextPoll) {
-			next := s.findDueJob()
-			if next == nil {
-				break
-			}
-			s.advanceJob(ctx, next)
-		}
+		s.runDueJobs(ctx, nextPoll)
 	}
 }
 
@@ -151,17 +144,32 @@ func isAssigned(set *quorum.Set) bool {
 	return false
 }
 
-// findDueJob returns the job that has been due longest, or nil. Jobs thus alternate by
-// pages, and a large bucket does not delay the others.
-func (s *Scheduler) findDueJob() *job {
-	if len(s.jobs) == 0 {
-		return nil
+// runDueJobs works until deadline, or until no job is due. Jobs alternate by pages, so a large bucket does not delay the others.
+func (s *Scheduler) runDueJobs(ctx context.Context, deadline time.Time) {
+	isWaiting := func(j *job) bool { return j.dueAt.After(time.Now()) }
+	queue := slices.DeleteFunc(slices.Clone(s.jobs), isWaiting)
+	slices.SortStableFunc(queue, func(a, b *job) int { return a.dueAt.Compare(b.dueAt) })
+	for len(queue) > 0 && ctx.Err() == nil && time.Now().Before(deadline) {
+		next := queue[0]
+		queue = queue[1:]
+		s.advanceJob(ctx, next)
+		if !isWaiting(next) {
+			queue = append(queue, next)
+		}
 	}
-	earliest := slices.MinFunc(s.jobs, func(a, b *job) int { return a.dueAt.Compare(b.dueAt) })
-	if earliest.dueAt.After(time.Now()) {
-		return nil
+}
+
+// computePassDelay returns the time from a pass that worked until now to the next one. Each of
+// jobCount jobs gets an equal part of the server's share of time, so a small bucket is checked
+// often, and neither a large one nor many idle ones cost much.
+func computePassDelay(worked time.Duration, jobCount int, now time.Time) time.Duration {
+	// Ages and dates become due at midnight UTC. The margin lets the majority of the clocks reach it.
+	untilNextDay := now.Truncate(day).Add(day + minPassInterval).Sub(now)
+	factor := time.Duration(idleFactor * jobCount)
+	if worked > untilNextDay/factor {
+		return untilNextDay
 	}
-	return earliest
+	return max(worked*factor, minPassInterval)
 }
 
 // advanceJob processes one page and schedules the next.
@@ -178,7 +186,7 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 		delay = pollInterval
 	}
 	if j.pass != nil && j.pass.IsDone() {
-		delay = min(max(idleFactor*j.worked, minPassInterval), maxPassInterval)
+		delay = computePassDelay(j.worked, len(s.jobs), s.options.Sets.Get(j.set).Now())
 		j.pass = nil
 		j.worked = 0
 	}
