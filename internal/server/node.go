@@ -303,6 +303,7 @@ func (n *Node) Close() {
 	n.controller.Close()
 	n.gossip.Close()
 	n.Admin.Close()
+	n.Uploads.Close()
 	n.Quotas.Close()
 	n.Expiry.Close()
 	n.Audit.Close()

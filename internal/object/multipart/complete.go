@@ -63,7 +63,7 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 	defer cancel()
 	if err == nil {
 		if err = c.markCompleted(cleanupContext, upload.RecordKey, info); err == nil {
-			c.cleanUpParts(ctx, upload.UploadRef)
+			c.startCleanup(ctx, upload.UploadRef)
 		}
 		return info, err
 	}

@@ -6,7 +6,10 @@
 package multipart
 
 import (
+	"context"
 	"log/slog"
+
+	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/cluster/topology"
 	extentclient "skerry/internal/extent/client"
@@ -27,7 +30,7 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-// Coordinator executes the operations on uploads. It has no state and no background goroutines,
+// Coordinator executes the operations on uploads. It keeps no state about them,
 // so any server can continue an upload that another one began.
 type Coordinator struct {
 	layout  *topology.Tracker
@@ -37,11 +40,18 @@ type Coordinator struct {
 	writer  *reference.Writer
 	objects *object.Store
 	logger  *slog.Logger
+
+	// These fields cover the deletion of part records, which may outlast its request.
+	lifetime     context.Context
+	cancel       context.CancelFunc
+	cleanupSlots *semaphore.Weighted
 }
 
 // NewCoordinator returns a Coordinator that is safe for concurrent use.
 func NewCoordinator(options Options) *Coordinator {
+	lifetime, cancel := context.WithCancel(context.Background())
 	return &Coordinator{
+		lifetime: lifetime, cancel: cancel, cleanupSlots: semaphore.NewWeighted(maxCleanupCount),
 		layout: options.Layout, records: options.Records, extents: options.Extents,
 		buckets: options.Buckets, writer: options.Writer, objects: options.Objects, logger: options.Logger,
 	}

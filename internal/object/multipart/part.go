@@ -86,19 +86,6 @@ func (c *Coordinator) deleteParts(ctx context.Context, parts []codec.PartRecord)
 	})...)
 }
 
-// cleanUpParts deletes the part records of a completed or aborted upload.
-func (c *Coordinator) cleanUpParts(ctx context.Context, ref recordname.UploadRef) {
-	ctx, cancel := recordio.NewCleanupContext(ctx)
-	defer cancel()
-	parts, err := c.readParts(ctx, ref, 0, codec.MaxPartCount)
-	if err == nil {
-		err = c.deleteParts(ctx, parts)
-	}
-	if err != nil {
-		c.logger.Debug("part records remain until the next expiry pass", "uploadID", ref.UploadID, "error", err)
-	}
-}
-
 // CopyPart stores a part with the bytes of source in sourceRange, or all of them if it is nil.
 func (c *Coordinator) CopyPart(ctx context.Context, ref recordname.UploadRef, partNumber int, source object.CopySource, sourceRange *object.Range) (codec.Part, error) {
 	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {

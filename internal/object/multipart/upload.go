@@ -56,7 +56,7 @@ func (c *Coordinator) AbortUpload(ctx context.Context, ref recordname.UploadRef)
 		if err := c.deleteUploadRecord(ctx, &upload); err != nil {
 			return err
 		}
-		c.cleanUpParts(ctx, upload.UploadRef)
+		c.startCleanup(ctx, upload.UploadRef)
 		return nil
 	})
 }
