@@ -54,6 +54,7 @@ func TestListingSkipsTheUploadsOfAListedPrefix(t *testing.T) {
 			listing, err := f.Reader.Uploads.ListUploads(f.Ctx, multipart.ListUploadsRequest{Bucket: testobject.Bucket, Delimiter: delimiter, Limit: 999})
 			require.NoError(f, err)
 			require.Equal(f, expectedCount, len(listing.Uploads)+len(listing.Prefixes))
+			time.Sleep(10 * time.Millisecond) // The replies of spare disks follow the result.
 			return countReceivedBytes() - before
 		}
 		require.Less(f, measureListing("/", prefixCount), 2*measureListing("", 999))
