@@ -165,11 +165,8 @@ func (s *Scheduler) runDueJobs(ctx context.Context, deadline time.Time) {
 func computePassDelay(worked time.Duration, jobCount int, now time.Time) time.Duration {
 	// Ages and dates become due at midnight UTC. The margin lets the majority of the clocks reach it.
 	untilNextDay := now.Truncate(day).Add(day + minPassInterval).Sub(now)
-	factor := time.Duration(idleFactor * jobCount)
-	if worked > untilNextDay/factor {
-		return untilNextDay
-	}
-	return max(worked*factor, minPassInterval)
+	delay := min(float64(worked)*idleFactor*float64(jobCount), float64(untilNextDay)) // An integer could overflow.
+	return max(time.Duration(delay), minPassInterval)
 }
 
 // advanceJob processes one page and schedules the next.

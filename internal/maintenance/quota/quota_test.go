@@ -67,13 +67,15 @@ func TestGatewaysShareOneQuota(t *testing.T) {
 }
 
 func TestConcurrentOverwritesBelowTheQuotaSucceed(t *testing.T) {
+	// One write of each client needs the free space of three measurements.
 	const clientCount = 200
+	const size = 3 * quotaBytes / clientCount
 	runQuotaTest(t, func(t *testing.T, f fixture) {
 		var clients sync.WaitGroup
 		for range clientCount {
 			clients.Go(func() {
 				for range 10 {
-					assert.NoError(t, f.putObject(0, "manifest", quotaBytes/clientCount/2))
+					assert.NoError(t, f.putObject(0, "manifest", size))
 				}
 			})
 		}
