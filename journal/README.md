@@ -66,8 +66,12 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Objects and the S3 API
 
 - [The audit log and key policies](audit-and-policies.md)
+- [Permissions and logs that fail safely](access-and-logs.md)
+- [Proving that a copy is equal](migration-and-backup.md)
 - [CORS and lifecycle rules](bucket-rules.md)
+- [Many buckets, uploads and parts](large-counts.md)
 - [Bucket usage and quotas](bucket-usage.md)
+- [A coordinator for each quota](quota-coordinator.md)
 - [Storing and caching access keys](object-access-keys.md)
 - [A PUT that races with DeleteBucket](object-bucket-deletion.md)
 - [Long layouts, and the cost of the object layer](object-layout.md)

@@ -1,6 +1,6 @@
 # Bucket usage and quotas
 
-Status: current.
+Status: current for counting. Enforcing is superseded by [A coordinator for each quota](quota-coordinator.md).
 
 A full scratch bucket could stop all other writes, and nothing showed which bucket held the space. The rejected options
 failed on counterexamples or estimates; none was built.
