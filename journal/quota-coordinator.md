@@ -16,6 +16,7 @@ A coordinator's measurement first asks the gateways for their writes in progress
 failed gateway's reservations vanish with it. It bypasses the disks' cached counters, which can be seconds old, and so rests four times as long as they count.
 
 A reservation that is not measured yet is no evidence of a full bucket. A write that only such reservations block waits for further
-measurements, and gets 503 after 1.5 s. The limit of waiting writes rose from 128 to 512 per gateway, since measurements are now 0.1 s apart and were 0.5 s.
+measurements, and gets 503 after 1.5 s. In the first draft the waiters raced for each new measurement, and new writes starved old ones; they now form a queue.
+The limit of waiting writes rose from 128 to 512 per gateway, since measurements are now 0.1 s apart and were 0.5 s.
 
 In `TestGatewaysShareOneQuota`, four gateways fill a quota to within 1%. The cost of exact measurements on hard disks has not been measured.

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,12 @@ type admissions struct {
 	reservedBytes int64 // as the coordinator
 }
 
+// reservation is a write's request for space.
+type reservation struct {
+	size      int64
+	isGranted bool
+}
+
 // ledger is one server's account of one bucket that has a quota.
 type ledger struct {
 	activeBytes atomic.Int64 // of the writes in progress on this gateway
@@ -50,6 +57,7 @@ type ledger struct {
 	usage
 	admissions
 	lastDecision time.Time
+	queue        []*reservation // the unanswered ones, oldest first
 }
 
 // admitLocally reports whether size fits into this gateway's share, and then deducts it.
@@ -64,12 +72,34 @@ func (l *ledger) admitLocally(size int64, gatewayCount int) bool {
 	return true
 }
 
-func (l *ledger) reserveBytes(size int64) decision {
+func (l *ledger) addReservation(size int64) *reservation {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastDecision = time.Now()
+	write := &reservation{size: size}
+	l.queue = append(l.queue, write)
+	return write
+}
+
+func (l *ledger) removeReservation(write *reservation) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(l.queue, write)
+	l.queue = slices.Delete(l.queue, index, index+1)
+}
+
+// decideReservation grants write if it fits now.
+func (l *ledger) decideReservation(write *reservation) decision {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.decideReservationLocked(write)
+}
+
+func (l *ledger) decideReservationLocked(write *reservation) decision {
+	size := write.size
 	result := decision{usedBytes: l.storedBytes + l.uploadingBytes, maxBytes: l.maxBytes}
 	switch {
+	case write.isGranted:
 	case l.storedBytes+size > l.maxBytes:
 		result.outcome = blockedByStoredBytes
 	case result.usedBytes+size > l.maxBytes:
@@ -78,6 +108,7 @@ func (l *ledger) reserveBytes(size int64) decision {
 		result.outcome = blockedByReservations
 	default:
 		l.reservedBytes += size
+		write.isGranted = true
 	}
 	return result
 }
@@ -96,11 +127,15 @@ func (l *ledger) beginMeasurement() admissions {
 	return l.admissions
 }
 
-// applyMeasurement keeps the admissions that followed beginMeasurement.
+// applyMeasurement keeps the admissions that followed beginMeasurement. Space that
+// it frees goes to the oldest reservations, which new ones would otherwise starve.
 func (l *ledger) applyMeasurement(measured usage, included admissions) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.usage = measured
 	l.localBytes -= included.localBytes
 	l.reservedBytes -= included.reservedBytes
+	for _, write := range l.queue {
+		l.decideReservationLocked(write)
+	}
 }

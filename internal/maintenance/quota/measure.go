@@ -16,8 +16,9 @@ const (
 	intervalPerQuota = 20 * time.Millisecond
 	// restFactor limits the time that waiting writes can make the disks count to a fifth.
 	restFactor = 4
-	// settleDelay lets an acknowledged write or deletion reach the disks outside its quorum, of which one may be measured.
-	settleDelay = 100 * time.Millisecond
+	// settleDelay lets a granted reservation reach its gateway, and an acknowledged write or
+	// deletion the disks outside its quorum, of which one may be measured.
+	settleDelay = 50 * time.Millisecond
 	// refreshTimeout bounds the wait for a measurement.
 	refreshTimeout = 1500 * time.Millisecond
 )
@@ -67,6 +68,7 @@ func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, must
 	}
 	var uploadingBytes map[string]int64
 	if mustBeExact {
+		clock.Sleep(ctx, settleDelay)
 		uploadingBytes = e.sumActiveBytes(ctx)
 		clock.Sleep(ctx, settleDelay)
 	}
@@ -81,10 +83,15 @@ func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, must
 
 // Refresh waits up to refreshTimeout for an exact measurement that starts after the call.
 func (e *Enforcer) Refresh(ctx context.Context) {
-	number := e.startedCount.Load() + 1
+	number := e.requestExactMeasurement()
+	e.waitForMeasurement(ctx, number)
+}
+
+func (e *Enforcer) requestExactMeasurement() (number uint64) {
+	number = e.startedCount.Load() + 1
 	e.awaitedNumber.Store(number)
 	e.wakeup.Send()
-	e.waitForMeasurement(ctx, number)
+	return number
 }
 
 // WaitUntilLoaded waits up to refreshTimeout for the first measurement.

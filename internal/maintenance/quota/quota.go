@@ -124,21 +124,27 @@ func (e *Enforcer) requestReservation(ctx context.Context, bucket string, size i
 func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) decision {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	if limited := e.current.Load().ledgers[bucket]; limited != nil && !limited.isCoordinating() {
+	limited := e.current.Load().ledgers[bucket]
+	if limited == nil {
+		return decision{outcome: reserved}
+	}
+	firstLaterNumber := e.startedCount.Load() + 1
+	if !limited.isCoordinating() {
 		e.Refresh(ctx) // Another server may have been the coordinator until now.
 	}
-	for hasMeasured := false; ; hasMeasured = true {
-		limited := e.current.Load().ledgers[bucket]
-		if limited == nil {
-			return decision{outcome: reserved}
+	write := limited.addReservation(size)
+	defer limited.removeReservation(write)
+	for {
+		current := e.current.Load()
+		if current.ledgers[bucket] != limited {
+			return decision{outcome: reserved} // The quota was removed.
 		}
-		result := limited.reserveBytes(size)
-		if result.outcome == reserved || result.outcome == blockedByStoredBytes && hasMeasured {
+		result := limited.decideReservation(write)
+		isFull := result.outcome == blockedByStoredBytes && current.number >= firstLaterNumber
+		if result.outcome == reserved || isFull || ctx.Err() != nil {
 			return result
 		}
-		e.Refresh(ctx)
-		if ctx.Err() != nil {
-			return result
-		}
+		e.requestExactMeasurement()
+		e.waitForMeasurement(ctx, current.number+1)
 	}
 }
