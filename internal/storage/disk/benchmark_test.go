@@ -21,6 +21,7 @@ import (
 
 var (
 	benchmarkRecordCount = flag.Int("disk.records", 500_000, "number of records of BenchmarkLargeDisk")
+	benchmarkHeaderSize  = flag.Int("disk.header-size", 80, "bytes of metadata in each record of BenchmarkLargeDisk")
 	benchmarkStoreCount  = flag.Int("disk.stores", 48, "number of stores of BenchmarkIdle")
 )
 
@@ -93,7 +94,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 }
 
 func loadRecords(f *testdisk.Fixture, b *testing.B, firstIndex, count, shardSize int) {
-	shard, record := testbytes.Generate(0, shardSize), disk.Record{Version: disk.Version{Token: 1 << 40}, Flags: disk.Marked, Header: testbytes.Generate(1, 80)}
+	shard, record := testbytes.Generate(0, shardSize), disk.Record{Version: disk.Version{Token: 1 << 40}, Flags: disk.Marked, Header: testbytes.Generate(1, *benchmarkHeaderSize)}
 	for index := range count {
 		retryWhileBusy(b, func() error {
 			_, err := f.Put(testdisk.FormatScatteredKey(firstIndex+index), record, shard, nil)

@@ -54,7 +54,7 @@ var mutations = []mutation{
 	{
 		name: "sector-padding", directory: "storage/log", function: "NewPaddingEntry",
 		original: "pagecache.RoundUp(shardOffset)", replacement: "shardOffset",
-		test: "internal/storage/disk:TestDestroyedSectorOfAnInterruptedWriteLosesNothingAcknowledged",
+		test: "storage/disk:TestDestroyedSectorOfAnInterruptedWriteLosesNothingAcknowledged",
 	},
 	{
 		name: "extent-checksum", directory: "extent", function: "computeChecksum",
