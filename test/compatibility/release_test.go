@@ -2,6 +2,7 @@ package compatibility_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,10 +11,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/test/cluster"
 )
 
-var version1Binary = flag.String("version1-binary", "", "test the upgrade from the binary of commit 586ee3e at `PATH`")
+var (
+	version1Binary = flag.String("version1-binary", "", "test the upgrade from the binary of commit 586ee3e at `PATH`")
+	version2Binary = flag.String("version2-binary", "", "test the upgrade from the binary of commit 0e13b4f at `PATH`")
+)
+
+func TestRollbackToTheVersion2Release(t *testing.T) {
+	if *version2Binary == "" {
+		t.Skip("set -version2-binary to run it")
+	}
+	testRollingUpgradeAndRollback(t, *version2Binary, format.Version2)
+}
 
 // Unlike TestRollingUpgradeAndRollback, whose older binary shares this tree's decoders, this test
 // detects a new encoding that is written before finalizing.
@@ -61,7 +73,7 @@ func TestRollbackToTheVersion1Release(t *testing.T) {
 	c.Binary = *version1Binary
 	c.Start(0)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		assert.Contains(collector, readLog(t, c, 0), "unsupported disk format version=2")
+		assert.Contains(collector, readLog(t, c, 0), fmt.Sprint("unsupported disk format version=", format.Newest))
 		assert.Contains(collector, readLog(t, c, 1), "which cannot negotiate")
 	}, time.Minute, 100*time.Millisecond)
 	c.Stop(0)

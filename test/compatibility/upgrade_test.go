@@ -37,13 +37,12 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	for initial := format.Oldest; initial < format.Newest; initial++ {
 		t.Run(fmt.Sprint("from format version ", initial), func(t *testing.T) {
 			t.Parallel()
-			testRollingUpgradeAndRollback(t, initial)
+			testRollingUpgradeAndRollback(t, buildOlderBinary(t, initial), initial)
 		})
 	}
 }
 
-func testRollingUpgradeAndRollback(t *testing.T, initial format.Version) {
-	older := buildOlderBinary(t, initial)
+func testRollingUpgradeAndRollback(t *testing.T, older string, initial format.Version) {
 	newer := cluster.FindBinary(t)
 	c := cluster.New(t, cluster.Options{Binary: older, DisksPerServer: 2})
 	l := startLoad(t, c, createKey(t, c, "read-write"), "")
