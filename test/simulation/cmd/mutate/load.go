@@ -1,0 +1,24 @@
+package main
+
+// loadMutations remove the mechanisms that hold the latency under load. They cause no wrong answer, so test/load detects them.
+var loadMutations = []mutation{
+	{
+		name: "load-fairness", directory: "base/fair", function: "Peek",
+		original:    "state.virtualTime <= next.virtualTime",
+		replacement: "q.getOldestEntry(state).ArrivalTime.Before(q.getOldestEntry(next).ArrivalTime)",
+		test:        "../test/load:TestBurstOfAnotherAccessKeyLeavesThePipelineFast",
+	},
+	{
+		name: "load-cancellation", directory: "kv/forward", function: "Send",
+		original: "defer call.handle.Cancel()", replacement: "",
+		test: "../test/load:TestAbandonedReadsDoNotDelayTheRecovery",
+	},
+	{
+		name: "load-index-preload", directory: "storage/index", function: "LoadTables",
+		replacement: "return 0", test: "../test/load:TestRollingRebootLeavesThePipelineFast",
+	},
+	{
+		name: "load-outage-slots", directory: "base/fair", function: "ReleasePermit",
+		replacement: "return", test: "../test/load:TestLostGroupDoesNotDelayOtherGroups",
+	},
+}
