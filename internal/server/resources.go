@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"os"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
@@ -18,6 +20,14 @@ const (
 	objectCacheDivisor = 16
 	indexCacheDivisor  = 32
 	minDefaultCache    = 32 << 20
+	// The default buffer limits are these fractions of it. Half of each serves uploads, and half downloads.
+	requestBufferDivisor = 16
+	streamBufferDivisor  = 8
+	minDefaultBuffers    = 16 << 20
+	maxDefaultBuffers    = 2 << 30
+	// memoryPerConnection lets stalled uploads, each with a small body and its connection's buffers, take a third of it.
+	memoryPerConnection   = 512 << 10
+	minDefaultConnections = 1024
 	// A server needs 1/workingMemoryDivisor of its memory for buffers, garbage, recent log entries and the kernel.
 	workingMemoryDivisor = 4
 	minIndexMemory       = 32 << 20
@@ -40,7 +50,9 @@ type hostResources struct {
 	systemMemoryBytes uint64
 	// cgroupMemoryBytes is 0 without a limit.
 	cgroupMemoryBytes uint64
-	descriptorLimit   uint64
+	// heapLimitBytes is GOMEMLIMIT, or 0 without one.
+	heapLimitBytes  uint64
+	descriptorLimit uint64
 }
 
 func readHostResources() (hostResources, error) {
@@ -53,13 +65,17 @@ func readHostResources() (hostResources, error) {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
 		return hostResources{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	return hostResources{systemMemoryBytes: systemBytes, cgroupMemoryBytes: cgroupBytes, descriptorLimit: descriptors.Cur}, nil
+	resources := hostResources{systemMemoryBytes: systemBytes, cgroupMemoryBytes: cgroupBytes, descriptorLimit: descriptors.Cur}
+	if os.Getenv("GOMEMLIMIT") != "" {
+		resources.heapLimitBytes = uint64(debug.SetMemoryLimit(-1))
+	}
+	return resources, nil
 }
 
-// applyDefaults sets the cache sizes that the configuration omits, and the descriptors and index memory of each disk.
+// applyDefaults sets the memory limits that the configuration omits, and the descriptors and index memory of each disk.
 func (r hostResources) applyDefaults(options *NodeOptions) {
 	cluster := *options.Config
-	cluster.Memory = r.completeCacheSizes(cluster.Memory, cluster.CountColocatedServers(options.Self))
+	cluster.Memory = r.completeMemoryLimits(cluster.Memory, cluster.CountColocatedServers(options.Self))
 	options.Config = &cluster
 
 	diskCount := len(cluster.Servers[options.Self].Disks)
@@ -77,7 +93,8 @@ func (r hostResources) computeIndexMemory(caches config.Memory, colocatedCount i
 // computeServerMemory assumes that colocated servers also share their cgroup, as those of "skerry dev" do.
 func (r hostResources) computeServerMemory(colocatedCount int) config.ByteSize {
 	hostBytes := min(r.systemMemoryBytes, cmp.Or(r.cgroupMemoryBytes, r.systemMemoryBytes))
-	return config.ByteSize(hostBytes / uint64(colocatedCount))
+	serverBytes := hostBytes / uint64(colocatedCount)
+	return config.ByteSize(min(serverBytes, cmp.Or(r.heapLimitBytes, serverBytes)))
 }
 
 // computeMaxOpenFiles returns the number of descriptors that one disk keeps open for reads.
@@ -98,9 +115,15 @@ func (r hostResources) countClientDescriptors(diskCount, peerCount int) (int, er
 	return limit - reservedCount, nil
 }
 
-func (r hostResources) completeCacheSizes(configured config.Memory, colocatedCount int) config.Memory {
+func (r hostResources) completeMemoryLimits(configured config.Memory, colocatedCount int) config.Memory {
 	serverBytes := r.computeServerMemory(colocatedCount)
 	configured.ObjectCache = cmp.Or(configured.ObjectCache, max(serverBytes/objectCacheDivisor, minDefaultCache))
 	configured.IndexCache = cmp.Or(configured.IndexCache, max(serverBytes/indexCacheDivisor, minDefaultCache))
+	configured.RequestBuffers = cmp.Or(configured.RequestBuffers, boundDefaultBuffers(serverBytes/requestBufferDivisor))
+	configured.StreamBuffers = cmp.Or(configured.StreamBuffers, boundDefaultBuffers(serverBytes/streamBufferDivisor))
 	return configured
+}
+
+func boundDefaultBuffers(size config.ByteSize) config.ByteSize {
+	return min(max(size, minDefaultBuffers), maxDefaultBuffers)
 }

@@ -9,14 +9,18 @@ import (
 	"skerry/internal/config"
 )
 
-func TestDefaultCachesFollowMemory(t *testing.T) {
+func TestDefaultLimitsFollowMemory(t *testing.T) {
 	host := hostResources{systemMemoryBytes: 128 << 30}
-	assert.Equal(t, config.Memory{ObjectCache: 8 << 30, IndexCache: 4 << 30}, host.completeCacheSizes(config.Memory{}, 1))
-	assert.Equal(t, config.Memory{ObjectCache: 512 << 20, IndexCache: 256 << 20}, host.completeCacheSizes(config.Memory{}, 16))
+	assert.Equal(t, config.Memory{ObjectCache: 8 << 30, IndexCache: 4 << 30, RequestBuffers: 2 << 30, StreamBuffers: 2 << 30},
+		host.completeMemoryLimits(config.Memory{}, 1))
+	assert.Equal(t, config.Memory{ObjectCache: 512 << 20, IndexCache: 256 << 20, RequestBuffers: 512 << 20, StreamBuffers: 1 << 30},
+		host.completeMemoryLimits(config.Memory{}, 16))
 
 	host.cgroupMemoryBytes = 2 << 30
-	assert.Equal(t, config.Memory{ObjectCache: 8 << 20, IndexCache: 64 << 20}, host.completeCacheSizes(config.Memory{ObjectCache: 8 << 20}, 1))
-	assert.Equal(t, config.Memory{ObjectCache: 32 << 20, IndexCache: 32 << 20}, host.completeCacheSizes(config.Memory{}, 8))
+	assert.Equal(t, config.Memory{ObjectCache: 8 << 20, IndexCache: 64 << 20, RequestBuffers: 128 << 20, StreamBuffers: 256 << 20},
+		host.completeMemoryLimits(config.Memory{ObjectCache: 8 << 20}, 1))
+	assert.Equal(t, config.Memory{ObjectCache: 32 << 20, IndexCache: 32 << 20, RequestBuffers: 16 << 20, StreamBuffers: 32 << 20},
+		host.completeMemoryLimits(config.Memory{}, 8))
 }
 
 func TestClientsGetOnlyTheDescriptorsThatDisksAndPeersLeave(t *testing.T) {

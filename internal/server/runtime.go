@@ -22,20 +22,30 @@ const (
 	// minHeapGrowthBytes is the allocation between two collections of a small
 	// heap. Go's default, the size of the live heap, would mean many cycles a second.
 	minHeapGrowthBytes = 256 << 20
-	defaultGCPercent   = 100
+	// With little memory, that allocation is 1/heapGrowthDivisor of it instead.
+	heapGrowthDivisor = 8
+	// The Go runtime aims to stay below this fraction of a cgroup's limit. The rest is for the kernel and for bodies outside the heap.
+	cgroupHeapRatio = 0.75
+
+	defaultGCPercent = 100
 	// maxGCPercent bounds the overshoot when the live heap grows between two adjustments.
 	maxGCPercent     = 1600
 	gcAdjustInterval = time.Second
 )
 
 // TuneRuntime adapts the Go runtime until ctx ends, for a process that is one
-// of colocatedCount servers on its host. GOMAXPROCS and GOGC take precedence.
+// of colocatedCount servers on its host. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
 func TuneRuntime(ctx context.Context, colocatedCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(computeProcessorCount(runtime.GOMAXPROCS(0), colocatedCount))
 	}
+	resources, _ := readHostResources() // Run reports the error.
+	if resources.heapLimitBytes == 0 && resources.cgroupMemoryBytes > 0 {
+		debug.SetMemoryLimit(int64(cgroupHeapRatio * float64(resources.cgroupMemoryBytes)))
+	}
 	if os.Getenv("GOGC") == "" {
-		go adjustGCPercent(ctx)
+		growthBytes := min(minHeapGrowthBytes, resources.computeServerMemory(colocatedCount)/heapGrowthDivisor)
+		go adjustGCPercent(ctx, uint64(growthBytes))
 	}
 	go hugepage.Run(ctx)
 }
@@ -47,11 +57,11 @@ func computeProcessorCount(hostCount, colocatedCount int) int {
 	return max(minProcessorCount, (oversubscriptionFactor*hostCount+colocatedCount-1)/colocatedCount)
 }
 
-func adjustGCPercent(ctx context.Context) {
+func adjustGCPercent(ctx context.Context, growthBytes uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := defaultGCPercent; clock.Sleep(ctx, gcAdjustInterval); {
 		metrics.Read(samples)
-		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != current {
+		if percent := computeGCPercent(samples[0].Value.Uint64(), growthBytes); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
@@ -59,6 +69,6 @@ func adjustGCPercent(ctx context.Context) {
 }
 
 // computeGCPercent moves in steps of 100, because each change briefly stops all goroutines.
-func computeGCPercent(liveBytes uint64) int {
-	return int(min(max(defaultGCPercent*(minHeapGrowthBytes/max(liveBytes, 1)), defaultGCPercent), maxGCPercent))
+func computeGCPercent(liveBytes, growthBytes uint64) int {
+	return int(min(max(defaultGCPercent*(growthBytes/max(liveBytes, 1)), defaultGCPercent), maxGCPercent))
 }

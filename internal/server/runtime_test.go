@@ -16,6 +16,6 @@ func TestProcessorsAreDividedAmongColocatedServers(t *testing.T) {
 
 func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 1600, 64 << 20: 400, 256 << 20: 100, 8 << 30: 100} {
-		assert.Equal(t, expected, computeGCPercent(liveBytes), "liveBytes=%d", liveBytes)
+		assert.Equal(t, expected, computeGCPercent(liveBytes, minHeapGrowthBytes), "liveBytes=%d", liveBytes)
 	}
 }

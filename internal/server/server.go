@@ -113,7 +113,9 @@ func chooseConnectionLimit(resources hostResources, options Options) (int, error
 	if configuredCount > availableCount {
 		options.Logger.Warn("the limit of open files is too low for s3.max_connections", "configured", configuredCount, "effective", availableCount)
 	}
-	return min(cmp.Or(configuredCount, httpserver.DefaultMaxConnections), availableCount), nil
+	serverBytes := resources.computeServerMemory(options.Config.CountColocatedServers(options.Self))
+	defaultCount := min(max(int(serverBytes/memoryPerConnection), minDefaultConnections), httpserver.DefaultMaxConnections)
+	return min(cmp.Or(configuredCount, defaultCount), availableCount), nil
 }
 
 func newHTTPServer(node *Node, options Options, maxConnections int) (*httpserver.Server, error) {
