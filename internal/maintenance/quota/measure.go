@@ -16,9 +16,9 @@ const (
 	intervalPerQuota = 20 * time.Millisecond
 	// restFactor limits the time that waiting writes can make the disks count to a fifth.
 	restFactor = 4
-	// settleDelay lets a granted reservation reach its gateway, and an acknowledged write or
+	// propagationDelay lets a granted reservation reach its gateway, and an acknowledged write or
 	// deletion the disks outside its quorum, of which one may be measured.
-	settleDelay = 50 * time.Millisecond
+	propagationDelay = 50 * time.Millisecond
 	// refreshTimeout bounds the wait for a measurement.
 	refreshTimeout = 1500 * time.Millisecond
 )
@@ -68,9 +68,9 @@ func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, must
 	}
 	var uploadingBytes map[string]int64
 	if mustBeExact {
-		clock.Sleep(ctx, settleDelay)
+		clock.Sleep(ctx, propagationDelay)
 		uploadingBytes = e.sumActiveBytes(ctx)
-		clock.Sleep(ctx, settleDelay)
+		clock.Sleep(ctx, propagationDelay)
 	}
 	started := time.Now()
 	stored, err := e.options.MeasureUsage(ctx, slices.Sorted(maps.Keys(limits)), mustBeExact)
