@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/api/s3api"
+	"skerry/internal/api/apierror"
 	"skerry/internal/base/clock"
 	"skerry/internal/extent"
 	"skerry/internal/format"
@@ -217,7 +217,7 @@ func classifyError(err error) outcome {
 		return noSuchKey
 	case errors.Is(err, s3error.ErrNoSuchBucket):
 		return noSuchBucket
-	case s3api.FindErrorStatus(err) < http.StatusInternalServerError, isInsufficientStorage(err):
+	case apierror.ClassifyError(err).Status < http.StatusInternalServerError, isInsufficientStorage(err):
 		return notApplied
 	case errors.Is(err, errNoServer), errors.Is(err, record.ErrOverloaded), errors.Is(err, record.ErrTooLate), errors.Is(err, extent.ErrNotDurable):
 		return notApplied
@@ -227,7 +227,7 @@ func classifyError(err error) outcome {
 }
 
 func isInsufficientStorage(err error) bool {
-	return s3api.FindErrorStatus(err) == http.StatusInsufficientStorage
+	return apierror.ClassifyError(err).Status == http.StatusInsufficientStorage
 }
 
 // recordOperation adds an operation that has just ended with err to the history.

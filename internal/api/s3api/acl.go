@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/object/s3error"
 )
 
@@ -49,7 +50,7 @@ func (r *request) putACL() error {
 			return err
 		}
 		if grants := document.Grants; len(grants) != 1 || grants[0].Grantee.ID != ownerName || grants[0].Permission != fullControl {
-			return newUnsupportedError("an ACL other than the owner's %s", fullControl)
+			return apierror.NewUnsupported("an ACL other than the owner's %s", fullControl)
 		}
 	} else if err := r.checkEmptyBody(); err != nil {
 		return err

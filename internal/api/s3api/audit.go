@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"skerry/internal/api/audit"
+	"skerry/internal/api/s3header"
 )
 
 // auditDetails are the facts about a request that only the audit log needs.
@@ -59,7 +60,7 @@ func describeCopySource(header string) string {
 	if header == "" {
 		return ""
 	}
-	source, err := parseCopySource(header)
+	source, err := s3header.ParseCopySource(header)
 	if err != nil {
 		return header
 	}

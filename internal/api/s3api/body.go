@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"skerry/internal/api/admission"
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/stall"
@@ -61,7 +62,7 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	case err == nil || errors.Is(err, io.EOF):
 		b.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		b.err = newError(http.StatusBadRequest, "RequestTimeout", "the client sent less than %d bytes in %v", uploadProgressBytes, httpserver.UploadTimeout)
+		b.err = apierror.New(http.StatusBadRequest, "RequestTimeout", "the client sent less than %d bytes in %v", uploadProgressBytes, httpserver.UploadTimeout)
 	default:
 		b.err = fmt.Errorf("%w: reading failed after %d bytes: %v", s3error.ErrIncompleteBody, b.receivedBytes, err)
 	}

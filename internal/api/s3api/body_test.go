@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -25,7 +26,7 @@ func TestUploadMustSustainMinimumRate(t *testing.T) {
 			}()
 			_, err := io.Copy(io.Discard, &bodyReader{source: server, connection: &httpserver.Connection{Conn: server}})
 			if expectTimeout {
-				assert.Equal(t, "RequestTimeout", classifyError(err).code)
+				assert.Equal(t, "RequestTimeout", apierror.ClassifyError(err).Code)
 			} else {
 				assert.NoError(t, err)
 			}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object/access"
 	"skerry/internal/object/bucket"
@@ -27,9 +29,9 @@ type listBucketsResult struct {
 }
 
 type createBucketDocument struct {
-	XMLName            xml.Name      `xml:"CreateBucketConfiguration"`
-	LocationConstraint string        // every region names this cluster
-	Unsupported        []textElement `xml:",any"`
+	XMLName            xml.Name            `xml:"CreateBucketConfiguration"`
+	LocationConstraint string              // every region names this cluster
+	Unsupported        []s3xml.TextElement `xml:",any"`
 }
 
 func (r *request) listBuckets() error {
@@ -66,7 +68,7 @@ func (r *request) listReadableBuckets(prefix, after string, minCount int) (entri
 		for _, bucket := range buckets {
 			after = bucket.Name
 			if r.accessKey.Allows(access.ReadOnly, bucket.Name) {
-				entries = append(entries, bucketEntry{bucket.Name, formatXMLTime(bucket.Created), r.options.Region})
+				entries = append(entries, bucketEntry{bucket.Name, s3xml.FormatTime(bucket.Created), r.options.Region})
 			}
 		}
 	}
@@ -85,7 +87,7 @@ func (r *request) createBucket() error {
 		}
 	}
 	if len(document.Unsupported) > 0 {
-		return newUnsupportedError("the bucket configuration element %s", document.Unsupported[0].XMLName.Local)
+		return apierror.NewUnsupported("the bucket configuration element %s", document.Unsupported[0].XMLName.Local)
 	}
 	r.setHeader("Location", "/"+r.bucket)
 	return r.writeEmpty(http.StatusOK, r.buckets.CreateBucket(r.ctx, r.bucket))

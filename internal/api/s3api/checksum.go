@@ -7,74 +7,28 @@ import (
 	"net/http"
 	"strings"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
 
-const (
-	checksumHeaderPrefix    = "X-Amz-Checksum-"
-	checksumAlgorithmHeader = checksumHeaderPrefix + "Algorithm"
-	checksumTypeHeader      = checksumHeaderPrefix + "Type"
-	checksumModeHeader      = checksumHeaderPrefix + "Mode"
-	sdkAlgorithmHeader      = "X-Amz-Sdk-Checksum-Algorithm"
-	checksumElementPrefix   = "Checksum"
-)
-
-func parseAlgorithm(name string) (codec.ChecksumAlgorithm, error) {
-	algorithm, err := codec.ParseChecksumAlgorithm(name)
-	if err != nil {
-		return algorithm, newUnsupportedError("checksum algorithm %q", name)
-	}
-	return algorithm, nil
-}
-
-// listChecksumHeaders returns the canonical header name of each algorithm's value.
-func listChecksumHeaders() (names []string) {
-	for algorithm := codec.ChecksumNone + 1; algorithm <= codec.LastChecksumAlgorithm; algorithm++ {
-		names = append(names, http.CanonicalHeaderKey(checksumHeaderPrefix+algorithm.String()))
-	}
-	return names
-}
+const checksumElementPrefix = "Checksum"
 
 // parseDeclaredAlgorithm reads the two headers that can name the checksum algorithm.
 func (r *request) parseDeclaredAlgorithm() (codec.ChecksumAlgorithm, error) {
-	name := r.header.Get(checksumAlgorithmHeader)
-	sdkName := r.header.Get(sdkAlgorithmHeader)
+	name := r.header.Get(s3header.ChecksumAlgorithmHeader)
+	sdkName := r.header.Get(s3header.SDKAlgorithmHeader)
 	if name != "" && sdkName != "" && !strings.EqualFold(name, sdkName) {
 		return codec.ChecksumNone, fmt.Errorf("%w: declared both checksum algorithms %q and %q", s3error.ErrInvalidRequest, name, sdkName)
 	}
-	return parseAlgorithm(cmp.Or(name, sdkName))
-}
-
-// assignChecksum parses text into target, which must not hold a checksum yet.
-func assignChecksum(target *codec.Checksum, algorithmName, text string) error {
-	if target.Algorithm != codec.ChecksumNone || algorithmName == "" {
-		return fmt.Errorf("%w: expected a single checksum with an algorithm name", s3error.ErrInvalidRequest)
-	}
-	algorithm, err := parseAlgorithm(algorithmName)
-	if err == nil {
-		*target, err = codec.ParseChecksum(algorithm, text)
-	}
-	return err
-}
-
-// parseChecksumHeader returns the zero Checksum if header has none.
-func parseChecksumHeader(header http.Header) (checksum codec.Checksum, err error) {
-	for name, values := range header {
-		algorithmName, found := strings.CutPrefix(name, checksumHeaderPrefix)
-		if !found || name == checksumAlgorithmHeader || name == checksumTypeHeader || name == checksumModeHeader {
-			continue
-		}
-		if err := assignChecksum(&checksum, algorithmName, values[0]); err != nil {
-			return checksum, err
-		}
-	}
-	return checksum, nil
+	return s3header.ParseAlgorithm(cmp.Or(name, sdkName))
 }
 
 func (r *request) parseChecksumType() (codec.ChecksumType, error) {
-	switch checksumType := codec.ChecksumType(strings.ToUpper(r.header.Get(checksumTypeHeader))); checksumType {
+	switch checksumType := codec.ChecksumType(strings.ToUpper(r.header.Get(s3header.ChecksumTypeHeader))); checksumType {
 	case "", codec.ChecksumComposite, codec.ChecksumFullObject:
 		return checksumType, nil
 	default:
@@ -88,7 +42,7 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 	if err != nil {
 		return err
 	}
-	expected, err := parseChecksumHeader(r.header)
+	expected, err := s3header.ParseChecksumHeader(r.header)
 	if err != nil {
 		return err
 	}
@@ -102,10 +56,10 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 	case trailer == nil || expected.Algorithm != codec.ChecksumNone:
 		return fmt.Errorf("%w: x-amz-trailer requires a payload encoding with a trailer and no checksum header", s3error.ErrInvalidRequest)
 	case !checksumInputs.headers[trailerName]:
-		return newUnsupportedError("x-amz-trailer %q", trailerName)
+		return apierror.NewUnsupported("x-amz-trailer %q", trailerName)
 	default:
-		algorithmName := strings.TrimPrefix(trailerName, checksumHeaderPrefix)
-		if body.Algorithm, err = parseAlgorithm(algorithmName); err != nil {
+		algorithmName := strings.TrimPrefix(trailerName, s3header.ChecksumHeaderPrefix)
+		if body.Algorithm, err = s3header.ParseAlgorithm(algorithmName); err != nil {
 			return err
 		}
 		body.GetExpectedChecksum = func() ([]byte, error) { return parseTrailerChecksum(trailer, trailerName) }
@@ -118,33 +72,33 @@ func (r *request) attachChecksum(body *object.Body, trailer http.Header) error {
 
 func parseTrailerChecksum(trailer http.Header, name string) ([]byte, error) {
 	if trailer[name] == nil {
-		return nil, newError(http.StatusBadRequest, "MalformedTrailerError", "the declared trailer %q is missing", name)
+		return nil, apierror.New(http.StatusBadRequest, "MalformedTrailerError", "the declared trailer %q is missing", name)
 	}
-	checksum, err := parseChecksumHeader(trailer)
+	checksum, err := s3header.ParseChecksumHeader(trailer)
 	return checksum.Value, err
 }
 
 func (r *request) setChecksumHeaders(checksum codec.Checksum, checksumType codec.ChecksumType) {
 	if checksum.Algorithm != codec.ChecksumNone {
-		r.setHeader(strings.ToLower(checksumHeaderPrefix+checksum.Algorithm.String()), checksum.String())
-		r.setHeader(checksumTypeHeader, string(checksumType))
+		r.setHeader(strings.ToLower(s3header.ChecksumHeaderPrefix+checksum.Algorithm.String()), checksum.String())
+		r.setHeader(s3header.ChecksumTypeHeader, string(checksumType))
 	}
 }
 
 // newChecksumElement returns an element such as ChecksumCRC32, or nil for the zero Checksum.
-func newChecksumElement(checksum codec.Checksum) *textElement {
+func newChecksumElement(checksum codec.Checksum) *s3xml.TextElement {
 	if checksum.Algorithm == codec.ChecksumNone {
 		return nil
 	}
-	return &textElement{xml.Name{Local: checksumElementPrefix + checksum.Algorithm.String()}, checksum.String()}
+	return &s3xml.TextElement{XMLName: xml.Name{Local: checksumElementPrefix + checksum.Algorithm.String()}, Text: checksum.String()}
 }
 
 // parseChecksumElements ignores the elements that are not checksums.
-func parseChecksumElements(elements []textElement) (checksum codec.Checksum, err error) {
+func parseChecksumElements(elements []s3xml.TextElement) (checksum codec.Checksum, err error) {
 	for _, element := range elements {
 		algorithmName, found := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix)
 		if found && element.Text != "" && err == nil {
-			err = assignChecksum(&checksum, algorithmName, element.Text)
+			err = s3header.AssignChecksum(&checksum, algorithmName, element.Text)
 		}
 	}
 	return checksum, err

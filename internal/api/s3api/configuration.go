@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/cors"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/lifecycle"
@@ -53,7 +55,7 @@ func (c bucketConfiguration[Document]) parseStored(data []byte) (*Document, erro
 // writeDocument answers with the stored data, which is nil if the bucket has no document.
 func (c bucketConfiguration[Document]) writeDocument(r *request, data []byte) error {
 	if data == nil {
-		return newError(http.StatusNotFound, c.absentCode, "the bucket has no %s", c.rootName)
+		return apierror.New(http.StatusNotFound, c.absentCode, "the bucket has no %s", c.rootName)
 	}
 	document, err := c.parseStored(data)
 	if err != nil {
@@ -73,8 +75,8 @@ func (r *request) readBoundedXML(maxBytes int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// decodeXML applies the limits that bound the memory of a parser.
-	return data, decodeXML(data, new(struct{}))
+	// s3xml.DecodeDocument applies the limits that bound the memory of a parser.
+	return data, s3xml.DecodeDocument(data, new(struct{}))
 }
 
 // readRequest returns the valid document in the body of r.

@@ -3,10 +3,10 @@ package s3api
 import (
 	"cmp"
 	"fmt"
-	"net/url"
-	"strings"
 
 	"skerry/internal/api/admission"
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
@@ -22,8 +22,8 @@ const (
 
 type copyResult struct {
 	LastModified string
-	ETag         xmlETag
-	Checksum     *textElement
+	ETag         s3xml.ETag
+	Checksum     *s3xml.TextElement
 	ChecksumType codec.ChecksumType `xml:",omitempty"`
 }
 
@@ -51,7 +51,7 @@ func (r *request) copyObject() error {
 		return err
 	}
 	r.setExpirationHeader(&info)
-	return writeXML(r, "CopyObjectResult", copyResult{formatXMLTime(info.ModTime), newXMLETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type()})
+	return writeXML(r, "CopyObjectResult", copyResult{s3xml.FormatTime(info.ModTime), s3xml.NewETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type()})
 }
 
 func (r *request) copyPart() error {
@@ -60,7 +60,7 @@ func (r *request) copyPart() error {
 		return err
 	}
 	rangeText := r.header.Get(copySourceHeader + "-Range")
-	sourceRange := parseRange(rangeText)
+	sourceRange := s3header.ParseRange(rangeText)
 	if rangeText != "" && (sourceRange == nil || sourceRange.First < 0 || sourceRange.Last < 0) {
 		return fmt.Errorf("%w: x-amz-copy-source-range %q is not bytes=FIRST-LAST", s3error.ErrInvalidArgument, rangeText)
 	}
@@ -74,16 +74,16 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
-	return writeXML(r, "CopyPartResult", copyResult{formatXMLTime(part.ModTime), newXMLETag(part.ETag), newChecksumElement(part.Checksum), ""})
+	return writeXML(r, "CopyPartResult", copyResult{s3xml.FormatTime(part.ModTime), s3xml.NewETag(part.ETag), newChecksumElement(part.Checksum), ""})
 }
 
 // admitCopy parses and authorizes the source, and moves the request to the upload gate.
 func (r *request) admitCopy() (object.CopySource, error) {
-	source, err := parseCopySource(r.header.Get(copySourceHeader))
+	source, err := s3header.ParseCopySource(r.header.Get(copySourceHeader))
 	if err != nil {
 		return source, err
 	}
-	source.Condition = parseReadCondition(r.header, copySourceHeader+"-")
+	source.Condition = s3header.ParseReadCondition(r.header, copySourceHeader+"-")
 	if err := r.checkAction(policy.GetObject, source.Bucket, source.Key); err != nil {
 		return source, err
 	}
@@ -91,20 +91,6 @@ func (r *request) admitCopy() (object.CopySource, error) {
 		return source, err
 	}
 	return source, r.reserveBuffers(admission.Uploads, admission.TransferReservationBytes)
-}
-
-// parseCopySource decodes "+" as a space, as S3 does and s5cmd requires.
-func parseCopySource(text string) (source object.CopySource, err error) {
-	escapedPath, versionID, hasVersion := strings.Cut(text, "?versionId=")
-	path, err := url.QueryUnescape(escapedPath)
-	source.Bucket, source.Key = splitPath(path, "")
-	if err != nil || source.Bucket == "" || source.Key == "" {
-		return source, fmt.Errorf("%w: x-amz-copy-source %q is not a URL-encoded BUCKET/KEY", s3error.ErrInvalidArgument, text)
-	}
-	if hasVersion {
-		return source, checkVersionID(versionID)
-	}
-	return source, nil
 }
 
 func (r *request) parseDirective(name string) (replace bool, err error) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/cors"
 	"skerry/internal/object/s3error"
 )
@@ -46,13 +47,13 @@ func (r *request) servePreflight() error {
 		HeaderNames: strings.Join(r.header["Access-Control-Request-Headers"], ","),
 	}
 	if announced.Origin == "" || announced.Method == "" {
-		return newError(http.StatusBadRequest, "BadRequest", "OPTIONS requires the headers Origin and Access-Control-Request-Method")
+		return apierror.New(http.StatusBadRequest, "BadRequest", "OPTIONS requires the headers Origin and Access-Control-Request-Method")
 	}
 	if err := r.applyCORSRules(announced); err != nil {
 		return err
 	}
 	if r.corsHeaders == nil {
-		return newError(http.StatusForbidden, "AccessForbidden", "no CORS rule of the bucket allows this origin, method and headers")
+		return apierror.New(http.StatusForbidden, "AccessForbidden", "no CORS rule of the bucket allows this origin, method and headers")
 	}
 	return r.writeEmpty(http.StatusOK, nil)
 }

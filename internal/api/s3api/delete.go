@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/audit"
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
@@ -17,16 +20,16 @@ import (
 type deleteDocument struct {
 	XMLName     xml.Name `xml:"Delete"`
 	Quiet       bool
-	Objects     []deleteTarget `xml:"Object"`
-	Unsupported *textElement   `xml:",any"`
+	Objects     []deleteTarget     `xml:"Object"`
+	Unsupported *s3xml.TextElement `xml:",any"`
 }
 
 // deleteTarget has pointers because an empty condition differs from an absent one.
 type deleteTarget struct {
 	Key         string
 	ETag        *string
-	VersionID   *string      `xml:"VersionId"`
-	Unsupported *textElement `xml:",any"`
+	VersionID   *string            `xml:"VersionId"`
+	Unsupported *s3xml.TextElement `xml:",any"`
 }
 
 type deleteOutcome struct {
@@ -42,7 +45,7 @@ type deleteResult struct {
 }
 
 func (r *request) deleteObject() error {
-	condition, err := parseWriteCondition(r.header)
+	condition, err := s3header.ParseWriteCondition(r.header)
 	if err != nil {
 		return err
 	}
@@ -55,18 +58,18 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 	if count := len(document.Objects); count == 0 || count > codec.MaxPageEntries {
-		return fmt.Errorf("%w: %d objects, expected 1 to %d", errMalformedXML, count, codec.MaxPageEntries)
+		return fmt.Errorf("%w: %d objects, expected 1 to %d", s3xml.ErrMalformed, count, codec.MaxPageEntries)
 	}
 	if document.Unsupported != nil {
-		return fmt.Errorf("%w: unknown element %s", errMalformedXML, document.Unsupported.XMLName.Local)
+		return fmt.Errorf("%w: unknown element %s", s3xml.ErrMalformed, document.Unsupported.XMLName.Local)
 	}
 	var result deleteResult
 	addOutcome := func(target deleteTarget, err error) {
 		deletion := audit.Deletion{Key: target.Key}
 		if err != nil {
 			failure := r.reportError(err)
-			deletion.Error = failure.code
-			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.code, failure.message})
+			deletion.Error = failure.Code
+			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.Code, failure.Message})
 		} else if !document.Quiet {
 			result.Deleted = append(result.Deleted, deleteOutcome{Key: target.Key, VersionID: target.VersionID})
 		}
@@ -104,11 +107,11 @@ func (r *request) deleteObjects() error {
 func (t *deleteTarget) validate() error {
 	switch {
 	case t.Unsupported != nil:
-		return newUnsupportedError("a delete condition on %s", t.Unsupported.XMLName.Local)
+		return apierror.NewUnsupported("a delete condition on %s", t.Unsupported.XMLName.Local)
 	case t.ETag != nil && *t.ETag == "":
 		return fmt.Errorf("%w: the ETag element is empty", s3error.ErrInvalidArgument)
 	case t.VersionID != nil:
-		return checkVersionID(*t.VersionID)
+		return s3header.CheckVersionID(*t.VersionID)
 	default:
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/base/strictxml"
 )
 
@@ -32,9 +34,9 @@ type encryptionRule struct {
 func (r *request) checkEncryptionAlgorithm(algorithm string) error {
 	switch {
 	case algorithm != encryptionAlgorithm:
-		return newUnsupportedError("server-side encryption with %q", algorithm)
+		return apierror.NewUnsupported("server-side encryption with %q", algorithm)
 	case !r.options.IsEncrypted:
-		return newUnsupportedError("server-side encryption in a cluster without require_encryption")
+		return apierror.NewUnsupported("server-side encryption in a cluster without require_encryption")
 	default:
 		return nil
 	}
@@ -66,11 +68,11 @@ func (r *request) putBucketEncryption() error {
 	case err != nil:
 		return err
 	case len(document.Rules) != 1:
-		return fmt.Errorf("%w: %d rules, expected 1", errMalformedXML, len(document.Rules))
+		return fmt.Errorf("%w: %d rules, expected 1", s3xml.ErrMalformed, len(document.Rules))
 	}
 	rule := document.Rules[0]
 	if rule.BucketKeyEnabled || rule.KMSKeyID != nil && *rule.KMSKeyID != "" {
-		return newUnsupportedError("a KMS key or bucket key")
+		return apierror.NewUnsupported("a KMS key or bucket key")
 	}
 	return r.writeEmpty(http.StatusOK, cmp.Or(r.checkResourceExists(), r.checkEncryptionAlgorithm(rule.Algorithm)))
 }
@@ -83,7 +85,7 @@ func (r *request) deleteBucketEncryption() error {
 func (r *request) getBucketEncryption() error {
 	if !r.options.IsEncrypted {
 		return cmp.Or(r.checkResourceExists(),
-			newError(http.StatusNotFound, "ServerSideEncryptionConfigurationNotFoundError", "the bucket has no encryption configuration"))
+			apierror.New(http.StatusNotFound, "ServerSideEncryptionConfigurationNotFoundError", "the bucket has no encryption configuration"))
 	}
 	return writeFixedXML(r, "ServerSideEncryptionConfiguration", encryptionDocument{Rules: []encryptionRule{{Algorithm: encryptionAlgorithm}}})
 }

@@ -3,6 +3,8 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+
+	"skerry/internal/api/apierror"
 )
 
 type requestPaymentResult struct{ Payer string }
@@ -15,7 +17,7 @@ func addFixedConfigurations(routes *router) {
 	}
 	addAbsent := func(subresource, name, code string) {
 		addQuery(subresource, name, func(r *request) error {
-			return cmp.Or(r.checkResourceExists(), newError(http.StatusNotFound, code, "the bucket has no %s configuration", subresource))
+			return cmp.Or(r.checkResourceExists(), apierror.New(http.StatusNotFound, code, "the bucket has no %s configuration", subresource))
 		})
 	}
 	addAbsent("policy", "GetBucketPolicy", "NoSuchBucketPolicy")

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"skerry/internal/api/admission"
+	"skerry/internal/api/s3header"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
@@ -61,34 +61,13 @@ func (r *request) parseGetRequest() (read object.GetRequest, err error) {
 	read = object.GetRequest{
 		Bucket:    r.bucket,
 		Key:       r.key,
-		Range:     parseRange(r.header.Get("Range")),
-		Condition: parseReadCondition(r.header, ""),
+		Range:     s3header.ParseRange(r.header.Get("Range")),
+		Condition: s3header.ParseReadCondition(r.header, ""),
 	}
 	if r.query.Has("partNumber") {
 		read.PartNumber, err = r.parsePartNumber()
 	}
 	return read, err
-}
-
-// parseRange returns nil unless text is exactly one valid byte range. S3 ignores any other Range header.
-func parseRange(text string) *object.Range {
-	bounds, hasUnit := strings.CutPrefix(text, "bytes=")
-	firstText, lastText, hasHyphen := strings.Cut(bounds, "-")
-	first, isFirstValid := parseRangeBound(firstText)
-	last, isLastValid := parseRangeBound(lastText)
-	if !hasUnit || !hasHyphen || !isFirstValid || !isLastValid || max(first, last) < 0 || 0 <= last && last < first {
-		return nil
-	}
-	return &object.Range{First: first, Last: last}
-}
-
-// parseRangeBound returns -1 for an empty bound and saturates on overflow.
-func parseRangeBound(text string) (bound int64, valid bool) {
-	if text == "" {
-		return -1, true
-	}
-	bound, _ = strconv.ParseInt(text, 10, 64)
-	return min(bound, math.MaxInt64-1), strings.Trim(text, "0123456789") == ""
 }
 
 // matchesIfRange reports whether a resumed download still refers to this version.
@@ -129,7 +108,7 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 	if result.PartCount > 0 && r.query.Has("partNumber") {
 		r.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(result.PartCount))
 	}
-	if strings.EqualFold(r.header.Get(checksumModeHeader), "ENABLED") {
+	if strings.EqualFold(r.header.Get(s3header.ChecksumModeHeader), "ENABLED") {
 		r.setChecksumHeaders(result.BodyChecksum, result.Checksum.Type())
 	}
 	if r.header.Get("Authorization") == "" {
@@ -145,19 +124,19 @@ func (r *request) setObjectHeaders(result *object.Object) (status int, err error
 }
 
 func (r *request) setMetadataHeaders(metadata codec.Metadata) error {
-	metadata.ContentType = cmp.Or(metadata.ContentType, defaultContentType)
-	for _, stored := range listStoredHeaders(&metadata) {
-		override := r.query.Get(stored.overrideParameter)
+	metadata.ContentType = cmp.Or(metadata.ContentType, s3header.DefaultContentType)
+	for _, stored := range s3header.ListStoredHeaders(&metadata) {
+		override := r.query.Get(stored.OverrideParameter)
 		if override != "" {
-			if err := checkHeaderField(stored.overrideParameter, override); err != nil {
+			if err := s3header.CheckHeaderField(stored.OverrideParameter, override); err != nil {
 				return err
 			}
 		}
-		r.setHeader(stored.name, cmp.Or(override, *stored.value))
+		r.setHeader(stored.Name, cmp.Or(override, *stored.Value))
 	}
 	for _, pair := range metadata.User {
 		// boto3 reports names as the header spells them, and an empty value is significant.
-		r.writer.Header()["x-amz-meta-"+pair.Name] = []string{encodeMetadataValue(pair.Value)}
+		r.writer.Header()["x-amz-meta-"+pair.Name] = []string{s3header.EncodeMetadataValue(pair.Value)}
 	}
 	return r.setTagHeaders(metadata.Tags)
 }
@@ -178,6 +157,6 @@ func (r *request) setTagHeaders(tags []codec.Pair) error {
 	if err := r.checkAction(policy.GetObjectTagging, r.bucket, r.key); err != nil {
 		return err
 	}
-	r.setHeader(taggingHeader, formatTaggingHeader(tags))
+	r.setHeader(s3header.TaggingHeader, s3header.FormatTaggingHeader(tags))
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/api/admission"
 	"skerry/internal/api/audit"
+	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object"
 	"skerry/internal/object/access"
@@ -87,7 +88,7 @@ func NewHandler(options Options) *Handler {
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
-	hostBucket := findHostBucket(httpRequest.Host, h.options.Domains)
+	hostBucket := s3header.FindHostBucket(httpRequest.Host, h.options.Domains)
 	if hostBucket == "" && h.options.Internal != nil && strings.HasPrefix(httpRequest.URL.Path, "/-/") {
 		w.Header().Set("Cache-Control", "no-store") // These responses depend on the time, the credentials and Accept.
 		h.options.Internal.ServeHTTP(w, httpRequest)

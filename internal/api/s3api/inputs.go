@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object/s3error"
 )
@@ -20,18 +22,18 @@ const (
 // inputs names the parts of a request that an operation honours. A request with any other is
 // refused: to ignore a condition, a range or a checksum would change data against the client's intent.
 type inputs struct {
-	headers    map[string]bool // by canonical name; userMetadataPrefix stands for all user metadata
+	headers    map[string]bool // by canonical name; s3header.UserMetadataPrefix stands for all user metadata
 	parameters map[string]bool
 	hasBody    bool
 }
 
 // commonHeaders describe the signature, the payload or the client, and apply to every operation.
 var commonHeaders = newNameSet("X-Amz-Date", "X-Amz-Content-Sha256", securityTokenHeader, "Content-Md5", decodedLengthHeader,
-	"X-Amz-User-Agent",    // JavaScript SDK
-	"X-Amz-Api-Version",   // C++ SDK
-	"X-Amz-Te",            // Java SDK: offers a response encoding, which the server may decline
-	sdkAlgorithmHeader,    // the AWS Common Runtime repeats it in the requests of an upload that have no data
-	"X-Amz-Request-Payer", // consents to charges, of which there are none
+	"X-Amz-User-Agent",          // JavaScript SDK
+	"X-Amz-Api-Version",         // C++ SDK
+	"X-Amz-Te",                  // Java SDK: offers a response encoding, which the server may decline
+	s3header.SDKAlgorithmHeader, // the AWS Common Runtime repeats it in the requests of an upload that have no data
+	"X-Amz-Request-Payer",       // consents to charges, of which there are none
 )
 
 func newNameSet(names ...string) map[string]bool {
@@ -110,11 +112,11 @@ func isS3Header(name string) bool {
 }
 
 func (op *operation) checkHeader(name string, values []string) error {
-	if strings.HasPrefix(name, userMetadataPrefix) && op.headers[userMetadataPrefix] {
+	if strings.HasPrefix(name, s3header.UserMetadataPrefix) && op.headers[s3header.UserMetadataPrefix] {
 		return nil
 	}
 	if !commonHeaders[name] && !op.headers[name] {
-		return newUnsupportedError("header %s in %s", strings.ToLower(name), op.name)
+		return apierror.NewUnsupported("header %s in %s", strings.ToLower(name), op.name)
 	}
 	isList := strings.HasSuffix(name, "-Match") || name == objectAttributesHeader
 	if !isList && hasDifferentValues(values) {
@@ -136,10 +138,10 @@ func hasDifferentValues(values []string) bool {
 func checkHeaderValue(name, value string) error {
 	if value == "" {
 		switch name {
-		case cannedACLHeader, storageClassHeader, securityTokenHeader, taggingHeader, "Range":
+		case cannedACLHeader, storageClassHeader, securityTokenHeader, s3header.TaggingHeader, "Range":
 			return nil // clients send these for an unset option, and the default is what they mean
 		case "Content-Md5":
-			return newError(http.StatusBadRequest, "InvalidDigest", "Content-MD5 is empty")
+			return apierror.New(http.StatusBadRequest, "InvalidDigest", "Content-MD5 is empty")
 		}
 		return fmt.Errorf("%w: header %s is empty", s3error.ErrInvalidArgument, strings.ToLower(name))
 	}
@@ -152,16 +154,16 @@ func checkHeaderValue(name, value string) error {
 			return fmt.Errorf("%w: %s %q is not an HTTP date", s3error.ErrInvalidArgument, strings.ToLower(name), value)
 		}
 	case securityTokenHeader:
-		return newUnsupportedError("a session token")
+		return apierror.NewUnsupported("a session token")
 	case storageClassHeader:
 		isSupported = value == standardStorageClass
 	case objectLockEnabledHeader:
 		isSupported = strings.EqualFold(value, "false")
-	case checksumModeHeader:
+	case s3header.ChecksumModeHeader:
 		isSupported = strings.EqualFold(value, "ENABLED")
 	}
 	if !isSupported {
-		return newUnsupportedError("%s %q", strings.ToLower(name), value)
+		return apierror.NewUnsupported("%s %q", strings.ToLower(name), value)
 	}
 	return nil
 }
@@ -177,7 +179,7 @@ func (op *operation) checkParameter(name string, values []string, header http.He
 	case !op.parameters[name]:
 		return fmt.Errorf("%w: %s has no parameter %q", s3error.ErrInvalidArgument, op.name, name)
 	case name == "versionId":
-		return checkVersionID(values[0])
+		return s3header.CheckVersionID(values[0])
 	default:
 		return nil
 	}
@@ -191,14 +193,6 @@ func isCommonParameter(name string) bool {
 
 // isHeaderParameter reports whether boto3 repeats the signed header of this name in a Version 2 URL.
 func isHeaderParameter(name string) bool { return name == "content-type" || name == "content-md5" }
-
-// checkVersionID accepts the only version that an unversioned bucket has.
-func checkVersionID(versionID string) error {
-	if versionID == nullVersionID {
-		return nil
-	}
-	return fmt.Errorf("%w: version ID %q; buckets are unversioned, so only %q is valid", s3error.ErrInvalidArgument, versionID, nullVersionID)
-}
 
 // parseBoolean parses the query parameter name, which is false by default.
 func (r *request) parseBoolean(name string) (bool, error) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
@@ -37,7 +39,7 @@ type objectEntry struct {
 	VersionID         string `xml:"VersionId,omitempty"`
 	IsLatest          bool   `xml:",omitempty"`
 	LastModified      string
-	ETag              xmlETag
+	ETag              s3xml.ETag
 	ChecksumAlgorithm string             `xml:",omitempty"`
 	ChecksumType      codec.ChecksumType `xml:",omitempty"`
 	Size              int64
@@ -117,16 +119,16 @@ func (r *request) listObjectsV2() error {
 
 func (r *request) listObjectVersions() error {
 	marker, versionMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
-	if err := checkVersionID(cmp.Or(versionMarker, nullVersionID)); err != nil {
+	if err := s3header.CheckVersionID(cmp.Or(versionMarker, s3header.NullVersionID)); err != nil {
 		return err
 	}
-	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner(), VersionID: nullVersionID, IsLatest: true})
+	page, entries, nextMarker, err := r.readObjectPage(marker, objectEntry{Owner: newOwner(), VersionID: s3header.NullVersionID, IsLatest: true})
 	if err != nil {
 		return err
 	}
 	result := listVersionsResult{objectPage: page, KeyMarker: page.encodeKey(marker), VersionIDMarker: versionMarker, Versions: entries}
 	if page.IsTruncated {
-		result.NextKeyMarker, result.NextVersionIDMarker = page.encodeKey(nextMarker), nullVersionID
+		result.NextKeyMarker, result.NextVersionIDMarker = page.encodeKey(nextMarker), s3header.NullVersionID
 	}
 	return writeXML(r, "ListVersionsResult", result)
 }
@@ -153,7 +155,7 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 	for i, summary := range listing.Objects {
 		entry := template
 		entry.Key, entry.Size, entry.StorageClass = page.encodeKey(summary.Key), summary.Size, standardStorageClass
-		entry.LastModified, entry.ETag = formatXMLTime(summary.ModTime), newXMLETag(summary.ETag)
+		entry.LastModified, entry.ETag = s3xml.FormatTime(summary.ModTime), s3xml.NewETag(summary.ETag)
 		entry.ChecksumAlgorithm, entry.ChecksumType = summary.Checksum.Algorithm.String(), summary.Checksum.Type()
 		if summary.Metadata != nil {
 			r.addListedMetadata(&entry, &summary)

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
 )
@@ -19,35 +21,35 @@ const metadataParameter = "metadata"
 var elementNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]*$`)
 
 type listedMetadata struct {
-	Headers []textElement
+	Headers []s3xml.TextElement
 }
 
 // addListedMetadata adds to entry the metadata that the access key could also read with other operations.
 func (r *request) addListedMetadata(entry *objectEntry, summary *codec.Summary) {
 	// This listing has milliseconds, as in MinIO. With whole seconds, mc takes a fresh copy for older than its source.
-	entry.LastModified = summary.ModTime.UTC().Format(xmlTimeFormat)
+	entry.LastModified = summary.ModTime.UTC().Format(s3xml.TimeFormat)
 	if r.checkAction(policy.GetObject, r.bucket, summary.Key) == nil {
 		entry.UserMetadata = newListedMetadata(*summary.Metadata)
 	}
 	if r.checkAction(policy.GetObjectTagging, r.bucket, summary.Key) == nil {
-		entry.UserTags = formatTaggingHeader(summary.Metadata.Tags)
+		entry.UserTags = s3header.FormatTaggingHeader(summary.Metadata.Tags)
 	}
 }
 
 func newListedMetadata(metadata codec.Metadata) *listedMetadata {
 	var listed listedMetadata
 	addHeader := func(name, value string) {
-		listed.Headers = append(listed.Headers, textElement{XMLName: xml.Name{Local: name}, Text: value})
+		listed.Headers = append(listed.Headers, s3xml.TextElement{XMLName: xml.Name{Local: name}, Text: value})
 	}
-	metadata.ContentType = cmp.Or(metadata.ContentType, defaultContentType)
-	for _, stored := range listStoredHeaders(&metadata) {
-		if *stored.value != "" {
-			addHeader(strings.ToLower(stored.name), *stored.value)
+	metadata.ContentType = cmp.Or(metadata.ContentType, s3header.DefaultContentType)
+	for _, stored := range s3header.ListStoredHeaders(&metadata) {
+		if *stored.Value != "" {
+			addHeader(strings.ToLower(stored.Name), *stored.Value)
 		}
 	}
 	for _, pair := range metadata.User {
 		// The encoder does not escape names. GetObject returns the omitted ones.
-		if name := http.CanonicalHeaderKey(userMetadataPrefix + pair.Name); elementNamePattern.MatchString(name) {
+		if name := http.CanonicalHeaderKey(s3header.UserMetadataPrefix + pair.Name); elementNamePattern.MatchString(name) {
 			addHeader(name, pair.Value)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"strings"
 
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/format/recordname"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
@@ -24,14 +26,14 @@ type completeDocument struct {
 	Parts   []struct {
 		PartNumber int
 		ETag       string
-		Others     []textElement `xml:",any"`
+		Others     []s3xml.TextElement `xml:",any"`
 	} `xml:"Part"`
 }
 
 type completeResult struct {
 	Location, Bucket, Key string
-	ETag                  xmlETag
-	Checksum              *textElement
+	ETag                  s3xml.ETag
+	Checksum              *s3xml.TextElement
 	ChecksumType          codec.ChecksumType `xml:",omitempty"`
 }
 
@@ -61,11 +63,11 @@ func (r *request) getUploadRef() recordname.UploadRef {
 }
 
 func (r *request) createUpload() error {
-	metadata, metadataErr := parseMetadata(r.header)
+	metadata, metadataErr := s3header.ParseMetadata(r.header)
 	algorithm, algorithmErr := r.parseDeclaredAlgorithm()
 	checksumType, typeErr := r.parseChecksumType()
 	// minio-go sends its conditions only here, not with the completion.
-	condition, conditionErr := parseWriteCondition(r.header)
+	condition, conditionErr := s3header.ParseWriteCondition(r.header)
 	if err := cmp.Or(metadataErr, algorithmErr, typeErr, conditionErr); err != nil {
 		return err
 	}
@@ -75,8 +77,8 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	r.setHeader(checksumAlgorithmHeader, upload.Algorithm.String())
-	r.setHeader(checksumTypeHeader, string(upload.ChecksumType))
+	r.setHeader(s3header.ChecksumAlgorithmHeader, upload.Algorithm.String())
+	r.setHeader(s3header.ChecksumTypeHeader, string(upload.ChecksumType))
 	r.setAbortHeaders(upload.Initiated)
 	return writeXML(r, "InitiateMultipartUploadResult", createUploadResult(upload.UploadRef))
 }
@@ -97,8 +99,8 @@ func (r *request) uploadPart() error {
 
 func (r *request) completeUpload() error {
 	size, sizeErr := parseCount(objectSizeHeader, r.header.Get(objectSizeHeader), -1)
-	condition, conditionErr := parseWriteCondition(r.header)
-	checksum, checksumErr := parseChecksumHeader(r.header)
+	condition, conditionErr := s3header.ParseWriteCondition(r.header)
+	checksum, checksumErr := s3header.ParseChecksumHeader(r.header)
 	checksumType, typeErr := r.parseChecksumType()
 	parts, partsErr := r.readCompletedParts()
 	if err := cmp.Or(sizeErr, conditionErr, checksumErr, typeErr, partsErr); err != nil {
@@ -120,7 +122,7 @@ func (r *request) completeUpload() error {
 	}
 	r.setExpirationHeader(&info)
 	return writeXML(r, "CompleteMultipartUploadResult", completeResult{
-		location.String(), r.bucket, r.key, newXMLETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type(),
+		location.String(), r.bucket, r.key, s3xml.NewETag(info.ETag), newChecksumElement(info.Checksum), info.Checksum.Type(),
 	})
 }
 
@@ -169,7 +171,7 @@ func (r *request) listUploads() error {
 	}
 	for _, upload := range listing.Uploads {
 		entry := newUploadEntry(upload)
-		entry.Key, entry.Initiated = page.encodeKey(upload.Key), formatXMLTime(upload.Initiated)
+		entry.Key, entry.Initiated = page.encodeKey(upload.Key), s3xml.FormatTime(upload.Initiated)
 		result.Uploads = append(result.Uploads, entry)
 	}
 	return writeXML(r, "ListMultipartUploadsResult", result)

@@ -1,6 +1,10 @@
 package s3api
 
-import "net/http"
+import (
+	"net/http"
+
+	"skerry/internal/api/s3header"
+)
 
 // buildRouter lists every operation with the headers and query parameters that it honours.
 // checkInputs refuses all others, so add a name here only with the code that reads it.
@@ -22,15 +26,15 @@ var (
 	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"), acceptHeaders("X-Amz-Optional-Object-Attributes"))
 
 	aclInputs            = acceptHeaders(cannedACLHeader)
-	metadataInputs       = acceptHeaders(userMetadataPrefix, taggingHeader, storageClassHeader, cannedACLHeader, encryptionHeader)
+	metadataInputs       = acceptHeaders(s3header.UserMetadataPrefix, s3header.TaggingHeader, storageClassHeader, cannedACLHeader, encryptionHeader)
 	writeConditionInputs = acceptHeaders("If-Match", "If-None-Match")
 	copySourceInputs     = acceptHeaders(copySourceHeader, copySourceHeader+"-If-Match", copySourceHeader+"-If-None-Match",
 		copySourceHeader+"-If-Modified-Since", copySourceHeader+"-If-Unmodified-Since")
 	// No object has a retention period to bypass.
 	deleteInputs = acceptHeaders("X-Amz-Bypass-Governance-Retention")
 
-	algorithmInputs = acceptHeaders(checksumAlgorithmHeader)
-	checksumInputs  = acceptHeaders(listChecksumHeaders()...)
+	algorithmInputs = acceptHeaders(s3header.ChecksumAlgorithmHeader)
+	checksumInputs  = acceptHeaders(s3header.ListChecksumHeaders()...)
 	// bodyInputs are those of request.openBody.
 	bodyInputs = mergeInputs(inputs{hasBody: true}, algorithmInputs, checksumInputs, acceptHeaders(trailerHeader))
 )
@@ -83,13 +87,13 @@ func addRuleOperations(routes *router) {
 }
 
 func addObjectOperations(routes *router) {
-	readInputs := mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(listOverrideParameters()...),
+	readInputs := mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(s3header.ListOverrideParameters()...),
 		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
-		acceptHeaders(checksumModeHeader, taggingDirectiveHeader))
+		acceptHeaders(s3header.ChecksumModeHeader, taggingDirectiveHeader))
 	routes.addOperation(newObjectRoute(http.MethodGet, ""), "GetObject", (*request).getObject, readInputs)
 	routes.addOperation(newObjectRoute(http.MethodHead, ""), "HeadObject", (*request).headObject, readInputs)
 	routes.addOperation(newObjectRoute(http.MethodPut, ""), "PutObject", (*request).putObject,
-		bodyInputs, metadataInputs, writeConditionInputs, acceptHeaders(checksumTypeHeader))
+		bodyInputs, metadataInputs, writeConditionInputs, acceptHeaders(s3header.ChecksumTypeHeader))
 	// No object has annotations to copy or to exclude.
 	routes.addOperation(newCopyRoute(""), "CopyObject", (*request).copyObject,
 		copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs,
@@ -107,13 +111,13 @@ func addObjectOperations(routes *router) {
 
 func addMultipartOperations(routes *router) {
 	routes.addOperation(newObjectRoute(http.MethodPost, "uploads"), "CreateMultipartUpload", (*request).createUpload,
-		metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(checksumTypeHeader))
+		metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(s3header.ChecksumTypeHeader))
 	routes.addOperation(newObjectRoute(http.MethodPut, "uploadId"), "UploadPart", (*request).uploadPart,
 		bodyInputs, acceptParameters("partNumber"))
 	routes.addOperation(newCopyRoute("uploadId"), "UploadPartCopy", (*request).copyPart,
 		copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copySourceHeader+"-Range"))
 	routes.addOperation(newObjectRoute(http.MethodPost, "uploadId"), "CompleteMultipartUpload", (*request).completeUpload,
-		inputs{hasBody: true}, checksumInputs, writeConditionInputs, acceptHeaders(checksumTypeHeader, objectSizeHeader, encryptionHeader))
+		inputs{hasBody: true}, checksumInputs, writeConditionInputs, acceptHeaders(s3header.ChecksumTypeHeader, objectSizeHeader, encryptionHeader))
 	routes.addOperation(newObjectRoute(http.MethodDelete, "uploadId"), "AbortMultipartUpload", (*request).abortUpload)
 	routes.addOperation(newObjectRoute(http.MethodGet, "uploadId"), "ListParts", (*request).listParts,
 		acceptParameters("max-parts", "part-number-marker"))

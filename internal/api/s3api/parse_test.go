@@ -2,29 +2,16 @@ package s3api
 
 import (
 	"encoding/xml"
-	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3header"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
 )
-
-func TestDecodeXMLRejectsInvalidDocuments(t *testing.T) {
-	for name, text := range map[string]string{
-		"empty":          "",
-		"truncated":      "<Delete><Object>",
-		"mismatched tag": "<Delete><Object></Key></Delete>",
-		"wrong root":     "<Tagging/>",
-		"entity":         `<!DOCTYPE d [<!ENTITY e "text">]><Delete><Object><Key>&e;</Key></Object></Delete>`,
-		"depth":          "<Delete>" + strings.Repeat("<a>", maxXMLDepth) + strings.Repeat("</a>", maxXMLDepth) + "</Delete>",
-		"element count":  "<Delete>" + strings.Repeat("<a/>", maxXMLElements) + "</Delete>",
-	} {
-		assert.ErrorIs(t, decodeXML([]byte(text), new(deleteDocument)), errMalformedXML, name)
-	}
-}
 
 func FuzzDecodeXML(f *testing.F) {
 	f.Add([]byte(`<Delete xmlns="` + xmlNamespace + `"><Quiet>true</Quiet><Object><Key>a&amp;&#13;</Key></Object></Delete>`))
@@ -32,41 +19,23 @@ func FuzzDecodeXML(f *testing.F) {
 	f.Add([]byte(`<Tagging><TagSet><Tag><Key>k</Key><Value><![CDATA[v]]></Value></Tag></TagSet></Tagging>`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var completion completeDocument
-		for _, err := range []error{decodeXML(data, &completion), decodeXML(data, new(taggingDocument)), decodeXML(data, new(aclDocument))} {
+		for _, err := range []error{s3xml.DecodeDocument(data, &completion), s3xml.DecodeDocument(data, new(taggingDocument)), s3xml.DecodeDocument(data, new(aclDocument))} {
 			if err != nil {
-				assert.ErrorIs(t, err, errMalformedXML)
+				assert.ErrorIs(t, err, s3xml.ErrMalformed)
 			}
 		}
 		for _, part := range completion.Parts {
 			if _, err := parseChecksumElements(part.Others); err != nil {
-				assert.NotEqual(t, "InternalError", classifyError(err).code)
+				assert.NotEqual(t, "InternalError", apierror.ClassifyError(err).Code)
 			}
 		}
 		var original, decoded deleteDocument
-		if decodeXML(data, &original) == nil {
+		if s3xml.DecodeDocument(data, &original) == nil {
 			encoded, err := xml.Marshal(original)
 			require.NoError(t, err)
-			require.NoError(t, decodeXML(encoded, &decoded))
+			require.NoError(t, s3xml.DecodeDocument(encoded, &decoded))
 			assert.Equal(t, original.Objects, decoded.Objects)
 		}
-	})
-}
-
-func FuzzParseRange(f *testing.F) {
-	for _, seed := range []string{"bytes=0-0", "bytes=5-2", "bytes=-7", "bytes=7-", "bytes=--1", "bytes=1x1-", "bytes=0-99999999999999999999"} {
-		f.Add(seed)
-	}
-	syntax := regexp.MustCompile(`^bytes=(\d*)-(\d*)$`)
-	f.Fuzz(func(t *testing.T, text string) {
-		parsed := parseRange(text)
-		if parsed == nil {
-			return
-		}
-		bounds := syntax.FindStringSubmatch(text)
-		require.NotNil(t, bounds)
-		assert.Equal(t, bounds[1] == "", parsed.First == -1)
-		assert.Equal(t, bounds[2] == "", parsed.Last == -1)
-		assert.True(t, parsed.Last == -1 || parsed.First < parsed.Last+1, "range=%v", parsed)
 	})
 }
 
@@ -76,7 +45,7 @@ func FuzzKeyEncodings(f *testing.F) {
 		marker, err := decodeContinuationToken(encodeContinuationToken(key))
 		require.NoError(t, err)
 		assert.Equal(t, key, marker)
-		source, err := parseCopySource(string(sigv4.AppendEscaped([]byte("bucket/"), key, true)))
+		source, err := s3header.ParseCopySource(string(sigv4.AppendEscaped([]byte("bucket/"), key, true)))
 		assert.Equal(t, key == "", err != nil)
 		assert.Equal(t, key, source.Key)
 	})

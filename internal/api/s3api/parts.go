@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 
+	"skerry/internal/api/s3xml"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
@@ -15,9 +16,9 @@ const objectAttributesHeader = "X-Amz-Object-Attributes"
 type partEntry struct {
 	PartNumber   int
 	LastModified string `xml:",omitempty"`
-	ETag         *xmlETag
+	ETag         *s3xml.ETag
 	Size         int64
-	Checksum     *textElement
+	Checksum     *s3xml.TextElement
 }
 
 // partPage has the elements that ListParts and GetObjectAttributes share.
@@ -39,7 +40,7 @@ type objectParts struct {
 }
 
 type objectChecksum struct {
-	Checksum     *textElement
+	Checksum     *s3xml.TextElement
 	ChecksumType codec.ChecksumType
 }
 
@@ -63,7 +64,7 @@ func (p *partPage) setResult(parts []codec.Part, truncated bool) {
 	for _, part := range parts {
 		entry := partEntry{PartNumber: part.Number, Size: part.Size, Checksum: newChecksumElement(part.Checksum)}
 		if part.ETag != "" {
-			entry.LastModified, entry.ETag = formatXMLTime(part.ModTime), new(newXMLETag(part.ETag))
+			entry.LastModified, entry.ETag = s3xml.FormatTime(part.ModTime), new(s3xml.NewETag(part.ETag))
 		}
 		p.Parts = append(p.Parts, entry)
 		p.NextPartNumberMarker = part.Number

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"regexp"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3header"
 	"skerry/internal/object"
 	"skerry/internal/object/s3error"
 )
@@ -42,14 +44,14 @@ func (r *request) openPayload() (body object.Body, trailer http.Header, err erro
 	if text := r.header.Get("Content-Md5"); text != "" {
 		body.ContentMD5, err = base64.StdEncoding.DecodeString(text)
 		if err != nil || len(body.ContentMD5) != md5.Size {
-			return body, nil, newError(http.StatusBadRequest, "InvalidDigest", "Content-MD5 %q is not a base64 MD5 digest", text)
+			return body, nil, apierror.New(http.StatusBadRequest, "InvalidDigest", "Content-MD5 %q is not a base64 MD5 digest", text)
 		}
 	}
 	var source io.Reader = &r.body
 	if r.body.prefetched != nil {
 		source = bytes.NewReader(r.body.prefetched)
 	}
-	if !r.authorization.IsChunked() && hasChunkedEncoding(r.header) {
+	if !r.authorization.IsChunked() && s3header.HasChunkedEncoding(r.header) {
 		if source, err = refuseChunkFraming(source); err != nil {
 			return body, nil, err
 		}
@@ -108,12 +110,12 @@ func (c *trailerChecker) Read(p []byte) (int, error) {
 		return n, err
 	}
 	if len(c.request.Trailer) > 0 {
-		return 0, newUnsupportedError("an HTTP trailer outside the aws-chunked encoding")
+		return 0, apierror.NewUnsupported("an HTTP trailer outside the aws-chunked encoding")
 	}
 	declaredName := http.CanonicalHeaderKey(c.request.Header.Get(trailerHeader))
 	for name, values := range c.trailer {
 		if name != declaredName || len(values) > 1 {
-			return 0, newError(http.StatusBadRequest, "MalformedTrailerError", "trailer %q is repeated, or is not declared in x-amz-trailer", name)
+			return 0, apierror.New(http.StatusBadRequest, "MalformedTrailerError", "trailer %q is repeated, or is not declared in x-amz-trailer", name)
 		}
 	}
 	return n, err

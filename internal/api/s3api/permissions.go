@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/lifecycle"
@@ -81,7 +82,7 @@ func (r *request) checkPolicy(operationName string) error {
 	}
 	actions, found := operationActions[operationName]
 	if !found {
-		return newError(http.StatusForbidden, "AccessDenied", "no policy can allow %s", operationName)
+		return apierror.New(http.StatusForbidden, "AccessDenied", "no policy can allow %s", operationName)
 	}
 	for _, action := range actions {
 		if err := r.checkAction(action, r.bucket, r.key); err != nil {
@@ -99,7 +100,7 @@ func (r *request) checkAction(action policy.Action, bucket, key string) error {
 	if r.accessKey.Policy == nil || r.accessKey.Policy.Allows(permission) {
 		return nil
 	}
-	return newError(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on %q",
+	return apierror.New(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on %q",
 		r.accessKey.ID, action, bucket+"/"+cmp.Or(key, permission.Prefix))
 }
 
@@ -136,7 +137,7 @@ func (r *request) authorizeLifecycleRules(rules *lifecycle.Configuration) error 
 func (r *request) checkPrefixes(action policy.Action, prefixes []string) error {
 	for _, prefix := range prefixes {
 		if r.accessKey.Policy != nil && !r.accessKey.Policy.AllowsPrefix(action, r.bucket, prefix) {
-			return newError(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on every key that starts with %q",
+			return apierror.New(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on every key that starts with %q",
 				r.accessKey.ID, action, r.bucket+"/"+prefix)
 		}
 	}
@@ -155,7 +156,7 @@ func (r *request) authorizeObjectTags(tags []tag) error {
 	}
 	for _, added := range tags {
 		if rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
-			return newError(http.StatusForbidden, "AccessDenied", "a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
+			return apierror.New(http.StatusForbidden, "AccessDenied", "a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/s3header"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -36,8 +37,8 @@ func (r *request) putObject() error {
 
 // parseDestination parses the arguments that PutObject and CopyObject share.
 func (r *request) parseDestination() (metadata codec.Metadata, condition object.Condition, err error) {
-	if metadata, err = parseMetadata(r.header); err == nil {
-		condition, err = parseWriteCondition(r.header)
+	if metadata, err = s3header.ParseMetadata(r.header); err == nil {
+		condition, err = s3header.ParseWriteCondition(r.header)
 	}
 	return metadata, condition, err
 }

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"skerry/internal/api/admission"
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
+	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/kv/client"
 	"skerry/internal/object/access"
@@ -83,7 +85,7 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 }
 
 func (r *request) serve(hostBucket string) error {
-	r.bucket, r.key = splitPath(r.http.URL.Path, hostBucket)
+	r.bucket, r.key = s3header.SplitPath(r.http.URL.Path, hostBucket)
 	if r.http.Method == http.MethodOptions {
 		return r.servePreflight()
 	}
@@ -102,7 +104,7 @@ func (r *request) serve(hostBucket string) error {
 	}
 	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
 	if !r.accessKey.Role.Includes(access.ReadOnly) {
-		return newError(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
+		return apierror.New(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
 	}
 	if routeErr != nil {
 		return routeErr
@@ -176,7 +178,7 @@ func (r *request) authorize(role access.Role, bucket string) error {
 	if r.accessKey.Allows(role, bucket) {
 		return nil
 	}
-	return newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s access to bucket %q", r.accessKey.ID, role, bucket)
+	return apierror.New(http.StatusForbidden, "AccessDenied", "access key %s has no %s access to bucket %q", r.accessKey.ID, role, bucket)
 }
 
 func (r *request) releaseResources() {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/object/access"
 	"skerry/internal/object/s3error"
 )
@@ -76,7 +77,7 @@ func (r *request) findOperation() (*operation, error) {
 		case selected.subresource == "":
 			selected.subresource = name
 		default:
-			return nil, newUnsupportedError("a request with both ?%s and ?%s", selected.subresource, name)
+			return nil, apierror.NewUnsupported("a request with both ?%s and ?%s", selected.subresource, name)
 		}
 	}
 	op, found := r.routes.operations[selected]
@@ -84,36 +85,10 @@ func (r *request) findOperation() (*operation, error) {
 	case found:
 		return op, nil
 	case selected.subresource != "":
-		return nil, newUnsupportedError("%s ?%s", selected.method, selected.subresource)
+		return nil, apierror.NewUnsupported("%s ?%s", selected.method, selected.subresource)
 	case selected.method == http.MethodPost && selected.kind == bucketResource:
-		return nil, newUnsupportedError("an HTML form upload")
+		return nil, apierror.NewUnsupported("an HTML form upload")
 	default:
-		return nil, newError(http.StatusMethodNotAllowed, "MethodNotAllowed", "method %s is not allowed on this resource", selected.method)
+		return nil, apierror.New(http.StatusMethodNotAllowed, "MethodNotAllowed", "method %s is not allowed on this resource", selected.method)
 	}
-}
-
-// findHostBucket returns the bucket of a virtual-host request, or "" for a
-// path-style request. The longest matching domain wins.
-func findHostBucket(host string, domains []string) (bucket string) {
-	host, _, _ = strings.Cut(host, ":")
-	for _, domain := range domains {
-		if strings.EqualFold(host, domain) {
-			return ""
-		}
-		name, found := strings.CutSuffix(strings.ToLower(host), "."+strings.ToLower(domain))
-		if found && (bucket == "" || len(name) < len(bucket)) {
-			bucket = name
-		}
-	}
-	return bucket
-}
-
-// splitPath never cleans the path: "a//b" and "../c" are ordinary keys.
-func splitPath(path, hostBucket string) (bucket, key string) {
-	path = strings.TrimPrefix(path, "/")
-	if hostBucket != "" {
-		return hostBucket, path
-	}
-	bucket, key, _ = strings.Cut(path, "/")
-	return bucket, key
 }

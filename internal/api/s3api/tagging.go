@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"skerry/internal/api/apierror"
+	"skerry/internal/api/s3xml"
 	"skerry/internal/object/codec"
 )
 
@@ -18,9 +20,9 @@ type taggingDocument struct {
 	XMLName xml.Name `xml:"Tagging"`
 	TagSet  struct {
 		Tag         []tag
-		Unsupported *textElement `xml:",any"`
+		Unsupported *s3xml.TextElement `xml:",any"`
 	}
-	Unsupported *textElement `xml:",any"`
+	Unsupported *s3xml.TextElement `xml:",any"`
 }
 
 func (r *request) getTagging() error {
@@ -42,7 +44,7 @@ func (r *request) putTagging() error {
 	}
 	// A misspelled element would otherwise mean an empty set, which deletes the tags.
 	if unknown := cmp.Or(document.Unsupported, document.TagSet.Unsupported); unknown != nil {
-		return fmt.Errorf("%w: unknown element %s", errMalformedXML, unknown.XMLName.Local)
+		return fmt.Errorf("%w: unknown element %s", s3xml.ErrMalformed, unknown.XMLName.Local)
 	}
 	var tags []codec.Pair
 	for _, element := range document.TagSet.Tag {
@@ -68,7 +70,7 @@ func (r *request) loadTags() ([]codec.Pair, error) {
 	}
 	tags, err := r.buckets.GetBucketTags(r.ctx, r.bucket)
 	if err == nil && len(tags) == 0 {
-		return nil, newError(http.StatusNotFound, "NoSuchTagSet", "the bucket has no tags")
+		return nil, apierror.New(http.StatusNotFound, "NoSuchTagSet", "the bucket has no tags")
 	}
 	return tags, err
 }

@@ -1,4 +1,5 @@
-package s3api
+// Package s3header parses and formats the HTTP headers that address, select or describe an object.
+package s3header
 
 import (
 	"fmt"
@@ -7,31 +8,31 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
 
-	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
 
+// Names and defaults of the headers that describe an object.
 const (
-	defaultContentType = "binary/octet-stream"
-	userMetadataPrefix = "X-Amz-Meta-"
-	taggingHeader      = "X-Amz-Tagging"
+	DefaultContentType = "binary/octet-stream"
+	UserMetadataPrefix = "X-Amz-Meta-"
+	TaggingHeader      = "X-Amz-Tagging"
 )
 
-// storedHeader binds a standard header to its field of an codec.Metadata.
-type storedHeader struct {
-	name              string
-	overrideParameter string // replaces the stored value in one response
-	value             *string
+// StoredHeader binds a standard header to its field of a codec.Metadata.
+type StoredHeader struct {
+	Name              string
+	OverrideParameter string // replaces the stored value in one response
+	Value             *string
 }
 
-func listStoredHeaders(metadata *codec.Metadata) [6]storedHeader {
-	return [...]storedHeader{
+// ListStoredHeaders returns the standard headers that an object stores, bound to metadata.
+func ListStoredHeaders(metadata *codec.Metadata) [6]StoredHeader {
+	return [...]StoredHeader{
 		{"Content-Type", "response-content-type", &metadata.ContentType},
 		{"Content-Encoding", "response-content-encoding", &metadata.ContentEncoding},
 		{"Content-Disposition", "response-content-disposition", &metadata.ContentDisposition},
@@ -41,46 +42,48 @@ func listStoredHeaders(metadata *codec.Metadata) [6]storedHeader {
 	}
 }
 
-func listOverrideParameters() (names []string) {
-	for _, stored := range listStoredHeaders(new(codec.Metadata)) {
-		names = append(names, stored.overrideParameter)
+// ListOverrideParameters returns the query parameters that replace a stored header.
+func ListOverrideParameters() (names []string) {
+	for _, stored := range ListStoredHeaders(new(codec.Metadata)) {
+		names = append(names, stored.OverrideParameter)
 	}
 	return names
 }
 
-func parseMetadata(header http.Header) (metadata codec.Metadata, err error) {
-	for _, stored := range listStoredHeaders(&metadata) {
-		*stored.value = strings.Join(header[stored.name], ",")
+// ParseMetadata reads the standard headers, user metadata and tags of a new object.
+func ParseMetadata(header http.Header) (metadata codec.Metadata, err error) {
+	for _, stored := range ListStoredHeaders(&metadata) {
+		*stored.Value = strings.Join(header[stored.Name], ",")
 	}
 	metadata.ContentEncoding = removeChunkedEncoding(metadata.ContentEncoding)
 	for name, values := range header {
-		name, isUser := strings.CutPrefix(name, userMetadataPrefix)
+		name, isUser := strings.CutPrefix(name, UserMetadataPrefix)
 		if !isUser {
 			continue
 		}
 		pair := codec.Pair{Name: strings.ToLower(name), Value: strings.Join(values, ",")}
 		// A presigned URL can carry text that is not valid in a response header.
-		if err := checkHeaderField("x-amz-meta-"+pair.Name, pair.Value); err != nil {
+		if err := CheckHeaderField("x-amz-meta-"+pair.Name, pair.Value); err != nil {
 			return metadata, err
 		}
 		pair.Value = decodeMetadataValue(pair.Value)
 		metadata.User = append(metadata.User, pair)
 	}
 	sortPairs(metadata.User)
-	metadata.Tags, err = parseTaggingHeader(header.Get(taggingHeader))
+	metadata.Tags, err = parseTaggingHeader(header.Get(TaggingHeader))
 	return metadata, err
 }
 
-// encodeMetadataValue returns a value that is not ASCII in RFC 2047 form, as S3 does.
+// EncodeMetadataValue returns a value that is not ASCII in RFC 2047 form, as S3 does.
 // botocore refuses to send any other form back, which a multipart copy must do.
-func encodeMetadataValue(value string) string {
+func EncodeMetadataValue(value string) string {
 	if !utf8.ValidString(value) {
 		return mime.BEncoding.Encode("ISO-8859-1", value) // the charset of HTTP/1.1 headers
 	}
 	return mime.BEncoding.Encode("UTF-8", value)
 }
 
-// decodeMetadataValue reverses encodeMetadataValue, so that a value does not outgrow the size limit
+// decodeMetadataValue reverses EncodeMetadataValue, so that a value does not outgrow the size limit
 // when a client copies it. Any other text is stored as it is, so a client reads back what it sent.
 func decodeMetadataValue(text string) string {
 	if !strings.HasPrefix(text, "=?") {
@@ -88,13 +91,14 @@ func decodeMetadataValue(text string) string {
 	}
 	// The decoder leaves only UTF-8 unconverted.
 	value, err := new(mime.WordDecoder).DecodeHeader(strings.ReplaceAll(text, "=?ISO-8859-1?", "=?UTF-8?"))
-	if err != nil || encodeMetadataValue(value) != text || !httpguts.ValidHeaderFieldValue(value) {
+	if err != nil || EncodeMetadataValue(value) != text || !httpguts.ValidHeaderFieldValue(value) {
 		return text
 	}
 	return value
 }
 
-func checkHeaderField(name, value string) error {
+// CheckHeaderField returns ErrInvalidArgument unless a response can carry name and value.
+func CheckHeaderField(name, value string) error {
 	if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
 		return fmt.Errorf("%w: %q has a character that is not valid in an HTTP header", s3error.ErrInvalidArgument, name)
 	}
@@ -114,7 +118,8 @@ func isChunkedEncoding(name string) bool {
 	return strings.EqualFold(strings.TrimSpace(name), "aws-chunked")
 }
 
-func hasChunkedEncoding(header http.Header) bool {
+// HasChunkedEncoding reports whether Content-Encoding includes aws-chunked.
+func HasChunkedEncoding(header http.Header) bool {
 	return slices.ContainsFunc(header["Content-Encoding"], func(encoding string) bool {
 		return slices.ContainsFunc(strings.Split(encoding, ","), isChunkedEncoding)
 	})
@@ -137,7 +142,8 @@ func parseTaggingHeader(text string) (tags []codec.Pair, err error) {
 	return tags, nil
 }
 
-func formatTaggingHeader(tags []codec.Pair) string {
+// FormatTaggingHeader returns tags as the value of x-amz-tagging.
+func FormatTaggingHeader(tags []codec.Pair) string {
 	query := url.Values{}
 	for _, pair := range tags {
 		query.Add(pair.Name, pair.Value)
@@ -147,29 +153,4 @@ func formatTaggingHeader(tags []codec.Pair) string {
 
 func sortPairs(pairs []codec.Pair) {
 	slices.SortFunc(pairs, func(a, b codec.Pair) int { return strings.Compare(a.Name, b.Name) })
-}
-
-// parseReadCondition reads the conditional headers whose names start with
-// prefix. It ignores invalid dates, as HTTP requires.
-func parseReadCondition(header http.Header, prefix string) object.ReadCondition {
-	parseDate := func(name string) (date time.Time) {
-		if values := header[prefix+name]; values != nil {
-			date, _ = http.ParseTime(values[0])
-		}
-		return date
-	}
-	return object.ReadCondition{
-		IfMatch:           strings.Join(header[prefix+"If-Match"], ","),
-		IfNoneMatch:       strings.Join(header[prefix+"If-None-Match"], ","),
-		IfModifiedSince:   parseDate("If-Modified-Since"),
-		IfUnmodifiedSince: parseDate("If-Unmodified-Since"),
-	}
-}
-
-func parseWriteCondition(header http.Header) (object.Condition, error) {
-	parsed := parseReadCondition(header, "")
-	if strings.Contains(parsed.IfMatch, ",") || strings.Contains(parsed.IfNoneMatch, ",") {
-		return object.Condition{}, newUnsupportedError("a write with a list of ETags")
-	}
-	return object.Condition{IfMatch: parsed.IfMatch, IfNoneMatch: parsed.IfNoneMatch}, nil
 }

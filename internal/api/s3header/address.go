@@ -1,0 +1,45 @@
+package s3header
+
+import (
+	"fmt"
+	"strings"
+
+	"skerry/internal/object/s3error"
+)
+
+// NullVersionID is the version of every object.
+const NullVersionID = "null"
+
+// FindHostBucket returns the bucket of a virtual-host request, or "" for a
+// path-style request. The longest matching domain wins.
+func FindHostBucket(host string, domains []string) (bucket string) {
+	host, _, _ = strings.Cut(host, ":")
+	for _, domain := range domains {
+		if strings.EqualFold(host, domain) {
+			return ""
+		}
+		name, found := strings.CutSuffix(strings.ToLower(host), "."+strings.ToLower(domain))
+		if found && (bucket == "" || len(name) < len(bucket)) {
+			bucket = name
+		}
+	}
+	return bucket
+}
+
+// SplitPath never cleans the path: "a//b" and "../c" are ordinary keys.
+func SplitPath(path, hostBucket string) (bucket, key string) {
+	path = strings.TrimPrefix(path, "/")
+	if hostBucket != "" {
+		return hostBucket, path
+	}
+	bucket, key, _ = strings.Cut(path, "/")
+	return bucket, key
+}
+
+// CheckVersionID accepts the only version that an unversioned bucket has.
+func CheckVersionID(versionID string) error {
+	if versionID == NullVersionID {
+		return nil
+	}
+	return fmt.Errorf("%w: version ID %q; buckets are unversioned, so only %q is valid", s3error.ErrInvalidArgument, versionID, NullVersionID)
+}
