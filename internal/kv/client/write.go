@@ -133,7 +133,9 @@ func (r *route) resolveWrite(ctx context.Context, request forward.Request, failu
 	}
 	reply := r.call(ctx, &request)
 	openScope := request.Write.OpenScope
-	for errors.Is(reply.Err, record.ErrScopeClosed) && openScope != nil && openScope(ctx) == nil {
+	for mayOpen := openScope != nil; mayOpen && errors.Is(reply.Err, record.ErrScopeClosed); {
+		// One attempt follows a failure too: the deletion of the bucket has superseded the write.
+		mayOpen = openScope(ctx) == nil
 		reply = r.call(ctx, &request)
 	}
 	if reply.Err == nil && reply.Outcome == protocol.Unknown {
