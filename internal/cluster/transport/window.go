@@ -11,7 +11,7 @@ import "time"
 const (
 	targetQueueDelay = 4 * time.Millisecond
 	// windowHeadroom is added to every window. It lets a slow connection gain on faster ones until all are equal.
-	windowHeadroom = 16 << 10
+	windowHeadroom = 8 << 10
 	// minWindow lets 15 senders saturate one 1 Gbit/s receiver with 4 ms of queue.
 	minWindow = 32 << 10
 	// initialWindow applies while the rate is unknown.
@@ -21,8 +21,16 @@ const (
 	creditsPerWindow = 4
 	minCreditSize    = minWindow / 2
 
+	// A server that lacks CPU time delays every round trip, and a smaller window only slows it further. Unlike a
+	// queue, which drains gradually, it makes the round trip fall often and far. Each second of the average fall
+	// adds jitterHeadroomRate bytes to the window, up to maxJitterHeadroom.
+	jitterHeadroomRate = 125_000_000
+	maxJitterHeadroom  = 256 << 10
+	// jitterSampleCount is the inverse weight of a new sample in that average.
+	jitterSampleCount = 32
+
 	// rateLifetime is how long a window can stay too large after other senders begin to share the link.
-	rateLifetime = 500 * time.Millisecond
+	rateLifetime = 300 * time.Millisecond
 
 	// A queue that never drains would become part of the base round trip and grow
 	// without limit. So all connections use minWindow for drainDuration at the
@@ -40,11 +48,19 @@ type sendWindow struct {
 	unrequested int // bytes in flight that no credit request covers yet
 
 	deliveredBytes int
-	// deliveredAtRequest has deliveredBytes at the time of each unanswered credit request, oldest first.
-	deliveredAtRequest []int
-	bytesPerSecond     recentSamples[float64]
-	roundTrips         recentSamples[time.Duration]
-	loss               lossLimit
+	requests       []creditRequest // unanswered, oldest first
+	bytesPerSecond recentSamples[float64]
+	roundTrips     recentSamples[time.Duration]
+	loss           lossLimit
+
+	lastCreditRoundTrip time.Duration
+	jitter              time.Duration // average fall from one credit's round trip to the next
+}
+
+// creditRequest is the sender's state at the time of a request.
+type creditRequest struct {
+	deliveredBytes int
+	hasBacklog     bool
 }
 
 func newSendWindow() sendWindow {
@@ -81,7 +97,7 @@ func (w *sendWindow) takeCreditRequest(hasBacklog bool) (byteCount int) {
 	if !w.needsCreditRequest(hasBacklog) {
 		return 0
 	}
-	w.deliveredAtRequest = append(w.deliveredAtRequest, w.deliveredBytes)
+	w.requests = append(w.requests, creditRequest{deliveredBytes: w.deliveredBytes, hasBacklog: hasBacklog})
 	byteCount = w.unrequested
 	w.unrequested = 0
 	return byteCount
@@ -89,17 +105,27 @@ func (w *sendWindow) takeCreditRequest(hasBacklog bool) (byteCount int) {
 
 // release returns byteCount bytes of credit, which answers the request of the time requestedAt.
 func (w *sendWindow) release(byteCount int, requestedAt, now time.Duration, wallTime time.Time) {
-	if len(w.deliveredAtRequest) == 0 {
+	if len(w.requests) == 0 {
 		return // The peer has answered a request that was never sent.
 	}
 	w.inFlight = max(w.unrequested, w.inFlight-byteCount)
 	w.deliveredBytes += byteCount
-	deliveredMeanwhile := w.deliveredBytes - w.deliveredAtRequest[0]
-	w.deliveredAtRequest = w.deliveredAtRequest[1:]
+	request := w.requests[0]
+	w.requests = w.requests[1:]
 
 	roundTrip := max(now-requestedAt, time.Microsecond)
-	w.bytesPerSecond.addSample(float64(deliveredMeanwhile)/roundTrip.Seconds(), now)
+	w.bytesPerSecond.addSample(float64(w.deliveredBytes-request.deliveredBytes)/roundTrip.Seconds(), now)
+	w.observeJitter(roundTrip, request.hasBacklog)
 	w.observeRoundTrip(roundTrip, now, wallTime)
+}
+
+func (w *sendWindow) observeJitter(roundTrip time.Duration, hasBacklog bool) {
+	fall := max(0, w.lastCreditRoundTrip-roundTrip)
+	w.jitter += (fall - w.jitter) / jitterSampleCount
+	w.lastCreditRoundTrip = roundTrip
+	if !hasBacklog {
+		w.lastCreditRoundTrip = 0 // Any queue drains between two bursts.
+	}
 }
 
 // observeRoundTrip accounts for a credit or pong, and resizes the window.
@@ -112,6 +138,7 @@ func (w *sendWindow) observeRoundTrip(roundTrip, now time.Duration, wallTime tim
 		return
 	}
 	baseRoundTrip, _, _ := w.roundTrips.getRange(now)
-	size := int(highestRate*(baseRoundTrip+targetQueueDelay).Seconds()) + windowHeadroom
+	jitterHeadroom := min(int(w.jitter.Seconds()*jitterHeadroomRate), maxJitterHeadroom)
+	size := int(highestRate*(baseRoundTrip+targetQueueDelay).Seconds()) + windowHeadroom + jitterHeadroom
 	w.size = min(max(size, minWindow), maxWindow)
 }

@@ -118,6 +118,23 @@ func TestWindowFillsALinkWithJitter(t *testing.T) {
 	}
 }
 
+func TestServerThatLacksCPUTimeGetsMoreThanTheMinimumWindow(t *testing.T) {
+	link := newModelLink(10*gigabit, 1)
+	link.roundTrip = 10 * time.Millisecond // The base round trip stays at 1 ms.
+	link.jitter = 40 * time.Millisecond
+	link.advanceTime(3 * time.Second)
+	require.Greater(t, link.windows[0].getLimit(), 4*minWindow)
+}
+
+func TestQueueThatDrainsBetweenBurstsIsNoJitter(t *testing.T) {
+	w := newSendWindow()
+	for range 100 {
+		w.observeJitter(time.Millisecond, true)
+		w.observeJitter(20*time.Millisecond, false)
+	}
+	require.Zero(t, w.jitter)
+}
+
 func TestWindowAdaptsToALongerPath(t *testing.T) {
 	link := newModelLink(gigabit, 1)
 	link.advanceTime(time.Second)
