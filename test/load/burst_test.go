@@ -1,6 +1,7 @@
 package load
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -50,5 +51,27 @@ func TestAbandonedReadsDoNotDelayTheRecovery(t *testing.T) {
 		time.Sleep(time.Second)
 		reads.stop()
 		p.assertLatency(sleepInterval("recovered", 2*time.Second), 100*time.Millisecond)
+	})
+}
+
+func TestWritesOfAnotherAccessKeyWaitAtTheGateways(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		// That is over twice the bytes that the disks can commit.
+		const writeBurstRate, bodySize = 4000, 64 << 10
+		c := startCluster(t, heal.Settings{})
+		p := c.startPipeline(c.createClient("pipeline"), c.createObjects("cold", busySet, 1000))
+		job, body := c.createClient("job"), make([]byte, bodySize)
+		job.maxAttempts = 1
+
+		writes := c.startGenerator(writeBurstRate, c.generateKeys("job", busySet, 10_000), func(key string) bool {
+			return job.sendRequest(request{method: http.MethodPut, target: "/" + key, body: body}).Code == http.StatusOK
+		})
+		burst := measureInterval("burst", func() {
+			time.Sleep(time.Second / 2)
+			writes.stop()
+		})
+		// Every commit carries the job's bytes, so this is above the limit beside a burst of reads.
+		p.assertLatency(burst, 400*time.Millisecond)
+		assert.GreaterOrEqual(t, writes.summarizeInterval(burst).successRate, 700.0, "the job must get the spare capacity")
 	})
 }

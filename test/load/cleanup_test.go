@@ -30,7 +30,7 @@ func TestBulkDeletionAndPurgeLeaveThePipelineFast(t *testing.T) {
 			}
 			requests.Wait()
 		})
-		assert.Equal(t, map[admission.Resource]string{admission.ResourceSet: cleaner.accessKeyID}, c.findSaturatingOwners())
+		assert.Equal(t, map[admission.Resource]string{admission.ResourceSetDeletions: cleaner.accessKeyID}, c.findSaturatingOwners())
 		purge := measureInterval("purge", func() {
 			require.Eventually(t, func() bool { return c.countPurgedTombstones() >= len(deletedKeys) }, time.Minute, time.Second)
 		})

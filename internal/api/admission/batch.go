@@ -28,7 +28,7 @@ func (t *Ticket) AdmitBatch(ctx context.Context, keyCount int) (err error) {
 // RunBatchStep runs a step of an admitted batch that writes to set, unless ctx ends first.
 func (c *Controller) RunBatchStep(ctx context.Context, set int, step func(context.Context) error) error {
 	// The set comes first, so that the steps that wait for a slow set hold no slot.
-	setPermit, err := c.getSetSemaphore(set).AcquireAdmitted(ctx, 1)
+	setPermit, err := c.getSetQueues(set).batchSteps.AcquireAdmitted(ctx, 1)
 	if err != nil {
 		return err
 	}
@@ -40,13 +40,4 @@ func (c *Controller) RunBatchStep(ctx context.Context, set int, step func(contex
 	}
 	defer slots.Release()
 	return step(fair.WithPermit(ctx, slots))
-}
-
-func (c *Controller) getSetSemaphore(set int) *fair.Semaphore {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.sets[set] == nil {
-		c.sets[set] = fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchStepsPerSet})
-	}
-	return c.sets[set]
 }

@@ -66,9 +66,10 @@ type Controller struct {
 	batchKeys  *fair.Semaphore
 	refusals   refusalSchedule
 
-	mutex        sync.RWMutex // protects the maps
-	sets         map[int]*fair.Semaphore
-	accessKeyIDs map[fair.Owner]string
+	mutex sync.Mutex // protects sets
+	sets  map[int]setQueues
+
+	accessKeyIDs sync.Map // string by fair.Owner
 }
 
 // NewController returns a Controller. It has no goroutines.
@@ -84,10 +85,9 @@ func NewController(options Options) *Controller {
 			Downloads: newPool(transferBytes),
 			Documents: newPool(transferBytes / 2),
 		},
-		batchKeys:    fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
-		refusals:     refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
-		sets:         map[int]*fair.Semaphore{},
-		accessKeyIDs: map[fair.Owner]string{},
+		batchKeys: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
+		refusals:  refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
+		sets:      map[int]setQueues{},
 	}
 }
 
@@ -95,22 +95,37 @@ func newPool(byteCount int64) *fair.Semaphore {
 	return fair.NewSemaphore(fair.SemaphoreOptions{Limit: byteCount, MaxWait: maxBulkWait})
 }
 
+// setQueues holds the work that waits for one set.
+type setQueues struct {
+	writes     *writeLimiter
+	batchSteps *fair.Semaphore
+}
+
+func (c *Controller) getSetQueues(set int) setQueues {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queues, found := c.sets[set]
+	if !found {
+		queues = setQueues{writes: newWriteLimiter(), batchSteps: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchStepsPerSet})}
+		c.sets[set] = queues
+	}
+	return queues
+}
+
 // WithAccessKey returns a context whose work belongs to an authenticated access key.
 func (c *Controller) WithAccessKey(ctx context.Context, accessKeyID string) context.Context {
 	owner := fair.HashAccessKey(accessKeyID)
 	if c.FindAccessKeyID(owner) == "" {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.accessKeyIDs[owner] = accessKeyID
+		c.accessKeyIDs.Store(owner, accessKeyID)
 	}
 	return fair.WithOwner(ctx, owner)
 }
 
 // FindAccessKeyID returns "" unless owner is an access key that has sent this server a request.
 func (c *Controller) FindAccessKeyID(owner fair.Owner) string {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.accessKeyIDs[owner]
+	stored, _ := c.accessKeyIDs.Load(owner)
+	accessKeyID, _ := stored.(string)
+	return accessKeyID
 }
 
 // Stats returns the current state.

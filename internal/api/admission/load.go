@@ -18,7 +18,8 @@ const (
 	ResourceDownloadBuffers Resource = "download_buffers"
 	ResourceDocumentBuffers Resource = "document_buffers"
 	ResourceBatchKeys       Resource = "batch_keys"
-	ResourceSet             Resource = "set"
+	ResourceSetWrites       Resource = "set_writes"
+	ResourceSetDeletions    Resource = "set_deletions"
 	ResourceDisk            Resource = "disk"
 )
 
@@ -40,10 +41,12 @@ func (c *Controller) ListUsage() []ResourceUsage {
 		{Resource: ResourceDocumentBuffers, Owners: c.pools[Documents].ListUsage()},
 		{Resource: ResourceBatchKeys, Owners: c.batchKeys.ListUsage()},
 	}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for set, semaphore := range c.sets {
-		usages = append(usages, ResourceUsage{Resource: ResourceSet, Name: strconv.Itoa(set), Owners: semaphore.ListUsage()})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for set, queues := range c.sets {
+		usages = append(usages,
+			ResourceUsage{Resource: ResourceSetWrites, Name: strconv.Itoa(set), Owners: queues.writes.bytes.ListUsage()},
+			ResourceUsage{Resource: ResourceSetDeletions, Name: strconv.Itoa(set), Owners: queues.batchSteps.ListUsage()})
 	}
 	return usages
 }

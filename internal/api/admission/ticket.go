@@ -14,6 +14,7 @@ type Ticket struct {
 	controller               *Controller
 	slot, buffers, batchKeys *fair.Permit
 	transfer                 *Transfer // may release buffers early
+	write                    runningWrite
 }
 
 // NewTicket returns a ticket that holds nothing.
@@ -53,6 +54,7 @@ func (t *Ticket) StartTransfer(ctx context.Context, pool Pool, byteCount int64) 
 
 // Release returns what the ticket holds, if anything.
 func (t *Ticket) Release() {
+	t.write.finish()
 	t.slot.Release()
 	t.buffers.Release()
 	t.batchKeys.Release()

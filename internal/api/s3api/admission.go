@@ -26,7 +26,12 @@ func (r *request) admit() (err error) {
 	if err := r.body.prefetch(int(size)); err != nil {
 		return err
 	}
-	r.ctx, err = r.ticket.AdmitRequest(r.ctx)
+	switch r.observation.Operation {
+	case "PutObject", "DeleteObject":
+		r.ctx, err = r.ticket.AdmitWrite(r.ctx, r.objects.LocateObject(r.bucket, r.key).Set, size)
+	default:
+		r.ctx, err = r.ticket.AdmitRequest(r.ctx)
+	}
 	return err
 }
 
