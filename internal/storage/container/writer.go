@@ -120,9 +120,9 @@ func (w *Writer) WriteAfter(delay Delay, class scheduler.Class, chunks ...Chunk)
 		}
 		own.size += len(chunk.Data)
 	}
-	// A rebuild encrypts and copies its data during the previous flush, so that the disk never waits for
+	// A write encrypts and copies its data during the previous flush, so that the disk never waits for
 	// the CPU. A sync writes all such data, so this is only for a disk on which it delays no client.
-	if class == scheduler.Heal && w.wasIdle.Load() {
+	if w.wasIdle.Load() && (class == scheduler.Heal || w.device.IsRotating()) {
 		files := openFiles{device: w.device}
 		defer files.closeAll() // after the sync, so that the kernel keeps any writeback error for it
 		if err := files.writeRequest(own); err != nil {
