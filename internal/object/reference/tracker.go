@@ -48,7 +48,7 @@ func (t *Tracker) LocateInitialSet(recordName string) int {
 
 // CheckReferences reports whether a record references each of shards, whose
 // owners must be one object or its parts. Without rewrite, false is only a hint.
-// With rewrite, false is final for a shard that was fenced before the call. The records are those
+// With rewrite, false is final for a shard that was quarantined before the call. The records are those
 // of the set that owns the key now, wherever the shards are.
 func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
 	if len(shards) == 0 {
