@@ -287,10 +287,11 @@ func (w *stripeWriter) waitForStripes(ctx context.Context, limit int) error {
 		if err := w.waitForStripe(ctx, stripe); err != nil {
 			return err
 		}
-		isWhollyInMemory := awaited[0].shardOffset == 0
-		if isWhollyInMemory && !w.isDurable(w.active) {
-			return errRestartExtent
-		}
+	}
+	// This follows any commit, which could otherwise overtake the discard of its shard.
+	isWhollyInMemory := len(awaited) > 0 && awaited[0].shardOffset == 0
+	if isWhollyInMemory && !w.isDurable(w.active) {
+		return errRestartExtent
 	}
 	w.releaseStripes(len(awaited))
 	return ctx.Err()
