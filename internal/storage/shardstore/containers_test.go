@@ -100,7 +100,7 @@ func TestConcurrentShardsShareFlushes(t *testing.T) {
 func TestInterleavedPartsAreReadWithOneCall(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		var parts []disk.WholeShard
-		for _, partNumber := range []int{3, 1, 2} {
+		for _, partNumber := range []int{3, 1, 2, 4} {
 			part := testdisk.GenerateExtentShard(partNumber, testdisk.LargeShardSize)
 			part.PartNumber = partNumber
 			require.NoError(t, f.PutExtents(disk.Bulk, part, testdisk.GenerateExtentShard(100+partNumber, testdisk.LargeShardSize)))
@@ -113,7 +113,7 @@ func TestInterleavedPartsAreReadWithOneCall(t *testing.T) {
 		}
 		require.Equal(t, before.Reads+1, f.Stats().Reads)
 		require.Less(t, f.Stats().ReadBytes-before.ReadBytes, uint64(len(parts)*(testdisk.LargeShardSize+container.Alignment)))
-		require.Equal(t, []disk.ExtentID{parts[1].ID, parts[2].ID, parts[0].ID}, f.ListAllExtents()[:container.GroupLength])
+		require.Equal(t, []disk.ExtentID{parts[1].ID, parts[2].ID, parts[0].ID, parts[3].ID}, f.ListAllExtents()[:container.GroupLength])
 	})
 }
 
