@@ -44,7 +44,8 @@ verify_download() {
   rm "$downloaded_file"
 }
 
-"$cluster" start "$directory" "${2:-skerry}" 16 1 "$base_port" >/dev/null
+# Skerry would otherwise divide the cores among the servers, although one does most of the work.
+GOMAXPROCS=$(nproc) "$cluster" start "$directory" "${2:-skerry}" 16 1 "$base_port" >/dev/null
 trap '"$cluster" stop "$directory"' EXIT
 source "$directory/local-cluster.env"
 export AWS_ACCESS_KEY_ID=$SKERRY_ACCESS_KEY AWS_SECRET_ACCESS_KEY=$SKERRY_SECRET_KEY AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
