@@ -13,6 +13,7 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/tablestore"
 )
 
 const (
@@ -61,8 +62,12 @@ func (c *Copier) FetchBodies(ctx context.Context, versions []disk.ShardRef) [][]
 		missing := &message.Candidate{Record: version.Record, ShardDisks: c.peers & c.set.ResponsivePositions()}
 		jobs[index] = &repairJob{ScannedKey: &message.ScannedKey{Key: version.Key, Candidates: message.Candidates{missing}}, missing: message.Candidates{missing}}
 	}
-	incomplete := c.fetchStoredBodies(ctx, jobs)
-	worker.RunConcurrently(slices.Collect(slices.Chunk(incomplete, bodyBatchSize)), fetchConcurrency, func(_ int, batch []*repairJob) {
+	// Shards cost a seek on each of their disks for every run of neighbours, and stored bodies one seek each.
+	batches := [][]*repairJob{jobs}
+	if countLogRuns(versions)*c.set.InlineDataShards() >= len(versions) {
+		batches = slices.Collect(slices.Chunk(c.fetchStoredBodies(ctx, jobs), bodyBatchSize))
+	}
+	worker.RunConcurrently(batches, fetchConcurrency, func(_ int, batch []*repairJob) {
 		_ = c.fetchShards(ctx, batch) // The bodies stay nil.
 	})
 	for index, job := range jobs {
@@ -70,6 +75,21 @@ func (c *Copier) FetchBodies(ctx context.Context, versions []disk.ShardRef) [][]
 		job.ReleaseShards()
 	}
 	return bodies
+}
+
+// countLogRuns returns the number of reads that the local versions would cost, and thus probably those of a peer.
+func countLogRuns(versions []disk.ShardRef) (runCount int) {
+	positions := make([]uint64, len(versions))
+	for index, version := range versions {
+		positions[index] = version.Record.Location.Position
+	}
+	slices.Sort(positions)
+	for index, position := range positions {
+		if index == 0 || position > positions[index-1]+tablestore.MaxCoalescedGap {
+			runCount++
+		}
+	}
+	return runCount
 }
 
 // fetchStoredBodies reads the version of each job from the peer that keeps its body, which costs one

@@ -105,8 +105,13 @@ func (c *Client) PeekCache(key record.Key) (value record.Value, found bool) { re
 // Rewrite commits the newest version of key again under a new token, and returns it with
 // its Data. No write whose Confirm step ran before the call can commit afterwards.
 func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, error) {
+	return c.RewriteWithData(ctx, key, record.KnownData{})
+}
+
+// RewriteWithData is Rewrite for a caller that has read the Data of what is probably the newest version.
+func (c *Client) RewriteWithData(ctx context.Context, key record.Key, known record.KnownData) (record.Value, error) {
 	route := c.newRoute(key)
-	reply := route.call(ctx, &forward.Request{Kind: forward.Rewrite, Key: key, WithData: true})
+	reply := route.call(ctx, &forward.Request{Kind: forward.Rewrite, Key: key, WithData: true, Known: known})
 	if reply.Err != nil {
 		return record.Value{}, reply.Err
 	}

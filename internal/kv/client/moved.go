@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -130,10 +129,29 @@ func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt stri
 		if len(candidates) == 0 || !hasSlot || !move.HasSlot(slot) {
 			continue
 		}
-		value, parseErr := record.ParseValue(candidates[0].Record)
-		err = errors.Join(err, parseErr)
+		value, _ := record.ParseValue(candidates[0].Record) // The import of this key reports the error.
 		entry := record.ScanEntry{Key: record.Key{Set: move.Destination, Name: key.Key}, Value: value}
 		entries = append(entries, ExportedEntry{ScanEntry: entry, Newest: candidates[0].Record})
 	}
-	return entries, scan.nextKey, err
+	return entries, scan.nextKey, nil
+}
+
+// OmitImported returns names without the keys whose newest version in the destination of move is committed and has no extents.
+// Any commit there is the import, so the move has nothing left to do for those.
+func (c *Client) OmitImported(ctx context.Context, move *topology.Move, names []string) (remaining []string, err error) {
+	keys := make([]*message.ScannedKey, len(names))
+	for index, name := range names {
+		keys[index] = &message.ScannedKey{Key: name}
+	}
+	versions, err := c.readVersions(ctx, c.sets.Get(move.Destination), keys)
+	if err != nil {
+		return nil, err
+	}
+	for index, candidates := range versions {
+		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&disk.HasExtents == 0
+		if !isImported {
+			remaining = append(remaining, names[index])
+		}
+	}
+	return remaining, nil
 }

@@ -60,6 +60,9 @@ type Request struct {
 	// SilentHolder, unless it is empty, makes a Read the hedge of one that was sent to this position.
 	SilentHolder quorum.Mask
 
+	// Known belongs to Rewrite. It spares the holder a read if that version is the newest.
+	Known record.KnownData
+
 	// These fields belong to Write and Resolve.
 	Identity Identity
 	Ticket   protocol.Ticket
@@ -87,6 +90,11 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 		b = record.AppendRequestID(b, r.Identity.RequestID)
 		b = wire.AppendUvarint(b, r.Identity.OldestPending)
 		b = wire.AppendUvarint(b, r.Identity.OldestPendingOfKey)
+	}
+	if r.Kind == Rewrite {
+		// A holder of format.Protocol4 ignores these bytes.
+		b = message.AppendVersion(b, r.Known.Version)
+		return wire.AppendInt(b, len(r.Known.Data)), r.Known.Data
 	}
 	if r.Kind != Write {
 		return b, nil
@@ -157,6 +165,9 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 		r.Identity.RequestID = record.ReadRequestID(d)
 		r.Identity.OldestPending = d.Uvarint()
 		r.Identity.OldestPendingOfKey = d.Uvarint()
+	}
+	if r.Kind == Rewrite && d.Len() > 0 {
+		r.Known = record.KnownData{Version: message.ReadVersion(d), Data: append([]byte(nil), d.Bytes()...)}
 	}
 	if r.Kind != Write {
 		return r, expiry

@@ -1,12 +1,10 @@
 package holder
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
 
-	"skerry/internal/base/fair"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -52,7 +50,7 @@ func (k *keyState) runBatch(batch []*operation) {
 func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh bool) {
 	mustRewrite := held.needsRewrite || slices.ContainsFunc(batch, func(op *operation) bool { return op.needsRewrite(held.latest) })
 	if mustRewrite && !held.latest.HasData() {
-		loaded, err := k.loadData(fair.WithOwner(context.Background(), batch[0].caller.Owner), held, held.latest)
+		loaded, err := k.loadForRewrite(held, batch)
 		if err != nil {
 			failOperations(batch, err)
 			return

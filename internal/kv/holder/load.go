@@ -82,6 +82,18 @@ func (k *keyState) publishData(held *heldLock, loaded *record.State) bool {
 	return isCurrent
 }
 
+// loadForRewrite returns held.latest with its Data. A move sends that with its request, because it reads many objects with one seek.
+func (k *keyState) loadForRewrite(held *heldLock, batch []*operation) (*record.State, error) {
+	for _, op := range batch {
+		if op.Known.Version == held.latest.Version && len(op.Known.Data) == held.latest.DataSize {
+			loaded := *held.latest
+			loaded.Data = op.Known.Data
+			return &loaded, nil
+		}
+	}
+	return k.loadData(fair.WithOwner(context.Background(), batch[0].caller.Owner), held, held.latest)
+}
+
 // loadData returns state, the version that held found, with its Data.
 func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
 	if data := k.holder.bodies.findData(k.key.Name, &state.Value); data != nil {

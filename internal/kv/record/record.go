@@ -137,3 +137,9 @@ type ScanEntry struct {
 	IsPrefix bool
 	Value    Value
 }
+
+// KnownData is the Data of one version of a key. The zero value denotes none.
+type KnownData struct {
+	Version versioned.Version
+	Data    []byte
+}

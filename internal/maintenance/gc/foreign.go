@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -101,10 +102,9 @@ func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate)
 	admitCopy := func(ctx context.Context, size int64) {
 		b.Pacer.WaitForBytes(ctx, b.Set.Index, b.Pacer.DutyCycle(b.Set.Index), size)
 	}
+	var firstErr error
 	for _, name := range local.RemoveDuplicates(names) {
-		if err := b.References.RelocateRecord(ctx, name, admitCopy); err != nil {
-			return err
-		}
+		firstErr = cmp.Or(firstErr, b.References.RelocateRecord(ctx, name, admitCopy, nil))
 	}
-	return nil
+	return firstErr
 }

@@ -192,6 +192,11 @@ func (h *healer) listUnrepairable() (count int, listed []UnrepairableObject) {
 			failures[entry.Key] = entry.Failure.Err
 		}
 	}
+	return len(failures), ListFailedObjects(failures)
+}
+
+// ListFailedObjects describes the first maxListedObjects of failures, which is indexed by record name.
+func ListFailedObjects(failures map[string]error) (listed []UnrepairableObject) {
 	for _, name := range slices.Sorted(maps.Keys(failures))[:min(len(failures), maxListedObjects)] {
 		parsed, isValid := recordname.Parse(name)
 		reason := failures[name].Error()
@@ -202,5 +207,5 @@ func (h *healer) listUnrepairable() (count int, listed []UnrepairableObject) {
 		}
 		listed = append(listed, UnrepairableObject{Bucket: parsed.Bucket, Key: parsed.Key, Reason: reason})
 	}
-	return len(failures), listed
+	return listed
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/heal"
 )
 
 // LayoutStatus describes the progress of a change of the cluster's size.
@@ -40,6 +41,9 @@ type MoveProgress struct {
 	BytesPerSecond   float64 `json:"bytes_per_second"`
 	// ObjectsPerSlot is the mean of the source's earlier moves, or 0 if this server ran none.
 	ObjectsPerSlot float64 `json:"objects_per_slot"`
+	// SkippedCount counts the objects whose last copy failed, and Skipped lists the first of them. All are retried.
+	SkippedCount int                       `json:"skipped_count,omitempty"`
+	Skipped      []heal.UnrepairableObject `json:"skipped,omitempty"`
 	// Cause says why the move is not advancing, if that is known.
 	Cause string `json:"cause,omitempty"`
 }

@@ -3,10 +3,10 @@ package rebalance
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/kv/client"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
@@ -16,26 +16,27 @@ import (
 // its bucket. The cursor therefore has the totals of the source's records that the mover has reached, and
 // each disk of the source subtracts those that it has not dropped yet.
 
-// maxCursorAccountCount keeps the cursor below record.MaxDataSize. Further accounts count twice until the drop.
+// maxCursorAccountCount keeps the cursors below record.MaxDataSize. Further accounts count twice until the drop.
 const maxCursorAccountCount = 16_384
 
-// countExportedEntries adds to cursor the entries that no earlier attempt has added.
-func countExportedEntries(cursor *rebalancepb.Cursor, entries []client.ExportedEntry) {
-	if cursor.Accounts == nil {
-		cursor.Accounts = map[string]*rebalancepb.Totals{}
+// countExportedEntries adds entries to the totals of the cursor.
+func (p *importPass) countExportedEntries(entries []exportedEntry) {
+	if p.cursor.Accounts == nil {
+		p.cursor.Accounts = map[string]*rebalancepb.Totals{}
+	}
+	accountCount := 0
+	for _, pass := range p.passes {
+		accountCount += len(pass.cursor.GetAccounts())
 	}
 	for _, entry := range entries {
-		if entry.Key.Name <= string(cursor.GetLastCountedName()) {
-			continue
+		account := entry.account.Value()
+		if account != "" && p.cursor.Accounts[account] == nil && accountCount < maxCursorAccountCount {
+			p.cursor.Accounts[account] = &rebalancepb.Totals{}
+			accountCount++
 		}
-		cursor.LastCountedName = []byte(entry.Key.Name)
-		account, size := codec.MeasureRecord(entry.Key.Name, entry.Newest)
-		if account != "" && cursor.Accounts[account] == nil && len(cursor.Accounts) < maxCursorAccountCount {
-			cursor.Accounts[account] = &rebalancepb.Totals{}
-		}
-		if totals := cursor.Accounts[account]; totals != nil {
+		if totals := p.cursor.Accounts[account]; totals != nil {
 			totals.KeyCount++
-			totals.Bytes += size
+			totals.Bytes += entry.accountSize
 		}
 	}
 }
@@ -72,30 +73,37 @@ func (c *dropCounter) getAccounts(moveNumber uint64) map[string]disk.Totals {
 // ReadAccounts is store.ReadAccounts without the records that another set has imported.
 func (s *Supervisor) ReadAccounts(ctx context.Context, store *disk.Store) (map[string]disk.Totals, error) {
 	if m := s.movers.At(store.Identity().Set).Load(); m != nil {
-		if move := m.findMove(m.Replicas.Sets().Layout.Current()); move != nil && m.droppedEpoch.Load() <= move.Number {
-			return m.readAccountsWithout(ctx, move)
+		isDropped := func(move *topology.Move) bool { return move.Number == m.droppedMove.Load() }
+		if moves := slices.DeleteFunc(m.listMoves(m.Replicas.Sets().Layout.Current()), isDropped); len(moves) > 0 {
+			return m.readAccountsWithout(ctx, moves)
 		}
 	}
 	return store.ReadAccounts(ctx)
 }
 
 // readAccountsWithout reads in an order in which a concurrent import or drop lowers the result. A quota is not exact, but must not refuse early.
-func (m *mover) readAccountsWithout(ctx context.Context, move *topology.Move) (map[string]disk.Totals, error) {
-	dropped := m.dropped.getAccounts(move.Number)
+func (m *mover) readAccountsWithout(ctx context.Context, moves []*topology.Move) (map[string]disk.Totals, error) {
+	dropped := make([]map[string]disk.Totals, len(moves))
+	for index, move := range moves {
+		dropped[index] = m.dropped.getAccounts(move.Number)
+	}
 	stored, err := m.Store.ReadAccounts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	cursor, err := m.loadCursor(ctx, move)
+	cursors, err := m.loadCursors(ctx)
 	if err != nil {
 		return nil, err
 	}
 	accounts := make(map[string]disk.Totals, len(stored))
 	for name, totals := range stored {
-		exported := cursor.GetAccounts()[name]
-		duplicateCount := max(0, exported.GetKeyCount()-dropped[name].KeyCount)
-		duplicateBytes := max(0, exported.GetBytes()-dropped[name].Bytes)
-		accounts[name] = disk.Totals{KeyCount: max(0, totals.KeyCount-duplicateCount), Bytes: max(0, totals.Bytes-duplicateBytes)}
+		for index, move := range moves {
+			exported := cursors[move.Number].GetAccounts()[name]
+			duplicateCount := max(0, exported.GetKeyCount()-dropped[index][name].KeyCount)
+			duplicateBytes := max(0, exported.GetBytes()-dropped[index][name].Bytes)
+			totals = disk.Totals{KeyCount: max(0, totals.KeyCount-duplicateCount), Bytes: max(0, totals.Bytes-duplicateBytes)}
+		}
+		accounts[name] = totals
 	}
 	return accounts, nil
 }

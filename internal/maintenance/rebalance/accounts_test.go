@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/testutil/memnet"
 )
@@ -66,7 +67,7 @@ func TestImportedUploadCountsOnce(t *testing.T) {
 		entries, _, err := f.Nodes[0].Records.ScanMove(f.ctx, &move, "", 10)
 		require.NoError(f, err)
 		for _, entry := range entries {
-			_, err := f.GetRunningNode().References.ImportRecord(f.ctx, entry.Key.Name)
+			_, err := f.GetRunningNode().References.ImportRecord(f.ctx, entry.Key.Name, record.KnownData{})
 			require.NoError(f, err)
 		}
 		uploads, err := f.GetRunningNode().Uploads.MeasureUploads(f.ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ import (
 // once, so it must be large. Its keys cost a second round, and their space twice, so it must be small.
 const movesPerShare = 16
 
+// minRetryInterval separates two retries of the records that moves have skipped.
+const minRetryInterval = 2 * time.Second
+
 // mover runs on a disk of the set from which it moves slots.
 type mover struct {
 	*local.Disk
@@ -29,12 +33,17 @@ type mover struct {
 	progress     progressTracker
 	stop         func()
 	droppedEpoch atomic.Uint64
+	droppedMove  atomic.Uint64 // the number of the move whose records the disk dropped last
 	dropped      dropCounter
 
 	destinationReport atomic.Pointer[rebalancepb.SetReport]
 	reportLimiter     *rate.Limiter
 
-	pass *importPass // belongs to runMoveStep; nil between moves
+	// These belong to runMoveStep. The maps are indexed by the number of a move.
+	passes map[uint64]*importPass
+	// completionEpochs has the first layout epoch in which this mover saw each move complete.
+	completionEpochs map[uint64]uint64
+	nextRetryTime    time.Time
 }
 
 // repeatOnNewLayout returns a step that ends its delay early when the layout changes.
@@ -54,13 +63,46 @@ func (m *mover) repeatOnNewLayout(step func(context.Context, *topology.Topology)
 	}
 }
 
-// findMove returns the oldest move from the disk's set, or nil.
-func (m *mover) findMove(layout *topology.Topology) *topology.Move {
-	index := slices.IndexFunc(layout.Moves, m.isSource)
-	if index < 0 {
-		return nil
+// listMoves returns the moves from the disk's set, oldest first.
+func (m *mover) listMoves(layout *topology.Topology) (moves []*topology.Move) {
+	for index, move := range layout.Moves {
+		if m.isSource(move) {
+			moves = append(moves, &layout.Moves[index])
+		}
 	}
-	return &layout.Moves[index]
+	return moves
+}
+
+// canAdvance reports false for a move of which only records that keep failing remain.
+func (m *mover) canAdvance(move *topology.Move) bool {
+	pass := m.passes[move.Number]
+	return pass == nil || !pass.isBlocked() || move.Phase != topology.MoveImporting
+}
+
+// selectMove returns the blocked move that has waited longest if a retry is due, or else the oldest that can advance, or nil.
+func (m *mover) selectMove(moves []*topology.Move) *topology.Move {
+	if blocked := slices.DeleteFunc(slices.Clone(moves), m.canAdvance); len(blocked) > 0 && time.Now().After(m.nextRetryTime) {
+		getRetryTime := func(move *topology.Move) time.Time { return m.passes[move.Number].skipped.lastRetryTime }
+		return slices.MinFunc(blocked, func(first, second *topology.Move) int { return getRetryTime(first).Compare(getRetryTime(second)) })
+	}
+	if index := slices.IndexFunc(moves, m.canAdvance); index >= 0 {
+		return moves[index]
+	}
+	return nil
+}
+
+// retainMoves forgets all moves except moves, and the attempt to start one unless isStarting is set.
+func (m *mover) retainMoves(moves []*topology.Move, isStarting bool) {
+	var numbers []uint64
+	if isStarting {
+		numbers = append(numbers, 0)
+	}
+	for _, move := range moves {
+		numbers = append(numbers, move.Number)
+	}
+	maps.DeleteFunc(m.passes, func(number uint64, _ *importPass) bool { return !slices.Contains(numbers, number) })
+	maps.DeleteFunc(m.completionEpochs, func(number, _ uint64) bool { return !slices.Contains(numbers, number) })
+	m.progress.retainMoves(numbers)
 }
 
 func (m *mover) isSource(move topology.Move) bool { return move.Source == m.Set.Index }
@@ -71,41 +113,68 @@ func (m *mover) isElected() bool {
 	return candidates.Has(m.Set.Position) && protocol.SelectHolder(protocol.HashKey(m.Set.Index, cursorRecordName), candidates) == m.Set.Position
 }
 
-// runMoveStep advances the set's move, or starts its next one.
-func (m *mover) runMoveStep(ctx context.Context, layout *topology.Topology) (delay time.Duration, err error) {
-	move := m.findMove(layout)
-	isElected := m.isElected()
-	if move == nil || !isElected {
-		m.pass = nil
-	}
-	switch {
-	case layout.Epoch == topology.InitialEpoch || layout.IsSettled():
-		m.progress.reset()
+// runMoveStep advances one of the set's moves, or starts the next.
+func (m *mover) runMoveStep(ctx context.Context, layout *topology.Topology) (time.Duration, error) {
+	hasWork := layout.Epoch != topology.InitialEpoch && !layout.IsSettled()
+	if !hasWork || !m.isElected() {
+		m.retainMoves(nil, false)
+		m.progress.resetRates()
+		if hasWork {
+			return pollInterval, nil
+		}
 		return idleInterval, nil
-	case !isElected:
-		m.progress.reset()
-		return pollInterval, nil
-	case move == nil:
-		err = m.startMove(ctx, layout)
+	}
+	moves := m.listMoves(layout)
+	move := m.selectMove(moves)
+	next, canStart := m.planMove(layout)
+	m.retainMoves(moves, canStart)
+	switch {
+	case move != nil:
+		return 0, m.advanceMove(ctx, layout, move)
+	case canStart:
+		err := m.startMove(ctx, layout, next.Destination)
 		m.progress.setCause(0, err)
-		return pollInterval, errors.Join(err, m.markIfDrained(ctx, layout))
-	case move.Phase == topology.MoveImporting:
+		return pollInterval, err
+	}
+	m.progress.resetRates()
+	return pollInterval, m.markIfDrained(ctx, layout)
+}
+
+func (m *mover) advanceMove(ctx context.Context, layout *topology.Topology, move *topology.Move) (err error) {
+	startTime := time.Now()
+	isRetry := !m.canAdvance(move)
+	if move.Phase == topology.MoveImporting {
 		err = m.advanceImport(ctx, layout, move)
-	default:
+	} else {
 		err = m.finishMove(ctx, layout, move)
 	}
 	if errors.Is(err, topology.ErrMoveAdvanced) {
 		err = nil // Another mover was faster.
 	}
-	m.progress.setCause(move.Number, err)
-	return 0, err
+	m.reportStep(move, err)
+	if isRetry {
+		// Retries may end in timeouts, and must leave most of the time to the moves that advance.
+		m.nextRetryTime = time.Now().Add(minRetryInterval + 2*time.Since(startTime))
+	}
+	return err
 }
 
-// planMove returns the next move from the disk's set, which has no move in progress.
+func (m *mover) reportStep(move *topology.Move, err error) {
+	if pass := m.passes[move.Number]; pass != nil {
+		pass.reportResult(err)
+	} else {
+		m.progress.setCause(move.Number, err)
+	}
+}
+
+// planMove returns the next move from the disk's set, unless one of its moves can advance.
 func (m *mover) planMove(layout *topology.Topology) (move topology.Move, found bool) {
+	if slices.ContainsFunc(m.listMoves(layout), m.canAdvance) {
+		return move, false
+	}
 	planned := layout.PlanMoves()
 	index := slices.IndexFunc(planned, m.isSource)
-	if index < 0 || m.findMove(layout) != nil {
+	if index < 0 {
 		return move, false
 	}
 	move = planned[index]
@@ -114,18 +183,13 @@ func (m *mover) planMove(layout *topology.Topology) (move topology.Move, found b
 	return move, true
 }
 
-func (m *mover) startMove(ctx context.Context, layout *topology.Topology) error {
-	checked, found := m.planMove(layout)
-	if !found {
-		m.progress.reset()
-		return nil
-	}
-	if err := m.checkSets(ctx, layout, checked.Destination); err != nil {
+func (m *mover) startMove(ctx context.Context, layout *topology.Topology, destination int) error {
+	if err := m.checkSets(ctx, layout, destination); err != nil {
 		return err
 	}
 	_, err := m.layoutRecord.Update(ctx, func(draft *topology.Topology) error {
 		move, found := m.planMove(draft)
-		if !found || move.Destination != checked.Destination {
+		if !found || move.Destination != destination {
 			return topology.ErrUnchanged
 		}
 		return draft.StartMove(move.Source, move.Destination, move.Slots)
@@ -133,29 +197,43 @@ func (m *mover) startMove(ctx context.Context, layout *topology.Topology) error 
 	return err
 }
 
-// advanceImport imports one page of keys, and completes the move after the last.
+// advanceImport does one step of the move's pass, and completes the move after the last.
 func (m *mover) advanceImport(ctx context.Context, layout *topology.Topology, move *topology.Move) error {
 	sourceToken, err := m.Replicas.FenceMove(ctx, move, move.Number)
 	if err != nil {
 		return err
 	}
-	if m.pass == nil || m.pass.move.Number != move.Number {
-		m.pass, err = m.resumePass(ctx, move)
-		if err != nil {
-			return err
-		}
+	pass, err := m.findPass(ctx, layout, move)
+	if err != nil {
+		return err
 	}
 	if err := m.checkSets(ctx, layout, move.Destination); err != nil {
 		return err
 	}
-	m.progress.setCause(move.Number, nil) // A page can take hours.
-	if !m.pass.isDone {
-		return m.pass.importPage(ctx)
+	m.reportStep(move, nil) // A page can take hours.
+	if !pass.isDone() {
+		return pass.advancePass(ctx)
 	}
 	_, err = m.layoutRecord.Update(ctx, func(draft *topology.Topology) error {
 		return draft.CompleteMove(move.Number, sourceToken+1, m.Replicas.Sets().Get(move.Destination).Now())
 	})
 	return err
+}
+
+// findPass resumes the passes of all moves at once, since they share the record of their cursors.
+func (m *mover) findPass(ctx context.Context, layout *topology.Topology, move *topology.Move) (*importPass, error) {
+	if m.passes[move.Number] == nil {
+		cursors, err := m.loadCursors(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, resumed := range m.listMoves(layout) {
+			if m.passes[resumed.Number] == nil {
+				m.passes[resumed.Number] = m.resumePass(resumed, cursors[resumed.Number])
+			}
+		}
+	}
+	return m.passes[move.Number], nil
 }
 
 // finishMove removes a move from the layout, which lets the destination purge its tombstones and move its slots again.
@@ -179,12 +257,15 @@ func (m *mover) finishMove(ctx context.Context, layout *topology.Topology, move 
 
 // confirmDrop asks the disks first, because even a purge that fails costs each of them a checkpoint.
 func (m *mover) confirmDrop(ctx context.Context, layout *topology.Topology, move *topology.Move) error {
+	if m.completionEpochs[move.Number] == 0 {
+		m.completionEpochs[move.Number] = layout.Epoch
+	}
 	for position, server := range m.Set.Servers {
 		report, err := fetchReport(ctx, m.Set, position)
 		if err != nil {
 			return err
 		}
-		if report.GetDroppedEpoch() <= move.Number {
+		if report.GetDroppedEpoch() < m.completionEpochs[move.Number] {
 			return fmt.Errorf("%s has not finished", topology.FormatServerName(server))
 		}
 	}
@@ -198,11 +279,15 @@ func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (tim
 	if index < 0 {
 		return idleInterval, nil
 	}
-	countDrop := func(name string, newest disk.Record) { m.dropped.addRecord(layout.Moves[index].Number, name, newest) }
+	countDrop := func(name string, newest disk.Record) {
+		m.dropped.addRecord(layout.Moves[index].Number, name, newest)
+		m.progress.recordActivity()
+	}
 	if err := m.Replicas.DropForeignRecords(ctx, m.Set.Index, countDrop); err != nil {
 		return 0, err
 	}
 	m.droppedEpoch.Store(layout.Epoch)
+	m.droppedMove.Store(layout.Moves[index].Number)
 	return pollInterval, nil // Each incarnation of the disk must drop again.
 }
 
@@ -211,7 +296,7 @@ func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (tim
 func (m *mover) markIfDrained(ctx context.Context, layout *topology.Topology) error {
 	set := layout.Sets[m.Set.Index]
 	positions := m.FindServingDisks()
-	hasNoSlots := set.State == topology.Retiring && layout.CountSlots()[set.Index] == 0
+	hasNoSlots := set.State == topology.Retiring && layout.CountSlots()[set.Index] == 0 && len(m.listMoves(layout)) == 0
 	if !hasNoSlots || set.IsDrained || positions.Count() < m.Set.WriteQuorum() {
 		return nil
 	}

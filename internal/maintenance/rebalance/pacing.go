@@ -9,13 +9,31 @@ import (
 )
 
 const (
-	// maxBatchSize records are imported at once at a duty cycle of 1.
+	// maxBatchSize records are imported at once from flash at a duty cycle of 1.
 	maxBatchSize = 32
-	// minRotatingBatchSize records share a commit, which costs a seek on every hard disk of the destination.
-	minRotatingBatchSize = 16
 	// baseConcurrency is the mean number of running imports at a duty cycle of 0.5. At the default floor it gives 1.
 	baseConcurrency = 9
 )
+
+// passLimits bounds the work that a pass has in progress.
+type passLimits struct {
+	windowBytes int
+	// pageSize records share one write of the cursor.
+	pageSize                                int
+	chunkConcurrency, relocationConcurrency int
+	// streamBytes bounds the extents that are being copied. With 0, each record has one at a time.
+	streamBytes int64
+}
+
+// selectLimits gives hard disks much work at once, from which they save seeks. Their schedulers protect
+// the clients. On flash the CPU or the link is the limit, and each burst of work delays requests.
+func (p *importPass) selectLimits() passLimits {
+	if p.IsSetRotating() {
+		// The window holds about 4 million keys, which is a whole move from a set of 64 million.
+		return passLimits{windowBytes: 512 << 20, pageSize: 4096, chunkConcurrency: 8, relocationConcurrency: 64, streamBytes: 384 << 20}
+	}
+	return passLimits{pageSize: chunkSize, chunkConcurrency: 1, relocationConcurrency: 4}
+}
 
 // getDutyCycle follows the destination's servers if this one gets no requests, as is usual while it retires.
 func (p *importPass) getDutyCycle() float64 {
@@ -30,7 +48,15 @@ func (p *importPass) getDutyCycle() float64 {
 func (p *importPass) throttleWork(ctx context.Context, worked time.Duration, getShare func() float64) {
 	p.refreshDestinationReport(ctx, p.move.Destination)
 	p.Pacer.ThrottleToShare(ctx, worked, getShare)
-	p.Pacer.WaitForCalibration(ctx, p.getDutyCycle())
+	if !p.IsSetRotating() {
+		p.Pacer.WaitForCalibration(ctx, p.getDutyCycle())
+	}
+}
+
+// admitImports applies the record rate of a rebuild.
+func (p *importPass) admitImports(ctx context.Context, count int) {
+	p.refreshDestinationReport(ctx, p.move.Destination)
+	p.Pacer.WaitForRecords(ctx, p.Set.Index, p.getDutyCycle(), count)
 }
 
 // computeConcurrency returns the mean number of running imports. Like a rebuild's
@@ -41,34 +67,39 @@ func computeConcurrency(dutyCycle float64) float64 {
 
 // selectBatchSize spreads the imports evenly. Each costs as much as a PUT, so a burst of them delays clients.
 func (p *importPass) selectBatchSize() int {
-	size := max(1, int(math.Round(computeConcurrency(p.getDutyCycle()))))
 	if p.IsSetRotating() {
-		return max(size, minRotatingBatchSize)
+		return chunkSize // They share a commit, which costs a seek on every disk of the destination.
 	}
-	return size
+	return max(1, int(math.Round(computeConcurrency(p.getDutyCycle()))))
 }
 
 // throttleImports pauses only as far as batchSize exceeds the concurrency. If the duty cycle limited
 // both the size of a batch and its share of the time, the rate would fall with its square.
 func (p *importPass) throttleImports(ctx context.Context, batchSize int, worked time.Duration) {
+	if p.IsSetRotating() {
+		return
+	}
 	p.throttleWork(ctx, worked, func() float64 {
 		dutyCycle := p.getDutyCycle()
 		return min(1, max(dutyCycle, computeConcurrency(dutyCycle)/float64(batchSize)))
 	})
 }
 
-// newCopyThrottle paces the relocation of one record. Hard disks are the limit of a copy, and tolerate the
-// rate of a rebuild. On flash, the limit is this server's CPU or link, so the copy also keeps its share of the time.
-func (p *importPass) newCopyThrottle() reference.AdmitCopy {
+// newCopyThrottle paces the relocation of one record, at the byte rate of a rebuild. A copy
+// of one extent at a time also keeps its share of the time, which adapts it to a slow server.
+func (p *importPass) newCopyThrottle(limits passLimits) reference.AdmitCopy {
+	admitBytes := func(ctx context.Context, size int64) {
+		p.refreshDestinationReport(ctx, p.move.Destination)
+		p.Pacer.WaitForBytes(ctx, p.Set.Index, p.getDutyCycle(), size)
+		p.progress.addCopies(p.move.Number, 0, size)
+	}
+	if limits.streamBytes > 0 {
+		return admitBytes
+	}
 	resumedAt := time.Now()
 	return func(ctx context.Context, size int64) {
-		var worked time.Duration
-		if !p.IsSetRotating() {
-			worked = time.Since(resumedAt)
-		}
-		p.throttleWork(ctx, worked, p.getDutyCycle)
-		p.Pacer.WaitForBytes(ctx, p.Set.Index, p.getDutyCycle(), size)
-		p.progress.addCopies(0, size)
+		p.throttleWork(ctx, time.Since(resumedAt), p.getDutyCycle)
+		admitBytes(ctx, size)
 		resumedAt = time.Now()
 	}
 }

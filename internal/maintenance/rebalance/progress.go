@@ -1,85 +1,107 @@
 package rebalance
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"skerry/internal/maintenance/health"
-	"skerry/internal/maintenance/rebalance/rebalancepb"
+	"skerry/internal/maintenance/pace"
 )
 
-// progressTracker counts the work of a mover. It is safe for concurrent use.
+// progressTracker counts the work of a mover. The zero value is ready for concurrent use.
 type progressTracker struct {
-	mutex   sync.Mutex
-	current health.MoveProgress
-	// The rates are averages over all consecutive moves since startTime, with their drops and pauses.
-	startTime                time.Time
-	totalObjects, totalBytes float64
-	// These cover the completed passes since startTime.
+	mutex sync.Mutex
+	// moves is indexed by the move's number, which is 0 for the attempt to start one.
+	moves map[uint64]*health.MoveProgress
+	rates moveRates
+}
+
+// moveRates covers consecutive moves, with their scans and drops.
+type moveRates struct {
+	objects, bytes pace.Meter
+	// These cover the completed passes.
 	passedObjectCount, passedSlotCount float64
 }
 
-// reset follows the mover's last move.
-func (t *progressTracker) reset() {
+// retainMoves forgets the moves that are not among numbers.
+func (t *progressTracker) retainMoves(numbers []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.current = health.MoveProgress{}
-	t.startTime = time.Time{}
-	t.totalObjects = 0
-	t.totalBytes = 0
-	t.passedObjectCount = 0
-	t.passedSlotCount = 0
+	maps.DeleteFunc(t.moves, func(number uint64, _ *health.MoveProgress) bool { return !slices.Contains(numbers, number) })
 }
 
-func (t *progressTracker) resume(cursor *rebalancepb.Cursor) {
+// resetRates follows the mover's last move that can advance.
+func (t *progressTracker) resetRates() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.current = health.MoveProgress{Number: cursor.GetMoveNumber(), CopiedObjects: cursor.GetCopiedObjects(), CopiedBytes: cursor.GetCopiedBytes()}
-	if t.startTime.IsZero() {
-		t.startTime = time.Now()
-	}
+	t.rates = moveRates{}
 }
 
-func (t *progressTracker) addCopies(objectCount int, size int64) {
+func (t *progressTracker) updateMove(number uint64, update func(*health.MoveProgress)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.current.CopiedObjects += uint64(objectCount)
-	t.current.CopiedBytes += uint64(size)
-	t.totalObjects += float64(objectCount)
-	t.totalBytes += float64(size)
+	if t.moves == nil {
+		t.moves = map[uint64]*health.MoveProgress{}
+	}
+	if t.moves[number] == nil {
+		t.moves[number] = &health.MoveProgress{Number: number}
+	}
+	update(t.moves[number])
 }
 
-func (t *progressTracker) completePass(slotCount int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.passedObjectCount += float64(t.current.CopiedObjects)
-	t.passedSlotCount += float64(slotCount)
+func (t *progressTracker) addCopies(number uint64, objectCount int, size int64) {
+	t.updateMove(number, func(progress *health.MoveProgress) {
+		progress.CopiedObjects += uint64(objectCount)
+		progress.CopiedBytes += uint64(size)
+		t.rates.addWork(objectCount, size)
+	})
 }
 
-// setCause records the result of the latest step of a move, or with moveNumber 0 of the attempt to start one.
-func (t *progressTracker) setCause(moveNumber uint64, cause error) {
+// recordActivity makes the time of a scan or a drop count towards the rates.
+func (t *progressTracker) recordActivity() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.current.Number != moveNumber {
-		t.current = health.MoveProgress{Number: moveNumber}
-	}
-	t.current.Cause = ""
-	if cause != nil {
-		t.current.Cause = cause.Error()
-	}
+	t.rates.addWork(0, 0)
 }
 
-func (t *progressTracker) getSnapshot() health.MoveProgress {
+func (r *moveRates) addWork(objectCount int, size int64) {
+	now := time.Now()
+	r.objects.AddWork(now, float64(objectCount), pace.LongWindow)
+	r.bytes.AddWork(now, float64(size), pace.LongWindow)
+}
+
+func (t *progressTracker) completePass(number uint64, slotCount int) {
+	t.updateMove(number, func(progress *health.MoveProgress) {
+		t.rates.passedObjectCount += float64(progress.CopiedObjects)
+		t.rates.passedSlotCount += float64(slotCount)
+	})
+}
+
+// setCause records the result of the latest step of a move.
+func (t *progressTracker) setCause(number uint64, cause error) {
+	t.updateMove(number, func(progress *health.MoveProgress) {
+		progress.Cause = ""
+		if cause != nil {
+			progress.Cause = cause.Error()
+		}
+	})
+}
+
+// listMoves gives each move the rates of its source, unless only its skipped objects remain.
+func (t *progressTracker) listMoves(source int) (moves []health.MoveProgress) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	snapshot := t.current
-	if t.passedSlotCount > 0 {
-		snapshot.ObjectsPerSlot = t.passedObjectCount / t.passedSlotCount
+	for _, number := range slices.Sorted(maps.Keys(t.moves)) {
+		progress := *t.moves[number]
+		progress.Source = source
+		progress.ObjectsPerSlot = t.rates.passedObjectCount / max(1, t.rates.passedSlotCount)
+		if isBlocked := progress.SkippedCount > 0 && progress.Cause != ""; !isBlocked {
+			progress.ObjectsPerSecond = t.rates.objects.GetRate(time.Now())
+			progress.BytesPerSecond = t.rates.bytes.GetRate(time.Now())
+		}
+		moves = append(moves, progress)
 	}
-	if !t.startTime.IsZero() {
-		seconds := max(time.Since(t.startTime), time.Second).Seconds()
-		snapshot.ObjectsPerSecond = t.totalObjects / seconds
-		snapshot.BytesPerSecond = t.totalBytes / seconds
-	}
-	return snapshot
+	return moves
 }

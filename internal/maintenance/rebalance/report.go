@@ -66,6 +66,11 @@ func (m *mover) checkSets(ctx context.Context, layout *topology.Topology, destin
 	if err != nil {
 		return err
 	}
+	return m.checkReport(layout, destination, report)
+}
+
+// checkReport is checkSets with an earlier report of destination.
+func (m *mover) checkReport(layout *topology.Topology, destination int, report *rebalancepb.SetReport) error {
 	if report.GetIsAlmostFull() {
 		return fmt.Errorf("the disks of set %d have less than %.0f%% free space", destination, 100*minFreeFraction)
 	}

@@ -94,11 +94,11 @@ func TestCompletionThatOverlapsARelocationLeavesNoExtentBehind(t *testing.T) {
 					return err
 				})
 				time.Sleep(time.Duration(round) * linkDelay)
-			}))
+			}, nil))
 			objectName := f.getObjects().LocateObject(bucket, request.Key).Name
-			_, err = f.GetRunningNode().References.ImportRecord(f.ctx, objectName)
+			_, err = f.GetRunningNode().References.ImportRecord(f.ctx, objectName, record.KnownData{})
 			require.NoError(f, err)
-			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}))
+			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}, nil))
 			require.NoError(f, completion.Wait())
 			f.requireExtentsInOwner(request.Key)
 		}
@@ -152,7 +152,7 @@ func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
 		content := testbytes.Generate(1, extentSize)
 		f.putObject("key", content)
 		move := f.startMove("key")
-		needsRelocation, err := f.GetRunningNode().References.ImportRecord(f.ctx, f.getObjects().LocateObject(bucket, "key").Name)
+		needsRelocation, err := f.GetRunningNode().References.ImportRecord(f.ctx, f.getObjects().LocateObject(bucket, "key").Name, record.KnownData{})
 		require.NoError(f, err)
 		require.True(f, needsRelocation)
 		token, err := f.Nodes[0].Replicas.FenceMove(f.ctx, &move, move.Number)
@@ -173,7 +173,7 @@ func TestRelocationKeepsConcurrentChanges(t *testing.T) {
 			f.putObject(key, content)
 			f.startMove(key)
 			name := f.getObjects().LocateObject(bucket, key).Name
-			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, name, func(context.Context, int64) { change() }))
+			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, name, func(context.Context, int64) { change() }, nil))
 		}
 		relocateDuring("tagged", func() { require.NoError(f, f.getObjects().SetObjectTags(f.ctx, bucket, "tagged", tags)) })
 		require.Equal(f, tags, f.requireContent("tagged", content).Tags)

@@ -53,7 +53,10 @@ func NewSupervisor(services local.Services, t *transport.Transport, layoutRecord
 func (s *Supervisor) Attach(store *disk.Store) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
-	m := &mover{Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord, reportLimiter: rate.NewLimiter(rate.Every(pace.SetStateInterval), 1)}
+	m := &mover{
+		Disk: local.NewDisk(s.services, store), layoutRecord: s.layoutRecord, reportLimiter: rate.NewLimiter(rate.Every(pace.SetStateInterval), 1),
+		passes: map[uint64]*importPass{}, completionEpochs: map[uint64]uint64{},
+	}
 	m.stop = func() {
 		cancel()
 		tasks.Wait()
@@ -88,10 +91,7 @@ func (s *Supervisor) Close() {
 func (s *Supervisor) ListProgress() (moves []health.MoveProgress) {
 	for set := range s.movers.List() {
 		if m := s.movers.At(set).Load(); m != nil {
-			if progress := m.progress.getSnapshot(); progress != (health.MoveProgress{}) {
-				progress.Source = set
-				moves = append(moves, progress)
-			}
+			moves = append(moves, m.progress.listMoves(set)...)
 		}
 	}
 	return moves

@@ -110,24 +110,26 @@ func (c *Coordinator) summarizeParts(ctx context.Context, ref recordname.UploadR
 
 // deleteOrphanedParts deletes the parts of uploads that are completed or absent.
 // Both states are final, because upload IDs are never reused.
-func (c *Coordinator) deleteOrphanedParts(ctx context.Context, set int) error {
+func (c *Coordinator) deleteOrphanedParts(ctx context.Context, set int) (firstErr error) {
 	scan := record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindPart), Limit: 1}
 	for {
 		entries, _, err := c.records.Scan(ctx, scan)
 		if err != nil || len(entries) == 0 {
-			return err
+			return cmp.Or(firstErr, err)
 		}
+		// An unreadable part or upload must not keep the space of those that follow it.
 		part, err := codec.DecodePart(entries[0].Key, entries[0].Value)
 		if err != nil {
-			return err
+			firstErr = cmp.Or(firstErr, err)
+			scan.StartAt = entries[0].Key.Name + "\x00"
+			continue
 		}
 		ref := part.Name.UploadRef
 		upload, err := recordio.ReadUpload(ctx, c.records, codec.LocateUpload(c.layout.Current(), ref))
-		if err != nil && !errors.Is(err, s3error.ErrNoSuchUpload) {
-			return err
-		}
-		if err != nil || upload.State == codec.UploadCompleted {
+		if errors.Is(err, s3error.ErrNoSuchUpload) || err == nil && upload.State == codec.UploadCompleted {
 			c.cleanUpParts(ctx, ref)
+		} else {
+			firstErr = cmp.Or(firstErr, err)
 		}
 		scan.StartAt = message.ComputePrefixEnd(ref.FormatName(recordname.KindPart))
 	}

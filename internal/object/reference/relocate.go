@@ -3,8 +3,9 @@ package reference
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
@@ -19,39 +20,9 @@ import (
 const (
 	// swapBatchBytes bounds the copying that a crash can waste. Each swap writes the object's whole layout.
 	swapBatchBytes = 1 << 30
-	// copyPieceBytes is the unit of pacing. A whole extent would occupy a core for up to a second.
-	copyPieceBytes = 1 << 20
 	// maxCompletionWait bounds how long a stalled completion delays the relocation of a part.
 	maxCompletionWait = 4 * recordio.TakeoverTimeout
 )
-
-// AdmitCopy returns once the next size bytes of an extent may be copied, or ctx has ended.
-type AdmitCopy func(ctx context.Context, size int64)
-
-// pacedReader calls admitBytes before each piece of copyPieceBytes.
-type pacedReader struct {
-	source                         io.Reader
-	admitBytes                     func(size int64)
-	admittedBytes, unadmittedBytes int64
-}
-
-func (r *pacedReader) admitPiece() {
-	r.admittedBytes = min(copyPieceBytes, r.unadmittedBytes)
-	r.unadmittedBytes -= r.admittedBytes
-	r.admitBytes(r.admittedBytes)
-}
-
-func (r *pacedReader) Read(p []byte) (int, error) {
-	if r.admittedBytes == 0 && r.unadmittedBytes > 0 {
-		r.admitPiece()
-	}
-	if r.admittedBytes > 0 {
-		p = p[:min(int64(len(p)), r.admittedBytes)]
-	}
-	count, err := r.source.Read(p)
-	r.admittedBytes -= int64(count)
-	return count, err
-}
 
 // relocation copies extents of one record to the set that owns its key.
 type relocation struct {
@@ -62,15 +33,20 @@ type relocation struct {
 	// transcodedSize is the size of the object whose extents are to shrink within their set, or 0 for a move.
 	transcodedSize int64
 	// copies maps an extent to its replacement. Garbage collection removes those that are never committed.
-	copies     map[disk.ExtentID][]extent.Extent
-	releasePin func() // nil before the first copy
+	copies map[disk.ExtentID][]extent.Extent
+	// failures has the extents whose copies have failed. The others are still replaced, so that a retry repeats only these.
+	failures map[disk.ExtentID]error
+	mutex    sync.Mutex // guards copies and failures during copyExtents
+	// streamBytes, unless it is nil, lets copies run concurrently and bounds their size.
+	streamBytes *semaphore.Weighted
+	releasePin  func() // nil before the first copy
 }
 
 func (w *Writer) beginRelocation(target Target, admitCopy AdmitCopy) *relocation {
 	target.Key.Set = w.LocateOwner(target)
 	target.ConfirmedToken = 0
 	return &relocation{
-		writer: w, target: target, admitCopy: admitCopy, copies: map[disk.ExtentID][]extent.Extent{},
+		writer: w, target: target, admitCopy: admitCopy, copies: map[disk.ExtentID][]extent.Extent{}, failures: map[disk.ExtentID]error{},
 		initialSet: w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey()),
 	}
 }
@@ -90,34 +66,6 @@ func (r *relocation) isObsolete(e extent.Extent) bool {
 	return isForeign
 }
 
-// copyExtent does nothing if e may stay or has a copy.
-func (r *relocation) copyExtent(ctx context.Context, e extent.Extent, partNumber int) (err error) {
-	extents, set := r.writer.extents, r.target.Key.Set
-	if !r.isObsolete(e) || r.copies[e.ID] != nil {
-		return nil
-	}
-	// The copy keeps the DataID, which all extents of a record share.
-	dataID := extent.GetDataID(e.ID)
-	if r.releasePin == nil {
-		r.releasePin = extents.Protect(set, dataID)
-	}
-
-	ctx, cancel := context.WithCancel(ctx)
-	reader, writer := io.Pipe()
-	body := &pacedReader{source: reader, unadmittedBytes: e.Size, admitBytes: func(size int64) { r.admitCopy(ctx, size) }}
-	body.admitPiece() // before the source is read
-	var reading sync.WaitGroup
-	reading.Go(func() { writer.CloseWithError(extents.Read(ctx, r.initialSet, []extent.Extent{e}, 0, e.Size, writer)) })
-	r.copies[e.ID], err = extents.Write(ctx, extentclient.WriteRequest{
-		Set: set, DataID: dataID, Owner: []byte(r.target.Key.Name), PartNumber: partNumber, Body: body, Size: e.Size,
-		OmitsSpare: r.transcodedSize > 0,
-	})
-	cancel()
-	reader.Close()
-	reading.Wait()
-	return err
-}
-
 func (r *relocation) substituteCopies(extents []extent.Extent) (substituted []extent.Extent) {
 	for _, e := range extents {
 		if copied := r.copies[e.ID]; copied != nil {
@@ -135,20 +83,26 @@ func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, e
 	if err != nil {
 		return err
 	}
-	var added []extent.Extent
-	var offset, addedBytes int64
-	for index := 0; index < len(extents) && addedBytes < swapBatchBytes; index++ {
-		e := extents[index]
-		partNumber := r.target.PartNumber
-		if stored.PartCount > 0 {
-			partNumber = parsed.FindPartNumber(stored.PartCount, offset)
+	var batch []numberedExtent
+	var offset, batchBytes int64
+	for _, e := range extents {
+		if r.isObsolete(e) && r.failures[e.ID] == nil && batchBytes < swapBatchBytes {
+			numbered := numberedExtent{Extent: e, partNumber: r.target.PartNumber}
+			if stored.PartCount > 0 {
+				numbered.partNumber = parsed.FindPartNumber(stored.PartCount, offset)
+			}
+			batch = append(batch, numbered)
+			batchBytes += e.Size
 		}
-		if err := r.copyExtent(ctx, e, partNumber); err != nil {
-			return err
-		}
-		added = append(added, r.copies[e.ID]...)
-		addedBytes += extent.SumSizes(r.copies[e.ID])
 		offset += e.Size
+	}
+	r.copyExtents(ctx, batch)
+	var added []extent.Extent
+	for _, e := range extents {
+		added = append(added, r.copies[e.ID]...)
+	}
+	if len(added) == 0 {
+		return r.findFailure(extents)
 	}
 	stored.Content = parsed.ReplaceExtents(r.substituteCopies(extents))
 	// The record references the other extents without interruption, so they need no confirmation.
@@ -186,20 +140,22 @@ func decodeExtents(value record.Value, err error) (stored codec.ObjectRecord, ex
 
 // ImportRecord commits a record of any kind in the set that owns its slot, and reports whether it
 // still needs RelocateRecord. No write whose Confirm step ran before the call can commit afterwards.
-func (t *Tracker) ImportRecord(ctx context.Context, recordName string) (needsRelocation bool, err error) {
+func (t *Tracker) ImportRecord(ctx context.Context, recordName string, known record.KnownData) (needsRelocation bool, err error) {
 	target := t.describeRecord(recordName)
-	_, extents, err := decodeExtents(t.writer.rewriteRecord(ctx, target.Key))
+	_, extents, err := decodeExtents(t.writer.rewriteRecord(ctx, target.Key, known))
 	return t.writer.hasForeignExtents(target, t.writer.LocateOwner(target), extents), err
 }
 
 // RelocateRecord replaces each extent of a record that is in another set by a copy in the
 // record's owner. Clients see no change. It calls admitCopy before each piece of a copy.
-func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy) error {
+// With streamBytes, which must have room for MaxStreamBytes, it copies several extents at once.
+func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy, streamBytes *semaphore.Weighted) error {
 	if err := t.yieldToCompletion(ctx, recordName); err != nil {
 		return err
 	}
 	// The copies outlast a conflict, because a recovery or new tags change the version and keep the extents.
 	r := t.writer.beginRelocation(t.describeRecord(recordName), admitCopy)
+	r.streamBytes = streamBytes
 	defer r.end()
 	return recordio.RetryOnConflict(ctx, func() error {
 		for {

@@ -122,6 +122,6 @@ func (t *Tracker) readExtents(ctx context.Context, key record.Key, rewrite bool)
 // RecoverRecord commits or supersedes the unmarked versions of key. If an interrupted
 // DeleteBucket has left their scope closed, it first ends that deletion, as a client's write would.
 func (t *Tracker) RecoverRecord(ctx context.Context, key record.Key) error {
-	_, err := t.writer.rewriteRecord(ctx, key)
+	_, err := t.writer.rewriteRecord(ctx, key, record.KnownData{})
 	return err
 }

@@ -79,10 +79,13 @@ func (w *Writer) CommitExtents(ctx context.Context, target Target, stored *codec
 	}
 	relocation := w.beginRelocation(target, func(context.Context, int64) {})
 	defer relocation.end()
+	var batch []numberedExtent
 	for _, e := range extents {
-		if err := relocation.copyExtent(ctx, e, target.PartNumber); err != nil {
-			return err
-		}
+		batch = append(batch, numberedExtent{Extent: e, partNumber: target.PartNumber})
+	}
+	relocation.copyExtents(ctx, batch)
+	if err := relocation.findFailure(extents); err != nil {
+		return err
 	}
 	return w.CommitExtents(ctx, relocation.target, stored, relocation.substituteCopies(extents))
 }
@@ -146,7 +149,7 @@ func (w *Writer) ConfirmInOwner(ctx context.Context, target Target, extents []ex
 
 // RewriteObject fences every earlier write of key that has not been applied, and returns the record.
 func (w *Writer) RewriteObject(ctx context.Context, key record.Key) (codec.ObjectRecord, error) {
-	value, err := w.rewriteRecord(ctx, key)
+	value, err := w.rewriteRecord(ctx, key, record.KnownData{})
 	if err != nil {
 		return codec.ObjectRecord{}, err
 	}
@@ -154,10 +157,10 @@ func (w *Writer) RewriteObject(ctx context.Context, key record.Key) (codec.Objec
 }
 
 // rewriteRecord is kv.Store.Rewrite, and opens the scope of key if that is necessary.
-func (w *Writer) rewriteRecord(ctx context.Context, key record.Key) (value record.Value, err error) {
+func (w *Writer) rewriteRecord(ctx context.Context, key record.Key, known record.KnownData) (value record.Value, err error) {
 	name, _ := recordname.Parse(key.Name)
 	err = w.buckets.RunInScope(ctx, name.Bucket, name.Key, func() (err error) {
-		value, err = w.records.Rewrite(ctx, key)
+		value, err = w.records.RewriteWithData(ctx, key, known)
 		return err
 	})
 	return value, err

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// ReadShards reads across gaps of up to maxCoalescedGap bytes. A hard disk transfers them in
+	// MaxCoalescedGap is the most bytes across which ReadShards reads. A hard disk transfers them in
 	// a sixth of a seek, and a cached read wastes a bounded copy.
-	maxCoalescedGap  = 256 << 10
+	MaxCoalescedGap  = 256 << 10
 	maxCoalescedSize = 8 << 20
 	// maxLogScanSize bounds the bytes that one call of ScanLog or ReadChanges reads, so that a
 	// busy hard disk answers well within a peer's timeout.
@@ -130,7 +130,7 @@ func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds log.Span, count
 	bounds = log.Span{Start: reads[0].Position, End: reads[0].GetEnd()}
 	for count = 1; count < len(reads); count++ {
 		next := reads[count]
-		if next.Position > bounds.End+maxCoalescedGap || next.GetEnd() > min(segmentEnd, bounds.Start+maxCoalescedSize) {
+		if next.Position > bounds.End+MaxCoalescedGap || next.GetEnd() > min(segmentEnd, bounds.Start+maxCoalescedSize) {
 			break
 		}
 		bounds.End = next.GetEnd()

@@ -28,11 +28,17 @@ type Cursor struct {
 	NextName      []byte                 `protobuf:"bytes,2,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
 	CopiedObjects uint64                 `protobuf:"varint,3,opt,name=copied_objects,json=copiedObjects,proto3" json:"copied_objects,omitempty"`
 	CopiedBytes   uint64                 `protobuf:"varint,4,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	// accounts covers the source's records up to last_counted_name, which includes the page that is being imported.
-	LastCountedName []byte             `protobuf:"bytes,5,opt,name=last_counted_name,json=lastCountedName,proto3" json:"last_counted_name,omitempty"`
-	Accounts        map[string]*Totals `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// accounts covers the source's records that the mover has reached, which include the page that is being imported.
+	Accounts map[string]*Totals `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those are all below window_start, and those below window_end up to the last counted one, in the order of their writes.
+	WindowStart     []byte `protobuf:"bytes,7,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
+	WindowEnd       []byte `protobuf:"bytes,8,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	LastCountedTime int64  `protobuf:"varint,9,opt,name=last_counted_time,json=lastCountedTime,proto3" json:"last_counted_time,omitempty"`
+	LastCountedName []byte `protobuf:"bytes,5,opt,name=last_counted_name,json=lastCountedName,proto3" json:"last_counted_name,omitempty"`
+	// A source has further moves while records of an earlier one cannot be read.
+	OtherMoves    []*Cursor `protobuf:"bytes,10,rep,name=other_moves,json=otherMoves,proto3" json:"other_moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -93,6 +99,34 @@ func (x *Cursor) GetCopiedBytes() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetAccounts() map[string]*Totals {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *Cursor) GetWindowStart() []byte {
+	if x != nil {
+		return x.WindowStart
+	}
+	return nil
+}
+
+func (x *Cursor) GetWindowEnd() []byte {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return nil
+}
+
+func (x *Cursor) GetLastCountedTime() int64 {
+	if x != nil {
+		return x.LastCountedTime
+	}
+	return 0
+}
+
 func (x *Cursor) GetLastCountedName() []byte {
 	if x != nil {
 		return x.LastCountedName
@@ -100,9 +134,9 @@ func (x *Cursor) GetLastCountedName() []byte {
 	return nil
 }
 
-func (x *Cursor) GetAccounts() map[string]*Totals {
+func (x *Cursor) GetOtherMoves() []*Cursor {
 	if x != nil {
-		return x.Accounts
+		return x.OtherMoves
 	}
 	return nil
 }
@@ -245,15 +279,22 @@ var File_maintenance_rebalance_rebalancepb_rebalance_proto protoreflect.FileDesc
 
 const file_maintenance_rebalance_rebalancepb_rebalance_proto_rawDesc = "" +
 	"\n" +
-	"1maintenance/rebalance/rebalancepb/rebalance.proto\x12\x10skerry.rebalance\"\xd7\x02\n" +
+	"1maintenance/rebalance/rebalancepb/rebalance.proto\x12\x10skerry.rebalance\"\x80\x04\n" +
 	"\x06Cursor\x12\x1f\n" +
 	"\vmove_number\x18\x01 \x01(\x04R\n" +
 	"moveNumber\x12\x1b\n" +
 	"\tnext_name\x18\x02 \x01(\fR\bnextName\x12%\n" +
 	"\x0ecopied_objects\x18\x03 \x01(\x04R\rcopiedObjects\x12!\n" +
-	"\fcopied_bytes\x18\x04 \x01(\x04R\vcopiedBytes\x12*\n" +
-	"\x11last_counted_name\x18\x05 \x01(\fR\x0flastCountedName\x12B\n" +
-	"\baccounts\x18\x06 \x03(\v2&.skerry.rebalance.Cursor.AccountsEntryR\baccounts\x1aU\n" +
+	"\fcopied_bytes\x18\x04 \x01(\x04R\vcopiedBytes\x12B\n" +
+	"\baccounts\x18\x06 \x03(\v2&.skerry.rebalance.Cursor.AccountsEntryR\baccounts\x12!\n" +
+	"\fwindow_start\x18\a \x01(\fR\vwindowStart\x12\x1d\n" +
+	"\n" +
+	"window_end\x18\b \x01(\fR\twindowEnd\x12*\n" +
+	"\x11last_counted_time\x18\t \x01(\x03R\x0flastCountedTime\x12*\n" +
+	"\x11last_counted_name\x18\x05 \x01(\fR\x0flastCountedName\x129\n" +
+	"\vother_moves\x18\n" +
+	" \x03(\v2\x18.skerry.rebalance.CursorR\n" +
+	"otherMoves\x1aU\n" +
 	"\rAccountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.skerry.rebalance.TotalsR\x05value:\x028\x01\";\n" +
@@ -289,12 +330,13 @@ var file_maintenance_rebalance_rebalancepb_rebalance_proto_goTypes = []any{
 }
 var file_maintenance_rebalance_rebalancepb_rebalance_proto_depIdxs = []int32{
 	3, // 0: skerry.rebalance.Cursor.accounts:type_name -> skerry.rebalance.Cursor.AccountsEntry
-	1, // 1: skerry.rebalance.Cursor.AccountsEntry.value:type_name -> skerry.rebalance.Totals
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 1: skerry.rebalance.Cursor.other_moves:type_name -> skerry.rebalance.Cursor
+	1, // 2: skerry.rebalance.Cursor.AccountsEntry.value:type_name -> skerry.rebalance.Totals
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_maintenance_rebalance_rebalancepb_rebalance_proto_init() }

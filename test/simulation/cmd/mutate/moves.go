@@ -71,7 +71,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "objects-of-parts", directory: "maintenance/rebalance", function: "importEntries",
-		original: "objectName != entry.Key.Name", replacement: "false", violations: "redundancy", schedule: "completionDuringMove",
+		original: "objectName != name", replacement: "false", violations: "redundancy", schedule: "completionDuringMove",
 	},
 	{
 		name: "scan-of-exported-parts", directory: "kv/client", function: "listScanSets",

@@ -1,0 +1,108 @@
+package rebalance
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"skerry/internal/base/worker"
+	"skerry/internal/kv/record"
+	"skerry/internal/storage/disk"
+)
+
+// chunkSize records have their bodies read together, from the same few disks.
+const chunkSize = 128
+
+// movedRecord is a record on its way to the destination.
+type movedRecord struct {
+	name            string
+	body            record.KnownData
+	needsRelocation bool
+	err             error
+}
+
+// moveRecords imports records and then copies their extents. It fails only if none should be moved now.
+func (p *importPass) moveRecords(ctx context.Context, names []string) error {
+	limits := p.selectLimits()
+	records := make([]*movedRecord, len(names))
+	for index, name := range names {
+		records[index] = &movedRecord{name: name}
+	}
+	chunks := slices.Collect(slices.Chunk(records, chunkSize))
+	worker.RunConcurrently(chunks, limits.chunkConcurrency, func(_ int, chunk []*movedRecord) { p.importChunk(ctx, chunk) })
+	if err := cmp.Or(p.relocateRecords(ctx, records, limits), ctx.Err()); err != nil {
+		return err
+	}
+	for _, moved := range records {
+		if moved.err != nil {
+			p.skipped.addFailure(moved.name, moved.err)
+		}
+	}
+	return nil
+}
+
+func (p *importPass) importChunk(ctx context.Context, chunk []*movedRecord) {
+	p.admitImports(ctx, len(chunk))
+	p.fetchBodies(ctx, chunk)
+	for len(chunk) > 0 {
+		batch := chunk[:min(len(chunk), p.selectBatchSize())]
+		chunk = chunk[len(batch):]
+		startTime := time.Now()
+		worker.RunConcurrently(batch, len(batch), func(_ int, moved *movedRecord) {
+			moved.needsRelocation, moved.err = p.References.ImportRecord(ctx, moved.name, moved.body)
+			moved.body = record.KnownData{}
+		})
+		if slices.ContainsFunc(batch, func(moved *movedRecord) bool { return moved.err == nil }) {
+			p.progress.recordActivity()
+			p.throttleImports(ctx, len(batch), time.Since(startTime))
+		}
+	}
+}
+
+// fetchBodies spares the holders of the destination a seek for each import. They read any body that it lacks.
+func (p *importPass) fetchBodies(ctx context.Context, chunk []*movedRecord) {
+	var fetched []*movedRecord
+	var versions []disk.ShardRef
+	for _, moved := range chunk {
+		if stored, _ := p.Store.Get(moved.name); len(stored) > 0 && stored[len(stored)-1].ShardSize > 0 {
+			fetched = append(fetched, moved)
+			versions = append(versions, disk.ShardRef{Key: moved.name, Record: stored[len(stored)-1]})
+		}
+	}
+	for index, body := range p.Replicas.FetchBodies(ctx, p.Set.Index, versions) {
+		if value, err := record.ParseValue(versions[index].Record); err == nil && len(body) >= value.DataSize {
+			fetched[index].body = record.KnownData{Version: value.Version, Data: body[:value.DataSize]}
+		}
+	}
+}
+
+// relocateRecords checks the sets before each record, because large objects make a page last for hours.
+func (p *importPass) relocateRecords(ctx context.Context, records []*movedRecord, limits passLimits) error {
+	var streamBytes *semaphore.Weighted
+	if limits.streamBytes > 0 {
+		streamBytes = semaphore.NewWeighted(limits.streamBytes)
+	}
+	var relocations errgroup.Group
+	relocations.SetLimit(limits.relocationConcurrency)
+	for _, moved := range records {
+		if moved.err != nil || !moved.needsRelocation {
+			continue
+		}
+		relocations.Go(func() error {
+			if err := p.checkReport(p.Replicas.Sets().Layout.Current(), p.move.Destination, p.destinationReport.Load()); err != nil {
+				return err
+			}
+			throttleCopy := p.newCopyThrottle(limits)
+			moved.err = p.References.RelocateRecord(ctx, moved.name, throttleCopy, streamBytes)
+			if moved.err == nil {
+				throttleCopy(ctx, 0) // for the last piece
+			}
+			return nil
+		})
+	}
+	return relocations.Wait()
+}
