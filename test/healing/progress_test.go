@@ -20,7 +20,11 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-const mixedObjectCount = 4000
+const (
+	mixedObjectCount = 4000
+	// maxProgressDecrease covers the correction of an estimate, or the one second of work that a crash does not count.
+	maxProgressDecrease = 0.05
+)
 
 // setLowestRate makes node heal 300 records or 6.5 MB a second, so that little data takes long enough.
 func setLowestRate(t *testing.T, node *server.Node) {
@@ -106,7 +110,7 @@ func (f *fixture) requireTrueProgress() {
 		if index%20 == 0 {
 			f.Logf("%s eta=%v remainingObjects=%d remainingBytes=%d", description, sample.ETA, sample.RemainingObjects, sample.RemainingBytes)
 		}
-		require.GreaterOrEqual(f, *sample.Progress, *samples[index].Progress, description)
+		require.GreaterOrEqual(f, *sample.Progress, *samples[index].Progress-maxProgressDecrease, description)
 		require.InDelta(f, elapsed.Seconds()/total.Seconds(), *sample.Progress, 0.2, description)
 		// The end is only known to within one poll of the peers.
 		if (*sample.Progress >= 0.1 || elapsed >= total/10) && actual > 2*time.Second {
@@ -150,7 +154,7 @@ func TestProgressOfRebuildSurvivesCrashes(t *testing.T) {
 		}
 		samples = append(samples, f.sampleProgress(isIdle)...)
 		for index, sample := range samples[1:] {
-			require.GreaterOrEqual(f, *sample.Progress, *samples[index].Progress)
+			require.GreaterOrEqual(f, *sample.Progress, *samples[index].Progress-maxProgressDecrease)
 			require.True(f, sample.IsRebuild)
 		}
 		assert.False(f, f.getHealStatus(damagedServer).IsRebuild)

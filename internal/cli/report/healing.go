@@ -9,7 +9,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/maintenance/scrub"
+	"skerry/internal/maintenance/sweep"
 )
 
 const progressBarWidth = 20
@@ -111,7 +111,7 @@ func (d *document) addThrottle(status *health.ClusterStatus) {
 }
 
 func (d *document) addSweep(status *health.ClusterStatus) {
-	var total scrub.Status
+	var total sweep.Status
 	for disk := range status.AllDisks() {
 		total.VerifiedBytes += disk.Heal.Sweep.VerifiedBytes
 		total.DamagedShards += disk.Heal.Sweep.DamagedShards

@@ -8,10 +8,11 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
 	"skerry/internal/base/worker"
+	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/repair"
-	"skerry/internal/maintenance/scrub"
+	"skerry/internal/maintenance/sweep"
 	"skerry/internal/maintenance/transcode"
 )
 
@@ -24,7 +25,7 @@ const (
 type healer struct {
 	*local.Disk
 	rebuilder *repair.Rebuilder
-	sweeper   *scrub.Sweeper
+	sweeper   *sweep.Sweeper
 	collector *gc.Collector
 	expirer   *gc.Expirer
 
@@ -33,14 +34,14 @@ type healer struct {
 
 	progressMutex sync.Mutex // keeps the samples of concurrent callers in order
 	progress      progressTracker
-	lastIdle      facts
+	lastIdle      replica.Status
 	isRebuild     bool
 
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 }
 
-func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *healer {
+func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *healer {
 	ctx, cancel := context.WithCancel(context.Background())
 	repairer := repair.NewRepairer(d)
 	collector := gc.NewCollector(d, settings.GarbageGrace)
@@ -49,10 +50,10 @@ func startHealer(d *local.Disk, settings Settings, requests *scrub.Requests) *he
 	h := &healer{
 		Disk:      d,
 		rebuilder: repair.NewRebuilder(repairer, finder.ObserveChanges),
-		sweeper:   scrub.NewSweeper(repairer, settings.SweepCycle, requests),
+		sweeper:   sweep.NewSweeper(repairer, settings.SweepCycle, requests),
 		collector: collector,
 		expirer:   &gc.Expirer{Disk: d, UploadExpiry: settings.UploadExpiry, TombstoneAge: settings.TombstoneAge},
-		progress:  newProgressTracker(time.Now(), stored.Fraction),
+		progress:  progressTracker{doneCost: stored.GetDoneCost()},
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,
 	}

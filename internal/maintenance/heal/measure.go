@@ -64,103 +64,76 @@ func (f facts) selectPhase() Phase {
 }
 
 func (f facts) sumDoneWork() work {
+	return newWork(f.records.RepairedCount, f.records.ComparedCount, f.records.RepairedBytes, f.extents.Repaired)
+}
+
+func newWork(recordCount, comparedCount, inlineBytes uint64, extents repair.Amount) work {
 	return work{
-		copiedRecords: float64(f.records.RepairedCount),
-		comparedKeys:  float64(f.records.ComparedCount),
-		inlineBytes:   float64(f.records.RepairedBytes),
-		traversalCost: float64(f.extents.TraversedCost),
-		extents:       f.extents.Repaired,
+		objectCount: recordCount + uint64(extents.ObjectCount),
+		byteCount:   inlineBytes + uint64(extents.ByteCount),
+		cost:        computeCost(recordCount+uint64(extents.ShardCount), comparedCount, uint64(extents.ByteCount)),
 	}
 }
 
-// estimateRemainingWork includes the extents of the records that have not been inspected yet.
-func (h *healer) estimateRemainingWork(f facts) work {
-	remaining := work{
-		copiedRecords: float64(f.records.Backlog.CopyCount) + float64(f.records.QueuedCount),
-		comparedKeys:  float64(f.records.Backlog.CompareCount),
-		traversalCost: float64(f.extents.RemainingTraversalCost),
-		extents:       f.extents.Backlog,
-	}
-	remaining.inlineBytes = remaining.copiedRecords * float64(f.records.RepairedBytes) / float64(max(1, f.records.RepairedCount))
-	remaining.extents.ObjectCount += int64(f.queuedExtentCount)
-	remaining.extents.ShardCount += int64(f.queuedExtentCount)
-	if f.records.Rebuilding || f.records.Comparing || f.extents.IsScanning || f.extents.IsBehind && f.records.Backlog.CopyCount == 0 {
+// estimateRemainingWork takes the extent bytes that the disk has less than a typical one of its set.
+func (f facts) estimateRemainingWork(missingExtentBytes int64) work {
+	extents := f.extents.Backlog
+	extents.ObjectCount += int64(f.queuedExtentCount)
+	extents.ShardCount += int64(f.queuedExtentCount)
+	lacksRecords := f.records.Rebuilding || f.records.Comparing || f.records.Backlog.CopyCount > 0
+	isInspected := !f.extents.IsBehind && f.extents.InspectedRecordCount == f.records.RepairedCount
+	if lacksRecords || !isInspected {
 		// Large objects may all come last, so only the other disks can tell.
-		remaining.extents.ByteCount = max(remaining.extents.ByteCount, h.EstimateMissingExtentBytes())
-		return remaining
+		extents.ByteCount = max(extents.ByteCount, missingExtentBytes)
 	}
-	// Missed writes arrive in their original order, so those ahead resemble those behind.
-	if copiedCount := f.sumDoneWork().subtract(h.lastIdle.sumDoneWork()).copiedRecords; copiedCount > 0 {
-		found := f.extents.Found.Subtract(h.lastIdle.extents.Found)
-		ratio := float64(f.records.Backlog.CopyCount) / copiedCount
-		remaining.extents.ObjectCount += int64(ratio * float64(found.ObjectCount))
-		remaining.extents.ShardCount += int64(ratio * float64(found.ShardCount))
-		remaining.extents.ByteCount += int64(ratio * float64(found.ByteCount))
-	}
-	return remaining
+	recordCount := f.records.Backlog.CopyCount + uint64(f.records.QueuedCount)
+	meanInlineBytes := f.records.RepairedBytes / max(1, f.records.RepairedCount)
+	return newWork(recordCount, f.records.Backlog.CompareCount, recordCount*meanInlineBytes, extents)
 }
 
 // measureProgress returns a Status without its lists and its Sweep and Space.
 func (h *healer) measureProgress() Status {
 	h.progressMutex.Lock()
 	defer h.progressMutex.Unlock()
+	now := time.Now()
 	f := h.collectFacts()
-	phase := f.selectPhase()
-	if h.Store.Err() != nil {
-		phase = PhaseOffline
+	done := f.sumDoneWork()
+	h.progress.observeTotal(now, done)
+	status := Status{
+		Set: h.Set.Index, Phase: f.selectPhase(), RepairedObjects: done.objectCount, RepairedBytes: done.byteCount,
+		ObjectsPerSecond: h.progress.objectRate.GetRate(now), BytesPerSecond: h.progress.byteRate.GetRate(now),
 	}
-	sample := progressSample{time: time.Now(), done: f.sumDoneWork(), isIdle: phase == PhaseIdle}
-	if sample.isIdle {
-		h.lastIdle = f
-	} else if phase != PhaseOffline && f.records.Backlog.IsKnown {
-		sample.isKnown = true
-		sample.remaining = h.estimateRemainingWork(f)
+	switch {
+	case h.Store.Err() != nil:
+		status.Phase = PhaseOffline
+	case status.Phase == PhaseIdle:
+		h.progress.endHealing()
+		h.lastIdle = f.records
+		h.isRebuild = false
+	case status.Phase != PhaseOffline && f.records.Backlog.IsKnown:
+		remaining := f.estimateRemainingWork(h.EstimateMissingExtentBytes())
+		status.Progress = new(h.progress.computeFraction(remaining))
+		status.ETA = h.progress.estimateRemainingTime(now, remaining)
+		status.RemainingObjects = remaining.objectCount
+		status.RemainingBytes = remaining.byteCount
 	}
-	h.progress.addSample(sample)
-	h.isRebuild = !sample.isIdle && (h.isRebuild || f.records.StartedBlank && h.lastIdle.records.Incarnation != f.records.Incarnation)
-	return Status{
-		Set:              h.Set.Index,
-		Phase:            phase,
-		IsRebuild:        h.isRebuild,
-		Progress:         h.progress.getProgress(),
-		ETA:              h.progress.estimateRemainingTime(),
-		RemainingObjects: uint64(sample.remaining.countObjects()),
-		RemainingBytes:   uint64(sample.remaining.countBytes()),
-		RepairedObjects:  uint64(sample.done.countObjects()),
-		RepairedBytes:    uint64(sample.done.countBytes()),
-		ObjectsPerSecond: h.progress.objectRate.getPerSecond(),
-		BytesPerSecond:   h.progress.byteRate.getPerSecond(),
+	if f.records.StartedBlank && f.records.Incarnation != h.lastIdle.Incarnation {
+		h.isRebuild = true
 	}
+	status.IsRebuild = h.isRebuild
+	return status
 }
 
-// runProgressStep samples the progress while nobody asks for it, and stores it.
-func (h *healer) runProgressStep(ctx context.Context) (time.Duration, error) {
-	return progressInterval, h.saveProgress(ctx)
-}
-
-func (h *healer) saveProgress(ctx context.Context) error {
-	status := h.measureProgress()
+// runProgressStep samples the progress while nobody asks for it, and stores it. Format version 1 has no encoding for it.
+func (h *healer) runProgressStep(context.Context) (time.Duration, error) {
+	h.measureProgress()
 	h.progressMutex.Lock()
-	saved := h.progress
+	progress := &healpb.Progress{DoneCost: h.progress.doneCost, IsRebuild: h.isRebuild}
 	h.progressMutex.Unlock()
-	if err := storeProgress(ctx, h.Store, &healpb.Progress{Fraction: saved.fraction, IsRebuild: status.IsRebuild}); err != nil {
-		return err
+	if h.Store.FormatVersion() == format.Version1 || proto.Equal(progress, loadProgress(h.Store)) {
+		return progressInterval, nil
 	}
-	h.progressMutex.Lock()
-	defer h.progressMutex.Unlock()
-	h.progress.markDurable(saved)
-	return nil
-}
-
-// storeProgress returns when progress is durable. Format version 1 has no encoding for it.
-func storeProgress(ctx context.Context, store *disk.Store, progress *healpb.Progress) error {
-	if store.FormatVersion() == format.Version1 || proto.Equal(progress, loadProgress(store)) {
-		return nil
-	}
-	if err := store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, progress)); err != nil {
-		return err
-	}
-	return store.Sync(ctx)
+	return progressInterval, h.Store.SetState(progressStateName, wire.AppendMessage([]byte{byte(format.Version2)}, progress))
 }
 
 func loadProgress(store *disk.Store) *healpb.Progress {

@@ -1,12 +1,10 @@
 package heal
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/replica"
@@ -26,51 +24,30 @@ func TestPhaseIsIdleOnlyAfterCopiedRecordsAreInspected(t *testing.T) {
 	assert.Equal(t, PhaseExtents, facts{records: replica.Status{Attached: true, Joined: true, Voting: true}}.selectPhase())
 }
 
-// advanceTracker adds the sample of one more second, in which copiedCount records were copied.
-func advanceTracker(tracker *progressTracker, copiedCount, remainingCount float64) {
-	tracker.addSample(progressSample{
-		time:      tracker.latest.time.Add(time.Second),
-		done:      work{copiedRecords: tracker.latest.done.copiedRecords + copiedCount},
-		remaining: work{copiedRecords: remainingCount},
-		isKnown:   true,
-	})
-	tracker.markDurable(*tracker)
+func TestRecordsThatAwaitInspectionKeepTheEstimateOfExtents(t *testing.T) {
+	const missingBytes = 128 << 20
+	f := facts{
+		records: replica.Status{Attached: true, Joined: true, Voting: true, Progress: catchup.Progress{RepairedCount: 1500}},
+		extents: repair.Status{InspectedRecordCount: 1000},
+	}
+	assert.EqualValues(t, missingBytes, f.estimateRemainingWork(missingBytes).byteCount)
+	f.extents = repair.Status{InspectedRecordCount: 1500, Backlog: repair.Amount{ByteCount: 5}}
+	assert.EqualValues(t, 5, f.estimateRemainingWork(missingBytes).byteCount)
 }
 
-func TestProgressAndETAAtConstantRate(t *testing.T) {
-	tracker := newProgressTracker(time.Now(), 0)
-	assert.Nil(t, tracker.getProgress())
-	assert.Zero(t, tracker.estimateRemainingTime())
-	for second := 1.0; second <= 50; second++ {
-		advanceTracker(&tracker, 10, 1000-10*second)
-		assert.InDelta(t, second/100, *tracker.getProgress(), 1e-9)
-		assert.InDelta(t, 100-second, (tracker.estimateRemainingTime() - finalPollDuration).Seconds(), 1e-3)
+func TestProgressAndETAFollowTheLatestEstimate(t *testing.T) {
+	var tracker progressTracker
+	now := time.Now()
+	assert.Zero(t, tracker.estimateRemainingTime(now, work{cost: 1000}))
+	for doneCost := uint64(10); doneCost <= 500; doneCost += 10 {
+		now = now.Add(time.Second)
+		tracker.observeTotal(now, work{cost: doneCost})
 	}
-	for range stallTimeout/time.Second + 1 {
-		advanceTracker(&tracker, 0, 500)
-	}
-	assert.Zero(t, tracker.estimateRemainingTime(), "a stalled rebuild has no ETA")
-}
+	assert.InDelta(t, maxFraction, tracker.computeFraction(work{}), 1e-9)
+	assert.InDelta(t, 0.25, tracker.computeFraction(work{cost: 1500}), 1e-9)
+	assert.InEpsilon(t, 150*time.Second, tracker.estimateRemainingTime(now, work{cost: 1500}), 0.02)
 
-func TestProgressNeverFallsUnderErraticEstimates(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	tracker := newProgressTracker(time.Now(), 0)
-	previous := 0.0
-	for range 1000 {
-		// A negative count is the restart of a replica's counters.
-		advanceTracker(&tracker, float64(random.IntN(100)-10), float64(random.IntN(1e5)))
-		require.GreaterOrEqual(t, *tracker.getProgress(), previous)
-		previous = *tracker.getProgress()
-	}
-	assert.Less(t, previous, 1.0)
-}
-
-func TestLateSyncDoesNotReportProgressOfEndedHealing(t *testing.T) {
-	tracker := newProgressTracker(time.Now(), 0)
-	advanceTracker(&tracker, 90, 10)
-	saved := tracker
-	tracker.addSample(progressSample{time: tracker.latest.time, isIdle: true})
-	tracker.addSample(progressSample{time: tracker.latest.time, isKnown: true})
-	tracker.markDurable(saved)
-	assert.Zero(t, *tracker.getProgress())
+	tracker.observeTotal(now, work{})
+	assert.InDelta(t, 0.25, tracker.computeFraction(work{cost: 1500}), 1e-9, "the replica's counters have restarted")
+	assert.Zero(t, tracker.estimateRemainingTime(now.Add(30*time.Second), work{cost: 1500}), "an interrupted rebuild has no ETA")
 }

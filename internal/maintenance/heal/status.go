@@ -3,7 +3,7 @@ package heal
 import (
 	"time"
 
-	"skerry/internal/maintenance/scrub"
+	"skerry/internal/maintenance/sweep"
 )
 
 // Phase names what a disk is doing to regain full redundancy.
@@ -27,7 +27,7 @@ type Status struct {
 	StallCause string `json:"stall_cause,omitempty"`
 	// IsRebuild is set from the time at which the disk starts empty until it is idle.
 	IsRebuild bool `json:"is_rebuild,omitempty"`
-	// Progress is the completed fraction of all phases. It never falls before the disk is idle.
+	// Progress is the completed fraction of all phases. It falls if more work is found.
 	// It is nil for an idle disk, and while the remaining work is unknown.
 	Progress *float64 `json:"progress,omitempty"`
 	// ETA is the time until the disk is idle, or 0 if that is unknown.
@@ -44,7 +44,7 @@ type Status struct {
 	// lists the first maxListedObjects of them. All are retried.
 	UnrepairableCount int                  `json:"unrepairable_count"`
 	Unrepairable      []UnrepairableObject `json:"unrepairable,omitempty"`
-	Sweep             scrub.Status         `json:"sweep"`
+	Sweep             sweep.Status         `json:"sweep"`
 	Space             SpaceStatus          `json:"space"`
 }
 

@@ -1,5 +1,5 @@
 // Package heal runs the background tasks of a server's disks, and reports their progress.
-// The tasks are in packages repair, scrub and gc. docs/healing.md describes the behaviour.
+// The tasks are in packages repair, sweep and gc. docs/healing.md describes the behaviour.
 package heal
 
 import (
@@ -14,7 +14,7 @@ import (
 	"skerry/internal/base/growing"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/local"
-	"skerry/internal/maintenance/scrub"
+	"skerry/internal/maintenance/sweep"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
 )
@@ -50,7 +50,7 @@ type Supervisor struct {
 	settings Settings
 	healers  growing.Array[atomic.Pointer[healer]] // by set
 	// sweepRequests outlive a healer, because the damage that a sweep finds may reopen the disk.
-	sweepRequests growing.Array[atomic.Pointer[scrub.Requests]]
+	sweepRequests growing.Array[atomic.Pointer[sweep.Requests]]
 }
 
 // NewSupervisor returns a Supervisor without attached disks.
@@ -58,7 +58,7 @@ func NewSupervisor(services local.Services, settings Settings) *Supervisor {
 	s := &Supervisor{services: services, settings: settings.ApplyDefaults()}
 	services.Replicas.Sets().Layout.AddPreparer(func(layout *topology.Topology) {
 		for set := range layout.Sets {
-			s.sweepRequests.At(set).CompareAndSwap(nil, scrub.NewRequests())
+			s.sweepRequests.At(set).CompareAndSwap(nil, sweep.NewRequests())
 		}
 	})
 	return s
@@ -128,7 +128,7 @@ func (s *Supervisor) StartSweep(request SweepRequest) (startedCount int, err err
 		if s.healers.At(set).Load() == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
 			continue
 		}
-		if addErr := s.sweepRequests.At(set).Load().Add(scrub.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
+		if addErr := s.sweepRequests.At(set).Load().Add(sweep.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
 			err = fmt.Errorf("disk of set=%d: %w", set, addErr)
 		} else {
 			startedCount++

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/maintenance/heal"
-	"skerry/internal/maintenance/scrub"
+	"skerry/internal/maintenance/sweep"
 )
 
 const day = 24 * time.Hour
@@ -110,7 +110,7 @@ func TestClassifyFullness(t *testing.T) {
 func TestRestartDoesNotHideAnOverdueSweep(t *testing.T) {
 	now := time.Now()
 	for age, expected := range map[time.Duration]bool{15 * day: false, 22 * day: true} {
-		disk := DiskStatus{Since: now, Heal: heal.Status{Sweep: scrub.Status{LastCompleted: now.Add(-age)}}}
+		disk := DiskStatus{Since: now, Heal: heal.Status{Sweep: sweep.Status{LastCompleted: now.Add(-age)}}}
 		disk.Classify(now, 14*day)
 		assert.Equal(t, expected, disk.SweepOverdue, "age=%v", age)
 	}

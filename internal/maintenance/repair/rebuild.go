@@ -13,7 +13,6 @@ import (
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/local"
-	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
 )
 
@@ -24,20 +23,16 @@ const (
 	catchUpInterval = idleInterval / 4
 	// maxRecordStall is how long extents wait for a copy of records that makes no progress.
 	maxRecordStall = 5 * time.Second
-	// inspectionCost is the estimate for a record with extents. It is paced like one copy, and its layout may cost seeks.
-	inspectionCost = 2 * pace.RecordCost
 )
 
 // Status describes the extent shards of a disk. The amounts start when it is attached.
 type Status struct {
-	// Found is all that the Rebuilder has found missing, and Backlog the part that still is.
-	Found, Backlog, Repaired Amount
-	// The repair position has to pass all records of the backlog, even if their shards are already
-	// repaired. These measure that work in extent bytes of the same duration.
-	TraversedCost, RemainingTraversalCost int64
-	// IsBehind means that Backlog omits records that the inspection has yet to reach, and
-	// IsScanning that it reads them from the index, in key order.
-	IsBehind, IsScanning bool
+	// Backlog is what the Rebuilder has found missing, and has yet to repair.
+	Backlog, Repaired Amount
+	// IsBehind means that Backlog omits records that the inspection has yet to reach. Otherwise it
+	// covers those that the disk had when its replica had copied InspectedRecordCount of them.
+	IsBehind             bool
+	InspectedRecordCount uint64
 	// IsComplete holds for the records that the disk had when its replica had copied
 	// CopiedRecordCount of them. Records that clients write later need no check, because
 	// a commit requires enough durable shards without this disk's.
@@ -60,10 +55,6 @@ type Rebuilder struct {
 
 	observeChanges            func([]disk.Change)
 	inspection, repair, saved traversal
-	// These count the changes and the records with extents between the two positions.
-	pendingChangeCount, pendingRecordCount int
-	// scannedCost is the part of a scan that lies before the repair position.
-	scannedCost int64
 	// RunStep sets isPhysicalPassPending once for a large backlog, and RunPhysicalStep clears it.
 	hasRequestedPhysicalPass bool
 	isPhysicalPassPending    atomic.Bool
@@ -103,7 +94,6 @@ func (b *Rebuilder) addBacklog(shards []*missingShard) {
 	b.status.IsComplete = false
 	for _, shard := range shards {
 		b.backlog = b.backlog.add(shard.getAmount())
-		b.status.Found = b.status.Found.add(shard.getAmount())
 	}
 }
 
@@ -114,8 +104,8 @@ func (b *Rebuilder) markComplete(copiedRecordCount uint64) {
 	defer b.mutex.Unlock()
 	b.backlog = Amount{}
 	b.status = Status{
-		Found: b.status.Found, TraversedCost: b.status.TraversedCost,
-		IsComplete: true, CopiedRecordCount: copiedRecordCount, completeStep: b.stepCount.Load(),
+		InspectedRecordCount: copiedRecordCount,
+		IsComplete:           true, CopiedRecordCount: copiedRecordCount, completeStep: b.stepCount.Load(),
 	}
 }
 
@@ -128,7 +118,6 @@ func (b *Rebuilder) RunStep(ctx context.Context) (time.Duration, error) {
 		return catchUpInterval, nil
 	}
 	delay, err := b.advance(ctx, records)
-	b.reportTraversal(0)
 	if err == nil {
 		err = b.savePosition()
 	}
@@ -140,7 +129,7 @@ func (b *Rebuilder) RunStep(ctx context.Context) (time.Duration, error) {
 
 func (b *Rebuilder) advance(ctx context.Context, records replica.Status) (delay time.Duration, err error) {
 	isCopyingRecords := b.trackRecordCopy(records)
-	isAtHead, err := b.advanceInspection(ctx)
+	isAtHead, err := b.advanceInspection(ctx, records.RepairedCount)
 	hasBacklog := b.repair != b.inspection
 	switch {
 	case err != nil || !isAtHead:
@@ -172,7 +161,7 @@ func (b *Rebuilder) trackRecordCopy(records replica.Status) (isCopying bool) {
 	return !records.Voting && time.Since(b.lastRecordWorkTime) < maxRecordStall
 }
 
-func (b *Rebuilder) advanceInspection(ctx context.Context) (isAtHead bool, err error) {
+func (b *Rebuilder) advanceInspection(ctx context.Context, copiedRecordCount uint64) (isAtHead bool, err error) {
 	startTime := time.Now()
 	page, err := b.inspection.readPage(ctx, b.Store)
 	if err != nil {
@@ -199,22 +188,19 @@ func (b *Rebuilder) advanceInspection(ctx context.Context) (isAtHead bool, err e
 			return false, err
 		}
 	}
-	b.moveInspection(page)
-	if hasBacklog {
-		b.pendingChangeCount += len(page.changes)
-		b.pendingRecordCount += len(page.names)
-	} else {
+	b.moveInspection(page, copiedRecordCount)
+	if !hasBacklog {
 		b.repair = page.next
 	}
 	return page.isLast, nil
 }
 
-func (b *Rebuilder) moveInspection(page traversalPage) {
+func (b *Rebuilder) moveInspection(page traversalPage, copiedRecordCount uint64) {
 	b.inspection = page.next
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.status.IsBehind = !page.isLast
-	b.status.IsScanning = page.next.isScanning
+	b.status.InspectedRecordCount = copiedRecordCount
 }
 
 // selectUrgentJobs returns the jobs with an extent that is less redundant than the rest of the
@@ -287,41 +273,10 @@ func (b *Rebuilder) advanceRepair(ctx context.Context) error {
 
 func (b *Rebuilder) moveRepair(page traversalPage) {
 	b.repair = page.next
-	b.pendingChangeCount = max(0, b.pendingChangeCount-len(page.changes))
-	b.pendingRecordCount = max(0, b.pendingRecordCount-len(page.names))
-	if page.next.isScanning {
-		b.scannedCost += page.cost
-		b.pendingChangeCount = 0
-	} else {
-		b.scannedCost = 0
-	}
 	if page.isLast {
 		// The repair has passed the inspection, which must still observe every change.
 		b.repair = b.inspection
-		b.pendingChangeCount = 0
-		b.pendingRecordCount = 0
 	}
-	b.reportTraversal(page.cost + int64(len(page.names))*inspectionCost)
-}
-
-func (b *Rebuilder) reportTraversal(traversedCost int64) {
-	remainingCost := b.estimateTraversalCost()
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.status.TraversedCost += traversedCost
-	b.status.RemainingTraversalCost = remainingCost
-}
-
-func (b *Rebuilder) estimateTraversalCost() int64 {
-	if b.repair == b.inspection {
-		return 0
-	}
-	recordCost := int64(b.pendingRecordCount) * inspectionCost
-	position := b.repair.shorten(b.Store)
-	if position.isScanning || position == (traversal{}) {
-		return recordCost + max(0, computeScanCost(b.Store)-b.scannedCost)
-	}
-	return recordCost + int64(max(0, b.pendingChangeCount-traversalPageSize))*changeCost // The last page is not paced.
 }
 
 // startScan starts a scan that finds the records which the repair queue had no room for.

@@ -23,10 +23,11 @@ const (
 
 // Progress describes a healing that has not ended, so that a restart does not reset its display.
 type Progress struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Fraction float64                `protobuf:"fixed64,1,opt,name=fraction,proto3" json:"fraction,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The disk started empty.
-	IsRebuild     bool `protobuf:"varint,2,opt,name=is_rebuild,json=isRebuild,proto3" json:"is_rebuild,omitempty"`
+	IsRebuild bool `protobuf:"varint,2,opt,name=is_rebuild,json=isRebuild,proto3" json:"is_rebuild,omitempty"`
+	// The work that is done, in extent bytes of the same duration.
+	DoneCost      uint64 `protobuf:"varint,3,opt,name=done_cost,json=doneCost,proto3" json:"done_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,13 +62,6 @@ func (*Progress) Descriptor() ([]byte, []int) {
 	return file_maintenance_heal_healpb_progress_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Progress) GetFraction() float64 {
-	if x != nil {
-		return x.Fraction
-	}
-	return 0
-}
-
 func (x *Progress) GetIsRebuild() bool {
 	if x != nil {
 		return x.IsRebuild
@@ -75,15 +69,22 @@ func (x *Progress) GetIsRebuild() bool {
 	return false
 }
 
+func (x *Progress) GetDoneCost() uint64 {
+	if x != nil {
+		return x.DoneCost
+	}
+	return 0
+}
+
 var File_maintenance_heal_healpb_progress_proto protoreflect.FileDescriptor
 
 const file_maintenance_heal_healpb_progress_proto_rawDesc = "" +
 	"\n" +
-	"&maintenance/heal/healpb/progress.proto\x12\vskerry.heal\"E\n" +
-	"\bProgress\x12\x1a\n" +
-	"\bfraction\x18\x01 \x01(\x01R\bfraction\x12\x1d\n" +
+	"&maintenance/heal/healpb/progress.proto\x12\vskerry.heal\"L\n" +
+	"\bProgress\x12\x1d\n" +
 	"\n" +
-	"is_rebuild\x18\x02 \x01(\bR\tisRebuildB)Z'skerry/internal/maintenance/heal/healpbb\x06proto3"
+	"is_rebuild\x18\x02 \x01(\bR\tisRebuild\x12\x1b\n" +
+	"\tdone_cost\x18\x03 \x01(\x04R\bdoneCostJ\x04\b\x01\x10\x02B)Z'skerry/internal/maintenance/heal/healpbb\x06proto3"
 
 var (
 	file_maintenance_heal_healpb_progress_proto_rawDescOnce sync.Once

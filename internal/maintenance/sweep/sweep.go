@@ -1,6 +1,6 @@
-// Package scrub sweeps a disk for damage: it verifies every checksum, and compares the
+// Package sweep searches a disk for damage: it verifies every checksum, and compares the
 // records with those of the other disks.
-package scrub
+package sweep
 
 import (
 	"context"
