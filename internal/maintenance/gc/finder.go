@@ -10,7 +10,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
@@ -40,7 +39,7 @@ const (
 type Finder struct {
 	*local.Disk
 	collector *Collector
-	nextOwner string // position of the scan
+	scan      *local.Traversal
 
 	mutex        sync.Mutex
 	changedNames map[string]bool
@@ -50,7 +49,7 @@ type Finder struct {
 func NewFinder(c *Collector) *Finder {
 	return &Finder{
 		Disk: c.Disk, collector: c, changedNames: map[string]bool{},
-		nextOwner: local.LoadState(c.Store, scanStateName, (*wire.Decoder).Text),
+		scan: c.ResumeTraversal(scanStateName),
 	}
 }
 
@@ -148,13 +147,33 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 	if !f.IsVoting() {
 		return searchInterval, nil
 	}
-	startTime := time.Now()
-	shards := ownedShards{}
+	var garbage []*candidate
+	var delay time.Duration
+	err := f.scan.VisitPage(ctx, func(startOwner string) (string, error) {
+		startTime := time.Now()
+		shards, nextOwner, err := f.listShardPage(startOwner, scanPageSize)
+		if err != nil {
+			return "", err
+		}
+		maps.DeleteFunc(shards, f.matchesPartCount)
+		garbage = f.findGarbage(ctx, shards)
+		delay = min(scanPauseFactor*time.Since(startTime), scanInterval)
+		return nextOwner, nil
+	})
+	f.collector.addCandidates(ctx, garbage)
+	if f.scan.IsBetweenPasses() {
+		delay = scanInterval
+	}
+	return delay, err
+}
+
+// listShardPage returns the shards from startOwner on, up to the first object after pageSize of them.
+func (f *Finder) listShardPage(startOwner string, pageSize int) (shards ownedShards, nextOwner string, err error) {
+	shards = ownedShards{}
 	shardCount := 0
-	nextOwner := ""
-	err := f.Store.ScanExtentOwners(f.nextOwner, func(owner string, id disk.ExtentID) bool {
+	err = f.Store.ScanExtentOwners(startOwner, func(owner string, id disk.ExtentID) bool {
 		objectName, canOwnExtents := f.FindObjectName(owner)
-		if shardCount >= scanPageSize && shards[objectName] == nil {
+		if shardCount >= pageSize && shards[objectName] == nil {
 			nextOwner = owner
 		} else if canOwnExtents {
 			shards.add(objectName, owner, id)
@@ -162,21 +181,7 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 		}
 		return nextOwner == ""
 	})
-	if err != nil {
-		return 0, err
-	}
-	maps.DeleteFunc(shards, f.matchesPartCount)
-	garbage := f.findGarbage(ctx, shards)
-	delay := min(scanPauseFactor*time.Since(startTime), scanInterval)
-	f.collector.addCandidates(ctx, garbage)
-	if nextOwner == "" {
-		delay = scanInterval
-	}
-	if nextOwner == f.nextOwner {
-		return delay, nil
-	}
-	f.nextOwner = nextOwner
-	return delay, f.SaveState(scanStateName, wire.AppendString(nil, nextOwner))
+	return shards, nextOwner, err
 }
 
 // findGarbage returns those of shards that no local record references and that

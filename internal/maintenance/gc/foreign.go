@@ -3,6 +3,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"skerry/internal/cluster/topology"
@@ -11,6 +12,8 @@ import (
 	"skerry/internal/storage/disk"
 )
 
+const foreignStateName = "heal/foreign"
+
 // foreignPageSize is the number of shards that one step of a ForeignFinder examines.
 const foreignPageSize = 4096
 
@@ -18,18 +21,18 @@ const foreignPageSize = 4096
 //
 // A move removes no extent by itself. The collector's proof, which asks the new owner, also
 // covers a failed write that the move did not see and that a reader has since made visible.
-// After a restart, the Finder's slower scan finds what a pass has left.
+// The Finder's slower scan finds the shards of slots that left while the disk was away.
 type ForeignFinder struct {
 	*local.Disk
 	finder *Finder
 	// layout is the one whose foreign slots the latest pass covers.
-	layout    *topology.Topology
-	nextOwner string // empty between passes
+	layout *topology.Topology
+	scan   *local.Traversal
 }
 
 // NewForeignFinder returns a ForeignFinder for the slots that leave the set from now on.
 func NewForeignFinder(f *Finder) *ForeignFinder {
-	return &ForeignFinder{Disk: f.Disk, finder: f, layout: f.Replicas.Sets().Layout.Current()}
+	return &ForeignFinder{Disk: f.Disk, finder: f, layout: f.Replicas.Sets().Layout.Current(), scan: f.ResumeTraversal(foreignStateName)}
 }
 
 // isPassDue reports whether a slot has left since the latest pass. A retiring set must lose every extent, so its passes repeat.
@@ -51,7 +54,7 @@ func (f *ForeignFinder) isPassDue(layout *topology.Topology) bool {
 
 // RunStep looks for foreign shards in one page of the disk's shards.
 func (f *ForeignFinder) RunStep(ctx context.Context) (time.Duration, error) {
-	if f.nextOwner == "" {
+	if f.scan.IsBetweenPasses() {
 		layout := f.Replicas.Sets().Layout.Current()
 		isDue := f.isPassDue(layout)
 		f.layout = layout
@@ -59,36 +62,18 @@ func (f *ForeignFinder) RunStep(ctx context.Context) (time.Duration, error) {
 			return collectInterval, nil
 		}
 	}
-	startTime := time.Now()
-	shards, nextOwner, err := f.listForeignShards()
-	if err != nil {
-		return 0, err
-	}
-	garbage := f.finder.selectCandidates(ctx, shards)
-	f.ThrottleSince(ctx, startTime)
-	f.finder.collector.addCandidates(ctx, garbage)
-	f.nextOwner = nextOwner
-	if nextOwner == "" {
-		return collectInterval, nil
-	}
-	return 0, nil
-}
-
-func (f *ForeignFinder) listForeignShards() (shards ownedShards, nextOwner string, err error) {
-	shards = ownedShards{}
-	shardCount := 0
-	err = f.Store.ScanExtentOwners(f.nextOwner, func(owner string, id disk.ExtentID) bool {
-		if shardCount >= foreignPageSize && owner != f.nextOwner {
-			nextOwner = owner
-			return false
-		}
-		shardCount++
-		if objectName, canOwnExtents := f.FindObjectName(owner); canOwnExtents && f.IsForeign(owner) {
-			shards.add(objectName, owner, id)
-		}
-		return true
+	var garbage []*candidate
+	err := f.scan.VisitPage(ctx, func(startOwner string) (string, error) {
+		shards, nextOwner, err := f.finder.listShardPage(startOwner, foreignPageSize)
+		maps.DeleteFunc(shards, func(objectName string, _ map[disk.ExtentID]string) bool { return !f.IsForeign(objectName) })
+		garbage = f.finder.selectCandidates(ctx, shards)
+		return nextOwner, err
 	})
-	return shards, nextOwner, err
+	f.finder.collector.addCandidates(ctx, garbage)
+	if f.scan.IsBetweenPasses() {
+		return collectInterval, err
+	}
+	return 0, err
 }
 
 // relocateReferenced copies extents that their new owner still references, and that nothing heals here any more.

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/maintenance/local"
@@ -92,15 +91,12 @@ func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPa
 }
 
 func (t traversal) scanIndex(store *disk.Store) (traversalPage, error) {
-	page, visitedCount := traversalPage{next: traversal{cursor: t.cursor}}, 0
-	err := store.Scan(t.nextName, "", func(name string, versions []disk.Record) (string, bool) {
-		if visitedCount++; visitedCount > traversalPageSize {
-			page.next.isScanning, page.next.nextName = true, strings.Clone(name)
-		} else if local.HasExtents(versions) {
-			page.names = append(page.names, strings.Clone(name))
-		}
-		return "", !page.next.isScanning
-	})
-	page.cost = int64(visitedCount) * scannedKeyCost
+	limits := local.PageLimits{MaxScannedCount: traversalPageSize, MaxSelectedCount: traversalPageSize}
+	hasExtents := func(_ string, versions []disk.Record) bool { return local.HasExtents(versions) }
+	names, nextName, err := local.ScanRecordPage(store, t.nextName, limits, hasExtents)
+	page := traversalPage{names: names, next: traversal{cursor: t.cursor, isScanning: nextName != "", nextName: nextName}}
+	if page.next.isScanning {
+		page.cost = traversalPageSize * scannedKeyCost
+	}
 	return page, err
 }

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
-	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
@@ -50,34 +50,39 @@ func DefaultPolicy() Policy { return Policy{MinUsedRatio: 0.7, MinAge: 24 * time
 type Transcoder struct {
 	*local.Disk
 	policy Policy
-	// nextName is the position in the index. It is empty between passes.
-	nextName string
+	scan   *local.Traversal
 }
 
 // New returns a Transcoder that resumes the pass of d.
 func New(d *local.Disk, policy Policy) *Transcoder {
-	return &Transcoder{Disk: d, policy: policy, nextName: local.LoadState(d.Store, stateName, (*wire.Decoder).Text)}
+	return &Transcoder{Disk: d, policy: policy, scan: d.ResumeTraversal(stateName)}
 }
 
-// RunStep transcodes the objects of one page of the index. One that fails is left to the next pass.
+// RunStep transcodes the objects of one page of the index. One that fails, or that a restart interrupts, is left to the next pass.
 func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 	if !t.isSpaceNeeded() || !t.isSetComplete() {
 		return idleInterval, nil
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
-	startTime := time.Now()
-	names, nextName, err := t.listCandidates()
+	var names []string
+	var layouts []local.Layout
+	err := t.scan.VisitPage(ctx, func(startName string) (nextName string, err error) {
+		limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.LayoutBatchSize}
+		names, nextName, err = local.ScanRecordPage(t.Store, startName, limits, t.isCandidate)
+		layouts = t.ReadLayouts(ctx, names)
+		return nextName, err
+	})
 	if err != nil {
 		return 0, err
 	}
-	layouts := t.ReadLayouts(ctx, names)
-	t.throttleSince(ctx, startTime)
 	for index, name := range names {
 		if !t.isWorthTranscoding(layouts[index].Extents) {
 			continue
 		}
-		if !t.isSetComplete() {
-			return idleInterval, nil
+		for !t.isSetComplete() {
+			if !clock.Sleep(ctx, idleInterval) {
+				return 0, ctx.Err()
+			}
 		}
 		err := t.References.TranscodeObject(ctx, name, t.newCopyThrottle())
 		if ctx.Err() != nil {
@@ -87,12 +92,10 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 			t.Logger.Warn("transcoding failed and will be retried in the next pass", "name", name, "cause", err)
 		}
 	}
-	t.nextName = nextName
-	var delay time.Duration
-	if nextName == "" {
-		delay = passInterval
+	if t.scan.IsBetweenPasses() {
+		return passInterval, nil
 	}
-	return delay, t.SaveState(stateName, wire.AppendString(nil, nextName))
+	return 0, nil
 }
 
 func (t *Transcoder) isSpaceNeeded() bool {
@@ -106,24 +109,8 @@ func (t *Transcoder) isSetComplete() bool {
 	return usable == t.Set.AllPositions() && t.IsVoting() && t.Store.FormatVersion() > format.Version1
 }
 
-// listCandidates returns this disk's objects on one page, and the start of the next page or "".
-func (t *Transcoder) listCandidates() (names []string, nextName string, err error) {
-	scannedCount := 0
-	err = t.Store.Scan(t.nextName, "", func(name string, versions []disk.Record) (string, bool) {
-		if scannedCount == pageSize || len(names) == local.LayoutBatchSize {
-			nextName = name
-			return "", false
-		}
-		scannedCount++
-		if t.isCandidate(name, versions[len(versions)-1]) {
-			names = append(names, name)
-		}
-		return "", true
-	})
-	return names, nextName, err
-}
-
-func (t *Transcoder) isCandidate(name string, newest disk.Record) bool {
+func (t *Transcoder) isCandidate(name string, versions []disk.Record) bool {
+	newest := versions[len(versions)-1]
 	if newest.Flags&disk.HasExtents == 0 || protocol.FindPartition(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
 		return false
 	}
