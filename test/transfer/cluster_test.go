@@ -151,7 +151,7 @@ func (c *cluster) loadSet(set, smallCount, fileCount int) dataSet {
 func (c *cluster) waitUntil(isReached func() bool) time.Duration {
 	startTime := time.Now()
 	for !isReached() {
-		require.Less(c.t, time.Since(startTime), time.Hour)
+		require.Less(c.t, time.Since(startTime), 10*time.Minute)
 		time.Sleep(100 * time.Millisecond)
 	}
 	return time.Since(startTime)

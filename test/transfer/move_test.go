@@ -9,42 +9,47 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-// measureMove moves one of every slotDivisor slots of set 0 to set 1. Both have the peak load.
+// startRetirement retires the servers of set 0, with a first move that has one of every slotDivisor of its slots.
+func (c *cluster) startRetirement(slotDivisor int) topology.Move {
+	var retiring []int
+	for _, disk := range c.Topology.Sets[0].Disks {
+		node := c.Nodes[disk.Server]
+		node.Mover.Detach(0)
+		defer node.Mover.Attach(node.Replicas.Store(0))
+		retiring = append(retiring, disk.Server)
+	}
+	require.NoError(c.t, c.RemoveServers(retiring...))
+	layout, err := c.Nodes[0].LayoutRecord.Update(c.t.Context(), func(draft *topology.Topology) error {
+		slots := draft.PlanMoves()[0].Slots
+		return draft.StartMove(0, 1, slots[:len(slots)/slotDivisor])
+	})
+	require.NoError(c.t, err)
+	return layout.Moves[0]
+}
+
+// measureMove follows one move from set 0 to set 1. Both have the peak load.
 func measureMove(t *testing.T, smallCount, fileCount, slotDivisor int) {
 	runCluster(t, testnode.Options{ServerCount: 2 * serverCount}, func(c *cluster) {
 		sets := []dataSet{c.loadSet(0, smallCount, fileCount), c.loadSet(1, 5000, 4)}
-		for _, node := range c.Nodes {
-			node.Mover.Detach(1) // It would restore the balance meanwhile.
-		}
 		c.enableDelays()
 		load, stopLoad := c.startPeakLoad(c.Nodes, sets)
 		defer stopLoad()
 		c.t.Logf("before: %s", load.takeLatencies())
 
-		_, err := c.Nodes[0].LayoutRecord.Update(c.t.Context(), func(draft *topology.Topology) error {
-			var slots []topology.Slot
-			for slot := range topology.SlotCount {
-				if draft.GetSlotOwner(topology.Slot(slot)) == 0 {
-					slots = append(slots, topology.Slot(slot))
-				}
-			}
-			return draft.StartMove(0, 1, slots[:len(slots)/slotDivisor])
-		})
-		require.NoError(c.t, err)
+		move := c.startRetirement(slotDivisor)
 		var objectCount, size uint64
-		readProgress := func() {
+		importTime := c.waitUntil(func() bool {
 			for _, node := range c.Nodes {
 				for _, progress := range node.Mover.ListProgress() {
 					objectCount = max(objectCount, progress.CopiedObjects)
 					size = max(size, progress.CopiedBytes)
 				}
 			}
-		}
-		importTime := c.waitUntil(func() bool { return c.Nodes[0].Layout.Current().Sets[1].TokenFloor > 0 })
-		readProgress()
+			return c.Nodes[0].Layout.Current().Sets[1].TokenFloor > 0
+		})
 		c.t.Logf("import: %d objects in %v, %.0f/s, %.0f MB/s, %s", objectCount, importTime,
 			float64(objectCount)/importTime.Seconds(), float64(size)/1e6/importTime.Seconds(), load.takeLatencies())
-		dropTime := c.waitUntil(func() bool { return len(c.Nodes[0].Layout.Current().Moves) == 0 })
+		dropTime := c.waitUntil(func() bool { return c.Nodes[0].Layout.Current().FindMove(move.Slots[0]) == nil })
 		c.t.Logf("drop: %v, %s", dropTime, load.takeLatencies())
 	})
 }
