@@ -173,7 +173,7 @@ func (p *process) hasVersion(key record.Key, version disk.Version) (isIntact boo
 		records, _ := store.Get(key.Name) // A disk that fails has no intact shard.
 		for _, stored := range records {
 			if stored.Version == version {
-				_, err := store.ReadShard(context.Background(), key.Name, stored, disk.Scrub)
+				_, err := store.ReadShard(context.Background(), key.Name, stored, disk.Sweep)
 				isIntact = err == nil
 			}
 		}

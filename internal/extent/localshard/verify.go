@@ -31,7 +31,7 @@ func (d Disk) VerifyShard(ctx context.Context, e extent.Extent, throttle Throttl
 	return d.WalkShard(ctx, e, nil, func(r extent.ShardRange) error {
 		startedAt := time.Now()
 		reads := []message.RangeRead{{ShardRange: r, Extent: e}}
-		buffer.Put(d.ReadRanges(ctx, reads, disk.Scrub))
+		buffer.Put(d.ReadRanges(ctx, reads, disk.Sweep))
 		if err := reads[0].Err; err != nil {
 			return fmt.Errorf("%v: %w", e, err)
 		}
@@ -93,7 +93,7 @@ func (v *shardVerifier) verifyShards(ctx context.Context, infos []disk.ExtentInf
 	checks.SetLimit(1)
 	for reads, pooled := range splitIntoVerifySteps(infos) {
 		var copies []func()
-		v.store.FetchExtents(ctx, reads, disk.Scrub, func(fillBuffers func()) { copies = append(copies, fillBuffers) })
+		v.store.FetchExtents(ctx, reads, disk.Sweep, func(fillBuffers func()) { copies = append(copies, fillBuffers) })
 		checks.Go(func() error {
 			defer buffer.Put(pooled)
 			for _, fillBuffers := range copies {

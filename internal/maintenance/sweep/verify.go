@@ -123,7 +123,7 @@ func (v *verifier) verifyInlineShards(ctx context.Context, p *pass, names []stri
 		}
 	}
 	var unreadable []string
-	v.Store.ReadShards(ctx, refs, disk.Scrub, func(index int, shard []byte, err error) {
+	v.Store.ReadShards(ctx, refs, disk.Sweep, func(index int, shard []byte, err error) {
 		v.countVerified(p, int64(len(shard)))
 		if err != nil {
 			unreadable = append(unreadable, refs[index].Key)

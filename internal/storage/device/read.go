@@ -25,15 +25,15 @@ func (d *Device) ReadFileAt(ctx context.Context, path string, b []byte, offset i
 	if isClientClass && fair.GetOwner(ctx) == fair.Move {
 		priority = scheduler.Heal
 	}
-	// Scrub verifies the medium. Every other read of cached bytes need not wait for the device.
+	// Sweep verifies the medium. Every other read of cached bytes need not wait for the device.
 	queue := d.selectScheduler(path)
 	isRotating := queue.IsRotating()
-	if isRotating && priority != scheduler.Scrub && d.IsCached(path, offset, len(b)) {
+	if isRotating && priority != scheduler.Sweep && d.IsCached(path, offset, len(b)) {
 		return d.ReadRange(HandleKey{Path: path}, b, offset)
 	}
 	// Where a miss costs a seek, large reads must not displace the index from the page cache.
 	isLarge := priority != scheduler.Client && len(b) > maxCachedReadSize
-	key := HandleKey{Path: path, IsDirect: priority == scheduler.Scrub || isRotating && isLarge}
+	key := HandleKey{Path: path, IsDirect: priority == scheduler.Sweep || isRotating && isLarge}
 	// Two ranges that shared a block would move the head backwards, which costs a rotation.
 	alignBoundary := func(index int) int {
 		if index == 0 || index == len(b) {

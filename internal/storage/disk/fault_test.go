@@ -102,13 +102,13 @@ func TestScrubBacklogDoesNotBlockClients(t *testing.T) {
 			completions <- priority
 		}
 		for range 100 {
-			go readShard(disk.Scrub)
+			go readShard(disk.Sweep)
 		}
 		synctest.Wait()
 		readShard(disk.Client)
 		testdisk.WaitForMaintenance()
 		require.Len(t, completions, 101)
-		require.Equal(t, []disk.Priority{disk.Scrub, disk.Client}, []disk.Priority{<-completions, <-completions})
+		require.Equal(t, []disk.Priority{disk.Sweep, disk.Client}, []disk.Priority{<-completions, <-completions})
 	}, func(options *disk.Options) {
 		actuator := make(chan struct{}, 1)
 		options.FS = hookfs.Wrap(options.FS, func(call hookfs.Call) (int, error) {

@@ -82,7 +82,7 @@ const (
 	Bulk        = scheduler.Bulk
 	Heal        = scheduler.Heal
 	Maintenance = scheduler.Maintenance
-	Scrub       = scheduler.Scrub
+	Sweep       = scheduler.Sweep
 )
 
 // Change describes one Put.

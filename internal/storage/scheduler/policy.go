@@ -23,7 +23,7 @@ var policies = [ClassCount]policy{
 	Bulk:        {flashConcurrency: 16, share: 0.15},
 	Heal:        {flashConcurrency: 2, share: 0.15},
 	Maintenance: {flashConcurrency: 4, share: 0.08},
-	Scrub:       {flashConcurrency: 1, share: 0.04},
+	Sweep:       {flashConcurrency: 1, share: 0.04},
 }
 
 const (

@@ -25,14 +25,14 @@ const (
 	Heal
 	// Maintenance covers checkpoints, compaction and the preparation of files.
 	Maintenance
-	// Scrub is a read that verifies stored data.
-	Scrub
+	// Sweep is a read that verifies stored data.
+	Sweep
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
 // transferClasses are the classes whose calls are long, and for which no small request waits.
-var transferClasses = []Class{Bulk, Heal, Maintenance, Scrub}
+var transferClasses = []Class{Bulk, Heal, Maintenance, Sweep}
 
 // isForeground reports whether c determines the latency of small requests.
 func (c Class) isForeground() bool { return c == Client || c == Commit }

@@ -91,11 +91,11 @@ func TestRotatingDiskRunsOneClassAtATime(t *testing.T) {
 		}
 		startTime := time.Now()
 		completions := make(chan Class, ClassCount)
-		for _, class := range []Class{Heal, Scrub, Maintenance, Bulk, Client, Commit} {
+		for _, class := range []Class{Heal, Sweep, Maintenance, Bulk, Client, Commit} {
 			f.startCall(class, seekTime, completions)
 			time.Sleep(time.Microsecond)
 		}
-		for _, expected := range []Class{Heal, Commit, Client, Bulk, Maintenance, Scrub} {
+		for _, expected := range []Class{Heal, Commit, Client, Bulk, Maintenance, Sweep} {
 			require.Equal(t, expected, <-completions)
 		}
 		require.Equal(t, 6*seekTime, time.Since(startTime))
@@ -122,7 +122,7 @@ func TestNoClassStarvesUnderOverload(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 		defer cancel()
 		var callCounts [ClassCount]atomic.Int64
-		for class, callerCount := range map[Class]int{Client: 1000, Commit: 1, Bulk: 100, Heal: 1, Maintenance: 1, Scrub: 1} {
+		for class, callerCount := range map[Class]int{Client: 1000, Commit: 1, Bulk: 100, Heal: 1, Maintenance: 1, Sweep: 1} {
 			for range callerCount {
 				f.callers.Go(func() {
 					for f.occupyDisk(ctx, class, seekTime) == nil {
@@ -132,7 +132,7 @@ func TestNoClassStarvesUnderOverload(t *testing.T) {
 			}
 		}
 		f.callers.Wait()
-		for class, minRate := range map[Class]int64{Client: 50, Commit: 10, Bulk: 4, Heal: 4, Maintenance: 3, Scrub: 2} {
+		for class, minRate := range map[Class]int64{Client: 50, Commit: 10, Bulk: 4, Heal: 4, Maintenance: 3, Sweep: 2} {
 			require.GreaterOrEqual(t, callCounts[class].Load()/seconds, minRate, "class=%d", class)
 		}
 	})

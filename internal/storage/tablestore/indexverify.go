@@ -59,7 +59,7 @@ func (s *Store) verifyAndRepairTable(path string, options sstable.ReaderOptions)
 		}
 		return validateTable(data, options)
 	}
-	damage := readAndValidate(scheduler.Scrub)
+	damage := readAndValidate(scheduler.Sweep)
 	if !errors.Is(damage, errcode.ShardCorrupt) {
 		return damage
 	}
@@ -71,7 +71,7 @@ func (s *Store) verifyAndRepairTable(path string, options sstable.ReaderOptions)
 	if err := s.device.RunCritical("rewrite index table", func() error { return s.rewriteTable(path, data) }); err != nil {
 		return err
 	}
-	return readAndValidate(scheduler.Scrub)
+	return readAndValidate(scheduler.Sweep)
 }
 
 func validateTable(data []byte, options sstable.ReaderOptions) error {

@@ -164,7 +164,7 @@ type LogVerification struct {
 // VerifyLog reads about maxSize bytes of the log from the medium, and verifies each entry and inline
 // shard in them. from is 0 or an earlier NextPosition. It handles damaged entries as ScanLog does.
 func (s *Store) VerifyLog(ctx context.Context, from uint64, maxSize int) (result LogVerification, err error) {
-	result.NextPosition, result.IsDone, err = s.visitLogEntries(ctx, from, maxSize, scheduler.Scrub, func(e *log.Entry) bool {
+	result.NextPosition, result.IsDone, err = s.visitLogEntries(ctx, from, maxSize, scheduler.Sweep, func(e *log.Entry) bool {
 		switch {
 		case e.Table != log.RecordTable || len(e.Shard) == 0:
 		case e.IsShardValid():

@@ -21,14 +21,14 @@ func TestScrubReadsTheMediumAndCachesNothing(t *testing.T) {
 	record, path := f.GetRecord(1), f.Log.FindSegment(0).Path
 	offset, size := int64(record.Location.Position), int(record.Location.Size)
 	require.NoError(t, wal.SyncAndEvictFile(vfs.Default, path))
-	for _, priority := range []disk.Priority{disk.Scrub, disk.Client} {
+	for _, priority := range []disk.Priority{disk.Sweep, disk.Client} {
 		_, err := f.ReadShard(t.Context(), testdisk.FormatKey(1), record, priority)
 		require.NoError(t, err)
 		require.Equal(t, priority == disk.Client, f.Volume.Device.IsCached(path, offset, size))
 	}
 
 	filesystem.CorruptMedium(testdisk.GenerateShard(1, 1)[:64])
-	_, err := f.ReadShard(t.Context(), testdisk.FormatKey(1), record, disk.Scrub)
+	_, err := f.ReadShard(t.Context(), testdisk.FormatKey(1), record, disk.Sweep)
 	require.ErrorIs(t, err, disk.ErrCorrupt)
 }
 
