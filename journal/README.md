@@ -107,6 +107,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Faults that the generators lacked](fault-generators.md)
 - [Sharing what one server knows about a fault](fault-reports.md)
 - [Independent promise check](promise-check.md)
+- [Checking late, refused and unanswered writes](late-write-checks.md)
 - [Can the simulation fail?](simulation-mutations.md)
 - [Simulating the production code](simulation.md)
 - [Flaky in-process tests](flaky-tests.md)
