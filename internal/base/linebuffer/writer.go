@@ -29,7 +29,7 @@ type Options struct {
 	Output io.Writer
 	// MaxBytes bounds the lines that wait for Output.
 	MaxBytes int
-	// FlushInterval is the minimum time between two writes to Output.
+	// FlushInterval is how long a line waits for others to share its write to Output.
 	FlushInterval time.Duration
 	// FormatGap returns the line that marks dropped lines in the log itself.
 	FormatGap func(droppedCount uint64) []byte
@@ -121,13 +121,13 @@ func (w *Writer) run(ctx context.Context) {
 	for isStopping := false; !isStopping; {
 		select {
 		case <-w.wakeup:
+			clock.Sleep(ctx, w.options.FlushInterval)
 		case <-ctx.Done():
 			isStopping = true
 		}
 		lostCount := w.writeLines(w.takeLines())
 		w.droppedCount.Add(uint64(lostCount))
 		w.markGap()
-		clock.Sleep(ctx, w.options.FlushInterval)
 	}
 	if closer, isCloser := w.options.Output.(io.Closer); isCloser {
 		w.closeResult <- closer.Close()
