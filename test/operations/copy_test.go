@@ -75,7 +75,7 @@ func (f *fixture) requireObjects() {
 }
 
 func TestMigrationPage(t *testing.T) {
-	requirePrograms(t, "mc", "minio")
+	requirePrograms(t, "mc", "minio", "rclone")
 	f := newFixture(t, cluster.New(t, cluster.Options{}))
 	defer f.startLoad()()
 	minio := f.startMinIO()
@@ -102,12 +102,15 @@ func TestBackupPage(t *testing.T) {
 	f.RunProcedure(backUp)
 	f.deleteObject(f.sdk, "deleted")
 	f.RunProcedure(backUp)
-	assert.Equal(t, 1, f.countObjects(backup, "replaced/"))
+	assert.Zero(t, f.countObjects(backup, "deleted"))
+	history, err := backup.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: new(bucket), Prefix: new("deleted")})
+	require.NoError(t, err)
+	assert.Len(t, history.Versions, 1)
 
 	for key := range sizesByKey {
 		f.deleteObject(f.sdk, key)
 	}
-	_, err := f.sdk.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(bucket)})
+	_, err = f.sdk.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(bucket)})
 	require.NoError(t, err)
 	f.RunProcedure(cluster.Procedure{Page: backUp.Page, Heading: "Restore", Prelude: backUp.Prelude})
 	f.requireObjects()
