@@ -35,7 +35,8 @@ At 32 MiB the ring kept only 43% of its size in bodies of 100 kB, since a body n
 ## Purges
 
 A purge invalidates every lock of its set and forces a checkpoint, so smaller purges would be worse. Each disk spreads its phases instead.
-4,000 tombstones a second took 32 s for the 64,000, longer than the reproduction waits. It is now 32,000.
+A fixed rate failed both ways: 4,000 tombstones a second took 32 s, longer than the reproduction waits, and 32,000 gave a p99 of 623 and 688 ms on
+4 cores of a busy host. A phase now pauses for nine times its own work, and no longer marks tombstones that are marked. We did not separate these two.
 
 The 503 arose because a ticket began at the previous purge epoch, so after a purge the absent key's request list did not cover it. Concluding from the
 tombstone age that the write cannot have been purged would make at-most-once depend on clocks. Tickets start at a recent token instead, where a wrong guess costs only a lock.

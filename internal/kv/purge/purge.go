@@ -2,7 +2,6 @@ package purge
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,7 +27,9 @@ const (
 	// A disk spreads each phase over time, because all disks of the set work on it at once.
 	maxPurgeCount     = 1 << 16
 	tombstonesPerStep = 64
-	stepInterval      = 2 * time.Millisecond // A step takes about a tenth of this.
+	// pauseFactor limits a phase to a tenth of the time, and maxPause to a quarter of its timeout.
+	pauseFactor = 9
+	maxPause    = 16 * time.Millisecond
 )
 
 // Purge removes committed tombstones that isOld accepts from every disk of the set, with one scan of the index.
@@ -113,22 +114,34 @@ func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(
 	}
 }
 
-// visitInSteps calls visit for each tombstone. It follows the clock, so that the disks stay
-// at about the same key: a sweep or a read would copy a tombstone back from a disk that still has it.
+// visitInSteps calls visit for each tombstone, and pauses in proportion to the time that this takes.
 func visitInSteps(ctx context.Context, tombstones []disk.Change, visit func(disk.Change) error) error {
-	nextStep := time.Now()
 	for step := range slices.Chunk(tombstones, tombstonesPerStep) {
-		if !clock.Sleep(ctx, time.Until(nextStep)) {
-			return ctx.Err()
-		}
-		nextStep = nextStep.Add(stepInterval)
+		startTime := time.Now()
 		for _, tombstone := range step {
 			if err := visit(tombstone); err != nil {
 				return err
 			}
 		}
+		if !clock.Sleep(ctx, min(pauseFactor*time.Since(startTime), maxPause)) {
+			return ctx.Err()
+		}
 	}
 	return nil
+}
+
+// confirmTombstone applies protocol.ConfirmsTombstone.
+func (p *Purger) confirmTombstone(tombstone disk.Change) (bool, error) {
+	records, err := p.store.Get(tombstone.Key)
+	if err != nil || protocol.ConfirmsTombstone(records, tombstone.Version) {
+		return err == nil, err
+	}
+	// The sender's mark proves the commit, and this disk's own mark may have been lost.
+	if err := p.store.Mark(tombstone.Key, tombstone.Version); err != nil {
+		return false, err
+	}
+	records, err = p.store.Get(tombstone.Key)
+	return protocol.ConfirmsTombstone(records, tombstone.Version), err
 }
 
 // handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
@@ -148,13 +161,10 @@ func (p *Purger) handlePreparePurge(c voter.Call, body []byte) error {
 			}
 		}
 		err = visitInSteps(c.Request.Context(), tombstones, func(tombstone disk.Change) error {
-			// The sender's mark proves the commit, and this disk's own mark may have been lost.
-			markErr := p.store.Mark(tombstone.Key, tombstone.Version)
-			records, err := p.store.Get(tombstone.Key)
-			if err = errors.Join(err, markErr); err != nil {
+			holdsTombstone, err := p.confirmTombstone(tombstone)
+			if err != nil {
 				return err
 			}
-			holdsTombstone := protocol.ConfirmsTombstone(records, tombstone.Version)
 			isHeld = wire.AppendBool(isHeld, holdsTombstone && p.mayPurge(tombstone.Key))
 			if !holdsTombstone {
 				p.voter.ScheduleRepair(tombstone.Key)
