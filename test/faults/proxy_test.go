@@ -42,14 +42,22 @@ func TestResumedGatewayAppliesNoWriteThatAProxyKeptOpen(t *testing.T) {
 	}
 }
 
+// Without TLS, the kernel of a stalled server accepts the requests. With it, they wait in the handshake.
 func TestProxyReleasesTheRequestsOfAStalledServer(t *testing.T) {
+	t.Run("http", func(t *testing.T) { checkProxyDuringStall(t, cluster.Options{}) })
+	t.Run("https", func(t *testing.T) { checkProxyDuringStall(t, cluster.Options{HTTPS: true}) })
+}
+
+func checkProxyDuringStall(t *testing.T, options cluster.Options) {
 	t.Parallel()
-	f := cluster.New(t, cluster.Options{HTTPS: true})
+	f := cluster.New(t, options)
 	// In rotation, the stalled server gets some of the requests of each kind.
 	endpoint := f.StartHAProxy("leastconn", "roundrobin")
+	transport := f.HTTPClient.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true // On a reused connection, net/http would retry a read itself.
 	client := s3.New(f.NewS3Client(1, f.AccessKey, f.SecretKey).Options(), func(options *s3.Options) {
 		options.BaseEndpoint = &endpoint
-		options.HTTPClient = f.HTTPClient
+		options.HTTPClient = &http.Client{Transport: transport}
 	})
 	ctx := newRecoveryContext(t)
 	_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
@@ -57,11 +65,14 @@ func TestProxyReleasesTheRequestsOfAStalledServer(t *testing.T) {
 	require.NoError(t, putText(ctx, client, "read", currentContent))
 	f.Pause(0)
 	var requests sync.WaitGroup
-	for index := range 4 * len(f.Endpoints) {
-		requests.Go(func() {
-			_, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: new("read")})
-			assert.NoError(t, err)
-		})
+	for index := range 60 {
+		time.Sleep(25 * time.Millisecond) // The requests span all steps of the detection.
+		for range 2 {
+			requests.Go(func() {
+				_, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: new("read")})
+				assert.NoError(t, err)
+			})
+		}
 		requests.Go(func() {
 			assert.NotErrorIs(t, putText(ctx, client, fmt.Sprint("written", index), currentContent), context.DeadlineExceeded)
 		})
