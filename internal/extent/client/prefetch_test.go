@@ -50,3 +50,22 @@ func TestGroupsOfPartsLoadAllDisksEqually(t *testing.T) {
 		require.Equal(c, slices.Min(dataShardCounts[:]), slices.Max(dataShardCounts[:]))
 	})
 }
+
+func TestOnlyAnOpenEndedRangeStartsWithLittleReadAhead(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		const length = maxEagerSize + 1
+		extents := c.writeData(testbytes.Generate(0, length+1))
+		countBytesBeforeFirstWrite := func(offset int64) (byteCount int) {
+			before := c.countReadBytes()
+			err := c.gateway.Read(c.Context(), 0, extents, offset, length, streamFunc(func([]byte) (int, error) {
+				time.Sleep(100 * time.Millisecond)
+				byteCount = c.countReadBytes() - before
+				return 0, io.ErrClosedPipe
+			}))
+			require.ErrorIs(c, err, io.ErrClosedPipe)
+			return byteCount
+		}
+		require.GreaterOrEqual(c, countBytesBeforeFirstWrite(0), length)
+		require.Less(c, countBytesBeforeFirstWrite(1), 2*testextent.UnitSize)
+	})
+}

@@ -61,6 +61,9 @@ func (c *Client) Read(ctx context.Context, set int, extents []extent.Extent, off
 		return r.readSmallRange(ctx)
 	case length <= maxEagerSize:
 		r.readAhead = maxEagerSize
+	case offset+length < extent.SumSizes(extents):
+		// A client that chose the end of its range reads all of it.
+		r.readAhead = maxReadAhead
 	default:
 		r.readAhead = minReadAhead
 	}
