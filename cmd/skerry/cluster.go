@@ -51,7 +51,7 @@ type clusterWaitCommand struct {
 func (c *clusterWaitCommand) Run(ctx context.Context) error {
 	var printer progressPrinter
 	printLimit := rate.Sometimes{Interval: waitProgressInterval}
-	return c.pollStatus(ctx, func(status *health.ClusterStatus) (isDone bool, err error) {
+	return c.pollStatus(ctx, time.Now().Add(unlimitedWait), func(status *health.ClusterStatus) (isDone bool, err error) {
 		progress := report.FormatResizeProgress(status)
 		if status.Layout.Settled {
 			// The server that answered may not know the latest change yet.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/term"
 
@@ -27,7 +28,11 @@ type healStatusCommand struct {
 }
 
 func (c *healStatusCommand) Run(ctx context.Context) error {
-	err := c.pollStatus(ctx, func(status *health.ClusterStatus) (bool, error) {
+	deadline := time.Now()
+	if c.Watch {
+		deadline = deadline.Add(unlimitedWait)
+	}
+	err := c.pollStatus(ctx, deadline, func(status *health.ClusterStatus) (bool, error) {
 		if c.Watch && !c.JSON && term.IsTerminal(int(os.Stdout.Fd())) {
 			fmt.Print(clearScreen)
 		}

@@ -8,35 +8,9 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
-	"skerry/internal/base/clock"
 	"skerry/internal/cli/report"
 	"skerry/internal/maintenance/health"
 )
-
-const statusPollInterval = 500 * time.Millisecond
-
-// pollStatus passes each status to visit until visit reports that it is done.
-func (f adminFlags) pollStatus(ctx context.Context, visit func(*health.ClusterStatus) (isDone bool, err error)) error {
-	s, err := f.openSession(ctx)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	for {
-		requestContext, cancel := context.WithTimeout(ctx, f.Timeout)
-		status, err := s.GetStatus(requestContext)
-		cancel()
-		if err != nil {
-			return err
-		}
-		if isDone, err := visit(status); isDone || err != nil {
-			return err
-		}
-		if !clock.Sleep(ctx, statusPollInterval) {
-			return context.Cause(ctx)
-		}
-	}
-}
 
 type statusCommand struct {
 	adminFlags
@@ -50,7 +24,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		format = report.FormatDisks
 	}
 	deadline := time.Now().Add(c.WaitHealthy)
-	return c.pollStatus(ctx, func(status *health.ClusterStatus) (bool, error) {
+	return c.pollStatus(ctx, deadline, func(status *health.ClusterStatus) (bool, error) {
 		var waitErr error
 		if c.WaitHealthy > 0 && status.State != health.Healthy {
 			if time.Now().Before(deadline) {
@@ -69,7 +43,8 @@ type canStopCommand struct {
 }
 
 func (c *canStopCommand) Run(ctx context.Context) error {
-	s, err := c.openSession(ctx)
+	deadline := time.Now().Add(c.Wait)
+	s, err := retryWhileUnreachable(ctx, deadline, c.openSession)
 	if err != nil {
 		return err
 	}
@@ -83,8 +58,7 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 		}
 		names[position] = cluster.Servers[index].Name
 	}
-	deadline := time.Now().Add(c.Wait)
-	return c.pollStatus(ctx, func(status *health.ClusterStatus) (bool, error) {
+	return c.pollStatus(ctx, deadline, func(status *health.ClusterStatus) (bool, error) {
 		var refusal error
 		verdict := status.CheckStop(names)
 		if !verdict.Safe {

@@ -109,6 +109,11 @@ func (c *Client) GetStatus(ctx context.Context) (*health.ClusterStatus, error) {
 		if unreachable, ok := errors.AsType[*NoServerError](err); ok && c.cluster.Topology != nil {
 			return admin.ReportNoServer(c.cluster, unreachable.Causes), nil
 		}
+		// Commit 586ee3e reports no problems, failure tolerance or layout, and their zero values would be false.
+		if err == nil && status.Problems == nil {
+			return nil, fmt.Errorf("%s reports the state %s, but its release is too old for further details; use the binary of that release",
+				status.ReportedBy, status.State)
+		}
 		if _, isNetworkError := errors.AsType[*url.Error](err); !isNetworkError || attempt == attemptCount {
 			return status, err
 		}
@@ -244,13 +249,16 @@ func (c *Client) openResponse(ctx context.Context, endpoint, method, target stri
 	}
 	defer response.Body.Close()
 	var failure admin.ErrorResponse
-	if err := json.NewDecoder(response.Body).Decode(&failure); err != nil {
-		return nil, fmt.Errorf("%s answered %s", endpoint, response.Status)
+	isFromServer := json.NewDecoder(response.Body).Decode(&failure) == nil
+	if !isFromServer {
+		failure.Message = fmt.Sprintf("%s answered %s", endpoint, response.Status)
 	}
-	switch response.StatusCode {
-	case http.StatusUnauthorized:
+	switch code := response.StatusCode; {
+	case code == http.StatusBadGateway, code == http.StatusServiceUnavailable, code == http.StatusGatewayTimeout:
+		return nil, unavailableError(failure.Message)
+	case isFromServer && code == http.StatusUnauthorized:
 		return nil, rejectedKeyError(failure.Message)
-	case http.StatusGone:
+	case isFromServer && code == http.StatusGone:
 		return nil, fmt.Errorf("%w: %s", fs.ErrNotExist, failure.Message)
 	}
 	return nil, errors.New(failure.Message)

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -37,6 +40,20 @@ func (e *NoServerError) Error() string {
 		return fmt.Sprintf("the endpoint did not answer: %v", e.Causes[0])
 	}
 	return fmt.Sprintf("none of the %d servers answered; server0: %v", len(e.Causes), e.Causes[0])
+}
+
+// unavailableError is the message of a proxy that reaches no server, or of a server that cannot answer yet.
+type unavailableError string
+
+func (e unavailableError) Error() string { return string(e) }
+
+// IsUnreachable reports whether err is one that a stopped, stalled or starting server causes.
+func IsUnreachable(err error) bool {
+	_, hasNoServer := errors.AsType[*NoServerError](err)
+	_, isNetworkError := errors.AsType[net.Error](err)
+	_, isUnavailable := errors.AsType[unavailableError](err)
+	_, isFileError := errors.AsType[*fs.PathError](err) // Its Errno also implements net.Error.
+	return hasNoServer || isUnavailable || isNetworkError && !isFileError || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // CheckReadiness returns nil if the server with the given index is ready.
