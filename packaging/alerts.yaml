@@ -160,6 +160,20 @@ groups:
         annotations:
           summary: 'Messages to {{ $labels.peer }} are queued for {{ $value | humanizeDuration }}.'
           description: 'Run `skerry peers --links`.'
+      - alert: SkerryQuotaExceeded
+        expr: max by (job) (skerry_cluster_problems{kind="quota_exceeded"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} buckets refuse writes because of their quotas.'
+          description: 'Run `skerry status` for their names. Delete objects, or raise the limit with `skerry bucket quota`.'
+      - alert: SkerryLifecycleFailing
+        expr: max by (job) (skerry_cluster_problems{kind="lifecycle_failing"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'Lifecycle scans fail, so expired objects remain.'
+          description: 'Run `skerry status` for the buckets and causes.'
       - alert: SkerryAuditLinesDropped
         expr: increase(skerry_audit_dropped_lines_total[15m]) > 0
         labels: {severity: warning}

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -90,6 +91,11 @@ func TestClientWithAWrongClockSucceedsOnItsRetry(t *testing.T) {
 			require.Len(t, skewed, 1)
 			require.InDelta(t, offset, skewed[0].Offset, float64(time.Second))
 		}
+		status := c.Nodes[0].Admin.GetStatus(t.Context())
+		require.Equal(t, health.Healthy, status.State)
+		require.Equal(t, 1, status.CountProblems()[health.ProblemClientClockSkew])
+		require.Equal(t, "worker", status.Problems[0].Subject)
+		require.Regexp(t, "(13m59s|14m0s) ahead", status.Problems[0].Detail)
 	})
 }
 

@@ -154,6 +154,10 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admission = admission.NewController(admission.Options{
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
 	})
+	n.Expiry = expiry.NewScheduler(expiry.Options{
+		Sets: n.Sets, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
+		Gate: n.Gate, Pacer: n.Pacer, Logger: options.Logger,
+	})
 	n.Admin = admin.NewCommandServer(admin.Options{
 		Admission: n.Admission,
 		CopySource: &diskcopy.Source{
@@ -163,7 +167,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
 		Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, References: n.References, Uploads: n.Uploads,
 		Keys: n.Keys, Healer: n.Healer, Pacer: n.Pacer,
-		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Logger: options.Logger,
+		Traffic: n.Traffic, Upgrade: n.Upgrade, Gate: n.Gate, Quotas: n.Quotas, Expiry: n.Expiry, Logger: options.Logger,
 	})
 	n.Audit = newAuditLog(options)
 	if options.BeforeStart != nil {
@@ -179,10 +183,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
-	n.Expiry = expiry.StartScheduler(expiry.Options{
-		Sets: n.Sets, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
-		Gate: n.Gate, Pacer: n.Pacer, Logger: options.Logger,
-	})
+	n.Expiry.Start()
 	return n, nil
 }
 

@@ -23,6 +23,7 @@ import (
 	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/diskcopy"
+	"skerry/internal/maintenance/expiry"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
@@ -64,6 +65,7 @@ type Options struct {
 	Gate         *format.Gate
 	CopySource   *diskcopy.Source
 	Quotas       *quota.Enforcer
+	Expiry       *expiry.Scheduler
 	Logger       *slog.Logger
 }
 

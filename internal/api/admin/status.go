@@ -123,7 +123,9 @@ func (s *CommandServer) listDuplicatePeers() map[string]string {
 
 func (s *CommandServer) describeServer(ctx context.Context, _ noArguments) (health.ServerStatus, error) {
 	s.options.Healer.AwaitInspection(ctx)
-	return s.GetLocalStatus(), nil
+	status := s.GetLocalStatus()
+	status.ObservedProblems = s.listObservedProblems()
+	return status, nil
 }
 
 func (s *CommandServer) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum.Mask, error) {
@@ -209,6 +211,7 @@ func summarizeCluster(clusterID string, layout *topology.Topology, serversByID [
 	status.ClusterID = clusterID
 	for index := range servers {
 		servers[index].RootKeyFingerprints = nil // They would let a holder of the placement key test guesses.
+		servers[index].ObservedProblems = nil    // Problems has them, without duplicates.
 	}
 	return status
 }

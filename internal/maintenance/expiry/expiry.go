@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -58,10 +59,13 @@ type Scheduler struct {
 	options Options
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	// failures is the result of ListFailures.
+	failures atomic.Pointer[map[string]error]
 
 	// Only the goroutine of run uses the remaining fields.
-	jobs     []*job
-	warnings rate.Sometimes
+	jobs            []*job
+	warnings        rate.Sometimes
+	listingFailures failureStreak
 }
 
 // jobKey includes the revision of the rules, so that a change starts a new pass.
@@ -75,17 +79,33 @@ type job struct {
 	dueAt  time.Time
 	pass   Pass          // nil between passes
 	worked time.Duration // in the current pass
+	// failures ends with a pass that has no error. hasPassFailed describes the current pass.
+	failures      failureStreak
+	hasPassFailed bool
 }
 
-// StartScheduler returns a running Scheduler.
-func StartScheduler(options Options) *Scheduler {
+func (j *job) endPass() {
+	if !j.hasPassFailed {
+		j.failures = failureStreak{}
+	}
+	j.pass = nil
+	j.worked = 0
+	j.hasPassFailed = false
+}
+
+// NewScheduler returns a Scheduler that runs no pass until Start.
+func NewScheduler(options Options) *Scheduler {
+	return &Scheduler{options: options, warnings: rate.Sometimes{Interval: warningInterval}}
+}
+
+// Start begins the periodic passes.
+func (s *Scheduler) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Scheduler{options: options, cancel: cancel, warnings: rate.Sometimes{Interval: warningInterval}}
+	s.cancel = cancel
 	s.running.Go(func() { s.run(ctx) })
-	return s
 }
 
-// Close stops the Scheduler and waits for it.
+// Close stops a started Scheduler and waits for it.
 func (s *Scheduler) Close() {
 	s.cancel()
 	s.running.Wait()
@@ -95,14 +115,20 @@ func (s *Scheduler) run(ctx context.Context) {
 	nextPoll := time.Now().Add(pollInterval)
 	for clock.Sleep(ctx, time.Until(nextPoll)) {
 		// Listing the rules needs every set. Without it, the known jobs continue.
-		s.reportFailure(ctx, s.refreshJobs(ctx))
+		if err := s.refreshJobs(ctx); err != nil {
+			s.reportFailure(ctx, err)
+			s.listingFailures.addFailure(err)
+		} else {
+			s.listingFailures = failureStreak{}
+		}
 		nextPoll = time.Now().Add(pollInterval)
 		s.runDueJobs(ctx, nextPoll)
+		s.publishFailures()
 	}
 }
 
 func (s *Scheduler) reportFailure(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil {
+	if ctx.Err() == nil {
 		s.warnings.Do(func() { s.options.Logger.Warn("lifecycle expiry failed and will be retried", "cause", err) })
 	}
 }
@@ -180,12 +206,13 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 		s.options.Pacer.Throttle(ctx, j.set, worked)
 	} else {
 		s.reportFailure(ctx, fmt.Errorf("bucket %q in set=%d: %w", j.bucket, j.set, err))
+		j.failures.addFailure(fmt.Errorf("set=%d: %w", j.set, err))
+		j.hasPassFailed = true
 		delay = pollInterval
 	}
 	if j.pass != nil && j.pass.IsDone() {
 		delay = computePassDelay(j.worked, len(s.jobs), s.options.Sets.Get(j.set).Now())
-		j.pass = nil
-		j.worked = 0
+		j.endPass()
 	}
 	j.dueAt = time.Now().Add(delay)
 }

@@ -2,6 +2,7 @@ package expiry_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/maintenance/expiry"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -36,7 +38,7 @@ func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 		time.Sleep(time.Until(midnight) - 5*time.Minute)
 		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
 		var passCount atomic.Int64
-		scheduler := expiry.StartScheduler(expiry.Options{
+		scheduler := expiry.NewScheduler(expiry.Options{
 			Sets: node.Sets, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) { return revisions, nil },
 			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
@@ -44,10 +46,58 @@ func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 				return emptyPass{}, nil
 			},
 		})
+		scheduler.Start()
 		defer scheduler.Close()
 		time.Sleep(time.Until(midnight))
 		assert.EqualValues(t, bucketCount, passCount.Load())
 		time.Sleep(4 * time.Minute)
 		assert.EqualValues(t, 2*bucketCount, passCount.Load())
+	})
+}
+
+// failedPass is a pass that skips a key which it cannot delete.
+type failedPass struct{ emptyPass }
+
+var errInjected = errors.New("injected failure")
+
+func (failedPass) ExpirePage(context.Context) error { return errInjected }
+
+func TestRepeatedFailuresAreListedUntilAPassSucceeds(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
+		var isRepaired atomic.Bool
+		scheduler := expiry.NewScheduler(expiry.Options{
+			Sets: node.Sets, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			ListRuleRevisions: func(context.Context) (map[string]string, error) {
+				return map[string]string{"intact": "revision", "damaged": "revision"}, nil
+			},
+			BeginPass: func(_ context.Context, _ int, bucket string) (expiry.Pass, error) {
+				if bucket == "intact" || isRepaired.Load() {
+					return emptyPass{}, nil
+				}
+				return failedPass{}, nil
+			},
+		})
+		scheduler.Start()
+		defer scheduler.Close()
+		time.Sleep(30 * time.Second)
+		assert.Empty(t, scheduler.ListFailures(), "after one failure")
+		time.Sleep(80 * time.Second)
+		assert.Len(t, scheduler.ListFailures(), 1)
+		assert.ErrorIs(t, scheduler.ListFailures()["damaged"], errInjected)
+		isRepaired.Store(true)
+		time.Sleep(80 * time.Second)
+		assert.Empty(t, scheduler.ListFailures())
+	})
+}
+
+func TestUnreadableRulesAreAProblem(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		for server := 1; server < 4; server++ {
+			c.Stop(server)
+		}
+		time.Sleep(90 * time.Second)
+		assert.Equal(t, 1, c.GetStatus().CountProblems()[health.ProblemLifecycleFailing])
 	})
 }

@@ -36,6 +36,9 @@ const (
 	ProblemClockSkew          ProblemKind = "clock_skew"
 	ProblemUnfinishedChange   ProblemKind = "unfinished_change"
 	ProblemServerDraining     ProblemKind = "server_draining"
+	ProblemQuotaExceeded      ProblemKind = "quota_exceeded"
+	ProblemLifecycleFailing   ProblemKind = "lifecycle_failing"
+	ProblemClientClockSkew    ProblemKind = "client_clock_skew"
 )
 
 // Severity says how soon a Problem needs attention.
@@ -51,7 +54,7 @@ const (
 type Problem struct {
 	Kind     ProblemKind `json:"kind"`
 	Severity Severity    `json:"severity"`
-	// Subject names the set, server or disk.
+	// Subject names the set, server, disk, bucket or client.
 	Subject string `json:"subject"`
 	Detail  string `json:"detail"`
 	// Count is 1, except in the entry that stands for the unlisted problems of a kind.
@@ -89,6 +92,9 @@ var problemClasses = []problemClass{
 	{kind: ProblemClockSkew, severity: Warning, listLimit: 12},
 	{kind: ProblemUnfinishedChange, severity: Warning, listLimit: 3},
 	{kind: ProblemServerDraining, severity: Warning, listLimit: 12},
+	{kind: ProblemQuotaExceeded, severity: Warning, listLimit: 12},
+	{kind: ProblemLifecycleFailing, severity: Warning, listLimit: 3},
+	{kind: ProblemClientClockSkew, severity: Warning, listLimit: 12},
 }
 
 // CountProblems returns the number of problems of every kind, including the kinds that have none.
@@ -120,6 +126,7 @@ func (c *ClusterStatus) diagnose() {
 	for disk := range c.AllDisks() {
 		d.examineDisk(disk)
 	}
+	d.mergeObservedProblems(c.Servers)
 	c.Problems = []Problem{}
 	for _, class := range problemClasses {
 		if class.degradesCluster && len(d[class.kind]) > 0 {

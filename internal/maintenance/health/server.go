@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -80,6 +81,19 @@ func (d diagnosis) examineServer(server *ServerStatus) {
 	}
 	if server.Certificate != nil {
 		d.examineCertificate(server.Name, *server.Certificate, server.Time)
+	}
+}
+
+// mergeObservedProblems adds one problem for each kind and subject, however many servers have observed it.
+func (d diagnosis) mergeObservedProblems(servers []ServerStatus) {
+	var problems []Problem
+	for _, server := range servers {
+		problems = append(problems, server.ObservedProblems...)
+	}
+	compare := func(a, b Problem) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Subject, b.Subject)) }
+	slices.SortStableFunc(problems, compare)
+	for _, problem := range slices.CompactFunc(problems, func(a, b Problem) bool { return compare(a, b) == 0 }) {
+		d.add(problem.Kind, problem.Subject, problem.Detail)
 	}
 }
 

@@ -133,6 +133,8 @@ type ServerStatus struct {
 	RotatingSecrets     bool           `json:"rotating_secrets,omitempty"`
 	// RootKeyFingerprints are keyed hashes of the root keys that the server accepts.
 	RootKeyFingerprints []string `json:"root_key_fingerprints,omitempty"`
+	// ObservedProblems are those of clients and buckets. They have only Kind, Subject and Detail.
+	ObservedProblems []Problem `json:"observed_problems,omitempty"`
 	// DuplicatePeers has a diagnosis for each server name under which two processes have connected.
 	DuplicatePeers map[string]string `json:"duplicate_peers,omitempty"`
 	Disks          []DiskStatus      `json:"disks"`
@@ -163,7 +165,7 @@ type DiskStatus struct {
 	Filesystem string `json:"filesystem,omitempty"`
 	// IndexMemoryBytes is the disk's share of the page cache, and IndexEvictedBytes what it last had to read
 	// again. Both are absent unless the index is on a hard disk.
-	IndexBytes        uint64 `json:"index_bytes"`
+	IndexBytes        uint64 `json:"index_bytes,omitempty"`
 	IndexMemoryBytes  uint64 `json:"index_memory_bytes,omitempty"`
 	IndexEvictedBytes uint64 `json:"index_evicted_bytes,omitempty"`
 	Capacity

@@ -57,6 +57,7 @@ type ledger struct {
 	usage
 	admissions
 	lastDecision time.Time
+	lastRefusal  refusal        // as a gateway
 	queue        []*reservation // the unanswered ones, oldest first
 }
 

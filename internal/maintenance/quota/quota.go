@@ -90,6 +90,9 @@ func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (e
 	}
 	if !limited.admitLocally(size, e.transport.CountServers()) {
 		if err := e.requestReservation(ctx, bucket, size); err != nil {
+			if errors.Is(err, ErrExceeded) {
+				limited.recordRefusal(size)
+			}
 			return nil, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
 	"skerry/internal/testutil/testnode"
@@ -109,5 +110,40 @@ func TestStalledCoordinatorFailsNoWrite(t *testing.T) {
 		defer f.Network.ClearFaults()
 		require.NoError(t, f.putObject(coordinator+1, "during", quotaBytes/4))
 		assert.Equal(t, quotaBytes/2, f.fillBucket(1000, coordinator+1, coordinator+2, coordinator+3))
+	})
+}
+
+func TestFullBucketIsAProblem(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		countProblems := func() int {
+			time.Sleep(6 * time.Second) // until every gateway has measured
+			status := f.GetStatus()
+			assert.Equal(t, health.Healthy, status.State)
+			return status.CountProblems()[health.ProblemQuotaExceeded]
+		}
+		setQuota := func(maxBytes int64) {
+			_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: &maxBytes})
+			require.NoError(t, err)
+		}
+		require.NoError(t, f.putObject(0, "first", quotaBytes*3/4))
+		assert.Zero(t, countProblems())
+		for gateway := range serverCount {
+			require.ErrorIs(t, f.putObject(gateway, "second", quotaBytes/2), quota.ErrExceeded)
+		}
+		assert.Equal(t, 1, countProblems(), "below the quota, with refused writes")
+		setQuota(2 * quotaBytes)
+		assert.Zero(t, countProblems())
+	})
+}
+
+func TestBucketAboveALoweredQuotaIsAProblem(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		require.NoError(t, f.putObject(0, "first", 2048))
+		_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: new(int64(1024))})
+		require.NoError(t, err)
+		assert.Equal(t, []health.Problem{{
+			Kind: health.ProblemQuotaExceeded, Severity: health.Warning, Count: 1,
+			Subject: "bucket scratch", Detail: "it refuses writes: 2.0 KiB used, and the quota is 1.0 KiB",
+		}}, f.GetStatus().Problems)
 	})
 }

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"skerry/internal/maintenance/health"
+)
+
+// listObservedProblems returns the problems of clients and buckets that this server has seen.
+func (s *CommandServer) listObservedProblems() (problems []health.Problem) {
+	for _, client := range s.options.Records.ListSkewedClients() {
+		direction := "ahead"
+		if client.Offset < 0 {
+			direction = "behind"
+		}
+		detail := fmt.Sprintf("its clock is %v %s, so some of its writes need a retry", client.Offset.Abs().Round(time.Second), direction)
+		problems = append(problems, health.Problem{Kind: health.ProblemClientClockSkew, Subject: client.Name, Detail: detail})
+	}
+	for _, bucket := range s.options.Quotas.ListFullBuckets() {
+		detail := fmt.Sprintf("it refuses writes: %s used, and the quota is %s",
+			humanize.IBytes(uint64(bucket.UsedBytes)), humanize.IBytes(uint64(bucket.QuotaBytes)))
+		problems = append(problems, health.Problem{Kind: health.ProblemQuotaExceeded, Subject: "bucket " + bucket.Name, Detail: detail})
+	}
+	for bucket, cause := range s.options.Expiry.ListFailures() {
+		subject := "bucket " + bucket
+		if bucket == "" {
+			subject = "all buckets"
+		}
+		problems = append(problems, health.Problem{Kind: health.ProblemLifecycleFailing, Subject: subject, Detail: cause.Error()})
+	}
+	return problems
+}
