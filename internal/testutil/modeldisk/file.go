@@ -43,6 +43,13 @@ func (d *Disk) getInode(path string) *inode {
 	return d.inodes[path]
 }
 
+func (d *Disk) moveSize(source, target *inode) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	target.size, target.syncedSize = source.size, source.syncedSize
+	source.size, source.syncedSize = 0, 0
+}
+
 func (n *inode) locateBytes(offset int64, size int) drivemodel.Range {
 	return drivemodel.Range{Start: n.address + offset, End: n.address + offset + int64(size)}
 }

@@ -64,3 +64,12 @@ func (fs *filesystem) OpenDir(path string) (vfs.File, error) {
 	}
 	return directory, err
 }
+
+// Rename keeps the file's size, so that a write within it changes no metadata.
+func (fs *filesystem) Rename(oldPath, newPath string) error {
+	err := fs.FS.Rename(oldPath, newPath)
+	if disk := fs.findDisk(oldPath); disk != nil && err == nil {
+		disk.moveSize(disk.getInode(oldPath), disk.getInode(newPath))
+	}
+	return err
+}
