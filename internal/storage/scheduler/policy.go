@@ -73,12 +73,15 @@ func (s *Scheduler) hasRoomLocked(class Class) bool {
 // selectClassLocked returns the class that a hard disk serves next, or any if no call is waiting.
 func (s *Scheduler) selectClassLocked(now time.Time) Class {
 	transfer, hasTransfer := s.findNextTransferLocked()
+	// A commit can start only when the drive has served its queue.
+	reads := &s.classes[Client]
+	drainTime := time.Duration(reads.runningCount) * reads.meanDiskTime
 	switch {
-	case s.isDueLocked(Commit, now):
+	case s.isDueLocked(Commit, now.Add(drainTime)):
 		return Commit
 	case hasTransfer && s.isDueLocked(transfer, now):
 		return transfer
-	case s.classes[Client].isWaiting():
+	case reads.isWaiting():
 		return Client
 	case hasTransfer:
 		return transfer

@@ -25,9 +25,9 @@ type waiter = fair.Entry[chan error]
 
 // slot is the permission to run one call.
 type slot struct {
-	class                  Class
-	owner                  fair.Owner
-	arrivalTime, startTime time.Time
+	class     Class
+	owner     fair.Owner
+	startTime time.Time
 	// estimate is the disk time that owner has been charged in advance.
 	estimate         time.Duration
 	hasSeveralSlices bool
@@ -74,8 +74,7 @@ func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse bool
 	if err := ctx.Err(); err != nil {
 		return slot{}, err
 	}
-	now := time.Now()
-	acquired := slot{class: class, owner: fair.GetOwner(ctx), arrivalTime: now, startTime: now}
+	acquired := slot{class: class, owner: fair.GetOwner(ctx), startTime: time.Now()}
 	waiting, err := s.startOrEnqueue(&acquired, mayRefuse)
 	if waiting == nil {
 		return acquired, err
@@ -99,7 +98,7 @@ func (s *Scheduler) acquireSlot(ctx context.Context, class Class, mayRefuse bool
 func (s *Scheduler) startOrEnqueue(call *slot, mayRefuse bool) (*waiter, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := call.arrivalTime
+	now := call.startTime
 	queue := &s.classes[call.class].queue
 	call.estimate = max(s.classes[call.class].meanDiskTime, time.Microsecond)
 	queue.MaxWait = maxReadWait
@@ -162,7 +161,7 @@ func (s *Scheduler) releaseSlot(held *slot) {
 	s.lastEndTime = now
 	s.countRunningLocked(held.class, -1)
 	s.classes[held.class].recordCall(held, diskTime, now)
-	s.load.recordCall(held, diskTime, now)
+	s.load.recordCall(held.class, diskTime, now)
 	s.judgeCallLocked(held, diskTime, now)
 	s.dispatchLocked(now)
 }

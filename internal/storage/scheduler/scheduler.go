@@ -34,9 +34,6 @@ const (
 // transferClasses are the classes whose calls are long, and for which no small request waits.
 var transferClasses = []Class{Bulk, Heal, Maintenance, Sweep}
 
-// isForeground reports whether c determines the latency of small requests.
-func (c Class) isForeground() bool { return c == Client || c == Commit }
-
 const (
 	// MaxTransferSize is the most bytes that one call should transfer. A hard disk needs about
 	// one seek time for them, so they use half of its bandwidth and delay a commit by two seeks.
