@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxDecodingBytes bounds the shards that are being decoded for one disk. Busy hard disks take half a
-	// second for a batch, so that permits 100 MB/s. More would only lengthen the queues of the sources.
-	maxDecodingBytes = 48 << 20
+	// maxDecodingBytes bounds the shards that are being decoded for one disk. It holds ten batches, so that every
+	// source has a read waiting. More would only lengthen their queues.
+	maxDecodingBytes = 96 << 20
 	// loadRetention makes a source's load reflect about the last ten batches, which are those in flight.
 	loadRetention = 0.9
 )

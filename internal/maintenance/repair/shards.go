@@ -17,7 +17,7 @@ const (
 	maxBatchShards = 256
 	// batchConcurrency keeps the sources and the local disk busy at the same time, and lets
 	// batches share its flushes. That is a dozen being decoded, and two flushes of an idle hard disk.
-	batchConcurrency = 40
+	batchConcurrency = 26
 )
 
 // Amount measures extent shards.

@@ -29,7 +29,7 @@ const (
 	segmentsPerContainer = 128
 	// maxHealFlushSize lets a disk that serves clients receive a rebuild as fast as its sources read. A larger
 	// flush puts the reads that wait behind it into the p99.
-	maxHealFlushSize = 19 << 19 // two batches
+	maxHealFlushSize = 19 << 19 // one batch
 	// minServingUtilization is the share of time in small reads from which a disk is serving clients.
 	minServingUtilization = 0.02
 )
