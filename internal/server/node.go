@@ -193,7 +193,10 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 		return quorum.DiskCondition{}
 	}
 	stats := store.Stats()
-	return quorum.DiskCondition{IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes)}
+	return quorum.DiskCondition{
+		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
+		IsRebuilding: store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
+	}
 }
 
 func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err error) {

@@ -22,11 +22,12 @@ const (
 	settlingTickCount = 5
 )
 
-// faultReport is what a server sends to all others while it has a slow, busy or full disk, or a peer that is silent or stutters.
+// faultReport is what a server sends to all others while it has a disk with a DiskCondition, or a peer that is silent or stutters.
 type faultReport struct {
 	slowSets          []int // those of the sender's slow disks
 	busySets          []int // those of its busy ones
 	fullSets          []int // those of its full ones
+	rebuildingSets    []int // those of its rebuilding ones
 	silentServers     []int
 	stutteringServers []int
 }
@@ -36,19 +37,21 @@ func (r faultReport) append(b []byte) []byte {
 	b = appendIndexes(b, r.busySets)
 	b = appendIndexes(b, r.silentServers)
 	b = appendIndexes(b, r.stutteringServers)
-	return appendIndexes(b, r.fullSets)
+	b = appendIndexes(b, r.fullSets)
+	return appendIndexes(b, r.rebuildingSets)
 }
 
 func readFaultReport(d *wire.Decoder) faultReport {
 	report := faultReport{slowSets: readIndexes(d), busySets: readIndexes(d), silentServers: readIndexes(d), stutteringServers: readIndexes(d)}
 	if d.Len() > 0 { // A report of format.Protocol4 ends here.
 		report.fullSets = readIndexes(d)
+		report.rebuildingSets = readIndexes(d)
 	}
 	return report
 }
 
 func (r faultReport) isEmpty() bool {
-	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.silentServers)+len(r.stutteringServers) == 0
+	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.rebuildingSets)+len(r.silentServers)+len(r.stutteringServers) == 0
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -91,6 +94,8 @@ type DiskCondition struct {
 	IsBusy bool
 	// IsFull means that the disk will soon refuse new data.
 	IsFull bool
+	// IsRebuilding means that a hard disk spends much of its time in long flushes of rebuilt shards.
+	IsRebuilding bool
 }
 
 // FaultReporter exchanges the facts that a server cannot learn quickly from its own requests. It sends
@@ -142,6 +147,9 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 		}
 		if condition.IsBusy {
 			report.busySets = append(report.busySets, set.Index)
+		}
+		if condition.IsRebuilding {
+			report.rebuildingSets = append(report.rebuildingSets, set.Index)
 		}
 		if condition.IsFull {
 			report.fullSets = append(report.fullSets, set.Index)
@@ -230,6 +238,9 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	}
 	for _, health := range r.listDisks(request.From, report.fullSets) {
 		health.RecordFull()
+	}
+	for _, health := range r.listDisks(request.From, report.rebuildingSets) {
+		health.RecordRebuilding()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

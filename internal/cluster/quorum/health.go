@@ -49,10 +49,11 @@ type DiskHealth struct {
 	missingShard penalty
 
 	// FaultReporter sets these.
-	reportedSlow penalty
-	reportedBusy penalty
-	reportedFull penalty
-	relays       atomic.Uint32 // a Mask
+	reportedSlow       penalty
+	reportedBusy       penalty
+	reportedFull       penalty
+	reportedRebuilding penalty
+	relays             atomic.Uint32 // a Mask
 }
 
 // RecordFailure notes a write that the disk failed or left unanswered.
@@ -61,7 +62,7 @@ func (h *DiskHealth) RecordFailure() { h.failed.impose(failurePenalty) }
 // RecordDurableWrite notes an acknowledged write, which ends the effect of failures.
 func (h *DiskHealth) RecordDurableWrite() { h.failed.clear() }
 
-// RecordMissingShard notes a read of a shard that the disk does not have.
+// RecordMissingShard notes a healing read of a shard that the disk does not have.
 func (h *DiskHealth) RecordMissingShard() { h.missingShard.impose(missingShardPenalty) }
 
 // LacksShards reports whether the disk is probably being healed itself.
@@ -69,6 +70,19 @@ func (h *DiskHealth) LacksShards() bool { return h.missingShard.isActive() }
 
 // RecordFull notes that the disk has no room for new data.
 func (h *DiskHealth) RecordFull() { h.reportedFull.impose(faultReportLifetime) }
+
+// RecordRebuilding notes that the disk spends its time on writing rebuilt shards.
+func (h *DiskHealth) RecordRebuilding() { h.reportedRebuilding.impose(faultReportLifetime) }
+
+// RebuildingPositions returns the disks for which RecordRebuilding is in effect.
+func (s *Set) RebuildingPositions() (rebuilding Mask) {
+	for position := range s.Servers {
+		if s.Health[position].reportedRebuilding.isActive() {
+			rebuilding |= MaskOf(position)
+		}
+	}
+	return rebuilding
+}
 
 // IsFull reports whether too many disks are full for a write quorum, even if all others work.
 func (s *Set) IsFull() bool {

@@ -96,11 +96,12 @@ func (g *Gatherer) addSources(target *Span, r extent.ShardRange, sources *rangeS
 		}
 	}
 	missingCount := e.DataShards - sources.expected.Count()
+	preferred := candidates & g.findPreferredDisks(e)
 	if g.policy.class == transport.Small {
-		spareCount := min(missingCount/sourcesPerSpare, (candidates&g.readable).Count()-missingCount)
+		spareCount := min(missingCount/sourcesPerSpare, preferred.Count()-missingCount)
 		missingCount += max(0, spareCount)
 	}
-	for _, tier := range [...]quorum.Mask{candidates & g.readable, candidates &^ g.readable} {
+	for _, tier := range [...]quorum.Mask{preferred, candidates & g.readable &^ preferred, candidates &^ g.readable} {
 		for step := 0; step < diskCount && addedCount < missingCount; step++ {
 			position := g.sourceOrder[step]
 			if tier.Has(position) {

@@ -133,23 +133,15 @@ func (g *Gatherer) ReleaseBuffers() {
 
 func (g *Gatherer) isHealing() bool { return g.policy.class == transport.Heal }
 
-// orderSources starts at a random position, to spread the load. A disk that is being rebuilt comes last: it
-// may lack the shard, and a read waits for its long flushes. A repair has its own order.
+// orderSources starts at a random position, to spread the load. A repair has its own order.
 func (g *Gatherer) orderSources() {
 	if g.isHealing() {
 		return
 	}
 	first := rand.IntN(g.set.DiskCount)
-	order := g.sourceOrder[:0]
-	var rebuilding []int
 	for step := range g.set.DiskCount {
-		if position := (first + step) % g.set.DiskCount; g.set.Health[position].LacksShards() {
-			rebuilding = append(rebuilding, position)
-		} else {
-			order = append(order, position)
-		}
+		g.sourceOrder[step] = (first + step) % g.set.DiskCount
 	}
-	copy(g.sourceOrder[len(order):], rebuilding)
 }
 
 // ReportSources describes the reads of Run. A read that was abandoned counts with its age.
@@ -167,13 +159,27 @@ func (g *Gatherer) ReportSources() (report message.SourceReport) {
 	return report
 }
 
+// findPreferredDisks returns the readable disks. For a small read, it omits those that receive a rebuild while
+// enough others remain: their flushes take longer than decoding, and they lack half of their shards on average.
+func (g *Gatherer) findPreferredDisks(e extent.Extent) quorum.Mask {
+	if g.policy.class != transport.Small {
+		return g.readable
+	}
+	preferred := g.readable &^ g.set.RebuildingPositions()
+	if (preferred & e.GetMembers(g.set.DiskCount)).Count() <= e.DataShards {
+		return g.readable
+	}
+	return preferred
+}
+
 func (g *Gatherer) addDirectReads(target *Span) {
 	if g.isHealing() {
 		return
 	}
+	preferred := g.findPreferredDisks(target.Extent)
 	for _, r := range target.Ranges {
 		position := target.Extent.FindPosition(r.Index, g.set.DiskCount)
-		if g.readable.Has(position) {
+		if preferred.Has(position) {
 			g.addRead(target, r, position)
 		}
 	}
@@ -224,9 +230,6 @@ func (g *Gatherer) finishCall(result callResult) {
 			read.Err = err
 		}
 		return
-	}
-	if slices.ContainsFunc(call.reads, isMissing) {
-		g.set.Health[call.position].RecordMissingShard()
 	}
 	g.fetcher.RecordRotation(g.set.Index, call.position, isRotating)
 	g.policy.latency.AddSample(call.latency)

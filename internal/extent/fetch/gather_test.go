@@ -35,18 +35,24 @@ func TestRangeIsDecodedUntilTooManyShardsAreCorrupt(t *testing.T) {
 	})
 }
 
-func TestDecodingAvoidsADiskThatLacksShards(t *testing.T) {
+func TestSmallReadAvoidsARebuildingDiskUnlessItIsNeeded(t *testing.T) {
 	testextent.Run(t, func(c *testextent.Cluster) {
-		e := c.StoreExtent(testbytes.Generate(0, testextent.StripeSize), testextent.DataShards, 0)
-		c.CorruptShard(c.FindNode(e, 0), e)
-		rebuilding := c.FindNode(e, 1)
-		require.NoError(c, rebuilding.Store.RemoveExtents(e.ID))
-		for range 20 {
-			gatherer := c.Nodes[7].Fetcher.NewGatherer(0, transport.Bulk, 0)
+		data := testbytes.Generate(0, testextent.StripeSize)
+		e := c.StoreExtent(data, testextent.DataShards, 0)
+		gateway := c.FindNode(e, 7)
+		rebuilding := c.FindNode(e, 0)
+		gateway.Set.Health[rebuilding.Set.Position].RecordRebuilding()
+		countReadsOfFetch := func() uint64 {
+			previousCount := rebuilding.Store.Stats().Reads
+			gatherer := gateway.Fetcher.NewGatherer(0, transport.Small, 0)
 			gatherer.Spans = []*fetch.Span{{Extent: e, Ranges: []extent.ShardRange{e.LocateBytes(0)}}}
 			require.NoError(c, gatherer.Run(c.Context()))
-			require.NoError(c, gatherer.Spans[0].Err)
+			require.True(c, bytes.Equal(data[:testextent.UnitSize], gatherer.Spans[0].Data[0]))
+			return rebuilding.Store.Stats().Reads - previousCount
 		}
-		require.LessOrEqual(c, rebuilding.Server.Stats().DamagedShardCount, uint64(1))
+		require.Zero(c, countReadsOfFetch())
+		c.CorruptShard(c.FindNode(e, 1), e)
+		c.CorruptShard(c.FindNode(e, 2), e)
+		require.Positive(c, countReadsOfFetch())
 	})
 }

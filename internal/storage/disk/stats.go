@@ -58,3 +58,9 @@ func (s *Store) IsBusy() bool {
 	const minBusyUtilization = 0.4
 	return s.IsRotating() && s.GetLoad().Utilization[Client] > minBusyUtilization
 }
+
+// IsOccupiedByHealing reports whether small reads of a rotating disk often wait for a transfer of healing.
+func (s *Store) IsOccupiedByHealing() bool {
+	const minUtilization = 0.25
+	return s.IsRotating() && s.GetLoad().Utilization[Heal] > minUtilization
+}
