@@ -112,12 +112,16 @@ func (s *Scheduler) isDueLocked(class Class, now time.Time) bool {
 func (s *Scheduler) computeDueTimeLocked(class Class) time.Time {
 	state := &s.classes[class]
 	startTime := state.endTime
-	if class != Commit {
+	callTime := state.meanDiskTime
+	if class == Commit {
+		// Postponing a commit saves only its seek. The transfer of a large group must not lengthen the wait.
+		callTime = min(callTime, s.classes[Client].meanDiskTime*3/2)
+	} else {
 		// An occasional transfer is far below its share, but need not delay the reads that it finds.
 		startTime = getLater(startTime, state.queue.Peek().ArrivalTime)
 	}
 	share := policies[class].share
-	return startTime.Add(time.Duration(float64(state.meanDiskTime) * (1 - share) / share))
+	return startTime.Add(time.Duration(float64(callTime) * (1 - share) / share))
 }
 
 // mustYield reports whether the long read that has held should stop for a Client read or a commit.
