@@ -57,6 +57,7 @@ func TestRebuildOfRecordsDeliversFloorRate(t *testing.T) {
 		const recordCount = 21_000 // lasts beyond a poll, and long enough to make up for it
 		f.putEqualObjects(recordCount, 100)
 		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 50 * time.Millisecond})
+		time.Sleep(15 * time.Second) // The links' flow control has then measured the new round trip.
 		replicas := f.cluster.Nodes[damagedServer].Replicas
 		rate := f.measureRateAtFloor(recordCount, func() uint64 { return replicas.Status(0).RepairedCount })
 		assert.GreaterOrEqual(f, rate, float64(floorRecordsPerSecond))
