@@ -13,7 +13,7 @@ const (
 	maxBatchKeys = 4000
 	// maxBatchStepsPerSet bounds one server's running steps in one set. A step uses the processors of
 	// every server of the set, and this server's scheduling delay does not show their load.
-	maxBatchStepsPerSet = 16
+	maxBatchStepsPerSet = 32
 	// batchStepWeight is the number of slots that a step holds. A write sends about four times the messages of a typical request.
 	batchStepWeight = 4
 )
