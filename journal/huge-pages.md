@@ -1,6 +1,6 @@
 # Huge pages for the heap
 
-Status: current.
+Status: reverted.
 
 ## Problem
 
@@ -21,3 +21,13 @@ The idle figures are single saturated runs of 8 and 12 s on 16 servers x 4 disks
 
 The third. The first experiment suggested a gain of over 20%, which was wrong for an idle host: it is 5% of the CPU, in both pairs.
 The effect on the p99 of separate machines was not measured by itself.
+
+## Removed
+
+| Saturated `pipeline`, idle 32-core host, 30 s | Requests/s | µs of server CPU per request |
+|---|---|---|
+| Huge pages | 47,800; 57,900; 58,800 | 539; 434; 436 |
+| Base pages | 51,400; 56,400; 57,700 | 494; 464; 455 |
+
+Other tenants disturbed the first pair. The other two suggest the same 5% of CPU time and 2% of throughput as before, so the removal probably
+costs that. It is within the range of three runs, which does not justify a control loop that copies the heap.

@@ -1,6 +1,6 @@
 # One system call per response
 
-Status: current.
+Status: reverted.
 
 ## Problem
 
@@ -32,3 +32,8 @@ repeat both measurements on an idle host before relying on it.
 
 For scale, in a `pipeline` profile of one server, response writes took 15% of the CPU, request parsing 4% and signature
 verification 3% (2.1 µs and no allocation in `BenchmarkVerify`, with the signing key cached).
+
+## Removed
+
+Saturated `pipeline` over HTTP on an idle 32-core host, three runs of 30 s, served 47,800, 57,900 and 58,800 requests/s with batching, and 50,300, 57,800
+and 60,500 without. Other tenants disturbed the first pair. HTTPS was not measured again.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
-	"skerry/internal/base/hugepage"
 )
 
 const (
@@ -47,7 +46,6 @@ func TuneRuntime(ctx context.Context, colocatedCount int) {
 		growthBytes := min(minHeapGrowthBytes, resources.computeServerMemory(colocatedCount)/heapGrowthDivisor)
 		go adjustGCPercent(ctx, uint64(growthBytes))
 	}
-	go hugepage.Run(ctx)
 }
 
 func computeProcessorCount(hostCount, colocatedCount int) int {

@@ -1,32 +1,22 @@
 package httpserver
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
 	"os"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"skerry/internal/base/buffer"
 	"skerry/internal/base/rawsocket"
 	"skerry/internal/base/stall"
 )
 
 const (
-	batchBufferBytes = 128 << 10
-	// maxBatchedWriteBytes admits a full TLS record. Larger writes go to writev without a copy.
-	maxBatchedWriteBytes = 17 << 10
-	// batchOverheadBytes is room for a response header and the framing of TLS records.
-	batchOverheadBytes = 8 << 10
 	// initialUnsentBytes bounds the kernel's queue for a client that does not read, which is otherwise
 	// the whole send buffer of several megabytes. That costs a fast download a tenth of its rate, so a
 	// connection that has taken sustainedAfterBytes gets sustainedUnsentBytes. See journal/s3-connections.md.
@@ -38,9 +28,7 @@ const (
 	writeRetryInterval = 30 * time.Second
 )
 
-// Connection is a client socket below TLS. It applies downloadTimeout and
-// merges the writes between beginBatch and endBatch into one system call:
-// net/http splits a response at 4 KiB, and TLS writes each record separately.
+// Connection is a client socket below TLS. It applies downloadTimeout.
 type Connection struct {
 	net.Conn
 	// raw, reader and writer are nil unless Conn is a TCP connection.
@@ -58,9 +46,7 @@ type Connection struct {
 	stalls           *stall.Monitor
 	nextRequestAfter time.Duration // by stalls; the next request is sent after this time
 
-	writeMutex   sync.Mutex // protects batch and writtenBytes; TLS can write alerts from the reading goroutine
-	batch        []byte     // nil outside a batch
-	writtenBytes int64
+	writtenBytes atomic.Int64 // TLS can write alerts from the reading goroutine
 }
 
 func newConnection(socket net.Conn, listener *limitedListener) *Connection {
@@ -98,39 +84,6 @@ func (c *Connection) limitUnsentBytes(limit int) {
 	})
 }
 
-// WriteResponse sends p, and the response header if w still holds it, in one system call.
-func (c *Connection) WriteResponse(w http.ResponseWriter, p []byte, isTLS bool) (int, error) {
-	c.beginBatch(len(p), isTLS)
-	n, err := w.Write(p)
-	return n, cmp.Or(err, http.NewResponseController(w).Flush(), c.endBatch())
-}
-
-// beginBatch prepares for bodySize bytes. The buffer is no larger than needed, since a blocked write keeps it.
-func (c *Connection) beginBatch(bodySize int, isTLS bool) {
-	if !isTLS {
-		bodySize = min(bodySize, maxBatchedWriteBytes)
-	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	c.batch = buffer.Get(min(bodySize+batchOverheadBytes, batchBufferBytes))[:0]
-}
-
-func (c *Connection) endBatch() (err error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	batch := c.batch
-	c.batch = nil
-	if len(batch) > 0 {
-		_, err = c.writeSocket(batch)
-	}
-	buffer.Put(batch)
-	if err != nil {
-		// net/http counted the batch as sent, and would reuse the connection.
-		_ = c.Conn.Close()
-	}
-	return err
-}
-
 func (c *Connection) Read(p []byte) (int, error) {
 	if c.reader == nil {
 		return c.Conn.Read(p)
@@ -139,39 +92,24 @@ func (c *Connection) Read(p []byte) (int, error) {
 }
 
 func (c *Connection) Write(p []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if len(p) <= min(maxBatchedWriteBytes, cap(c.batch)-len(c.batch)) {
-		c.batch = append(c.batch, p...)
-		return len(p), nil
-	}
-	return c.writeSocket(p)
-}
-
-// writeSocket sends the batched bytes and then p. It returns the count written from p.
-func (c *Connection) writeSocket(p []byte) (int, error) {
-	wasSustained := c.writtenBytes >= sustainedAfterBytes
-	c.writtenBytes += int64(len(c.batch) + len(p))
-	if !wasSustained && c.writtenBytes >= sustainedAfterBytes {
+	totalBytes := c.writtenBytes.Add(int64(len(p)))
+	wasSustained := totalBytes-int64(len(p)) >= sustainedAfterBytes
+	if !wasSustained && totalBytes >= sustainedAfterBytes {
 		c.limitUnsentBytes(sustainedUnsentBytes)
 	}
-	batched := c.batch
-	c.batch = c.batch[:0]
 	acceptedCount := 0
 	if c.writer != nil {
-		acceptedCount, _ = c.writer.TryWrite(batched, p) // writeWithTimeout repeats a failed write
+		acceptedCount, _ = c.writer.TryWrite(p) // writeWithTimeout repeats a failed write
 	}
-	if acceptedCount == len(batched)+len(p) {
+	if acceptedCount == len(p) {
 		return len(p), nil
 	}
-	acceptedFromBatch := min(acceptedCount, len(batched))
-	laterCount, err := c.writeWithTimeout(net.Buffers{batched[acceptedFromBatch:], p[acceptedCount-acceptedFromBatch:]})
-	return max(0, acceptedCount+laterCount-len(batched)), err
+	laterCount, err := c.writeWithTimeout(p[acceptedCount:])
+	return acceptedCount + laterCount, err
 }
 
-// writeWithTimeout waits until the client has accepted vector, or nothing for downloadTimeout.
-func (c *Connection) writeWithTimeout(vector net.Buffers) (writtenCount int, err error) {
-	vector = slices.DeleteFunc(vector, func(data []byte) bool { return len(data) == 0 })
+// writeWithTimeout waits until the client has accepted p, or nothing for downloadTimeout.
+func (c *Connection) writeWithTimeout(p []byte) (writtenCount int, err error) {
 	defer c.clearImplicitDeadline()
 	// The time is counted in attempts, so that a pause of this process is not charged to the client.
 	var blockedDuration time.Duration
@@ -182,8 +120,8 @@ func (c *Connection) writeWithTimeout(vector net.Buffers) (writtenCount int, err
 				return writtenCount, err
 			}
 		}
-		n, err := vector.WriteTo(c.Conn)
-		writtenCount += int(n)
+		n, err := c.Conn.Write(p[writtenCount:])
+		writtenCount += n
 		if n > 0 {
 			blockedDuration = 0
 		}

@@ -80,7 +80,7 @@ func New(options Options) (*Server, error) {
 			GetCertificate: loader.getCertificate,
 			MinVersion:     tls.VersionTLS12,
 			NextProtos:     []string{"http/1.1"},
-			// Records are batched into one write, so small ones would only cost CPU.
+			// Each record costs a system call, and clients need whole responses.
 			DynamicRecordSizingDisabled: true,
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"strconv"
 	"time"
 )
@@ -58,7 +59,7 @@ func (r *request) writeEncodedXML(status int, encoded []byte) error {
 	return err
 }
 
-// Write sends body bytes in one system call. The header, with bodyStatus, waits
+// Write sends body bytes at once. The header, with bodyStatus, waits
 // for the first of them, so an earlier failure still gets an error response.
 func (r *request) Write(p []byte) (n int, err error) {
 	if r.observation.Status == 0 {
@@ -67,7 +68,7 @@ func (r *request) Write(p []byte) (n int, err error) {
 		}
 		r.writeHeader(r.bodyStatus)
 	}
-	n, err = r.transfer.TrackClientIO(r.writeBatch, p)
+	n, err = r.transfer.TrackClientIO(r.writeAndFlush, p)
 	r.observation.BytesSent += int64(n)
 	if err != nil {
 		return n, fmt.Errorf("%w: %v", errClientDisconnected, err)
@@ -75,9 +76,7 @@ func (r *request) Write(p []byte) (n int, err error) {
 	return n, nil
 }
 
-func (r *request) writeBatch(p []byte) (int, error) {
-	if r.connection == nil {
-		return r.writer.Write(p)
-	}
-	return r.connection.WriteResponse(r.writer, p, r.http.TLS != nil)
+func (r *request) writeAndFlush(p []byte) (int, error) {
+	n, err := r.writer.Write(p)
+	return n, cmp.Or(err, http.NewResponseController(r.writer).Flush())
 }

@@ -30,7 +30,7 @@ func (r *Reader) Read(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	r.setBuffers(data, nil)
+	r.setBuffer(data)
 	size, err := r.finish("read", r.conn.Read(r.attempt))
 	if size == 0 && err == nil {
 		return 0, io.EOF
@@ -51,9 +51,9 @@ func NewWriter(conn syscall.RawConn) *Writer {
 	return w
 }
 
-// TryWrite writes as much of first and then second as the socket accepts. If that is nothing, the error is EAGAIN.
-func (w *Writer) TryWrite(first, second []byte) (int, error) {
-	w.setBuffers(first, second)
+// TryWrite writes as much of data as the socket accepts. If that is nothing, the error is EAGAIN.
+func (w *Writer) TryWrite(data []byte) (int, error) {
+	w.setBuffer(data)
 	return w.finish("write", w.conn.Write(w.attempt))
 }
 
@@ -63,18 +63,16 @@ type operation struct {
 	attempt func(descriptor uintptr) (isDone bool) // created once, to avoid an allocation per call
 
 	message unix.Msghdr
-	buffers [2]unix.Iovec
+	buffer  unix.Iovec
 	size    uintptr
 	errno   syscall.Errno
 }
 
-func (o *operation) setBuffers(first, second []byte) {
-	for index, data := range [...][]byte{first, second} {
-		o.buffers[index].Base = unsafe.SliceData(data)
-		o.buffers[index].SetLen(len(data))
-	}
-	o.message.Iov = &o.buffers[0]
-	o.message.SetIovlen(len(o.buffers))
+func (o *operation) setBuffer(data []byte) {
+	o.buffer.Base = unsafe.SliceData(data)
+	o.buffer.SetLen(len(data))
+	o.message.Iov = &o.buffer
+	o.message.SetIovlen(1)
 }
 
 func (o *operation) call(trap, descriptor, flags uintptr) {
@@ -86,9 +84,9 @@ func (o *operation) call(trap, descriptor, flags uintptr) {
 	}
 }
 
-// finish releases the buffers. Its errors have the form of net.Conn's, by which net/http classifies them.
+// finish releases the buffer. Its errors have the form of net.Conn's, by which net/http classifies them.
 func (o *operation) finish(name string, pollErr error) (int, error) {
-	clear(o.buffers[:])
+	o.buffer = unix.Iovec{}
 	if pollErr != nil {
 		return 0, &net.OpError{Op: name, Net: "tcp", Err: cmp.Or(errors.Unwrap(pollErr), pollErr)}
 	}

@@ -36,10 +36,10 @@ func newSocketPair(t *testing.T) socketPair {
 
 func TestBuffersArriveInOrderBeforeEOF(t *testing.T) {
 	pair := newSocketPair(t)
-	for _, buffers := range [][2]string{{"ab", "cd"}, {"", "e"}, {"f", ""}} {
-		size, err := pair.writer.TryWrite([]byte(buffers[0]), []byte(buffers[1]))
+	for _, data := range []string{"abcd", "e", "f"} {
+		size, err := pair.writer.TryWrite([]byte(data))
 		require.NoError(t, err)
-		require.Equal(t, len(buffers[0])+len(buffers[1]), size)
+		require.Equal(t, len(data), size)
 	}
 	require.NoError(t, pair.sender.Close())
 	received, err := io.ReadAll(pair.reader)
@@ -52,7 +52,7 @@ func TestFullSocketReportsAcceptedBytes(t *testing.T) {
 	data := make([]byte, 1<<20)
 	var acceptedBytes int64
 	for {
-		size, err := pair.writer.TryWrite(data, data)
+		size, err := pair.writer.TryWrite(data)
 		if err != nil {
 			require.ErrorIs(t, err, syscall.EAGAIN)
 			break

@@ -164,7 +164,7 @@ func (s *socket) markSent(size int) {
 func (s *socket) tryFlush() bool {
 	unsent := s.takeUnsent()
 	if s.writer != nil {
-		size, _ := s.writer.TryWrite(unsent, nil)
+		size, _ := s.writer.TryWrite(unsent)
 		s.markSent(size)
 	}
 	return !s.hasUnsent()
