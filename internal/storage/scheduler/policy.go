@@ -73,15 +73,12 @@ func (s *Scheduler) hasRoomLocked(class Class) bool {
 // selectClassLocked returns the class that a hard disk serves next, or any if no call is waiting.
 func (s *Scheduler) selectClassLocked(now time.Time) Class {
 	transfer, hasTransfer := s.findNextTransferLocked()
-	// A commit can start only when the drive has served its queue.
-	reads := &s.classes[Client]
-	drainTime := time.Duration(reads.runningCount) * reads.meanDiskTime
 	switch {
-	case s.isDueLocked(Commit, now.Add(drainTime)):
+	case s.isDueLocked(Commit, now):
 		return Commit
 	case hasTransfer && s.isDueLocked(transfer, now):
 		return transfer
-	case reads.isWaiting():
+	case s.classes[Client].isWaiting():
 		return Client
 	case hasTransfer:
 		return transfer
