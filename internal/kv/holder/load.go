@@ -119,7 +119,7 @@ func (k *keyState) planLoad(held *heldLock) quorum.Plan {
 	}
 	// A round asks the local disk first.
 	plan := quorum.Plan{Class: transport.Small, Initial: 1, HedgeCount: dataShards, Latency: &h.latency.body}
-	if store := h.replicas.Store(k.set.Index); store != nil && store.IsRotating() {
+	if k.hasRotatingDisk() {
 		plan.MinHedgeDelay = minRotatingHedgeDelay
 	}
 	return plan

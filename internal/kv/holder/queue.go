@@ -19,6 +19,9 @@ const (
 	// maxCommitsInFlight lets a write join a disk's next fsync instead of waiting for
 	// the previous version's. Beyond it, writes accumulate into one batch.
 	maxCommitsInFlight = 4
+	// maxRotatingCommitsInFlight applies on hard disks. A write that finds the limit reached waits for a part
+	// of a commit, which takes 70 ms there beside a rebuild.
+	maxRotatingCommitsInFlight = 12
 )
 
 // keyState is a holder's queue, lock and cached version of one key. At most one
@@ -123,11 +126,22 @@ func (k *keyState) runWorker() {
 	}
 }
 
+func (k *keyState) mayStartCommitLocked() bool {
+	count := len(k.commits)
+	return count < maxCommitsInFlight || count < maxRotatingCommitsInFlight && k.hasRotatingDisk()
+}
+
+// hasRotatingDisk reports whether this server's disk of the key's set is a hard disk.
+func (k *keyState) hasRotatingDisk() bool {
+	store := k.holder.replicas.Store(k.set.Index)
+	return store != nil && store.IsRotating()
+}
+
 // takeBatch returns the worker's next task. If there is none, the worker must end.
 func (k *keyState) takeBatch() (batch []*operation, mustRelease bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	for len(k.queue) > 0 && len(k.commits) >= maxCommitsInFlight {
+	for len(k.queue) > 0 && !k.mayStartCommitLocked() {
 		k.commitEnded.Wait()
 	}
 	if k.mustReleaseLocked() {
