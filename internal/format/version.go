@@ -15,7 +15,7 @@ const (
 	Version1 Version = 1
 	// Version2 adds pre-written log segments, containers and self-describing extents.
 	Version2 Version = 2
-	// Version3 adds several data keys per disk.
+	// Version3 adds several data keys per disk, and the replaced addresses and the size of a resize to the layout.
 	Version3 Version = 3
 
 	// Oldest is the lowest version that this binary supports.

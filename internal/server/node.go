@@ -179,7 +179,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Locks.Start()
 	n.Disks.Start()
 	n.controller = membership.StartController(membership.ControllerOptions{
-		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, HasOpenDisk: n.Disks.HasOpenDisk,
+		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, ListDisks: n.Disks.ListDisks,
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})

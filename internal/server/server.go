@@ -96,6 +96,8 @@ func Run(ctx context.Context, options Options) error {
 		// The new machine cannot connect to the peers until this process has ended.
 		stopHTTPServer(httpServer, replacedStopTimeout, options.Logger)
 		return replacedErr
+	case <-node.controller.Replaced():
+		return errors.Join(fmt.Errorf("%w, or give it another peer address than %s to rebuild the server here", replacedErr, self.PeerAddress), httpServer.Close())
 	case <-ctx.Done():
 		drainServer(node, httpServer, options)
 		return <-served

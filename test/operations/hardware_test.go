@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -86,6 +87,37 @@ func TestServerMovesToNewHardwareWithoutARebuild(t *testing.T) {
 	log, err := os.ReadFile(f.LogPath(replacedServer))
 	require.NoError(t, err)
 	assert.Equal(t, 2, strings.Count(string(log), "has moved server3 to another machine"))
+}
+
+func TestPreviousMachineWithEmptiedDisksYieldsToItsSuccessor(t *testing.T) {
+	f := newReplacementFixture(t)
+	successor := f.loadConfig().Servers[replacedServer]
+	_, port, err := net.SplitHostPort(successor.PeerAddress)
+	require.NoError(t, err)
+	successorPort, previousPort := "peer_port: "+port, fmt.Sprint("peer_port: ", successor.S3Port+1)
+	f.requireCommand("disk", "copy", "--name", "server3")
+	require.Equal(t, 1, f.WaitForExit(replacedServer))
+
+	f.editConfig("successor/disk", "server3/disk")
+	f.editConfig(successorPort, previousPort)
+	for _, path := range f.loadConfig().Servers[replacedServer].Disks {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Mkdir(path, 0o700))
+	}
+	f.Start(replacedServer)
+	require.Equal(t, 1, f.WaitForExit(replacedServer), "with empty disks")
+	f.requireCommand("disk", "format", "--name", "server3")
+	f.Start(replacedServer)
+	require.Equal(t, 1, f.WaitForExit(replacedServer), "with formatted disks")
+	log, err := os.ReadFile(f.LogPath(replacedServer))
+	require.NoError(t, err)
+	assert.Equal(t, 3, strings.Count(string(log), "has moved server3 to another machine"))
+
+	t.Log("the successor may take the previous address")
+	f.editConfig("server3/disk", "successor/disk")
+	f.Start(replacedServer)
+	f.WaitForState("healthy", stateTimeout)
+	f.requireAllShards()
 }
 
 func TestInterruptedDiskCopyResumes(t *testing.T) {

@@ -23,6 +23,16 @@ func (s *Server) IsCopyBound(diskID uint64) bool {
 	return wasBound && !s.IsDiskReplaced(diskID)
 }
 
+// IsAddressReplaced reports whether peerAddress is that of a previous machine, and not also of the current one.
+func (s *Server) IsAddressReplaced(peerAddress string) bool {
+	return peerAddress != s.PeerAddress && slices.Contains(s.ReplacedAddresses, peerAddress)
+}
+
+// RecordReplacedAddress adds the current address of a server in a draft to ReplacedAddresses.
+func (s *Server) RecordReplacedAddress() {
+	s.ReplacedAddresses = append(slices.Clip(s.ReplacedAddresses), s.PeerAddress)
+}
+
 // ReplaceMachine moves a server of the draft t to other hardware. Of two copies of one disk, only the first is accepted.
 func (t *Topology) ReplaceMachine(id int, machine Machine, replacements []DiskReplacement) error {
 	server := &t.Servers[id]

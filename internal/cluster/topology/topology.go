@@ -49,6 +49,8 @@ type Server struct {
 	State State
 	// Replacements has an entry for each disk that was ever copied to new hardware.
 	Replacements []DiskReplacement
+	// ReplacedAddresses has the peer address of each machine that those disks were copied from. It needs format version 3.
+	ReplacedAddresses []string
 }
 
 // Machine is what an operator may change about a server by editing its configuration.

@@ -153,6 +153,9 @@ func (s *Source) Resume(ctx context.Context, request ResumeRequest) error {
 		}
 	}
 	_, err := s.LayoutRecord.Update(ctx, func(draft *topology.Topology) error {
+		if s.Gate.Version() >= format.Version3 {
+			draft.Servers[s.Self].RecordReplacedAddress()
+		}
 		return draft.ReplaceMachine(s.Self, request.Machine, request.Replacements)
 	})
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -13,6 +14,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/maintenance/health"
+	"skerry/internal/storage/localdisk"
 )
 
 const (
@@ -30,11 +32,11 @@ type KeyTable interface {
 
 // ControllerOptions holds the services of one server.
 type ControllerOptions struct {
-	Record      *Record
-	Transport   *transport.Transport
-	Keys        KeyTable
-	GetStatus   func(context.Context) *health.ClusterStatus
-	HasOpenDisk func() bool
+	Record    *Record
+	Transport *transport.Transport
+	Keys      KeyTable
+	GetStatus func(context.Context) *health.ClusterStatus
+	ListDisks func() []localdisk.Status
 	// Machine is this server's entry in its own configuration.
 	Machine topology.Machine
 	Logger  *slog.Logger
@@ -49,6 +51,9 @@ type Controller struct {
 	// awaitedEpoch is Tracker.GetAwaitedEpoch at the previous step.
 	awaitedEpoch uint64
 
+	replaced     chan struct{}
+	replacedOnce sync.Once
+
 	cancel  context.CancelFunc
 	stopped chan struct{}
 }
@@ -56,7 +61,7 @@ type Controller struct {
 // StartController returns a running Controller. It performs no I/O while the cluster has its initial layout.
 func StartController(options ControllerOptions) *Controller {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Controller{options: options, cancel: cancel, stopped: make(chan struct{})}
+	c := &Controller{options: options, cancel: cancel, stopped: make(chan struct{}), replaced: make(chan struct{})}
 	task := worker.Task{
 		Name: "layout", Step: c.runStep, Backoff: clock.Backoff{Min: stepInterval, Max: maxRetryDelay},
 		Wakeup: worker.NewWakeup(), Logger: options.Logger,
@@ -78,6 +83,10 @@ func (c *Controller) Close() {
 func (c *Controller) getLayout() *topology.Topology { return c.options.Record.Layout.Current() }
 
 func (c *Controller) runStep(ctx context.Context) (time.Duration, error) {
+	if c.isReplacedMachine() {
+		c.replacedOnce.Do(func() { close(c.replaced) })
+		return stepInterval, nil
+	}
 	if err := c.refreshLayout(ctx); err != nil || c.getLayout().Epoch == topology.InitialEpoch {
 		return stepInterval, err
 	}
@@ -131,8 +140,9 @@ func (c *Controller) applyEdit(ctx context.Context, edit func(draft *topology.To
 
 func (c *Controller) publishMachine(draft *topology.Topology) (hasChanged bool) {
 	self := c.options.Transport.Self()
-	// A machine without a disk in service may have been replaced, and must not take its address back.
-	if self >= len(draft.Servers) || !c.options.HasOpenDisk() {
+	disks := c.options.ListDisks()
+	// A replaced machine must not take its address back. Before format version 3, the only sign of one is that no disk opens.
+	if self >= len(draft.Servers) || !hasDiskInState(disks, localdisk.Open) || c.mayBeReplacedMachine(draft, disks) {
 		return false
 	}
 	published := &draft.Servers[self].Machine

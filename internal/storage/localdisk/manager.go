@@ -181,8 +181,3 @@ func (m *Manager) Replace(ctx context.Context, path string) (Status, error) {
 		return Status{}, fmt.Errorf("the replacement of %s is still in progress: %w", path, ctx.Err())
 	}
 }
-
-// HasOpenDisk reports whether any disk is open.
-func (m *Manager) HasOpenDisk() bool {
-	return slices.ContainsFunc(m.ListDisks(), func(local Status) bool { return local.State == Open })
-}

@@ -33,8 +33,10 @@ type Layout struct {
 	RecordSet        uint32                 `protobuf:"varint,6,opt,name=record_set,json=recordSet,proto3" json:"record_set,omitempty"`
 	KeyTableSets     []uint32               `protobuf:"varint,7,rep,packed,name=key_table_sets,json=keyTableSets,proto3" json:"key_table_sets,omitempty"`
 	NextKeyTableSets []uint32               `protobuf:"varint,8,rep,packed,name=next_key_table_sets,json=nextKeyTableSets,proto3" json:"next_key_table_sets,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format version 3.
+	ResizeSlotCount uint32 `protobuf:"varint,9,opt,name=resize_slot_count,json=resizeSlotCount,proto3" json:"resize_slot_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -123,17 +125,26 @@ func (x *Layout) GetNextKeyTableSets() []uint32 {
 	return nil
 }
 
+func (x *Layout) GetResizeSlotCount() uint32 {
+	if x != nil {
+		return x.ResizeSlotCount
+	}
+	return 0
+}
+
 type Server struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
-	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	S3Url         string                 `protobuf:"bytes,3,opt,name=s3_url,json=s3Url,proto3" json:"s3_url,omitempty"`
-	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	Rack          string                 `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
-	Disks         []string               `protobuf:"bytes,6,rep,name=disks,proto3" json:"disks,omitempty"`
-	Replacements  []*DiskReplacement     `protobuf:"bytes,7,rep,name=replacements,proto3" json:"replacements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	State        uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
+	Host         string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	S3Url        string                 `protobuf:"bytes,3,opt,name=s3_url,json=s3Url,proto3" json:"s3_url,omitempty"`
+	PeerAddress  string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Rack         string                 `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
+	Disks        []string               `protobuf:"bytes,6,rep,name=disks,proto3" json:"disks,omitempty"`
+	Replacements []*DiskReplacement     `protobuf:"bytes,7,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	// From format version 3.
+	ReplacedAddresses []string `protobuf:"bytes,8,rep,name=replaced_addresses,json=replacedAddresses,proto3" json:"replaced_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -211,6 +222,13 @@ func (x *Server) GetDisks() []string {
 func (x *Server) GetReplacements() []*DiskReplacement {
 	if x != nil {
 		return x.Replacements
+	}
+	return nil
+}
+
+func (x *Server) GetReplacedAddresses() []string {
+	if x != nil {
+		return x.ReplacedAddresses
 	}
 	return nil
 }
@@ -484,7 +502,7 @@ var File_cluster_topology_topologypb_layout_proto protoreflect.FileDescriptor
 
 const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\n" +
-	"(cluster/topology/topologypb/layout.proto\x12\x0fskerry.topology\"\xbd\x02\n" +
+	"(cluster/topology/topologypb/layout.proto\x12\x0fskerry.topology\"\xe9\x02\n" +
 	"\x06Layout\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\aservers\x18\x02 \x03(\v2\x17.skerry.topology.ServerR\aservers\x12(\n" +
@@ -495,7 +513,8 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\n" +
 	"record_set\x18\x06 \x01(\rR\trecordSet\x12$\n" +
 	"\x0ekey_table_sets\x18\a \x03(\rR\fkeyTableSets\x12-\n" +
-	"\x13next_key_table_sets\x18\b \x03(\rR\x10nextKeyTableSets\"\xdc\x01\n" +
+	"\x13next_key_table_sets\x18\b \x03(\rR\x10nextKeyTableSets\x12*\n" +
+	"\x11resize_slot_count\x18\t \x01(\rR\x0fresizeSlotCount\"\x8b\x02\n" +
 	"\x06Server\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x15\n" +
@@ -503,7 +522,8 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05disks\x18\x06 \x03(\tR\x05disks\x12D\n" +
-	"\freplacements\x18\a \x03(\v2 .skerry.topology.DiskReplacementR\freplacements\"A\n" +
+	"\freplacements\x18\a \x03(\v2 .skerry.topology.DiskReplacementR\freplacements\x12-\n" +
+	"\x12replaced_addresses\x18\b \x03(\tR\x11replacedAddresses\"A\n" +
 	"\x0fDiskReplacement\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\x06R\bprevious\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x06R\x04next\"\xfb\x01\n" +
