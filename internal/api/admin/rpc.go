@@ -85,14 +85,21 @@ func callAllServers[Reply, Request any](ctx context.Context, s *CommandServer, m
 	})
 }
 
-// runOnAllServers runs call concurrently for every server, and cancels it for one that is silent.
+// runOnAllServers is runOnServers without the retired servers.
 func runOnAllServers[Reply any](ctx context.Context, s *CommandServer, call func(context.Context, int) (Reply, error)) ([]Reply, []error) {
+	return runOnServers(ctx, s, func(int) bool { return false }, call)
+}
+
+// runOnServers runs call concurrently for every member and for the selected retired servers, and cancels it for one that is silent.
+func runOnServers[Reply any](ctx context.Context, s *CommandServer, includesRetired func(server int) bool,
+	call func(context.Context, int) (Reply, error),
+) ([]Reply, []error) {
 	servers := s.options.Layout.Current().Servers
 	serverCount := len(servers)
 	replies, failures := make([]Reply, serverCount), make([]error, serverCount)
 	var calls sync.WaitGroup
 	for server := range serverCount {
-		if servers[server].State == topology.Retired {
+		if servers[server].State == topology.Retired && !includesRetired(server) {
 			failures[server] = errRetired
 			continue
 		}

@@ -166,6 +166,7 @@ func TestConsoleInChromium(t *testing.T) {
 
 	t.Log("login")
 	b.runActions(chromedp.Navigate(server.URL + console.Path))
+	b.waitForText("form", "monitor or admin key")
 	b.submitLogin(testnode.AccessKey, "wrong")
 	b.waitForText("[role=alert]", "secret key is wrong")
 	stopContention := e.startContention(t, hostileKeys)
@@ -185,6 +186,7 @@ func TestConsoleInChromium(t *testing.T) {
 	t.Log("plots and disk selection")
 	b.waitForCount(`#rate path[data-tone=writes][d^=M]`, 1)
 	b.waitForCount(`#latency path[d^=M]`, 2)
+	b.waitForCount("#load > div", 1)
 	b.runActions(chromedp.Click(chromedp.CSS(".disk")))
 	b.waitForText("#disk-details", "server0 "+testnode.DiskPath(0))
 	b.waitForCount(".disk.dimmed", 4)

@@ -48,6 +48,7 @@ func NewHandler(options Options) http.Handler {
 	}))
 	routes.Handle("GET "+Path+"api/status", sessions.requireSession(queries.serveStatus))
 	routes.Handle("GET "+Path+"api/traffic", sessions.requireSession(queries.serveTraffic))
+	routes.Handle("GET "+Path+"api/load", sessions.requireSession(queries.serveLoad))
 	routes.Handle("GET "+Path+"api/contention", sessions.requireSession(queries.serveContention))
 	return addSecurityHeaders(http.NewCrossOriginProtection().Handler(gzhttp.GzipHandler(routes)))
 }

@@ -6,3 +6,6 @@ import "skerry/internal/object/access"
 func EncodeSession(sessionKey []byte, key *access.Key, expiresAt int64) string {
 	return newSessionManager(Options{SessionKey: sessionKey}).encodeSession(key, expiresAt)
 }
+
+// NewLoadReply converts a report to the JSON that the page polls.
+var NewLoadReply = newLoadReply

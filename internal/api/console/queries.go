@@ -28,6 +28,26 @@ func (q queryHandler) serveTraffic(w http.ResponseWriter, r *http.Request) {
 	admin.WriteResult(w, q.admin.GetTraffic(r.Context(), since), nil)
 }
 
+// loadReply has one summary for each kind of resource that is saturated on some server.
+type loadReply struct {
+	Saturated          []admin.LoadSummary `json:"saturated"`
+	MissingServerCount int                 `json:"missing_server_count"`
+}
+
+func (q queryHandler) serveLoad(w http.ResponseWriter, r *http.Request) {
+	admin.WriteResult(w, newLoadReply(q.admin.GetLoad(r.Context())), nil)
+}
+
+func newLoadReply(report admin.LoadReport) loadReply {
+	reply := loadReply{Saturated: []admin.LoadSummary{}, MissingServerCount: len(report.Failures)}
+	for _, summary := range report.Summarize() {
+		if len(summary.Saturated) > 0 {
+			reply.Saturated = append(reply.Saturated, summary)
+		}
+	}
+	return reply
+}
+
 func (q queryHandler) serveContention(w http.ResponseWriter, r *http.Request) {
 	report, err := q.admin.ListLocks(r.Context(), admin.LockRequest{Limit: contendedKeyCount, Contended: true})
 	admin.WriteResult(w, report, err)

@@ -12,7 +12,11 @@ import (
 	"skerry/internal/maintenance/sweep"
 )
 
-const progressBarWidth = 20
+const (
+	progressBarWidth = 20
+	// maxUnfinishedProgress is not rounded up to 100%.
+	maxUnfinishedProgress = 0.99
+)
 
 func describeHealing(status *health.ClusterStatus) string {
 	healing := status.Healing
@@ -54,7 +58,7 @@ func describePhase(disk *health.DiskStatus) string {
 
 // formatProgressBar stays below 100%, because it shows only unfinished work.
 func formatProgressBar(fraction float64) string {
-	fraction = min(fraction, 0.99)
+	fraction = min(fraction, maxUnfinishedProgress)
 	filled := int(fraction * progressBarWidth)
 	return "[" + strings.Repeat("#", filled) + strings.Repeat(".", progressBarWidth-filled) + "] " + formatPercent(fraction)
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,6 +43,9 @@ func DescribeResizing(layout health.LayoutStatus) string {
 		if layout.RemainingObjects > 0 {
 			backlog += " and about " + formatQuantity(layout.RemainingObjects, "object")
 		}
+		if layout.Progress != nil {
+			backlog = formatPercent(min(*layout.Progress, maxUnfinishedProgress)) + " copied, " + backlog
+		}
 		return fmt.Sprintf("%s left to move, at %s objects/s and %s/s, ETA %s",
 			backlog, formatCount(layout.ObjectsPerSecond), formatBytes(layout.BytesPerSecond), formatETA(layout.ETA))
 	case len(layout.JoiningServers) > 0:
@@ -66,6 +70,21 @@ func (d *document) addMoves(moves []health.MoveStatus) {
 	for _, move := range moves {
 		d.addRow(strconv.FormatUint(move.Number, 10), strconv.Itoa(move.Source), strconv.Itoa(move.Destination), formatCount(move.SlotCount),
 			move.Phase, formatCount(move.CopiedObjects), formatBytes(move.CopiedBytes), move.Cause)
+	}
+	d.addSkippedObjects(moves)
+}
+
+func (d *document) addSkippedObjects(moves []health.MoveStatus) {
+	if slices.ContainsFunc(moves, func(move health.MoveStatus) bool { return move.SkippedCount > 0 }) {
+		d.startSection("SKIPPED (RETRIED)", "FROM SET", "REASON")
+	}
+	for _, move := range moves {
+		for _, object := range move.Skipped {
+			d.addRow(object.Bucket+"/"+object.Key, strconv.Itoa(move.Source), object.Reason)
+		}
+		if unlistedCount := move.SkippedCount - len(move.Skipped); unlistedCount > 0 {
+			d.addRow("and "+formatCount(unlistedCount)+" more", strconv.Itoa(move.Source), "")
+		}
 	}
 }
 
@@ -101,6 +120,10 @@ func FormatResizeProgress(status *health.ClusterStatus) string {
 			d.addLine("  set %d to set %d: %s", move.Source, move.Destination, move.Cause)
 		}
 	}
+	if retiring := status.Layout.RetiringServers; len(retiring) > 0 {
+		d.addLine("  keep %s running", abbreviateServers(retiring))
+	}
+	d.addSkippedObjects(status.Layout.Moves)
 	return d.String()
 }
 

@@ -64,3 +64,16 @@ func TestStatusCountsUnavailableSets(t *testing.T) {
 func TestFormatIndexes(t *testing.T) {
 	assert.Equal(t, "0-2,5,7-8", formatIndexes([]int{0, 1, 2, 5, 7, 8}))
 }
+
+func TestResizeShowsProgressAndSkippedObjects(t *testing.T) {
+	status := &health.ClusterStatus{ReportedBy: "server0", Layout: health.LayoutStatus{
+		RetiringServers: []string{"server0"}, RemainingSlots: 30, Progress: new(0.25),
+		Moves: []health.MoveStatus{{MoveProgress: health.MoveProgress{
+			Source: 7, SkippedCount: 3, Skipped: []heal.UnrepairableObject{{Bucket: "bucket", Key: "key\x1b", Reason: "too few shards"}},
+		}}},
+	}}
+	for _, output := range []string{FormatResizeProgress(status), FormatStatus(status)} {
+		assert.Regexp(t, `(?s)25% copied, 30 slots left.*bucket/key\\x1b +7 +too few shards\nand 2 more`, output)
+	}
+	assert.Contains(t, FormatResizeProgress(status), "keep server0 running")
+}

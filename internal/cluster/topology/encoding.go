@@ -35,6 +35,7 @@ func (t *Topology) toMessage() *topologypb.Layout {
 	message := &topologypb.Layout{
 		Epoch:            t.Epoch,
 		SlotOwners:       convertIntegers[uint32](t.slotSets),
+		ResizeSlotCount:  uint32(t.ResizeSlotCount),
 		RecordSet:        uint32(t.RecordSet),
 		KeyTableSets:     convertIntegers[uint32](t.KeyTableSets),
 		NextKeyTableSets: convertIntegers[uint32](t.NextKeyTableSets),
@@ -108,6 +109,7 @@ func convertMessage(message *topologypb.Layout, base *Topology) *Topology {
 	t := &Topology{
 		Epoch:            message.Epoch,
 		Geometry:         base.Geometry,
+		ResizeSlotCount:  int(message.ResizeSlotCount),
 		RecordSet:        int(message.RecordSet),
 		KeyTableSets:     convertIntegers[int](message.KeyTableSets),
 		NextKeyTableSets: convertIntegers[int](message.NextKeyTableSets),

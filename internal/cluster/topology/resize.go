@@ -195,3 +195,25 @@ func (t *Topology) IsSettled() bool {
 	hasPendingSets := t.HasSets(Joining) || t.HasSets(Retiring)
 	return !hasPendingSets && len(t.Moves) == 0 && t.NextKeyTableSets == nil && slices.Equal(t.CountSlots(), t.ComputeTargetSlotCounts())
 }
+
+// CountRemainingSlots returns the number of slots that are being copied or wait for it.
+func (t *Topology) CountRemainingSlots() (slotCount int) {
+	for _, move := range t.Moves {
+		if move.Phase == MoveImporting {
+			slotCount += len(move.Slots)
+		}
+	}
+	for _, move := range t.PlanMoves() {
+		slotCount += len(move.Slots)
+	}
+	return slotCount
+}
+
+// UpdateResizeSlotCount sets ResizeSlotCount after the other edits of the draft t.
+func (t *Topology) UpdateResizeSlotCount() {
+	if t.IsSettled() {
+		t.ResizeSlotCount = 0
+	} else {
+		t.ResizeSlotCount = max(t.ResizeSlotCount, t.CountRemainingSlots())
+	}
+}

@@ -108,6 +108,8 @@ type Topology struct {
 	Sets     []Set
 	// Moves are in progress, in ascending order of Number. No two share a slot.
 	Moves []Move
+	// ResizeSlotCount is the highest CountRemainingSlots since the layout was last settled. It is 0 before format version 3.
+	ResizeSlotCount int
 
 	// RecordSet is the set that stores the layout record.
 	RecordSet int

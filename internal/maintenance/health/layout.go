@@ -23,6 +23,8 @@ type LayoutStatus struct {
 	RemainingObjects uint64  `json:"remaining_objects"`
 	ObjectsPerSecond float64 `json:"objects_per_second"`
 	BytesPerSecond   float64 `json:"bytes_per_second"`
+	// Progress is the fraction of the slots whose copy is complete. It is nil if it is unknown, or if nothing moves.
+	Progress *float64 `json:"progress,omitempty"`
 	// ETA is 0 if it is unknown.
 	ETA   time.Duration `json:"eta_ns"`
 	Moves []MoveStatus  `json:"moves"`
@@ -124,6 +126,9 @@ func (c *ClusterStatus) summarizeLayout(layout *topology.Topology) LayoutStatus 
 			// The sources move independently, so the slowest decides. Without a rate, the result is infinite.
 			remainingSeconds = max(remainingSeconds, float64(objectCount)/source.ObjectsPerSecond)
 		}
+	}
+	if layout.ResizeSlotCount > 0 {
+		status.Progress = new(1 - float64(status.RemainingSlots)/float64(layout.ResizeSlotCount))
 	}
 	const maxETA = 10 * 365 * 24 * time.Hour
 	if !isCountKnown {

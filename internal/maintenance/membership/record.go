@@ -85,6 +85,9 @@ func (r *Record) Update(ctx context.Context, edit func(draft *topology.Topology)
 		} else if err != nil {
 			return nil, err
 		}
+		if r.Gate.Version() >= format.Version3 {
+			draft.UpdateResizeSlotCount()
+		}
 		published, err := r.writeDraft(ctx, newest.RecordSet, draft, unchanged)
 		if err == nil {
 			r.Layout.Install(published)

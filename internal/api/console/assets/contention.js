@@ -1,11 +1,7 @@
 // The table of contended keys.
 
-import { createElement, setListContent } from "./dom.js";
+import { createElement, createTableRow, setListContent } from "./dom.js";
 import { formatNumber } from "./format.js";
-
-function createTableRow(cellTag, values) {
-  return createElement("tr", {}, ...values.map((value) => createElement(cellTag, {}, value)));
-}
 
 // renderContention shows lock.resource, in which the server has escaped control and bidirectional characters.
 export function renderContention({ locks }) {

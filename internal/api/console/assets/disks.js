@@ -7,7 +7,12 @@ const grid = document.getElementById("disks");
 const usageHint = document.getElementById("disk-details").textContent;
 let disks = [];
 let cells = [];
-let selectedIndex = -1;
+// The selection is by name, because indexes shift when servers retire.
+let selectedName = null;
+
+function getDiskName(disk) {
+  return `${disk.server} ${disk.path}`;
+}
 
 export function isInService(disk) {
   return disk.state === "online" || disk.state === "healing";
@@ -25,7 +30,7 @@ function describeLatency(disk) {
 }
 
 function describeDisk(disk) {
-  const fields = [`${disk.server} ${disk.path}`, `set ${disk.set}`, getDisplayState(disk), disk.cause];
+  const fields = [getDiskName(disk), `set ${disk.set}`, getDisplayState(disk), disk.cause];
   if (isInService(disk)) {
     fields.push(`${formatPercent(computeFullness(disk))} full`, `${formatBytes(disk.used_bytes)} used, ${formatBytes(disk.free_bytes)} free`,
       formatCount(disk.record_count, "record"), describeLatency(disk));
@@ -44,7 +49,8 @@ function buildGrid(servers) {
     const column = cell.parentElement;
     const offsets = { ArrowUp: -1, ArrowDown: 1, ArrowLeft: -countDisks(column.previousElementSibling), ArrowRight: countDisks(column) };
     cell.addEventListener("click", () => {
-      selectedIndex = selectedIndex === index ? -1 : index;
+      const name = getDiskName(disks[index]);
+      selectedName = selectedName === name ? null : name;
       updateCells();
     });
     cell.addEventListener("keydown", (event) => {
@@ -56,13 +62,13 @@ function buildGrid(servers) {
 }
 
 function updateCells() {
-  const selectedDisk = disks[selectedIndex];
+  const selectedDisk = disks.find((disk) => getDiskName(disk) === selectedName);
   disks.forEach((disk, index) => {
     const cell = cells[index];
     cell.dataset.tone = getDisplayState(disk);
     cell.style.setProperty("--fullness", formatPercent(computeFullness(disk)));
     cell.title = cell.ariaLabel = describeDisk(disk);
-    cell.ariaPressed = index === selectedIndex;
+    cell.ariaPressed = disk === selectedDisk;
     cell.classList.toggle("dimmed", selectedDisk !== undefined && disk.set !== selectedDisk.set);
   });
   setContent("disk-details", selectedDisk ? describeDisk(selectedDisk) : usageHint);

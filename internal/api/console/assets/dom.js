@@ -14,6 +14,22 @@ export function createSVGElement(tag, attributes, ...children) {
   return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+export function createNote(text) {
+  return createElement("span", { class: "muted" }, text);
+}
+
+export function createRow(...children) {
+  return createElement("div", { class: "row" }, ...children);
+}
+
+export function createBadge(tone, text) {
+  return createElement("span", { class: "badge", "data-tone": tone }, text);
+}
+
+export function createTableRow(cellTag, values) {
+  return createElement("tr", {}, ...values.map((value) => createElement(cellTag, {}, value)));
+}
+
 export function createLegendEntry(name, value) {
   return createElement("span", { "data-tone": name }, `${name} `, createElement("b", {}, value));
 }
@@ -26,6 +42,6 @@ export function setContent(id, ...children) {
 export function setListContent(id, items, emptyMessage) {
   const container = document.getElementById(id);
   const content = createElement("div", {}, ...items);
-  if (items.length === 0) content.append(createElement("p", { class: "empty" }, emptyMessage));
+  if (items.length === 0 && emptyMessage) content.append(createElement("p", { class: "empty" }, emptyMessage));
   if (!content.isEqualNode(container.firstChild)) container.replaceChildren(content);
 }

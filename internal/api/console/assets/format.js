@@ -35,3 +35,14 @@ export function formatDuration(nanoseconds) {
 export function formatTime(date) {
   return date.toLocaleTimeString("en-GB");
 }
+
+// formatRateAndETA takes the status of a disk's healing or of the layout.
+export function formatRateAndETA(progress) {
+  const eta = progress.eta_ns > 0 ? formatDuration(Math.max(progress.eta_ns, 1e9)) : "unknown";
+  return `${formatNumber(progress.objects_per_second)} objects/s, ${formatBytes(progress.bytes_per_second)}/s · ETA ${eta}`;
+}
+
+// escapeControlCharacters keeps an object's key from hiding or reordering the text around it.
+export function escapeControlCharacters(text) {
+  return text.replace(/\p{C}/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+}

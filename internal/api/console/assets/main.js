@@ -2,6 +2,7 @@
 
 import { renderContention } from "./contention.js";
 import { Freshness } from "./freshness.js";
+import { renderLoad } from "./load.js";
 import { renderStaleStatus, renderStatus } from "./status.js";
 import { getTrafficPath, renderTraffic } from "./traffic.js";
 
@@ -34,5 +35,6 @@ async function pollEndpoint({ name, intervalMilliseconds, render, getPath = () =
 
 pollEndpoint({ name: "status", intervalMilliseconds: 2000, render: renderStatus, renderStale: renderStaleStatus });
 pollEndpoint({ name: "traffic", intervalMilliseconds: 2500, render: renderTraffic, getPath: getTrafficPath });
+pollEndpoint({ name: "load", intervalMilliseconds: 5000, render: renderLoad });
 // Ranking keys scans every server's lock cache, so it has the longest interval.
 pollEndpoint({ name: "contention", intervalMilliseconds: 10_000, render: renderContention });

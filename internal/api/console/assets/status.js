@@ -1,23 +1,12 @@
 // The panels that show the cluster status.
 
 import { isInService, renderDisks } from "./disks.js";
-import { createElement, setContent, setListContent } from "./dom.js";
-import { computeFullness, formatBytes, formatCount, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
+import { createBadge, createElement, createNote, createRow, setContent, setListContent } from "./dom.js";
+import { computeFullness, formatBytes, formatCount, formatDuration, formatPercent, formatRateAndETA, formatTime } from "./format.js";
+import { renderResizing } from "./resizing.js";
 
 const maxLinkCount = 5;
 let otherServers = [];
-
-function createNote(text) {
-  return createElement("span", { class: "muted" }, text);
-}
-
-function createRow(...children) {
-  return createElement("div", { class: "row" }, ...children);
-}
-
-function createBadge(tone, text) {
-  return createElement("span", { class: "badge", "data-tone": tone }, text);
-}
 
 function describeRacks(racks) {
   if (racks.survives_loss) return `any one of ${racks.rack_count} racks can fail`;
@@ -56,12 +45,6 @@ function describeBacklog(heal) {
   return `${formatPercent(heal.progress)} · ${formatCount(heal.remaining_objects, "object")}, ${formatBytes(heal.remaining_bytes)} left`;
 }
 
-// describeRate takes the status of a disk's healing or of the layout.
-function describeRate(progress) {
-  const eta = progress.eta_ns > 0 ? formatDuration(Math.max(progress.eta_ns, 1e9)) : "unknown";
-  return `${formatNumber(progress.objects_per_second)} objects/s, ${formatBytes(progress.bytes_per_second)}/s · ETA ${eta}`;
-}
-
 function describePhase(heal) {
   if (heal.stall_cause) return "stalled";
   return heal.phase === "idle" ? "behind its peers" : heal.phase;
@@ -75,7 +58,7 @@ function createHealingItem({ server, path, set, heal }) {
       createBadge("healing", describePhase(heal))),
     createElement("progress", { ...value, "aria-label": "Healing progress" }),
     createRow(createNote(describeBacklog(heal)),
-      createNote(describeRate(heal))));
+      createNote(formatRateAndETA(heal))));
 }
 
 function renderHealing(servers) {
@@ -83,21 +66,6 @@ function renderHealing(servers) {
   setContent("healing-summary", disks.length > 0 ? formatCount(disks.length, "disk") : "");
   const byBacklog = disks.toSorted((a, b) => b.heal.remaining_objects - a.heal.remaining_objects);
   setListContent("healing", byBacklog.map(createHealingItem), "No disk is healing.");
-}
-
-function createMoveItem(move) {
-  return createElement("div", { class: "item" },
-    createRow(createElement("b", {}, `Set ${move.source} → set ${move.destination}`), createBadge("healing", move.phase)),
-    createRow(createNote(`${formatCount(move.slot_count, "slot")} · ${formatCount(move.copied_objects, "object")}, ${formatBytes(move.copied_bytes)} copied`),
-      createNote(move.cause ?? "")));
-}
-
-function renderResizing(layout) {
-  document.getElementById("resizing").hidden = layout.settled;
-  const parts = [`${layout.joining_servers.length} joining and ${formatCount(layout.retiring_servers.length, "retiring server")}`];
-  if (layout.remaining_slots > 0) parts.push(`about ${formatCount(layout.remaining_objects, "object")} left`, describeRate(layout));
-  setContent("resizing-summary", parts.join(" · "));
-  setListContent("moves", layout.moves.map(createMoveItem), "No data is being copied.");
 }
 
 function createProblemItem({ kind, severity, subject, detail }) {

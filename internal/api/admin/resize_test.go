@@ -1,0 +1,43 @@
+package admin_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/cluster/topology"
+	"skerry/internal/maintenance/health"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func TestRetirementReportsProgressAndTraffic(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		observer := c.AddServers(4, 1)[0]
+		c.WaitUntilSettled()
+		require.NoError(t, c.RemoveServers(0, 1, 2, 3))
+		layout := c.GetStatus().Layout
+		require.NotNil(t, layout.Progress)
+		assert.InDelta(t, 1-float64(layout.RemainingSlots)/(topology.SlotCount/2), *layout.Progress, 0.001)
+		c.WaitForStatus(func(status *health.ClusterStatus) bool {
+			return assert.ObjectsAreEqual(new(1.0), status.Layout.Progress)
+		})
+		c.WaitUntilSettled()
+		assert.Nil(t, c.GetStatus().Layout.Progress)
+
+		c.Nodes[0].Traffic.RecordRequest("GetObject", http.StatusOK, time.Millisecond, false)
+		time.Sleep(11 * time.Second)
+		var readCount int
+		for _, point := range c.Nodes[observer].Admin.GetTraffic(t.Context(), 0).Points {
+			readCount += int(point.Reads)
+		}
+		assert.Equal(t, 1, readCount, "the request to a retired server")
+		c.Stop(0)
+		time.Sleep(time.Second)
+		assert.Zero(t, c.Nodes[observer].Admin.GetTraffic(t.Context(), 0).MissingServerCount)
+	})
+}
