@@ -92,7 +92,7 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	case !isShared:
 		limit = maxWriteBytes
 	case isLate:
-		limit = min(occupancy.Limit, 2*occupancy.HeldWeight) - finished.cost/lateWriteDivisor
+		limit = min(occupancy.Limit, occupancy.HeldWeight) - finished.cost/lateWriteDivisor
 	default:
 		limit = occupancy.Limit + finished.cost/timelyWriteDivisor
 	}
