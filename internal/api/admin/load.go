@@ -129,8 +129,10 @@ type LoadSummary struct {
 	Resource  admission.Resource `json:"resource"`
 	UsedCount int                `json:"used"`
 	// Saturated has the server and name of each saturated resource.
-	Saturated []string    `json:"saturated"`
-	Owners    []OwnerLoad `json:"owners"`
+	Saturated []string `json:"saturated"`
+	// Owners starts with the likely cause: the owner that is refused most, or else the one with the largest share.
+	// The share alone would blame commits, which fill the time that reads leave.
+	Owners []OwnerLoad `json:"owners"`
 }
 
 // Summarize returns one summary for each kind of resource, in the order of their names.
@@ -171,6 +173,6 @@ func sumOwnerLoads(loads []ResourceLoad) []OwnerLoad {
 		}
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b OwnerLoad) int {
-		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(b.RefusalRate, a.RefusalRate), cmp.Compare(b.Share, a.Share), cmp.Compare(a.Name, b.Name))
 	})
 }
