@@ -53,6 +53,9 @@ took 107 seeds, and the others at most 12.
   arrived. The next read therefore rewrote that version, which superseded the failed write.
 - One seed got 507 half a second after the state was `healthy`. A holder believes a report of a full disk for 1.25 s, so
   that fault now counts as active for 3 s longer.
+- Four older mutations were no longer detected in 600 seeds. Recovery now skips a version on one disk, which concealed `partition-fence`.
+  The gateway now refuses most late writes itself, which concealed `late-write-predecessor`. Both schedules were extended to the cases
+  in which those rules still decide. `request-age` caused a panic instead of a violation, and `catch-up-before-voting` got a schedule.
 
 ## A cluster that stayed `healing`
 

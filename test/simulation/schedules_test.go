@@ -105,7 +105,16 @@ func (in *injector) overtakeSlowWrite() {
 	writer.usesProxy = true
 	writer.bodyDelay = in.drawLongDelay()
 	writer.startWrites(key)
-	in.overwriteAndRead(key, writer.bodyDelay)
+	if in.random.drawBool(0.5) {
+		in.overwriteAndRead(key, writer.bodyDelay)
+		return
+	}
+	// The key is first overwritten between the gateway's check of the slow write and its commit.
+	in.load.reservedKey.Store(&key)
+	defer in.load.reservedKey.Store(nil)
+	in.superviseHosts(writer.bodyDelay-in.random.drawDuration(time.Microsecond, 4*in.plan.link.Delay+in.plan.maxFsyncLatency), nil)
+	in.startOverwrites(key)
+	in.readRepeatedly(key)
 }
 
 // startWrites sends several writes, because some have a condition.
@@ -120,10 +129,18 @@ func (c *client) startWrites(key objectKey) {
 func (in *injector) overwriteAndRead(key objectKey, delay time.Duration) {
 	endTime := time.Now().Add(delay)
 	in.superviseHosts(reorderingLimit+time.Millisecond, nil)
+	in.startOverwrites(key)
+	in.superviseHosts(time.Until(endTime), nil)
+	in.readRepeatedly(key)
+}
+
+func (in *injector) startOverwrites(key objectKey) {
 	writer := in.load.newClient()
 	writer.gateway = in.drawReachableGateway()
 	writer.startWrites(key)
-	in.superviseHosts(time.Until(endTime), nil)
+}
+
+func (in *injector) readRepeatedly(key objectKey) {
 	for range 2 {
 		in.load.startBurst(key, 100*time.Millisecond, false)
 		in.superviseHosts(500*time.Millisecond, nil)

@@ -45,7 +45,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "catch-up-before-voting", directory: "kv/voter", function: "getTableForAnySender",
-		original: "mustVote &&", replacement: "false &&", violations: "linearizability",
+		original: "mustVote &&", replacement: "false &&", violations: "linearizability", schedule: "readDuringCatchUp",
 	},
 	{
 		name: "inline-checksum", directory: "storage/log", function: "IsShardValid",
@@ -78,11 +78,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "partition-fence", directory: "kv/protocol", function: "Admits",
-		replacement: "return true", violations: "reordering|linearizability", schedule: "isolatedSpeculation",
+		replacement: "return true", violations: "reordering|linearizability", firstSeed: 4, schedule: "isolatedSpeculation",
 	},
 	{
-		name: "request-age", directory: "kv/client", function: "findTimedWrite",
-		replacement: "return nil", violations: "reordering",
+		name: "request-age", directory: "kv/client", function: "getRemainingFreshness",
+		replacement: "return time.Hour", violations: "reordering",
 	},
 	{
 		name: "stall-before-arrival", directory: "base/stall", function: "computeStallDelay",
@@ -94,7 +94,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "late-write-predecessor", directory: "kv/protocol", function: "MayReplace",
-		replacement: "return true", violations: "reordering",
+		replacement: "return true", violations: "reordering", schedule: "slowWrite",
 	},
 	{
 		name: "outcome-resolution", directory: "kv/protocol", function: "ResolveOutcome",
