@@ -68,6 +68,9 @@ type process struct {
 	isPaused    atomic.Bool // set only by the injector
 	latestPause atomic.Pointer[pause]
 	clockError  atomic.Int64 // see getClockError
+	// cloneMutex keeps a crash image from starting during a filesystem call. MemFS.Link and MemFS.Lock
+	// take their read lock twice, and deadlock if MemFS.CrashClone starts to wait in between.
+	cloneMutex sync.RWMutex
 	// dialFaultCount is the number of active faults that keep the process from opening connections.
 	dialFaultCount atomic.Int32
 	// lifetime ends with the crash, after which nothing that the process does is visible.
@@ -117,10 +120,8 @@ func (c *cluster) formatHost(h *host) {
 }
 
 func (c *cluster) startHost(h *host) {
-	p := &process{
-		host: h, listener: newProcessListener(c.openListener(h)),
-		faults: faultfs.NewWithBadSectors(c.addDiskLatency(h), h.badSectors),
-	}
+	p := &process{host: h, listener: newProcessListener(c.openListener(h))}
+	p.faults = faultfs.NewWithBadSectors(c.addDiskLatency(p), h.badSectors)
 	p.lifetime, p.endLifetime = context.WithCancel(context.Background())
 	skew := c.drawClockSkew(h)
 	c.logEvent("start server=%d clockSkew=%v", h.index, skew)
@@ -155,7 +156,8 @@ func (c *cluster) startHost(h *host) {
 
 // addDiskLatency leaves out fsyncs of the index and the identity, because mutexes are held
 // across them, and a goroutine that waits for a mutex stops the standard virtual clock.
-func (c *cluster) addDiskLatency(h *host) vfs.FS {
+func (c *cluster) addDiskLatency(p *process) vfs.FS {
+	h := p.host
 	random := c.random.forkGenerator()
 	return hookfs.Wrap(faultfs.WithDiskUsage(h.fs, h.getDiskUsage), func(call hookfs.Call) (int, error) {
 		if call.Operation == hookfs.Sync && isDataFile(call.Path) {
@@ -166,8 +168,23 @@ func (c *cluster) addDiskLatency(h *host) vfs.FS {
 			// Pebble reopens a corrupt table until the store is closed. The clock must advance meanwhile.
 			time.Sleep(100 * time.Microsecond)
 		}
+		p.cloneMutex.RLock()
+		defer p.cloneMutex.RUnlock()
 		return call.Run()
 	})
+}
+
+// cloneDisks returns a crash image of h. p is the process that uses its disks, or nil.
+func (h *host) cloneDisks(p *process, options vfs.CrashCloneCfg) *vfs.MemFS {
+	if p != nil {
+		p.cloneMutex.Lock()
+		defer p.cloneMutex.Unlock()
+	}
+	return h.fs.CrashClone(options)
+}
+
+func (h *host) cloneSyncedData() *vfs.MemFS {
+	return h.cloneDisks(h.process.Load(), vfs.CrashCloneCfg{})
 }
 
 // dataDirectories hold the records and shards of a disk.
@@ -201,7 +218,7 @@ func (c *cluster) crashHost(h *host, survivalPercent int) {
 	c.network.Pause(h.address)
 	p.listener.Close()
 	p.resumeGoroutines()
-	h.fs = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survivalPercent, RNG: c.random.forkGenerator().Rand})
+	h.fs = h.cloneDisks(p, vfs.CrashCloneCfg{UnsyncedDataPercent: survivalPercent, RNG: c.random.forkGenerator().Rand})
 	h.badSectors = copyBadSectors(h.badSectors)
 	if isPowerCut := survivalPercent < 100; isPowerCut {
 		c.destroyWrittenSectors(h, p.faults.ListUnsyncedSectors())

@@ -217,7 +217,7 @@ func (in *injector) hasCaughtUp(p *process) bool {
 func (in *injector) takeSnapshot(h *host) {
 	if p := h.process.Load(); p == nil || !p.isPaused.Load() {
 		state := &in.faults[h.index]
-		state.snapshots = append(state.snapshots, h.fs.CrashClone(vfs.CrashCloneCfg{}))
+		state.snapshots = append(state.snapshots, h.cloneSyncedData())
 		in.logEvent("snapshot server=%d index=%d", h.index, len(state.snapshots)-1)
 	}
 }

@@ -142,7 +142,7 @@ func (m *directedMove) rollBackFencedDisks() {
 	rolledBack := m.source[1:m.plan.ValidationQuorum()]
 	var images []*vfs.MemFS
 	for _, h := range rolledBack {
-		images = append(images, h.fs.CrashClone(vfs.CrashCloneCfg{}))
+		images = append(images, h.cloneSyncedData())
 	}
 	m.withholdLayouts(m.source[:1], epoch)
 	_ = m.operator.moveSlots(m.key)
@@ -188,7 +188,7 @@ func (m *directedMove) moveUnansweredWrite() {
 // returnToOldImage restores an image with a key that was deleted while its slot was in another set.
 func (m *directedMove) returnToOldImage() {
 	m.superviseHosts(time.Second, nil)
-	image := m.source[0].fs.CrashClone(vfs.CrashCloneCfg{})
+	image := m.source[0].cloneSyncedData()
 	_ = m.operator.moveSlots(m.key)
 	m.startMovers()
 	m.waitUntilSettled()

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"skerry/internal/storage/disk"
 )
 
@@ -245,7 +243,7 @@ func (in *injector) restoreWithMemory() {
 	saved := h.process.Load()
 	savedFS := h.fs
 	savedSectors := h.badSectors
-	h.fs = savedFS.CrashClone(vfs.CrashCloneCfg{})
+	h.fs = h.cloneSyncedData()
 	h.badSectors = copyBadSectors(savedSectors)
 	state.hasLostData = true // The saved process may acknowledge a write before it stops.
 	in.pauseFor(h, in.random.drawDuration(500*time.Millisecond, 8*time.Second))
