@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -18,8 +19,11 @@ const (
 	maxServerDelay = time.Minute
 )
 
-// period is an interval between two values of getElapsed.
-type period struct{ start, end time.Duration }
+// period is an interval between two values of getElapsed, in which only absentHosts had faults.
+type period struct {
+	start, end  time.Duration
+	absentHosts []*host
+}
 
 // writeLimits holds the bounds that docs/guarantees.md sets for one write.
 type writeLimits struct {
@@ -68,7 +72,9 @@ func resemblesRetry(operations []operation, index int) bool {
 func (h *history) findFinalityTime(op operation) time.Duration {
 	for _, quorumPeriod := range h.quorumPeriods {
 		finalityTime := max(quorumPeriod.start, op.deliveryTime+op.processingTime) + finalityLimit
-		if op.outcome == unknown && finalityTime <= quorumPeriod.end {
+		// The limit counts from the end of the connection, which a paused gateway may not have reached.
+		mayStillRun := op.ending == leftOpen && slices.Contains(quorumPeriod.absentHosts, op.gatewayHost)
+		if op.outcome == unknown && !mayStillRun && finalityTime <= quorumPeriod.end {
 			return finalityTime
 		}
 	}
