@@ -33,6 +33,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: writes that neither block nor read the index](disk-overlay.md)
 - [Disk: one seek per commit](disk-prewritten-log.md)
 - [Disk: compaction, index rebuilds and damage](disk-recovery.md)
+- [Disk: destroyed sectors and retired keys](disk-sectors-and-keys.md)
+- [Disk: measuring the medium once](disk-media.md)
+- [Disk: reading the index before serving](disk-index-preload.md)
 - [Disk: one I/O scheduler](disk-scheduler.md)
 - [An own log, with Pebble only as its index](own-log.md)
 

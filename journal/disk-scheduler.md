@@ -7,6 +7,8 @@ commits, checkpoints and extent syncs had none, so the device's arrival order de
 
 ## Recognizing a hard disk
 
+Superseded by [a measurement at the first start](disk-media.md).
+
 | Signal | Verdict |
 |---|---|
 | The kernel's `rotational` flag | Virtual disks set it for flash, and the benchmark switches its delays on while the servers run |

@@ -1,0 +1,31 @@
+# Disk: reading the index before serving
+
+Status: current.
+
+## Problem
+
+After a reboot, each lookup missed the page cache and cost a seek. With 0e13b4f, a rolling reboot in `test/harddisk reboot` took the p99 from 55 ms to 15 s, and a
+set that rebooted at once had not recovered after 180 s. Lookups bring back 16 KiB each, so an index of 4.5 GB would take hours. Read in order, it takes 23 s.
+
+## Choices
+
+The alternatives were rejected by these arguments, and not built.
+
+| Question | Options | Choice |
+|---|---|---|
+| When | Beside requests, with a state that readers avoid; or before the disk opens | Before. Sets, `healthy` and `can-stop` already handle a disk that is opening, and the replay of the log needs the index too. A set that reboots at once is unavailable meanwhile |
+| Staying resident | `mlock`; a block cache as large as the index; or reading evicted ranges again | Reading again, found with `mincore`. It needs no privilege, cannot exhaust memory, and a restart of the process keeps the pages |
+| Too large | Read it all; or stop at a share of the memory | Stop, newest tables first. The end would otherwise evict the beginning |
+
+Readiness and the slow start used to end 10 s and 7 s after the start. Both now count from the last read of an index, so a hung disk cannot hold them.
+
+The systemd unit blocked `mincore`, and every caller took the error for "not cached". `test/systemd` now runs a cluster under the unit's filter, and kills a
+server for any call that the filter refuses.
+
+## Results
+
+`test/harddisk reboot`, one run of a13f4d1 on a busy machine: the rolling reboot had a worst p99 of 137 ms, against 124 ms before it, and no failure.
+The preload, the readiness and the slow start were measured only together.
+
+`BenchmarkLargeDisk` with 50 million records, 8 bytes of metadata each, on tmpfs and a busy machine, one run: a start after a crash took 1.75 s. The live heap was
+153 MiB at the end of the load and 17 MiB after the start. One sample of 399 MiB followed the load of a second store in the same process.
