@@ -54,6 +54,8 @@ func TestCreateEncryptedArchive(t *testing.T) {
 	b.putObject(encryptedObjects[0])
 	c.Stop(c.ListServers()...)
 
+	// From format version 3, the later files then have a second data key.
+	runCommand(t, c, "secret", "rotate", "encryption-key")
 	startAllServers(c)
 	b.putObject(encryptedObjects[1])
 	c.Kill(c.ListServers()...)
