@@ -127,7 +127,8 @@ func (l *Log) commitLazyEntries() {
 func (c *committer) commitGroup() error {
 	l := c.log
 	oldest := l.getOldestGroup()
-	if oldest.start == oldest.segment.Start {
+	startsSegment := oldest.start == oldest.segment.Start
+	if startsSegment {
 		if err := c.openSegment(oldest.segment); err != nil {
 			return err
 		}
@@ -135,6 +136,12 @@ func (c *committer) commitGroup() error {
 	var duration time.Duration
 	err := l.device.RunCritical("commit log", func() error {
 		return l.device.RunQueuedForFile(context.Background(), oldest.segment.Path, scheduler.Commit, func() error {
+			// In a call of its own, this would make the group wait for the disk twice.
+			if startsSegment {
+				if err := device.SyncDirectory(l.device.FS, l.volume.FindParentDirectory(oldest.segment.Path)); err != nil {
+					return err
+				}
+			}
 			// Sealing only now includes the entries that arrived while the commit was queued.
 			oldest = l.sealOldestGroup()
 			startTime := time.Now()
@@ -188,7 +195,7 @@ func (c *committer) completeGroup(oldest *group, duration time.Duration) {
 	l.observeCommitLocked(len(oldest.data), duration)
 }
 
-// openSegment durably creates the file of next, from the spare file if next is pre-written.
+// openSegment creates the file of next, from the spare file if next is pre-written.
 func (c *committer) openSegment(next Segment) error {
 	l := c.log
 	fs := l.device.FS
@@ -217,9 +224,7 @@ func (c *committer) openSegment(next Segment) error {
 			return err
 		}
 		l.device.Handles.Preload(next.Path)
-		return l.device.RunQueuedForFile(context.Background(), next.Path, scheduler.Commit, func() error {
-			return device.SyncDirectory(fs, l.volume.FindParentDirectory(next.Path))
-		})
+		return nil
 	})
 }
 
