@@ -21,8 +21,6 @@ const (
 	// maxFlushDelay bounds the delay under load. It overrides the write rate.
 	maxFlushDelay  = 3 * time.Millisecond
 	lazyFlushDelay = 20 * time.Millisecond
-	// A connection without a write for quietConnectionTime is exempt from the rate limit.
-	quietConnectionTime = 2 * maxFlushDelay
 )
 
 // flusher writes the small frames of all connections from one goroutine:

@@ -40,12 +40,11 @@ type sender struct {
 
 	mutex sync.Mutex // guards the following group
 	scheduler
-	delays      [ClassCount]delaySampler
-	urgency     flushUrgency // highest among the frames queued since the last batch
-	lastBatchAt time.Duration
-	writing     bool           // a goroutine has the write role
-	corked      bool           // the read loop is dispatching and will call uncork
-	scheduled   [flushNow]bool // the flusher has this sender in its list of that urgency
+	delays    [ClassCount]delaySampler
+	urgency   flushUrgency   // highest among the frames queued since the last batch
+	writing   bool           // a goroutine has the write role
+	corked    bool           // the read loop is dispatching and will call uncork
+	scheduled [flushNow]bool // the flusher has this sender in its list of that urgency
 
 	nextClockSampleAt time.Duration
 	clockArgument     uint32        // of the next clock frame
@@ -144,9 +143,6 @@ func (s *sender) requestFlush(urgency flushUrgency) {
 
 // requestFlushLocked arranges for another goroutine to write the queued frames.
 func (s *sender) requestFlushLocked(urgency flushUrgency) {
-	if urgency == flushSoon && s.urgency < flushSoon && s.flusher.throttled.Load() && s.clock.now()-s.lastBatchAt > quietConnectionTime {
-		urgency = flushNow // on a connection this quiet, a delay would rarely save a write
-	}
 	s.urgency = max(s.urgency, urgency)
 	switch {
 	case s.writing || s.urgency == flushNever:
@@ -275,7 +271,7 @@ func (s *sender) collectBatch() (sizes [ClassCount]int) {
 	for class, size := range sizes {
 		s.delays[class].observeDequeue(size, s.queues[class].getSize(), now)
 	}
-	s.urgency, s.lastBatchAt = flushNever, now
+	s.urgency = flushNever
 	if s.countSendableBytes() > 0 {
 		s.urgency = flushNow
 	}
