@@ -29,6 +29,10 @@ func (s *scheduler) countWindowedBytes() int {
 	return s.queues[Bulk].getSize() + s.queues[Heal].getSize()
 }
 
+func (s *scheduler) getBacklog() backlog {
+	return backlog{hasBulk: s.queues[Bulk].getSize() > 0, hasHeal: s.queues[Heal].getSize() > 0}
+}
+
 // countSendableBytes returns the queued bytes that the window permits sending.
 func (s *scheduler) countSendableBytes() int {
 	return s.queues[Control].getSize() + s.queues[Small].getSize() + min(s.countWindowedBytes(), s.window.getAvailable())
@@ -64,7 +68,7 @@ func (s *scheduler) chargeClass(class Class, size int) {
 // fillBatch moves frames to b and returns the number of bytes added per class.
 func (s *scheduler) fillBatch(b *batch, now time.Duration) (sizes [ClassCount]int) {
 	for {
-		if byteCount := s.window.takeCreditRequest(s.countWindowedBytes() > 0); byteCount > 0 {
+		if byteCount := s.window.takeCreditRequest(s.getBacklog()); byteCount > 0 {
 			b.addHeader(header{kind: kindCreditRequest, argument: uint32(byteCount), id: uint64(now)})
 		}
 		class, found := s.selectClass()

@@ -119,9 +119,9 @@ func (s *sender) handleCredit(byteCount int, requestedAt time.Duration) {
 
 // useWindowLocked follows each change of the window. A smaller one may need a credit request to open again.
 func (s *sender) useWindowLocked() {
-	hasBacklog := s.countWindowedBytes() > 0
-	canSend := s.window.getAvailable() > 0 || s.window.needsCreditRequest(hasBacklog)
-	if hasBacklog && canSend {
+	waiting := s.getBacklog()
+	canSend := s.window.getAvailable() > 0 || s.window.needsCreditRequest(waiting)
+	if !waiting.isEmpty() && canSend {
 		s.requestFlushLocked(flushNow)
 	}
 }

@@ -31,6 +31,9 @@ const (
 
 	// rateLifetime is how long a window can stay too large after other senders begin to share the link.
 	rateLifetime = 300 * time.Millisecond
+	// healRateLifetime replaces it while only Heal bytes wait. Their window follows a falling rate at once, which
+	// keeps lease refreshes fast and leaves a part of a jittery link unused.
+	healRateLifetime = 20 * time.Millisecond
 
 	// A queue that never drains would become part of the base round trip and grow
 	// without limit. So all connections use minWindow for drainDuration at the
@@ -47,28 +50,36 @@ type sendWindow struct {
 	inFlight    int
 	unrequested int // bytes in flight that no credit request covers yet
 
-	deliveredBytes int
-	requests       []creditRequest // unanswered, oldest first
-	bytesPerSecond recentSamples[float64]
-	roundTrips     recentSamples[time.Duration]
-	loss           lossLimit
+	deliveredBytes     int
+	requests           []creditRequest // unanswered, oldest first
+	bytesPerSecond     recentSamples[float64]
+	healBytesPerSecond recentSamples[float64]
+	isHealOnly         bool // at the latest answered request
+	roundTrips         recentSamples[time.Duration]
+	loss               lossLimit
 
 	lastCreditRoundTrip time.Duration
 	jitter              time.Duration // average fall from one credit's round trip to the next
 }
 
+// backlog states which classes have bytes that wait for the window.
+type backlog struct{ hasBulk, hasHeal bool }
+
+func (b backlog) isEmpty() bool { return !b.hasBulk && !b.hasHeal }
+
 // creditRequest is the sender's state at the time of a request.
 type creditRequest struct {
 	deliveredBytes int
-	hasBacklog     bool
+	waiting        backlog
 }
 
 func newSendWindow() sendWindow {
 	return sendWindow{
-		size:           initialWindow,
-		bytesPerSecond: recentSamples[float64]{lifetime: rateLifetime},
-		roundTrips:     recentSamples[time.Duration]{lifetime: baseRoundTripLifetime},
-		loss:           lossLimit{size: maxWindow},
+		size:               initialWindow,
+		bytesPerSecond:     recentSamples[float64]{lifetime: rateLifetime},
+		healBytesPerSecond: recentSamples[float64]{lifetime: healRateLifetime},
+		roundTrips:         recentSamples[time.Duration]{lifetime: baseRoundTripLifetime},
+		loss:               lossLimit{size: maxWindow},
 	}
 }
 
@@ -87,17 +98,17 @@ func (w *sendWindow) consume(byteCount int) {
 }
 
 // needsCreditRequest also covers the last bytes of a burst. A later request would count them as delivered in its own round trip.
-func (w *sendWindow) needsCreditRequest(hasBacklog bool) bool {
-	isDue := !hasBacklog || w.unrequested >= w.getLimit()/creditsPerWindow
+func (w *sendWindow) needsCreditRequest(waiting backlog) bool {
+	isDue := waiting.isEmpty() || w.unrequested >= w.getLimit()/creditsPerWindow
 	return isDue && w.unrequested >= minCreditSize
 }
 
 // takeCreditRequest returns the byte count of the credit request that is due, or 0.
-func (w *sendWindow) takeCreditRequest(hasBacklog bool) (byteCount int) {
-	if !w.needsCreditRequest(hasBacklog) {
+func (w *sendWindow) takeCreditRequest(waiting backlog) (byteCount int) {
+	if !w.needsCreditRequest(waiting) {
 		return 0
 	}
-	w.requests = append(w.requests, creditRequest{deliveredBytes: w.deliveredBytes, hasBacklog: hasBacklog})
+	w.requests = append(w.requests, creditRequest{deliveredBytes: w.deliveredBytes, waiting: waiting})
 	byteCount = w.unrequested
 	w.unrequested = 0
 	return byteCount
@@ -114,17 +125,22 @@ func (w *sendWindow) release(byteCount int, requestedAt, now time.Duration, wall
 	w.requests = w.requests[1:]
 
 	roundTrip := max(now-requestedAt, time.Microsecond)
-	w.bytesPerSecond.addSample(float64(w.deliveredBytes-request.deliveredBytes)/roundTrip.Seconds(), now)
-	w.observeJitter(roundTrip, request.hasBacklog)
+	rate := float64(w.deliveredBytes-request.deliveredBytes) / roundTrip.Seconds()
+	w.bytesPerSecond.addSample(rate, now)
+	w.healBytesPerSecond.addSample(rate, now)
+	w.isHealOnly = request.waiting == backlog{hasHeal: true}
+	w.observeJitter(roundTrip, request.waiting)
 	w.observeRoundTrip(roundTrip, now, wallTime)
 }
 
-func (w *sendWindow) observeJitter(roundTrip time.Duration, hasBacklog bool) {
+// observeJitter counts a fall only while Bulk bytes wait. Any queue drains between two bursts,
+// and healing alone does not justify the latency that the headroom costs.
+func (w *sendWindow) observeJitter(roundTrip time.Duration, waiting backlog) {
 	fall := max(0, w.lastCreditRoundTrip-roundTrip)
 	w.jitter += (fall - w.jitter) / jitterSampleCount
 	w.lastCreditRoundTrip = roundTrip
-	if !hasBacklog {
-		w.lastCreditRoundTrip = 0 // Any queue drains between two bursts.
+	if !waiting.hasBulk {
+		w.lastCreditRoundTrip = 0
 	}
 }
 
@@ -132,6 +148,9 @@ func (w *sendWindow) observeJitter(roundTrip time.Duration, hasBacklog bool) {
 func (w *sendWindow) observeRoundTrip(roundTrip, now time.Duration, wallTime time.Time) {
 	w.roundTrips.addSample(roundTrip, now)
 	_, highestRate, hasRate := w.bytesPerSecond.getRange(now)
+	if w.isHealOnly {
+		_, highestRate, _ = w.healBytesPerSecond.getRange(now)
+	}
 	w.isDraining = hasRate && time.Duration(wallTime.UnixNano())%drainPeriod < drainDuration
 	if !hasRate {
 		w.size = initialWindow

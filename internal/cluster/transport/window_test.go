@@ -47,7 +47,7 @@ func (l *modelLink) addSenders(senderCount int) {
 
 func (l *modelLink) fillWindow(window *sendWindow) {
 	for {
-		if byteCount := window.takeCreditRequest(true); byteCount > 0 {
+		if byteCount := window.takeCreditRequest(backlog{hasBulk: true}); byteCount > 0 {
 			arrivesAt := max(l.now, l.busyUntil) + l.roundTrip + time.Duration(l.random.Float64()*float64(l.jitter))
 			l.credits = append(l.credits, modelCredit{window, byteCount, l.now, arrivesAt})
 		}
@@ -126,13 +126,27 @@ func TestServerThatLacksCPUTimeGetsMoreThanTheMinimumWindow(t *testing.T) {
 	require.Greater(t, link.windows[0].getLimit(), 4*minWindow)
 }
 
-func TestQueueThatDrainsBetweenBurstsIsNoJitter(t *testing.T) {
-	w := newSendWindow()
-	for range 100 {
-		w.observeJitter(time.Millisecond, true)
-		w.observeJitter(20*time.Millisecond, false)
+func TestJitterCountsOnlyWhileBulkBytesWait(t *testing.T) {
+	for _, waiting := range []backlog{{}, {hasHeal: true}, {hasBulk: true}} {
+		w := newSendWindow()
+		w.observeJitter(20*time.Millisecond, waiting)
+		w.observeJitter(time.Millisecond, backlog{hasBulk: true})
+		require.Equal(t, waiting.hasBulk, w.jitter > 0, "%+v", waiting)
 	}
-	require.Zero(t, w.jitter)
+}
+
+func TestOnlyTheWindowOfHealingFollowsAShortSlowdown(t *testing.T) {
+	for _, waiting := range []backlog{{hasHeal: true}, {hasBulk: true, hasHeal: true}} {
+		w := newSendWindow()
+		deliverBytes := func(requestedAt, now time.Duration) (limit int) {
+			w.consume(maxWindow / creditsPerWindow)
+			w.release(w.takeCreditRequest(waiting), requestedAt, now, time.Unix(1, 0))
+			return w.getLimit()
+		}
+		fastLimit := deliverBytes(0, 4*time.Millisecond)
+		slowLimit := deliverBytes(4*time.Millisecond, 44*time.Millisecond)
+		require.Equal(t, waiting.hasBulk, slowLimit > fastLimit/2, "%+v", waiting)
+	}
 }
 
 func TestWindowAdaptsToALongerPath(t *testing.T) {
@@ -160,7 +174,7 @@ func TestOccasionalMessagesDoNotInflateTheRate(t *testing.T) {
 	w := newSendWindow()
 	for now := time.Duration(0); now < 10*time.Second; now += 10 * transferTime {
 		w.consume(messageSize)
-		w.release(w.takeCreditRequest(false), now, now+transferTime, time.Unix(1, 0))
+		w.release(w.takeCreditRequest(backlog{}), now, now+transferTime, time.Unix(1, 0))
 	}
 	require.InDelta(t, gigabit*(transferTime+targetQueueDelay).Seconds(), w.getLimit(), 2*windowHeadroom)
 }
@@ -178,12 +192,12 @@ func TestWindowRequestsCreditAfterShrinking(t *testing.T) {
 	w := newSendWindow()
 	w.size = maxWindow
 	w.consume(maxWindow / 8)
-	require.Zero(t, w.takeCreditRequest(true))
+	require.Zero(t, w.takeCreditRequest(backlog{hasBulk: true}))
 
 	w.observeRoundTrip(time.Millisecond, time.Second, time.Unix(1, 0))
 	require.Zero(t, w.getAvailable(), "without a rate, the size is initialWindow")
-	require.True(t, w.needsCreditRequest(true))
-	require.Equal(t, maxWindow/8, w.takeCreditRequest(true))
+	require.True(t, w.needsCreditRequest(backlog{hasBulk: true}))
+	require.Equal(t, maxWindow/8, w.takeCreditRequest(backlog{hasBulk: true}))
 	w.release(maxWindow/8, time.Second, time.Second+time.Millisecond, time.Unix(1, 0))
 	require.Equal(t, w.getLimit(), w.getAvailable())
 }
