@@ -100,6 +100,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Adding and retiring servers on separate machines](resize-separate-machines.md)
 - [Pacing slot moves](move-pacing.md)
 - [A failing test for each rule of moves](move-rules.md)
+- [Problems of clients and buckets, resize progress and replaced machines](operator-status.md)
 - [Operator and user trial](operator-trial.md)
 - [Go runtime defaults](runtime-defaults.md)
 - [Huge pages for the heap](huge-pages.md)
