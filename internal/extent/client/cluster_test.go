@@ -25,23 +25,25 @@ type testCluster struct {
 
 // runCluster runs test in virtual time.
 func runCluster(t *testing.T, memoryBytes int64, test func(c *testCluster)) {
-	testextent.Run(t, func(cluster *testextent.Cluster) {
-		c := &testCluster{Cluster: cluster}
-		for _, node := range c.Nodes {
-			client := New(Options{
-				Transport: node.Transport, Sets: node.Sets, Locks: node.Locks, Fetcher: node.Fetcher, Gate: format.NewGate(format.Newest),
-			})
-			client.unitSize = testextent.UnitSize
-			if memoryBytes > 0 {
-				client.writeMemory = newUploadMemory(memoryBytes / 2)
-				client.readMemory = semaphore.NewWeighted(memoryBytes / 2)
-			}
-			c.Cleanup(client.Close)
-			c.clients = append(c.clients, client)
+	testextent.Run(t, func(cluster *testextent.Cluster) { test(startClients(cluster, memoryBytes)) })
+}
+
+func startClients(cluster *testextent.Cluster, memoryBytes int64) *testCluster {
+	c := &testCluster{Cluster: cluster}
+	for _, node := range c.Nodes {
+		client := New(Options{
+			Transport: node.Transport, Sets: node.Sets, Locks: node.Locks, Fetcher: node.Fetcher, Gate: format.NewGate(format.Newest),
+		})
+		client.unitSize = testextent.UnitSize
+		if memoryBytes > 0 {
+			client.writeMemory = newUploadMemory(memoryBytes / 2)
+			client.readMemory = semaphore.NewWeighted(memoryBytes / 2)
 		}
-		c.gateway = c.clients[0]
-		test(c)
-	})
+		c.Cleanup(client.Close)
+		c.clients = append(c.clients, client)
+	}
+	c.gateway = c.clients[0]
+	return c
 }
 
 func (c *testCluster) markDisksRotating() {

@@ -122,11 +122,13 @@ func TestInvalidBodyFailsAndLeavesNothing(t *testing.T) {
 }
 
 func TestIdleUploadExpiresAndCannotCommitWithMissingStripes(t *testing.T) {
-	runCluster(t, 0, func(c *testCluster) {
+	const idleTimeout = 5 * time.Second
+	testextent.RunWithIdleTimeout(t, idleTimeout, func(cluster *testextent.Cluster) {
+		c := startClients(cluster, 0)
 		body := newInterruptedReader(testbytes.Generate(0, 2*testextent.StripeSize), testextent.StripeSize+100, func() {
 			time.Sleep(time.Second)
 			require.Equal(c, testextent.DiskCount, c.CountOpenWriters())
-			time.Sleep(message.UploadIdleTimeout)
+			time.Sleep(idleTimeout)
 			require.Zero(c, c.CountOpenWriters())
 		})
 		_, err := c.writeBody(body, -1)

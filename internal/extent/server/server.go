@@ -3,14 +3,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"skerry/internal/base/growing"
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/extent/message"
 	"skerry/internal/extent/repair"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -28,6 +31,8 @@ type Options struct {
 	Sets          *quorum.Sets
 	Disks         Disks
 	Reconstructor *repair.Reconstructor
+	// UploadIdleTimeout replaces message.UploadIdleTimeout unless it is 0.
+	UploadIdleTimeout time.Duration
 }
 
 // Server answers the requests about the extent shards on this server's disks.
@@ -37,6 +42,8 @@ type Server struct {
 	disks         Disks
 	reconstructor *repair.Reconstructor
 	states        growing.Array[atomic.Pointer[diskState]] // by set; nil where this server has no disk
+
+	uploadIdleTimeout time.Duration
 
 	damagedShards atomic.Uint64
 	openWriters   atomic.Int64
@@ -49,6 +56,7 @@ type Server struct {
 // New registers the handlers, so it must precede Transport.Start.
 func New(options Options) *Server {
 	s := &Server{transport: options.Transport, sets: options.Sets, disks: options.Disks, reconstructor: options.Reconstructor}
+	s.uploadIdleTimeout = cmp.Or(options.UploadIdleTimeout, message.UploadIdleTimeout)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	options.Sets.Layout.AddPreparer(s.addDiskStates)
 	s.registerHandlers()

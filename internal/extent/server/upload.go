@@ -75,7 +75,7 @@ func (s *Server) openUpload(target localshard.Disk, id disk.ExtentID) (*shardUpl
 	local.uploads[id] = upload
 	s.openWriters.Add(1)
 	s.workers.Go(func() {
-		upload.cancel(upload.applyWrites(target.NewWriter(disk.Bulk)))
+		upload.cancel(upload.applyWrites(target.NewWriter(disk.Bulk), s.uploadIdleTimeout))
 		s.openWriters.Add(-1)
 		local.mutex.Lock()
 		defer local.mutex.Unlock()
@@ -103,9 +103,9 @@ func (r *recentIDs) add(id disk.ExtentID) { r[id[len(id)-1]] = id }
 func (r *recentIDs) contains(id disk.ExtentID) bool { return r[id[len(id)-1]] == id }
 
 // applyWrites runs until the shard is committed, fails, is aborted or expires.
-func (u *shardUpload) applyWrites(file *localshard.Writer) error {
+func (u *shardUpload) applyWrites(file *localshard.Writer, idleTimeout time.Duration) error {
 	defer file.AbortUnlessCommitted()
-	idleTimer := time.NewTimer(message.UploadIdleTimeout)
+	idleTimer := time.NewTimer(idleTimeout)
 	defer idleTimer.Stop()
 	for {
 		select {
@@ -115,7 +115,7 @@ func (u *shardUpload) applyWrites(file *localshard.Writer) error {
 			if err != nil || write.Commit {
 				return err
 			}
-			idleTimer.Reset(message.UploadIdleTimeout)
+			idleTimer.Reset(idleTimeout)
 		case <-idleTimer.C:
 			return context.DeadlineExceeded
 		case <-u.ctx.Done():

@@ -57,14 +57,17 @@ type Cluster struct {
 }
 
 // Run runs test in virtual time.
-func Run(t *testing.T, test func(c *Cluster)) {
+func Run(t *testing.T, test func(c *Cluster)) { RunWithIdleTimeout(t, 0, test) }
+
+// RunWithIdleTimeout is Run with a server.Options.UploadIdleTimeout.
+func RunWithIdleTimeout(t *testing.T, uploadIdleTimeout time.Duration, test func(c *Cluster)) {
 	virtualtime.Test(t, func(t *testing.T) {
 		layout, err := topology.New(DiskCount, 1, DiskCount-DataShards, [16]byte{})
 		require.NoError(t, err)
 		c := &Cluster{T: t, Network: memnet.New(1)}
 		c.Network.SetDefaultLink(memnet.Link{Delay: time.Millisecond})
 		for position := range DiskCount {
-			c.Nodes = append(c.Nodes, c.startNode(layout, position))
+			c.Nodes = append(c.Nodes, c.startNode(layout, position, uploadIdleTimeout))
 		}
 		for _, node := range c.Nodes {
 			require.Eventually(t, func() bool { return node.Replicas.Status(0).Voting }, time.Minute, 100*time.Millisecond)
@@ -74,7 +77,7 @@ func Run(t *testing.T, test func(c *Cluster)) {
 	})
 }
 
-func (c *Cluster) startNode(layout *topology.Topology, position int) *Node {
+func (c *Cluster) startNode(layout *topology.Topology, position int, uploadIdleTimeout time.Duration) *Node {
 	logger, self := slog.New(slog.DiscardHandler), layout.Sets[0].Disks[position].Server
 	var addresses []string
 	for index := range DiskCount {
@@ -104,7 +107,10 @@ func (c *Cluster) startNode(layout *topology.Topology, position int) *Node {
 	node.Set = node.Sets.Get(0)
 	node.Fetcher = fetch.New(peers, node.Sets)
 	node.Reconstructor = repair.New(peers, node.Sets, node.Fetcher)
-	node.Server = server.New(server.Options{Transport: peers, Sets: node.Sets, Disks: replicas, Reconstructor: node.Reconstructor})
+	node.Server = server.New(server.Options{
+		Transport: peers, Sets: node.Sets, Disks: replicas, Reconstructor: node.Reconstructor,
+		UploadIdleTimeout: uploadIdleTimeout,
+	})
 	peers.Start()
 	locks.Start()
 	replicas.Attach(node.Store)
