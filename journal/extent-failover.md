@@ -1,6 +1,6 @@
 # A disk that fails during an upload or a read
 
-Status: current.
+Status: superseded by [Uploads that do not depend on the slowest server](extent-spare-shards.md), except for reads.
 
 ## Problem
 
