@@ -31,7 +31,8 @@ const (
 	// shortens a backlog. A deeper queue is faster still, but lets one owner's reads overtake another's for too long.
 	readDepth = 4
 	// turnSeekCount is the time, in seeks, after which a long read yields. It then needs a seek to continue.
-	turnSeekCount = 3
+	// Each waiting Client read shortens the turn by one seek, which the last of them must wait in addition.
+	turnSeekCount = 4
 )
 
 // dispatchLocked starts the waiting calls that may run at now.
@@ -127,8 +128,9 @@ func (s *Scheduler) mustYield(held *slot) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
+	seekCount := turnSeekCount - s.classes[Client].queue.Len()
 	isTurnOver := func(waiting Class) bool {
-		return now.Sub(held.startTime) >= turnSeekCount*s.classes[waiting].meanDiskTime
+		return now.Sub(held.startTime) >= time.Duration(seekCount)*s.classes[waiting].meanDiskTime
 	}
 	delaysRead := s.classes[Client].isWaiting() && isTurnOver(Client)
 	delaysCommit := s.isDueLocked(Commit, now) && isTurnOver(Commit)
