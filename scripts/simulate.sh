@@ -117,7 +117,7 @@ check_mutation_by_test() {
 
 # Arguments: names of mutations, or none for all.
 check_mutations() {
-  local table names name violations first_seed pid pids=() missed_count=0
+  local table names name violations first_seed detected=$OUTPUT_DIRECTORY/detected-mutations
   # A build leaves most cores idle, so mutations overlap.
   local parallel_count=$(((JOBS + 7) / 8))
   local JOBS=$((parallel_count > 1 ? JOBS / 2 : JOBS))
@@ -128,20 +128,23 @@ check_mutations() {
   moves) names=$(awk "\$3 >= $FIRST_MOVE_SEED { print \$1 }" <<<"$table") ;;
   *) names=$* ;;
   esac
+  # A file collects the results, because Bash forgets the exit statuses of old jobs.
+  mkdir -p "$OUTPUT_DIRECTORY"
+  : >"$detected"
   for name in $names; do
     read -r _ violations first_seed SCHEDULE <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
     while [[ $(jobs -pr | wc -l) -ge $parallel_count ]]; do sleep 0.2; done
-    if [[ $violations == *:Test* ]]; then
-      check_mutation_by_test "$name" "$violations" &
-    else
-      check_mutation "$name" "$violations" "$first_seed" &
-    fi
-    pids+=($!)
+    {
+      if [[ $violations == *:Test* ]]; then
+        check_mutation_by_test "$name" "$violations"
+      else
+        check_mutation "$name" "$violations" "$first_seed"
+      fi
+      echo "$name" >>"$detected"
+    } &
   done
-  for pid in "${pids[@]}"; do
-    wait "$pid" || missed_count=$((missed_count + 1))
-  done
-  [[ $missed_count -eq 0 ]]
+  wait
+  [[ $(wc -l <"$detected") -eq $(wc -w <<<"$names") ]]
 }
 
 [[ ${1:-} == mutate || ${1:-} == run || ${1:-} == verify || ${1:-} == replay && $# -eq 2 ]] || exit_with_usage
