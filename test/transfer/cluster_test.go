@@ -74,8 +74,17 @@ func runCluster(t *testing.T, options testnode.Options, measure func(c *cluster)
 
 // enableDelays follows the loading of the data.
 func (c *cluster) enableDelays() {
-	time.Sleep(time.Minute) // for checkpoints and the search for garbage
 	c.SetDisksInstant(false)
+	// Instant disks do not pre-write their logs. These overwrites fill the segments in which each commit would cost a second seek.
+	for set := range c.Topology.Sets {
+		const writerCount, writesPerKey = 8, 300
+		worker.RunConcurrently(c.generateKeys("filler", set, writerCount), writerCount, func(_ int, key string) {
+			for range writesPerKey {
+				assert.NoError(c.t, c.putObject(c.Nodes[0], key, object.MaxInlineBytes))
+			}
+		})
+	}
+	time.Sleep(time.Minute) // for checkpoints, compaction and the search for garbage
 	c.Network.SetDefaultLink(memnet.Link{Delay: 100 * time.Microsecond})
 	for index := range c.Nodes {
 		c.Network.SetIngressBandwidth(c.Address(index), linkBytesPerSecond)
