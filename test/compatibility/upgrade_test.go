@@ -53,6 +53,10 @@ func testRollingUpgradeAndRollback(t *testing.T, older string, initial format.Ve
 	// An error keeps its code in both protocol versions.
 	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
 	requireRefusal(t, c, fmt.Sprintf("only up to %d: server1, server3", initial), "upgrade", "finalize", "--yes")
+	// Only some peers can decode for these rebuilds.
+	c.ReplaceDisk(0, 0)
+	c.ReplaceDisk(1, 1)
+	runCommand(t, c, "status", "--wait-healthy", "50s")
 	l.restartServers(1, 3)
 	requireRefusal(t, c, "not confirmed", "upgrade", "finalize")
 	if initial == format.Version1 {

@@ -77,7 +77,7 @@ func (c *cluster) enableDelays() {
 	c.SetDisksInstant(false)
 	// Instant disks do not pre-write their logs. These overwrites fill the segments in which each commit would cost a second seek.
 	for set := range c.Topology.Sets {
-		const writerCount, writesPerKey = 8, 300
+		const writerCount, writesPerKey = 8, 80
 		worker.RunConcurrently(c.generateKeys("filler", set, writerCount), writerCount, func(_ int, key string) {
 			for range writesPerKey {
 				assert.NoError(c.t, c.putObject(c.Nodes[0], key, object.MaxInlineBytes))
