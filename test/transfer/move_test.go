@@ -57,4 +57,4 @@ func measureMove(t *testing.T, smallCount, fileCount, slotDivisor int) {
 // TestMoveOfSmallObjects takes a sixteenth of the set, like a real move, because that decides the gaps between the reads.
 func TestMoveOfSmallObjects(t *testing.T) { measureMove(t, *smallCount, 1, 16) }
 
-func TestMoveOfLargeObjects(t *testing.T) { measureMove(t, 3000, *fileCount, 2) }
+func TestMoveOfLargeObjects(t *testing.T) { measureMove(t, 3000, *fileCount, 1) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
@@ -56,6 +57,10 @@ func (c *Client) Read(ctx context.Context, set int, extents []extent.Extent, off
 	cursor := rangeCursor{extents: extents, offset: offset, remaining: length}
 	r := &rangeReader{client: c, set: set, output: output, class: transport.Bulk, unrequested: cursor, undelivered: cursor}
 	switch {
+	case fair.GetOwner(ctx) == fair.Move:
+		// A move abandons no range. Its reads wait behind those of clients, so their hedge delay would make most of them late.
+		r.class = transport.Heal
+		r.readAhead = maxEagerSize
 	case length <= maxSmallSize:
 		r.class = transport.Small
 		return r.readSmallRange(ctx)

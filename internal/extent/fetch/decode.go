@@ -37,7 +37,7 @@ func (g *Gatherer) resolveRange(target *Span, r extent.ShardRange) ([]byte, erro
 	e := target.Extent
 	sources := target.findSources(r)
 	if sources.availableCount >= e.DataShards {
-		if !g.isHealing() {
+		if !g.isRepair {
 			g.fetcher.degradedReads.Add(1)
 		}
 		shards := sources.data[:e.GetMembers(g.set.DiskCount).Count()]
@@ -89,7 +89,7 @@ func (g *Gatherer) addSources(target *Span, r extent.ShardRange, sources *rangeS
 	e := target.Extent
 	diskCount := g.set.DiskCount
 	candidates := e.GetMembers(diskCount) &^ sources.requested
-	if g.isHealing() {
+	if g.isRepair {
 		// The shards under repair are absent or corrupt.
 		for _, repaired := range target.Ranges {
 			candidates &^= quorum.MaskOf(e.FindPosition(repaired.Index, diskCount))

@@ -44,7 +44,7 @@ func New(peers *transport.Transport, sets *quorum.Sets) *Fetcher {
 // Close waits for the outstanding calls.
 func (f *Fetcher) Close() { f.workers.Close() }
 
-// NewGatherer prepares one read from set. class is transport.Small or transport.Bulk.
+// NewGatherer prepares one read from set. class is transport.Small, transport.Bulk or transport.Heal.
 // retryTimeout is how long a span that lacks sources waits for connections or for busy disks.
 func (f *Fetcher) NewGatherer(set int, class transport.Class, retryTimeout time.Duration) Gatherer {
 	return Gatherer{fetcher: f, set: f.sets.Get(set), policy: f.policies[class], retryTimeout: retryTimeout}
@@ -53,6 +53,7 @@ func (f *Fetcher) NewGatherer(set int, class transport.Class, retryTimeout time.
 // NewRepairGatherer prepares a read that decodes every range. sourceOrder lists all positions of set by preference.
 func (f *Fetcher) NewRepairGatherer(set int, sourceOrder []int) Gatherer {
 	g := f.NewGatherer(set, transport.Heal, 0)
+	g.isRepair = true
 	copy(g.sourceOrder[:], sourceOrder)
 	return g
 }

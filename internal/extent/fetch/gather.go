@@ -63,12 +63,13 @@ type callResult struct {
 }
 
 // Gatherer obtains the ranges of spans. It reads each range from its own shard, and decodes it from
-// other shards when that read fails or is late. With the healing policy it always decodes. Only the
+// other shards when that read fails or is late. For a repair it always decodes. Only the
 // goroutine that calls Run modifies it.
 type Gatherer struct {
-	fetcher *Fetcher
-	set     *quorum.Set
-	policy  *readPolicy
+	fetcher  *Fetcher
+	set      *quorum.Set
+	policy   *readPolicy
+	isRepair bool
 	// Spans is set before Run, and is not empty.
 	Spans []*Span
 	// retryTimeout is how long a span that lacks sources waits for connections or for busy disks.
@@ -131,11 +132,9 @@ func (g *Gatherer) ReleaseBuffers() {
 	g.buffers = nil
 }
 
-func (g *Gatherer) isHealing() bool { return g.policy.class == transport.Heal }
-
 // orderSources starts at a random position, to spread the load. A repair has its own order.
 func (g *Gatherer) orderSources() {
-	if g.isHealing() {
+	if g.isRepair {
 		return
 	}
 	first := rand.IntN(g.set.DiskCount)
@@ -173,7 +172,7 @@ func (g *Gatherer) findPreferredDisks(e extent.Extent) quorum.Mask {
 }
 
 func (g *Gatherer) addDirectReads(target *Span) {
-	if g.isHealing() {
+	if g.isRepair {
 		return
 	}
 	preferred := g.findPreferredDisks(target.Extent)
