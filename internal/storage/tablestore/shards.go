@@ -21,6 +21,8 @@ const (
 	// a sixth of a seek, and a cached read wastes a bounded copy.
 	MaxCoalescedGap  = 256 << 10
 	maxCoalescedSize = 8 << 20
+	// maxHealGap applies to the healing reads of a hard disk, which transfers it in less than a seek. No client waits for those.
+	maxHealGap = 3 << 19
 	// maxLogScanSize bounds the bytes that one call of ScanLog or ReadChanges reads, so that a
 	// busy hard disk answers well within a peer's timeout.
 	maxLogScanSize = 2 * log.ScanWindowSize
@@ -102,8 +104,12 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority schedu
 		}
 	}
 	slices.SortFunc(reads, func(a, b shardRead) int { return cmp.Compare(a.Position, b.Position) })
+	maxGap := uint64(MaxCoalescedGap)
+	if priority == scheduler.Heal && s.volume.IsRotating() {
+		maxGap = maxHealGap
+	}
 	for len(reads) > 0 {
-		bounds, count := coalesceReads(reads, s.log.FindSegment(reads[0].Position).End)
+		bounds, count := coalesceReads(reads, maxGap, s.log.FindSegment(reads[0].Position).End)
 		data := buffer.Get(int(bounds.Size()))
 		readErr := s.readLog(ctx, data, bounds.Start, priority)
 		for _, read := range reads[:count] {
@@ -126,11 +132,11 @@ type shardRead struct {
 }
 
 // coalesceReads returns the range that covers the first count of the sorted reads.
-func coalesceReads(reads []shardRead, segmentEnd uint64) (bounds log.Span, count int) {
+func coalesceReads(reads []shardRead, maxGap, segmentEnd uint64) (bounds log.Span, count int) {
 	bounds = log.Span{Start: reads[0].Position, End: reads[0].GetEnd()}
 	for count = 1; count < len(reads); count++ {
 		next := reads[count]
-		if next.Position > bounds.End+MaxCoalescedGap || next.GetEnd() > min(segmentEnd, bounds.Start+maxCoalescedSize) {
+		if next.Position > bounds.End+maxGap || next.GetEnd() > min(segmentEnd, bounds.Start+maxCoalescedSize) {
 			break
 		}
 		bounds.End = next.GetEnd()
