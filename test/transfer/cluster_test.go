@@ -93,7 +93,7 @@ func (c *cluster) enableDelays() {
 
 // dataSet lists the objects of one set.
 type dataSet struct {
-	smallKeys, fileKeys, manifestKeys []string
+	smallKeys, mediumKeys, fileKeys, manifestKeys []string
 }
 
 func (c *cluster) generateKeys(prefix string, set, count int) (keys []string) {
@@ -147,12 +147,13 @@ func (c *cluster) uploadFile(index int, key string) {
 func (c *cluster) loadSet(set, smallCount, fileCount int) dataSet {
 	data := dataSet{
 		smallKeys:    c.generateKeys("index", set, smallCount),
+		mediumKeys:   c.generateKeys("medium", set, fileCount*mediumObjectsPerFile),
 		fileKeys:     c.generateKeys("file", set, fileCount),
 		manifestKeys: c.generateKeys("manifest", set, 1000),
 	}
 	c.putObjects(data.smallKeys, 1<<10, 64<<10, 256)
 	worker.RunConcurrently(data.fileKeys, 8, c.uploadFile)
-	c.putObjects(c.generateKeys("medium", set, fileCount*mediumObjectsPerFile), 128<<10, partSize, 8)
+	c.putObjects(data.mediumKeys, 128<<10, partSize, 8)
 	return data
 }
 

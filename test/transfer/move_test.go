@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,8 +10,8 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-// startRetirement retires the servers of set 0, with a first move that has one of every slotDivisor of its slots.
-func (c *cluster) startRetirement(slotDivisor int) topology.Move {
+// startRetirement retires the servers of set 0, with a first move of the slots of keys, or else of a sixteenth of the set.
+func (c *cluster) startRetirement(keys []string) topology.Move {
 	var retiring []int
 	for _, disk := range c.Topology.Sets[0].Disks {
 		node := c.Nodes[disk.Server]
@@ -20,23 +21,30 @@ func (c *cluster) startRetirement(slotDivisor int) topology.Move {
 	}
 	require.NoError(c.t, c.RemoveServers(retiring...))
 	layout, err := c.Nodes[0].LayoutRecord.Update(c.t.Context(), func(draft *topology.Topology) error {
-		slots := draft.PlanMoves()[0].Slots
-		return draft.StartMove(0, 1, slots[:len(slots)/slotDivisor])
+		var slots []topology.Slot
+		for _, key := range keys {
+			slots = append(slots, draft.LocateSlot(bucket, key))
+		}
+		if planned := draft.PlanMoves()[0].Slots; len(keys) == 0 {
+			slots = planned[:len(planned)/16]
+		}
+		return draft.StartMove(0, 1, slots)
 	})
 	require.NoError(c.t, err)
 	return layout.Moves[0]
 }
 
-// measureMove follows one move from set 0 to set 1. Both have the peak load.
-func measureMove(t *testing.T, smallCount, fileCount, slotDivisor int) {
+// measureMove follows one move from set 0 to set 1. Both have the peak load, which does not follow the moved files.
+func measureMove(t *testing.T, smallCount, movedFileCount int) {
 	runCluster(t, testnode.Options{ServerCount: 2 * serverCount}, func(c *cluster) {
-		sets := []dataSet{c.loadSet(0, smallCount, fileCount), c.loadSet(1, 5000, 4)}
+		sets := []dataSet{c.loadSet(0, smallCount, 4), c.loadSet(1, 3000, 4)}
+		moved := c.loadSet(0, 0, movedFileCount)
 		c.enableDelays()
 		load, stopLoad := c.startPeakLoad(c.Nodes, sets)
 		defer stopLoad()
 		c.t.Logf("before: %s", load.takeLatencies())
 
-		move := c.startRetirement(slotDivisor)
+		move := c.startRetirement(slices.Concat(moved.fileKeys, moved.mediumKeys))
 		var objectCount, size uint64
 		importTime := c.waitUntil(func() bool {
 			for _, node := range c.Nodes {
@@ -55,6 +63,6 @@ func measureMove(t *testing.T, smallCount, fileCount, slotDivisor int) {
 }
 
 // TestMoveOfSmallObjects takes a sixteenth of the set, like a real move, because that decides the gaps between the reads.
-func TestMoveOfSmallObjects(t *testing.T) { measureMove(t, *smallCount, 1, 16) }
+func TestMoveOfSmallObjects(t *testing.T) { measureMove(t, *smallCount, 0) }
 
-func TestMoveOfLargeObjects(t *testing.T) { measureMove(t, 3000, *fileCount, 1) }
+func TestMoveOfLargeObjects(t *testing.T) { measureMove(t, 3000, *fileCount) }
