@@ -21,7 +21,8 @@ func TestServersStayWithinTheirMemoryLimit(t *testing.T) {
 		"put --size=2MiB --clients=400 --max-operations=400",
 		"get --size=8MiB --keys=4 --clients=600 --max-operations=600",
 	} {
-		arguments := append(strings.Fields(workload), "--endpoint="+c.Endpoints[0], "--duration=5m", "--timeout=5m", "--attempts=20", "--audit-keys=10")
+		// The buffers admit a few transfers at once, so on a slow machine most clients get SlowDown for a while.
+		arguments := append(strings.Fields(workload), "--endpoint="+c.Endpoints[0], "--duration=5m", "--timeout=5m", "--attempts=100", "--audit-keys=10")
 		assert.Zero(t, runBench(t, c, func() {}, arguments...).Total.All.Failed)
 	}
 	for _, server := range c.ListServers() {
