@@ -1,6 +1,6 @@
 # Admission control
 
-Status: current.
+Status: superseded by [One fair queue](fair-queue.md), except for the paced refusals.
 
 ## Problem
 
