@@ -52,10 +52,10 @@ func TestCreateEncryptedArchive(t *testing.T) {
 	require.NoError(t, os.WriteFile(policyPath, []byte(listingPolicy), 0o600))
 	createStoredKey(t, c, "--policy", policyPath)
 	b.putObject(encryptedObjects[0])
+	// From format version 3, the files of the next start then have a second data key.
+	runCommand(t, c, "secret", "rotate", "encryption-key")
 	c.Stop(c.ListServers()...)
 
-	// From format version 3, the later files then have a second data key.
-	runCommand(t, c, "secret", "rotate", "encryption-key")
 	startAllServers(c)
 	b.putObject(encryptedObjects[1])
 	c.Kill(c.ListServers()...)
