@@ -64,6 +64,7 @@ func (r *Reconstructor) decodeBatch(ctx context.Context, set *quorum.Set, batch 
 	}
 	result := collectRanges(batch.Ranges, g.Spans, batch.Requester, set.DiskCount)
 	result.report = g.ReportSources()
+	result.report.Incomplete |= otherRecipients
 	return result
 }
 

@@ -30,7 +30,7 @@ type passLimits struct {
 func (p *importPass) selectLimits() passLimits {
 	if p.IsSetRotating() {
 		// The window holds about 4 million keys, which is a whole move from a set of 64 million.
-		return passLimits{windowBytes: 512 << 20, pageSize: 4096, chunkConcurrency: 16, relocationConcurrency: 64, streamBytes: 384 << 20}
+		return passLimits{windowBytes: 512 << 20, pageSize: 4096, chunkConcurrency: 8, relocationConcurrency: 64, streamBytes: 384 << 20}
 	}
 	return passLimits{pageSize: chunkSize, chunkConcurrency: 1, relocationConcurrency: 4}
 }
