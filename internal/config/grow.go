@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"skerry/internal/cluster/topology"
-
 	"go.yaml.in/yaml/v3"
+
+	"skerry/internal/cluster/topology"
 )
 
 // WithServers returns a copy of c that has the servers of groups as well. Its Topology stays the initial layout.

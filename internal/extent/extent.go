@@ -11,7 +11,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/storage/disk"
 )
 
@@ -60,7 +60,7 @@ type Coding struct {
 	UnitSize int // consecutive object bytes in one shard of a full stripe
 	// Members holds the disks that have a shard, or is 0 if all do. Each other disk of the set stores
 	// an empty placeholder, so that any disk can list and collect all extents.
-	Members quorum.Mask
+	Members diskset.Mask
 }
 
 // Extent describes consecutive bytes of an object.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"skerry/internal/base/erasure"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 )
 
 const (
@@ -39,8 +39,8 @@ func (e Extent) GetUnitSize() int { return cmp.Or(e.UnitSize, version1UnitSize) 
 func (e Extent) HasShardAt(position int) bool { return e.Members == 0 || e.Members.Has(position) }
 
 // GetMembers returns the disks that store a shard.
-func (e Extent) GetMembers(diskCount int) quorum.Mask {
-	return cmp.Or(e.Members, quorum.Mask(1<<diskCount-1))
+func (e Extent) GetMembers(diskCount int) diskset.Mask {
+	return cmp.Or(e.Members, diskset.Mask(1<<diskCount-1))
 }
 
 // FindPosition returns the disk of a shard. The shards follow each other on the members, starting

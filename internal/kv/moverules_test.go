@@ -12,16 +12,17 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/server"
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -34,7 +35,7 @@ import (
 // highToken exceeds every token that a test's cluster allocates by itself.
 const highToken = 1 << 50
 
-func ignoreDrop(string, disk.Record) {}
+func ignoreDrop(string, versioned.Record) {}
 
 // completeMove publishes the end of the import without running it, and without a fence.
 func (m *slotMove) completeMove(tokenFloor uint64) {
@@ -154,7 +155,7 @@ func TestFenceTokenCoversEarlierSourcesOfASlot(t *testing.T) {
 func TestDiskWithoutTheFencedLayoutGrantsNoLock(t *testing.T) {
 	runSlotMove(t, func(t *testing.T, m *slotMove) {
 		for _, node := range m.Nodes {
-			node.Replicas.View(0).Merge(quorum.SetState{LayoutEpoch: m.layout.Epoch + 1})
+			node.Replicas.View(0).Merge(diskset.SetState{LayoutEpoch: m.layout.Epoch + 1})
 		}
 		set := m.Nodes[0].Replicas.Sets().Get(0)
 		plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: set.DiskCount, Minimum: 1}
@@ -178,7 +179,7 @@ func TestHolderThatMissedTwoMovesAsksTheSource(t *testing.T) {
 		m.startMove(1, 0)
 		// No message has been delivered since the first move, so only the grants can reveal this fence.
 		for _, node := range slices.Delete(slices.Clone(m.Nodes), holder, holder+1) {
-			node.Replicas.View(0).Merge(quorum.SetState{LayoutEpoch: m.layout.Epoch})
+			node.Replicas.View(0).Merge(diskset.SetState{LayoutEpoch: m.layout.Epoch})
 		}
 		_, err := m.Nodes[holder].Records.Get(t.Context(), m.key, false)
 		require.ErrorIs(t, err, record.ErrNotFound)
@@ -201,7 +202,7 @@ func TestHedgedReadDoesNotMissAnExportedKey(t *testing.T) {
 	runSlotMove(t, func(t *testing.T, m *slotMove) {
 		writeText(t, m.Nodes[0].Records, m.key, "text")
 		m.startMove(0, 1)
-		request := forward.Request{Kind: forward.Read, Key: m.key.Relocate(m.layout), SilentHolder: quorum.MaskOf(1)}
+		request := forward.Request{Kind: forward.Read, Key: m.key.Relocate(m.layout), SilentHolder: diskset.MaskOf(1)}
 		reply := forward.Send(t.Context(), m.Nodes[0].Replicas.Sets().Get(1), 2, &request)
 		require.Error(t, reply.Err)
 		require.NotErrorIs(t, reply.Err, record.ErrNotFound)
@@ -320,7 +321,7 @@ func TestListingReadsExportedKeysWithoutTheirHolders(t *testing.T) {
 	runSlotMove(t, func(t *testing.T, m *slotMove) {
 		writeText(t, m.Nodes[0].Records, m.key, "text")
 		isMarked := func(stored replica.Copy) bool {
-			return len(stored.Records) == 1 && stored.Records[0].Flags&disk.Marked != 0
+			return len(stored.Records) == 1 && stored.Records[0].Flags&versioned.Marked != 0
 		}
 		require.Eventually(t, func() bool {
 			return len(slices.DeleteFunc(m.Nodes[0].Replicas.Inspect(t.Context(), 0, m.key.Name), isMarked)) == 0

@@ -9,10 +9,10 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
-	"skerry/internal/storage/disk"
 )
 
 // Object is one version of an object and the bytes of it that a request selected.
@@ -23,7 +23,7 @@ type Object struct {
 	Partial        bool           // the answer is 206 with Content-Range
 	BodyChecksum   codec.Checksum // checksum of exactly the selected bytes, if one is stored
 
-	version     disk.Version
+	version     versioned.Version
 	prefetch    *rangePrefetch // nil unless it has read the selected bytes
 	body        []byte
 	layout      codec.Layout

@@ -4,8 +4,8 @@ import (
 	"io"
 	"time"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/object/codec"
-	"skerry/internal/storage/disk"
 )
 
 // MaxInlineBytes is the largest body that is stored in its record instead of in extents.
@@ -30,7 +30,7 @@ type Body struct {
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
 type Condition struct {
 	IfMatch, IfNoneMatch string
-	ifVersion            disk.Version
+	ifVersion            versioned.Version
 }
 
 // ReadCondition guards a read or the source of a copy. IfMatch and IfNoneMatch

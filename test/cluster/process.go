@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"skerry/test/cluster/injection"
-
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"skerry/test/cluster/injection"
 )
 
 const logTailLineCount = 40

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/extent/localshard"
+	"skerry/internal/format/versioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/media"
 	"skerry/internal/testutil/faultfs"
@@ -144,7 +144,7 @@ func TestRebuildContinuesPastUndecidedKey(t *testing.T) {
 		require.NoError(f, err)
 		undecided := versions[0]
 		undecided.Version.Sequence++
-		undecided.Flags = disk.NoShard
+		undecided.Flags = versioned.NoShard
 		for index := range f.cluster.Nodes {
 			_, err := f.getStore(index).Put(name, undecided, nil, nil)
 			require.NoError(f, err)

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/maintenance/heal"
-	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -176,14 +176,14 @@ func TestSweepResolvesAbandonedWrite(t *testing.T) {
 		require.NoError(f, err)
 		abandoned := versions[0]
 		abandoned.Version.Sequence++
-		abandoned.Flags &^= disk.Marked
+		abandoned.Flags &^= versioned.Marked
 		_, err = store.Put(name, abandoned, f.generateData(int(abandoned.ShardSize)), nil)
 		require.NoError(f, err)
 
 		f.runSweep(damagedServer, heal.SweepRequest{})
 		f.waitUntil(10*time.Second, "one marked version remains", func() bool {
 			versions, err := store.Get(name)
-			return err == nil && len(versions) == 1 && versions[0].Flags&disk.Marked != 0
+			return err == nil && len(versions) == 1 && versions[0].Flags&versioned.Marked != 0
 		})
 		f.requireFullRedundancy()
 	})

@@ -11,10 +11,11 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/histogram"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
 const (
-	methodReadShard transport.Method = iota + 1
+	methodReadShard rpc.Method = iota + 1
 	methodReadRecord
 	methodRefresh
 )
@@ -74,7 +75,7 @@ func (r *receiver) countReceivedBytes() (byteCount uint64) {
 }
 
 // startCall calls done when the call has ended.
-func (r *receiver) startCall(peer int, class transport.Class, method transport.Method, done func()) {
+func (r *receiver) startCall(peer int, class transport.Class, method rpc.Method, done func()) {
 	r.transport.Go(peer, class, method, 0, func(_ transport.Payload, err error) {
 		if err != nil {
 			r.failureCount.Add(1)
@@ -96,7 +97,7 @@ func (r *receiver) readShards(ctx context.Context, readInterval time.Duration) {
 }
 
 // measureCalls calls the peers in rotation, in an open loop, and returns the latencies.
-func (r *receiver) measureCalls(class transport.Class, method transport.Method, duration time.Duration) histogram.Histogram {
+func (r *receiver) measureCalls(class transport.Class, method rpc.Method, duration time.Duration) histogram.Histogram {
 	var latencies histogram.Recorder
 	var pending sync.WaitGroup
 	start := time.Now()

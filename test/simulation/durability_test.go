@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
-	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 )
@@ -91,11 +91,11 @@ func (w *auditedWrite) checkDurability() {
 	w.addCount("auditedWrites", 1)
 	var findings []string
 	for _, stored := range w.listVersions(key) {
-		if value, err := record.ParseValue(stored); err != nil || stored.Flags&disk.Tombstone != 0 || value.ETag != w.etag {
+		if value, err := record.ParseValue(stored); err != nil || stored.Flags&versioned.Tombstone != 0 || value.ETag != w.etag {
 			findings = append(findings, fmt.Sprintf("version=%v has other content", stored.Version))
 			break
 		}
-		finding := w.auditShards(map[record.Key]disk.Record{key: stored}, w.isDurable)[key]
+		finding := w.auditShards(map[record.Key]versioned.Record{key: stored}, w.isDurable)[key]
 		if finding == "" {
 			return
 		}
@@ -105,15 +105,15 @@ func (w *auditedWrite) checkDurability() {
 }
 
 // listVersions returns the versions of key on all open disks, newest first.
-func (w *auditedWrite) listVersions(key record.Key) (versions []disk.Record) {
+func (w *auditedWrite) listVersions(key record.Key) (versions []versioned.Record) {
 	for _, p := range w.listProcesses() {
 		if store := p.Replicas.Store(key.Set); store != nil {
 			records, _ := store.Get(key.Name) // The other disks supply the versions of one that fails.
 			versions = append(versions, records...)
 		}
 	}
-	slices.SortFunc(versions, func(a, b disk.Record) int { return b.Version.Compare(a.Version) })
-	return slices.CompactFunc(versions, func(a, b disk.Record) bool { return a.Version == b.Version })
+	slices.SortFunc(versions, func(a, b versioned.Record) int { return b.Version.Compare(a.Version) })
+	return slices.CompactFunc(versions, func(a, b versioned.Record) bool { return a.Version == b.Version })
 }
 
 // replaceDiskDuringCommit delays a record on its way to the other disks. ParityCount

@@ -11,10 +11,10 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
+	"skerry/internal/format/versioned"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
-	"skerry/internal/storage/disk"
 )
 
 // moveSchedule is a directed schedule for two sets on separate servers, with no other move running.
@@ -159,7 +159,7 @@ func (m *directedMove) purgeDuringImport() {
 	m.operator.removeObject(operation{kind: writeObject, key: m.key})
 	m.superviseHosts(100*time.Millisecond, nil)
 	_, _ = callServer(m.operator, "Purge", func(ctx context.Context, gateway *process) (int, error) {
-		return gateway.Replicas.Purge(ctx, m.listSets(gateway.host)[0], func(disk.Record) bool { return true })
+		return gateway.Replicas.Purge(ctx, m.listSets(gateway.host)[0], func(versioned.Record) bool { return true })
 	})
 	m.operator.listOneKey(m.key)
 	m.operator.statObject(m.key)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/extent/localshard"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
@@ -81,8 +82,8 @@ func (c *cluster) checkFullRedundancy() {
 }
 
 // listCommittedVersions returns the newest marked version of every record on the open disks.
-func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
-	versions := map[record.Key]disk.Record{}
+func (c *cluster) listCommittedVersions() map[record.Key]versioned.Record {
+	versions := map[record.Key]versioned.Record{}
 	for _, p := range c.listProcesses() {
 		for _, set := range c.listSets(p.host) {
 			store := p.Replicas.Store(set)
@@ -90,13 +91,13 @@ func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
 				continue
 			}
 			// The other disks supply the versions of one that fails.
-			_ = store.Scan("", "", func(name string, records []disk.Record) (string, bool) {
+			_ = store.Scan("", "", func(name string, records []versioned.Record) (string, bool) {
 				key := record.Key{Set: set, Name: name}
 				if role, _ := key.FindRole(c.getLayout()); role == protocol.Foreign {
 					return "", true
 				}
 				for _, stored := range records {
-					if stored.Flags&disk.Marked != 0 && stored.Version.Compare(versions[key].Version) > 0 {
+					if stored.Flags&versioned.Marked != 0 && stored.Version.Compare(versions[key].Version) > 0 {
 						stored.Header = slices.Clone(stored.Header)
 						versions[key] = stored
 					}
@@ -110,10 +111,10 @@ func (c *cluster) listCommittedVersions() map[record.Key]disk.Record {
 
 // auditShards reads the inline and extent shards of the live versions directly from
 // the disks. isSufficient receives the servers that lack an intact shard.
-func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient func(dataShards int, lacking []int) bool) map[record.Key]string {
+func (c *cluster) auditShards(versions map[record.Key]versioned.Record, isSufficient func(dataShards int, lacking []int) bool) map[record.Key]string {
 	findings := map[record.Key]string{}
 	for key, version := range versions {
-		if version.Flags&disk.Tombstone != 0 {
+		if version.Flags&versioned.Tombstone != 0 {
 			continue
 		}
 		checkHolders := func(name string, set, dataShards int, hasShard func(*process) bool) {
@@ -151,7 +152,7 @@ func (c *cluster) auditShards(versions map[record.Key]disk.Record, isSufficient 
 }
 
 // checkShards reports the findings of auditShards in a cluster whose state is healthy.
-func (c *cluster) checkShards(versions map[record.Key]disk.Record, isSufficient func(dataShards int, lacking []int) bool) {
+func (c *cluster) checkShards(versions map[record.Key]versioned.Record, isSufficient func(dataShards int, lacking []int) bool) {
 	findings := c.auditShards(versions, isSufficient)
 	if len(findings) == 0 {
 		return
@@ -164,7 +165,7 @@ func (c *cluster) checkShards(versions map[record.Key]disk.Record, isSufficient 
 	}
 }
 
-func (p *process) hasVersion(key record.Key, version disk.Version) (isIntact bool) {
+func (p *process) hasVersion(key record.Key, version versioned.Version) (isIntact bool) {
 	p.runInProcess(func() {
 		store := p.Replicas.Store(key.Set)
 		if store == nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/versioned"
 )
 
 // schedule is a sequence of faults and requests that random choices reach too rarely.
@@ -157,7 +157,7 @@ func (in *injector) replaceDisksAfterPurge() {
 	for set := range in.config.Topology.Sets {
 		// A concurrent purge may make this one fail.
 		purgedCount, _ := callServer(operator, "Purge", func(ctx context.Context, gateway *process) (int, error) {
-			return gateway.Replicas.Purge(ctx, set, func(disk.Record) bool { return true })
+			return gateway.Replicas.Purge(ctx, set, func(versioned.Record) bool { return true })
 		})
 		in.addCount("purgedTombstones", purgedCount)
 	}

@@ -9,8 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"skerry/internal/cluster/quorum"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -117,11 +118,11 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 		return location, nil
 	}
 	location.Version = fmt.Sprintf("%d.%d", newest.Version.Token, newest.Version.Sequence)
-	location.Committed = newest.Flags&disk.Marked != 0
+	location.Committed = newest.Flags&versioned.Marked != 0
 	if location.Committed {
 		s.reportDamagedCopies(key, location.Disks)
 	}
-	location.Deleted = newest.Flags&disk.Tombstone != 0
+	location.Deleted = newest.Flags&versioned.Tombstone != 0
 	if location.Deleted {
 		return location, nil
 	}
@@ -145,19 +146,19 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 
 // reportDamagedCopies has each disk that lacks the committed version or its shard repair the record.
 func (s *CommandServer) reportDamagedCopies(key record.Key, copies []RecordCopy) {
-	var damaged quorum.Mask
+	var damaged diskset.Mask
 	for position, diskCopy := range copies {
 		if diskCopy.State != ShardIntact && diskCopy.State != ShardUnknown {
-			damaged |= quorum.MaskOf(position)
+			damaged |= diskset.MaskOf(position)
 		}
 	}
 	s.options.Replicas.RequestRepair(key.Set, damaged, key.Name)
 }
 
-func findNewestRecord(copies []replica.Copy) (newest disk.Record) {
+func findNewestRecord(copies []replica.Copy) (newest versioned.Record) {
 	for _, diskCopy := range copies {
 		for _, candidate := range diskCopy.Records {
-			if order := candidate.Version.Compare(newest.Version); order > 0 || order == 0 && candidate.Flags&disk.Marked != 0 {
+			if order := candidate.Version.Compare(newest.Version); order > 0 || order == 0 && candidate.Flags&versioned.Marked != 0 {
 				newest = candidate
 			}
 		}
@@ -180,8 +181,8 @@ func (s *CommandServer) inspectRecord(ctx context.Context, key record.Key) (reco
 	return record.Key{Set: move.Source, Name: key.Name}, inspectSet(move.Source)
 }
 
-func classifyCopy(diskCopy replica.Copy, version disk.Version) ShardState {
-	index := slices.IndexFunc(diskCopy.Records, func(r disk.Record) bool { return r.Version == version })
+func classifyCopy(diskCopy replica.Copy, version versioned.Version) ShardState {
+	index := slices.IndexFunc(diskCopy.Records, func(r versioned.Record) bool { return r.Version == version })
 	switch {
 	case diskCopy.Err != nil:
 		return ShardUnknown

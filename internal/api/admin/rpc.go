@@ -11,6 +11,7 @@ import (
 	"skerry/internal/base/stall"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/rpc"
 )
 
 // The payloads of this package's methods are JSON, so fields can be added between releases.
@@ -37,7 +38,7 @@ var errRetired = errors.New("the server was removed from the cluster")
 type noArguments struct{}
 
 // handleMethod executes calls of method off the transport's read loop.
-func handleMethod[Request, Reply any](s *CommandServer, method transport.Method, execute func(context.Context, Request) (Reply, error)) {
+func handleMethod[Request, Reply any](s *CommandServer, method rpc.Method, execute func(context.Context, Request) (Reply, error)) {
 	s.options.Transport.Handle(method, func(call *transport.Request) {
 		var request Request
 		if err := json.Unmarshal(call.Payload.Bytes, &request); err != nil {
@@ -65,7 +66,7 @@ func handleMethod[Request, Reply any](s *CommandServer, method transport.Method,
 	})
 }
 
-func callServer[Reply, Request any](ctx context.Context, s *CommandServer, server int, method transport.Method, request Request) (Reply, error) {
+func callServer[Reply, Request any](ctx context.Context, s *CommandServer, server int, method rpc.Method, request Request) (Reply, error) {
 	var reply Reply
 	encoded, err := json.Marshal(request)
 	if err != nil {
@@ -79,7 +80,7 @@ func callServer[Reply, Request any](ctx context.Context, s *CommandServer, serve
 }
 
 // callAllServers returns each server's reply and error, by server index.
-func callAllServers[Reply, Request any](ctx context.Context, s *CommandServer, method transport.Method, request Request) ([]Reply, []error) {
+func callAllServers[Reply, Request any](ctx context.Context, s *CommandServer, method rpc.Method, request Request) ([]Reply, []error) {
 	return runOnAllServers(ctx, s, func(ctx context.Context, server int) (Reply, error) {
 		return callServer[Reply](ctx, s, server, method, request)
 	})

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"time"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/format"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/localdisk"
@@ -38,7 +38,7 @@ func (s *CommandServer) GetStatus(ctx context.Context) (status *health.ClusterSt
 func (s *CommandServer) gatherStatus(ctx context.Context) *health.ClusterStatus {
 	// Servers that a later layout adds are asked, but left out of the report.
 	layout := s.options.Layout.Current()
-	lagging, lagFailures := callAllServers[[]quorum.Mask](ctx, s, rpc.FindLaggingPeers, noArguments{})
+	lagging, lagFailures := callAllServers[[]diskset.Mask](ctx, s, rpc.FindLaggingPeers, noArguments{})
 	servers, failures := runOnAllServers(ctx, s, func(ctx context.Context, server int) (health.ServerStatus, error) {
 		if server >= len(layout.Servers) {
 			return health.ServerStatus{}, nil
@@ -128,7 +128,7 @@ func (s *CommandServer) describeServer(ctx context.Context, _ noArguments) (heal
 	return status, nil
 }
 
-func (s *CommandServer) findLaggingPeers(ctx context.Context, _ noArguments) ([]quorum.Mask, error) {
+func (s *CommandServer) findLaggingPeers(ctx context.Context, _ noArguments) ([]diskset.Mask, error) {
 	return s.options.Replicas.FindLaggingPeers(ctx), nil
 }
 

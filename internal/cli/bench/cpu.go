@@ -5,9 +5,9 @@ import (
 	"os"
 	"time"
 
-	"skerry/internal/base/clock"
-
 	"github.com/prometheus/procfs"
+
+	"skerry/internal/base/clock"
 )
 
 // CPUReport holds the user and system CPU time used during the measurement.

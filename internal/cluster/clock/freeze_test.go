@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"skerry/internal/cluster/clock"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testmesh"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestAnyDifferenceOfWallClocksAtTheFirstContactCountsAsAFreeze(t *testing.T) {

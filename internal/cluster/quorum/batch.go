@@ -4,6 +4,8 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/rpc"
 )
 
 // Batch sends the initial requests of rounds in different sets as one message per server. Such a
@@ -50,11 +52,11 @@ func (b *Batch) Start(r *Round, set *Set, plan Plan, exchange Exchange, finish f
 }
 
 // findSharedPositions returns up to plan.Initial usable disks whose servers already get a message.
-func (b *Batch) findSharedPositions(set *Set, plan *Plan) (shared Mask) {
+func (b *Batch) findSharedPositions(set *Set, plan *Plan) (shared diskset.Mask) {
 	for position := range (set.ReadablePositions() &^ plan.Excluded).Positions() {
 		server := set.Servers[position]
 		if b.byServer[server] != nil && set.Transport.Health().IsResponsive(server) && shared.Count() < plan.Initial {
-			shared |= MaskOf(position)
+			shared |= diskset.MaskOf(position)
 		}
 	}
 	return shared
@@ -75,7 +77,7 @@ func (b *Batch) getMessage(server int) *batchMessage {
 }
 
 // Send sends the messages, whose handler is registered under method.
-func (b *Batch) Send(t *transport.Transport, class transport.Class, method transport.Method) {
+func (b *Batch) Send(t *transport.Transport, class transport.Class, method rpc.Method) {
 	for _, message := range b.messages {
 		owner := message.calls[0].round.plan.Owner
 		options := transport.CallOptions{Class: class, Method: method, Timeout: defaultReplyTimeout, Owner: owner}

@@ -1,6 +1,9 @@
 package quorum
 
-import "skerry/internal/base/wire"
+import (
+	"skerry/internal/base/wire"
+	"skerry/internal/format/diskset"
+)
 
 // Broadcast is an Exchange that sends the same request to every disk and only counts the replies.
 type Broadcast []byte
@@ -12,4 +15,4 @@ func (r Broadcast) AppendRequest(b []byte, _, _ int) (head, tail []byte) { retur
 func (Broadcast) ReadReply(int, *wire.Decoder) {}
 
 // IsComplete implements Exchange.
-func (Broadcast) IsComplete(Mask) bool { return true }
+func (Broadcast) IsComplete(diskset.Mask) bool { return true }

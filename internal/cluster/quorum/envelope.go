@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 )
 
@@ -30,16 +31,16 @@ func ReadPrefix(d *wire.Decoder, sets *Sets) (set *Set, requesterDigest uint64, 
 
 // AppendReplyPrefix starts a disk's reply. The disk takes epochs before it executes the request and
 // calls this afterwards, so that the reply shows every incarnation and purge that preceded the execution.
-func (s *Set) AppendReplyPrefix(b []byte, requesterDigest uint64, epochs DiskEpochs, code errcode.Code) []byte {
+func (s *Set) AppendReplyPrefix(b []byte, requesterDigest uint64, epochs diskset.DiskEpochs, code errcode.Code) []byte {
 	return s.View.appendEpochs(append(b, byte(code)), requesterDigest, epochs)
 }
 
 // readReplyPrefix returns the epochs of the replying disk, and the error with which it refused the request.
-func (s *Set) readReplyPrefix(d *wire.Decoder) (DiskEpochs, error) {
+func (s *Set) readReplyPrefix(d *wire.Decoder) (diskset.DiskEpochs, error) {
 	code := errcode.Code(d.Byte())
 	epochs := s.View.readEpochs(d)
 	if d.Err() != nil {
-		return DiskEpochs{}, d.Err()
+		return diskset.DiskEpochs{}, d.Err()
 	}
 	return epochs, code.Err()
 }

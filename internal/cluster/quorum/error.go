@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"skerry/internal/format/diskset"
 )
 
 // ErrNoQuorum reports that too few disks accepted a request.
@@ -18,8 +20,8 @@ var (
 // of any disk: one full disk does not make a set full. Use CountCauses to classify it.
 type Error struct {
 	SetIndex int
-	Accepted Mask
-	Causes   [MaxDiskCount]error // by position
+	Accepted diskset.Mask
+	Causes   [diskset.MaxDiskCount]error // by position
 }
 
 func (e *Error) Error() string {

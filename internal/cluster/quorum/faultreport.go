@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 )
 
@@ -200,13 +201,13 @@ func (r *FaultReporter) updateRelays(sets []*Set) {
 	}
 }
 
-func (r *FaultReporter) findRelaysLocked(set *Set, target int) (relays Mask) {
+func (r *FaultReporter) findRelaysLocked(set *Set, target int) (relays diskset.Mask) {
 	if peer := r.getPeerLocked(target); !peer.isSilent || !peer.isSettled() {
 		return 0
 	}
 	for position, server := range set.Servers {
 		if position != set.Position && r.getPeerLocked(server).canRelayTo(target) {
-			relays |= MaskOf(position)
+			relays |= diskset.MaskOf(position)
 		}
 	}
 	return relays
@@ -264,4 +265,4 @@ func (r *FaultReporter) listDisks(server int, setIndexes []int) (disks []*DiskHe
 }
 
 // GetRelays returns the positions whose servers reach the server of the disk, if this server does not.
-func (h *DiskHealth) GetRelays() Mask { return Mask(h.relays.Load()) }
+func (h *DiskHealth) GetRelays() diskset.Mask { return diskset.Mask(h.relays.Load()) }

@@ -8,6 +8,8 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 // Replies holds the bodies of the accepted replies of a Gather.
 type Replies struct {
 	Tally
-	Bodies   [MaxDiskCount][]byte
+	Bodies   [diskset.MaxDiskCount][]byte
 	payloads [][]byte
 }
 
@@ -34,8 +36,8 @@ func (r *Replies) Release() {
 // GatherPlan describes a Gather.
 type GatherPlan struct {
 	Class   transport.Class
-	Method  transport.Method
-	Targets Mask
+	Method  rpc.Method
+	Targets diskset.Mask
 	// BuildRequest returns the request body for position.
 	BuildRequest func(position int) []byte
 	// IsSufficient reports whether Gather may stop waiting for slow disks.
@@ -48,7 +50,7 @@ type GatherPlan struct {
 type gathering struct {
 	round        Round
 	buildRequest func(position int) []byte
-	bodies       [MaxDiskCount][]byte // guarded by the mutex of round
+	bodies       [diskset.MaxDiskCount][]byte // guarded by the mutex of round
 	arrivals     chan struct{}
 }
 
@@ -57,10 +59,10 @@ func (g *gathering) AppendRequest(b []byte, position, _ int) (head, tail []byte)
 }
 
 func (g *gathering) ReadReply(position int, d *wire.Decoder) { g.bodies[position] = d.Rest() }
-func (g *gathering) IsComplete(Mask) bool                    { return false }
+func (g *gathering) IsComplete(diskset.Mask) bool            { return false }
 
 // getReplies returns the replies so far, and the disks that have not replied.
-func (g *gathering) getReplies() (replies *Replies, outstanding Mask) {
+func (g *gathering) getReplies() (replies *Replies, outstanding diskset.Mask) {
 	r := &g.round
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -78,7 +80,7 @@ func (g *gathering) newError() error {
 // It returns ErrNoQuorum, together with the replies, if they are insufficient.
 func (s *Set) Gather(ctx context.Context, plan GatherPlan) (*Replies, error) {
 	startTime := time.Now()
-	g := &gathering{buildRequest: plan.BuildRequest, arrivals: make(chan struct{}, MaxDiskCount)}
+	g := &gathering{buildRequest: plan.BuildRequest, arrivals: make(chan struct{}, diskset.MaxDiskCount)}
 	g.round.Start(s, Plan{
 		Class: plan.Class, Method: plan.Method, Excluded: ^plan.Targets, Initial: s.DiskCount, Timeout: gatherTimeout,
 		Owner: fair.GetOwner(ctx), AcceptsMissedPurge: plan.AcceptsMissedPurge, isGather: true,

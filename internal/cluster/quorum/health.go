@@ -3,6 +3,8 @@ package quorum
 import (
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/format/diskset"
 )
 
 const (
@@ -75,10 +77,10 @@ func (h *DiskHealth) RecordFull() { h.reportedFull.impose(faultReportLifetime) }
 func (h *DiskHealth) RecordRebuilding() { h.reportedRebuilding.impose(faultReportLifetime) }
 
 // RebuildingPositions returns the disks for which RecordRebuilding is in effect.
-func (s *Set) RebuildingPositions() (rebuilding Mask) {
+func (s *Set) RebuildingPositions() (rebuilding diskset.Mask) {
 	for position := range s.Servers {
 		if s.Health[position].reportedRebuilding.isActive() {
-			rebuilding |= MaskOf(position)
+			rebuilding |= diskset.MaskOf(position)
 		}
 	}
 	return rebuilding
@@ -109,11 +111,11 @@ func (s *Set) exceedsParity(condition func(*DiskHealth) bool) bool {
 // ReadablePositions returns the disks to read from: those that are responsive and not reported as
 // slow. If more disks fail that test than parity can replace, it returns all of them: the likely
 // cause is then this server's own pause or overload, which further reads would only worsen.
-func (s *Set) ReadablePositions() Mask {
+func (s *Set) ReadablePositions() diskset.Mask {
 	readable := s.ResponsivePositions()
 	for position := range readable.Positions() {
 		if s.Health[position].reportedSlow.isActive() {
-			readable &^= MaskOf(position)
+			readable &^= diskset.MaskOf(position)
 		}
 	}
 	if readable.Count() < s.WriteQuorum() {
@@ -123,11 +125,11 @@ func (s *Set) ReadablePositions() Mask {
 }
 
 // WritablePositions returns the disks that are expected to store a new write.
-func (s *Set) WritablePositions() Mask {
+func (s *Set) WritablePositions() diskset.Mask {
 	writable := s.ResponsivePositions()
 	for position := range writable.Positions() {
 		if s.Health[position].failed.isActive() {
-			writable &^= MaskOf(position)
+			writable &^= diskset.MaskOf(position)
 		}
 	}
 	return writable

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/diskset"
 )
 
 func TestFailureAffectsWritesUntilOneSucceeds(t *testing.T) {
@@ -13,7 +15,7 @@ func TestFailureAffectsWritesUntilOneSucceeds(t *testing.T) {
 		s.Health[2].RecordFailure()
 		require.Equal(t, s.AllPositions(), s.ReadablePositions())
 		s.Health[1].RecordDurableWrite()
-		require.Equal(t, s.AllPositions()&^MaskOf(2), s.WritablePositions())
+		require.Equal(t, s.AllPositions()&^diskset.MaskOf(2), s.WritablePositions())
 		time.Sleep(failurePenalty)
 		require.Equal(t, s.AllPositions(), s.WritablePositions())
 	})

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"skerry/internal/format/errcode"
-
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/errcode"
 )
 
 func (s *scriptedSet) reportBusyDisks(diskCount int) {
@@ -19,7 +20,7 @@ func TestReadsAvoidSlowDisksButNotBusyOnes(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 		s.Health[0].reportedSlow.impose(time.Hour)
 		s.reportBusyDisks(s.ParityCount + 1)
-		require.Equal(t, s.AllPositions()&^MaskOf(0), s.ReadablePositions())
+		require.Equal(t, s.AllPositions()&^diskset.MaskOf(0), s.ReadablePositions())
 
 		for position := range s.ParityCount + 1 {
 			s.Health[position].reportedSlow.impose(time.Hour)
@@ -38,7 +39,7 @@ func TestRefusedReadMovesToOtherDisksOnlyIfTheyHaveSpareSeeks(t *testing.T) {
 		s.reportBusyDisks(s.ParityCount + 1)
 		result, _ = s.runRound(plan)
 		require.ErrorIs(t, result.Err, errcode.Overloaded)
-		require.Equal(t, MaskOf(0), result.Asked)
+		require.Equal(t, diskset.MaskOf(0), result.Asked)
 	})
 }
 

@@ -10,7 +10,9 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -36,15 +38,15 @@ type Exchange interface {
 	// ReadReply decodes an accepted reply. It must copy the bytes that it keeps.
 	ReadReply(position int, d *wire.Decoder)
 	// IsComplete reports whether the accepted replies suffice. At least Plan.Minimum are present.
-	IsComplete(accepted Mask) bool
+	IsComplete(accepted diskset.Mask) bool
 }
 
 // Plan describes a Round.
 type Plan struct {
 	Class    transport.Class
-	Method   transport.Method
+	Method   rpc.Method
 	Owner    fair.Owner    // is charged for the reads of the disks
-	Excluded Mask          // disks that are never asked
+	Excluded diskset.Mask  // disks that are never asked
 	Initial  int           // number of disks asked at once; others replace failed and slow ones
 	Minimum  int           // the round fails as soon as it cannot get this many replies
 	Fatal    errcode.Code  // a refusal that fails the round at once; OK for none
@@ -81,8 +83,8 @@ func (p *Plan) computeCost(requestCount int) int {
 
 // Result is the outcome of a Round.
 type Result struct {
-	Accepted   Mask
-	Asked      Mask
+	Accepted   diskset.Mask
+	Asked      diskset.Mask
 	PurgeEpoch uint64 // lowest among Accepted
 	// Err is nil, Plan.Fatal, errcode.Overloaded, the argument of Abort, or an *Error.
 	Err error
@@ -109,9 +111,9 @@ type Round struct {
 	lastHedgeAge time.Duration
 	decoder      wire.Decoder
 	tally        Tally
-	initial      Mask // disks that Start asked
-	asked        Mask
-	replied      Mask
+	initial      diskset.Mask // disks that Start asked
+	asked        diskset.Mask
+	replied      diskset.Mask
 	calls        []transport.CallHandle // only if the plan cancels them
 	failure      *Error                 // nil until a disk fails
 	payloads     [][]byte
@@ -119,7 +121,7 @@ type Round struct {
 
 // step is what a Round does after an event.
 type step struct {
-	targets   Mask // disks to ask
+	targets   diskset.Mask // disks to ask
 	firstRank int
 
 	isFinal bool
@@ -151,7 +153,7 @@ func (r *Round) initialize(set *Set, plan Plan, exchange Exchange, finish func(R
 }
 
 // begin selects the initial disks, which include preferred.
-func (r *Round) begin(preferred Mask) step {
+func (r *Round) begin(preferred diskset.Mask) step {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRunning = true
@@ -187,7 +189,7 @@ func (r *Round) abort(err error) step {
 
 // GetProgress returns the disks that have accepted the request and those that
 // have not replied. It includes replies that arrived after the round finished.
-func (r *Round) GetProgress() (accepted, outstanding Mask) {
+func (r *Round) GetProgress() (accepted, outstanding diskset.Mask) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.tally.Accepted, r.asked &^ r.replied
@@ -230,15 +232,15 @@ func (r *Round) handleReply(position int, payload transport.Payload, err error) 
 func (r *Round) recordReply(position int, payload transport.Payload, err error) (step, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.replied |= MaskOf(position)
+	r.replied |= diskset.MaskOf(position)
 	if err == nil {
 		err = r.decodeReplyLocked(position, payload)
 	}
-	var failed Mask
+	var failed diskset.Mask
 	if err == nil {
-		r.tally.Accepted |= MaskOf(position)
+		r.tally.Accepted |= diskset.MaskOf(position)
 	} else {
-		failed = MaskOf(position)
+		failed = diskset.MaskOf(position)
 		r.recordCauseLocked(failed, err)
 	}
 	// Any reply may show that an earlier one came from a disk that has since lost its state.
@@ -282,7 +284,7 @@ func (r *Round) decodeReplyLocked(position int, payload transport.Payload) (err 
 	return r.decoder.Err()
 }
 
-func (r *Round) recordCauseLocked(disks Mask, cause error) {
+func (r *Round) recordCauseLocked(disks diskset.Mask, cause error) {
 	if disks == 0 || !r.isRunning {
 		return
 	}
@@ -378,7 +380,7 @@ func (r *Round) performStep(next step) {
 	r.finish(next.result)
 }
 
-func (r *Round) sendRequests(targets Mask, rank int) {
+func (r *Round) sendRequests(targets diskset.Mask, rank int) {
 	scratch := buffer.Get(requestBufferSize)
 	defer buffer.Put(scratch)
 	prefix := r.set.AppendPrefix(scratch[:0])

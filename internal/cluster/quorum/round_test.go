@@ -13,13 +13,15 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/virtualtime"
 )
 
 const (
-	scriptedMethod    = transport.Method(1)
+	scriptedMethod    = rpc.Method(1)
 	scriptedDiskCount = 8
 )
 
@@ -29,7 +31,7 @@ type scriptedDisk struct {
 	set    *Set
 	delay  time.Duration
 	code   errcode.Code
-	epochs DiskEpochs
+	epochs diskset.DiskEpochs
 
 	canceledCount atomic.Int32
 }
@@ -91,7 +93,7 @@ type emptyExchange struct{}
 
 func (emptyExchange) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, nil }
 func (emptyExchange) ReadReply(int, *wire.Decoder)                         {}
-func (emptyExchange) IsComplete(Mask) bool                                 { return true }
+func (emptyExchange) IsComplete(diskset.Mask) bool                         { return true }
 
 func (s *scriptedSet) runRound(plan Plan) (Result, time.Duration) {
 	plan.Method = scriptedMethod
@@ -103,7 +105,7 @@ func (s *scriptedSet) runRound(plan Plan) (Result, time.Duration) {
 func TestRoundAsksFewDisksAndReplacesFailedOnes(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 		s.disks[1].code = errcode.NotVoting
-		result, _ := s.runRound(Plan{Initial: 3, Minimum: 3, Excluded: MaskOf(3)})
+		result, _ := s.runRound(Plan{Initial: 3, Minimum: 3, Excluded: diskset.MaskOf(3)})
 		require.Equal(t, Result{Accepted: 0b10101, Asked: 0b10111}, result)
 	})
 }
@@ -142,16 +144,16 @@ func TestRoundEndsAtAFatalRefusalOrAnAbort(t *testing.T) {
 }
 
 func TestRoundDropsAReplyThatALaterOneSupersedes(t *testing.T) {
-	var restarted SetState
+	var restarted diskset.SetState
 	restarted.Incarnations[1] = 5
 	for name, test := range map[string]struct {
-		state              SetState
+		state              diskset.SetState
 		acceptsMissedPurge bool
-		expected           Mask
+		expected           diskset.Mask
 	}{
 		"restart":             {state: restarted, expected: 0b1101},
-		"purge":               {state: SetState{PurgeFloor: 7}, expected: 0b1101},
-		"purge while joining": {state: SetState{PurgeFloor: 7}, acceptsMissedPurge: true, expected: 0b111},
+		"purge":               {state: diskset.SetState{PurgeFloor: 7}, expected: 0b1101},
+		"purge while joining": {state: diskset.SetState{PurgeFloor: 7}, acceptsMissedPurge: true, expected: 0b111},
 	} {
 		runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
 			for position := range s.disks {
@@ -203,7 +205,7 @@ func TestGatherWaitsForSlowDisksOnlyUntilItHasEnough(t *testing.T) {
 				IsSufficient: func(replies *Replies) bool { return replies.Accepted.Count() >= minCount },
 			})
 		}
-		for minCount, expected := range map[int]Mask{2: 0b0110, 3: 0b1110, 4: 0b1110} {
+		for minCount, expected := range map[int]diskset.Mask{2: 0b0110, 3: 0b1110, 4: 0b1110} {
 			replies, err := gather(minCount)
 			require.Equal(t, minCount == 4, errors.Is(err, ErrNoQuorum))
 			require.Equal(t, expected, replies.Accepted)

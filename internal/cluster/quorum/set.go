@@ -9,6 +9,8 @@ import (
 	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/rpc"
 )
 
 // Set is one server's connection to the disks of an erasure set.
@@ -21,7 +23,7 @@ type Set struct {
 	Transport *transport.Transport
 
 	// Record rounds and extent reads share Health, which is indexed by position, and Hedges.
-	Health [MaxDiskCount]DiskHealth
+	Health [diskset.MaxDiskCount]DiskHealth
 	Hedges HedgeBudget
 
 	// preference lists the positions in the order in which they are asked: this
@@ -53,21 +55,21 @@ func newSet(t *transport.Transport, geometry topology.Geometry, members topology
 }
 
 // AllPositions returns the mask of every disk.
-func (s *Set) AllPositions() Mask { return Mask(1<<len(s.Servers) - 1) }
+func (s *Set) AllPositions() diskset.Mask { return diskset.Mask(1<<len(s.Servers) - 1) }
 
 // FindPositions returns the disk of server, or an empty mask.
-func (s *Set) FindPositions(server int) Mask {
+func (s *Set) FindPositions(server int) diskset.Mask {
 	if position := slices.Index(s.Servers, server); position >= 0 {
-		return MaskOf(position)
+		return diskset.MaskOf(position)
 	}
 	return 0
 }
 
 // ResponsivePositions returns the disks whose servers answer promptly.
-func (s *Set) ResponsivePositions() (responsive Mask) {
+func (s *Set) ResponsivePositions() (responsive diskset.Mask) {
 	for position, server := range s.Servers {
 		if position == s.Position || s.Transport.Health().IsResponsive(server) {
-			responsive |= MaskOf(position)
+			responsive |= diskset.MaskOf(position)
 		}
 	}
 	return responsive
@@ -75,12 +77,12 @@ func (s *Set) ResponsivePositions() (responsive Mask) {
 
 // findFastPositions returns the disks whose round trip is not clearly above the median, on servers that are
 // not overloaded or returning. Ranking them exactly would spread validations to disks without the key in memory.
-func (s *Set) findFastPositions() (fast Mask) {
+func (s *Set) findFastPositions() (fast diskset.Mask) {
 	const selectionsPerUpdate, margin = 16, 2 * time.Millisecond
 	if s.selectionCount.Add(1)%selectionsPerUpdate != 1 {
-		return Mask(s.fastPositions.Load())
+		return diskset.Mask(s.fastPositions.Load())
 	}
-	var roundTrips [MaxDiskCount]time.Duration
+	var roundTrips [diskset.MaxDiskCount]time.Duration
 	for position, server := range s.Servers {
 		roundTrips[position] = s.Transport.Health().RoundTrip(server)
 	}
@@ -89,7 +91,7 @@ func (s *Set) findFastPositions() (fast Mask) {
 	for position, server := range s.Servers {
 		hasFullShare := s.Transport.Health().SlowStartShare(server) == health.FullShare
 		if position == s.Position || hasFullShare && roundTrips[position] <= sorted[len(s.Servers)/2]*5/4+margin {
-			fast |= MaskOf(position)
+			fast |= diskset.MaskOf(position)
 		}
 	}
 	s.fastPositions.Store(uint32(fast))
@@ -98,7 +100,7 @@ func (s *Set) findFastPositions() (fast Mask) {
 
 // selectPositions returns up to count preferred positions outside excluded:
 // fast ones, then healthy ones, then responsive ones, then any.
-func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) (selected Mask) {
+func (s *Set) selectPositions(count int, excluded diskset.Mask, avoidsSlowIndexes bool) (selected diskset.Mask) {
 	if count == 0 {
 		return 0
 	}
@@ -110,12 +112,12 @@ func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) 
 	healthy := readable
 	for position := range readable.Positions() {
 		if avoidsSlowIndexes && s.Health[position].slowIndex.isActive() {
-			healthy &^= MaskOf(position)
+			healthy &^= diskset.MaskOf(position)
 		}
 	}
-	for _, tier := range [...]Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
+	for _, tier := range [...]diskset.Mask{healthy & s.findFastPositions(), healthy, readable, responsive, s.AllPositions()} {
 		for _, position := range s.preference {
-			selected |= tier &^ excluded & MaskOf(position)
+			selected |= tier &^ excluded & diskset.MaskOf(position)
 			if selected.Count() == count {
 				return selected
 			}
@@ -125,13 +127,13 @@ func (s *Set) selectPositions(count int, excluded Mask, avoidsSlowIndexes bool) 
 }
 
 // SelectIndexReaders returns up to count of candidates, preferring disks that answer promptly.
-func (s *Set) SelectIndexReaders(count int, candidates Mask) Mask {
+func (s *Set) SelectIndexReaders(count int, candidates diskset.Mask) diskset.Mask {
 	return s.selectPositions(count, s.AllPositions()&^candidates, true)
 }
 
 // Notify sends a one-way message that starts with AppendPrefix to each of targets.
 // Unless it is urgent, it leaves with the next other message.
-func (s *Set) Notify(targets Mask, method transport.Method, message []byte, isUrgent bool) {
+func (s *Set) Notify(targets diskset.Mask, method rpc.Method, message []byte, isUrgent bool) {
 	for position := range targets.Positions() {
 		if isUrgent {
 			s.Transport.Notify(s.Servers[position], transport.Control, method, message)

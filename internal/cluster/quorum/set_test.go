@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/diskset"
 	"skerry/internal/testutil/memnet"
 )
 
@@ -18,6 +19,6 @@ func TestRoundsAvoidAnOverloadedServer(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		result, _ := s.runRound(Plan{Initial: 3, Minimum: 3})
-		require.Equal(t, Mask(0b1101), result.Asked)
+		require.Equal(t, diskset.Mask(0b1101), result.Asked)
 	})
 }

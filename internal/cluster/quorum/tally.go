@@ -1,22 +1,26 @@
 package quorum
 
-import "math"
+import (
+	"math"
+
+	"skerry/internal/format/diskset"
+)
 
 // Tally records which disks accepted a request, and their epochs.
 type Tally struct {
-	Accepted Mask
-	Epochs   [MaxDiskCount]DiskEpochs
+	Accepted diskset.Mask
+	Epochs   [diskset.MaxDiskCount]diskset.DiskEpochs
 }
 
 // DropSuperseded removes from Accepted, and returns, the replies that view no longer counts.
-func (t *Tally) DropSuperseded(view *View) Mask { return t.dropSuperseded(view.State(), false) }
+func (t *Tally) DropSuperseded(view *View) diskset.Mask { return t.dropSuperseded(view.State(), false) }
 
-func (t *Tally) dropSuperseded(state *SetState, acceptsMissedPurge bool) (dropped Mask) {
+func (t *Tally) dropSuperseded(state *diskset.SetState, acceptsMissedPurge bool) (dropped diskset.Mask) {
 	for position := range t.Accepted.Positions() {
 		epochs := t.Epochs[position]
 		isPurgeCurrent := acceptsMissedPurge || !state.HasMissedPurge(epochs)
 		if state.IsSuperseded(position, epochs) || !isPurgeCurrent {
-			dropped |= MaskOf(position)
+			dropped |= diskset.MaskOf(position)
 		}
 	}
 	t.Accepted &^= dropped

@@ -14,7 +14,7 @@ import (
 )
 
 type digestedSetState struct {
-	SetState
+	diskset.SetState
 	digest uint64 // never 0
 }
 
@@ -24,7 +24,7 @@ type digestedSetState struct {
 type View struct {
 	mergeMutex   sync.Mutex
 	state        atomic.Pointer[digestedSetState]
-	localEpochs  atomic.Pointer[DiskEpochs]
+	localEpochs  atomic.Pointer[diskset.DiskEpochs]
 	highestToken atomic.Uint64
 }
 
@@ -33,15 +33,15 @@ type View struct {
 func NewView() *View {
 	v := &View{}
 	v.state.Store(&digestedSetState{digest: 1})
-	v.localEpochs.Store(&DiskEpochs{})
+	v.localEpochs.Store(&diskset.DiskEpochs{})
 	return v
 }
 
 // State returns an immutable snapshot.
-func (v *View) State() *SetState { return &v.state.Load().SetState }
+func (v *View) State() *diskset.SetState { return &v.state.Load().SetState }
 
 // Merge raises the view to other.
-func (v *View) Merge(other SetState) {
+func (v *View) Merge(other diskset.SetState) {
 	v.mergeMutex.Lock()
 	defer v.mergeMutex.Unlock()
 	current := v.State()
@@ -59,21 +59,21 @@ func (v *View) Merge(other SetState) {
 }
 
 // RaiseIncarnation merges one disk's incarnation.
-func (v *View) RaiseIncarnation(position int, incarnation Incarnation) {
-	var update SetState
+func (v *View) RaiseIncarnation(position int, incarnation diskset.Incarnation) {
+	var update diskset.SetState
 	update.Incarnations[position] = incarnation
 	v.Merge(update)
 }
 
 // SetLocalEpochs sets the epochs of this server's disk.
-func (v *View) SetLocalEpochs(epochs DiskEpochs) { v.localEpochs.Store(&epochs) }
+func (v *View) SetLocalEpochs(epochs diskset.DiskEpochs) { v.localEpochs.Store(&epochs) }
 
 // LocalEpochs returns the epochs of this server's disk, or the zero DiskEpochs if it is offline.
-func (v *View) LocalEpochs() DiskEpochs { return *v.localEpochs.Load() }
+func (v *View) LocalEpochs() diskset.DiskEpochs { return *v.localEpochs.Load() }
 
 // appendEpochs appends epochs, and the view's SetState unless
 // requesterDigest shows that the requester has it. Digest 0 matches no view.
-func (v *View) appendEpochs(b []byte, requesterDigest uint64, epochs DiskEpochs) []byte {
+func (v *View) appendEpochs(b []byte, requesterDigest uint64, epochs diskset.DiskEpochs) []byte {
 	b = wire.AppendUint64(b, uint64(epochs.Incarnation))
 	b = wire.AppendUvarint(b, epochs.PurgeEpoch)
 	b = wire.AppendUint64(b, v.highestToken.Load())
@@ -85,8 +85,8 @@ func (v *View) appendEpochs(b []byte, requesterDigest uint64, epochs DiskEpochs)
 }
 
 // readEpochs decodes a epochs and merges what its sender knows.
-func (v *View) readEpochs(d *wire.Decoder) DiskEpochs {
-	epochs := DiskEpochs{Incarnation: Incarnation(d.Uint64()), PurgeEpoch: d.Uvarint()}
+func (v *View) readEpochs(d *wire.Decoder) diskset.DiskEpochs {
+	epochs := diskset.DiskEpochs{Incarnation: diskset.Incarnation(d.Uint64()), PurgeEpoch: d.Uvarint()}
 	v.ObserveToken(d.Uint64())
 	if d.Bool() {
 		v.Merge(diskset.ReadSetState(d))
@@ -107,5 +107,5 @@ func (v *View) ObserveToken(token uint64) {
 // AllocateToken returns an even token above every observed one. The server index
 // in its low bits makes it unique. Odd values are left for lock table floors.
 func (v *View) AllocateToken(server int) uint64 {
-	return v.highestToken.Add(TokenStep)&^(TokenStep-1) | uint64(server)<<1
+	return v.highestToken.Add(diskset.TokenStep)&^(diskset.TokenStep-1) | uint64(server)<<1
 }

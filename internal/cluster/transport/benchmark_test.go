@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"skerry/internal/testutil/testbytes"
-
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/testbytes"
 )
 
 const (

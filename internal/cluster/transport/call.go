@@ -8,19 +8,20 @@ import (
 	"time"
 
 	"skerry/internal/base/fair"
+	"skerry/internal/format/rpc"
 )
 
 // Go sends a request and calls done exactly once with the reply or an error,
 // possibly before it returns. It copies parts and never blocks: without a
 // connection or credit, the error is ErrNotSent. A timeout of 0 means none.
-func (t *Transport) Go(peer int, class Class, method Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
+func (t *Transport) Go(peer int, class Class, method rpc.Method, timeout time.Duration, done func(Payload, error), parts ...[]byte) CallHandle {
 	return t.StartCall(peer, CallOptions{Class: class, Method: method, Timeout: timeout}, done, parts...)
 }
 
 // CallOptions describes the request of StartCall.
 type CallOptions struct {
 	Class   Class
-	Method  Method
+	Method  rpc.Method
 	Timeout time.Duration
 	// Owner becomes Request.Owner, unless the peer's protocol precedes format.Protocol5.
 	Owner fair.Owner
@@ -68,7 +69,7 @@ func (c CallHandle) Cancel() {
 // which the caller owns. Large parts are not copied; they are reusable once Call
 // returns. An expired ctx yields an error that matches both ErrTimeout and
 // context.DeadlineExceeded. The request has the owner and the deadline of ctx.
-func (t *Transport) Call(ctx context.Context, peer int, class Class, method Method, parts ...[]byte) ([]byte, error) {
+func (t *Transport) Call(ctx context.Context, peer int, class Class, method rpc.Method, parts ...[]byte) ([]byte, error) {
 	h := header{kind: kindRequest, class: class, method: method, size: sumLengths(parts)}
 	s, err := t.findSession(peer, h)
 	if err != nil {
@@ -112,17 +113,17 @@ func (t *Transport) Call(ctx context.Context, peer int, class Class, method Meth
 
 // Notify sends a one-way message. It copies parts, never blocks, and drops the
 // message if peer is disconnected or its queue is full.
-func (t *Transport) Notify(peer int, class Class, method Method, parts ...[]byte) {
+func (t *Transport) Notify(peer int, class Class, method rpc.Method, parts ...[]byte) {
 	t.sendNotification(peer, class, method, flushSoon, parts)
 }
 
 // NotifyLazy is like Notify, but the message waits up to 20 ms to share a write
 // with other traffic.
-func (t *Transport) NotifyLazy(peer int, class Class, method Method, parts ...[]byte) {
+func (t *Transport) NotifyLazy(peer int, class Class, method rpc.Method, parts ...[]byte) {
 	t.sendNotification(peer, class, method, flushLazily, parts)
 }
 
-func (t *Transport) sendNotification(peer int, class Class, method Method, urgency flushUrgency, parts [][]byte) {
+func (t *Transport) sendNotification(peer int, class Class, method rpc.Method, urgency flushUrgency, parts [][]byte) {
 	h := header{kind: kindNotification, class: class, method: method, size: sumLengths(parts)}
 	if s, err := t.findSession(peer, h); err == nil {
 		s.sendCopy(h, urgency, parts)

@@ -7,14 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/rpc"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/virtualtime"
 )
 
 const (
-	methodEcho    Method = iota + 1
-	methodDiscard        // replies with an empty payload
-	methodHold           // passes the request to the test
+	methodEcho    rpc.Method = iota + 1
+	methodDiscard            // replies with an empty payload
+	methodHold               // passes the request to the test
 	methodUnknown
 )
 
@@ -71,7 +72,7 @@ func newEchoServer(tb testing.TB, options Options) *Transport {
 }
 
 // startCall calls Go on server 0 and returns the channel that receives the result.
-func (c *testCluster) startCall(peer int, class Class, method Method, timeout time.Duration, body []byte) <-chan callResult {
+func (c *testCluster) startCall(peer int, class Class, method rpc.Method, timeout time.Duration, body []byte) <-chan callResult {
 	waiter := newCallWaiter()
 	c.servers[0].Go(peer, class, method, timeout, waiter.done, body)
 	return waiter.results

@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/fair"
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -43,7 +44,7 @@ const (
 type header struct {
 	kind   frameKind
 	class  Class
-	method Method
+	method rpc.Method
 	// length is the number of payload bytes in this frame.
 	length int
 	// size is the number of payload bytes in the whole message.
@@ -85,7 +86,7 @@ func parseHeader(b []byte) (header, error) {
 	h := header{
 		kind:     frameKind(b[0]),
 		class:    Class(b[1]),
-		method:   Method(b[2]),
+		method:   rpc.Method(b[2]),
 		length:   int(length),
 		size:     int(size),
 		argument: binary.LittleEndian.Uint32(b[12:]),

@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/format/rpc"
 )
 
 // ListResponsiveServers returns this server, and the responsive ones that have at least minProtocol.
@@ -30,7 +31,7 @@ func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Pr
 }
 
 // CallResponsiveServers calls all of ListResponsiveServers at once, and returns the replies of those that succeed.
-func (t *Transport) CallResponsiveServers(ctx context.Context, minProtocol format.Protocol, method Method, request []byte) (replies [][]byte) {
+func (t *Transport) CallResponsiveServers(ctx context.Context, minProtocol format.Protocol, method rpc.Method, request []byte) (replies [][]byte) {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, server := range t.ListResponsiveServers(minProtocol) {

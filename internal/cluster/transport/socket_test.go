@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"skerry/internal/testutil/testbytes"
-
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/testbytes"
 )
 
 func listenOnLoopback(tb testing.TB, count int) (listeners []*net.TCPListener, addresses []string) {

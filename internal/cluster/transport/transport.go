@@ -43,9 +43,6 @@ func (c Class) String() string {
 	return [ClassCount]string{"control", "small", "bulk", "heal"}[c]
 }
 
-// Method selects the handler of a request. Package rpc lists the values.
-type Method = rpc.Method
-
 // MaxMessageSize is the largest payload of a request or reply, in bytes.
 const MaxMessageSize = 128 << 20
 
@@ -162,7 +159,7 @@ func New(options Options) (*Transport, error) {
 }
 
 // Handle registers the handler of method. It must be called before Start.
-func (t *Transport) Handle(method Method, handler func(*Request)) {
+func (t *Transport) Handle(method rpc.Method, handler func(*Request)) {
 	if t.handlers[method] != nil {
 		panic(fmt.Sprintf("transport: method=%d already has a handler", method))
 	}

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
@@ -36,13 +37,13 @@ func (c *Client) hasWriteQuorum(replies *quorum.Replies) bool {
 
 // matchReports returns, for each of the first count shards of a batch, the disks
 // whose report matches.
-func matchReports(replies *quorum.Replies, count int, matches func(index int, report message.ShardReport) bool) []quorum.Mask {
-	masks := make([]quorum.Mask, count)
+func matchReports(replies *quorum.Replies, count int, matches func(index int, report message.ShardReport) bool) []diskset.Mask {
+	masks := make([]diskset.Mask, count)
 	for position := range replies.Accepted.Positions() {
 		d := wire.NewDecoder(replies.Bodies[position])
 		for index := range masks {
 			if matches(index, message.ReadShardReport(d)) {
-				masks[index] |= quorum.MaskOf(position)
+				masks[index] |= diskset.MaskOf(position)
 			}
 		}
 	}
@@ -50,7 +51,7 @@ func matchReports(replies *quorum.Replies, count int, matches func(index int, re
 }
 
 // notifyDisks applies a without waiting. The messages may be lost.
-func (c *Client) notifyDisks(set int, targets quorum.Mask, a message.Action, ids []disk.ExtentID) {
+func (c *Client) notifyDisks(set int, targets diskset.Mask, a message.Action, ids []disk.ExtentID) {
 	for batch := range slices.Chunk(ids, message.MaxBatchSize) {
 		request := message.AppendBatch(c.caller.NewRequest(set), a, batch)
 		for position := range targets.Positions() {

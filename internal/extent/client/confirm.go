@@ -13,6 +13,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 )
@@ -23,9 +24,9 @@ const maxParallelRepairs = 8
 // deficit describes an extent that has too few durable shards.
 type deficit struct {
 	extent      extent.Extent
-	durable     quorum.Mask
-	quarantined quorum.Mask
-	missing     quorum.Mask // disks that answered and can receive the shard
+	durable     diskset.Mask
+	quarantined diskset.Mask
+	missing     diskset.Mask // disks that answered and can receive the shard
 }
 
 // Confirm checks that each extent survives the loss of any ParityCount disks,
@@ -144,7 +145,7 @@ func (c *Client) listDeficits(replies *quorum.Replies, extents []extent.Extent) 
 		return report.Status == errcode.OK && !report.Quarantined && report.StoredSize == extents[index].StoredShardSize()
 	})
 	var deficits []deficit
-	var quarantined []quorum.Mask
+	var quarantined []diskset.Mask
 	for index, e := range extents {
 		if durable[index].Count() >= extent.CountRequiredShards(c.geometry, e) {
 			continue

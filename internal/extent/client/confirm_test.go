@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
 	"skerry/internal/extent/localshard"
+	"skerry/internal/format/diskset"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
@@ -102,10 +102,10 @@ func TestQuarantineBlocksConfirmAndGuardsRemove(t *testing.T) {
 
 		quarantined, err = collector.Quarantine(ctx, 0, ids)
 		require.NoError(c, err)
-		quarantined[0].Positions &^= quorum.MaskOf(4)
+		quarantined[0].Positions &^= diskset.MaskOf(4)
 		require.NoError(c, collector.Remove(ctx, 0, quarantined))
 		holders, answered := collector.Locate(ctx, 0, ids)
-		require.Equal(c, []quorum.Mask{quorum.MaskOf(4)}, holders)
+		require.Equal(c, []diskset.Mask{diskset.MaskOf(4)}, holders)
 		require.Equal(c, testextent.DiskCount, answered.Count())
 
 		c.gateway.Discard(0, extents)

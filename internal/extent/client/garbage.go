@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
@@ -88,7 +89,7 @@ func (c *Client) Discard(set int, extents []extent.Extent) {
 // Quarantined names the shards of an extent that Client.Quarantine has reached.
 type Quarantined struct {
 	ID        disk.ExtentID
-	Positions quorum.Mask
+	Positions diskset.Mask
 }
 
 func isQuarantined(_ int, report message.ShardReport) bool {

@@ -11,6 +11,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
@@ -21,19 +22,19 @@ const inspectionStatTimeout = 2 * time.Second
 
 // Locate returns, for each of ids, the disks that hold a shard, and the disks
 // that answered for all of them. A placeholder is no shard.
-func (c *Client) Locate(ctx context.Context, set int, ids []disk.ExtentID) (holders []quorum.Mask, answered quorum.Mask) {
+func (c *Client) Locate(ctx context.Context, set int, ids []disk.ExtentID) (holders []diskset.Mask, answered diskset.Mask) {
 	return c.locateMatches(ctx, set, ids, isPresent)
 }
 
 // LocateEntries returns, for each of ids, the disks that hold a shard or a placeholder.
-func (c *Client) LocateEntries(ctx context.Context, set int, ids []disk.ExtentID) []quorum.Mask {
+func (c *Client) LocateEntries(ctx context.Context, set int, ids []disk.ExtentID) []diskset.Mask {
 	holders, _ := c.locateMatches(ctx, set, ids, func(_ int, report message.ShardReport) bool { return report.Status == errcode.OK })
 	return holders
 }
 
 func (c *Client) locateMatches(
 	ctx context.Context, set int, ids []disk.ExtentID, matches func(index int, report message.ShardReport) bool,
-) (holders []quorum.Mask, answered quorum.Mask) {
+) (holders []diskset.Mask, answered diskset.Mask) {
 	answered = c.sets.Get(set).AllPositions()
 	for batch := range slices.Chunk(ids, message.MaxBatchSize) {
 		replies := c.statShards(ctx, set, batch)

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
+	"skerry/internal/format/diskset"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
@@ -45,7 +45,7 @@ func TestInspectKeepsRepliesThatPrecedeAPurge(t *testing.T) {
 		const replyDelay = 40 * time.Millisecond
 		e := c.writeIndexedExtent()
 		c.Network.SetLink(c.Nodes[lastPosition].Address, c.Nodes[0].Address, memnet.Link{Delay: replyDelay})
-		time.AfterFunc(replyDelay/2, func() { c.gateway.sets.Get(0).View.Merge(quorum.SetState{PurgeFloor: 1}) })
+		time.AfterFunc(replyDelay/2, func() { c.gateway.sets.Get(0).View.Merge(diskset.SetState{PurgeFloor: 1}) })
 		c.requireIntactShards(e)
 	})
 }

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 
 // selectTargets returns the disks to send a new extent to, and the subset that
 // is expected to store it.
-func (c *Client) selectTargets(set int) (targets, reliable quorum.Mask) {
+func (c *Client) selectTargets(set int) (targets, reliable diskset.Mask) {
 	targets = c.sets.Get(set).ResponsivePositions()
 	reliable = c.sets.Get(set).WritablePositions() & targets
 	if reliable.Count() < c.geometry.WriteQuorum() {
@@ -42,7 +42,7 @@ func (r round) hasLagged(timeout time.Duration) bool {
 }
 
 // writeProgress has the time of each disk's latest acknowledgment to this gateway, by position.
-type writeProgress [quorum.MaxDiskCount]atomic.Pointer[time.Time]
+type writeProgress [diskset.MaxDiskCount]atomic.Pointer[time.Time]
 
 func (p *writeProgress) recordAcknowledgment(position int) { p[position].Store(new(time.Now())) }
 
@@ -52,7 +52,7 @@ func (p *writeProgress) isAdvancing(position int) bool {
 }
 
 // deactivateStragglers runs each PollInterval while the writer waits for stripe.
-func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged quorum.Mask) {
+func (w *stripeWriter) deactivateStragglers(stripe *stripeWrite, acknowledged diskset.Mask) {
 	c := w.client
 	for position := range (w.active &^ acknowledged).Positions() {
 		// A required disk that still advances only slows the stream: a rewrite would add to its load.
@@ -78,7 +78,7 @@ func (w *stripeWriter) chargeSpareDisk(position int) {
 }
 
 // lingerForSpares lets the pending disks commit their shards of a durable extent in the background.
-func (w *stripeWriter) lingerForSpares(commit *stripeWrite, pending quorum.Mask) {
+func (w *stripeWriter) lingerForSpares(commit *stripeWrite, pending diskset.Mask) {
 	time.AfterFunc(stragglerTimeout+time.Since(commit.startedAt), func() {
 		for position := range pending.Positions() {
 			if stream := &w.streams[position]; stream.ctx.Err() == nil {

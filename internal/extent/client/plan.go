@@ -1,10 +1,10 @@
 package client
 
 import (
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
 	"skerry/internal/format"
+	"skerry/internal/format/diskset"
 	"skerry/internal/storage/container"
 )
 
@@ -78,7 +78,7 @@ func (w *stripeWriter) planExtent(size int, endsBody bool) extent.Extent {
 	shardCount := e.DataShards + geometry.ParityCount + spareShardCount
 	if e.Code != extent.CodeVersion1 && shardCount < geometry.DiskCount && shardCount <= w.writable.Count() {
 		for position := e.Rotation; e.Members.Count() < shardCount; position++ {
-			e.Members |= w.writable & quorum.MaskOf(position%geometry.DiskCount)
+			e.Members |= w.writable & diskset.MaskOf(position%geometry.DiskCount)
 		}
 		e.Rotation = e.FindPosition(0, geometry.DiskCount)
 		return e

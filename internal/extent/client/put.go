@@ -10,6 +10,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
@@ -27,7 +28,7 @@ type putExchange struct {
 	extent        extent.Extent
 	shard         disk.NewShard
 	requiredCount int
-	stored        [quorum.MaxDiskCount][]byte // by position; empty for a placeholder
+	stored        [diskset.MaxDiskCount][]byte // by position; empty for a placeholder
 }
 
 func (x *putExchange) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
@@ -37,8 +38,8 @@ func (x *putExchange) AppendRequest(b []byte, position, _ int) (head, tail []byt
 
 func (x *putExchange) ReadReply(int, *wire.Decoder) {}
 
-func (x *putExchange) IsComplete(accepted quorum.Mask) bool {
-	return (accepted & x.extent.GetMembers(quorum.MaxDiskCount)).Count() >= x.requiredCount
+func (x *putExchange) IsComplete(accepted diskset.Mask) bool {
+	return (accepted & x.extent.GetMembers(diskset.MaxDiskCount)).Count() >= x.requiredCount
 }
 
 // tryPutConfirmed stores and confirms the extent if data is a whole small body. After false, the

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"skerry/internal/base/erasure"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
 )
@@ -31,8 +31,8 @@ type stripeWriter struct {
 	extent        extent.Extent
 	maxSize       int // of the extent
 	maxDataShards int
-	writable      quorum.Mask // disks that are expected to store their shard
-	active        quorum.Mask // disks that have neither failed nor lagged
+	writable      diskset.Mask // disks that are expected to store their shard
+	active        diskset.Mask // disks that have neither failed nor lagged
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
 	openedAt      time.Time      // of the streams
@@ -58,7 +58,7 @@ type stripeWrite struct {
 	shardOffset   int
 	maxStoredSize int
 	commit        bool
-	targets       quorum.Mask
+	targets       diskset.Mask
 	results       chan writeResult
 }
 
@@ -162,7 +162,7 @@ func (w *stripeWriter) sendPlaceholders() {
 	}
 }
 
-func (w *stripeWriter) isDurable(holders quorum.Mask) bool {
+func (w *stripeWriter) isDurable(holders diskset.Mask) bool {
 	return holders.Count() >= extent.CountRequiredShards(w.client.geometry, w.extent)
 }
 
@@ -311,7 +311,7 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 	writeQuorum := w.getQuorumSize()
 	ticker := time.NewTicker(message.PollInterval)
 	defer ticker.Stop()
-	for acknowledged := quorum.Mask(0); acknowledged != w.active; {
+	for acknowledged := diskset.Mask(0); acknowledged != w.active; {
 		if stripe.commit && w.isDurable(acknowledged) {
 			w.lingerForSpares(stripe, w.active&^acknowledged)
 			return nil
@@ -321,7 +321,7 @@ func (w *stripeWriter) waitForStripe(ctx context.Context, stripe *stripeWrite) e
 			if result.err != nil {
 				w.deactivate(result.position, result.err)
 			}
-			acknowledged = (acknowledged | quorum.MaskOf(result.position)) & w.active
+			acknowledged = (acknowledged | diskset.MaskOf(result.position)) & w.active
 			if stripe.quorumAt.IsZero() && acknowledged.Count() >= writeQuorum {
 				stripe.quorumAt = result.finishedAt
 			}
@@ -343,10 +343,10 @@ func (w *stripeWriter) deactivate(position int, cause error) {
 	if !w.active.Has(position) {
 		return
 	}
-	w.active &^= quorum.MaskOf(position)
+	w.active &^= diskset.MaskOf(position)
 	w.diskErrors = append(w.diskErrors, message.DescribeDiskError(position, cause))
 	w.streams[position].cancel()
-	w.client.notifyDisks(w.set, quorum.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})
+	w.client.notifyDisks(w.set, diskset.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})
 }
 
 func (w *stripeWriter) describeUnavailability() error {

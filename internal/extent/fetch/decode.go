@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"skerry/internal/base/erasure"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 )
 
 // resolveSpans sets the data that has become available, and adds the reads that the rest needs.
@@ -61,7 +61,7 @@ func (g *Gatherer) resolveRange(target *Span, r extent.ShardRange) ([]byte, erro
 type rangeSources struct {
 	data                [erasure.MaxShards][]byte // by shard index
 	availableCount      int
-	requested, expected quorum.Mask
+	requested, expected diskset.Mask
 	hasPending          bool
 }
 
@@ -71,10 +71,10 @@ func (s *Span) findSources(r extent.ShardRange) *rangeSources {
 		if !read.Covers(r) {
 			continue
 		}
-		sources.requested |= quorum.MaskOf(read.call.position)
+		sources.requested |= diskset.MaskOf(read.call.position)
 		sources.hasPending = sources.hasPending || !read.call.isFinished
 		if read.isExpected() {
-			sources.expected |= quorum.MaskOf(read.call.position)
+			sources.expected |= diskset.MaskOf(read.call.position)
 		}
 		if read.Data != nil && sources.data[read.Index] == nil {
 			sources.data[read.Index] = read.Data[r.Offset-read.Offset:][:r.Length]
@@ -92,7 +92,7 @@ func (g *Gatherer) addSources(target *Span, r extent.ShardRange, sources *rangeS
 	if g.isRepair {
 		// The shards under repair are absent or corrupt.
 		for _, repaired := range target.Ranges {
-			candidates &^= quorum.MaskOf(e.FindPosition(repaired.Index, diskCount))
+			candidates &^= diskset.MaskOf(e.FindPosition(repaired.Index, diskCount))
 		}
 	}
 	missingCount := e.DataShards - sources.expected.Count()
@@ -101,7 +101,7 @@ func (g *Gatherer) addSources(target *Span, r extent.ShardRange, sources *rangeS
 		spareCount := min(missingCount/sourcesPerSpare, preferred.Count()-missingCount)
 		missingCount += max(0, spareCount)
 	}
-	for _, tier := range [...]quorum.Mask{preferred, candidates & g.readable &^ preferred, candidates &^ g.readable} {
+	for _, tier := range [...]diskset.Mask{preferred, candidates & g.readable &^ preferred, candidates &^ g.readable} {
 		for step := 0; step < diskCount && addedCount < missingCount; step++ {
 			position := g.sourceOrder[step]
 			if tier.Has(position) {

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 )
 
 // Fetcher holds what one server's reads have learned about the disks. It is safe for concurrent use.
@@ -22,7 +23,7 @@ type Fetcher struct {
 	policies [transport.ClassCount]*readPolicy
 	workers  worker.Pool
 
-	// rotatingDisks has, by set, a quorum.Mask from the latest replies.
+	// rotatingDisks has, by set, a diskset.Mask from the latest replies.
 	rotatingDisks growing.Array[atomic.Uint32]
 
 	hedgedReads, degradedReads atomic.Uint64
@@ -60,12 +61,12 @@ func (f *Fetcher) NewRepairGatherer(set int, sourceOrder []int) Gatherer {
 
 // HasRotatingDisks reports whether reads from set cost seeks. A disk finds that out only after several reads.
 func (f *Fetcher) HasRotatingDisks(set int) bool {
-	return quorum.Mask(f.rotatingDisks.At(set).Load()).Count() > f.sets.Get(set).ParityCount
+	return diskset.Mask(f.rotatingDisks.At(set).Load()).Count() > f.sets.Get(set).ParityCount
 }
 
 // RecordRotation notes whether a disk has reported that it is rotating.
 func (f *Fetcher) RecordRotation(set, position int, isRotating bool) {
-	bit := uint32(quorum.MaskOf(position))
+	bit := uint32(diskset.MaskOf(position))
 	if isRotating {
 		f.rotatingDisks.At(set).Or(bit)
 	} else {

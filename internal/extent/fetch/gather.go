@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/storage/disk"
@@ -78,9 +79,9 @@ type Gatherer struct {
 	// buffers holds the memory of the spans' data.
 	buffers [][]byte
 	// sourceOrder lists the positions by preference. It is the same for all spans, so that their reads share calls.
-	sourceOrder [quorum.MaxDiskCount]int
-	readable    quorum.Mask
-	unsent      [quorum.MaxDiskCount]*diskCall
+	sourceOrder [diskset.MaxDiskCount]int
+	readable    diskset.Mask
+	unsent      [diskset.MaxDiskCount]*diskCall
 	calls       []*diskCall
 	results     chan callResult
 	// waited advances with timer ticks, so that a pause of this process is not blamed on the disks.
@@ -152,7 +153,7 @@ func (g *Gatherer) ReportSources() (report message.SourceReport) {
 		}
 		report.Latencies[call.position] = max(report.Latencies[call.position], latency)
 		if slices.ContainsFunc(call.reads, isMissing) {
-			report.Incomplete |= quorum.MaskOf(call.position)
+			report.Incomplete |= diskset.MaskOf(call.position)
 		}
 	}
 	return report
@@ -160,7 +161,7 @@ func (g *Gatherer) ReportSources() (report message.SourceReport) {
 
 // findPreferredDisks returns the readable disks. For a small read, it omits those that receive a rebuild while
 // enough others remain: their flushes take longer than decoding, and they lack half of their shards on average.
-func (g *Gatherer) findPreferredDisks(e extent.Extent) quorum.Mask {
+func (g *Gatherer) findPreferredDisks(e extent.Extent) diskset.Mask {
 	if g.policy.class != transport.Small {
 		return g.readable
 	}

@@ -16,6 +16,7 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 )
 
 const (
@@ -54,7 +55,7 @@ func (c *Caller) NewExtentRequest(set int, e extent.Extent) []byte {
 
 // CallDisk returns the reply without its status, in a buffer that may be recycled.
 func (c *Caller) CallDisk(
-	ctx context.Context, set, position int, class transport.Class, method transport.Method, parts ...[]byte,
+	ctx context.Context, set, position int, class transport.Class, method rpc.Method, parts ...[]byte,
 ) ([]byte, error) {
 	reply, err := c.transport.Call(ctx, c.FindServer(set, position), class, method, parts...)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 )
 
 const (
@@ -30,9 +31,9 @@ type balancer struct {
 	mutex       sync.Mutex
 	lastDecoder int
 	// These are indexed by position.
-	decodingCounts [quorum.MaxDiskCount]int
-	latencies      [quorum.MaxDiskCount]time.Duration // of the latest read
-	loads          [quorum.MaxDiskCount]float64       // expected latencies of the recent reads
+	decodingCounts [diskset.MaxDiskCount]int
+	latencies      [diskset.MaxDiskCount]time.Duration // of the latest read
+	loads          [diskset.MaxDiskCount]float64       // expected latencies of the recent reads
 }
 
 func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
@@ -45,10 +46,10 @@ func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
 }
 
 // findSources returns the other disks that probably have their shards, and answer in time.
-func (b *balancer) findSources() (sources quorum.Mask) {
+func (b *balancer) findSources() (sources diskset.Mask) {
 	for position := range b.set.ReadablePositions().Positions() {
 		if position != b.set.Position && !b.set.Health[position].LacksShards() {
-			sources |= quorum.MaskOf(position)
+			sources |= diskset.MaskOf(position)
 		}
 	}
 	return sources

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/extent/fetch"
 	"skerry/internal/extent/message"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 )
 
@@ -51,9 +52,9 @@ func (r *Reconstructor) decodeBatch(ctx context.Context, set *quorum.Set, batch 
 
 	g := r.fetcher.NewRepairGatherer(set.Index, batch.SourceOrder)
 	defer g.ReleaseBuffers()
-	var otherRecipients quorum.Mask
+	var otherRecipients diskset.Mask
 	for index, accepting := range r.offerBatch(ctx, set, batch) {
-		g.Spans = append(g.Spans, newSpan(batch.Ranges[index], accepting|quorum.MaskOf(batch.Requester), set.DiskCount))
+		g.Spans = append(g.Spans, newSpan(batch.Ranges[index], accepting|diskset.MaskOf(batch.Requester), set.DiskCount))
 		otherRecipients |= accepting
 	}
 	if err := g.Run(ctx); err != nil {
@@ -69,7 +70,7 @@ func (r *Reconstructor) decodeBatch(ctx context.Context, set *quorum.Set, batch 
 }
 
 // newSpan returns the span that decodes r for each of recipients.
-func newSpan(r message.RepairRange, recipients quorum.Mask, diskCount int) *fetch.Span {
+func newSpan(r message.RepairRange, recipients diskset.Mask, diskCount int) *fetch.Span {
 	span := &fetch.Span{Extent: r.Extent}
 	for position := range recipients.Positions() {
 		span.Ranges = append(span.Ranges, extent.ShardRange{Index: r.Extent.FindShardIndex(position, diskCount), Offset: r.Offset, Length: r.Length})
@@ -94,16 +95,16 @@ func collectRanges(ranges []message.RepairRange, spans []*fetch.Span, position, 
 }
 
 // offerBatch returns, for each range, the disks other than the requester that accept their shard of it.
-func (r *Reconstructor) offerBatch(ctx context.Context, set *quorum.Set, batch message.RepairBatch) []quorum.Mask {
-	accepting := make([]quorum.Mask, len(batch.Ranges))
+func (r *Reconstructor) offerBatch(ctx context.Context, set *quorum.Set, batch message.RepairBatch) []diskset.Mask {
+	accepting := make([]diskset.Mask, len(batch.Ranges))
 	if !batch.IsShared {
 		return accepting
 	}
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	request := batch.AppendTo(r.caller.NewRequest(set.Index))
-	candidates := (findCapablePeers(set) | quorum.MaskOf(set.Position)) &^ quorum.MaskOf(batch.Requester)
-	var replies [quorum.MaxDiskCount][]byte
+	candidates := (findCapablePeers(set) | diskset.MaskOf(set.Position)) &^ diskset.MaskOf(batch.Requester)
+	var replies [diskset.MaxDiskCount][]byte
 	worker.RunConcurrently(slices.Collect(candidates.Positions()), set.DiskCount, func(_, position int) {
 		// A disk that does not answer repairs its shards itself.
 		replies[position], _ = r.caller.CallDisk(ctx, set.Index, position, transport.Small, rpc.OfferShards, request)
@@ -112,7 +113,7 @@ func (r *Reconstructor) offerBatch(ctx context.Context, set *quorum.Set, batch m
 		d := wire.NewDecoder(replies[position])
 		for index, offered := range batch.Ranges {
 			if d.Bool() && offered.Extent.HasShardAt(position) {
-				accepting[index] |= quorum.MaskOf(position)
+				accepting[index] |= diskset.MaskOf(position)
 			}
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"skerry/internal/extent/localshard"
 	"skerry/internal/extent/message"
 	"skerry/internal/format"
+	"skerry/internal/format/diskset"
 )
 
 // maxSourceBytes bounds the source buffers of the batches that one server decodes.
@@ -57,10 +58,10 @@ func (r *Reconstructor) RepairShard(ctx context.Context, target localshard.Disk,
 }
 
 // findCapablePeers returns the other disks of set whose servers answer, and know the methods of a RepairBatch.
-func findCapablePeers(set *quorum.Set) (peers quorum.Mask) {
+func findCapablePeers(set *quorum.Set) (peers diskset.Mask) {
 	for position := range set.ResponsivePositions().Positions() {
 		if position != set.Position && set.Transport.Protocol(set.Servers[position]) >= format.Protocol5 {
-			peers |= quorum.MaskOf(position)
+			peers |= diskset.MaskOf(position)
 		}
 	}
 	return peers

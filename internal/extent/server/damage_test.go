@@ -21,7 +21,7 @@ func TestEveryRequestThatFindsDamageQueuesIt(t *testing.T) {
 			repairqueue.AbsentShard:  func(node *testextent.Node, e extent.Extent) { require.NoError(c, node.Store.RemoveExtents(e.ID)) },
 			repairqueue.CorruptShard: func(node *testextent.Node, e extent.Extent) { c.StoreShard(node, e, c.LoadShard(node, e)[:100]) },
 		} {
-			for _, method := range []transport.Method{rpc.ReadShard, rpc.VerifyShard, rpc.RepairShard} {
+			for _, method := range []rpc.Method{rpc.ReadShard, rpc.VerifyShard, rpc.RepairShard} {
 				e := c.StoreExtent(testbytes.Generate(0, 200_000), testextent.DataShards, 0)
 				for _, node := range c.Nodes[:3] { // too many for a repair
 					damage(node, e)

@@ -56,7 +56,7 @@ type diskRequest struct {
 type diskHandler func(diskRequest) []byte
 
 func (s *Server) registerHandlers() {
-	for method, serve := range map[transport.Method]func(diskRequest) ([]byte, error){
+	for method, serve := range map[rpc.Method]func(diskRequest) ([]byte, error){
 		rpc.WriteShard:     s.serveWrite,
 		rpc.ReadShard:      s.serveRead,
 		rpc.VerifyShard:    s.serveVerify,
@@ -74,7 +74,7 @@ func (s *Server) registerHandlers() {
 			}
 		})
 	}
-	for method, handler := range map[transport.Method]diskHandler{rpc.BatchShards: s.serveBatch, rpc.PutShard: servePut} {
+	for method, handler := range map[rpc.Method]diskHandler{rpc.BatchShards: s.serveBatch, rpc.PutShard: servePut} {
 		s.transport.Handle(method, func(request *transport.Request) {
 			if method == rpc.PutShard && s.tryServePlaceholder(request) {
 				return

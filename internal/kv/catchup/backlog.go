@@ -3,7 +3,7 @@ package catchup
 import (
 	"slices"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 )
 
 // Backlog estimates the work on records that remains for a disk.
@@ -108,7 +108,7 @@ func subtractOrZero(minuend, subtrahend uint64) uint64 { return minuend - min(mi
 
 // backlogSamples is the part of a Follower that only estimates use.
 type backlogSamples struct {
-	logSamples         [quorum.MaxDiskCount]logSample
+	logSamples         [diskset.MaxDiskCount]logSample
 	initialRecordCount uint64
 	comparedBeforePass uint64
 }

@@ -8,6 +8,7 @@ package catchup
 
 import (
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/voter"
 	"skerry/internal/storage/disk"
 )
@@ -17,11 +18,13 @@ type localDisk struct {
 	voter *voter.Voter
 	set   *quorum.Set
 	store *disk.Store
-	peers quorum.Mask
+	peers diskset.Mask
 }
 
 func newLocalDisk(v *voter.Voter) localDisk {
 	return localDisk{voter: v, set: v.Set(), store: v.Store(), peers: listPeers(v.Set())}
 }
 
-func listPeers(set *quorum.Set) quorum.Mask { return set.AllPositions() &^ quorum.MaskOf(set.Position) }
+func listPeers(set *quorum.Set) diskset.Mask {
+	return set.AllPositions() &^ diskset.MaskOf(set.Position)
+}

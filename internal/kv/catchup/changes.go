@@ -3,8 +3,8 @@ package catchup
 import (
 	"context"
 
-	"skerry/internal/cluster/quorum"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 )
 
 const (
@@ -27,8 +27,8 @@ func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) er
 	for position, page := range pages {
 		f.cursors[position] = page.next
 		if page.isReset {
-			f.gaps |= quorum.MaskOf(position)
-			f.comparison.gaps &^= quorum.MaskOf(position)
+			f.gaps |= diskset.MaskOf(position)
+			f.comparison.gaps &^= diskset.MaskOf(position)
 		}
 	}
 	return nil
@@ -36,12 +36,12 @@ func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) er
 
 // findLackingKeys returns the keys in log order, and the number of distinct keys in pages.
 func (f *Follower) findLackingKeys(pages map[int]pollReply) (lackingKeys []string, changedCount int, err error) {
-	versionsByKey := map[string]map[disk.Version]disk.Flags{}
+	versionsByKey := map[string]map[versioned.Version]versioned.Flags{}
 	var changedKeys []string
 	for position := range f.set.DiskCount {
 		for _, change := range pages[position].changes {
 			if versionsByKey[change.Key] == nil {
-				versionsByKey[change.Key] = map[disk.Version]disk.Flags{}
+				versionsByKey[change.Key] = map[versioned.Version]versioned.Flags{}
 				changedKeys = append(changedKeys, change.Key)
 			}
 			versionsByKey[change.Key][change.Version] |= change.Flags
@@ -53,7 +53,7 @@ func (f *Follower) findLackingKeys(pages map[int]pollReply) (lackingKeys []strin
 			return nil, 0, err
 		}
 		for version, flags := range versionsByKey[key] {
-			if !coversVersion(records, version, flags&disk.Marked) {
+			if !coversVersion(records, version, flags&versioned.Marked) {
 				lackingKeys = append(lackingKeys, key)
 				break
 			}

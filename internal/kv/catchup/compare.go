@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
@@ -19,7 +18,7 @@ const comparePageSize = 1024
 // disk it begins with a copy in log order, after which it finds little to repair.
 type comparison struct {
 	isActive bool
-	gaps     quorum.Mask // cursor gaps that precede the pass, which it closes
+	gaps     diskset.Mask // cursor gaps that precede the pass, which it closes
 	nextKey  string
 
 	isInLogOrder bool
@@ -35,7 +34,7 @@ func (c *comparison) append(b []byte) []byte {
 func readComparison(d *wire.Decoder) comparison {
 	return comparison{
 		isActive: d.Bool(), gaps: diskset.ReadMask(d), nextKey: d.Text(),
-		isInLogOrder: d.Bool(), logPeer: d.Int(quorum.MaxDiskCount - 1), logPosition: d.Uvarint(),
+		isInLogOrder: d.Bool(), logPeer: d.Int(diskset.MaxDiskCount - 1), logPosition: d.Uvarint(),
 	}
 }
 

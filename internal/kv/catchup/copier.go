@@ -13,8 +13,9 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/erasure"
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/repairqueue"
@@ -44,7 +45,7 @@ type Copier struct {
 
 	mutex sync.Mutex // guards recordedBy
 	// recordedBy holds the incarnation of each peer that has recorded that of this disk.
-	recordedBy [quorum.MaxDiskCount]quorum.Incarnation
+	recordedBy [diskset.MaxDiskCount]diskset.Incarnation
 
 	slowSources                              slowSources
 	repairedCount, repairedBytes, batchCount atomic.Uint64
@@ -69,10 +70,10 @@ const (
 
 // coversVersion reports whether records hold a newer committed version, or version
 // itself with its shard and all of flags.
-func coversVersion(records []disk.Record, version disk.Version, flags disk.Flags) bool {
-	return slices.ContainsFunc(records, func(r disk.Record) bool {
+func coversVersion(records []versioned.Record, version versioned.Version, flags versioned.Flags) bool {
+	return slices.ContainsFunc(records, func(r versioned.Record) bool {
 		order := r.Version.Compare(version)
-		return order > 0 && r.Flags&disk.Marked != 0 || order == 0 && r.Flags&(flags|disk.NoShard) == flags
+		return order > 0 && r.Flags&versioned.Marked != 0 || order == 0 && r.Flags&(flags|versioned.NoShard) == flags
 	})
 }
 
@@ -204,7 +205,7 @@ func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, fo
 			for _, version := range job.Candidates {
 				if !coversVersion(local[index], version.Version, 0) {
 					job.addMissing(version, found)
-				} else if !coversVersion(local[index], version.Version, version.Flags&disk.Marked) {
+				} else if !coversVersion(local[index], version.Version, version.Flags&versioned.Marked) {
 					if err := c.store.Mark(key.Key, version.Version); err != nil {
 						return nil, err
 					}
@@ -220,8 +221,8 @@ func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, fo
 }
 
 // readLocalRecords returns each key's records. With verifyShards, those with an unreadable shard have NoShard set.
-func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (records [][]disk.Record, err error) {
-	names, records := make([]string, len(keys)), make([][]disk.Record, len(keys))
+func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (records [][]versioned.Record, err error) {
+	names, records := make([]string, len(keys)), make([][]versioned.Record, len(keys))
 	for index, key := range keys {
 		names[index] = key.Key
 		if records[index], err = c.store.Get(key.Key); err != nil {
@@ -236,7 +237,7 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 		records[keyIndex] = slices.Clone(records[keyIndex])
 		for index, record := range records[keyIndex] {
 			if len(shards[0]) != int(record.ShardSize) {
-				records[keyIndex][index].Flags |= disk.NoShard
+				records[keyIndex][index].Flags |= versioned.NoShard
 			}
 			buffer.Put(shards[0])
 			shards = shards[1:]
@@ -266,7 +267,7 @@ func (c *Copier) copyBatch(ctx context.Context, jobs []*repairJob, found *source
 func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
 	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
 	if !c.voter.IsVoting() && !c.voter.IsBlank() {
-		write.Record.Flags |= disk.Essential // without votes, no DELETE could free space
+		write.Record.Flags |= versioned.Essential // without votes, no DELETE could free space
 	}
 	storesBody := version.ShardSize > 0 && c.voter.KeepsBody(job.Key)
 	shard, decodeErr := c.reconstructShard(version, storesBody)
@@ -286,9 +287,9 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 			return nil
 		}
 		job.failure.IsUnmarked = false
-		write.Record.Flags |= disk.NoShard
+		write.Record.Flags |= versioned.NoShard
 	} else if storesBody {
-		write.Record.Flags |= disk.HasBody
+		write.Record.Flags |= versioned.HasBody
 	}
 	err := c.voter.StoreCopy(ctx, &write, shard, version.Disks)
 	if err == nil && decodeErr == nil {

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -30,10 +31,10 @@ const (
 // quorum.DiskHealth, because a disk that is slow at healing priority may serve clients promptly.
 type slowSources struct {
 	mutex       sync.Mutex
-	expiryTimes [quorum.MaxDiskCount]time.Time
+	expiryTimes [diskset.MaxDiskCount]time.Time
 }
 
-func (s *slowSources) add(peers quorum.Mask) {
+func (s *slowSources) add(peers diskset.Mask) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for position := range peers.Positions() {
@@ -41,13 +42,13 @@ func (s *slowSources) add(peers quorum.Mask) {
 	}
 }
 
-func (s *slowSources) list() (peers quorum.Mask) {
+func (s *slowSources) list() (peers diskset.Mask) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for position, expiryTime := range s.expiryTimes {
 		if now.Before(expiryTime) {
-			peers |= quorum.MaskOf(position)
+			peers |= diskset.MaskOf(position)
 		}
 	}
 	return peers
@@ -100,7 +101,7 @@ func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (inco
 	for _, job := range jobs {
 		position := protocol.FindPartition(c.set.Index, job.Key, c.set.AllPositions())
 		if usable.Has(position) && len(requests.keys[position]) < bodyBatchSize {
-			requests.targets |= quorum.MaskOf(position)
+			requests.targets |= diskset.MaskOf(position)
 			requests.keys[position] = append(requests.keys[position], job.ScannedKey)
 		}
 	}
@@ -116,19 +117,19 @@ func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (inco
 // shardRequests holds the keys to read from each peer in one round.
 type shardRequests struct {
 	detail  message.Detail
-	targets quorum.Mask
-	keys    [quorum.MaxDiskCount][]*message.ScannedKey
+	targets diskset.Mask
+	keys    [diskset.MaxDiskCount][]*message.ScannedKey
 }
 
 // fetchShards reads just enough shards for the missing versions, and replaces those
 // that fail. Successive batches start at different peers, which spreads the reads.
 func (c *Copier) fetchShards(ctx context.Context, jobs []*repairJob) error {
 	firstPeer := int(c.batchCount.Add(1) * uint64(c.set.InlineDataShards()+1) % uint64(c.set.DiskCount))
-	answered := make([]quorum.Mask, len(jobs))
+	answered := make([]diskset.Mask, len(jobs))
 	usable := c.peers
 	for {
 		slow := c.slowSources.list() | ^c.set.ReadablePositions()
-		selected := make([]quorum.Mask, len(jobs))
+		selected := make([]diskset.Mask, len(jobs))
 		requests := shardRequests{detail: message.DetailShards}
 		for index, job := range jobs {
 			selected[index] = job.selectSources(usable&^answered[index], slow, firstPeer)
@@ -157,7 +158,7 @@ func (c *Copier) fetchShards(ctx context.Context, jobs []*repairJob) error {
 
 // readPeerShards merges the replies to requests into their keys. hasTimeout is false when a
 // slow source is among the targets, which means that no other could replace it.
-func (c *Copier) readPeerShards(ctx context.Context, requests *shardRequests, hasTimeout bool) (accepted quorum.Mask, isTimeout bool, err error) {
+func (c *Copier) readPeerShards(ctx context.Context, requests *shardRequests, hasTimeout bool) (accepted diskset.Mask, isTimeout bool, err error) {
 	readContext := ctx
 	if hasTimeout {
 		var cancel context.CancelFunc
@@ -187,16 +188,16 @@ func (c *Copier) readPeerShards(ctx context.Context, requests *shardRequests, ha
 
 // selectSources returns the peers among usable that complete the shards of the missing
 // versions. It selects slow ones only where the others do not suffice.
-func (job *repairJob) selectSources(usable, slow quorum.Mask, firstPeer int) (selected quorum.Mask) {
+func (job *repairJob) selectSources(usable, slow diskset.Mask, firstPeer int) (selected diskset.Mask) {
 	for _, version := range job.missing {
 		holders := version.ShardDisks & usable
 		neededCount := int(version.DataShards) - version.ShardCount
 		if version.HasData() || holders.Count() < neededCount {
 			continue
 		}
-		for _, candidates := range [...]quorum.Mask{holders &^ slow, holders} {
-			for step := 0; step < quorum.MaxDiskCount && (selected&holders).Count() < neededCount; step++ {
-				selected |= candidates & quorum.MaskOf((firstPeer+step)%quorum.MaxDiskCount)
+		for _, candidates := range [...]diskset.Mask{holders &^ slow, holders} {
+			for step := 0; step < diskset.MaxDiskCount && (selected&holders).Count() < neededCount; step++ {
+				selected |= candidates & diskset.MaskOf((firstPeer+step)%diskset.MaxDiskCount)
 			}
 		}
 	}

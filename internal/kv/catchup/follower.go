@@ -11,7 +11,7 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/base/wire"
 	"skerry/internal/base/worker"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/catchup/catchuppb"
 	"skerry/internal/kv/message"
@@ -29,9 +29,9 @@ const (
 // has copied what enough of those sources had then.
 type catchUpTarget struct {
 	sources
-	epochs    [quorum.MaxDiskCount]quorum.DiskEpochs
-	positions [quorum.MaxDiskCount]uint64
-	reached   quorum.Mask
+	epochs    [diskset.MaxDiskCount]diskset.DiskEpochs
+	positions [diskset.MaxDiskCount]uint64
+	reached   diskset.Mask
 }
 
 // Dropper removes the records of slots that have left the set.
@@ -57,9 +57,9 @@ type Follower struct {
 	target   *catchUpTarget
 	nextPoll time.Time
 	// votingPeers are the voting sources of the latest poll.
-	votingPeers quorum.Mask
+	votingPeers diskset.Mask
 	// failedLogPeers are those whose logs a copy in log order has abandoned.
-	failedLogPeers quorum.Mask
+	failedLogPeers diskset.Mask
 	late           latePolls
 	wakeup         worker.Wakeup
 	backlogSamples
@@ -70,7 +70,7 @@ func NewFollower(copier *Copier, source *Source, dropper Dropper, workers *worke
 	return &Follower{
 		localDisk: copier.localDisk, copier: copier, source: source, dropper: dropper, queue: copier.queue,
 		workers: workers, logger: logger, wakeup: worker.NewWakeup(),
-		late: latePolls{results: make(chan latePollResult, quorum.MaxDiskCount)},
+		late: latePolls{results: make(chan latePollResult, diskset.MaxDiskCount)},
 	}
 }
 
@@ -130,7 +130,7 @@ func (f *Follower) runStep(ctx context.Context) error {
 // scheduleNextPoll makes the disks of one server poll at the same time, so that they share system calls.
 func (f *Follower) scheduleNextPoll() {
 	now := time.Now()
-	offset := pollInterval * time.Duration(f.set.Transport.Self()%quorum.MaxDiskCount) / quorum.MaxDiskCount
+	offset := pollInterval * time.Duration(f.set.Transport.Self()%diskset.MaxDiskCount) / diskset.MaxDiskCount
 	f.nextPoll = now.Add(pollInterval - (time.Duration(now.UnixNano())+offset)%pollInterval)
 }
 
@@ -214,11 +214,11 @@ func (f *Follower) compareIfIncomplete(found sources) error {
 
 // advanceCatchUp starts voting once a target is reached, and chooses a new target
 // if too many sources of the current one have left.
-func (f *Follower) advanceCatchUp(ctx context.Context, found sources, epochs *[quorum.MaxDiskCount]quorum.DiskEpochs, polled map[int]pollReply) error {
-	var running quorum.Mask
+func (f *Follower) advanceCatchUp(ctx context.Context, found sources, epochs *[diskset.MaxDiskCount]diskset.DiskEpochs, polled map[int]pollReply) error {
+	var running diskset.Mask
 	for position := range polled {
 		if f.target != nil && epochs[position].Incarnation == f.target.epochs[position].Incarnation {
-			running |= quorum.MaskOf(position)
+			running |= diskset.MaskOf(position)
 		}
 	}
 	if f.target == nil || !f.target.isSufficient(f.target.reached|running) {
@@ -231,7 +231,7 @@ func (f *Follower) advanceCatchUp(ctx context.Context, found sources, epochs *[q
 	for position, reply := range polled {
 		isSource := running.Has(position) && f.target.present.Has(position)
 		if isSource && (reply.isReset || reply.next.Position >= f.target.positions[position]) {
-			f.target.reached |= quorum.MaskOf(position)
+			f.target.reached |= diskset.MaskOf(position)
 		}
 	}
 	if f.target.isSufficient(f.target.reached &^ f.gaps) {

@@ -6,6 +6,8 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 )
@@ -13,18 +15,18 @@ import (
 // sources are the disks, this one included, whose replies a round of catch-up counts.
 type sources struct {
 	set                          *quorum.Set
-	present, voting, blank, lost quorum.Mask
+	present, voting, blank, lost diskset.Mask
 	hasRecords                   bool
 	purgeEpoch                   uint64 // lowest among present
 }
 
 func (s *sources) add(position int, state message.SourceState) {
-	s.present |= quorum.MaskOf(position)
+	s.present |= diskset.MaskOf(position)
 	if state&message.SourceVoting != 0 {
-		s.voting |= quorum.MaskOf(position)
+		s.voting |= diskset.MaskOf(position)
 	}
 	if state&message.SourceBlank != 0 {
-		s.blank |= quorum.MaskOf(position)
+		s.blank |= diskset.MaskOf(position)
 	}
 	s.hasRecords = s.hasRecords || state&message.SourceHasRecords != 0
 }
@@ -36,14 +38,14 @@ func (s *sources) describe() protocol.Sources {
 }
 
 // isSufficient counts this disk together with subset.
-func (s *sources) isSufficient(subset quorum.Mask) bool {
-	return s.describe().IsSufficient(subset | quorum.MaskOf(s.set.Position))
+func (s *sources) isSufficient(subset diskset.Mask) bool {
+	return s.describe().IsSufficient(subset | diskset.MaskOf(s.set.Position))
 }
 
 // gatherSources asks every peer and fails unless the replies are sufficient. A reply
 // counts only if the same incarnation of the peer had recorded this disk's
 // incarnation before the round began, so that all sources were running at one instant.
-func (c *Copier) gatherSources(ctx context.Context, method transport.Method, buildRequest func(position int) []byte) (*quorum.Replies, sources, error) {
+func (c *Copier) gatherSources(ctx context.Context, method rpc.Method, buildRequest func(position int) []byte) (*quorum.Replies, sources, error) {
 	c.mutex.Lock()
 	recordedBy := c.recordedBy
 	c.mutex.Unlock()
@@ -59,7 +61,7 @@ func (c *Copier) gatherSources(ctx context.Context, method transport.Method, bui
 		}
 		for position, incarnation := range c.set.View.State().Incarnations {
 			if incarnation.IsLost() {
-				found.lost |= quorum.MaskOf(position)
+				found.lost |= diskset.MaskOf(position)
 			}
 		}
 		return found

@@ -9,10 +9,11 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/voter"
-	"skerry/internal/storage/disk"
 )
 
 const (
@@ -32,23 +33,23 @@ const (
 // Marks alone cannot tell. A mark omits a disk that is merely slower than the next
 // overwrite of the key, and the mark of a write that a disk missed arrives late or never.
 // So each peer is asked about the writes that neither a mark nor its cursor has confirmed.
-func (s *Source) FindLaggingPeers(ctx context.Context) quorum.Mask {
+func (s *Source) FindLaggingPeers(ctx context.Context) diskset.Mask {
 	writes, lagging := s.missed.listRecentWrites()
 	if len(writes) == 0 {
 		return lagging
 	}
 	clock.Sleep(ctx, markWaitTime)
-	var requests [quorum.MaxDiskCount][]byte
-	var targets quorum.Mask
+	var requests [diskset.MaxDiskCount][]byte
+	var targets diskset.Mask
 	for peer := range (s.peers &^ lagging).Positions() {
 		changes := s.missed.filterUnconfirmed(writes, peer, maxConfirmCount)
 		if len(changes) == maxConfirmCount {
-			lagging |= quorum.MaskOf(peer)
+			lagging |= diskset.MaskOf(peer)
 			continue
 		}
 		changes = slices.DeleteFunc(changes, s.isRemoved)
 		if len(changes) > 0 {
-			targets |= quorum.MaskOf(peer)
+			targets |= diskset.MaskOf(peer)
 			requests[peer] = message.AppendChanges(nil, changes)
 		}
 	}
@@ -57,13 +58,13 @@ func (s *Source) FindLaggingPeers(ctx context.Context) quorum.Mask {
 
 // isRemoved reports whether a purge or a slot move has removed change from this disk. The peers
 // remove it too, so all of them would seem to lack it.
-func (s *Source) isRemoved(change disk.Change) bool {
+func (s *Source) isRemoved(change versioned.Change) bool {
 	records, err := s.store.Get(change.Key)
-	return err == nil && !slices.ContainsFunc(records, func(r disk.Record) bool { return r.Version.Compare(change.Version) >= 0 })
+	return err == nil && !slices.ContainsFunc(records, func(r versioned.Record) bool { return r.Version.Compare(change.Version) >= 0 })
 }
 
 // queryPeers returns the targets that durably hold every write in their request.
-func (s *Source) queryPeers(ctx context.Context, targets quorum.Mask, requests *[quorum.MaxDiskCount][]byte) (confirmed quorum.Mask) {
+func (s *Source) queryPeers(ctx context.Context, targets diskset.Mask, requests *[diskset.MaxDiskCount][]byte) (confirmed diskset.Mask) {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	startTime := time.Now()
@@ -84,7 +85,7 @@ func (s *Source) queryPeers(ctx context.Context, targets quorum.Mask, requests *
 	defer replies.Release()
 	for position := range replies.Accepted.Positions() {
 		if wire.NewDecoder(replies.Bodies[position]).Bool() {
-			confirmed |= quorum.MaskOf(position)
+			confirmed |= diskset.MaskOf(position)
 		}
 	}
 	return confirmed
@@ -104,7 +105,7 @@ func (s *Source) handleConfirmWrites(c voter.Call, body []byte) error {
 }
 
 // confirmWrites reports whether each change, or a newer committed version, is durable on this disk.
-func (s *Source) confirmWrites(changes []disk.Change) (holdsAll bool, err error) {
+func (s *Source) confirmWrites(changes []versioned.Change) (holdsAll bool, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
 	defer cancel()
 	deadline := time.Now().Add(arrivalTimeout)

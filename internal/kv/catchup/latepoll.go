@@ -6,6 +6,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 )
 
@@ -16,7 +17,7 @@ import (
 // log. So each late peer gets a poll of its own, which waits for it, until its log is exhausted.
 // Meanwhile the common poll asks it only for what it has in memory.
 type latePolls struct {
-	running quorum.Mask
+	running diskset.Mask
 	results chan latePollResult // has room for one result per peer
 }
 
@@ -27,19 +28,19 @@ type latePollResult struct {
 }
 
 // callPeer sends a request to one disk, and waits for it as long as its server is responsive.
-func (f *Follower) callPeer(ctx context.Context, peer int, method transport.Method, request []byte) ([]byte, error) {
+func (f *Follower) callPeer(ctx context.Context, peer int, method rpc.Method, request []byte) ([]byte, error) {
 	replies, err := f.set.Gather(ctx, quorum.GatherPlan{
-		Class: transport.Heal, Method: method, Targets: quorum.MaskOf(peer),
+		Class: transport.Heal, Method: method, Targets: diskset.MaskOf(peer),
 		BuildRequest: func(int) []byte { return request },
 		IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted != 0 },
 	})
 	return replies.Bodies[peer], err
 }
 
-func (f *Follower) startLatePolls(ctx context.Context, peers quorum.Mask) {
+func (f *Follower) startLatePolls(ctx context.Context, peers diskset.Mask) {
 	for position := range (peers &^ f.late.running).Positions() {
 		request := wire.AppendMessage(nil, f.buildPollRequest(position))
-		f.late.running |= quorum.MaskOf(position)
+		f.late.running |= diskset.MaskOf(position)
 		f.workers.Go(func() {
 			body, err := f.callPeer(ctx, position, rpc.PollChanges, request)
 			result := latePollResult{position: position, err: err}
@@ -58,16 +59,16 @@ func (f *Follower) startLatePolls(ctx context.Context, peers quorum.Mask) {
 // further in the meantime; moving it back only repeats changes.
 func (f *Follower) applyLatePolls(ctx context.Context) error {
 	pages := map[int]pollReply{}
-	var unfinished quorum.Mask
+	var unfinished diskset.Mask
 	for len(f.late.results) > 0 {
 		result := <-f.late.results
-		f.late.running &^= quorum.MaskOf(result.position)
+		f.late.running &^= diskset.MaskOf(result.position)
 		if result.err != nil {
 			continue
 		}
 		pages[result.position] = result.reply
 		if result.reply.hasMore {
-			unfinished |= quorum.MaskOf(result.position)
+			unfinished |= diskset.MaskOf(result.position)
 		}
 	}
 	if err := f.applyChanges(ctx, pages); err != nil {

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/catchup/catchuppb"
 )
@@ -63,7 +63,7 @@ func (f *Follower) copyInLogOrder(ctx context.Context) error {
 	}
 	if err := reader.Wait(); err != nil {
 		f.logger.Debug("rebuild continues with another peer's log", "position", pass.logPeer, "cause", err)
-		f.failedLogPeers |= quorum.MaskOf(pass.logPeer)
+		f.failedLogPeers |= diskset.MaskOf(pass.logPeer)
 	}
 	if err := copier.wait(); err != nil {
 		return err

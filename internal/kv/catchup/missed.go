@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
@@ -20,11 +22,11 @@ const (
 
 // trackedWrite is one stored version. It is classified once it is decided which peers may lack it.
 type trackedWrite struct {
-	disk.Change
+	versioned.Change
 	position     uint64
 	deadline     time.Time
 	isClassified bool
-	lacking      quorum.Mask // valid once the write is classified
+	lacking      diskset.Mask // valid once the write is classified
 	// isSuperseded means that a newer version classified the write, so no mark says who holds it.
 	isSuperseded bool
 }
@@ -37,7 +39,7 @@ type trackedWrite struct {
 // acknowledgments. A peer that has restarted reads the unfiltered log.
 type MissedWrites struct {
 	store *disk.Store
-	peers quorum.Mask
+	peers diskset.Mask
 
 	mutex   sync.Mutex               // also orders the store's positions
 	pending []*trackedWrite          // in log order; the first is unclassified
@@ -46,9 +48,9 @@ type MissedWrites struct {
 	// missed is complete for the positions above startPosition, up to classifiedPosition.
 	startPosition, classifiedPosition uint64
 	// lastUntracked is the position of the latest write before missed that each peer may lack.
-	lastUntracked [quorum.MaxDiskCount]uint64
-	confirmed     [quorum.MaxDiskCount]uint64 // each peer's latest cursor
-	hasPolled     quorum.Mask
+	lastUntracked [diskset.MaxDiskCount]uint64
+	confirmed     [diskset.MaxDiskCount]uint64 // each peer's latest cursor
+	hasPolled     diskset.Mask
 }
 
 // NewMissedWrites tracks the writes to store, the local disk of set, from the present head of its log.
@@ -63,9 +65,9 @@ func NewMissedWrites(set *quorum.Set, store *disk.Store) *MissedWrites {
 }
 
 // PutRecord stores a version, and tracks it until it is known which peers lack it.
-func (m *MissedWrites) PutRecord(key string, record disk.Record, shard []byte, acknowledged quorum.Mask, done func(error)) error {
+func (m *MissedWrites) PutRecord(key string, record versioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error {
 	now := time.Now()
-	write := &trackedWrite{Change: disk.Change{Key: key, Version: record.Version, Flags: record.Flags}, deadline: now.Add(markTimeout)}
+	write := &trackedWrite{Change: versioned.Change{Key: key, Version: record.Version, Flags: record.Flags}, deadline: now.Add(markTimeout)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var err error
@@ -73,7 +75,7 @@ func (m *MissedWrites) PutRecord(key string, record disk.Record, shard []byte, a
 		return err
 	}
 	m.pending = append(m.pending, write)
-	if record.Flags&disk.Marked != 0 {
+	if record.Flags&versioned.Marked != 0 {
 		m.classifyWrite(write, m.peers&^acknowledged)
 	} else {
 		// A peer that gets the newer version does not need the older one.
@@ -92,12 +94,12 @@ func (m *MissedWrites) RecordMark(mark message.MarkRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if write := m.latest[mark.Key]; write != nil && write.Version == mark.Version {
-		write.Flags |= disk.Marked
+		write.Flags |= versioned.Marked
 		m.classifyWrite(write, m.peers&^mark.Acknowledged)
 	}
 }
 
-func (m *MissedWrites) classifyWrite(write *trackedWrite, lacking quorum.Mask) {
+func (m *MissedWrites) classifyWrite(write *trackedWrite, lacking diskset.Mask) {
 	write.isClassified, write.lacking = true, lacking
 	if m.latest[write.Key] == write {
 		delete(m.latest, write.Key)
@@ -141,11 +143,11 @@ func (m *MissedWrites) findMissedAfter(position uint64) []*trackedWrite {
 
 // readMissed returns the writes after a peer's cursor that it may lack, and records
 // the cursor. It reports ok=false if the filter does not reach back to the cursor.
-func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []disk.Change, next uint64, ok bool) {
+func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []versioned.Change, next uint64, ok bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advance(time.Now())
-	m.confirmed[peer], m.hasPolled = after, m.hasPolled|quorum.MaskOf(peer)
+	m.confirmed[peer], m.hasPolled = after, m.hasPolled|diskset.MaskOf(peer)
 	if after < m.startPosition {
 		return nil, 0, false
 	}
@@ -168,7 +170,7 @@ func (m *MissedWrites) getStartPosition() uint64 {
 
 // listRecentWrites returns the peers that may lack untracked writes, and every
 // write that one of the other peers may lack. A newer version stands for those it superseded.
-func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging quorum.Mask) {
+func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging diskset.Mask) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advance(time.Now())
@@ -177,7 +179,7 @@ func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging quoru
 		if m.hasPolled.Has(peer) && m.confirmed[peer] >= m.lastUntracked[peer] {
 			oldestCursor = min(oldestCursor, m.confirmed[peer])
 		} else {
-			lagging |= quorum.MaskOf(peer)
+			lagging |= diskset.MaskOf(peer)
 		}
 	}
 	writes = slices.Concat(m.findMissedAfter(oldestCursor), m.pending)
@@ -185,7 +187,7 @@ func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging quoru
 }
 
 // filterUnconfirmed returns up to limit of writes that neither a mark nor the cursor of peer has confirmed.
-func (m *MissedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []disk.Change) {
+func (m *MissedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []versioned.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, write := range writes {

@@ -9,8 +9,8 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
-	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/teststore"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -27,9 +27,9 @@ func TestPeerIsToldOnlyOfWritesThatItMayLack(t *testing.T) {
 			}
 			return keys
 		}
-		version := disk.Version{Token: 8, Sequence: 1}
+		version := versioned.Version{Token: 8, Sequence: 1}
 		for _, key := range []string{"complete", "partial", "unmarked"} {
-			require.NoError(t, missed.PutRecord(key, disk.Record{Version: version}, nil, 0, nil))
+			require.NoError(t, missed.PutRecord(key, versioned.Record{Version: version}, nil, 0, nil))
 		}
 		missed.RecordMark(message.MarkRequest{Key: "complete", Version: version, Acknowledged: 0b1111})
 		missed.RecordMark(message.MarkRequest{Key: "partial", Version: version, Acknowledged: 0b0111})

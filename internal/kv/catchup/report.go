@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/catchup/catchuppb"
 )
 
@@ -48,7 +48,7 @@ func (s *Source) buildReport() *catchuppb.DiskReport {
 }
 
 // publishReports replaces the reports of this disk and of the polled ones.
-func (s *Source) publishReports(polled map[int]pollReply, blank quorum.Mask) {
+func (s *Source) publishReports(polled map[int]pollReply, blank diskset.Mask) {
 	reports := slices.Clone(s.ListReports())
 	update := func(position int, report *catchuppb.DiskReport) {
 		reports[position] = DiskReport{

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/catchup/catchuppb"
@@ -50,7 +50,7 @@ func (s *Source) handlePoll(c voter.Call, body []byte) error {
 		return errcode.NotVoting
 	}
 	s.voter.Serve(c, func() ([]byte, error) {
-		if err := s.voter.RecordPeerIncarnation(context.Background(), c.Sender, quorum.Incarnation(request.Incarnation)); err != nil {
+		if err := s.voter.RecordPeerIncarnation(context.Background(), c.Sender, diskset.Incarnation(request.Incarnation)); err != nil {
 			return nil, err
 		}
 		state := []byte{byte(s.voter.GetSourceState())}

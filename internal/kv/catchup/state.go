@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/kv/voter"
 	"skerry/internal/storage/disk"
@@ -13,9 +12,9 @@ const catchUpStateName = "replica/progress"
 // catchUpState says how far this disk has copied from its peers. It is stored in the
 // disk's log behind the copies, so it rolls back together with them.
 type catchUpState struct {
-	cursors [quorum.MaxDiskCount]disk.Cursor
+	cursors [diskset.MaxDiskCount]disk.Cursor
 	// gaps are the peers whose cursor has skipped changes.
-	gaps       quorum.Mask
+	gaps       diskset.Mask
 	isBlank    bool
 	comparison comparison
 }

@@ -9,10 +9,10 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 // relocate makes the route follow its key to the set that serves it now, and reports whether that changed.
@@ -111,7 +111,7 @@ func (c *Client) readImportedVersions(ctx context.Context, scan *setScan) error 
 // ExportedEntry is the source's newest version of a key, which may be unmarked, deleted or already replaced.
 type ExportedEntry struct {
 	record.ScanEntry
-	Newest disk.Record
+	Newest versioned.Record
 }
 
 // ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source must be fenced.
@@ -148,7 +148,7 @@ func (c *Client) OmitImported(ctx context.Context, move *topology.Move, names []
 		return nil, err
 	}
 	for index, candidates := range versions {
-		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&disk.HasExtents == 0
+		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&versioned.HasExtents == 0
 		if !isImported {
 			remaining = append(remaining, names[index])
 		}

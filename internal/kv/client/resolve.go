@@ -8,11 +8,12 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 const unmarkedReadConcurrency = 16
@@ -23,7 +24,7 @@ type versionRound struct {
 	set     *quorum.Set
 	request []byte
 	keys    []message.Candidates
-	voting  quorum.Mask
+	voting  diskset.Mask
 }
 
 func (r *versionRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
@@ -32,13 +33,13 @@ func (r *versionRound) ReadReply(position int, d *wire.Decoder) {
 	if !message.ReadIsVoting(d) {
 		return
 	}
-	r.voting |= quorum.MaskOf(position)
+	r.voting |= diskset.MaskOf(position)
 	for index := range r.keys {
 		r.keys[index].Read(position, d)
 	}
 }
 
-func (r *versionRound) IsComplete(accepted quorum.Mask) bool {
+func (r *versionRound) IsComplete(accepted diskset.Mask) bool {
 	return (accepted & r.voting).Count() >= r.set.ValidationQuorum()
 }
 
@@ -72,7 +73,7 @@ func (s *setScan) needsFurtherRound(key *message.ScannedKey) bool {
 
 // isLikelyLive is certain for a key that needs no further round.
 func (s *setScan) isLikelyLive(key *message.ScannedKey) bool {
-	return len(key.Candidates) > 0 && key.Candidates[0].Flags&disk.Tombstone == 0 && s.findRole(key) != protocol.Foreign
+	return len(key.Candidates) > 0 && key.Candidates[0].Flags&versioned.Tombstone == 0 && s.findRole(key) != protocol.Foreign
 }
 
 // completeVersions leaves each key of the page with the newest version of V voting disks.
@@ -147,7 +148,7 @@ func (c *Client) resolveKeys(ctx context.Context, scan *setScan, isStrict bool) 
 	return values, group.Wait()
 }
 
-func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest disk.Record, isStrict bool) (value record.Value, err error) {
+func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest versioned.Record, isStrict bool) (value record.Value, err error) {
 	if isStrict {
 		value, err = c.Rewrite(ctx, key)
 	} else {

@@ -9,6 +9,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/health"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -33,9 +34,9 @@ type route struct {
 	set     *quorum.Set
 	keyHash uint64
 
-	holder       int         // position, from the latest selectHolder
-	responsive   quorum.Mask // at the latest selectHolder
-	excluded     quorum.Mask
+	holder       int          // position, from the latest selectHolder
+	responsive   diskset.Mask // at the latest selectHolder
+	excluded     diskset.Mask
 	failureCount int
 	firstFailure time.Time
 	firstMovedAt time.Time // of the current run of errcode.SlotMoved replies
@@ -83,14 +84,14 @@ func (r *route) selectHolder() {
 			r.holder = candidate
 			return
 		}
-		remaining &^= quorum.MaskOf(candidate)
+		remaining &^= diskset.MaskOf(candidate)
 	}
 	r.holder = protocol.SelectHolder(r.keyHash, r.responsive&^r.excluded)
 }
 
 // findRelays returns the servers that reach the preferred holder, if this one does not. The second
 // choice need not be among them, and would then compete with the preferred holder for the lock.
-func (r *route) findRelays() quorum.Mask {
+func (r *route) findRelays() diskset.Mask {
 	if r.responsive == r.set.AllPositions() {
 		return 0
 	}
@@ -114,7 +115,7 @@ func (r *route) prepareRetry(ctx context.Context, cause error) error {
 	isPersistent := r.failureCount > immediateRetryCount
 	// A second holder competes for the lock, so one failure alone does not change the holder.
 	if isPersistent || errors.Is(cause, errcode.HolderDeclined) {
-		r.excluded |= quorum.MaskOf(r.holder)
+		r.excluded |= diskset.MaskOf(r.holder)
 	}
 	if !isPersistent {
 		return ctx.Err()

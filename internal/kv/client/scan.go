@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
 )
@@ -27,7 +28,7 @@ type setScan struct {
 	// These describe the latest page.
 	keys        []*message.ScannedKey
 	nextKey     string // "" after the last page
-	counted     quorum.Mask
+	counted     diskset.Mask
 	isScopeOpen bool
 	entries     []record.ScanEntry
 }

@@ -10,6 +10,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
@@ -24,12 +25,12 @@ type scanRound struct {
 	result  quorum.Result
 	request []byte
 	merger  message.ScanMerger
-	awaited quorum.Mask // disks that must reply, besides the minimum count
+	awaited diskset.Mask // disks that must reply, besides the minimum count
 }
 
 func (r *scanRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
 func (r *scanRound) ReadReply(position int, d *wire.Decoder)              { r.merger.Add(position, d) }
-func (r *scanRound) IsComplete(accepted quorum.Mask) bool                 { return r.awaited&^accepted == 0 }
+func (r *scanRound) IsComplete(accepted diskset.Mask) bool                { return r.awaited&^accepted == 0 }
 
 // setPage takes the result of a round that has succeeded.
 func (s *setScan) setPage(r *scanRound) {
@@ -42,7 +43,7 @@ func (s *setScan) setPage(r *scanRound) {
 	}
 }
 
-func (c *Client) planScan(ctx context.Context, method transport.Method, diskCount int) quorum.Plan {
+func (c *Client) planScan(ctx context.Context, method rpc.Method, diskCount int) quorum.Plan {
 	const hedgeCount = 2
 	return quorum.Plan{
 		Class: transport.Small, Method: method, Owner: fair.GetOwner(ctx),

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
@@ -12,7 +13,7 @@ import (
 // sendHedge repeats a read at the key's next holder, which answers it without the lock and
 // without the disk of the silent holder. It returns nil unless that gives a definite answer.
 func sendHedge(ctx context.Context, set *quorum.Set, silentHolder int, request Request) *Reply {
-	request.SilentHolder = quorum.MaskOf(silentHolder)
+	request.SilentHolder = diskset.MaskOf(silentHolder)
 	request.RelayTargets = 0
 	others := set.ResponsivePositions() &^ request.SilentHolder
 	cost := quorum.MessageCost

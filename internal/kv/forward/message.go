@@ -11,10 +11,10 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 // rpc.Forward takes a Request and returns a Reply.
@@ -52,13 +52,13 @@ type Request struct {
 	// IsForced means that other holders have failed, so this one must not decline.
 	IsForced bool
 	// RelayTargets are the holders that the gateway would prefer if they responded to it.
-	RelayTargets quorum.Mask
+	RelayTargets diskset.Mask
 
 	// These fields belong to Read and Rewrite.
 	WithData      bool
-	CachedVersion disk.Version // the gateway has this version's Data
+	CachedVersion versioned.Version // the gateway has this version's Data
 	// SilentHolder, unless it is empty, makes a Read the hedge of one that was sent to this position.
-	SilentHolder quorum.Mask
+	SilentHolder diskset.Mask
 
 	// Known belongs to Rewrite. It spares the holder a read if that version is the newest.
 	Known record.KnownData
@@ -240,7 +240,7 @@ func decodeReply(payload []byte) Reply {
 	r.FirstListedToken = d.Uvarint()
 	if d.Bool() {
 		version := message.ReadVersion(d)
-		r.Value = record.ReadValue(d, version, disk.Flags(d.Byte()))
+		r.Value = record.ReadValue(d, version, versioned.Flags(d.Byte()))
 		r.Value.Meta = bytes.Clone(r.Value.Meta)
 		r.Value.Data = append([]byte(nil), d.Bytes()...)
 	} else if d.Len() > 0 {

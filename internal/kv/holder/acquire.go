@@ -8,6 +8,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
@@ -33,7 +34,7 @@ type acquisition struct {
 	key               *keyState
 	priority          lock.Priority
 	token             uint64
-	partitionGrantors quorum.Mask // empty unless this is a read under the partition lock
+	partitionGrantors diskset.Mask // empty unless this is a read under the partition lock
 	layout            *topology.Topology
 	importing         *topology.Move // nil unless the key's slot is being imported
 }

@@ -11,13 +11,14 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 // maxMarkDelay bounds how long a mark waits for the last acknowledgments. A mark
@@ -33,8 +34,8 @@ type commit struct {
 	batch        []*operation
 	appliedCount int
 	// V of baseReaders must confirm the base of a speculative version.
-	base        disk.Version
-	baseReaders quorum.Mask
+	base        versioned.Version
+	baseReaders diskset.Mask
 	// deferred is submitted again when the commit ends. The key's mutex guards it until then.
 	deferred []*operation
 
@@ -62,7 +63,7 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 	} else {
 		held.sequence++
 	}
-	next.Version = disk.Version{Token: held.token, Sequence: held.sequence}
+	next.Version = versioned.Version{Token: held.token, Sequence: held.sequence}
 	if next.ModTime.IsZero() {
 		next.ModTime = k.set.Now()
 	}
@@ -87,7 +88,7 @@ func (c *commit) sendWrites() {
 	}
 	isRewrite := c.appliedCount == 0 // Reads depend on it, also on full disks.
 	if isRewrite || !slices.ContainsFunc(c.batch, (*operation).needsFreeSpace) {
-		request.Record.Flags |= disk.Essential
+		request.Record.Flags |= versioned.Essential
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
 	defer buffer.Put(c.request)
@@ -118,7 +119,7 @@ func (c *commit) AppendRequest(b []byte, position, _ int) (head, tail []byte) {
 
 func (c *commit) ReadReply(int, *wire.Decoder) {}
 
-func (c *commit) IsComplete(accepted quorum.Mask) bool {
+func (c *commit) IsComplete(accepted diskset.Mask) bool {
 	return c.baseReaders == 0 || (accepted&c.baseReaders).Count() >= c.key.set.ValidationQuorum()
 }
 
@@ -222,7 +223,7 @@ func (c *commit) handleReply(position int, err error) {
 		c.key.set.Health[position].RecordFull() // Its report may be on the way.
 	}
 	if err == nil && c.isMarked.Load() {
-		c.notifyMark(quorum.MaskOf(position)) // the first mark may have overtaken the write
+		c.notifyMark(diskset.MaskOf(position)) // the first mark may have overtaken the write
 	} else {
 		c.markIfComplete()
 	}
@@ -251,7 +252,7 @@ func (c *commit) sendMark() {
 	}
 }
 
-func (c *commit) notifyMark(targets quorum.Mask) {
+func (c *commit) notifyMark(targets diskset.Mask) {
 	set := c.key.set
 	mark := message.MarkRequest{Key: c.key.key.Name, Version: c.state.Version}
 	mark.Acknowledged, _ = c.round.GetProgress()

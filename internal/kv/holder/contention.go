@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/record"
-
-	"golang.org/x/time/rate"
 )
 
 // A client whose If-Match fails reads the key and tries again at once. Only one of them can win each version, and the

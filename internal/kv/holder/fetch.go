@@ -9,11 +9,12 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 // decodeCandidate returns the state of version, with its Data if enough shards are present.
@@ -33,7 +34,7 @@ func (h *Holder) decodeCandidate(set *quorum.Set, version *message.Candidate) (*
 type dataFetch struct {
 	round      quorum.Round
 	key        record.Key
-	version    disk.Version
+	version    versioned.Version
 	candidates message.Candidates
 }
 
@@ -45,7 +46,7 @@ func (f *dataFetch) ReadReply(position int, d *wire.Decoder) {
 	f.candidates.ReadSingleKeyReply(position, d)
 }
 
-func (f *dataFetch) IsComplete(quorum.Mask) bool {
+func (f *dataFetch) IsComplete(diskset.Mask) bool {
 	for _, c := range f.candidates {
 		// Disks drop a version once a newer one is marked.
 		isSuperseding := c.Version.Compare(f.version) > 0 && c.IsMarked()
@@ -56,7 +57,7 @@ func (f *dataFetch) IsComplete(quorum.Mask) bool {
 	return false
 }
 
-func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.Version, plan quorum.Plan) (*record.State, error) {
+func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version versioned.Version, plan quorum.Plan) (*record.State, error) {
 	set := h.sets.Get(key.Set)
 	f := &dataFetch{key: key, version: version}
 	plan.Method = rpc.ReadRecords
@@ -82,7 +83,7 @@ func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version disk.
 }
 
 // ReadVersion returns a stored record with its Data, for healing. It takes no lock.
-func (h *Holder) ReadVersion(ctx context.Context, key record.Key, stored disk.Record) (record.Value, error) {
+func (h *Holder) ReadVersion(ctx context.Context, key record.Key, stored versioned.Record) (record.Value, error) {
 	state, err := record.DecodeState(stored)
 	if err == nil && !state.HasData() {
 		plan := quorum.Plan{Class: transport.Heal, Initial: h.sets.Get(key.Set).InlineDataShards(), Latency: &h.latency.healShards}

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/fair"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
@@ -127,7 +128,7 @@ func (k *keyState) planLoad(held *heldLock) quorum.Plan {
 
 // mayHaveLocalBody reports whether this server's disk has the body of version. If a voting disk was only
 // too late to be among reporters, it assumes so: reading shards instead would make further disks late.
-func (k *keyState) mayHaveLocalBody(version *message.Candidate, reporters quorum.Mask) bool {
+func (k *keyState) mayHaveLocalBody(version *message.Candidate, reporters diskset.Mask) bool {
 	if reporters.Has(k.set.Position) {
 		return version.BodyDisks.Has(k.set.Position)
 	}

@@ -7,7 +7,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
-	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
@@ -28,17 +28,17 @@ type heldLock struct {
 	importedAt   int64
 	// dataSet stores the version that the lock found: the key's set, or the source of its move.
 	dataSet      int
-	grantors     quorum.Mask
+	grantors     diskset.Mask
 	lossCount    uint64 // lock.Manager.LossCount before the request
 	acquiredAt   time.Time
 	hasLocalBody bool        // this server's disk probably has the whole Data of the version that the lock found
 	isBroken     atomic.Bool // a round under this lock has failed
 
 	// These fields belong to the key's worker.
-	contacted quorum.Mask // disks that may have an entry for the lock
+	contacted diskset.Mask // disks that may have an entry for the lock
 	sequence  uint64
 	// baseReaders is not empty while latest is a guess, which the next commit asks these disks to confirm.
-	baseReaders quorum.Mask
+	baseReaders diskset.Mask
 	// latest is the version on which the next write builds. It is nil if recovery could not decide.
 	latest       *record.State
 	needsRewrite bool // latest is recovery's choice, and no commit has started
@@ -176,7 +176,7 @@ func (k *keyState) announceRelease(detached detachedLock) {
 	k.holder.counters.heldLocks.Add(-1)
 }
 
-func notifyKey(set *quorum.Set, targets quorum.Mask, method transport.Method, name string, isUrgent bool) {
+func notifyKey(set *quorum.Set, targets diskset.Mask, method rpc.Method, name string, isUrgent bool) {
 	encoded := set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0])
 	encoded = wire.AppendString(encoded, name)
 	set.Notify(targets, method, encoded, isUrgent)

@@ -6,6 +6,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -13,7 +14,7 @@ import (
 
 const (
 	partitionRetryDelay = 500 * time.Millisecond
-	partitionTokenSpan  = protocol.PartitionTokenCount * quorum.TokenStep
+	partitionTokenSpan  = protocol.PartitionTokenCount * diskset.TokenStep
 )
 
 // partitionGrant is one round of requests for this server's partition of a set.
@@ -37,7 +38,7 @@ func (k *keyState) isInOwnPartition() bool {
 
 // findPartitionGrantors returns the disks that have locked this server's partition of set for
 // token, which exceeds every observed one. The result is empty unless they are a majority.
-func (h *Holder) findPartitionGrantors(set *quorum.Set, token uint64) quorum.Mask {
+func (h *Holder) findPartitionGrantors(set *quorum.Set, token uint64) diskset.Mask {
 	lock := h.partitionLocks.At(set.Index)
 	held, mustRequest := lock.prepareUse(token)
 	if mustRequest {

@@ -3,6 +3,7 @@ package holder
 import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -15,7 +16,7 @@ type versionReports struct {
 	isRecovery bool
 
 	candidates    message.Candidates
-	reporters     quorum.Mask // disks whose replies carried versions
+	reporters     diskset.Mask // disks whose replies carried versions
 	scopeMinToken uint64
 }
 
@@ -34,19 +35,19 @@ func (r *versionReports) ReadReply(position int, d *wire.Decoder) {
 	if d.Len() == 0 {
 		return
 	}
-	r.reporters |= quorum.MaskOf(position)
+	r.reporters |= diskset.MaskOf(position)
 	r.scopeMinToken = max(r.scopeMinToken, d.Uvarint())
 	r.candidates.Read(position, d)
 }
 
-func (r *versionReports) IsComplete(accepted quorum.Mask) bool {
+func (r *versionReports) IsComplete(accepted diskset.Mask) bool {
 	if r.isRecovery {
 		return r.chooseVersion(r.candidates.Filter(accepted), accepted).Action != protocol.Undecided
 	}
 	return (accepted & r.reporters).Count() >= r.set.ValidationQuorum()
 }
 
-func (r *versionReports) chooseVersion(candidates message.Candidates, accepted quorum.Mask) protocol.Choice {
+func (r *versionReports) chooseVersion(candidates message.Candidates, accepted diskset.Mask) protocol.Choice {
 	const typicalVersionCount = 4
 	reports := make([]protocol.VersionReport, 0, typicalVersionCount)
 	for _, candidate := range candidates {

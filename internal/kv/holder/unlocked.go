@@ -4,6 +4,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/forward"
@@ -26,7 +27,7 @@ func (r *unlockedRead) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
 
 func (r *unlockedRead) ReadReply(position int, d *wire.Decoder) {
 	if message.ReadIsVoting(d) {
-		r.reporters |= quorum.MaskOf(position)
+		r.reporters |= diskset.MaskOf(position)
 		r.candidates.Read(position, d)
 	}
 }

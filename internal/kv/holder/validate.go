@@ -4,6 +4,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
@@ -68,7 +69,7 @@ func (v *validation) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
 }
 
 func (v *validation) ReadReply(int, *wire.Decoder) {}
-func (v *validation) IsComplete(quorum.Mask) bool  { return true }
+func (v *validation) IsComplete(diskset.Mask) bool { return true }
 
 func (v *validation) finish(result quorum.Result) {
 	if result.Err != nil {

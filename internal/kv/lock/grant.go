@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 )
 
@@ -56,11 +56,11 @@ type waitQueue struct {
 }
 
 // findConflicts returns the holders that must release before request is granted.
-func (e *entry) findConflicts(request Request) quorum.Mask {
+func (e *entry) findConflicts(request Request) diskset.Mask {
 	if e.mode == Read && request.Mode() == Read || e.isFenced(request) {
 		return 0
 	}
-	return e.holders &^ quorum.MaskOf(request.Position)
+	return e.holders &^ diskset.MaskOf(request.Position)
 }
 
 func (e *entry) isFenced(request Request) bool {
@@ -72,7 +72,7 @@ func (e *entry) grantLock(request Request, clock uint32) error {
 	if e.isFenced(request) {
 		return errcode.Fenced
 	}
-	e.holders |= quorum.MaskOf(request.Position)
+	e.holders |= diskset.MaskOf(request.Position)
 	e.mode = request.Mode()
 	e.Token = max(e.Token, request.Token)
 	e.grantTime = clock
@@ -110,7 +110,7 @@ func (t *Table) acquireLocked(shard *tableShard, hash keyHash, key string, w wai
 		shard.queues[hash] = created
 		queue = created
 	}
-	shard.cancelWaiters(hash, quorum.MaskOf(w.Position), pending)
+	shard.cancelWaiters(hash, diskset.MaskOf(w.Position), pending)
 	index, _ := slices.BinarySearchFunc(queue.waiters, w.Priority, waiter.Compare)
 	queue.waiters = slices.Insert(queue.waiters, index, w)
 	t.advanceQueue(shard, hash, e, index == 0, pending)
@@ -120,10 +120,10 @@ func (t *Table) acquireLocked(shard *tableShard, hash keyHash, key string, w wai
 // Release removes the lock and the waiting request of the holder at position.
 func (t *Table) Release(key string, position int) {
 	shard, hash := t.findShard(key)
-	shard.update(func(pending *effects) { t.releaseLocked(shard, hash, quorum.MaskOf(position), pending) })
+	shard.update(func(pending *effects) { t.releaseLocked(shard, hash, diskset.MaskOf(position), pending) })
 }
 
-func (t *Table) releaseLocked(shard *tableShard, hash keyHash, holders quorum.Mask, pending *effects) {
+func (t *Table) releaseLocked(shard *tableShard, hash keyHash, holders diskset.Mask, pending *effects) {
 	if e, found := shard.entries[hash]; found {
 		e.holders &^= holders
 		shard.cancelWaiters(hash, holders, pending)
@@ -131,7 +131,7 @@ func (t *Table) releaseLocked(shard *tableShard, hash keyHash, holders quorum.Ma
 	}
 }
 
-func (shard *tableShard) cancelWaiters(hash keyHash, holders quorum.Mask, pending *effects) {
+func (shard *tableShard) cancelWaiters(hash keyHash, holders diskset.Mask, pending *effects) {
 	if queue := shard.queues[hash]; queue != nil {
 		queue.waiters = slices.DeleteFunc(queue.waiters, func(w waiter) bool {
 			if holders.Has(w.Position) {

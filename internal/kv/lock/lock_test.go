@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/lock"
-	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -20,20 +20,20 @@ func requestLock(table *lock.Table, position int, startTime, token uint64) chan 
 	return results
 }
 
-func runTable(t *testing.T, test func(t *testing.T, table *lock.Table, revocations chan quorum.Mask)) {
+func runTable(t *testing.T, test func(t *testing.T, table *lock.Table, revocations chan diskset.Mask)) {
 	t.Helper()
 	virtualtime.Test(t, func(t *testing.T) {
-		node, revocations := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0], make(chan quorum.Mask, 100)
-		table := node.Locks.NewTable(node.Replicas.Sets().Get(0), 10, func(holders quorum.Mask, _ string, _ lock.Priority) { revocations <- holders })
+		node, revocations := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0], make(chan diskset.Mask, 100)
+		table := node.Locks.NewTable(node.Replicas.Sets().Get(0), 10, func(holders diskset.Mask, _ string, _ lock.Priority) { revocations <- holders })
 		defer table.Close()
 		test(t, table, revocations)
 	})
 }
 
 func TestTokenFencesWritesEvenAfterRelease(t *testing.T) {
-	runTable(t, func(t *testing.T, table *lock.Table, _ chan quorum.Mask) {
+	runTable(t, func(t *testing.T, table *lock.Table, _ chan diskset.Mask) {
 		acceptWrite := func(token uint64) error {
-			return table.AcceptWrite("key", 1, disk.Version{Token: token}, func() error { return nil })
+			return table.AcceptWrite("key", 1, versioned.Version{Token: token}, func() error { return nil })
 		}
 		require.ErrorIs(t, <-requestLock(table, 1, 0, 10), errcode.Fenced)
 		require.NoError(t, <-requestLock(table, 1, 0, 20))
@@ -46,11 +46,11 @@ func TestTokenFencesWritesEvenAfterRelease(t *testing.T) {
 }
 
 func TestOldestWaiterWinsAndRevocationTimesOut(t *testing.T) {
-	runTable(t, func(t *testing.T, table *lock.Table, revocations chan quorum.Mask) {
+	runTable(t, func(t *testing.T, table *lock.Table, revocations chan diskset.Mask) {
 		require.NoError(t, <-requestLock(table, 0, 1, 0))
 		require.NoError(t, <-requestLock(table, 1, 1, 0))
 		younger, older := requestLock(table, 2, 9, 40), requestLock(table, 3, 5, 30)
-		require.Equal(t, quorum.MaskOf(0)|quorum.MaskOf(1), <-revocations)
+		require.Equal(t, diskset.MaskOf(0)|diskset.MaskOf(1), <-revocations)
 		table.Release("key", 0)
 		require.Empty(t, older)
 		table.Release("key", 1)

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/versioned"
 )
 
 const (
@@ -30,13 +31,13 @@ type Fence struct {
 	// has forgotten it is an odd floor, which equals no token.
 	Token uint64
 	// Newest is at least the newest version that the disk acknowledged, if IsLoaded.
-	Newest   disk.Version
+	Newest   versioned.Version
 	IsLoaded bool
 }
 
 type entry struct {
 	Fence
-	holders   quorum.Mask
+	holders   diskset.Mask
 	mode      Mode
 	grantTime uint32 // tableShard.clock at the latest grant
 }
@@ -53,7 +54,7 @@ type tableShard struct {
 type Table struct {
 	manager    *Manager
 	set        *quorum.Set
-	sendRevoke func(holders quorum.Mask, key string, requester Priority)
+	sendRevoke func(holders diskset.Mask, key string, requester Priority)
 	seeds      [2]maphash.Seed
 	shards     [tableShardCount]tableShard
 	lastSweep  time.Time // used only by dropOldEntries
@@ -61,7 +62,7 @@ type Table struct {
 
 // NewTable returns a table that refuses tokens up to floor. It calls sendRevoke
 // to ask holders to release a key.
-func (m *Manager) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holders quorum.Mask, key string, requester Priority)) *Table {
+func (m *Manager) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holders diskset.Mask, key string, requester Priority)) *Table {
 	t := &Table{
 		manager: m, set: set, sendRevoke: sendRevoke, lastSweep: time.Now(),
 		seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
@@ -72,7 +73,7 @@ func (m *Manager) NewTable(set *quorum.Set, floor uint64, sendRevoke func(holder
 			shard.floors[index] = floor | 1
 		}
 	})
-	set.View.Merge(quorum.SetState{TokenFloor: floor | 1})
+	set.View.Merge(diskset.SetState{TokenFloor: floor | 1})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.tables = append(slices.Clone(m.tables), t)
@@ -143,7 +144,7 @@ func (shard *tableShard) storeOrForget(hash keyHash, e entry) {
 
 // AcceptWrite calls write unless the token of version is fenced. The check and
 // the write are one step: a later grant or validation sees the version.
-func (t *Table) AcceptWrite(key string, holder int, version disk.Version, write func() error) error {
+func (t *Table) AcceptWrite(key string, holder int, version versioned.Version, write func() error) error {
 	shard, hash := t.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -158,7 +159,7 @@ func (t *Table) AcceptWrite(key string, holder int, version disk.Version, write 
 		return err
 	}
 	// The write proves that holder won a majority, which need not include this disk.
-	e.holders |= quorum.MaskOf(holder)
+	e.holders |= diskset.MaskOf(holder)
 	e.mode = Write
 	e.Token = version.Token
 	e.IsLoaded = true
@@ -167,14 +168,14 @@ func (t *Table) AcceptWrite(key string, holder int, version disk.Version, write 
 	return nil
 }
 
-func (f *Fence) raiseNewest(version disk.Version) {
+func (f *Fence) raiseNewest(version versioned.Version) {
 	if version.Compare(f.Newest) > 0 {
 		f.Newest = version
 	}
 }
 
 // AcceptCopy calls write, which stores version on behalf of healing and so needs no token.
-func (t *Table) AcceptCopy(key string, version disk.Version, write func() error) error {
+func (t *Table) AcceptCopy(key string, version versioned.Version, write func() error) error {
 	shard, hash := t.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -204,7 +205,7 @@ func (t *Table) GetFence(key string) Fence {
 
 // LoadNewest calls read for the newest stored version of key, and caches the
 // result so that later validations need no disk access.
-func (t *Table) LoadNewest(key string, read func() (disk.Version, error)) (disk.Version, error) {
+func (t *Table) LoadNewest(key string, read func() (versioned.Version, error)) (versioned.Version, error) {
 	before := t.GetFence(key)
 	newest, err := read()
 	if err != nil {
@@ -223,12 +224,12 @@ func (t *Table) LoadNewest(key string, read func() (disk.Version, error)) (disk.
 }
 
 // Unload forgets the cached newest version of key if it is purged, so that the key's absence validates.
-func (t *Table) Unload(key string, purged disk.Version) {
+func (t *Table) Unload(key string, purged versioned.Version) {
 	shard, hash := t.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e, found := shard.entries[hash]; found && e.Newest == purged {
-		e.Newest, e.IsLoaded = disk.Version{}, false
+		e.Newest, e.IsLoaded = versioned.Version{}, false
 		shard.entries[hash] = e
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/voter"
@@ -14,7 +15,7 @@ import (
 )
 
 // DropObserver is called after the removal of each key.
-type DropObserver func(key string, newest disk.Record)
+type DropObserver func(key string, newest versioned.Record)
 
 // DropForeignRecords removes from the disk the records of the slots that have left its
 // set in the current layout. It returns at once if this incarnation of the disk has already done so.
@@ -33,7 +34,7 @@ func (p *Purger) DropBeforeAdopting(ctx context.Context, purgeEpoch uint64) erro
 	if err != nil || layout.Epoch == topology.InitialEpoch || purgeEpoch <= p.voter.GetEpochs().PurgeEpoch {
 		return err
 	}
-	return p.dropForeignRecords(ctx, layout, func(string, disk.Record) {})
+	return p.dropForeignRecords(ctx, layout, func(string, versioned.Record) {})
 }
 
 func (p *Purger) dropForeignRecords(ctx context.Context, layout *topology.Topology, observeDrop DropObserver) (err error) {
@@ -69,7 +70,7 @@ func (p *Purger) hasDroppedAll(layout *topology.Topology) bool {
 // dropPage returns the start of the next page, or "" after the last.
 func (p *Purger) dropPage(ctx context.Context, layout *topology.Topology, startAt string, observeDrop DropObserver) (nextKey string, err error) {
 	var foreign []disk.ShardRef
-	nextKey, err = p.scanPage(ctx, startAt, func(key string, records []disk.Record) {
+	nextKey, err = p.scanPage(ctx, startAt, func(key string, records []versioned.Record) {
 		if p.mayDrop(layout, key) {
 			newest := records[len(records)-1]
 			newest.Header = slices.Clone(newest.Header)
@@ -80,7 +81,7 @@ func (p *Purger) dropPage(ctx context.Context, layout *topology.Topology, startA
 		return "", err
 	}
 	for _, newest := range foreign {
-		if err := p.voter.RemoveVersions(ctx, disk.Change{Key: newest.Key, Version: newest.Record.Version}); err != nil {
+		if err := p.voter.RemoveVersions(ctx, versioned.Change{Key: newest.Key, Version: newest.Record.Version}); err != nil {
 			return "", err
 		}
 		observeDrop(newest.Key, newest.Record)

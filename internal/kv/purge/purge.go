@@ -11,11 +11,12 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/voter"
-	"skerry/internal/storage/disk"
 )
 
 const (
@@ -34,9 +35,9 @@ const (
 
 // Purge removes committed tombstones that isOld accepts from every disk of the set, with one scan of the index.
 // Package protocol describes its two phases.
-func (p *Purger) Purge(ctx context.Context, isOld func(disk.Record) bool) (purgedCount int, err error) {
+func (p *Purger) Purge(ctx context.Context, isOld func(versioned.Record) bool) (purgedCount int, err error) {
 	for startAt, hasMore := "", true; hasMore; hasMore = startAt != "" {
-		var tombstones []disk.Change
+		var tombstones []versioned.Change
 		tombstones, startAt, err = p.findTombstones(ctx, startAt, isOld)
 		if err != nil || len(tombstones) == 0 {
 			return purgedCount, err
@@ -51,10 +52,10 @@ func (p *Purger) Purge(ctx context.Context, isOld func(disk.Record) bool) (purge
 }
 
 // runPurge also requires, unless droppedEpoch is 0, that each disk has dropped the slots that had left by that layout epoch.
-func (p *Purger) runPurge(ctx context.Context, tombstones []disk.Change, droppedEpoch uint64) (purgedCount int, err error) {
+func (p *Purger) runPurge(ctx context.Context, tombstones []versioned.Change, droppedEpoch uint64) (purgedCount int, err error) {
 	all := p.set.AllPositions()
 	token := p.set.View.AllocateToken(p.set.Transport.Self())
-	askAll := func(method transport.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
+	askAll := func(method rpc.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
 		return p.set.Gather(ctx, quorum.GatherPlan{
 			Class: class, Method: method, Targets: all, BuildRequest: func(int) []byte { return request },
 			IsSufficient: func(replies *quorum.Replies) bool { return replies.Accepted == all },
@@ -77,7 +78,7 @@ func (p *Purger) runPurge(ctx context.Context, tombstones []disk.Change, dropped
 	if err != nil {
 		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
 	}
-	var confirmed []disk.Change
+	var confirmed []versioned.Change
 	for index, tombstone := range tombstones {
 		isEverywhere := true
 		for _, isHeld := range prepared.Bodies[:p.set.DiskCount] {
@@ -97,13 +98,13 @@ func (p *Purger) runPurge(ctx context.Context, tombstones []disk.Change, dropped
 }
 
 // findTombstones scans from startAt until it has the tombstones of one purge. nextKey is "" at the end of the index.
-func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(disk.Record) bool) (tombstones []disk.Change, nextKey string, err error) {
+func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(versioned.Record) bool) (tombstones []versioned.Change, nextKey string, err error) {
 	size := 0
 	for {
-		startAt, err = p.scanPage(ctx, startAt, func(key string, records []disk.Record) {
+		startAt, err = p.scanPage(ctx, startAt, func(key string, records []versioned.Record) {
 			if protocol.IsPurgeable(records) && isOld(records[0]) && p.mayPurge(key) {
 				p.set.View.ObserveToken(records[0].Version.Token)
-				tombstones = append(tombstones, disk.Change{Key: strings.Clone(key), Version: records[0].Version})
+				tombstones = append(tombstones, versioned.Change{Key: strings.Clone(key), Version: records[0].Version})
 				size += len(key) + message.RecordOverheadBytes
 			}
 		})
@@ -115,7 +116,7 @@ func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(
 }
 
 // visitInSteps calls visit for each tombstone, and pauses in proportion to the time that this takes.
-func visitInSteps(ctx context.Context, tombstones []disk.Change, visit func(disk.Change) error) error {
+func visitInSteps(ctx context.Context, tombstones []versioned.Change, visit func(versioned.Change) error) error {
 	for step := range slices.Chunk(tombstones, tombstonesPerStep) {
 		startTime := time.Now()
 		for _, tombstone := range step {
@@ -131,7 +132,7 @@ func visitInSteps(ctx context.Context, tombstones []disk.Change, visit func(disk
 }
 
 // confirmTombstone applies protocol.ConfirmsTombstone.
-func (p *Purger) confirmTombstone(tombstone disk.Change) (bool, error) {
+func (p *Purger) confirmTombstone(tombstone versioned.Change) (bool, error) {
 	records, err := p.store.Get(tombstone.Key)
 	if err != nil || protocol.ConfirmsTombstone(records, tombstone.Version) {
 		return err == nil, err
@@ -160,7 +161,7 @@ func (p *Purger) handlePreparePurge(c voter.Call, body []byte) error {
 				return nil, err
 			}
 		}
-		err = visitInSteps(c.Request.Context(), tombstones, func(tombstone disk.Change) error {
+		err = visitInSteps(c.Request.Context(), tombstones, func(tombstone versioned.Change) error {
 			holdsTombstone, err := p.confirmTombstone(tombstone)
 			if err != nil {
 				return err
@@ -189,13 +190,13 @@ func (p *Purger) handleCompletePurge(c voter.Call, body []byte) error {
 	if err := p.voter.CheckRequest(c, d, false); err != nil {
 		return err
 	}
-	p.set.View.Merge(quorum.SetState{PurgeFloor: epoch})
+	p.set.View.Merge(diskset.SetState{PurgeFloor: epoch})
 	p.voter.Serve(c, func() ([]byte, error) {
 		if err := p.voter.SavePurgeFloor(); err != nil {
 			return nil, err
 		}
 		ctx := c.Request.Context()
-		if err := visitInSteps(ctx, tombstones, func(tombstone disk.Change) error { return p.voter.RemoveVersions(ctx, tombstone) }); err != nil {
+		if err := visitInSteps(ctx, tombstones, func(tombstone versioned.Change) error { return p.voter.RemoveVersions(ctx, tombstone) }); err != nil {
 			return nil, err
 		}
 		return nil, p.store.Sync(context.Background())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 )
 
@@ -51,7 +52,7 @@ type Item struct {
 type Failure struct {
 	Err error
 	// Version is the newest version of a Record that could not be decoded.
-	Version disk.Version
+	Version versioned.Version
 	// IsUnmarked means that Version is not known to be committed, and MayBeCommitted that
 	// enough disks may have acknowledged it nevertheless.
 	IsUnmarked, MayBeCommitted bool

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/teststore"
 	"skerry/internal/testutil/virtualtime"
@@ -42,7 +43,7 @@ func TestUnmarkedVersionIsDamageOnlyAfterRepeatedAttempt(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		queue := loadQueue(t, teststore.Open(t, vfs.NewMem(), format.Newest))
 		item := Item{Kind: Record, Key: "key"}
-		failure := Failure{Version: disk.Version{Token: 1}, IsUnmarked: true, MayBeCommitted: true}
+		failure := Failure{Version: versioned.Version{Token: 1}, IsUnmarked: true, MayBeCommitted: true}
 		queue.AddFailure(item, failure)
 		queue.AddFailure(item, failure)
 		assert.Zero(t, queue.CountPending(Record))

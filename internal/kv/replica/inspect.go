@@ -6,17 +6,18 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
-	"skerry/internal/storage/disk"
 )
 
 // Copy is one disk's state of a key.
 type Copy struct {
 	Position   int
 	Voting     bool
-	Records    []disk.Record // oldest first
-	ShardValid []bool        // parallel to Records
+	Records    []versioned.Record // oldest first
+	ShardValid []bool             // parallel to Records
 	Err        error
 }
 
@@ -54,7 +55,7 @@ func (g *Registry) Inspect(ctx context.Context, setIndex int, key string) []Copy
 }
 
 // RequestRepair has the disks at positions queue their copies of key for repair. It does not wait.
-func (g *Registry) RequestRepair(setIndex int, positions quorum.Mask, key string) {
+func (g *Registry) RequestRepair(setIndex int, positions diskset.Mask, key string) {
 	set := g.sets.Get(setIndex)
 	set.Notify(positions, rpc.RepairRecord, wire.AppendString(set.AppendPrefix(nil), key), false)
 }

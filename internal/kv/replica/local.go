@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -66,7 +67,7 @@ func (g *Registry) Compare(ctx context.Context, set int, start string) (next str
 }
 
 // Purge calls purge.Purger.Purge. The disk must vote.
-func (g *Registry) Purge(ctx context.Context, set int, isOld func(disk.Record) bool) (purgedCount int, err error) {
+func (g *Registry) Purge(ctx context.Context, set int, isOld func(versioned.Record) bool) (purgedCount int, err error) {
 	r, err := g.findVotingReplica(set)
 	if err != nil {
 		return 0, err

@@ -4,14 +4,14 @@ import (
 	"context"
 	"sync"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/repairqueue"
 )
 
 // Status describes this server's disk of one set. The counts start with its incarnation.
 type Status struct {
-	Incarnation quorum.Incarnation
+	Incarnation diskset.Incarnation
 	Attached    bool
 	Joined      bool // accepts writes
 	Voting      bool
@@ -44,8 +44,8 @@ func (g *Registry) ListDiskReports(set int) catchup.DiskReports {
 
 // FindLaggingPeers returns, by set, the peers that may lack a write that this server's
 // disk stored before the call. It does not wait for a silent peer.
-func (g *Registry) FindLaggingPeers(ctx context.Context) []quorum.Mask {
-	lagging := make([]quorum.Mask, len(g.sets.ListAll()))
+func (g *Registry) FindLaggingPeers(ctx context.Context) []diskset.Mask {
+	lagging := make([]diskset.Mask, len(g.sets.ListAll()))
 	var searches sync.WaitGroup
 	for set := range lagging {
 		if r := g.findReplica(set); r != nil {

@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
@@ -38,8 +39,8 @@ type Call struct {
 	Request *transport.Request
 	Set     *quorum.Set
 	Digest  uint64
-	Epochs  quorum.DiskEpochs // taken before the request is executed
-	Sender  int               // position of the sender's disk, or -1
+	Epochs  diskset.DiskEpochs // taken before the request is executed
+	Sender  int                // position of the sender's disk, or -1
 }
 
 // Reply sends body, or the refusal that corresponds to err. For a one-way message it does nothing.

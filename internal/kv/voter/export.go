@@ -6,6 +6,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -33,7 +34,7 @@ func (v *Voter) handleExport(c Call, body []byte) error {
 		}
 		prefix := wire.AppendBool(nil, scope.IsOpen)
 		prefix = wire.AppendUvarint(prefix, scope.MinToken)
-		return v.encodeVersions(c.Request.Context(), prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client)
+		return v.encodeVersions(c.Request.Context(), prefix, []string{request.Key}, [][]versioned.Record{records}, request.Detail, disk.Client)
 	})
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/lock"
@@ -28,8 +28,8 @@ var (
 )
 
 // GetEpochs returns the epochs that a reply of this disk carries.
-func (v *Voter) GetEpochs() quorum.DiskEpochs {
-	return quorum.DiskEpochs{Incarnation: v.incarnation, PurgeEpoch: v.purgeEpoch.Load()}
+func (v *Voter) GetEpochs() diskset.DiskEpochs {
+	return diskset.DiskEpochs{Incarnation: v.incarnation, PurgeEpoch: v.purgeEpoch.Load()}
 }
 
 // CheckCurrent returns an error if no quorum counts this incarnation's replies.
@@ -110,7 +110,7 @@ func (v *Voter) SyncMembership(ctx context.Context) error {
 }
 
 // RecordPeerIncarnation returns once the peer's incarnation is durable on this disk.
-func (v *Voter) RecordPeerIncarnation(ctx context.Context, position int, incarnation quorum.Incarnation) error {
+func (v *Voter) RecordPeerIncarnation(ctx context.Context, position int, incarnation diskset.Incarnation) error {
 	v.mutex.Lock()
 	isDurable := v.durableIncarnations[position] >= incarnation
 	v.mutex.Unlock()
@@ -130,7 +130,7 @@ func (v *Voter) JoinSet(ctx context.Context, peerCeiling uint64) error {
 	if err = errors.Join(err, v.SyncMembership(ctx)); err != nil {
 		return err
 	}
-	v.table.Store(v.options.Locks.NewTable(v.set, floor, func(holders quorum.Mask, key string, requester lock.Priority) {
+	v.table.Store(v.options.Locks.NewTable(v.set, floor, func(holders diskset.Mask, key string, requester lock.Priority) {
 		v.set.Notify(holders, rpc.RevokeLock, message.Revocation{Key: key, Requester: requester}.Append(v.set.AppendPrefix(nil)), true)
 	}))
 	return nil

@@ -7,6 +7,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -47,7 +48,7 @@ func (v *Voter) adoptLayoutEpoch(epoch uint64) error {
 	if v.options.GetStoredEpoch() < epoch {
 		return errcode.LayoutOutdated
 	}
-	v.set.View.Merge(quorum.SetState{LayoutEpoch: epoch})
+	v.set.View.Merge(diskset.SetState{LayoutEpoch: epoch})
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
@@ -24,7 +25,7 @@ func (v *Voter) handleRead(c Call, body []byte) error {
 	}
 	v.Serve(c, func() (reply []byte, err error) {
 		state := v.appendSourceState(nil)
-		records := make([][]disk.Record, len(request.Keys))
+		records := make([][]versioned.Record, len(request.Keys))
 		for index, key := range request.Keys {
 			if records[index], err = v.store.Get(key); err != nil {
 				return nil, err
@@ -36,7 +37,7 @@ func (v *Voter) handleRead(c Call, body []byte) error {
 }
 
 // encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
-func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority) (_ []byte, err error) {
+func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]versioned.Record, detail message.Detail, priority disk.Priority) (_ []byte, err error) {
 	var shards [][]byte
 	if detail >= message.DetailShards {
 		shards, err = v.readPayloads(ctx, keys, records, detail, priority, v.ScheduleRepair)
@@ -66,20 +67,20 @@ func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string
 }
 
 // ReadShards returns the shard of every record of every key, in order. An unreadable shard is nil.
-func (v *Voter) ReadShards(ctx context.Context, keys []string, records [][]disk.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+func (v *Voter) ReadShards(ctx context.Context, keys []string, records [][]versioned.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
 	shards, _ := v.readPayloads(ctx, keys, records, message.DetailShards, priority, onCorrupt)
 	return shards
 }
 
 // readPayloads is ReadShards, but with message.DetailBodies it returns the bodies that the disk stores.
 // It also returns errcode.Overloaded, which a requester must not take for a missing shard.
-func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]disk.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) (_ [][]byte, refusal error) {
+func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]versioned.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) (_ [][]byte, refusal error) {
 	var refs []disk.ShardRef
 	var resultIndexes []int
 	recordCount := 0
 	for keyIndex, versions := range records {
 		for _, record := range versions {
-			if record.ShardSize > 0 && record.Flags&disk.NoShard == 0 {
+			if record.ShardSize > 0 && record.Flags&versioned.NoShard == 0 {
 				refs = append(refs, disk.ShardRef{Key: keys[keyIndex], Record: record})
 				resultIndexes = append(resultIndexes, recordCount)
 			}

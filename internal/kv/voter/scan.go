@@ -7,10 +7,10 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 const (
@@ -47,7 +47,7 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 	runs := v.tombstones.beginScan()
 	defer v.tombstones.endScan(runs)
 	err := v.store.Scan(max(request.Prefix, request.StartAt), message.ComputePrefixEnd(request.Prefix),
-		func(key string, records []disk.Record) (seekTo string, more bool) {
+		func(key string, records []versioned.Record) (seekTo string, more bool) {
 			isFull := liveCount >= request.LiveKeyLimit || keyCount >= message.MaxScanKeyCount || len(reply) >= maxScanBytes
 			if isFull || omittedCount >= maxOmittedKeyCount {
 				nextKey = strings.Clone(key)
@@ -63,9 +63,9 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 				return "", true
 			}
 			keyCount++
-			if flags := records[len(records)-1].Flags; flags&disk.Tombstone == 0 {
+			if flags := records[len(records)-1].Flags; flags&versioned.Tombstone == 0 {
 				liveCount++
-				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&disk.Marked != 0 {
+				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&versioned.Marked != 0 {
 					seekTo = message.ComputePrefixEnd(commonPrefix)
 				}
 			}
@@ -81,22 +81,22 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 	return wire.AppendBool(reply, v.scopes.get(record.Key{Name: request.Prefix}.Scope()).IsOpen), err
 }
 
-// appendComparedVersions omits disk.HasBody, so that up-to-date disks send equal replies, which are decoded once.
-func appendComparedVersions(b []byte, records []disk.Record) []byte {
-	if slices.ContainsFunc(records, func(stored disk.Record) bool { return stored.Flags&disk.HasBody != 0 }) {
+// appendComparedVersions omits versioned.HasBody, so that up-to-date disks send equal replies, which are decoded once.
+func appendComparedVersions(b []byte, records []versioned.Record) []byte {
+	if slices.ContainsFunc(records, func(stored versioned.Record) bool { return stored.Flags&versioned.HasBody != 0 }) {
 		records = slices.Clone(records)
 		for index := range records {
-			records[index].Flags &^= disk.HasBody
+			records[index].Flags &^= versioned.HasBody
 		}
 	}
 	return message.AppendVersions(b, records, nil)
 }
 
 // appendListedVersion omits what differs between the disks that hold newest, and what a common prefix does not need.
-func appendListedVersion(b []byte, newest disk.Record, precedesSkip bool) []byte {
-	newest.Flags &^= disk.NoShard | disk.HasBody
+func appendListedVersion(b []byte, newest versioned.Record, precedesSkip bool) []byte {
+	newest.Flags &^= versioned.NoShard | versioned.HasBody
 	if precedesSkip {
 		newest.Header = nil
 	}
-	return message.AppendVersions(b, []disk.Record{newest}, nil)
+	return message.AppendVersions(b, []versioned.Record{newest}, nil)
 }

@@ -5,15 +5,15 @@ import (
 	"sync"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 type versionedScope struct {
 	protocol.Scope
-	version disk.Version
+	version versioned.Version
 }
 
 // scopeTable holds the newest version of each scope record on the disk.
@@ -24,13 +24,13 @@ type scopeTable struct {
 
 func (v *Voter) loadScopes() error {
 	v.scopes.scopes = map[string]versionedScope{}
-	return v.store.Scan(recordname.ScopeRecordPrefix, message.ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []disk.Record) (string, bool) {
+	return v.store.Scan(recordname.ScopeRecordPrefix, message.ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []versioned.Record) (string, bool) {
 		v.scopes.update(key, records[len(records)-1])
 		return "", true
 	})
 }
 
-func (t *scopeTable) update(key string, stored disk.Record) {
+func (t *scopeTable) update(key string, stored versioned.Record) {
 	name, isScope := strings.CutPrefix(key, recordname.ScopeRecordPrefix)
 	if !isScope {
 		return

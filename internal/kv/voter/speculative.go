@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 // baseReadTimeout allows for a few seeks. A slower disk is left to a lock round, which can hedge it.
@@ -41,7 +41,7 @@ func (v *Voter) readBase(key string, absenceToken uint64) *record.State {
 	}
 	newest := records[len(records)-1]
 	base, err := record.DecodeState(newest)
-	if err != nil || newest.Flags&disk.Marked == 0 {
+	if err != nil || newest.Flags&versioned.Marked == 0 {
 		return nil
 	}
 	return base
@@ -77,7 +77,7 @@ func (v *Voter) startBaseRead(request *message.WriteRequest, check *baseCheck) {
 }
 
 // confirmBase applies protocol.ConfirmsBase to a write that the disk has accepted.
-func (v *Voter) confirmBase(key string, speculative disk.Version, base protocol.CachedVersion) error {
+func (v *Voter) confirmBase(key string, speculative versioned.Version, base protocol.CachedVersion) error {
 	if !v.isVoting.Load() {
 		return errcode.NotVoting
 	}

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -67,11 +68,11 @@ func (v *Voter) completeGrant(c Call, table *lock.Table, request message.GrantRe
 	if request.Detail >= message.DetailShards {
 		ctx = c.Request.Context() // costs a timer, so only a shard read can be canceled
 	}
-	return v.encodeVersions(ctx, prefix, []string{request.Key}, [][]disk.Record{records}, request.Detail, disk.Client)
+	return v.encodeVersions(ctx, prefix, []string{request.Key}, [][]versioned.Record{records}, request.Detail, disk.Client)
 }
 
-func (v *Voter) loadKey(table *lock.Table, key string) (records []disk.Record, newest disk.Version, err error) {
-	newest, err = table.LoadNewest(key, func() (newest disk.Version, err error) {
+func (v *Voter) loadKey(table *lock.Table, key string) (records []versioned.Record, newest versioned.Version, err error) {
+	newest, err = table.LoadNewest(key, func() (newest versioned.Version, err error) {
 		if records, err = v.store.Get(key); len(records) > 0 {
 			newest = records[len(records)-1].Version
 		}
@@ -93,9 +94,9 @@ func (v *Voter) handleRelease(c Call, body []byte) error {
 func (v *Voter) handleWrite(c Call, body []byte) error {
 	d := wire.NewDecoder(body)
 	request := message.ReadWriteRequest(d)
-	request.Record.Flags &^= disk.HasBody
+	request.Record.Flags &^= versioned.HasBody
 	if d.Bool() && request.Record.DataShards > 0 {
-		request.Record.Flags |= disk.HasBody
+		request.Record.Flags |= versioned.HasBody
 	}
 	shard := d.Bytes()
 	table, err := v.getTable(c, d, false)
@@ -105,7 +106,7 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 	if err := v.admitToken(request.Key, c.Sender, request.Process, request.Record.Version.Token); err != nil {
 		return err
 	}
-	isLive := request.Record.Flags&disk.Tombstone == 0
+	isLive := request.Record.Flags&versioned.Tombstone == 0
 	scope, token := request.Scope, request.Record.Version.Token
 	if err := v.checkScope(scope, token); isLive && err != nil {
 		return err
@@ -171,7 +172,7 @@ func (v *Voter) handleValidate(c Call, body []byte) error {
 	return nil
 }
 
-func (v *Voter) checkNewest(request message.ValidateRequest, newest disk.Version) error {
+func (v *Voter) checkNewest(request message.ValidateRequest, newest versioned.Version) error {
 	if !protocol.IsCachedVersionValid(request.Cached, newest, v.set.View.State().PurgeFloor) {
 		return errcode.NewerVersion
 	}

@@ -22,6 +22,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
@@ -31,7 +32,7 @@ import (
 // WriteTracker stores versions, and learns which peers have them.
 type WriteTracker interface {
 	// PutRecord is disk.Store.Put. The disks in acknowledged are known to have the version.
-	PutRecord(key string, record disk.Record, shard []byte, acknowledged quorum.Mask, done func(error)) error
+	PutRecord(key string, record versioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error
 	// RecordMark notes which disks have acknowledged a version.
 	RecordMark(mark message.MarkRequest)
 }
@@ -58,7 +59,7 @@ type Voter struct {
 	options     Options
 	set         *quorum.Set
 	store       *disk.Store
-	incarnation quorum.Incarnation
+	incarnation diskset.Incarnation
 
 	table      atomic.Pointer[lock.Table] // nil until the disk has joined its set
 	isVoting   atomic.Bool
@@ -73,9 +74,9 @@ type Voter struct {
 	purgeEpoch         atomic.Uint64
 	durableLayoutEpoch atomic.Uint64
 	// durableIncarnations is what this disk has recorded of its peers.
-	durableIncarnations [quorum.MaxDiskCount]quorum.Incarnation
+	durableIncarnations [diskset.MaxDiskCount]diskset.Incarnation
 
-	partitions [quorum.MaxDiskCount]partitionState
+	partitions [diskset.MaxDiskCount]partitionState
 	scopes     scopeTable
 	tombstones tombstoneRuns
 }
@@ -139,7 +140,7 @@ func (v *Voter) appendSourceState(b []byte) []byte { return append(b, byte(v.Get
 
 func (v *Voter) detectRecords() error {
 	v.hasRecords.Store(false)
-	return v.store.Scan("", "", func(string, []disk.Record) (string, bool) {
+	return v.store.Scan("", "", func(string, []versioned.Record) (string, bool) {
 		v.hasRecords.Store(true)
 		return "", false
 	})
@@ -154,12 +155,12 @@ func (v *Voter) Close() {
 	defer v.mutex.Unlock()
 	v.isClosed = true
 	v.isVoting.Store(false)
-	v.set.View.SetLocalEpochs(quorum.DiskEpochs{})
+	v.set.View.SetLocalEpochs(diskset.DiskEpochs{})
 }
 
 // storeRecord is the only path by which a version reaches the disk. The caller
 // holds the key's shard of the lock table. The peers in acknowledged are known to have the version.
-func (v *Voter) storeRecord(write *message.WriteRequest, shard []byte, acknowledged quorum.Mask, done func(error)) error {
+func (v *Voter) storeRecord(write *message.WriteRequest, shard []byte, acknowledged diskset.Mask, done func(error)) error {
 	if write.PurgeEpoch < v.set.View.State().PurgeFloor {
 		return errcode.Purged
 	}

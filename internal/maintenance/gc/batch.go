@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"skerry/internal/base/worker"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
@@ -165,7 +165,7 @@ func (b *batch) proveUnreferenced(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	positions := make(map[disk.ExtentID]quorum.Mask, len(quarantines))
+	positions := make(map[disk.ExtentID]diskset.Mask, len(quarantines))
 	for _, quarantine := range quarantines {
 		positions[quarantine.ID] = quarantine.Positions
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
 )
@@ -46,7 +46,7 @@ type candidate struct {
 	attemptCount int
 	// removable is set once the extent is proven unreferenced. It names the shards that
 	// were quarantined before the proof, which are the only ones that may be removed.
-	removable quorum.Mask
+	removable diskset.Mask
 }
 
 func listIDs(candidates []*candidate) []disk.ExtentID {

@@ -10,8 +10,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/object/reference"
@@ -55,7 +56,7 @@ func NewFinder(c *Collector) *Finder {
 
 // isCollector reports whether this disk is the one among candidates that collects
 // the garbage of an object. Disks that disagree repeat or delay work, which is safe.
-func (f *Finder) isCollector(objectName string, candidates quorum.Mask) bool {
+func (f *Finder) isCollector(objectName string, candidates diskset.Mask) bool {
 	diskCount := f.Set.DiskCount
 	position := int(xxh3.HashString(objectName) % uint64(diskCount))
 	for position != f.Set.Position && !candidates.Has(position) {
@@ -65,7 +66,7 @@ func (f *Finder) isCollector(objectName string, candidates quorum.Mask) bool {
 }
 
 // ObserveChanges notes the changed records whose garbage this disk collects.
-func (f *Finder) ObserveChanges(changes []disk.Change) {
+func (f *Finder) ObserveChanges(changes []versioned.Change) {
 	responsive := f.Set.ResponsivePositions()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

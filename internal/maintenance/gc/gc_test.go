@@ -11,13 +11,14 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/diskset"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/virtualtime"
 )
 
 func TestExactlyOneHolderCollects(t *testing.T) {
-	for holders := quorum.Mask(1); holders < 1<<8; holders++ {
+	for holders := diskset.Mask(1); holders < 1<<8; holders++ {
 		collectorCount := 0
 		for position := range holders.Positions() {
 			finder := Finder{Disk: &local.Disk{Set: &quorum.Set{Geometry: topology.Geometry{DiskCount: 8}, Position: position}}}

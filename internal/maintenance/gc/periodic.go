@@ -7,9 +7,9 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
-	"skerry/internal/storage/disk"
 )
 
 const maxExpiryInterval = 10 * time.Minute
@@ -52,7 +52,7 @@ func (e *Expirer) RunPurgeStep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	purgedCount, err := e.Replicas.Purge(fair.WithOwner(ctx, fair.Purge), e.Set.Index, func(tombstone disk.Record) bool {
+	purgedCount, err := e.Replicas.Purge(fair.WithOwner(ctx, fair.Purge), e.Set.Index, func(tombstone versioned.Record) bool {
 		value, err := record.ParseValue(tombstone)
 		return err == nil && majorityTime.Sub(value.ModTime) >= e.TombstoneAge
 	})

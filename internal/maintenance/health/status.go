@@ -5,8 +5,8 @@ package health
 import (
 	"time"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
+	"skerry/internal/format/diskset"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/media"
@@ -160,7 +160,7 @@ type DiskStatus struct {
 	// Media is absent for a disk that is out of service.
 	Media media.Type `json:"media,omitempty"`
 	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.
-	LaggingPositions quorum.Mask `json:"lagging_positions"`
+	LaggingPositions diskset.Mask `json:"lagging_positions"`
 	// Filesystem is equal for disks that share their capacity.
 	Filesystem string `json:"filesystem,omitempty"`
 	// IndexMemoryBytes is the disk's share of the page cache, and IndexEvictedBytes what it last had to read

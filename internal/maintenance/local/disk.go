@@ -13,6 +13,7 @@ import (
 	"skerry/internal/extent/localshard"
 	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -121,8 +122,8 @@ func (d *Disk) ListReferrers(owner []byte) []string {
 }
 
 // HasExtents reports whether any of a record's versions references extents.
-func HasExtents(versions []disk.Record) bool {
-	return slices.ContainsFunc(versions, func(r disk.Record) bool { return r.Flags&disk.HasExtents != 0 })
+func HasExtents(versions []versioned.Record) bool {
+	return slices.ContainsFunc(versions, func(r versioned.Record) bool { return r.Flags&versioned.HasExtents != 0 })
 }
 
 // RemoveDuplicates keeps the first occurrence of each value, in place.

@@ -7,6 +7,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/extent"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
@@ -60,7 +61,7 @@ func (d *Disk) listLayoutVersions(name string) (versions []*layoutVersion, err e
 	}
 	records, err := d.Store.Get(name)
 	for _, stored := range records {
-		if stored.Flags&disk.HasExtents == 0 {
+		if stored.Flags&versioned.HasExtents == 0 {
 			continue
 		}
 		value, parseErr := record.ParseValue(stored)

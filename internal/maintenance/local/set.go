@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/maintenance/pace"
 )
@@ -33,24 +33,24 @@ func (d *Disk) EstimateMissingExtentBytes() int64 {
 }
 
 // FindLostDisks returns the disks of the set that are being rebuilt or need a replacement.
-func (d *Disk) FindLostDisks() (lost quorum.Mask) {
+func (d *Disk) FindLostDisks() (lost diskset.Mask) {
 	setBytes := d.GetSetExtentBytes()
 	incarnations := d.Set.View.State().Incarnations
 	for position, report := range d.Replicas.ListDiskReports(d.Set.Index) {
 		isAway := min(time.Since(report.Time), time.Since(d.attachTime)) > lostDiskTimeout
 		lacksExtents := !report.Time.IsZero() && report.ExtentBytes+max(setBytes/16, minRebuildBytes) < setBytes
 		if isAway || lacksExtents || report.IsBlank || incarnations[position].IsLost() {
-			lost |= quorum.MaskOf(position)
+			lost |= diskset.MaskOf(position)
 		}
 	}
 	return lost
 }
 
 // FindServingDisks returns the disks of the set that answer and have their records.
-func (d *Disk) FindServingDisks() (serving quorum.Mask) {
+func (d *Disk) FindServingDisks() (serving diskset.Mask) {
 	for position, report := range d.Replicas.ListDiskReports(d.Set.Index) {
 		if time.Since(report.Time) <= maxReportAge && !report.IsBlank {
-			serving |= quorum.MaskOf(position)
+			serving |= diskset.MaskOf(position)
 		}
 	}
 	return serving & d.Set.ResponsivePositions()

@@ -13,10 +13,10 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
-	"skerry/internal/storage/disk"
 )
 
 // movesPerShare divides a set's share of the slots into moves. Each move reads the index of its source
@@ -279,7 +279,7 @@ func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (tim
 	if index < 0 {
 		return idleInterval, nil
 	}
-	countDrop := func(name string, newest disk.Record) {
+	countDrop := func(name string, newest versioned.Record) {
 		m.dropped.addRecord(layout.Moves[index].Number, name, newest)
 		m.progress.recordActivity()
 	}

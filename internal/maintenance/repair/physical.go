@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"skerry/internal/cluster/quorum"
+	"skerry/internal/format/diskset"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/storage/disk"
 )
@@ -36,7 +36,7 @@ type physicalPass struct {
 	*Repairer
 	peer        int
 	cursor      string
-	failedPeers quorum.Mask
+	failedPeers diskset.Mask
 	isDone      bool
 	layouts     *layoutCache
 }
@@ -74,7 +74,7 @@ func (p *physicalPass) run(ctx context.Context) {
 
 // selectPeer keeps the peer if it is usable, and otherwise restarts with the next usable one.
 func (p *physicalPass) selectPeer() (found bool) {
-	usable := p.Set.AllPositions() &^ (p.failedPeers | p.FindLostDisks() | quorum.MaskOf(p.Set.Position))
+	usable := p.Set.AllPositions() &^ (p.failedPeers | p.FindLostDisks() | diskset.MaskOf(p.Set.Position))
 	if p.cursor == "" {
 		usable &= p.Set.ResponsivePositions()
 	}
@@ -96,7 +96,7 @@ func (p *physicalPass) listAbsentShards(ctx context.Context) (absent []disk.Exte
 	infos, next, err := p.Reconstructor.ListShards(listContext, p.Set.Index, p.peer, p.cursor, shardPageSize)
 	if err != nil {
 		p.Logger.Debug("rebuild continues in another peer's order", "position", p.peer, "cause", err)
-		p.failedPeers |= quorum.MaskOf(p.peer)
+		p.failedPeers |= diskset.MaskOf(p.peer)
 		return nil
 	}
 	p.cursor = next

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/worker"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -169,8 +170,8 @@ func (r *Repairer) findOwner(ctx context.Context, id disk.ExtentID) ([]byte, err
 
 // IsAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.
 // A wrong clock only causes or postpones a recovery, which is safe at any time.
-func IsAbandoned(versions []disk.Record) bool {
-	if len(versions) == 0 || versions[len(versions)-1].Flags&disk.Marked != 0 {
+func IsAbandoned(versions []versioned.Record) bool {
+	if len(versions) == 0 || versions[len(versions)-1].Flags&versioned.Marked != 0 {
 		return false
 	}
 	value, err := record.ParseValue(versions[len(versions)-1])

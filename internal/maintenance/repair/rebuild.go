@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"skerry/internal/base/worker"
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
+	"skerry/internal/format/diskset"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/local"
@@ -53,7 +54,7 @@ type Rebuilder struct {
 	Wakeup, PhysicalWakeup worker.Wakeup
 	stepCount              atomic.Uint64
 
-	observeChanges            func([]disk.Change)
+	observeChanges            func([]versioned.Change)
 	inspection, repair, saved traversal
 	// RunStep sets isPhysicalPassPending once for a large backlog, and RunPhysicalStep clears it.
 	hasRequestedPhysicalPass bool
@@ -68,7 +69,7 @@ type Rebuilder struct {
 }
 
 // NewRebuilder returns a Rebuilder that passes each change of the disk's records to observeChanges.
-func NewRebuilder(r *Repairer, observeChanges func([]disk.Change)) *Rebuilder {
+func NewRebuilder(r *Repairer, observeChanges func([]versioned.Change)) *Rebuilder {
 	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
 	return &Rebuilder{
 		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(), PhysicalWakeup: worker.NewWakeup(),
@@ -212,7 +213,7 @@ func (b *Rebuilder) selectUrgentJobs(ctx context.Context, jobs []*job) []*job {
 		ids = append(ids, shard.extent.ID)
 	}
 	holders, answered := b.Extents.Locate(ctx, b.Set.Index, ids)
-	ignored := b.Set.AllPositions()&^answered | b.FindLostDisks() | quorum.MaskOf(b.Set.Position)
+	ignored := b.Set.AllPositions()&^answered | b.FindLostDisks() | diskset.MaskOf(b.Set.Position)
 	lostCounts := map[*job]int{}
 	for _, job := range jobs {
 		for index, shard := range job.shards {
@@ -226,7 +227,7 @@ func (b *Rebuilder) selectUrgentJobs(ctx context.Context, jobs []*job) []*job {
 }
 
 // countLostShards returns the number of further shards that e needs to tolerate ParityCount failures.
-func (b *Rebuilder) countLostShards(e extent.Extent, holders quorum.Mask) int {
+func (b *Rebuilder) countLostShards(e extent.Extent, holders diskset.Mask) int {
 	lostCount := e.DataShards + b.Set.ParityCount
 	for position := range holders.Positions() {
 		if e.HasShardAt(position) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/extent"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/repair"
@@ -151,7 +152,7 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 		pageEnd = min(cmp.Or(pageEnd, p.endName), p.endName)
 	}
 	var names, abandoned []string
-	err = v.Store.Scan(p.nextName, pageEnd, func(name string, versions []disk.Record) (string, bool) {
+	err = v.Store.Scan(p.nextName, pageEnd, func(name string, versions []versioned.Record) (string, bool) {
 		name = strings.Clone(name)
 		names = append(names, name)
 		if repair.IsAbandoned(versions) {
@@ -177,7 +178,7 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 // neighbours on the peers too.
 func (v *verifier) listRecordsWithExtents(p *pass) ([]string, error) {
 	positions := map[string]uint64{}
-	err := v.Store.Scan(p.nextName, p.pageEnd, func(name string, versions []disk.Record) (string, bool) {
+	err := v.Store.Scan(p.nextName, p.pageEnd, func(name string, versions []versioned.Record) (string, bool) {
 		if local.HasExtents(versions) {
 			positions[strings.Clone(name)] = versions[0].Location.Position
 		}

@@ -16,11 +16,11 @@ import (
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/object/reference"
-	"skerry/internal/storage/disk"
 )
 
 const (
@@ -109,9 +109,9 @@ func (t *Transcoder) isSetComplete() bool {
 	return usable == t.Set.AllPositions() && t.IsVoting() && t.Store.FormatVersion() > format.Version1
 }
 
-func (t *Transcoder) isCandidate(name string, versions []disk.Record) bool {
+func (t *Transcoder) isCandidate(name string, versions []versioned.Record) bool {
 	newest := versions[len(versions)-1]
-	if newest.Flags&disk.HasExtents == 0 || protocol.FindPartition(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
+	if newest.Flags&versioned.HasExtents == 0 || protocol.FindPartition(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
 		return false
 	}
 	parsed, _ := recordname.Parse(name)

@@ -6,8 +6,8 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
-	"skerry/internal/storage/disk"
 )
 
 // maxMetaLayoutBytes is the longest layout in Meta, which every disk indexes and
@@ -17,7 +17,7 @@ const maxMetaLayoutBytes = 96
 // ObjectRecord is the decoded record of an object or of a part.
 type ObjectRecord struct {
 	Info
-	Version      disk.Version
+	Version      versioned.Version
 	UploadDataID extent.DataID // identifies the upload, if PartCount > 0
 	HasLayout    bool
 	// Content is the layout if HasLayout, otherwise the body. It is empty if it

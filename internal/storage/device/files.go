@@ -5,9 +5,9 @@ import (
 	"os"
 	"syscall"
 
-	"skerry/internal/format/errcode"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/format/errcode"
 )
 
 // RemoveFile deletes path, if it exists. An error takes the device offline.

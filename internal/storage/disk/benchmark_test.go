@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
-	"skerry/internal/storage/disk"
-	"skerry/internal/testutil/testbytes"
-	"skerry/internal/testutil/testdisk"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testdisk"
 )
 
 var (
@@ -56,7 +57,7 @@ func retryWhileBusy(b *testing.B, mutate func() error) {
 }
 
 // putAndMark waits for fsync at every 16th token.
-func putAndMark(f *testdisk.Fixture, b *testing.B, key string, record disk.Record, shard []byte) {
+func putAndMark(f *testdisk.Fixture, b *testing.B, key string, record versioned.Record, shard []byte) {
 	retryWhileBusy(b, func() error {
 		_, err := f.Put(key, record, shard, func(error) {})
 		return errors.Join(err, f.Mark(key, record.Version))
@@ -71,7 +72,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 	for _, shardSize := range []int{1 << 10, 4 << 10} {
 		for _, newKeyPercent := range []int{0, 25, 100} {
 			b.Run(fmt.Sprintf("shard=%d/newKeys=%d%%", shardSize, newKeyPercent), func(b *testing.B) {
-				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), disk.Record{Header: testbytes.Generate(1, 80)}
+				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), versioned.Record{Header: testbytes.Generate(1, 80)}
 				keys := make([]string, b.N)
 				for index := range keys {
 					if keys[index] = testdisk.FormatScatteredKey(index); index%100 >= newKeyPercent {
@@ -94,7 +95,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 }
 
 func loadRecords(f *testdisk.Fixture, b *testing.B, firstIndex, count, shardSize int) {
-	shard, record := testbytes.Generate(0, shardSize), disk.Record{Version: disk.Version{Token: 1 << 40}, Flags: disk.Marked, Header: testbytes.Generate(1, *benchmarkHeaderSize)}
+	shard, record := testbytes.Generate(0, shardSize), versioned.Record{Version: versioned.Version{Token: 1 << 40}, Flags: versioned.Marked, Header: testbytes.Generate(1, *benchmarkHeaderSize)}
 	for index := range count {
 		retryWhileBusy(b, func() error {
 			_, err := f.Put(testdisk.FormatScatteredKey(firstIndex+index), record, shard, nil)
@@ -124,7 +125,7 @@ func newRecoveredFixture(b *testing.B, recordCount int) *testdisk.Fixture {
 
 func measureScan(f *testdisk.Fixture, pageSize int) time.Duration {
 	firstKey, start := testdisk.FormatScatteredKey(rand.Int()), time.Now()
-	require.NoError(f.T, f.Scan(firstKey, "", func(string, []disk.Record) (string, bool) {
+	require.NoError(f.T, f.Scan(firstKey, "", func(string, []versioned.Record) (string, bool) {
 		pageSize--
 		return "", pageSize > 0
 	}))
@@ -178,11 +179,11 @@ func BenchmarkIdle(b *testing.B) {
 // reports the directory's size after 30 idle seconds.
 func BenchmarkSpaceAfterChurn(b *testing.B) {
 	f, data, liveSizes := newBenchmarkFixture(b), testbytes.Generate(0, 8<<10), make([]int, 100_000)
-	liveSize, record := 0, disk.Record{Header: data[:80]}
+	liveSize, record := 0, versioned.Record{Header: data[:80]}
 	for b.Loop() {
 		index, shard := rand.IntN(len(liveSizes)), data[:1<<10+rand.IntN(7<<10)]
 		if record.Flags = 0; rand.IntN(5) == 0 {
-			record.Flags, shard = disk.Tombstone, nil
+			record.Flags, shard = versioned.Tombstone, nil
 		}
 		record.Version.Token++
 		putAndMark(f, b, testdisk.FormatScatteredKey(index), record, shard)

@@ -3,9 +3,9 @@ package disk_test
 import (
 	"testing"
 
-	"skerry/internal/storage/volume"
-
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/storage/volume"
 )
 
 // BenchmarkIndexRebuild opens a disk with -disk.records records and no index.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
@@ -22,7 +23,7 @@ func TestExt4FullOfShards(t *testing.T) {
 	shard, keyCount := testbytes.Generate(0, 100<<10), 100
 	putShard := func() error {
 		keyCount++
-		_, err := f.Put(testdisk.FormatKey(keyCount), disk.Record{Flags: disk.Marked}, shard, nil)
+		_, err := f.Put(testdisk.FormatKey(keyCount), versioned.Record{Flags: versioned.Marked}, shard, nil)
 		return err
 	}
 	err := putShard()

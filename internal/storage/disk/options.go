@@ -7,10 +7,10 @@ import (
 	"path"
 	"time"
 
-	"skerry/internal/storage/media"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/media"
 )
 
 // DefaultMaxOpenFiles covers the segments and index tables of 50 million records.

@@ -31,6 +31,7 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/migrate"
 	"skerry/internal/storage/shardstore"
@@ -106,7 +107,7 @@ func newStore(options Options) *Store {
 		MaxPendingBytes:    options.MaxPendingBytes,
 		MeasureRecord:      options.MeasureRecord,
 		DescribeExtent:     shardstore.DescribeExtent,
-		ObserveAwaitedPut:  func(flags Flags) time.Duration { return s.ObserveAwaitedPut(flags) }, // s.Shards is set below
+		ObserveAwaitedPut:  func(flags versioned.Flags) time.Duration { return s.ObserveAwaitedPut(flags) }, // s.Shards is set below
 		IndexMemoryBytes:   options.IndexMemoryBytes,
 		OnIndexLoad:        options.OnIndexLoad,
 		OnIndexRebuild:     options.OnIndexRebuild,

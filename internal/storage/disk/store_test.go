@@ -4,16 +4,17 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testdisk"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestSizeLimits(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		put := func(keySize, headerSize, shardSize int) error {
-			_, err := f.Put(strings.Repeat("k", keySize), disk.Record{Header: make([]byte, headerSize)}, make([]byte, shardSize), nil)
+			_, err := f.Put(strings.Repeat("k", keySize), versioned.Record{Header: make([]byte, headerSize)}, make([]byte, shardSize), nil)
 			return err
 		}
 		require.ErrorContains(t, put(disk.MaxKeySize+1, 0, 0), "keySize=")

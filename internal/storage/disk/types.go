@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
@@ -42,22 +41,6 @@ var (
 	ErrTrimmed = tablestore.ErrTrimmed
 )
 
-// Package versioned describes these types and flags.
-type (
-	Version = log.Version
-	Flags   = log.Flags
-	Record  = log.Record
-)
-
-const (
-	Tombstone  = log.Tombstone
-	Marked     = log.Marked
-	HasExtents = log.HasExtents
-	NoShard    = log.NoShard
-	Essential  = log.Essential
-	HasBody    = log.HasBody
-)
-
 // The parts of a Store describe these types.
 type (
 	Identity     = volume.Identity
@@ -84,9 +67,6 @@ const (
 	Maintenance = scheduler.Maintenance
 	Sweep       = scheduler.Sweep
 )
-
-// Change describes one Put.
-type Change = versioned.Change
 
 // Stats is a snapshot of a Store's gauges, and of its counters since Open.
 type Stats struct {

@@ -14,6 +14,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -73,7 +74,7 @@ func (f *fixture) emptyDirectory(path string) {
 }
 
 func (f *fixture) putRecord(index int) {
-	_, err := f.ListDisks()[index].Store.Put("key", disk.Record{Version: disk.Version{Token: 2}}, []byte("shard"), func(error) {})
+	_, err := f.ListDisks()[index].Store.Put("key", versioned.Record{Version: versioned.Version{Token: 2}}, []byte("shard"), func(error) {})
 	require.NoError(f.t, err)
 	synctest.Wait()
 }

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"skerry/internal/storage/volume"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/volume"
 )
 
 var errSuspended = errors.New("it is closed for the last pass of `skerry disk copy`")

@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/pagecache"
 )
 
@@ -66,7 +67,7 @@ const (
 
 // Operation is a change to one key. KindMark and KindRemove use only Version and location.
 type Operation struct {
-	Record
+	versioned.Record
 	Kind Kind
 }
 
@@ -81,10 +82,10 @@ type Entry struct {
 }
 
 // NewPutEntry returns an entry that stores record with shard.
-func NewPutEntry(t Table, key string, record Record, shard []byte) Entry {
-	if record.Flags&NoShard != 0 {
+func NewPutEntry(t Table, key string, record versioned.Record, shard []byte) Entry {
+	if record.Flags&versioned.NoShard != 0 {
 		shard = nil
-	} else if record.Flags&HasBody != 0 {
+	} else if record.Flags&versioned.HasBody != 0 {
 		record.ShardSize = uint32(len(shard) / int(record.DataShards))
 	} else {
 		record.ShardSize = uint32(len(shard))
@@ -93,8 +94,8 @@ func NewPutEntry(t Table, key string, record Record, shard []byte) Entry {
 }
 
 // NewVersionEntry returns a mark or a removal.
-func NewVersionEntry(kind Kind, t Table, key string, version Version) Entry {
-	return Entry{Operation: Operation{Record: Record{Version: version}, Kind: kind}, Table: t, Key: key}
+func NewVersionEntry(kind Kind, t Table, key string, version versioned.Version) Entry {
+	return Entry{Operation: Operation{Record: versioned.Record{Version: version}, Kind: kind}, Table: t, Key: key}
 }
 
 // paddingBytes are not zero, because zeros denote a sector that was never written.
@@ -107,7 +108,7 @@ func NewPaddingEntry(fileOffset int64, version format.Version) Entry {
 		// That version lacks KindPadding, but ignores the mark of an absent key. The keys differ, because
 		// a replay compares each mark with all earlier operations on its key.
 		key := binary.BigEndian.AppendUint64(nil, uint64(fileOffset))
-		padding = NewVersionEntry(KindMark, StateTable, string(key), Version{})
+		padding = NewVersionEntry(KindMark, StateTable, string(key), versioned.Version{})
 	}
 	shardOffset := fileOffset + MinEntrySize + int64(len(padding.Key))
 	padding.Shard = paddingBytes[:pagecache.RoundUp(shardOffset)-shardOffset]
@@ -124,26 +125,26 @@ func (e *Entry) GetMaxSize() int {
 }
 
 func (e *Entry) setLocation(position uint64, size int) {
-	e.Location = Location{Position: position, Size: uint32(size), HasMark: e.Flags&Marked != 0}
+	e.Location = versioned.Location{Position: position, Size: uint32(size), HasMark: e.Flags&versioned.Marked != 0}
 }
 
-func AppendVersion(b []byte, version Version) []byte {
+func AppendVersion(b []byte, version versioned.Version) []byte {
 	return wire.AppendUvarint(wire.AppendUvarint(b, version.Token), version.Sequence)
 }
 
-func DecodeVersion(decoder *wire.Decoder) Version {
-	return Version{Token: decoder.Uvarint(), Sequence: decoder.Uvarint()}
+func DecodeVersion(decoder *wire.Decoder) versioned.Version {
+	return versioned.Version{Token: decoder.Uvarint(), Sequence: decoder.Uvarint()}
 }
 
-func AppendRecord(b []byte, record *Record) []byte {
+func AppendRecord(b []byte, record *versioned.Record) []byte {
 	b = append(AppendVersion(b, record.Version), byte(record.Flags), record.DataShards)
 	return wire.AppendBytes(wire.AppendInt(b, int(record.ShardSize)), record.Header)
 }
 
-func DecodeRecord(decoder *wire.Decoder) Record {
-	return Record{
+func DecodeRecord(decoder *wire.Decoder) versioned.Record {
+	return versioned.Record{
 		Version:    DecodeVersion(decoder),
-		Flags:      Flags(decoder.Byte()),
+		Flags:      versioned.Flags(decoder.Byte()),
 		DataShards: decoder.Byte(),
 		ShardSize:  uint32(decoder.Int(math.MaxUint32)),
 		Header:     decoder.Bytes(),

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/versioned"
 )
 
 // Size limits of an entry, in bytes.
@@ -13,23 +12,6 @@ const (
 	MaxKeySize    = 16 << 10
 	MaxHeaderSize = 64 << 10
 	MaxShardSize  = 16 << 20
-)
-
-// Package versioned describes these types and flags.
-type (
-	Version  = versioned.Version
-	Flags    = versioned.Flags
-	Record   = versioned.Record
-	Location = versioned.Location
-)
-
-const (
-	Tombstone  = versioned.Tombstone
-	Marked     = versioned.Marked
-	HasExtents = versioned.HasExtents
-	NoShard    = versioned.NoShard
-	Essential  = versioned.Essential
-	HasBody    = versioned.HasBody
 )
 
 // AppendCounts appends each of counts, which are not negative, as a varint.

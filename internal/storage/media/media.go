@@ -9,10 +9,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"skerry/internal/base/buffer"
 	"skerry/internal/storage/pagecache"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Type is the medium of a disk. The values are stored, and appear in the configuration.

@@ -251,7 +251,7 @@ func (s *Store) StatExtent(id ExtentID) (ExtentInfo, error) {
 
 // accessExtent repeats access if it returns errcode.ShardNotFound because the shard was just replaced.
 func (s *Store) accessExtent(id ExtentID, access func(*storedExtent) error) (ExtentInfo, error) {
-	for previous := (log.Location{}); ; {
+	for previous := (versioned.Location{}); ; {
 		stored, err := s.getExtent(id)
 		if err != nil {
 			return ExtentInfo{}, err

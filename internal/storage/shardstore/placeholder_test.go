@@ -3,10 +3,10 @@ package shardstore_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testdisk"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestRepeatedPlaceholderKeepsItsQuarantineAndIsListedOnce(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"skerry/internal/storage/shardstore"
 	"skerry/internal/testutil/testdisk"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestDeferredReclamationLeavesContainersUnchanged(t *testing.T) {

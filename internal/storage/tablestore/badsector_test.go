@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -205,7 +206,7 @@ func TestReadChangesReadsBoundedBytes(t *testing.T) {
 		f.PutKeys(1, 1)
 		f.Reopen()
 		synctest.Wait()
-		var changes []disk.Change
+		var changes []versioned.Change
 		for position := uint64(0); position < f.Head().Position; {
 			before := f.Stats().ReadBytes
 			page, next, err := f.ReadChanges(f.T.Context(), position, 1000)

@@ -150,7 +150,7 @@ func (s *Store) extendPage(ctx context.Context, page *changePage) (isAtHead bool
 // scanSegmentChanges adds the changes in bounds to page. It returns ErrTrimmed at damaged bytes,
 // which may have held a change.
 func (s *Store) scanSegmentChanges(ctx context.Context, bounds log.Span, page *changePage) error {
-	var damaged log.Location
+	var damaged versioned.Location
 	err := s.log.NewReader(ctx, scheduler.Heal).Scan(bounds, func(e *log.Entry) bool {
 		if !e.Kind.IsValid() {
 			damaged = e.Location

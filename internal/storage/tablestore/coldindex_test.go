@@ -3,11 +3,12 @@ package tablestore_test
 import (
 	"testing"
 
-	"skerry/internal/storage/disk"
-	"skerry/internal/testutil/testdisk"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testdisk"
 )
 
 // coldKeyCount records of 1 KiB fill about 250 index blocks.
@@ -19,7 +20,7 @@ func runWithColdIndex(t *testing.T, test func(*testing.T, *testdisk.Fixture)) {
 	defer cache.Unref()
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		for index := range coldKeyCount {
-			_, err := f.Put(testdisk.FormatScatteredKey(index), disk.Record{Flags: disk.Marked, Header: make([]byte, 1000)}, testdisk.GenerateShard(index, 0), nil)
+			_, err := f.Put(testdisk.FormatScatteredKey(index), versioned.Record{Flags: versioned.Marked, Header: make([]byte, 1000)}, testdisk.GenerateShard(index, 0), nil)
 			require.NoError(t, err)
 		}
 		compactIndex(f)
@@ -70,12 +71,12 @@ func TestIndexCompactionReadsAheadOnRotatingDisk(t *testing.T) {
 			require.NoError(t, err)
 			_, err = f.ReadShard(t.Context(), testdisk.FormatScatteredKey(index), records[0], disk.Client)
 			require.NoError(t, err)
-			require.NoError(t, f.Remove(testdisk.FormatScatteredKey(index), disk.Version{}))
+			require.NoError(t, f.Remove(testdisk.FormatScatteredKey(index), versioned.Version{}))
 		}
 		require.True(t, f.IsRotating())
 		require.Less(t, countIndexReads(f, func() { compactIndex(f) }), 60)
 		keyCount := 0
-		require.NoError(t, f.Scan("", "", func(string, []disk.Record) (string, bool) {
+		require.NoError(t, f.Scan("", "", func(string, []versioned.Record) (string, bool) {
 			keyCount++
 			return "", true
 		}))

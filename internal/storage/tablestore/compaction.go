@@ -154,7 +154,7 @@ func (c *compactor) beginCompaction(start uint64, obsolete []log.Span) segmentCo
 }
 
 // limitUnsyncedSize waits for fsync after every relocationSyncSize bytes.
-func (c *compactor) limitUnsyncedSize(appended log.Location) error {
+func (c *compactor) limitUnsyncedSize(appended versioned.Location) error {
 	c.unsyncedSize += int(appended.Size)
 	if c.unsyncedSize < relocationSyncSize {
 		return nil

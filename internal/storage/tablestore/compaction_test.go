@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/tablestore"
@@ -26,7 +27,7 @@ func TestCompactionReclaimsSpace(t *testing.T) {
 		}
 		for index := keyCount; index < 20*keyCount; index++ {
 			require.NoError(t, f.PutTombstone(index, 1))
-			require.NoError(t, f.Remove(testdisk.FormatKey(index), disk.Version{Token: 1}))
+			require.NoError(t, f.Remove(testdisk.FormatKey(index), versioned.Version{Token: 1}))
 			if index%100 == 99 {
 				testdisk.WaitForMaintenance()
 			}
@@ -77,9 +78,9 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		cursor := f.Head()
 		for index := range keyCount {
-			_, err := f.Put(testdisk.FormatKey(index), disk.Record{}, nil, nil)
+			_, err := f.Put(testdisk.FormatKey(index), versioned.Record{}, nil, nil)
 			require.NoError(t, err)
-			require.NoError(t, f.Mark(testdisk.FormatKey(index), disk.Version{}))
+			require.NoError(t, f.Mark(testdisk.FormatKey(index), versioned.Version{}))
 		}
 		testdisk.WaitForMaintenance()
 		f.PutKeys(1, 1)

@@ -115,7 +115,7 @@ type overlay struct {
 	tables   [log.TableCount]deltaTable
 	keyCount int
 	// removals locates the KindRemove entries, for space accounting.
-	removals []log.Location
+	removals []versioned.Location
 	// archivedChanges are the change log entries of segments under compaction.
 	archivedChanges []loggedChange
 }

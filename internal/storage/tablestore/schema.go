@@ -35,7 +35,7 @@ func decodeIndexValue(records []versioned.Record, value []byte) ([]versioned.Rec
 	decoder := wire.NewDecoder(value)
 	for decoder.Len() > 0 {
 		record := log.DecodeRecord(decoder)
-		record.Location = log.Location{Position: decoder.Uvarint(), Size: uint32(decoder.Int(math.MaxUint32)), HasMark: decoder.Bool()}
+		record.Location = versioned.Location{Position: decoder.Uvarint(), Size: uint32(decoder.Int(math.MaxUint32)), HasMark: decoder.Bool()}
 		records = append(records, record)
 	}
 	return records, decoder.Err()

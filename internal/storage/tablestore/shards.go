@@ -47,7 +47,7 @@ func (s *Store) readShard(ctx context.Context, t log.Table, key string, record v
 	if record.ShardSize == 0 {
 		return nil, s.device.GetError()
 	}
-	err = s.followRelocation(t, key, record, func(current log.Location) error {
+	err = s.followRelocation(t, key, record, func(current versioned.Location) error {
 		data := make([]byte, current.Size)
 		if err := s.readLog(ctx, data, current.Position, priority); err != nil {
 			return err
@@ -60,7 +60,7 @@ func (s *Store) readShard(ctx context.Context, t log.Table, key string, record v
 
 // followRelocation calls read with the location of record, and again with its new location while
 // read returns errcode.ShardNotFound.
-func (s *Store) followRelocation(t log.Table, key string, record versioned.Record, read func(log.Location) error) error {
+func (s *Store) followRelocation(t log.Table, key string, record versioned.Record, read func(versioned.Location) error) error {
 	for current := record.Location; ; {
 		if err := read(current); !errors.Is(err, errcode.ShardNotFound) {
 			return err
@@ -127,7 +127,7 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority schedu
 }
 
 type shardRead struct {
-	log.Location
+	versioned.Location
 	index int
 }
 

@@ -45,7 +45,7 @@ func (a Tables) ReadLog(ctx context.Context, b []byte, position uint64, priority
 }
 
 // FollowRelocation calls read with the location of record, and again if compaction has moved it meanwhile.
-func (a Tables) FollowRelocation(t log.Table, key string, record versioned.Record, read func(log.Location) error) error {
+func (a Tables) FollowRelocation(t log.Table, key string, record versioned.Record, read func(versioned.Location) error) error {
 	return a.store.followRelocation(t, key, record, read)
 }
 

@@ -1,6 +1,9 @@
 package wal
 
-import "skerry/internal/storage/log"
+import (
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/log"
+)
 
 // Append adds e to the log and sets e.Location. It does no I/O. The entry shares a later commit, which
 // RequestCommit brings forward. Unless Append returns an error, done (optional) runs once on another
@@ -42,7 +45,7 @@ func (l *Log) SealForCompaction(start uint64) log.Span {
 	if l.state.getActiveSegment().Start == start {
 		l.sealSegmentLocked()
 		// An entry without effect creates the next file now, while descriptors are available.
-		l.bufferEntryLocked(new(log.NewVersionEntry(log.KindMark, log.StateTable, "", log.Version{})))
+		l.bufferEntryLocked(new(log.NewVersionEntry(log.KindMark, log.StateTable, "", versioned.Version{})))
 	}
 	return l.state.findSegment(start).Span
 }

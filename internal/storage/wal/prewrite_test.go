@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
-	"skerry/internal/storage/disk"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
@@ -80,7 +80,7 @@ func TestLastGroupOfPrewrittenSegment(t *testing.T) {
 				f.StartPrewriting()
 				require.NoError(t, f.SetState("name", []byte("value")))
 				for index := range 4 {
-					_, err := f.Put(testdisk.FormatKey(index), disk.Record{}, testdisk.GenerateShard(index, 0), nil)
+					_, err := f.Put(testdisk.FormatKey(index), versioned.Record{}, testdisk.GenerateShard(index, 0), nil)
 					require.NoError(t, err)
 					require.NoError(t, f.Sync(t.Context()))
 					time.Sleep(time.Millisecond)

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/wal"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/require"
 )
 
 func TestScrubReadsTheMediumAndCachesNothing(t *testing.T) {
@@ -40,7 +41,7 @@ func TestRotatingDiskCachesOnlySmallReads(t *testing.T) {
 	f.MakeRotating(5 * time.Millisecond)
 	isCachedAfterRead := func(size int, priority disk.Priority) bool {
 		expected := bytes.Repeat([]byte{1}, size)
-		_, err := f.Put("key", disk.Record{Version: disk.Version{Token: 1}, Flags: disk.Marked}, expected, nil)
+		_, err := f.Put("key", versioned.Record{Version: versioned.Version{Token: 1}, Flags: versioned.Marked}, expected, nil)
 		require.NoError(t, err)
 		require.NoError(t, f.Sync(t.Context()))
 		records, err := f.Get("key")

@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"skerry/internal/testutil/faultfs"
-	"skerry/internal/testutil/prerequisite"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/prerequisite"
 )
 
 // Filesystem is unmounted when its test ends.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"skerry/internal/testutil/virtualtime"
-
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/testutil/virtualtime"
 )
 
 func connectPair(t *testing.T, network *Network) (client, server net.Conn) {

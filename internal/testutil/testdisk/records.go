@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 )
@@ -17,7 +18,7 @@ func GenerateShard(index, token int) []byte { return testbytes.Generate(index*10
 
 // PutKey durably writes a version of key number index, and then marks it.
 func (f *Fixture) PutKey(index, token int) error {
-	record, result := disk.Record{Version: disk.Version{Token: uint64(token)}, Header: []byte("header")}, make(chan error, 1)
+	record, result := versioned.Record{Version: versioned.Version{Token: uint64(token)}, Header: []byte("header")}, make(chan error, 1)
 	if _, err := f.Put(FormatKey(index), record, GenerateShard(index, token), func(err error) { result <- err }); err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func (f *Fixture) PutKeys(keyCount, token int) {
 // PutAdjacentKeys is PutKeys with one group per segment, so that no padding separates the entries.
 func (f *Fixture) PutAdjacentKeys(keyCount, token int) {
 	for index := range keyCount {
-		record := disk.Record{Version: disk.Version{Token: uint64(token)}, Header: []byte("header")}
+		record := versioned.Record{Version: versioned.Version{Token: uint64(token)}, Header: []byte("header")}
 		_, err := f.Put(FormatKey(index), record, GenerateShard(index, token), nil)
 		require.NoError(f.T, errors.Join(err, f.Mark(FormatKey(index), record.Version)))
 	}
@@ -46,11 +47,11 @@ func (f *Fixture) PutAdjacentKeys(keyCount, token int) {
 }
 
 func (f *Fixture) PutTombstone(index, token int) error {
-	_, err := f.Put(FormatKey(index), disk.Record{Version: disk.Version{Token: uint64(token)}, Flags: disk.Tombstone | disk.Marked}, nil, nil)
+	_, err := f.Put(FormatKey(index), versioned.Record{Version: versioned.Version{Token: uint64(token)}, Flags: versioned.Tombstone | versioned.Marked}, nil, nil)
 	return errors.Join(err, f.Sync(f.T.Context()))
 }
 
-func (f *Fixture) GetRecord(index int) disk.Record {
+func (f *Fixture) GetRecord(index int) versioned.Record {
 	records, err := f.Get(FormatKey(index))
 	require.NoError(f.T, err)
 	require.Len(f.T, records, 1, "key index=%d", index)

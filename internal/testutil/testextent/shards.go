@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent"
+	"skerry/internal/format/diskset"
 	"skerry/internal/storage/disk"
 )
 
 // StoreExtent writes the shards of data directly to the disks.
-func (c *Cluster) StoreExtent(data []byte, dataShards int, members quorum.Mask) extent.Extent {
+func (c *Cluster) StoreExtent(data []byte, dataShards int, members diskset.Mask) extent.Extent {
 	e := extent.Extent{
 		ID: extent.NewExtentID(extent.DataID{}), Size: int64(len(data)), DataShards: dataShards,
 		Coding: extent.Coding{Code: extent.CodeReedSolomon, UnitSize: UnitSize, Members: members},

@@ -15,12 +15,12 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/voter"
-	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testmesh"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -57,7 +57,7 @@ func OpenJoined(t *testing.T, options voter.Options) *voter.Voter {
 }
 
 // StoreVersion stores a version of key without data, which no peer has acknowledged.
-func StoreVersion(ctx context.Context, v *voter.Voter, key string, token uint64, flags disk.Flags) error {
-	record := disk.Record{Version: disk.Version{Token: token, Sequence: 1}, Flags: flags}
+func StoreVersion(ctx context.Context, v *voter.Voter, key string, token uint64, flags versioned.Flags) error {
+	record := versioned.Record{Version: versioned.Version{Token: token, Sequence: 1}, Flags: flags}
 	return v.StoreCopy(ctx, &message.WriteRequest{Key: key, PurgeEpoch: v.GetEpochs().PurgeEpoch, Record: record}, nil, 0)
 }
