@@ -6,11 +6,11 @@ import (
 	"skerry/internal/object/codec"
 )
 
-// RepeatExtents makes o a concatenation of count copies of itself, which gives a long layout with little data.
+// RepeatExtents makes o a concatenation of count copies of itself, which gives a long extent map with little data.
 func (o *Object) RepeatExtents(count int) error {
-	extents, err := o.layout.ListExtents()
+	extents, err := o.extentMap.ListExtents()
 	if err == nil {
-		o.layout, err = codec.ParseLayout(codec.EncodeLayout(nil, codec.ChecksumNone, slices.Repeat(extents, count)), 0, codec.ChecksumNone)
+		o.extentMap, err = codec.ParseExtentMap(codec.EncodeExtentMap(nil, codec.ChecksumNone, slices.Repeat(extents, count)), 0, codec.ChecksumNone)
 	}
 	return err
 }

@@ -26,7 +26,7 @@ type Object struct {
 	version     versioned.Version
 	prefetch    *rangePrefetch // nil unless it has read the selected bytes
 	body        []byte
-	layout      codec.Layout
+	extentMap   codec.ExtentMap
 	bucket, key string
 	store       *Store // nil for an inline object
 }
@@ -57,14 +57,14 @@ func (s *Store) openObject(stored *codec.ObjectRecord, request *GetRequest) (Obj
 	if err != nil {
 		return o, err
 	}
-	if !stored.HasLayout {
+	if !stored.HasExtentMap {
 		o.body = stored.Content
 		return o, nil
 	}
 	o.bucket = request.Bucket
 	o.key = request.Key
 	o.store = s
-	o.layout, err = stored.ParseLayout()
+	o.extentMap, err = stored.ParseExtentMap()
 	return o, err
 }
 
@@ -98,7 +98,7 @@ func (s *Store) GetObjectParts(ctx context.Context, bucket, key string) (codec.I
 	}
 	parts := make([]codec.Part, o.PartCount)
 	for index := range parts {
-		parts[index], _ = o.layout.GetPart(index)
+		parts[index], _ = o.extentMap.GetPart(index)
 	}
 	return o.Info, parts, nil
 }
@@ -118,7 +118,7 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 	extents := o.store.extents
 	initialSet := o.store.layout.Current().LocateInitialSet(o.bucket, o.key)
 	for offset < end {
-		next, err := o.layout.FindSpan(offset, end-offset)
+		next, err := o.extentMap.FindSpan(offset, end-offset)
 		if err != nil {
 			return err
 		}
@@ -188,7 +188,7 @@ func selectBytes(stored *codec.ObjectRecord, request *GetRequest) (Object, error
 	case request.PartNumber > max(1, o.PartCount):
 		return o, fmt.Errorf("%w: partNumber=%d, maximum %d", s3error.ErrInvalidPart, request.PartNumber, max(1, o.PartCount))
 	case request.PartNumber > 0 && o.PartCount > 0:
-		parsed, err := stored.ParseLayout()
+		parsed, err := stored.ParseExtentMap()
 		if err != nil {
 			return o, err
 		}

@@ -8,18 +8,18 @@ import (
 	"skerry/internal/object/codec"
 )
 
-// rangePrefetch reads a small range from the layout that this server has cached, while the
+// rangePrefetch reads a small range from the extent map that this server has cached, while the
 // object's record is being validated. That saves the range one of its two sequential requests.
 type rangePrefetch struct {
-	encodedLayout  []byte
-	offset, length int64
+	encodedExtentMap []byte
+	offset, length   int64
 
 	cancel context.CancelFunc
 	done   chan struct{}
 	data   []byte // from buffer.Get; nil after an error or takeData
 }
 
-// startPrefetch returns nil unless request selects a small range of a cached layout.
+// startPrefetch returns nil unless request selects a small range of a cached extent map.
 func (s *Store) startPrefetch(ctx context.Context, request *GetRequest) *rangePrefetch {
 	if request.Range == nil {
 		return nil
@@ -37,7 +37,7 @@ func (s *Store) startPrefetch(ctx context.Context, request *GetRequest) *rangePr
 	if err != nil || o.Length > MaxInlineBytes {
 		return nil
 	}
-	p := &rangePrefetch{encodedLayout: stored.Content, offset: o.Offset, length: o.Length, done: make(chan struct{})}
+	p := &rangePrefetch{encodedExtentMap: stored.Content, offset: o.Offset, length: o.Length, done: make(chan struct{})}
 	ctx, p.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(p.done)
@@ -50,10 +50,10 @@ func (s *Store) startPrefetch(ctx context.Context, request *GetRequest) *rangePr
 }
 
 // awaitData reports whether p has the bytes that o selects from the validated record stored. Extents
-// are immutable, so the same layout has the same bytes. Any other layout's bytes and errors are discarded.
+// are immutable, so the same extent map has the same bytes. Any other extent map's bytes and errors are discarded.
 func (p *rangePrefetch) awaitData(stored *codec.ObjectRecord, o *Object) bool {
-	isSameRange := stored.HasLayout && o.Offset == p.offset && o.Length == p.length
-	if !isSameRange || !bytes.Equal(stored.Content, p.encodedLayout) {
+	isSameRange := stored.HasExtentMap && o.Offset == p.offset && o.Length == p.length
+	if !isSameRange || !bytes.Equal(stored.Content, p.encodedExtentMap) {
 		return false
 	}
 	<-p.done

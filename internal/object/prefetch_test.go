@@ -10,7 +10,7 @@ import (
 	"skerry/internal/testutil/testobject"
 )
 
-func TestRangeDiscardsBytesOfAnOutdatedLayout(t *testing.T) {
+func TestRangeDiscardsBytesOfAnOutdatedExtentMap(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		const key = "key"
 		request := object.GetRequest{Bucket: testobject.Bucket, Key: key, Range: &object.Range{First: 1000, Last: 1999}}

@@ -39,7 +39,7 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 	}
 	info, err := s.storeBody(ctx, target, request.Body, request.Metadata)
 	if err != nil {
-		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateOwner(target), err)
+		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateServingSet(target), err)
 	}
 	return info, nil
 }
@@ -96,7 +96,7 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 	release := s.extents.Protect(target.Key.Set, target.DataID)
 	defer release()
 	extents, err := s.extents.Write(ctx, extentclient.WriteRequest{
-		Set: target.Key.Set, DataID: target.DataID, Owner: []byte(target.Key.Name), PartNumber: target.PartNumber,
+		Set: target.Key.Set, DataID: target.DataID, Parent: []byte(target.Key.Name), PartNumber: target.PartNumber,
 		Body: reader, Size: reader.body.Size,
 		ConfirmEarly: func(ctx context.Context, confirm func(context.Context) error) (err error) {
 			target.ConfirmedToken, err = s.records.ConfirmEarly(ctx, target.Key, confirm)
@@ -106,7 +106,7 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 	if err != nil {
 		return codec.Info{}, err
 	}
-	stored := codec.ObjectRecord{Info: reader.info, HasLayout: true}
+	stored := codec.ObjectRecord{Info: reader.info, HasExtentMap: true}
 	stored.Metadata = metadata
 	if err = s.writer.CommitExtents(ctx, target, &stored, extents); reference.IsRefused(err) {
 		s.extents.Discard(target.Key.Set, extents)

@@ -94,7 +94,7 @@ func TestScanCollectsGarbageLeftByCrashes(t *testing.T) {
 	runSimulation(t, testnode.Options{}, func(f *fixture) {
 		f.putSmallExtents(20)
 		uncommitted, err := f.cluster.Nodes[0].Extents.Write(f.Context(), extentclient.WriteRequest{
-			DataID: extent.NewDataID(), Owner: []byte(f.getGateway().LocateObject(bucket, "uncommitted").Name),
+			DataID: extent.NewDataID(), Parent: []byte(f.getGateway().LocateObject(bucket, "uncommitted").Name),
 			Body: bytes.NewReader(f.generateData(loggedExtentSize)), Size: loggedExtentSize,
 		})
 		require.NoError(f, err)

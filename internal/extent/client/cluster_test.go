@@ -53,7 +53,7 @@ func (c *testCluster) markDisksRotating() {
 }
 
 func (c *testCluster) writeBody(body io.Reader, size int) ([]extent.Extent, error) {
-	return c.gateway.Write(c.Context(), WriteRequest{DataID: extent.NewDataID(), Owner: []byte(testextent.Owner), Body: body, Size: int64(size)})
+	return c.gateway.Write(c.Context(), WriteRequest{DataID: extent.NewDataID(), Parent: []byte(testextent.Parent), Body: body, Size: int64(size)})
 }
 
 // writeData also waits for the shards beyond the required count.

@@ -20,7 +20,7 @@ import (
 
 func (c *testCluster) writePart(dataID extent.DataID, partNumber int, data []byte) []extent.Extent {
 	extents, err := c.gateway.Write(c.Context(), WriteRequest{
-		DataID: dataID, Owner: []byte(testextent.Owner), PartNumber: partNumber, Body: bytes.NewReader(data), Size: int64(len(data)),
+		DataID: dataID, Parent: []byte(testextent.Parent), PartNumber: partNumber, Body: bytes.NewReader(data), Size: int64(len(data)),
 	})
 	require.NoError(c, err)
 	time.Sleep(50 * time.Millisecond) // for the spare shard

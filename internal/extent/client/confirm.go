@@ -52,7 +52,7 @@ func (c *Client) Confirm(ctx context.Context, set int, extents []extent.Extent) 
 // Reencode returns extents with each one that has too few durable shards replaced
 // by a copy of the same size, encoded for the disks now available. It leaves the
 // originals to garbage collection, because a part's record may reference them.
-func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent, owner []byte) ([]extent.Extent, error) {
+func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent, parent []byte) ([]extent.Extent, error) {
 	deficits, err := c.findDeficits(ctx, set, extents)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent,
 		group.Go(func() (err error) {
 			// Where a part has more data shards than an object of its size, its copy keeps them.
 			isWide := e.DataShards > chooseDataShards(c.geometry, int(e.Size), false)
-			target := destination{set: set, dataID: extent.GetDataID(e.ID), owner: owner, isWide: isWide}
+			target := destination{set: set, dataID: extent.GetDataID(e.ID), parent: parent, isWide: isWide}
 			result[index], err = c.reencodeExtent(ctx, target, e)
 			return err
 		})

@@ -36,7 +36,7 @@ func TestRepairRestoresDataAndParityShards(t *testing.T) {
 				require.True(c, bytes.Equal(stored, c.LoadShard(server, e)))
 				info, err := server.Store.StatExtent(e.ID)
 				require.NoError(c, err)
-				require.Equal(c, testextent.Owner, string(info.Owner))
+				require.Equal(c, testextent.Parent, string(info.Parent))
 			}
 		}
 	})
@@ -75,7 +75,7 @@ func TestReencodeRestoresDurabilityAfterDiskFault(t *testing.T) {
 				}
 				require.ErrorIs(c, c.gateway.Confirm(c.Context(), 0, original), extent.ErrNotDurable)
 
-				extents, err := c.gateway.Reencode(c.Context(), 0, original, []byte(testextent.Owner))
+				extents, err := c.gateway.Reencode(c.Context(), 0, original, []byte(testextent.Parent))
 				require.NoError(c, err)
 				require.Equal(c, original[0], extents[0])
 				require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))

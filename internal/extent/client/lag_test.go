@@ -45,7 +45,7 @@ func TestUploadKeepsASpareWhileAServerIsAway(t *testing.T) {
 			c.Network.Pause(c.Nodes[4].Address)
 			time.Sleep(3 * time.Second)
 			extents, err := c.gateway.Write(c.Context(), WriteRequest{
-				Owner: []byte(testextent.Owner), PartNumber: partNumber, Size: int64(len(data)),
+				Parent: []byte(testextent.Parent), PartNumber: partNumber, Size: int64(len(data)),
 				Body: newInterruptedReader(data, len(data)/2, func() { c.Network.Pause(c.Nodes[5].Address) }),
 			})
 			require.NoError(c, err)

@@ -52,7 +52,7 @@ func (w *stripeWriter) tryPutConfirmed(ctx context.Context, data stripeData, sou
 	c := w.client
 	e := w.extent
 	e.Size = int64(data.size)
-	exchange := &putExchange{extent: e, shard: disk.NewShard{ID: e.ID, Owner: w.owner}, requiredCount: extent.CountRequiredShards(c.geometry, e)}
+	exchange := &putExchange{extent: e, shard: disk.NewShard{ID: e.ID, Parent: w.parent}, requiredCount: extent.CountRequiredShards(c.geometry, e)}
 	for shardIndex, shard := range c.codecs.Get(e).EncodeInPlace(data.bytes, data.size, e.DataShards) {
 		stored := extent.CopyToStoredForm(e.ID, shardIndex, 0, shard)
 		defer buffer.Put(stored)

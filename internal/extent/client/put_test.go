@@ -34,7 +34,7 @@ func TestSmallWriteConfirmsOnlyCurrentDurableShards(t *testing.T) {
 				isConfirmed := false
 				// The zero DataID selects the members from position 0.
 				extents, err := c.gateway.Write(c.Context(), WriteRequest{
-					Owner: []byte(testextent.Owner), Body: bytes.NewReader(data), Size: int64(len(data)),
+					Parent: []byte(testextent.Parent), Body: bytes.NewReader(data), Size: int64(len(data)),
 					ConfirmEarly: func(ctx context.Context, confirm func(context.Context) error) error {
 						require.Zero(c, c.CountShards(), "no shard may precede the token")
 						testCase.injectFault(c)

@@ -155,7 +155,7 @@ func (w *stripeWriter) getQuorumSize() int {
 // sendPlaceholders does not wait: no guarantee depends on a placeholder, and healing supplies a lost one.
 func (w *stripeWriter) sendPlaceholders() {
 	c := w.client
-	header := message.WriteHeader{NewShard: disk.NewShard{ID: w.extent.ID, Owner: w.owner}, Commit: true}
+	header := message.WriteHeader{NewShard: disk.NewShard{ID: w.extent.ID, Parent: w.parent}, Commit: true}
 	request := header.AppendTo(c.caller.NewRequest(w.set), 0)
 	for position := range (c.sets.Get(w.set).AllPositions() &^ w.extent.Members).Positions() {
 		c.transport.NotifyLazy(c.caller.FindServer(w.set, position), transport.Small, rpc.PutShard, request)
@@ -253,7 +253,7 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 		defer stream.pending.Done()
 	}
 	header := message.WriteHeader{
-		NewShard:      disk.NewShard{ID: id, Owner: w.owner, PartNumber: w.partNumber},
+		NewShard:      disk.NewShard{ID: id, Parent: w.parent, PartNumber: w.partNumber},
 		MaxStoredSize: stripe.maxStoredSize,
 		StoredOffset:  extent.ComputeStoredSize(stripe.shardOffset),
 		Commit:        stripe.commit,

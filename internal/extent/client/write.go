@@ -13,8 +13,8 @@ import (
 type WriteRequest struct {
 	Set    int
 	DataID extent.DataID
-	// Owner is stored with every shard, so that garbage collection can find the record.
-	Owner []byte
+	// Parent is stored with every shard, so that garbage collection can find the record.
+	Parent []byte
 	// PartNumber is 0 for a whole object. A part uses the widest code, and the disks store
 	// consecutive parts adjacently.
 	PartNumber int
@@ -41,7 +41,7 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 		return nil, err
 	}
 	target := destination{
-		set: request.Set, dataID: request.DataID, owner: request.Owner,
+		set: request.Set, dataID: request.DataID, parent: request.Parent,
 		omitsSpare: request.OmitsSpare, isWide: request.PartNumber > 0 || request.OmitsSpare,
 		partNumber: request.PartNumber, confirmEarly: request.ConfirmEarly,
 	}
@@ -68,7 +68,7 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 type destination struct {
 	set          int
 	dataID       extent.DataID
-	owner        []byte
+	parent       []byte
 	isWide       bool // space counts more than seeks
 	omitsSpare   bool
 	partNumber   int // 0 if it is unknown

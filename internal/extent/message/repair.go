@@ -15,8 +15,8 @@ const MaxRepairSize = 16 << 20
 // RepairItem names a shard to rebuild.
 type RepairItem struct {
 	Extent extent.Extent
-	// Owner is the name of the record under which the extent was written.
-	Owner []byte
+	// Parent is the name of the record under which the extent was written.
+	Parent []byte
 	// CompletesObject is set on one shard of each record, so that repaired objects can be counted in any order.
 	CompletesObject bool
 }
@@ -54,7 +54,7 @@ func (batch RepairBatch) AppendTo(b []byte) []byte {
 	b = wire.AppendInt(b, len(batch.Ranges))
 	for _, r := range batch.Ranges {
 		b = codec.AppendExtent(b, r.Extent)
-		b = wire.AppendBytes(b, r.Owner)
+		b = wire.AppendBytes(b, r.Parent)
 		b = wire.AppendBool(b, r.CompletesObject)
 		b = wire.AppendInt(b, r.Offset)
 		b = wire.AppendInt(b, r.Length)
@@ -77,7 +77,7 @@ func ReadRepairBatch(d *wire.Decoder, diskCount int) (RepairBatch, error) {
 	codec := extent.NewListCodec()
 	remainingSize := MaxRepairSize
 	for range d.Int(d.Len() / extent.MinEncodedSize) {
-		r := RepairRange{RepairItem: RepairItem{Extent: ReadExtent(d, codec, diskCount), Owner: d.Bytes(), CompletesObject: d.Bool()}}
+		r := RepairRange{RepairItem: RepairItem{Extent: ReadExtent(d, codec, diskCount), Parent: d.Bytes(), CompletesObject: d.Bool()}}
 		r.Offset = d.Int(r.Extent.ShardSize())
 		r.Length = d.Int(min(r.Extent.ShardSize()-r.Offset, remainingSize))
 		r.Stored = d.Bytes()

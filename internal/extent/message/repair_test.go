@@ -12,7 +12,7 @@ import (
 
 func FuzzRepairBatch(f *testing.F) {
 	const diskCount = 4
-	item := message.RepairItem{Extent: extent.Extent{Size: 1 << 20, DataShards: 2}, Owner: []byte("owner"), CompletesObject: true}
+	item := message.RepairItem{Extent: extent.Extent{Size: 1 << 20, DataShards: 2}, Parent: []byte("parent"), CompletesObject: true}
 	valid := message.RepairBatch{
 		Requester: 1, IsShared: true, SourceOrder: []int{3, 0, 2, 1},
 		Ranges: []message.RepairRange{{RepairItem: item, Offset: extent.BlockSize, Length: extent.BlockSize, Stored: []byte("data")}},

@@ -24,7 +24,7 @@ func (h WriteHeader) IsWholeShard() bool { return h.Commit && h.StoredOffset == 
 
 // AppendTo ends with the length prefix of the storedSize bytes that follow.
 func (h WriteHeader) AppendTo(b []byte, storedSize int) []byte {
-	b = wire.AppendBytes(append(b, h.ID[:]...), h.Owner)
+	b = wire.AppendBytes(append(b, h.ID[:]...), h.Parent)
 	b = wire.AppendInt(b, h.PartNumber)
 	b = wire.AppendInt(b, h.MaxStoredSize)
 	b = wire.AppendInt(b, h.StoredOffset)
@@ -35,7 +35,7 @@ func (h WriteHeader) AppendTo(b []byte, storedSize int) []byte {
 // ReadWriteHeader decodes what AppendTo wrote, up to the length prefix.
 func ReadWriteHeader(d *wire.Decoder) WriteHeader {
 	return WriteHeader{
-		NewShard:      disk.NewShard{ID: ReadExtentID(d), Owner: d.Bytes(), PartNumber: d.Int(math.MaxInt32)},
+		NewShard:      disk.NewShard{ID: ReadExtentID(d), Parent: d.Bytes(), PartNumber: d.Int(math.MaxInt32)},
 		MaxStoredSize: d.Int(extent.ComputeStoredSize(extent.MaxSize)),
 		StoredOffset:  d.Int(extent.ComputeStoredSize(extent.MaxSize)),
 		Commit:        d.Bool(),

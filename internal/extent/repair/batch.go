@@ -62,10 +62,10 @@ type repairRun struct {
 func (r *repairRun) addTask(ctx context.Context, task *repairTask) {
 	if !task.Extent.FitsGeometry(r.disk.Set.DiskCount) {
 		task.err = wire.ErrMalformed
-	} else if task.Owner == nil {
-		task.Owner, task.err = r.reconstructor.FetchOwner(ctx, r.disk.Set.Index, task.Extent.ID)
+	} else if task.Parent == nil {
+		task.Parent, task.err = r.reconstructor.FetchParent(ctx, r.disk.Set.Index, task.Extent.ID)
 	}
-	if task.err == nil && task.Owner == nil {
+	if task.err == nil && task.Parent == nil {
 		task.err = fmt.Errorf("no disk has a shard: %w", extent.ErrUnavailable)
 	}
 	if task.err != nil {
@@ -136,13 +136,13 @@ func (r *repairRun) repairLargeShard(ctx context.Context, item Item) error {
 }
 
 func convertToWholeShard(r message.RepairRange) disk.WholeShard {
-	return disk.WholeShard{NewShard: disk.NewShard{ID: r.Extent.ID, Owner: r.Owner}, Data: r.Stored}
+	return disk.WholeShard{NewShard: disk.NewShard{ID: r.Extent.ID, Parent: r.Parent}, Data: r.Stored}
 }
 
 // writeRange commits the shard after its last range.
 func writeRange(writer *localshard.Writer, r message.RepairRange) error {
 	return writer.ApplyWrite(message.WriteHeader{
-		NewShard:      disk.NewShard{ID: r.Extent.ID, Owner: r.Owner},
+		NewShard:      disk.NewShard{ID: r.Extent.ID, Parent: r.Parent},
 		MaxStoredSize: int(r.Extent.StoredShardSize()),
 		StoredOffset:  extent.ComputeStoredSize(r.Offset),
 		Commit:        r.EndsShard(),

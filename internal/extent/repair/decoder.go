@@ -20,7 +20,7 @@ import (
 const (
 	// offerTimeout bounds the delay that a stalling server adds to a batch.
 	offerTimeout = 250 * time.Millisecond
-	// rangeOverheadBytes exceeds the encoding of a range without its owner and its data, and that of a message's other fields.
+	// rangeOverheadBytes exceeds the encoding of a range without its parent and its data, and that of a message's other fields.
 	rangeOverheadBytes = 256
 )
 
@@ -36,7 +36,7 @@ func (r *Reconstructor) ServeDecode(ctx context.Context, set *quorum.Set, batch 
 func allocateMessage(ranges []message.RepairRange) []byte {
 	size := rangeOverheadBytes
 	for _, r := range ranges {
-		size += len(r.Stored) + len(r.Owner) + rangeOverheadBytes
+		size += len(r.Stored) + len(r.Parent) + rangeOverheadBytes
 	}
 	return buffer.Get(size)[:0]
 }

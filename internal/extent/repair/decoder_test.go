@@ -34,7 +34,7 @@ func removeShards(c *testextent.Cluster, node *testextent.Node, extents []extent
 func repairExtents(c *testextent.Cluster, node *testextent.Node, options repair.Options, extents ...extent.Extent) {
 	var items []repair.Item
 	for _, e := range extents {
-		items = append(items, repair.Item{Extent: e, Owner: []byte(testextent.Owner)})
+		items = append(items, repair.Item{Extent: e, Parent: []byte(testextent.Parent)})
 	}
 	require.Equal(c, make([]error, len(items)), node.Reconstructor.RepairShards(c.Context(), node.Disk, items, options))
 }

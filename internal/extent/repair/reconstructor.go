@@ -28,7 +28,7 @@ import (
 // maxSourceBytes bounds the source buffers of the batches that one server decodes.
 const maxSourceBytes = 512 << 20
 
-// Item names a local shard to rebuild. Its Owner is copied from another disk if it is nil.
+// Item names a local shard to rebuild. Its Parent is copied from another disk if it is nil.
 type Item = message.RepairItem
 
 // Reconstructor rebuilds shards on the disks of one server, and decodes those of others. It is safe for concurrent use.

@@ -22,8 +22,8 @@ func TestBatchedRepairReadsEachSourceOnce(t *testing.T) {
 		var items []repair.Item
 		var expected [][]byte
 		for index, e := range extents {
-			require.Equal(c, disk.ExtentInfo{ID: e.ID, Size: e.StoredShardSize(), Owner: []byte(testextent.Owner)}, infos[index])
-			items = append(items, repair.Item{Extent: e, Owner: infos[index].Owner})
+			require.Equal(c, disk.ExtentInfo{ID: e.ID, Size: e.StoredShardSize(), Parent: []byte(testextent.Parent)}, infos[index])
+			items = append(items, repair.Item{Extent: e, Parent: infos[index].Parent})
 			expected = append(expected, c.LoadShard(c.Nodes[0], e))
 		}
 		require.NoError(c, c.Nodes[0].Store.RemoveExtents(extent.ListIDs(extents)...))

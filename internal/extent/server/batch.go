@@ -41,13 +41,13 @@ func (s *Server) applyAction(request diskRequest, a message.Action, ids []disk.E
 	return nil
 }
 
-func serveGetOwner(request diskRequest) ([]byte, error) {
+func serveGetParent(request diskRequest) ([]byte, error) {
 	id := message.ReadExtentID(request.body)
 	if request.body.Err() != nil {
 		return nil, request.body.Err()
 	}
 	info, err := request.Store.StatExtent(id)
-	return append([]byte(nil), info.Owner...), err
+	return append([]byte(nil), info.Parent...), err
 }
 
 func serveList(request diskRequest) ([]byte, error) {
@@ -63,7 +63,7 @@ func serveList(request diskRequest) ([]byte, error) {
 	reply := wire.AppendInt(nil, len(infos))
 	for _, info := range infos {
 		reply = wire.AppendInt(append(reply, info.ID[:]...), int(info.Size))
-		reply = wire.AppendBytes(reply, info.Owner)
+		reply = wire.AppendBytes(reply, info.Parent)
 	}
 	return wire.AppendString(reply, next), nil
 }

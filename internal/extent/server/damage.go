@@ -17,7 +17,7 @@ func (s *Server) reportDamage(request diskRequest, e extent.Extent, err error) {
 	}
 	s.damagedShards.Add(1)
 	item := repairqueue.Item{Kind: repairqueue.CorruptShard, Key: string(e.ID[:])}
-	if info, _ := request.Store.StatExtent(e.ID); len(info.Owner) == 0 {
+	if info, _ := request.Store.StatExtent(e.ID); len(info.Parent) == 0 {
 		item.Kind = repairqueue.AbsentShard
 	}
 	if queue := s.disks.RepairQueue(request.Set.Index); queue != nil {

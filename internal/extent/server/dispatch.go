@@ -57,15 +57,15 @@ type diskHandler func(diskRequest) []byte
 
 func (s *Server) registerHandlers() {
 	for method, serve := range map[rpc.Method]func(diskRequest) ([]byte, error){
-		rpc.WriteShard:     s.serveWrite,
-		rpc.ReadShard:      s.serveRead,
-		rpc.VerifyShard:    s.serveVerify,
-		rpc.RepairShard:    s.serveRepair,
-		rpc.GetExtentOwner: serveGetOwner,
-		rpc.ListExtents:    serveList,
-		rpc.DecodeShards:   s.adaptRepairHandler(s.reconstructor.ServeDecode),
-		rpc.OfferShards:    s.adaptRepairHandler(s.reconstructor.ServeOffer),
-		rpc.DeliverShards:  s.adaptRepairHandler(s.reconstructor.ServeDelivery),
+		rpc.WriteShard:      s.serveWrite,
+		rpc.ReadShard:       s.serveRead,
+		rpc.VerifyShard:     s.serveVerify,
+		rpc.RepairShard:     s.serveRepair,
+		rpc.GetExtentParent: serveGetParent,
+		rpc.ListExtents:     serveList,
+		rpc.DecodeShards:    s.adaptRepairHandler(s.reconstructor.ServeDecode),
+		rpc.OfferShards:     s.adaptRepairHandler(s.reconstructor.ServeOffer),
+		rpc.DeliverShards:   s.adaptRepairHandler(s.reconstructor.ServeDelivery),
 	} {
 		handler := func(request diskRequest) []byte { return message.AppendStatus(serve(request)) }
 		s.transport.Handle(method, func(request *transport.Request) {

@@ -20,7 +20,7 @@ func (s *Server) tryServePlaceholder(request *transport.Request) bool {
 	}
 	store, err := s.findStore(set.Index)
 	epochs := set.View.LocalEpochs()
-	if err != nil || store.PutPlaceholder(header.ID, header.Owner) != nil {
+	if err != nil || store.PutPlaceholder(header.ID, header.Parent) != nil {
 		return false
 	}
 	request.Reply(set.AppendReplyPrefix(nil, viewDigest, epochs, errcode.OK))

@@ -86,14 +86,14 @@ func (f *Finder) takeChangedNames() []string {
 	return slices.Sorted(maps.Keys(changedNames))
 }
 
-// ownedShards maps the name of an object to the owner of each of its local shards.
+// ownedShards maps the name of an object to the parent of each of its local shards.
 type ownedShards map[string]map[disk.ExtentID]string
 
-func (o ownedShards) add(objectName, owner string, id disk.ExtentID) {
+func (o ownedShards) add(objectName, parent string, id disk.ExtentID) {
 	if o[objectName] == nil {
 		o[objectName] = map[disk.ExtentID]string{}
 	}
-	o[objectName][id] = owner
+	o[objectName][id] = parent
 }
 
 // RunChangesStep looks for the garbage of the records that have changed since its last call.
@@ -126,21 +126,21 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 // referenced: its own and, for an object, those of its parts.
 func (f *Finder) listOwnedShards(name string, shards ownedShards) error {
 	objectName, _ := f.FindObjectName(name)
-	listFrom := func(start string, matches func(owner string) bool) error {
-		return f.Store.ScanExtentOwners(start, func(owner string, id disk.ExtentID) bool {
-			isMatch := matches(owner)
+	listFrom := func(start string, matches func(parent string) bool) error {
+		return f.Store.ScanExtentParents(start, func(parent string, id disk.ExtentID) bool {
+			isMatch := matches(parent)
 			if isMatch {
-				shards.add(objectName, owner, id)
+				shards.add(objectName, parent, id)
 			}
 			return isMatch
 		})
 	}
-	if err := listFrom(name, func(owner string) bool { return owner == name }); err != nil || name != objectName {
+	if err := listFrom(name, func(parent string) bool { return parent == name }); err != nil || name != objectName {
 		return err
 	}
 	parsed, _ := recordname.Parse(name)
 	prefix := recordname.FormatPartPrefix(parsed.Bucket, parsed.Key)
-	return listFrom(prefix, func(owner string) bool { return strings.HasPrefix(owner, prefix) })
+	return listFrom(prefix, func(parent string) bool { return strings.HasPrefix(parent, prefix) })
 }
 
 // RunScanStep looks for garbage in one page of the disk's shards.
@@ -150,16 +150,16 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 	}
 	var garbage []*candidate
 	var delay time.Duration
-	err := f.scan.VisitPage(ctx, func(startOwner string) (string, error) {
+	err := f.scan.VisitPage(ctx, func(startParent string) (string, error) {
 		startTime := time.Now()
-		shards, nextOwner, err := f.listShardPage(startOwner, scanPageSize)
+		shards, nextParent, err := f.listShardPage(startParent, scanPageSize)
 		if err != nil {
 			return "", err
 		}
 		maps.DeleteFunc(shards, f.matchesPartCount)
 		garbage = f.findGarbage(ctx, shards)
 		delay = min(scanPauseFactor*time.Since(startTime), scanInterval)
-		return nextOwner, nil
+		return nextParent, nil
 	})
 	f.collector.addCandidates(ctx, garbage)
 	if f.scan.IsBetweenPasses() {
@@ -168,29 +168,29 @@ func (f *Finder) RunScanStep(ctx context.Context) (time.Duration, error) {
 	return delay, err
 }
 
-// listShardPage returns the shards from startOwner on, up to the first object after pageSize of them.
-func (f *Finder) listShardPage(startOwner string, pageSize int) (shards ownedShards, nextOwner string, err error) {
+// listShardPage returns the shards from startParent on, up to the first object after pageSize of them.
+func (f *Finder) listShardPage(startParent string, pageSize int) (shards ownedShards, nextParent string, err error) {
 	shards = ownedShards{}
 	shardCount := 0
-	err = f.Store.ScanExtentOwners(startOwner, func(owner string, id disk.ExtentID) bool {
-		objectName, canOwnExtents := f.FindObjectName(owner)
+	err = f.Store.ScanExtentParents(startParent, func(parent string, id disk.ExtentID) bool {
+		objectName, canOwnExtents := f.FindObjectName(parent)
 		if shardCount >= pageSize && shards[objectName] == nil {
-			nextOwner = owner
+			nextParent = parent
 		} else if canOwnExtents {
-			shards.add(objectName, owner, id)
+			shards.add(objectName, parent, id)
 			shardCount++
 		}
-		return nextOwner == ""
+		return nextParent == ""
 	})
-	return shards, nextOwner, err
+	return shards, nextParent, err
 }
 
 // findGarbage returns those of shards that no local record references and that
 // this disk, of all that hold the extent, collects.
 func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) []*candidate {
-	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.LayoutBatchSize) {
-		for index, layout := range f.ReadLayouts(ctx, objectNames) {
-			f.removeReferenced(ctx, objectNames[index], layout, shards[objectNames[index]])
+	for objectNames := range slices.Chunk(slices.Sorted(maps.Keys(shards)), local.ExtentMapBatchSize) {
+		for index, extentMap := range f.ReadExtentMaps(ctx, objectNames) {
+			f.removeReferenced(ctx, objectNames[index], extentMap, shards[objectNames[index]])
 		}
 	}
 	return f.selectCandidates(ctx, shards)
@@ -199,13 +199,13 @@ func (f *Finder) findGarbage(ctx context.Context, shards ownedShards) []*candida
 // selectCandidates returns those of shards that this disk, of all that hold the extent, collects.
 func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garbage []*candidate) {
 	var unreferenced []*candidate
-	for objectName, owners := range shards {
-		for id := range owners {
+	for objectName, parents := range shards {
+		for id := range parents {
 			if f.collector.isPending(id) {
 				continue
 			}
-			// A shard whose data is lost or unreadable still has an owner, and an entry to remove.
-			if info, _ := f.Store.StatExtent(id); len(info.Owner) > 0 {
+			// A shard whose data is lost or unreadable still has a parent, and an entry to remove.
+			if info, _ := f.Store.StatExtent(id); len(info.Parent) > 0 {
 				unreferenced = append(unreferenced, &candidate{ExtentInfo: info, objectName: objectName})
 			}
 		}
@@ -220,41 +220,41 @@ func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garb
 	return garbage
 }
 
-// matchesPartCount spares a multipart object without garbage the read of its layout, which would cost
+// matchesPartCount spares a multipart object without garbage the read of its extent map, which would cost
 // each disk of the set several seeks on other disks in every scan.
-func (f *Finder) matchesPartCount(objectName string, owners map[disk.ExtentID]string) bool {
+func (f *Finder) matchesPartCount(objectName string, parents map[disk.ExtentID]string) bool {
 	versions, err := f.Store.Get(objectName)
 	if err != nil || len(versions) != 1 {
 		return false
 	}
 	value, err := record.ParseValue(versions[0])
-	if err != nil || !reference.MatchesPartCount(value, maps.Keys(owners)) {
+	if err != nil || !reference.MatchesPartCount(value, maps.Keys(parents)) {
 		return false
 	}
 	// Transcoding leaves one such list under the parts' names and one under the object's, which may be on different pages.
 	all := ownedShards{}
-	return f.listOwnedShards(objectName, all) == nil && len(all[objectName]) == len(owners)
+	return f.listOwnedShards(objectName, all) == nil && len(all[objectName]) == len(parents)
 }
 
-// removeReferenced deletes from owners the extents that the local records of the
-// object or of their owners reference, and all of them if a record is unreadable.
-func (f *Finder) removeReferenced(ctx context.Context, objectName string, objectLayout local.Layout, owners map[disk.ExtentID]string) {
-	if objectLayout.Err != nil {
-		clear(owners)
+// removeReferenced deletes from parents the extents that the local records of the
+// object or of their parents reference, and all of them if a record is unreadable.
+func (f *Finder) removeReferenced(ctx context.Context, objectName string, objectExtentMap local.ExtentMap, parents map[disk.ExtentID]string) {
+	if objectExtentMap.Err != nil {
+		clear(parents)
 	}
-	for _, e := range objectLayout.Extents {
-		delete(owners, e.ID)
+	for _, e := range objectExtentMap.Extents {
+		delete(parents, e.ID)
 	}
-	partNames := slices.DeleteFunc(slices.Collect(maps.Values(owners)), func(owner string) bool { return owner == objectName })
-	for _, layout := range f.ReadLayouts(ctx, local.RemoveDuplicates(partNames)) {
-		if layout.Err != nil {
-			clear(owners)
+	partNames := slices.DeleteFunc(slices.Collect(maps.Values(parents)), func(parent string) bool { return parent == objectName })
+	for _, extentMap := range f.ReadExtentMaps(ctx, local.RemoveDuplicates(partNames)) {
+		if extentMap.Err != nil {
+			clear(parents)
 		}
-		for _, e := range layout.Extents {
+		for _, e := range extentMap.Extents {
 			// A collector that crashed may have left a quarantine, which fails the completion
 			// of an upload. The next collector finds the reference and removes the quarantine.
 			if !f.isQuarantined(e.ID) {
-				delete(owners, e.ID)
+				delete(parents, e.ID)
 			}
 		}
 	}

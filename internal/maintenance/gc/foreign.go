@@ -19,7 +19,7 @@ const foreignPageSize = 4096
 
 // ForeignFinder passes the collector the local shards of slots that have moved to other sets.
 //
-// A move removes no extent by itself. The collector's proof, which asks the new owner, also
+// A move removes no extent by itself. The collector's proof, which asks the new parent, also
 // covers a failed write that the move did not see and that a reader has since made visible.
 // The Finder's slower scan finds the shards of slots that left while the disk was away.
 type ForeignFinder struct {
@@ -63,11 +63,11 @@ func (f *ForeignFinder) RunStep(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	var garbage []*candidate
-	err := f.scan.VisitPage(ctx, func(startOwner string) (string, error) {
-		shards, nextOwner, err := f.finder.listShardPage(startOwner, foreignPageSize)
+	err := f.scan.VisitPage(ctx, func(startParent string) (string, error) {
+		shards, nextParent, err := f.finder.listShardPage(startParent, foreignPageSize)
 		maps.DeleteFunc(shards, func(objectName string, _ map[disk.ExtentID]string) bool { return !f.IsForeign(objectName) })
 		garbage = f.finder.selectCandidates(ctx, shards)
-		return nextOwner, err
+		return nextParent, err
 	})
 	f.finder.collector.addCandidates(ctx, garbage)
 	if f.scan.IsBetweenPasses() {
@@ -76,12 +76,12 @@ func (f *ForeignFinder) RunStep(ctx context.Context) (time.Duration, error) {
 	return 0, err
 }
 
-// relocateReferenced copies extents that their new owner still references, and that nothing heals here any more.
+// relocateReferenced copies extents that their new parent still references, and that nothing heals here any more.
 func (b *batch) relocateReferenced(ctx context.Context, referenced []*candidate) error {
 	var names []string
 	for _, due := range referenced {
 		if b.IsForeign(due.objectName) {
-			names = append(names, b.ListReferrers(due.Owner)...)
+			names = append(names, b.ListReferrers(due.Parent)...)
 		}
 	}
 	admitCopy := func(ctx context.Context, size int64) {

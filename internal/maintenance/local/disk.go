@@ -103,7 +103,7 @@ func (d *Disk) SaveState(name string, value []byte) error {
 }
 
 // FindObjectName returns the name of the object record that a part record or an
-// extent's owner belongs to. That record inherits the extents of completed parts.
+// extent's parent belongs to. That record inherits the extents of completed parts.
 func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents bool) {
 	parsed, isValid := recordname.Parse(name)
 	if isValid && parsed.Kind == recordname.KindPart {
@@ -112,13 +112,13 @@ func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents boo
 	return name, isValid && parsed.Kind == recordname.KindObject
 }
 
-// ListReferrers returns the names of the records that may reference an extent of owner.
-func (d *Disk) ListReferrers(owner []byte) []string {
-	objectName, canOwnExtents := d.FindObjectName(string(owner))
+// ListReferrers returns the names of the records that may reference an extent of parent.
+func (d *Disk) ListReferrers(parent []byte) []string {
+	objectName, canOwnExtents := d.FindObjectName(string(parent))
 	if !canOwnExtents {
 		return nil
 	}
-	return slices.Compact([]string{string(owner), objectName})
+	return slices.Compact([]string{string(parent), objectName})
 }
 
 // HasExtents reports whether any of a record's versions references extents.

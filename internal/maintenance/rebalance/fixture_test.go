@@ -135,7 +135,7 @@ func (f *fixture) requireContent(key string, expected []byte) codec.Info {
 // countShards returns the number of extent shards and placeholders on all disks of set.
 func (f *fixture) countShards(set int) (shardCount int) {
 	for _, node := range f.Nodes {
-		require.NoError(f, node.Replicas.Store(set).ScanExtentOwners("", func(string, disk.ExtentID) bool {
+		require.NoError(f, node.Replicas.Store(set).ScanExtentParents("", func(string, disk.ExtentID) bool {
 			shardCount++
 			return true
 		}))
@@ -143,8 +143,8 @@ func (f *fixture) countShards(set int) (shardCount int) {
 	return shardCount
 }
 
-// requireExtentsInOwner checks that the record of key references extents of its own set only.
-func (f *fixture) requireExtentsInOwner(key string) {
+// requireExtentsInServingSet checks that the record of key references extents of its own set only.
+func (f *fixture) requireExtentsInServingSet(key string) {
 	located := f.getObjects().LocateObject(bucket, key)
 	value, err := f.GetRunningNode().Records.Get(f.ctx, located, true)
 	require.NoError(f, err)

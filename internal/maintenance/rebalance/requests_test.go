@@ -42,7 +42,7 @@ func TestUploadThatOutlastsAMoveIsCopied(t *testing.T) {
 		_, err = writer.Write(content[1:])
 		writer.CloseWithError(err)
 		require.NoError(f, upload.Wait())
-		f.requireExtentsInOwner("key")
+		f.requireExtentsInServingSet("key")
 		f.requireContent("key", content)
 	})
 }
@@ -68,7 +68,7 @@ func TestObjectInheritsPartsFromBothSets(t *testing.T) {
 
 		// The source has no record of the object.
 		f.finishMoves()
-		f.requireExtentsInOwner("key")
+		f.requireExtentsInServingSet("key")
 		time.Sleep(collectionTime)
 		require.Zero(f, f.countShards(move.Source))
 		f.requireContent("key", slices.Concat(first, last))
@@ -100,7 +100,7 @@ func TestCompletionThatOverlapsARelocationLeavesNoExtentBehind(t *testing.T) {
 			require.NoError(f, err)
 			require.NoError(f, f.GetRunningNode().References.RelocateRecord(f.ctx, objectName, func(context.Context, int64) {}, nil))
 			require.NoError(f, completion.Wait())
-			f.requireExtentsInOwner(request.Key)
+			f.requireExtentsInServingSet(request.Key)
 		}
 	})
 }
@@ -160,7 +160,7 @@ func TestCollectorRelocatesAnExtentThatTheMoveMissed(t *testing.T) {
 		f.updateLayout(func(draft *topology.Topology) error { return draft.CompleteMove(move.Number, token+1, time.Now()) })
 
 		time.Sleep(collectionTime)
-		f.requireExtentsInOwner("key")
+		f.requireExtentsInServingSet("key")
 		f.requireContent("key", content)
 	})
 }
@@ -178,7 +178,7 @@ func TestRelocationKeepsConcurrentChanges(t *testing.T) {
 		relocateDuring("tagged", func() { require.NoError(f, f.getObjects().SetObjectTags(f.ctx, bucket, "tagged", tags)) })
 		require.Equal(f, tags, f.requireContent("tagged", content).Tags)
 		require.Equal(f, 2*extentSize, f.sumWrittenBytes(), "the conflict repeats no copy")
-		f.requireExtentsInOwner("tagged")
+		f.requireExtentsInServingSet("tagged")
 
 		relocateDuring("replaced", func() { f.putObject("replaced", []byte("new")) })
 		f.requireContent("replaced", []byte("new"))

@@ -63,7 +63,7 @@ func TestUnreadableObjectKeepsOnlyItsOwnMoveOpen(t *testing.T) {
 			f.corruptContainers(0)
 			f.WaitUntilSettled()
 			f.requireContent(damagedKey, content)
-			f.requireExtentsInOwner(damagedKey)
+			f.requireExtentsInServingSet(damagedKey)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

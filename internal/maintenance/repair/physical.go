@@ -38,11 +38,11 @@ type physicalPass struct {
 	cursor      string
 	failedPeers diskset.Mask
 	isDone      bool
-	layouts     *layoutCache
+	extentMaps  *extentMapCache
 }
 
 func newPhysicalPass(r *Repairer) *physicalPass {
-	return &physicalPass{Repairer: r, peer: r.Set.Position, layouts: newLayoutCache(r.Disk)}
+	return &physicalPass{Repairer: r, peer: r.Set.Position, extentMaps: newExtentMapCache(r.Disk)}
 }
 
 // run returns at the end of the pass, or when ctx ends.
@@ -57,7 +57,7 @@ func (p *physicalPass) run(ctx context.Context) {
 		defer close(pages)
 		for !p.isDone && ctx.Err() == nil {
 			// The pass in record order reports the failures.
-			shards, _ := p.inspectListedShards(ctx, p.layouts, p.listAbsentShards(ctx))
+			shards, _ := p.inspectListedShards(ctx, p.extentMaps, p.listAbsentShards(ctx))
 			pages <- shards
 		}
 	})

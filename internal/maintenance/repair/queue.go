@@ -126,12 +126,12 @@ func (r *Repairer) repairExtentsEntries(ctx context.Context, entries []repairque
 // shards of their records are cheaper to repair in physical order.
 func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue.Entry) {
 	infos := make([]disk.ExtentInfo, len(entries))
-	ownerErrors := make([]error, len(entries))
+	parentErrors := make([]error, len(entries))
 	worker.RunConcurrently(entries, inspectConcurrency, func(index int, entry repairqueue.Entry) {
 		copy(infos[index].ID[:], entry.Key)
-		infos[index].Owner, ownerErrors[index] = r.findOwner(ctx, infos[index].ID)
+		infos[index].Parent, parentErrors[index] = r.findParent(ctx, infos[index].ID)
 	})
-	shards, failures := r.inspectListedShards(ctx, newLayoutCache(r.Disk), infos)
+	shards, failures := r.inspectListedShards(ctx, newExtentMapCache(r.Disk), infos)
 	r.repairShards(ctx, slices.Values(shards), false)
 	if ctx.Err() != nil {
 		return
@@ -140,7 +140,7 @@ func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue
 		failures[shard.extent.ID] = shard.err
 	}
 	for index, entry := range entries {
-		err := cmp.Or(ownerErrors[index], failures[infos[index].ID])
+		err := cmp.Or(parentErrors[index], failures[infos[index].ID])
 		if err == nil || r.queueReferrers(infos[index]) {
 			r.Queue.Remove(entry)
 		} else {
@@ -151,21 +151,21 @@ func (r *Repairer) repairShardEntries(ctx context.Context, entries []repairqueue
 
 // queueReferrers passes a failed repair on to the shard's records, under whose names it can be listed.
 func (r *Repairer) queueReferrers(shard disk.ExtentInfo) (isQueued bool) {
-	for _, name := range r.ListReferrers(shard.Owner) {
+	for _, name := range r.ListReferrers(shard.Parent) {
 		if !r.Queue.Add(repairqueue.Item{Kind: repairqueue.Extents, Key: name}, repairqueue.SelectOne(shard.ID)) {
 			return false
 		}
 	}
-	return shard.Owner != nil
+	return shard.Parent != nil
 }
 
-// findOwner returns nil, and no error, if the extent has been removed.
-func (r *Repairer) findOwner(ctx context.Context, id disk.ExtentID) ([]byte, error) {
-	// The owner is also known for a shard whose data is lost.
-	if info, _ := r.Store.StatExtent(id); len(info.Owner) > 0 {
-		return info.Owner, nil
+// findParent returns nil, and no error, if the extent has been removed.
+func (r *Repairer) findParent(ctx context.Context, id disk.ExtentID) ([]byte, error) {
+	// The parent is also known for a shard whose data is lost.
+	if info, _ := r.Store.StatExtent(id); len(info.Parent) > 0 {
+		return info.Parent, nil
 	}
-	return r.Reconstructor.FetchOwner(ctx, r.Set.Index, id)
+	return r.Reconstructor.FetchParent(ctx, r.Set.Index, id)
 }
 
 // IsAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.

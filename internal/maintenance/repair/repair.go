@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	recordBatchSize    = local.LayoutBatchSize
+	recordBatchSize    = local.ExtentMapBatchSize
 	inspectConcurrency = 8
 )
 
@@ -89,8 +89,8 @@ func (r *Repairer) inspectAdmittedRecords(ctx context.Context, jobs []*job) []*j
 	for index, job := range jobs {
 		names[index] = job.name
 	}
-	layouts := r.ReadLayouts(ctx, names)
-	worker.RunConcurrently(jobs, inspectConcurrency, func(index int, job *job) { r.findMissingShards(ctx, job, layouts[index]) })
+	extentMaps := r.ReadExtentMaps(ctx, names)
+	worker.RunConcurrently(jobs, inspectConcurrency, func(index int, job *job) { r.findMissingShards(ctx, job, extentMaps[index]) })
 	return slices.DeleteFunc(slices.Clone(jobs), func(job *job) bool { return len(job.shards) == 0 && job.err == nil })
 }
 
@@ -100,9 +100,9 @@ func (r *Repairer) admitRecords(ctx context.Context, count int) {
 	}
 }
 
-func (r *Repairer) findMissingShards(ctx context.Context, job *job, layout local.Layout) {
-	job.err = layout.Err
-	for _, e := range layout.Extents {
+func (r *Repairer) findMissingShards(ctx context.Context, job *job, extentMap local.ExtentMap) {
+	job.err = extentMap.Err
+	for _, e := range extentMap.Extents {
 		shard, err := r.inspectShard(ctx, e, job.verify.Contains(e.ID))
 		job.err = cmp.Or(job.err, err)
 		if shard != nil {

@@ -42,9 +42,9 @@ func (a Amount) Subtract(other Amount) Amount {
 type missingShard struct {
 	extent extent.Extent
 	size   int64 // 0 if the disk stores only a placeholder
-	// owner is copied from a peer, during the repair if it is nil. The record's name would be
+	// parent is copied from a peer, during the repair if it is nil. The record's name would be
 	// wrong for a part's extent, and could hide the part's reference from garbage collection.
-	owner    []byte
+	parent   []byte
 	isAbsent bool
 	// completesObject is set on one shard per record, so that objects can be counted in any order.
 	completesObject bool
@@ -177,7 +177,7 @@ func (r *Repairer) releaseShards(claimed []*missingShard) {
 func (r *Repairer) rebuildShards(ctx context.Context, shards []*missingShard, options extentrepair.Options) {
 	items := make([]extentrepair.Item, len(shards))
 	for index, shard := range shards {
-		items[index] = extentrepair.Item{Extent: shard.extent, Owner: shard.owner, CompletesObject: shard.completesObject}
+		items[index] = extentrepair.Item{Extent: shard.extent, Parent: shard.parent, CompletesObject: shard.completesObject}
 	}
 	for index, err := range r.Reconstructor.RepairShards(ctx, r.Shards(), items, options) {
 		shards[index].err = err

@@ -174,7 +174,7 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 	return ctx.Err()
 }
 
-// listRecordsWithExtents returns those of the current page in log order, in which their layouts are
+// listRecordsWithExtents returns those of the current page in log order, in which their extent maps are
 // neighbours on the peers too.
 func (v *verifier) listRecordsWithExtents(p *pass) ([]string, error) {
 	positions := map[string]uint64{}
@@ -192,12 +192,12 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(names, local.LayoutBatchSize) {
+	for batch := range slices.Chunk(names, local.ExtentMapBatchSize) {
 		startTime := time.Now()
-		layouts := v.ReadLayouts(ctx, batch)
+		extentMaps := v.ReadExtentMaps(ctx, batch)
 		v.ThrottleSince(ctx, startTime)
 		for index, name := range batch {
-			if err := v.verifyExtents(ctx, p, name, layouts[index]); err != nil {
+			if err := v.verifyExtents(ctx, p, name, extentMaps[index]); err != nil {
 				return err
 			}
 		}
@@ -215,9 +215,9 @@ func (v *verifier) verifyExtentPage(ctx context.Context, p *pass) error {
 }
 
 // verifyExtents reports the shards of one record that are damaged or cannot be checked.
-func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string, layout local.Layout) error {
-	failed := repairqueue.Selection{IncludesAll: layout.Err != nil}
-	for _, e := range layout.Extents {
+func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string, extentMap local.ExtentMap) error {
+	failed := repairqueue.Selection{IncludesAll: extentMap.Err != nil}
+	for _, e := range extentMap.Extents {
 		err := v.checkShard(ctx, p, e)
 		if extent.IsDamage(err) {
 			v.damagedShards.Add(1)
@@ -250,7 +250,7 @@ func (v *verifier) verifyShardPage(ctx context.Context, p *pass) error {
 		return err
 	}
 	for _, shard := range result.Damaged {
-		for _, name := range v.ListReferrers(shard.Owner) {
+		for _, name := range v.ListReferrers(shard.Parent) {
 			if err := v.repairer.ReportExtents(ctx, name, repairqueue.SelectOne(shard.ID)); err != nil {
 				return err
 			}

@@ -65,18 +65,18 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
 	var names []string
-	var layouts []local.Layout
+	var extentMaps []local.ExtentMap
 	err := t.scan.VisitPage(ctx, func(startName string) (nextName string, err error) {
-		limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.LayoutBatchSize}
+		limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.ExtentMapBatchSize}
 		names, nextName, err = local.ScanRecordPage(t.Store, startName, limits, t.isCandidate)
-		layouts = t.ReadLayouts(ctx, names)
+		extentMaps = t.ReadExtentMaps(ctx, names)
 		return nextName, err
 	})
 	if err != nil {
 		return 0, err
 	}
 	for index, name := range names {
-		if !t.isWorthTranscoding(layouts[index].Extents) {
+		if !t.isWorthTranscoding(extentMaps[index].Extents) {
 			continue
 		}
 		for !t.isSetComplete() {

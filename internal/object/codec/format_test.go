@@ -26,7 +26,7 @@ func convertToValue(write record.Write) record.Value {
 
 func buildMultipartObject(partCount, extentsPerPart int) (ObjectRecord, []Part, []extent.Extent) {
 	random := rand.New(rand.NewPCG(1, 2))
-	stored := ObjectRecord{HasLayout: true, UploadDataID: extent.DataID{7}}
+	stored := ObjectRecord{HasExtentMap: true, UploadDataID: extent.DataID{7}}
 	stored.PartCount, stored.Checksum = partCount, Checksum{ChecksumSHA256, make([]byte, 32), partCount}
 	var extents []extent.Extent
 	parts := make([]Part, partCount)
@@ -38,7 +38,7 @@ func buildMultipartObject(partCount, extentsPerPart int) (ObjectRecord, []Part, 
 			parts[index].Size += extents[len(extents)-1].Size
 		}
 	}
-	stored.Size, stored.Content = extent.SumSizes(extents), EncodeLayout(parts, ChecksumSHA256, extents)
+	stored.Size, stored.Content = extent.SumSizes(extents), EncodeExtentMap(parts, ChecksumSHA256, extents)
 	return stored, parts, extents
 }
 
@@ -70,9 +70,9 @@ func TestLargestObjectFitsItsRecord(t *testing.T) {
 	assert.Equal(t, stored, decoded)
 }
 
-func TestLayoutLocatesPartsAndRanges(t *testing.T) {
+func TestExtentMapLocatesPartsAndRanges(t *testing.T) {
 	stored, parts, extents := buildMultipartObject(100, 2)
-	parsed, err := stored.ParseLayout()
+	parsed, err := stored.ParseExtentMap()
 	require.NoError(t, err)
 	for index, expected := range parts {
 		part, offset := parsed.GetPart(index)
@@ -179,7 +179,7 @@ func FuzzDecodeObject(f *testing.F) {
 		decoded, err := DecodeObject(convertToValue(stored.Encode(recordname.KindObject)))
 		require.NoError(t, err)
 		require.Equal(t, stored.Encode(recordname.KindObject).Meta, decoded.Encode(recordname.KindObject).Meta)
-		if parsed, err := stored.ParseLayout(); err == nil && stored.Size > 0 {
+		if parsed, err := stored.ParseExtentMap(); err == nil && stored.Size > 0 {
 			if next, err := parsed.FindSpan(stored.Size-1, 1); err == nil {
 				require.Less(t, next.Offset, extent.SumSizes(next.Extents))
 			}
@@ -206,11 +206,11 @@ func FuzzDecodeBucketAndUpload(f *testing.F) {
 	})
 }
 
-func BenchmarkLayoutOf10000Parts(b *testing.B) {
+func BenchmarkExtentMapOf10000Parts(b *testing.B) {
 	stored, _, _ := buildMultipartObject(MaxPartCount, 1)
 	b.Run("findSpan", func(b *testing.B) {
 		for b.Loop() {
-			parsed, _ := stored.ParseLayout()
+			parsed, _ := stored.ParseExtentMap()
 			if _, err := parsed.FindSpan(stored.Size/2, 64<<10); err != nil {
 				b.Fatal(err)
 			}

@@ -10,38 +10,38 @@ import (
 	"skerry/internal/kv/record"
 )
 
-// maxMetaLayoutBytes is the longest layout in Meta, which every disk indexes and
+// maxMetaExtentMapBytes is the longest extent map in Meta, which every disk indexes and
 // every listing transfers. A longer one is erasure-coded in Data.
-const maxMetaLayoutBytes = 96
+const maxMetaExtentMapBytes = 96
 
 // ObjectRecord is the decoded record of an object or of a part.
 type ObjectRecord struct {
 	Info
 	Version      versioned.Version
 	UploadDataID extent.DataID // identifies the upload, if PartCount > 0
-	HasLayout    bool
-	// Content is the layout if HasLayout, otherwise the body. It is empty if it
+	HasExtentMap bool
+	// Content is the extent map if HasExtentMap, otherwise the body. It is empty if it
 	// is stored in Data and the record was read without Data.
 	Content       []byte
 	unknownFields []byte
 }
 
-// Encode returns the write that stores o. A part's layout always stays in Meta,
+// Encode returns the write that stores o. A part's extent map always stays in Meta,
 // so that one scan returns everything that completion needs.
 func (o *ObjectRecord) Encode(kind recordname.Kind) record.Write {
 	const typicalMetaBytes = 32
-	write := record.Write{ETag: o.ETag, Data: o.Content, HasExtents: o.HasLayout}
+	write := record.Write{ETag: o.ETag, Data: o.Content, HasExtents: o.HasExtentMap}
 	meta := append(make([]byte, 0, typicalMetaBytes), formatVersion)
 	meta = appendChecksum(wire.AppendUvarint(meta, uint64(o.Size)), o.Checksum)
-	if o.HasLayout {
+	if o.HasExtentMap {
 		if meta = wire.AppendInt(meta, o.PartCount); o.PartCount > 0 {
 			meta = append(meta, o.UploadDataID[:]...)
 		}
-		var metaLayout []byte
-		if kind == recordname.KindPart || len(o.Content) <= maxMetaLayoutBytes {
-			metaLayout, write.Data = o.Content, nil
+		var metaExtentMap []byte
+		if kind == recordname.KindPart || len(o.Content) <= maxMetaExtentMapBytes {
+			metaExtentMap, write.Data = o.Content, nil
 		}
-		meta = wire.AppendBytes(meta, metaLayout)
+		meta = wire.AppendBytes(meta, metaExtentMap)
 	}
 	write.Meta = append(appendMetadata(meta, o.Metadata), o.unknownFields...)
 	return write
@@ -54,17 +54,17 @@ func readSummary(d *wire.Decoder) (size int64, checksum Checksum) {
 
 // DecodeObject decodes the record of an object or of a part.
 func DecodeObject(value record.Value) (ObjectRecord, error) {
-	o := ObjectRecord{Version: value.Version, HasLayout: value.HasExtents, Content: value.Data}
+	o := ObjectRecord{Version: value.Version, HasExtentMap: value.HasExtents, Content: value.Data}
 	o.ETag, o.ModTime = value.ETag, value.ModTime
 	d := newDecoder(value.Meta)
 	o.Size, o.Checksum = readSummary(d)
-	if o.HasLayout {
+	if o.HasExtentMap {
 		o.PartCount = d.Int(MaxPartCount)
 		if o.PartCount > 0 {
 			copy(o.UploadDataID[:], d.Fixed(len(o.UploadDataID)))
 		}
-		if metaLayout := d.Bytes(); len(metaLayout) > 0 {
-			o.Content = metaLayout
+		if metaExtentMap := d.Bytes(); len(metaExtentMap) > 0 {
+			o.Content = metaExtentMap
 		}
 	} else if o.Size != int64(value.DataSize) {
 		d.Fail()
@@ -74,17 +74,17 @@ func DecodeObject(value record.Value) (ObjectRecord, error) {
 	return o, checkDecoded(d, recordname.KindObject)
 }
 
-// ParseLayout returns a view of Content. It requires HasLayout.
-func (o *ObjectRecord) ParseLayout() (Layout, error) {
-	return ParseLayout(o.Content, o.PartCount, o.Checksum.Algorithm)
+// ParseExtentMap returns a view of Content. It requires HasExtentMap.
+func (o *ObjectRecord) ParseExtentMap() (ExtentMap, error) {
+	return ParseExtentMap(o.Content, o.PartCount, o.Checksum.Algorithm)
 }
 
 // ListExtents returns the extents of o in order, and none for an inline object.
 func (o *ObjectRecord) ListExtents() ([]extent.Extent, error) {
-	if !o.HasLayout {
+	if !o.HasExtentMap {
 		return nil, nil
 	}
-	parsed, err := o.ParseLayout()
+	parsed, err := o.ParseExtentMap()
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func matchesChecksum(actual, expected codec.Checksum) bool {
 
 // assembleObject returns the record, without its ETag, and the extents of the object that consists of selected.
 func (r *CompleteRequest) assembleObject(upload *codec.UploadRecord, selected []codec.PartRecord) (stored codec.ObjectRecord, extents []extent.Extent, err error) {
-	stored = codec.ObjectRecord{UploadDataID: upload.DataID, HasLayout: true}
+	stored = codec.ObjectRecord{UploadDataID: upload.DataID, HasExtentMap: true}
 	stored.Metadata, stored.PartCount = upload.Object.Metadata, len(selected)
 	parts := make([]codec.Part, len(selected))
 	for index, part := range selected {
@@ -87,7 +87,7 @@ func (r *CompleteRequest) assembleObject(upload *codec.UploadRecord, selected []
 	if stored.Checksum, err = r.computeChecksum(upload.Upload, parts); err != nil {
 		return stored, nil, err
 	}
-	stored.Content = codec.EncodeLayout(parts, stored.Checksum.Algorithm, extents)
+	stored.Content = codec.EncodeExtentMap(parts, stored.Checksum.Algorithm, extents)
 	return stored, extents, nil
 }
 

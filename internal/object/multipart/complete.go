@@ -106,7 +106,7 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 		if err := c.checkRevision(ctx, key, revision); err != nil {
 			return err
 		}
-		err := c.writer.ConfirmInOwner(ctx, target, extents)
+		err := c.writer.ConfirmInServingSet(ctx, target, extents)
 		if errors.Is(err, reference.ErrForeignExtents) {
 			return c.confirmMovingParts(ctx, request, parts, extents)
 		}

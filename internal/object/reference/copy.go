@@ -108,7 +108,7 @@ func (r *relocation) copyStream(ctx context.Context, s *stream) {
 	reading.Go(func() { writer.CloseWithError(client.Read(ctx, r.initialSet, s.extents, 0, totalSize, writer)) })
 	for index, e := range s.extents {
 		copies, err := client.Write(ctx, extentclient.WriteRequest{
-			Set: r.target.Key.Set, DataID: extent.GetDataID(e.ID), Owner: []byte(r.target.Key.Name), PartNumber: s.partNumbers[index],
+			Set: r.target.Key.Set, DataID: extent.GetDataID(e.ID), Parent: []byte(r.target.Key.Name), PartNumber: s.partNumbers[index],
 			Body: io.LimitReader(body, e.Size), Size: e.Size, OmitsSpare: r.transcodedSize > 0,
 		})
 		r.recordCopy(e, copies, err)

@@ -43,7 +43,7 @@ type relocation struct {
 }
 
 func (w *Writer) beginRelocation(target Target, admitCopy AdmitCopy) *relocation {
-	target.Key.Set = w.LocateOwner(target)
+	target.Key.Set = w.LocateServingSet(target)
 	target.ConfirmedToken = 0
 	return &relocation{
 		writer: w, target: target, admitCopy: admitCopy, copies: map[disk.ExtentID][]extent.Extent{}, failures: map[disk.ExtentID]error{},
@@ -79,7 +79,7 @@ func (r *relocation) substituteCopies(extents []extent.Extent) (substituted []ex
 
 // swapBatch copies the first obsolete extents of stored, and commits them unless the record has changed.
 func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, extents []extent.Extent) error {
-	parsed, err := stored.ParseLayout()
+	parsed, err := stored.ParseExtentMap()
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, e
 	target := r.target
 	target.Condition.IfVersion = stored.Version
 	_, err = r.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
-		return r.writer.ConfirmInOwner(ctx, target, added)
+		return r.writer.ConfirmInServingSet(ctx, target, added)
 	})
 	return err
 }
@@ -143,11 +143,11 @@ func decodeExtents(value record.Value, err error) (stored codec.ObjectRecord, ex
 func (t *Tracker) ImportRecord(ctx context.Context, recordName string, known record.KnownData) (needsRelocation bool, err error) {
 	target := t.describeRecord(recordName)
 	_, extents, err := decodeExtents(t.writer.rewriteRecord(ctx, target.Key, known))
-	return t.writer.hasForeignExtents(target, t.writer.LocateOwner(target), extents), err
+	return t.writer.hasForeignExtents(target, t.writer.LocateServingSet(target), extents), err
 }
 
 // RelocateRecord replaces each extent of a record that is in another set by a copy in the
-// record's owner. Clients see no change. It calls admitCopy before each piece of a copy.
+// record's parent. Clients see no change. It calls admitCopy before each piece of a copy.
 // With streamBytes, which must have room for MaxStreamBytes, it copies several extents at once.
 func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCopy AdmitCopy, streamBytes *semaphore.Weighted) error {
 	if err := t.yieldToCompletion(ctx, recordName); err != nil {

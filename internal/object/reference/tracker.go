@@ -47,23 +47,23 @@ func (t *Tracker) LocateInitialSet(recordName string) int {
 }
 
 // CheckReferences reports whether a record references each of shards, whose
-// owners must be one object or its parts. Without rewrite, false is only a hint.
+// parents must be one object or its parts. Without rewrite, false is only a hint.
 // With rewrite, false is final for a shard that was quarantined before the call. The records are those
 // of the set that owns the key now, wherever the shards are.
 func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo, rewrite bool) ([]bool, error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
-	owner, _ := recordname.Parse(string(shards[0].Owner))
-	objectKey := t.LocateObject(owner.Bucket, owner.Key)
+	parent, _ := recordname.Parse(string(shards[0].Parent))
+	objectKey := t.LocateObject(parent.Bucket, parent.Key)
 	var partNames []string
 	for _, shard := range shards {
-		name, isValid := recordname.Parse(string(shard.Owner))
-		if !isValid || name.Kind != recordname.KindObject && name.Kind != recordname.KindPart || name.Bucket != owner.Bucket || name.Key != owner.Key {
-			return nil, fmt.Errorf("owner %q is not record %q or one of its parts: %w", shard.Owner, objectKey.Name, wire.ErrMalformed)
+		name, isValid := recordname.Parse(string(shard.Parent))
+		if !isValid || name.Kind != recordname.KindObject && name.Kind != recordname.KindPart || name.Bucket != parent.Bucket || name.Key != parent.Key {
+			return nil, fmt.Errorf("parent %q is not record %q or one of its parts: %w", shard.Parent, objectKey.Name, wire.ErrMalformed)
 		}
 		if name.Kind == recordname.KindPart {
-			partNames = append(partNames, string(shard.Owner))
+			partNames = append(partNames, string(shard.Parent))
 		}
 	}
 	slices.Sort(partNames)

@@ -20,7 +20,7 @@ func findPartShards(f *testobject.Fixture) (int, []disk.ExtentInfo) {
 	require.Len(f, entries, 1)
 	extents, err := codec.ListExtents(entries[0].Key.Name, entries[0].Value)
 	require.NoError(f, err)
-	return entries[0].Key.Set, []disk.ExtentInfo{{ID: extents[0].ID, Owner: []byte(entries[0].Key.Name)}}
+	return entries[0].Key.Set, []disk.ExtentInfo{{ID: extents[0].ID, Parent: []byte(entries[0].Key.Name)}}
 }
 
 func TestReferenceIsVisibleThroughoutCompletion(t *testing.T) {
@@ -40,7 +40,7 @@ func TestReferenceIsVisibleThroughoutCompletion(t *testing.T) {
 			expected = false
 			require.NoError(f, checkReference())
 		}
-		assert.Error(f, testobject.GetError(f.Reader.References.CheckReferences(f.Ctx, []disk.ExtentInfo{{Owner: []byte("unknown")}}, true)))
+		assert.Error(f, testobject.GetError(f.Reader.References.CheckReferences(f.Ctx, []disk.ExtentInfo{{Parent: []byte("unknown")}}, true)))
 	})
 }
 

@@ -96,9 +96,9 @@ func (w *Writer) commitInSet(ctx context.Context, target Target, stored *codec.O
 	set := target.Key.Set
 	for reencodeCount := 0; ; reencodeCount++ {
 		committed := extents
-		stored.Content = codec.EncodeLayout(nil, codec.ChecksumNone, committed)
+		stored.Content = codec.EncodeExtentMap(nil, codec.ChecksumNone, committed)
 		stored.ModTime, err = w.WriteObject(ctx, target, stored, func(ctx context.Context) error {
-			return w.ConfirmInOwner(ctx, target, committed)
+			return w.ConfirmInServingSet(ctx, target, committed)
 		})
 		if !errors.Is(err, extent.ErrNotDurable) || reencodeCount == w.layout.Current().Geometry.ParityCount {
 			return err
@@ -127,24 +127,24 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 // ErrForeignExtents reports that a key's slot has moved since its extents were written.
 var ErrForeignExtents = errors.New("an extent is not in the set that owns its key")
 
-// LocateOwner returns the set that owns the key of target now.
-func (w *Writer) LocateOwner(target Target) int {
+// LocateServingSet returns the set that owns the key of target now.
+func (w *Writer) LocateServingSet(target Target) int {
 	return w.layout.Current().LocateSet(target.Bucket, target.getObjectKey())
 }
 
-// hasForeignExtents reports whether any of extents is outside the set owner.
-func (w *Writer) hasForeignExtents(target Target, owner int, extents []extent.Extent) bool {
+// hasForeignExtents reports whether any of extents is outside the set parent.
+func (w *Writer) hasForeignExtents(target Target, parent int, extents []extent.Extent) bool {
 	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey())
-	return slices.ContainsFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != owner })
+	return slices.ContainsFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != parent })
 }
 
-// ConfirmInOwner is the Confirm step of a write that adds extents to target. It may return ErrForeignExtents.
-func (w *Writer) ConfirmInOwner(ctx context.Context, target Target, extents []extent.Extent) error {
-	owner := w.LocateOwner(target)
-	if w.hasForeignExtents(target, owner, extents) {
+// ConfirmInServingSet is the Confirm step of a write that adds extents to target. It may return ErrForeignExtents.
+func (w *Writer) ConfirmInServingSet(ctx context.Context, target Target, extents []extent.Extent) error {
+	parent := w.LocateServingSet(target)
+	if w.hasForeignExtents(target, parent, extents) {
 		return ErrForeignExtents
 	}
-	return w.extents.Confirm(ctx, owner, extents)
+	return w.extents.Confirm(ctx, parent, extents)
 }
 
 // RewriteObject fences every earlier write of key that has not been applied, and returns the record.

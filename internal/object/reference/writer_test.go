@@ -21,14 +21,14 @@ func TestWriterReferencesOnlyExtentsInTheKeysSet(t *testing.T) {
 		target := reference.Target{Bucket: testobject.Bucket, Key: node.References.LocateObject(testobject.Bucket, "key")}
 		otherSet := 1 - target.Key.Set
 		data := f.GenerateData(testobject.ExtentSize)
-		stored := codec.ObjectRecord{Info: codec.Info{Size: int64(len(data))}, HasLayout: true}
+		stored := codec.ObjectRecord{Info: codec.Info{Size: int64(len(data))}, HasExtentMap: true}
 		extents, err := node.Extents.Write(f.Ctx, extentclient.WriteRequest{
-			Set: otherSet, DataID: extent.NewDataID(), Owner: []byte(target.Key.Name), Body: bytes.NewReader(data), Size: stored.Size,
+			Set: otherSet, DataID: extent.NewDataID(), Parent: []byte(target.Key.Name), Body: bytes.NewReader(data), Size: stored.Size,
 		})
 		require.NoError(f, err)
 
-		stored.Content = codec.EncodeLayout(nil, codec.ChecksumNone, extents)
-		_, err = writer.WriteObject(f.Ctx, target, &stored, func(ctx context.Context) error { return writer.ConfirmInOwner(ctx, target, extents) })
+		stored.Content = codec.EncodeExtentMap(nil, codec.ChecksumNone, extents)
+		_, err = writer.WriteObject(f.Ctx, target, &stored, func(ctx context.Context) error { return writer.ConfirmInServingSet(ctx, target, extents) })
 		require.ErrorIs(f, err, reference.ErrForeignExtents)
 		f.RequireAbsent("key")
 

@@ -40,7 +40,7 @@ func (s *Store) Stats() Stats {
 // GetLoad returns the recent latency and utilization of the disk.
 func (s *Store) GetLoad() scheduler.Load { return s.device.Scheduler.GetLoad() }
 
-// ListUsage returns each owner's recent use of the disk. The unit of cost is a nanosecond of disk time.
+// ListUsage returns each parent's recent use of the disk. The unit of cost is a nanosecond of disk time.
 func (s *Store) ListUsage() []fair.Usage { return s.device.Scheduler.ListUsage() }
 
 // IsRotating reports whether the disk is a hard disk.

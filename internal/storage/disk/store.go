@@ -187,7 +187,7 @@ func (s *Store) waitUntilReleased() error {
 // Released is closed when all files are closed and the directory is unlocked.
 func (s *Store) Released() <-chan struct{} { return s.released }
 
-// Failed is closed when a fault takes the disk offline. The owner then closes the Store and may
+// Failed is closed when a fault takes the disk offline. The parent then closes the Store and may
 // open it again. Close alone does not close the channel.
 func (s *Store) Failed() <-chan struct{} { return s.device.Failed }
 

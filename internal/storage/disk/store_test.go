@@ -21,7 +21,7 @@ func TestSizeLimits(t *testing.T) {
 		require.ErrorContains(t, put(1, disk.MaxHeaderSize+1, 0), "headerSize=")
 		require.ErrorContains(t, put(1, 0, disk.MaxShardSize+1), "shardSize=")
 		require.ErrorContains(t, f.SetState("name", make([]byte, disk.MaxStateSize+1)), "valueSize=")
-		require.ErrorContains(t, f.PutExtent(disk.ExtentID{1}, make([]byte, disk.MaxOwnerSize+1), nil, disk.Client), "ownerSize=")
+		require.ErrorContains(t, f.PutExtent(disk.ExtentID{1}, make([]byte, disk.MaxParentSize+1), nil, disk.Client), "parentSize=")
 
 		require.NoError(t, put(disk.MaxKeySize, disk.MaxHeaderSize, disk.MaxShardSize))
 		require.NoError(t, f.SetState("name", make([]byte, disk.MaxStateSize)))

@@ -18,7 +18,7 @@ const (
 	MaxHeaderSize = log.MaxHeaderSize
 	MaxShardSize  = tablestore.MaxShardSize
 	MaxStateSize  = tablestore.MaxStateSize
-	MaxOwnerSize  = shardstore.MaxOwnerSize
+	MaxParentSize = shardstore.MaxParentSize
 	MaxExtentSize = shardstore.MaxExtentSize
 )
 

@@ -22,7 +22,7 @@ type Table uint8
 const (
 	StateTable Table = iota
 	ExtentTable
-	OwnerTable
+	ParentTable
 	RecordTable
 	TableCount
 )

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// conversionCursorState holds the owner at which the conversion continues after a restart.
+	// conversionCursorState holds the parent at which the conversion continues after a restart.
 	conversionCursorState = "extents/conversion-cursor"
 
 	conversionPollInterval = time.Second
@@ -101,7 +101,7 @@ func (c *Converter) convertShards() error {
 	}
 }
 
-// convertFrom proceeds in the order of owners, so the parts of an upload become adjacent.
+// convertFrom proceeds in the order of parents, so the parts of an upload become adjacent.
 func (p *pass) convertFrom(cursor string) error {
 	for {
 		ids, next, err := p.listPage(cursor)
@@ -130,15 +130,15 @@ func (p *pass) convertFrom(cursor string) error {
 	}
 }
 
-// listPage returns whole owners, so that an owner suffices as the cursor.
+// listPage returns whole parents, so that a parent suffices as the cursor.
 func (p *pass) listPage(cursor string) (ids []shardstore.ExtentID, next string, err error) {
-	lastOwner := cursor
-	err = p.shards.ScanExtentOwners(cursor, func(owner string, id shardstore.ExtentID) bool {
-		if len(ids) >= conversionPageSize && owner != lastOwner {
-			next = owner
+	lastParent := cursor
+	err = p.shards.ScanExtentParents(cursor, func(parent string, id shardstore.ExtentID) bool {
+		if len(ids) >= conversionPageSize && parent != lastParent {
+			next = parent
 			return false
 		}
-		lastOwner = owner
+		lastParent = parent
 		ids = append(ids, id)
 		return true
 	})

@@ -46,7 +46,7 @@ func (c Conversion) PrepareCopy(id ExtentID) (shard NewShard, size int64, err er
 	if err == nil && source.placement != placedByVersion1 {
 		err = errcode.ShardNotFound
 	}
-	return NewShard{ID: id, Owner: source.Owner, source: &source}, source.Size, err
+	return NewShard{ID: id, Parent: source.Parent, source: &source}, source.Size, err
 }
 
 // IsServingClients reports whether long transfers would delay small requests.

@@ -54,10 +54,10 @@ func (x *storedExtent) hasFile() bool { return x.file != fileID{} }
 func (x *storedExtent) isLogged() bool { return x.placement != placedInContainer && !x.hasFile() }
 
 func (x *storedExtent) encodeHeader() []byte {
-	b := log.AppendCounts(make([]byte, 0, 40+len(x.Owner)), x.Size)
+	b := log.AppendCounts(make([]byte, 0, 40+len(x.Parent)), x.Size)
 	b = wire.AppendUint64(b, uint64(x.Created.UnixNano()))
 	b = wire.AppendUvarint(wire.AppendUvarint(b, x.file.run), x.file.nonce)
-	b = wire.AppendBytes(b, x.Owner)
+	b = wire.AppendBytes(b, x.Parent)
 	if x.placement != placedByVersion1 {
 		b = append(b, byte(x.placement))
 	}
@@ -67,7 +67,7 @@ func (x *storedExtent) encodeHeader() []byte {
 	return b
 }
 
-// decodeExtent decodes the records of one key, except for the ID. Owner aliases their header.
+// decodeExtent decodes the records of one key, except for the ID. Parent aliases their header.
 func decodeExtent(records []versioned.Record) (storedExtent, error) {
 	if len(records) == 0 || records[0].Version.Token == quarantineToken {
 		return storedExtent{}, errcode.ShardNotFound
@@ -77,7 +77,7 @@ func decodeExtent(records []versioned.Record) (storedExtent, error) {
 	log.DecodeCounts(decoder, &x.Size)
 	x.Created = time.Unix(0, int64(decoder.Uint64()))
 	x.file = fileID{run: decoder.Uvarint(), nonce: decoder.Uvarint()}
-	x.Owner = decoder.Bytes()
+	x.Parent = decoder.Bytes()
 	if decoder.Len() > 0 {
 		x.placement = placement(decoder.Int(int(placedInLog)))
 	}
@@ -284,7 +284,7 @@ func (s *Store) scanExtentsByID(start string, visit func(*storedExtent) (more bo
 			return "", true
 		}
 		copy(stored.ID[:], key)
-		stored.Owner = bytes.Clone(stored.Owner)
+		stored.Parent = bytes.Clone(stored.Parent)
 		return "", visit(&stored)
 	})
 }

@@ -34,7 +34,7 @@ func TestExtentLifecycle(t *testing.T) {
 				}
 				info, err := f.StatExtent(id)
 				require.NoError(t, err)
-				require.Equal(t, disk.ExtentInfo{ID: id, Size: int64(size), Owner: []byte("second"), Created: info.Created, Quarantined: true}, info)
+				require.Equal(t, disk.ExtentInfo{ID: id, Size: int64(size), Parent: []byte("second"), Created: info.Created, Quarantined: true}, info)
 
 				require.NoError(t, f.SetQuarantine(false, id))
 				info.Quarantined = false
@@ -98,10 +98,10 @@ func TestExtentWriter(t *testing.T) {
 	})
 }
 
-func TestScanExtentOwners(t *testing.T) {
+func TestScanExtentParents(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
-		for index, owner := range []string{"ab", "a\x00", "a", "removed", "replaced", "A"} {
-			require.NoError(t, f.PutExtent(disk.ExtentID{byte(250 + index)}, []byte(owner), nil, disk.Client))
+		for index, parent := range []string{"ab", "a\x00", "a", "removed", "replaced", "A"} {
+			require.NoError(t, f.PutExtent(disk.ExtentID{byte(250 + index)}, []byte(parent), nil, disk.Client))
 		}
 		f.Reopen()
 		require.NoError(t, f.SetQuarantine(true, disk.ExtentID{252}))
@@ -109,8 +109,8 @@ func TestScanExtentOwners(t *testing.T) {
 		require.NoError(t, f.PutExtent(disk.ExtentID{254}, []byte("a"), nil, disk.Client))
 		for range 2 {
 			var actual []string
-			require.NoError(t, f.ScanExtentOwners("a", func(owner string, id disk.ExtentID) bool {
-				actual = append(actual, fmt.Sprint(owner, "=", id[0]))
+			require.NoError(t, f.ScanExtentParents("a", func(parent string, id disk.ExtentID) bool {
+				actual = append(actual, fmt.Sprint(parent, "=", id[0]))
 				return true
 			}))
 			require.Equal(t, []string{"a=252", "a=254", "a\x00=251", "ab=250"}, actual)

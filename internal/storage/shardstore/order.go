@@ -11,8 +11,8 @@ import (
 	"skerry/internal/storage/log"
 )
 
-// OwnerTable also orders extents physically, in rows that start with orderPrefix, which no escaped
-// owner does. The placement, the position and the extent ID follow. A shard that was placed by
+// ParentTable also orders extents physically, in rows that start with orderPrefix, which no escaped
+// parent does. The placement, the position and the extent ID follow. A shard that was placed by
 // format version 1 has no such row.
 const (
 	orderPrefix = "\x00\x02"
@@ -40,7 +40,7 @@ func encodeRangeKey(r container.Range) string {
 // scanExtentOrder visits the shards whose rows are in [start, end).
 func (s *Store) scanExtentOrder(start, end string, visit func(key string, stored *storedExtent) (more bool)) error {
 	var lookupErr error
-	scanErr := s.tables.Scan(log.OwnerTable, start, end, func(key string, _ []versioned.Record) (string, bool) {
+	scanErr := s.tables.Scan(log.ParentTable, start, end, func(key string, _ []versioned.Record) (string, bool) {
 		extentKey := key[len(key)-len(ExtentID{}):]
 		stored, err := s.getExtent(ExtentID([]byte(extentKey)))
 		lookupErr = device.IgnoreNotFound(err)

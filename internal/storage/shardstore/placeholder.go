@@ -14,15 +14,15 @@ import (
 // PutPlaceholder is PutExtent for an empty shard of an upload, but never blocks: it does not look for
 // an earlier shard whose space it would have to free. So id must never have had a nonempty shard on
 // this disk. The entry shares a later commit. At format version 1 it returns errors.ErrUnsupported.
-func (s *Store) PutPlaceholder(id ExtentID, owner []byte) error {
+func (s *Store) PutPlaceholder(id ExtentID, parent []byte) error {
 	if s.volume.FormatVersion() == format.Version1 {
 		return errors.ErrUnsupported
 	}
-	if len(owner) > MaxOwnerSize {
-		return log.NewSizeError("ownerSize", len(owner), MaxOwnerSize)
+	if len(parent) > MaxParentSize {
+		return log.NewSizeError("parentSize", len(parent), MaxParentSize)
 	}
 	s.observeUpload(scheduler.Bulk)
-	stored := storedExtent{ExtentInfo: ExtentInfo{Owner: owner, Created: time.Now()}, placement: placedInLog}
+	stored := storedExtent{ExtentInfo: ExtentInfo{Parent: parent, Created: time.Now()}, placement: placedInLog}
 	put := log.NewPutEntry(log.ExtentTable, string(id[:]), versioned.Record{Flags: versioned.Marked, Header: stored.encodeHeader()}, nil)
 	return s.tables.Mutate(func(mutation tablestore.Mutation) error {
 		put.Version = mutation.GetNextVersion()

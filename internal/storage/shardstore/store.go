@@ -19,7 +19,7 @@ import (
 
 // Size limits of the Store's arguments, in bytes.
 const (
-	MaxOwnerSize  = 4 << 10
+	MaxParentSize = 4 << 10
 	MaxExtentSize = 1 << 30
 )
 
@@ -30,7 +30,7 @@ type ExtentID = tablestore.ExtentID
 type ExtentInfo struct {
 	ID          ExtentID
 	Size        int64
-	Owner       []byte
+	Parent      []byte
 	Created     time.Time
 	Quarantined bool
 }

@@ -22,7 +22,7 @@ func upload(f *testdisk.Fixture, shard disk.WholeShard) time.Duration {
 	startTime := time.Now()
 	assert.NoError(f.T, f.PutExtents(disk.Bulk, shard))
 	result := make(chan error, 1)
-	_, err := f.Put(string(shard.Owner), versioned.Record{Version: versioned.Version{Token: 1}, Flags: versioned.HasExtents}, nil, func(err error) { result <- err })
+	_, err := f.Put(string(shard.Parent), versioned.Record{Version: versioned.Version{Token: 1}, Flags: versioned.HasExtents}, nil, func(err error) { result <- err })
 	assert.NoError(f.T, err)
 	assert.NoError(f.T, <-result)
 	return time.Since(startTime)
@@ -50,7 +50,7 @@ func TestConcurrentUploadsShareFlushesOnRotatingDisk(t *testing.T) {
 		for index := range clientCount * uploadsPerClient {
 			shard := testdisk.GenerateExtentShard(index, shardstore.MinBatchedExtentSize)
 			f.RequireExtent(shard.ID, shard.Data)
-			records, err := f.Get(string(shard.Owner))
+			records, err := f.Get(string(shard.Parent))
 			require.NoError(t, err)
 			require.Len(t, records, 1)
 		}

@@ -19,8 +19,8 @@ import (
 
 // NewShard describes a shard to be stored.
 type NewShard struct {
-	ID    ExtentID
-	Owner []byte
+	ID     ExtentID
+	Parent []byte
 	// PartNumber is 0, or the position of the extent among those whose IDs have the same first
 	// 8 bytes. Shards with consecutive numbers are stored adjacently where possible.
 	PartNumber int
@@ -76,14 +76,14 @@ func (s *Store) CreateExtent(shard NewShard, maxSize int64, priority scheduler.C
 }
 
 func (s *Store) newExtentWriter(shard NewShard, maxSize int64, priority scheduler.Class) (*ExtentWriter, error) {
-	if len(shard.Owner) > MaxOwnerSize {
-		return nil, log.NewSizeError("ownerSize", len(shard.Owner), MaxOwnerSize)
+	if len(shard.Parent) > MaxParentSize {
+		return nil, log.NewSizeError("parentSize", len(shard.Parent), MaxParentSize)
 	}
 	if maxSize < 0 || maxSize > MaxExtentSize {
 		return nil, log.NewSizeError("maxSize", int(maxSize), MaxExtentSize)
 	}
 	w := &ExtentWriter{store: s, shard: shard, maxSize: maxSize, priority: priority}
-	w.stored.ExtentInfo = ExtentInfo{ID: shard.ID, Owner: bytes.Clone(shard.Owner)}
+	w.stored.ExtentInfo = ExtentInfo{ID: shard.ID, Parent: bytes.Clone(shard.Parent)}
 	w.stored.placement = s.choosePlacement(maxSize, shard.isBatched)
 	var err error
 	switch {
@@ -252,8 +252,8 @@ func (w *ExtentWriter) releaseResources() {
 }
 
 // PutExtent is PutExtents for one shard.
-func (s *Store) PutExtent(id ExtentID, owner, data []byte, priority scheduler.Class) error {
-	return s.PutExtents(priority, WholeShard{NewShard: NewShard{ID: id, Owner: owner}, Data: data})
+func (s *Store) PutExtent(id ExtentID, parent, data []byte, priority scheduler.Class) error {
+	return s.PutExtents(priority, WholeShard{NewShard: NewShard{ID: id, Parent: parent}, Data: data})
 }
 
 // PutExtents durably stores shards, replacing earlier ones, with one container flush and one log

@@ -8,7 +8,7 @@ import (
 // ExtentID names an extent. It is the key of log.ExtentTable.
 type ExtentID [16]byte
 
-// DerivedKeys holds the keys of an extent's rows in log.OwnerTable, or "" for an absent row. That table holds
+// DerivedKeys holds the keys of an extent's rows in log.ParentTable, or "" for an absent row. That table holds
 // secondary indexes of log.ExtentTable, and is never logged. Each of its values is one empty record.
 type DerivedKeys [2]string
 
@@ -35,7 +35,7 @@ func (w *indexWriter) accountExtent(t log.Table, key string, sign int64) Derived
 func (o *overlay) addDerivedRows(e *log.Entry, describeExtent DescribeFunc) {
 	for _, key := range describeExtent(e.Key, []versioned.Record{e.Record}).DerivedKeys {
 		if key != "" {
-			o.addOperation(log.OwnerTable, key, log.Operation{Kind: log.KindPut})
+			o.addOperation(log.ParentTable, key, log.Operation{Kind: log.KindPut})
 		}
 	}
 }
@@ -51,12 +51,12 @@ func (w *indexWriter) replaceDerivedRows(previous, current DerivedKeys) error {
 
 func (w *indexWriter) replaceDerivedRow(previousKey, currentKey string) error {
 	if previousKey != "" && previousKey != currentKey {
-		if err := w.batch.Delete(appendIndexKey(nil, log.OwnerTable, previousKey), nil); err != nil {
+		if err := w.batch.Delete(appendIndexKey(nil, log.ParentTable, previousKey), nil); err != nil {
 			return err
 		}
 	}
 	if currentKey == "" || currentKey == previousKey {
 		return nil
 	}
-	return w.batch.Set(appendIndexKey(nil, log.OwnerTable, currentKey), appendIndexValue(nil, []versioned.Record{{}}), nil)
+	return w.batch.Set(appendIndexKey(nil, log.ParentTable, currentKey), appendIndexValue(nil, []versioned.Record{{}}), nil)
 }

@@ -98,7 +98,7 @@ func (w *indexWriter) mergeTables(changes *overlay) error {
 		return err
 	}
 	for t := log.Table(0); t < log.TableCount && err == nil; t++ {
-		if t == log.OwnerTable {
+		if t == log.ParentTable {
 			continue // mergeKey derives its rows
 		}
 		changes.tables[t].sorted.Scan(func(key string, change *delta) bool {

@@ -18,7 +18,7 @@ import (
 const LargeShardSize = shardstore.MaxLoggedExtentSize + 1000
 
 func GenerateExtentShard(index, size int) disk.WholeShard {
-	shard := disk.NewShard{ID: disk.ExtentID{0: 1, 15: byte(index)}, Owner: fmt.Appendf(nil, "owner%03d", index)}
+	shard := disk.NewShard{ID: disk.ExtentID{0: 1, 15: byte(index)}, Parent: fmt.Appendf(nil, "parent%03d", index)}
 	return disk.WholeShard{NewShard: shard, Data: testbytes.Generate(index, size)}
 }
 

@@ -32,7 +32,7 @@ const (
 	DataShards = 6
 	UnitSize   = 4 * extent.BlockSize // keeps the tests quick under the race detector
 	StripeSize = DataShards * UnitSize
-	Owner      = "obucket\x00key"
+	Parent     = "obucket\x00key"
 )
 
 // Node is a server with one disk.

@@ -45,7 +45,7 @@ func (c *Cluster) LoadShard(node *Node, e extent.Extent) []byte {
 
 // StoreShard replaces a shard.
 func (c *Cluster) StoreShard(node *Node, e extent.Extent, stored []byte) {
-	require.NoError(c, node.Store.PutExtent(e.ID, []byte(Owner), stored, disk.Client))
+	require.NoError(c, node.Store.PutExtent(e.ID, []byte(Parent), stored, disk.Client))
 }
 
 // CorruptShard flips one bit of a shard.

@@ -66,7 +66,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "upload-relocation", directory: "object/reference", function: "commitInSet",
-		original: "w.ConfirmInOwner(ctx, target, ", replacement: "w.extents.Confirm(ctx, set, ",
+		original: "w.ConfirmInServingSet(ctx, target, ", replacement: "w.extents.Confirm(ctx, set, ",
 		violations: "redundancy", schedule: "uploadDuringMove",
 	},
 	{

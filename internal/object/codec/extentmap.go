@@ -14,14 +14,14 @@ const (
 	extentsPerGroup = 32
 	// A part entry is the part's end offset and its number, followed by its checksum.
 	partEntryHeaderBytes = 8 + 2
-	// An index entry is a group's object offset and its position in Layout.groups.
+	// An index entry is a group's object offset and its position in ExtentMap.groups.
 	indexEntryBytes = 8 + 4
 )
 
-// Layout is a view of the encoded list of an object's parts and extents. Its
+// ExtentMap is a view of the encoded list of an object's parts and extents. Its
 // tables have fixed-width entries and are searched without decoding, so a range
 // read of a 10,000-part object decodes one group and needs no cache.
-type Layout struct {
+type ExtentMap struct {
 	algorithm  ChecksumAlgorithm
 	parts      []byte
 	groupCount int
@@ -29,8 +29,8 @@ type Layout struct {
 	groups     []byte // concatenated extent lists
 }
 
-// EncodeLayout encodes extents, and the parts of a multipart object with their checksums of algorithm.
-func EncodeLayout(parts []Part, algorithm ChecksumAlgorithm, extents []extent.Extent) []byte {
+// EncodeExtentMap encodes extents, and the parts of a multipart object with their checksums of algorithm.
+func EncodeExtentMap(parts []Part, algorithm ChecksumAlgorithm, extents []extent.Extent) []byte {
 	var encoded, index, groups []byte
 	var partEnd, groupStart int64
 	for _, part := range parts {
@@ -50,10 +50,10 @@ func EncodeLayout(parts []Part, algorithm ChecksumAlgorithm, extents []extent.Ex
 	return slices.Concat(wire.AppendInt(encoded, groupCount), index, groups)
 }
 
-// ParseLayout returns a view of the output of EncodeLayout.
-func ParseLayout(encoded []byte, partCount int, algorithm ChecksumAlgorithm) (Layout, error) {
+// ParseExtentMap returns a view of the output of EncodeExtentMap.
+func ParseExtentMap(encoded []byte, partCount int, algorithm ChecksumAlgorithm) (ExtentMap, error) {
 	d := wire.NewDecoder(encoded)
-	l := Layout{algorithm: algorithm}
+	l := ExtentMap{algorithm: algorithm}
 	l.parts = d.Fixed(partCount * (partEntryHeaderBytes + algorithm.digestSize()))
 	l.groupCount = d.Count()
 	l.index = d.Fixed(max(0, l.groupCount-1) * indexEntryBytes)
@@ -62,7 +62,7 @@ func ParseLayout(encoded []byte, partCount int, algorithm ChecksumAlgorithm) (La
 }
 
 // GetPart returns the part at partIndex and its offset in the object.
-func (l *Layout) GetPart(partIndex int) (part Part, offset int64) {
+func (l *ExtentMap) GetPart(partIndex int) (part Part, offset int64) {
 	entryBytes := partEntryHeaderBytes + l.algorithm.digestSize()
 	if partIndex > 0 {
 		offset = int64(binary.LittleEndian.Uint64(l.parts[(partIndex-1)*entryBytes:]))
@@ -77,7 +77,7 @@ func (l *Layout) GetPart(partIndex int) (part Part, offset int64) {
 }
 
 // FindPartNumber returns the number of the part, out of partCount, that contains the object's byte at offset.
-func (l *Layout) FindPartNumber(partCount int, offset int64) int {
+func (l *ExtentMap) FindPartNumber(partCount int, offset int64) int {
 	part, _ := l.GetPart(sort.Search(partCount-1, func(partIndex int) bool {
 		part, start := l.GetPart(partIndex)
 		return start+part.Size > offset
@@ -86,12 +86,12 @@ func (l *Layout) FindPartNumber(partCount int, offset int64) int {
 }
 
 // ReplaceExtents returns the encoding of l with other extents of the same total size.
-func (l *Layout) ReplaceExtents(extents []extent.Extent) []byte {
-	return slices.Concat(l.parts, EncodeLayout(nil, ChecksumNone, extents))
+func (l *ExtentMap) ReplaceExtents(extents []extent.Extent) []byte {
+	return slices.Concat(l.parts, EncodeExtentMap(nil, ChecksumNone, extents))
 }
 
 // getGroupStart returns a group's offset in the object and its position in l.groups.
-func (l *Layout) getGroupStart(groupIndex int) (offset int64, position int) {
+func (l *ExtentMap) getGroupStart(groupIndex int) (offset int64, position int) {
 	if groupIndex == 0 {
 		return 0, 0
 	}
@@ -100,7 +100,7 @@ func (l *Layout) getGroupStart(groupIndex int) (offset int64, position int) {
 }
 
 // findGroup returns the index of the group that contains the object's byte at offset.
-func (l *Layout) findGroup(offset int64) int {
+func (l *ExtentMap) findGroup(offset int64) int {
 	return sort.Search(l.groupCount-1, func(groupIndex int) bool {
 		nextOffset, _ := l.getGroupStart(groupIndex + 1)
 		return nextOffset > offset
@@ -108,9 +108,9 @@ func (l *Layout) findGroup(offset int64) int {
 }
 
 // ListExtents decodes all extents of l.
-func (l *Layout) ListExtents() ([]extent.Extent, error) { return l.decodeGroups(0, l.groupCount) }
+func (l *ExtentMap) ListExtents() ([]extent.Extent, error) { return l.decodeGroups(0, l.groupCount) }
 
-func (l *Layout) decodeGroups(firstIndex, count int) ([]extent.Extent, error) {
+func (l *ExtentMap) decodeGroups(firstIndex, count int) ([]extent.Extent, error) {
 	if count == 0 {
 		return nil, nil
 	}
@@ -132,7 +132,7 @@ type Span struct {
 
 // FindSpan returns a non-empty prefix of the object's length bytes at offset. It
 // decodes at most two groups, because clients abandon most open-ended ranges.
-func (l *Layout) FindSpan(offset, length int64) (Span, error) {
+func (l *ExtentMap) FindSpan(offset, length int64) (Span, error) {
 	firstIndex := l.findGroup(offset)
 	groupCount := 1
 	if l.findGroup(offset+length-1) > firstIndex {

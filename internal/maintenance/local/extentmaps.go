@@ -13,49 +13,49 @@ import (
 	"skerry/internal/storage/disk"
 )
 
-// LayoutBatchSize is a number of records for ReadLayouts whose layouts fit in memory at once.
-const LayoutBatchSize = 128
+// ExtentMapBatchSize is a number of records for ReadExtentMaps whose extent maps fit in memory at once.
+const ExtentMapBatchSize = 128
 
-// layoutConcurrency overlaps index lookups, and the reads that a batch has left over.
-const layoutConcurrency = 8
+// extentMapConcurrency overlaps index lookups, and the reads that a batch has left over.
+const extentMapConcurrency = 8
 
-// Layout lists the extents in the disk's set that any local version of a record references.
-type Layout struct {
+// ExtentMap lists the extents in the disk's set that any local version of a record references.
+type ExtentMap struct {
 	Extents []extent.Extent
 	// Err means that Extents lacks those of unreadable versions.
 	Err error
 }
 
-// layoutVersion is a version that references extents.
-type layoutVersion struct {
+// extentMapVersion is a version that references extents.
+type extentMapVersion struct {
 	disk.ShardRef
 	value record.Value
 }
 
-// ReadLayouts returns the Layout of each record. That of a multipart object is stored like
+// ReadExtentMaps returns the ExtentMap of each record. That of a multipart object is stored like
 // an inline object, and would cost a seek on several disks if it were read by itself.
-func (d *Disk) ReadLayouts(ctx context.Context, names []string) []Layout {
-	layouts := make([]Layout, len(names))
-	versions := make([][]*layoutVersion, len(names))
-	worker.RunConcurrently(names, layoutConcurrency, func(index int, name string) {
-		versions[index], layouts[index].Err = d.listLayoutVersions(name)
+func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
+	extentMaps := make([]ExtentMap, len(names))
+	versions := make([][]*extentMapVersion, len(names))
+	worker.RunConcurrently(names, extentMapConcurrency, func(index int, name string) {
+		versions[index], extentMaps[index].Err = d.listExtentMapVersions(name)
 	})
 	d.prefetchData(ctx, versions)
-	worker.RunConcurrently(versions, layoutConcurrency, func(index int, recordVersions []*layoutVersion) {
-		layout := &layouts[index]
+	worker.RunConcurrently(versions, extentMapConcurrency, func(index int, recordVersions []*extentMapVersion) {
+		extentMap := &extentMaps[index]
 		for _, version := range recordVersions {
 			extents, err := d.listExtents(ctx, version)
-			layout.Extents = append(layout.Extents, extents...)
-			layout.Err = errors.Join(layout.Err, err)
+			extentMap.Extents = append(extentMap.Extents, extents...)
+			extentMap.Err = errors.Join(extentMap.Err, err)
 		}
 		if len(recordVersions) > 1 {
-			layout.Extents = RemoveDuplicates(layout.Extents)
+			extentMap.Extents = RemoveDuplicates(extentMap.Extents)
 		}
 	})
-	return layouts
+	return extentMaps
 }
 
-func (d *Disk) listLayoutVersions(name string) (versions []*layoutVersion, err error) {
+func (d *Disk) listExtentMapVersions(name string) (versions []*extentMapVersion, err error) {
 	if d.IsForeign(name) {
 		return nil, nil // The record awaits its drop, and its extents may already be collected.
 	}
@@ -66,14 +66,14 @@ func (d *Disk) listLayoutVersions(name string) (versions []*layoutVersion, err e
 		}
 		value, parseErr := record.ParseValue(stored)
 		if parseErr == nil {
-			versions = append(versions, &layoutVersion{ShardRef: disk.ShardRef{Key: name, Record: stored}, value: value})
+			versions = append(versions, &extentMapVersion{ShardRef: disk.ShardRef{Key: name, Record: stored}, value: value})
 		}
 		err = errors.Join(err, parseErr)
 	}
 	return versions, err
 }
 
-func (d *Disk) prefetchData(ctx context.Context, versions [][]*layoutVersion) {
+func (d *Disk) prefetchData(ctx context.Context, versions [][]*extentMapVersion) {
 	var refs []disk.ShardRef
 	var values []*record.Value
 	for _, recordVersions := range versions {
@@ -91,7 +91,7 @@ func (d *Disk) prefetchData(ctx context.Context, versions [][]*layoutVersion) {
 	}
 }
 
-func (d *Disk) listExtents(ctx context.Context, version *layoutVersion) (extents []extent.Extent, err error) {
+func (d *Disk) listExtents(ctx context.Context, version *extentMapVersion) (extents []extent.Extent, err error) {
 	value := version.value
 	if codec.NeedsData(value) && value.Data == nil {
 		// This read also uses the local shard, and reports why it fails.
@@ -101,7 +101,7 @@ func (d *Disk) listExtents(ctx context.Context, version *layoutVersion) (extents
 		return nil, err
 	}
 	extents, err = codec.ListExtents(version.Key, value)
-	// During a move, the former owner's records keep the extents that are still there healed.
+	// During a move, the former parent's records keep the extents that are still there healed.
 	initialSet := d.References.LocateInitialSet(version.Key)
 	return slices.DeleteFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != d.Set.Index }), err
 }
