@@ -202,6 +202,10 @@ func (r *Round) checkDelay() step {
 	if !r.isRunning {
 		return step{}
 	}
+	if r.plan.Latency == nil {
+		r.timer.Reset(maxCheckInterval)
+		return r.advanceLocked(0)
+	}
 	expected := r.tally.Accepted | r.asked&^r.replied&r.set.ResponsivePositions()
 	askCount := max(r.plan.Initial-expected.Count(), 0)
 	age := time.Since(r.startTime)
@@ -306,9 +310,18 @@ func (r *Round) advanceLocked(askCount int) step {
 	case r.hasFailedLocked():
 		return r.finishLocked(r.newErrorLocked())
 	case hasOutstanding:
+		r.watchForStallLocked()
 		return r.selectTargetsLocked(askCount)
 	}
 	return r.selectTargetsLocked(max(askCount, 1))
+}
+
+// watchForStallLocked starts the timer of a fenced round that has none. Such a round
+// fails once an awaited server is unresponsive, which no further reply may reveal.
+func (r *Round) watchForStallLocked() {
+	if r.timer == nil && r.failure.countCauses(errcode.Fenced) > 0 {
+		r.timer = time.AfterFunc(maxCheckInterval, func() { r.performStep(r.checkDelay()) })
+	}
 }
 
 func (r *Round) hasFailedLocked() bool {
@@ -343,6 +356,8 @@ func (r *Round) finishLocked(err error) step {
 	r.isRunning = false
 	if r.timer != nil {
 		r.timer.Stop()
+	}
+	if !r.startTime.IsZero() {
 		r.plan.Latency.AddSample(min(r.measureLatencyLocked(), overdueAge))
 	}
 	// Without a hedge, a disk that has not replied was merely the last of more than Minimum.

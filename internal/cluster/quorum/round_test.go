@@ -222,3 +222,15 @@ func TestRequestForAnUnknownSetIsAnsweredByNoOther(t *testing.T) {
 		require.ErrorContains(t, result.Err, "set=1, expected less than 1")
 	})
 }
+
+func TestFencedRoundDoesNotWaitForAServerThatStallsDuringIt(t *testing.T) {
+	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
+		for index := range s.ParityCount {
+			s.disks[2+index].code = errcode.Fenced
+		}
+		s.network.Pause("server1")
+		result, duration := s.runRound(Plan{Initial: scriptedDiskCount, Minimum: s.WriteQuorum()})
+		require.ErrorIs(t, result.Err, ErrNoQuorum)
+		require.Less(t, duration, overdueAge)
+	})
+}
