@@ -59,6 +59,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Rebuilding hard disks at the peak load](heal-physical-order.md)
 - [Pacing a rebuild by rate](heal-rebuild-rate.md)
 - [Client reads beside a rebuild, and the last gaps in its rate](heal-read-priority.md)
+- [Decoding repairs at the sources](repair-at-sources.md)
+- [One pacer, and progress from the remaining work](one-pacer.md)
 
 ## Peer transport
 
@@ -101,6 +103,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Moving slots between sets](slot-moves.md)
 - [Adding and retiring servers on separate machines](resize-separate-machines.md)
 - [Pacing slot moves](move-pacing.md)
+- [Moves in batches](move-batches.md)
 - [A failing test for each rule of moves](move-rules.md)
 - [Problems of clients and buckets, resize progress and replaced machines](operator-status.md)
 - [Operator and user trial](operator-trial.md)

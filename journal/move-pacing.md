@@ -1,6 +1,6 @@
 # Pacing slot moves
 
-Status: current.
+Status: superseded by [One pacer](one-pacer.md) and [Moves in batches](move-batches.md).
 
 [On separate machines](resize-separate-machines.md), a move doubled the p99, where the limit is 1.5 times. Its duty cycle averaged 0.48
 instead of the floor of 0.1, and at the floor it copied hardly more objects than the clients added. A listing took three times as long.
