@@ -68,6 +68,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An own peer transport](own-transport.md)
 - [Peer health by group, and what a load balancer sees](peer-health.md)
 - [Addresses, DNS and duplicate processes](peer-handshake.md)
+- [Sizing the send window](transport-flow-control.md)
 - [When the transport writes](transport-flushing.md)
 - [Keeping Control latency low beside bulk data](transport-priorities.md)
 

@@ -70,3 +70,15 @@ each request. 16 x 4 on tmpfs on a busy host; the variants alternated every 2 s 
 
 On 48 machines the round trip keeps the budget at 8,000. Raising it there added 0.2 to 2.5 ms to the median GET in five comparisons, and
 a flush delay of 6 ms added 6 ms. Neither changed the p99 beyond the noise, nor did a delay of 1.5 ms or dropping the exemption of quiet links.
+
+## Switching two mechanisms off
+
+`pipeline` at 13,333/s on 16 four-core machines at 20ebece, in three alternating runs of 30 s. The median is that of one generator.
+
+| Variant | Server CPU, % of a core | Median, ms | Worst p99, ms |
+|---|---|---|---|
+| Both on | 93; 96; 98 | 12.9; 14.0; 12.0 | 69; 73; 46 |
+| `net.Conn` instead of raw sockets, so that each write wakes a goroutine | 102; 102; 104 | 12.9; 14.8; 11.8 | 75; 69; 45 |
+| Quiet links not exempt from the budget | 97; 97; 99 | 12.2; 13.6; 10.4 | 69; 78; 60 |
+
+Raw sockets save 6% of the CPU time, which just exceeds the range, and stay. The exemption shows no gain, as on 48 machines above, and 247c59a removed it.

@@ -1,6 +1,6 @@
 # Keeping Control latency low beside bulk data
 
-Status: current.
+Status: current. Its window is superseded by [Sizing the send window](transport-flow-control.md).
 
 ## Problem
 
