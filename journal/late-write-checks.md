@@ -72,3 +72,22 @@ write, every disk reported every other as lagging. A disk now asks only for the 
 | After | 42 | 0 | 23 |
 
 Seed 2500168 failed in the test's own operator, which took the zeros of a pre-written segment for a readable log.
+
+## Results on the code with the fixes
+
+About 4,600 seeds ran on intermediate commits. Five failed: the late 507 above, three with a bug of the finality check, and one
+with a deadlock in Pebble's in-memory filesystem. Reading the rules found three cases that the guarantees overstated: a pause of
+up to 2 s in a body, which now counts from 1 s, and the two exceptions for identical requests and for a paused gateway's open connection.
+
+No run below found a violation. They shared a 32-core host with other work.
+
+| Commit | Simulation seeds | `TestRandomFaults` |
+|---|---|---|
+| e8ace02 | 700 plain, 100 each of `clientLinkOutage`, `skewedClient`, `fullSet` and `returningFailedWrite`, 120 with hardware moves, 60 with slot moves | Seed 71 on 8 servers, 72 and 73 on 16: 63,180 operations |
+| 091eeeb | 500 plain, 80 with hardware moves, 40 with slot moves | Seed 81 on 8 servers, 82 on 16: 17,061 operations |
+
+The pipeline ran on e8ace02 with 48 servers of 12 disks behind `packaging/haproxy.cfg`, without TLS, at 5,000 operations/s for 38 s.
+One server was paused and the link of half of the clients was down for 30 s, while a disk was rebuilt. There was no wrong answer, and
+the state was `healthy` 39 s after the replacement. 14 of the 2,240 operations that the report lists as `caught` failed, and none of the
+other 187,856. Their p99 of 2.9 s was measured at a load average of about 90, and says little about the product.
+An earlier run at a load average of about 130 also had no wrong answer and ended healthy, but 27% of its operations failed.
