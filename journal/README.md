@@ -37,6 +37,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Disk: measuring the medium once](disk-media.md)
 - [Disk: reading the index before serving](disk-index-preload.md)
 - [Disk: one I/O scheduler](disk-scheduler.md)
+- [Sharing a hard disk by measured time](disk-time-shares.md)
 - [An own log, with Pebble only as its index](own-log.md)
 
 ## Extents

@@ -1,6 +1,6 @@
 # Disk: one I/O scheduler
 
-Status: current.
+Status: superseded by [Sharing a hard disk by measured time](disk-time-shares.md).
 
 On `test/harddisk`, 586ee3e had a worst p99 of 209 ms in `cold` and over 1 s in `bulk`. Each kind of I/O had its own concurrency limit, and
 commits, checkpoints and extent syncs had none, so the device's arrival order decided who waited.
