@@ -6,7 +6,7 @@ Status: current.
 
 On the `datasheet` drive, the fault had a worst p99 of 240 to 471 ms at about 40 MB/s. The [old scheduler](disk-scheduler.md) had deadlines
 in milliseconds, fitted to seeks of 8.33 ms. Reads could overtake commits and healing for 45 to 50 ms. One commit and one healing read
-now took 37 ms of that, so a backlog of reads hardly shrank. All reads were also in one queue, whoever sent them.
+now took 37 ms together, so a backlog of reads got little more than half of the disk. All reads were also in one queue, whoever sent them.
 
 ## Methods
 
@@ -73,9 +73,18 @@ The watchdog saw only calls above 250 ms, so a disk with 100 ms a read was never
 excludes both its own queue and the drive's. Reads and commits have separate scores, because fast commits would conceal slow reads.
 Of overlapping calls only one counts, because one stall of the process lengthens them all. Only unit tests cover the threshold for reads.
 
+## Result
+
+At 020ee51, with encryption, the fault has 98 to 101 ms at 58.5 to 59.8 MB/s, just outside the goal of 100 ms at 60. We had expected about 65 MB/s. The
+last changes were chosen in the two models, which have no CPU time, and were not run on the emulator before. Decryption and copying happen while a read
+holds the disk; their cost was not measured. Without a fault, ranges take 55 to 62 ms, as before and against 42 in the set model. The cause was not found.
+
+Running two variants on one host at a time was a mistake: in three of four, the p99 of HEAD rose from 10 to about 50 ms. The set model gives 59 ms at
+103 MB/s for the `flat` drive, and 122 to 134 ms at 44 MB/s for the slower one.
+
 ## Not built
 
-- **Reading a source's waiting batches in offset order.** After deletions, a source reads only 2 MB for each seek. The emulator charges a full seek for
+- **Reading a source's waiting batches in offset order.** After deletions, a source reads only about 2 MB for each seek. The emulator charges a full seek for
   any gap above 4 MiB, so it would show little gain. A physical drive might show more.
 - **Small bodies on flash.** With them and a turn of two seeks, the set model gives 57 ms at 150 MB/s, against 65 ms at 107 with only commits on flash. The rebuilt
   disk would also need far larger flushes.
