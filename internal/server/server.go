@@ -97,7 +97,8 @@ func Run(ctx context.Context, options Options) error {
 		stopHTTPServer(httpServer, replacedStopTimeout, options.Logger)
 		return replacedErr
 	case <-node.controller.Replaced():
-		return errors.Join(fmt.Errorf("%w, or give it another peer address than %s to rebuild the server here", replacedErr, self.PeerAddress), httpServer.Close())
+		stopHTTPServer(httpServer, replacedStopTimeout, options.Logger) // The copy may still await its last response.
+		return fmt.Errorf("%w, or give it another peer address than %s to rebuild the server here", replacedErr, self.PeerAddress)
 	case <-ctx.Done():
 		drainServer(node, httpServer, options)
 		return <-served
