@@ -56,6 +56,16 @@ A client that disconnects returns its share before its write has committed.
 With 16 keys in flight per set and gateway, 16 of 64 requests were refused after 15 s on emulated hard disks (one run on a busy host), so it is 32.
 The weight of four slots per key is an estimate, and was not measured by itself. A listing still takes one slot, whatever its size.
 
+## On emulated hard disks
+
+`burst` and `cleanup` of `test/harddisk` ran once, at `e3a072e`, on a busy host. That precedes the scheduler's earlier commits and the 32 deletions per set.
+Neither has been measured since, or on an idle host.
+
+| Scenario | First key's worst p99 (goal: 150 ms) | Its failures | Second key |
+|---|---|--:|---|
+| `burst` | 688 ms, against 63 before; recovered after 3 s | 2 | 832 GETs/s |
+| `cleanup` | 266 ms, against 213 before; 109 ms in the purge | 0 | 48 of 64 requests succeeded, in 26 s |
+
 ## Saturated processors: not solved
 
 `scripts/bench-two-keys.sh` at `e3a072e`, on an idle host with 16 cores for 16 servers. One key sends 10,000 operations/s, and another offers 40,000. Three runs of 30 s:
