@@ -24,7 +24,15 @@ server for any call that the filter refuses.
 
 ## Results
 
-`test/harddisk reboot`, one run of a13f4d1 on a busy machine: the rolling reboot had a worst p99 of 137 ms, against 124 ms before it, and no failure.
+`test/harddisk reboot` at f219bee on an idle machine with 32 cores: one data set of a million objects, and indexes of 155 to 170 MB. No answer was wrong.
+These are fewer than three runs each, and 0e13b4f was not run again beside them.
+
+| Reboot | Runs | Duration until `healthy` | Worst p99 before; during; after, ms | Failed requests |
+|---|--:|--:|---|--:|
+| Rolling | 1 | 97 s | 65; 69; 60 | 0 |
+| All at once | 2 | 14 s, from the signal to stop | 56 and 60; 5,046; 59 and 61 | 7,652 and 7,744, all within those 14 s |
+
+An index of 4.5 GB would add at least 23 s to that outage. An earlier rolling reboot on a busy machine gave 124 ms before and 137 ms during it, without a failure.
 The preload, the readiness and the slow start were measured only together.
 
 `BenchmarkLargeDisk` with 50 million records, 8 bytes of metadata each, on tmpfs and a busy machine, one run: a start after a crash took 1.75 s. The live heap was
