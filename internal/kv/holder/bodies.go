@@ -39,40 +39,42 @@ func divideCache(cacheBytes int64) (keyCacheBytes int64, bodies *bodyCache) {
 	}
 }
 
-func (c *bodyCache) appendPieceKey(b []byte, name string, value *record.Value, offset int) []byte {
-	b = wire.AppendUint64(b, maphash.String(c.seeds[0], name))
-	b = wire.AppendUint64(b, maphash.String(c.seeds[1], name))
+func (c *bodyCache) appendPieceKey(b []byte, recordKey record.Key, value *record.Value, offset int) []byte {
+	// Some records have one name in all sets, and the tokens of two sets can be equal.
+	b = wire.AppendInt(b, recordKey.Set)
+	b = wire.AppendUint64(b, maphash.String(c.seeds[0], recordKey.Name))
+	b = wire.AppendUint64(b, maphash.String(c.seeds[1], recordKey.Name))
 	b = wire.AppendUint64(b, value.Version.Token)
 	b = wire.AppendUint64(b, value.Version.Sequence)
 	return wire.AppendInt(b, offset)
 }
 
 // storeData accepts a nil receiver.
-func (c *bodyCache) storeData(name string, value *record.Value) {
+func (c *bodyCache) storeData(recordKey record.Key, value *record.Value) {
 	if c == nil {
 		return
 	}
 	var key []byte
 	offset := 0
 	for piece := range slices.Chunk(value.Data, bodyPieceSize) {
-		key = c.appendPieceKey(key[:0], name, value, offset)
+		key = c.appendPieceKey(key[:0], recordKey, value, offset)
 		c.pieces.Set(key, piece)
 		offset += len(piece)
 	}
 }
 
 // findData returns the Data of value, or nil. It accepts a nil receiver.
-func (c *bodyCache) findData(name string, value *record.Value) []byte {
+func (c *bodyCache) findData(recordKey record.Key, value *record.Value) []byte {
 	if c == nil {
 		return nil
 	}
-	key := c.appendPieceKey(nil, name, value, 0)
+	key := c.appendPieceKey(nil, recordKey, value, 0)
 	if !c.pieces.Has(key) {
 		return nil
 	}
 	data := make([]byte, 0, value.DataSize)
 	for len(data) < value.DataSize {
-		key = c.appendPieceKey(key[:0], name, value, len(data))
+		key = c.appendPieceKey(key[:0], recordKey, value, len(data))
 		var found bool
 		if data, found = c.pieces.HasGet(data, key); !found {
 			return nil

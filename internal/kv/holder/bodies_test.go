@@ -13,6 +13,17 @@ import (
 )
 
 func TestBodyCacheReturnsTheWholeDataOfAVersionOrNothing(t *testing.T) {
+	// The ratio of one cache is 0.66 to 0.72, depending on its random seeds.
+	const cacheCount = 12
+	var ratioSum float64
+	for range cacheCount {
+		ratioSum += measureUsableRatio(t)
+	}
+	require.InEpsilon(t, 1, ratioSum/cacheCount, 0.33)
+}
+
+// measureUsableRatio overfills a new cache, verifies every answer, and returns the part of its size that the hits fill.
+func measureUsableRatio(t *testing.T) float64 {
 	const dataSize, keyCount = 100_000, 2000 // more than the cache holds
 	keyCacheBytes, bodies := divideCache(maxKeyCacheBytes + minBodyCacheBytes)
 	defer bodies.releaseMemory()
@@ -22,16 +33,17 @@ func TestBodyCacheReturnsTheWholeDataOfAVersionOrNothing(t *testing.T) {
 		return &record.Value{Version: versioned.Version{Token: token}, Data: data[index:][:dataSize], DataSize: dataSize}
 	}
 	for index := range keyCount {
-		bodies.storeData(fmt.Sprint(index), newValue(index, 2))
+		bodies.storeData(record.Key{Name: fmt.Sprint(index)}, newValue(index, 2))
 	}
 	hitCount := 0
 	for index := range keyCount {
-		require.Nil(t, bodies.findData(fmt.Sprint(index), newValue(index, 4)))
+		require.Nil(t, bodies.findData(record.Key{Name: fmt.Sprint(index)}, newValue(index, 4)))
 		expected := newValue(index, 2)
-		if actual := bodies.findData(fmt.Sprint(index), expected); actual != nil {
+		require.Nil(t, bodies.findData(record.Key{Set: 1, Name: fmt.Sprint(index)}, expected))
+		if actual := bodies.findData(record.Key{Name: fmt.Sprint(index)}, expected); actual != nil {
 			require.True(t, bytes.Equal(expected.Data, actual))
 			hitCount++
 		}
 	}
-	require.InEpsilon(t, minBodyCacheBytes/dataSize, hitCount, 0.33)
+	return float64(hitCount*dataSize) / minBodyCacheBytes
 }

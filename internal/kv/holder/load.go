@@ -97,7 +97,7 @@ func (k *keyState) loadForRewrite(held *heldLock, batch []*operation) (*record.S
 
 // loadData returns state, the version that held found, with its Data.
 func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
-	if data := k.holder.bodies.findData(k.key.Name, &state.Value); data != nil {
+	if data := k.holder.bodies.findData(k.key, &state.Value); data != nil {
 		loaded := *state
 		loaded.Data = data
 		return &loaded, nil

@@ -185,7 +185,7 @@ func notifyKey(set *quorum.Set, targets diskset.Mask, method rpc.Method, name st
 
 func (k *keyState) evict() {
 	if cached := k.findCachedData(); cached != nil {
-		k.holder.bodies.storeData(k.key.Name, &cached.Value)
+		k.holder.bodies.storeData(k.key, &cached.Value)
 	}
 	k.mutex.Lock()
 	k.isEvicted = true
