@@ -98,3 +98,21 @@ func TestExtentInMemoryIsRewrittenWithoutReads(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadFallsBackToDisksThatSeemedUnresponsive(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		const pauseDuration = time.Second
+		for index := range testextent.DiskCount - testextent.DataShards {
+			c.pauseServer(1+index, pauseDuration)
+		}
+		time.Sleep(pauseDuration - time.Millisecond)
+		data := testbytes.Generate(0, 1<<20)
+		extents, err := c.writeBody(newInterruptedReader(data, len(data)/2, func() {
+			time.Sleep(pauseDuration)
+			c.DetachDisk(testextent.DiskCount - 1)
+		}), len(data))
+		require.NoError(c, err)
+		require.EqualValues(c, 1, c.gateway.Stats().ReencodedCount)
+		c.requireSurvivesLoss(extents, data)
+	})
+}

@@ -37,7 +37,9 @@ type stripeWriter struct {
 	inFlight      []*stripeWrite // oldest first
 	openedAt      time.Time      // of the streams
 	diskErrors    []error
-	isConfirmed   bool // by tryPutConfirmed
+	// hasOmittedDisks is set if the first value of active lacked a disk.
+	hasOmittedDisks bool
+	isConfirmed     bool // by tryPutConfirmed
 }
 
 // shardStream is the sequence of writes to one disk.
@@ -99,6 +101,9 @@ func (w *stripeWriter) storeExtent(ctx context.Context, source *bodySource) (ext
 	if err := w.writeStripes(ctx, source); err != nil {
 		w.cancelStreams()
 		c.Discard(w.set, []extent.Extent{w.extent})
+		if errors.Is(err, extent.ErrUnavailable) && w.canTryOtherDisks() {
+			err = errRestartExtent
+		}
 		if errors.Is(err, errRestartExtent) {
 			for _, stripe := range slices.Backward(w.inFlight) {
 				source.unread(stripe.data.bytes[:stripe.data.size])
@@ -119,6 +124,12 @@ func (w *stripeWriter) storeExtent(ctx context.Context, source *bodySource) (ext
 	return w.extent, nil
 }
 
+// canTryOtherDisks reports whether the extent is wholly in memory, and has left out disks that seemed unresponsive.
+func (w *stripeWriter) canTryOtherDisks() bool {
+	isWhollyInMemory := len(w.inFlight) > 0 && w.inFlight[0].shardOffset == 0
+	return isWhollyInMemory && w.hasOmittedDisks && !w.omitsSpare
+}
+
 func (c *Client) newStripeWriter(target destination) *stripeWriter {
 	targets, writable := c.selectTargets(target.set)
 	maxDataShards := computeMaxDataShards(c.geometry, writable.Count())
@@ -126,12 +137,13 @@ func (c *Client) newStripeWriter(target destination) *stripeWriter {
 		maxDataShards = c.geometry.WriteQuorum()
 	}
 	return &stripeWriter{
-		client:        c,
-		destination:   target,
-		extent:        extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
-		maxDataShards: maxDataShards,
-		writable:      writable,
-		active:        targets,
+		client:          c,
+		destination:     target,
+		extent:          extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
+		maxDataShards:   maxDataShards,
+		writable:        writable,
+		active:          targets,
+		hasOmittedDisks: targets.Count() < c.geometry.DiskCount,
 	}
 }
 
