@@ -61,6 +61,9 @@ func (s *Store) openObject(stored *codec.ObjectRecord, request *GetRequest) (Obj
 		o.body = stored.Content
 		return o, nil
 	}
+	if err := stored.CheckExtentSizes(); err != nil {
+		return o, fmt.Errorf("read bucket=%q, key=%q: %w", request.Bucket, request.Key, err)
+	}
 	o.bucket = request.Bucket
 	o.key = request.Key
 	o.store = s

@@ -50,7 +50,7 @@ func (c *Client) Confirm(ctx context.Context, set int, extents []extent.Extent) 
 }
 
 // Reencode returns extents with each one that has too few durable shards replaced
-// by a copy of the same size, encoded for the disks now available. It leaves the
+// by copies of the same total size, encoded for the disks now available. It leaves the
 // originals to garbage collection, because a part's record may reference them.
 func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent, parent []byte) ([]extent.Extent, error) {
 	deficits, err := c.findDeficits(ctx, set, extents)
@@ -59,9 +59,10 @@ func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelRepairs)
-	result := slices.Clone(extents)
+	replacements := make([][]extent.Extent, len(extents))
 	for index, e := range extents {
 		if len(deficits) == 0 || deficits[0].extent != e {
+			replacements[index] = []extent.Extent{e}
 			continue
 		}
 		deficits = deficits[1:]
@@ -69,14 +70,14 @@ func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent,
 			// Where a part has more data shards than an object of its size, its copy keeps them.
 			isWide := e.DataShards > chooseDataShards(c.geometry, int(e.Size), false)
 			target := destination{set: set, dataID: extent.GetDataID(e.ID), parent: parent, isWide: isWide}
-			result[index], err = c.reencodeExtent(ctx, target, e)
+			replacements[index], err = c.reencodeExtent(ctx, target, e)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return result, nil
+	return slices.Concat(replacements...), nil
 }
 
 // needsReencoding reports whether too few disks are available for a repair to remove d.

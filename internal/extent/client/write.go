@@ -48,18 +48,18 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 	var extents []extent.Extent
 	for !source.atEnd {
 		e, err := c.writeExtent(ctx, target, source)
+		written := []extent.Extent{e}
 		if errors.Is(err, extent.ErrNotDurable) {
 			// The body is gone, so the data must come from the shards of the other disks.
-			original := e
-			e, err = c.reencodeExtent(ctx, target, original)
-			c.Discard(request.Set, []extent.Extent{original})
+			written, err = c.reencodeExtent(ctx, target, e)
+			c.Discard(request.Set, []extent.Extent{e})
 		}
 		if err != nil {
 			c.Discard(request.Set, extents)
 			return nil, err
 		}
 		c.writtenBytes.Add(uint64(e.Size))
-		extents = append(extents, e)
+		extents = append(extents, written...)
 	}
 	return extents, nil
 }
@@ -75,25 +75,25 @@ type destination struct {
 	confirmEarly EarlyConfirmer
 }
 
-// reencodeExtent copies original to a new extent whose data shard count suits
+// reencodeExtent copies original to new extents whose data shard count suits
 // the disks now available. Each failed attempt excludes at least one more disk.
-func (c *Client) reencodeExtent(ctx context.Context, target destination, original extent.Extent) (extent.Extent, error) {
+func (c *Client) reencodeExtent(ctx context.Context, target destination, original extent.Extent) ([]extent.Extent, error) {
 	c.reencoded.Add(1)
 	target.confirmEarly = nil // The copy need not be the only extent of its body.
 	for attemptCount := 1; ; attemptCount++ {
-		e, err := c.copyExtent(ctx, target, original)
+		copies, err := c.copyExtent(ctx, target, original)
 		if !errors.Is(err, extent.ErrNotDurable) {
-			return e, err
+			return copies, err
 		}
-		c.Discard(target.set, []extent.Extent{e})
 		if attemptCount > c.geometry.ParityCount {
-			return extent.Extent{}, fmt.Errorf("re-encode %v: disks failed in attemptCount=%d attempts: %w",
+			return nil, fmt.Errorf("re-encode %v: disks failed in attemptCount=%d attempts: %w",
 				original, attemptCount, extent.ErrUnavailable)
 		}
 	}
 }
 
-func (c *Client) copyExtent(ctx context.Context, target destination, original extent.Extent) (extent.Extent, error) {
+// copyExtent is one attempt of reencodeExtent. On failure it discards what it wrote.
+func (c *Client) copyExtent(ctx context.Context, target destination, original extent.Extent) (copies []extent.Extent, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reader, writer := io.Pipe()
@@ -103,7 +103,19 @@ func (c *Client) copyExtent(ctx context.Context, target destination, original ex
 	})
 	source, err := newBodySource(reader, original.Size)
 	if err != nil {
-		return extent.Extent{}, err
+		return nil, err
 	}
-	return c.writeExtent(ctx, target, source)
+	// An extent ends early, without an error, if its source is slow or no stripe buffer is free.
+	for !source.atEnd {
+		e, err := c.writeExtent(ctx, target, source)
+		if errors.Is(err, extent.ErrNotDurable) {
+			c.Discard(target.set, []extent.Extent{e})
+		}
+		if err != nil {
+			c.Discard(target.set, copies)
+			return nil, err
+		}
+		copies = append(copies, e)
+	}
+	return copies, nil
 }

@@ -79,6 +79,9 @@ func (r *relocation) substituteCopies(extents []extent.Extent) (substituted []ex
 
 // swapBatch copies the first obsolete extents of stored, and commits them unless the record has changed.
 func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, extents []extent.Extent) error {
+	if err := stored.CheckExtentSizes(); err != nil {
+		return err // WriteObject would refuse the copies.
+	}
 	parsed, err := stored.ParseExtentMap()
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ package reference
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (t *Target) getObjectKey() string {
 // IsRefused reports whether err proves that a record write was not applied.
 func IsRefused(err error) bool {
 	return recordio.IsConditionFailure(err) || errors.Is(err, record.ErrOverloaded) || errors.Is(err, s3error.ErrNoSuchBucket) ||
-		errors.Is(err, extent.ErrNotDurable)
+		errors.Is(err, extent.ErrNotDurable) || errors.Is(err, codec.ErrSizeMismatch)
 }
 
 // CommitExtents writes stored with a layout of extents and sets its ModTime. Only the records of a set
@@ -113,6 +114,9 @@ func (w *Writer) commitInSet(ctx context.Context, target Target, stored *codec.O
 // WriteObject writes stored to target, and opens the bucket's scope if necessary. confirm is
 // the record.Write.Confirm step. It may be nil if the write adds no reference to an extent.
 func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.ObjectRecord, confirm func(context.Context) error) (modTime time.Time, err error) {
+	if err := stored.CheckExtentSizes(); err != nil {
+		return time.Time{}, fmt.Errorf("write record %q: %w", target.Key.Name, err)
+	}
 	write := stored.Encode(target.GetKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.Condition, target.KeepModTime, confirm
 	write.ConfirmedToken = target.ConfirmedToken

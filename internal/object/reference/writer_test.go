@@ -14,10 +14,15 @@ import (
 	"skerry/internal/testutil/testobject"
 )
 
+func newWriter(f *testobject.Fixture) *reference.Writer {
+	node := f.Writer
+	return reference.NewWriter(reference.Options{Layout: node.Layout, Records: node.Records, Extents: node.Extents, Buckets: node.Buckets})
+}
+
 func TestWriterReferencesOnlyExtentsInTheKeysSet(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		node := f.Writer
-		writer := reference.NewWriter(reference.Options{Layout: node.Layout, Records: node.Records, Extents: node.Extents, Buckets: node.Buckets})
+		writer := newWriter(f)
 		target := reference.Target{Bucket: testobject.Bucket, Key: node.References.LocateObject(testobject.Bucket, "key")}
 		otherSet := 1 - target.Key.Set
 		data := f.GenerateData(testobject.ExtentSize)
