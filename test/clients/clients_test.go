@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,9 +25,14 @@ import (
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func TestClients(t *testing.T) {
-	for _, scheme := range []string{"http", "https"} {
-		t.Run(scheme, func(t *testing.T) {
-			c := cluster.New(t, cluster.Options{HTTPS: scheme == "https"})
+	// The proxy runs without TLS, because samtools cannot write with the test certificate.
+	for _, route := range []string{"http", "https", "haproxy"} {
+		t.Run(route, func(t *testing.T) {
+			c := cluster.New(t, cluster.Options{HTTPS: route == "https"})
+			var proxyEndpoint string
+			if route == "haproxy" {
+				proxyEndpoint = c.StartHAProxy(withoutStallDetection...)
+			}
 			for _, client := range []struct {
 				name string
 				run  func(*session)
@@ -37,7 +43,11 @@ func TestClients(t *testing.T) {
 			} {
 				t.Run(client.name, func(t *testing.T) {
 					t.Parallel()
-					client.run(newSession(t, c, client.name))
+					s := newSession(t, c, client.name)
+					if proxyEndpoint != "" {
+						s.useProxy(proxyEndpoint)
+					}
+					client.run(s)
 				})
 			}
 		})
@@ -49,6 +59,7 @@ type session struct {
 	t         *testing.T
 	cluster   *cluster.Cluster
 	endpoint  string
+	endpoints []string // one for each server, for clients that use several
 	bucket    string
 	directory string
 	sdk       *s3.Client
@@ -56,12 +67,19 @@ type session struct {
 
 func newSession(t *testing.T, c *cluster.Cluster, bucket string) *session {
 	s := &session{
-		t: t, cluster: c, endpoint: c.Endpoints[0], bucket: bucket, directory: t.TempDir(),
+		t: t, cluster: c, endpoint: c.Endpoints[0], endpoints: c.Endpoints, bucket: bucket, directory: t.TempDir(),
 		sdk: c.NewS3Client(0, c.AccessKey, c.SecretKey),
 	}
 	_, err := s.sdk.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket})
 	require.NoError(t, err)
 	return s
+}
+
+// useProxy sends all further requests of the session to endpoint.
+func (s *session) useProxy(endpoint string) {
+	s.endpoint = endpoint
+	s.endpoints = slices.Repeat([]string{endpoint}, len(s.endpoints))
+	s.sdk = s3.New(s.sdk.Options(), func(options *s3.Options) { options.BaseEndpoint = &endpoint })
 }
 
 // buildCommand inherits only PATH, so that no client finds the user's credentials or another endpoint.

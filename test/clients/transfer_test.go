@@ -83,5 +83,5 @@ func (s *session) runScript(name, requiredModules string) {
 	s.requireClient("python3", "-c", "import "+requiredModules)
 	path, err := filepath.Abs(filepath.Join("testdata", name))
 	require.NoError(s.t, err)
-	s.runClient("python3", append([]string{path, s.bucket}, s.cluster.Endpoints...)...)
+	s.runClient("python3", append([]string{path, s.bucket}, s.endpoints...)...)
 }

@@ -7,10 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/s3api"
+	"skerry/internal/api/sigv4"
+	"skerry/internal/object/access"
 )
 
 func TestAbsentBucketConfigurations(t *testing.T) {
@@ -74,4 +78,19 @@ func TestTagsInADownloadNeedTheirPermission(t *testing.T) {
 	f.sendRequest("GET /bucket/raw/key", "").expectHeaders("x-amz-tagging: ")
 	f.sendRequest("GET /bucket/raw/key", "", directive).expectHeaders("x-amz-tagging: a=b+c")
 	f.withPolicy(pipelineStatements).sendRequest("GET /bucket/raw/key", "", directive).expectStatus("403 AccessDenied")
+}
+
+func TestPragmaIsNotStoredAsCacheControl(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	f.putObject("key", "data", "Pragma: no-cache")
+	f.sendRequest("HEAD /bucket/key", "").expectHeaders("Cache-Control: ")
+
+	// The SDK's signer covers every header.
+	key, err := f.cluster.Nodes[0].Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.ReadWrite})
+	require.NoError(t, err)
+	request := f.withSigner(nil).buildRequest("PUT /bucket/key", "", "Pragma: no-cache", "Cache-Control: no-cache")
+	credentials := aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: string(key.Secret)}
+	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, sigv4.EmptyPayloadHash, "s3", sigv4.DefaultRegion, time.Now()))
+	f.readResponse(f.client.Do(request)).expectStatus("200")
+	f.sendRequest("HEAD /bucket/key", "").expectHeaders("Cache-Control: no-cache")
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -102,6 +103,7 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.authenticate(hostBucket); err != nil {
 		return err
 	}
+	r.removeImpliedCacheControl()
 	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
 	if !r.accessKey.Role.Includes(access.ReadOnly) {
 		return apierror.New(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
@@ -158,6 +160,14 @@ func (r *request) authenticate(hostBucket string) (err error) {
 	}
 	r.audit.isAuthenticated = err == nil
 	return err
+}
+
+// removeImpliedCacheControl drops the Cache-Control header that net/http derives from "Pragma: no-cache",
+// which an upload would store. Only the signature shows whether the client has sent it too.
+func (r *request) removeImpliedCacheControl() {
+	if r.header.Get("Pragma") == "no-cache" && slices.Equal(r.header["Cache-Control"], []string{"no-cache"}) && !r.authorization.IsHeaderSigned("Cache-Control") {
+		r.header.Del("Cache-Control")
+	}
 }
 
 // confirmAccessKey looks up the key of a read again, before its response starts. A machine that was frozen

@@ -49,11 +49,15 @@ type Authorization struct {
 	// IsVersion2 marks a signature that covers neither the body nor most query parameters; see IsSignedInVersion2.
 	IsVersion2 bool
 
-	payloadHash string
-	timestamp   string
-	key         *signingKey
-	seed        signature // starts the chain of chunk signatures
+	signedHeaders string
+	payloadHash   string
+	timestamp     string
+	key           *signingKey
+	seed          signature // starts the chain of chunk signatures
 }
+
+// IsHeaderSigned reports whether a Version 4 signature covers the header name.
+func (a *Authorization) IsHeaderSigned(name string) bool { return isListed(a.signedHeaders, name) }
 
 // claim holds the unverified authentication fields of a request.
 type claim struct {
@@ -114,7 +118,7 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 			}
 			return Authorization{
 				SignedAt: claimed.signedAt, ExpiresAt: claimed.expiresAt,
-				payloadHash: claimed.payloadHash, timestamp: claimed.timestamp, key: key, seed: expected,
+				signedHeaders: claimed.signedHeaders, payloadHash: claimed.payloadHash, timestamp: claimed.timestamp, key: key, seed: expected,
 			}, nil
 		}
 	}
