@@ -14,6 +14,7 @@ func TestEmptyOrAmbiguousValuesAreRefused(t *testing.T) {
 		"memory:\n  object_cache: 1,5GiB":         `memory.object_cache: expected a size`,
 		"memory:\n  index_cache: 1.500MiB":        `memory.index_cache: expected a size`,
 		"memory:\n  index_cache: 0x1000000":       `memory.index_cache: expected a size`,
+		"memory:\n  object_cache:\u00a01GiB":      "found a no-break space",
 		"memory:\n  object_cache:":                "memory.object_cache: the value is empty",
 		"heal:\n  upload_expiry: ~":               "heal.upload_expiry: the value is empty",
 		"heal:\n  min_duty_cycle: .nan":           "heal.min_duty_cycle: expected a non-negative number",

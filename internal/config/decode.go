@@ -52,6 +52,9 @@ func (lines lineIndex) findLine(path string) int {
 func decodeFile(content []byte, lines lineIndex) (File, error) {
 	var file File
 	var document, extraDocument yaml.Node
+	if err := refuseNoBreakSpace(content); err != nil {
+		return file, err
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return file, errors.New("the file is empty; create one with `skerry init`")
@@ -68,6 +71,16 @@ func decodeFile(content []byte, lines lineIndex) (File, error) {
 	}
 	err := document.Decode(&file)
 	return file, err
+}
+
+// refuseNoBreakSpace finds a character that text copied from a web page often has. YAML takes it for part of a name or a value.
+func refuseNoBreakSpace(content []byte) error {
+	for index, line := range strings.Split(string(content), "\n") {
+		if setting, _, _ := strings.Cut(line, "#"); strings.Contains(setting, "\u00a0") {
+			return fmt.Errorf("line %d: found a no-break space (U+00A0); replace it with a plain space", index+1)
+		}
+	}
+	return nil
 }
 
 // checkNode verifies that node fits the type target. Unlike the YAML
