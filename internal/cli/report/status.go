@@ -154,6 +154,11 @@ func FormatStopVerdict(verdict health.StopVerdict) string {
 			servers, formatQuantity(verdict.FailureTolerance, "more failure"))
 		return d.String()
 	}
+	if len(verdict.BlockingSets) == 0 {
+		d.addLine("Do not stop %s: too few servers answer, or their layout does not show which sets need %s.",
+			servers, strings.Join(verdict.UnknownServers, ", "))
+		return d.String()
+	}
 	d.addLine("Do not stop %s: %s would have fewer than %d complete disks.",
 		servers, formatQuantity(len(verdict.BlockingSets), "set"), verdict.WriteQuorum)
 	d.startSection("SET", "DISKS LEFT", "ALREADY IMPAIRED")

@@ -8,6 +8,8 @@ type StopVerdict struct {
 	Servers      []string      `json:"servers"`
 	WriteQuorum  int           `json:"write_quorum"`
 	BlockingSets []BlockingSet `json:"blocking_sets"`
+	// UnknownServers are those of Servers for which the status cannot tell which sets need them.
+	UnknownServers []string `json:"unknown_servers,omitempty"`
 	// FailureTolerance is the lowest tolerance among the affected sets after the stop.
 	FailureTolerance int `json:"failure_tolerance"`
 }
@@ -51,8 +53,30 @@ func (c *ClusterStatus) CheckStop(servers []string) StopVerdict {
 			verdict.BlockingSets = append(verdict.BlockingSets, set)
 		}
 	}
-	verdict.Safe = len(verdict.BlockingSets) == 0
+	for _, name := range servers {
+		if !c.knowsServerSets(name) {
+			verdict.UnknownServers = append(verdict.UnknownServers, name)
+			verdict.FailureTolerance = 0
+		}
+	}
+	verdict.Safe = len(verdict.BlockingSets) == 0 && len(verdict.UnknownServers) == 0
 	return verdict
+}
+
+// knowsServerSets reports whether c has every set that needs the named server.
+func (c *ClusterStatus) knowsServerSets(name string) bool {
+	server := c.FindServer(name)
+	if server == nil {
+		return slices.Contains(c.Layout.RetiredServers, name)
+	}
+	for _, set := range c.Sets {
+		if slices.ContainsFunc(server.Disks, func(disk DiskStatus) bool { return disk.Set == set.Index }) {
+			return true
+		}
+	}
+	// The server is joining in this layout. Only a quorum shows that no later layout has activated it.
+	return !slices.ContainsFunc(c.Sets, func(set SetStatus) bool { return set.Outage == NoQuorum }) &&
+		!slices.ContainsFunc(c.Servers, func(other ServerStatus) bool { return other.LayoutEpoch > c.Layout.Epoch })
 }
 
 func (c *ClusterStatus) isDraining(name string) bool {
