@@ -98,6 +98,9 @@ func (c *clusterAddCommand) addToLayout(ctx context.Context, request admin.AddRe
 	if err != nil {
 		return plan, err
 	}
+	if err := c.getAdminFlags().checkConfigIsCurrent(ctx, len(request.Machines)); err != nil {
+		return plan, err
+	}
 	if err := c.showAndConfirmPlan(ctx, report.FormatAdditionPlan(plan)); err != nil {
 		return plan, err
 	}

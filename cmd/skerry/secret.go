@@ -27,6 +27,20 @@ func (f secretFlags) Validate() error {
 	return nil
 }
 
+// checkConfigIsCurrent refuses a file that would lose a secret or a server if it were copied to every host.
+// addedServerCount is the number of servers that the command appends to it.
+func (f adminFlags) checkConfigIsCurrent(ctx context.Context, addedServerCount int) error {
+	_, err := sendRequest(ctx, f, func(ctx context.Context, s *session) (struct{}, error) {
+		return s.CheckConfig(ctx, admin.ConfigCheckRequest{
+			Fingerprints: s.cluster.ListCoveredFingerprints(), ServerCount: len(s.cluster.Servers) + addedServerCount,
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("compare %s with the running servers: %w", f.Config, err)
+	}
+	return nil
+}
+
 // secretEdit is the result of a command that has changed the configuration file.
 type secretEdit struct {
 	File     string `json:"file"`
@@ -46,6 +60,9 @@ type secretRotateCommand struct {
 }
 
 func (c *secretRotateCommand) Run(ctx context.Context) error {
+	if err := c.checkConfigIsCurrent(ctx, 0); err != nil {
+		return err
+	}
 	if c.Secret == "root-key" {
 		if err := config.EditSecrets(c.Config, (*config.Secrets).RotateRootKey); err != nil {
 			return err
@@ -88,6 +105,9 @@ type secretRetireCommand struct {
 }
 
 func (c *secretRetireCommand) Run(ctx context.Context) error {
+	if err := c.checkConfigIsCurrent(ctx, 0); err != nil {
+		return err
+	}
 	err := config.EditSecrets(c.Config, func(secrets *config.Secrets) error {
 		if secrets.Previous == (config.PreviousSecrets{}) {
 			return fmt.Errorf("%s has no previous secret; start with `skerry secret rotate`", c.Config)
@@ -103,5 +123,7 @@ func (c *secretRetireCommand) Run(ctx context.Context) error {
 }
 
 func (c *secretRetireCommand) prepareRetirement(ctx context.Context, s *session) (admin.RetirementReport, error) {
-	return s.PrepareRetirement(ctx, admin.RetirementRequest{Fingerprint: s.cluster.FingerprintSecrets(), StoppedServers: c.Stopped})
+	return s.PrepareRetirement(ctx, admin.RetirementRequest{
+		Fingerprint: s.cluster.FingerprintSecrets(), PreviousFingerprint: s.cluster.FingerprintPreviousSecrets(), StoppedServers: c.Stopped,
+	})
 }

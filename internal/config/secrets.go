@@ -88,9 +88,32 @@ func (c *Config) DeriveStableKey(purpose string) []byte {
 
 // FingerprintSecrets identifies the current secrets without revealing them.
 func (c *Config) FingerprintSecrets() string {
-	mac := hmac.New(sha256.New, c.ClusterSecret)
-	fmt.Fprintf(mac, "skerry secrets fingerprint %q %q %x", c.AccessKey, c.SecretKey, c.EncryptionKey)
+	return computeFingerprint(c.ClusterSecret, c.ListRootKeys()[0], c.EncryptionKey)
+}
+
+func computeFingerprint(clusterSecret []byte, root Credentials, encryptionKey []byte) string {
+	mac := hmac.New(sha256.New, clusterSecret)
+	fmt.Fprintf(mac, "skerry secrets fingerprint %q %q %x", root.AccessKey, root.SecretKey, encryptionKey)
 	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// FingerprintPreviousSecrets identifies the secrets that a rotation is replacing, without revealing them.
+func (c *Config) FingerprintPreviousSecrets() string {
+	mac := hmac.New(sha256.New, c.ClusterSecret)
+	fmt.Fprintf(mac, "skerry previous secrets fingerprint %q %x %x", c.ListRootKeys()[1:], c.PreviousClusterSecret, c.PreviousEncryptionKey)
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// ListCoveredFingerprints returns FingerprintSecrets of every configuration whose current secrets are all in c.
+func (c *Config) ListCoveredFingerprints() (fingerprints []string) {
+	for _, clusterSecret := range c.ListClusterSecrets() {
+		for _, root := range c.ListRootKeys() {
+			for _, encryptionKey := range append(c.ListEncryptionKeys(), nil) {
+				fingerprints = append(fingerprints, computeFingerprint(clusterSecret, root, encryptionKey))
+			}
+		}
+	}
+	return fingerprints
 }
 
 // resolveSecrets sets the secrets of c. Its errors never contain a secret.

@@ -87,6 +87,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	handleCommand(api, "keys/create", s.CreateKey)
 	handleCommand(api, "keys/revoke", s.RevokeKey)
 	handleCommand(api, "keys/reset", s.ResetKeys)
+	handleCommand(api, "config/check", s.CheckConfig)
 	handleCommand(api, "secrets/prepare-retirement", s.PrepareRetirement)
 	handleCommand(api, "upgrade/finalize", s.FinalizeUpgrade)
 	api.HandleFunc("GET "+APIPrefix+"pprof/profile", pprof.Profile)
@@ -94,7 +95,7 @@ func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	api.HandleFunc("GET "+APIPrefix+"pprof/{name}", func(w http.ResponseWriter, r *http.Request) {
 		pprof.Handler(r.PathValue("name")).ServeHTTP(w, r)
 	})
-	routes.Handle("/-/", s.RequireRole(access.Admin, api))
+	routes.Handle("/-/", s.RequireRole(access.Admin, s.refuseCommandsIfOutdated(api)))
 	for _, name := range monitorQueries {
 		routes.Handle("GET "+APIPrefix+name, s.RequireRole(access.Monitor, api))
 	}
@@ -141,6 +142,8 @@ func WriteResult[Reply any](w http.ResponseWriter, reply Reply, err error) {
 		writeError(w, http.StatusBadRequest, err)
 	case errors.Is(err, access.ErrUnknownKey), errors.Is(err, s3error.ErrNoSuchBucket):
 		writeError(w, http.StatusNotFound, err)
+	case errors.Is(err, errRetired):
+		writeError(w, http.StatusMisdirectedRequest, err)
 	default:
 		writeError(w, http.StatusServiceUnavailable, err)
 	}

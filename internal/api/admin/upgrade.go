@@ -88,6 +88,9 @@ type FinalizeRequest struct {
 // FinalizeUpgrade raises the cluster's format version. It keeps no state of its own, and each step
 // only raises numbers, so any server can repeat it after a failure, also concurrently.
 func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeRequest) (UpgradeStatus, error) {
+	if err := s.requireMembership(); err != nil {
+		return UpgradeStatus{}, err
+	}
 	status := s.GetUpgradeStatus(ctx)
 	if err := status.CheckFinalizable(); err != nil {
 		return status, err

@@ -205,7 +205,13 @@ type rejectedKeyError string
 
 func (e rejectedKeyError) Error() string { return string(e) }
 
+// removedServerError is the message of a removed server that leaves a command to the members.
+type removedServerError string
+
+func (e removedServerError) Error() string { return string(e) }
+
 // sendRequest skips servers that reject the key, so that one wrong cluster.yaml cannot prevent its own diagnosis.
+// It also skips removed servers that refuse the command.
 func sendRequest[Reply any](ctx context.Context, c *Client, method, target string, body []byte) (reply Reply, err error) {
 	var rejection error
 	for candidates := slices.Clone(c.endpoints); len(candidates) > 0; {
@@ -214,7 +220,9 @@ func sendRequest[Reply any](ctx context.Context, c *Client, method, target strin
 			return reply, cmp.Or(rejection, err)
 		}
 		reply, err = sendToEndpoint[Reply](ctx, c, endpoint, method, target, body)
-		if _, isRejected := errors.AsType[rejectedKeyError](err); !isRejected {
+		_, isRejected := errors.AsType[rejectedKeyError](err)
+		_, isRemoved := errors.AsType[removedServerError](err)
+		if !isRejected && !isRemoved {
 			return reply, err
 		}
 		rejection = err
@@ -258,6 +266,8 @@ func (c *Client) openResponse(ctx context.Context, endpoint, method, target stri
 		return nil, unavailableError(failure.Message)
 	case isFromServer && code == http.StatusUnauthorized:
 		return nil, rejectedKeyError(failure.Message)
+	case isFromServer && code == http.StatusMisdirectedRequest:
+		return nil, removedServerError(failure.Message)
 	case isFromServer && code == http.StatusGone:
 		return nil, fmt.Errorf("%w: %s", fs.ErrNotExist, failure.Message)
 	}

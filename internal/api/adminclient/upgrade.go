@@ -16,6 +16,11 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, request admin.FinalizeRequ
 	return sendCommand[admin.UpgradeStatus](ctx, c, "upgrade/finalize", request)
 }
 
+// CheckConfig calls admin.CommandServer.CheckConfig.
+func (c *Client) CheckConfig(ctx context.Context, request admin.ConfigCheckRequest) (struct{}, error) {
+	return sendCommand[struct{}](ctx, c, "config/check", request)
+}
+
 // PrepareRetirement calls admin.CommandServer.PrepareRetirement.
 func (c *Client) PrepareRetirement(ctx context.Context, request admin.RetirementRequest) (admin.RetirementReport, error) {
 	return sendCommand[admin.RetirementReport](ctx, c, "secrets/prepare-retirement", request)
