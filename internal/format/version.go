@@ -17,11 +17,13 @@ const (
 	Version2 Version = 2
 	// Version3 adds several data keys per disk, and the replaced addresses and the size of a resize to the layout.
 	Version3 Version = 3
+	// Version4 adds the receipt of a completion to its upload, and the time of the latest tag change to an object.
+	Version4 Version = 4
 
 	// Oldest is the lowest version that this binary supports.
 	Oldest = Version1
 	// Newest is the version of a new cluster, and the result of finalizing an upgrade.
-	Newest = Version3
+	Newest = Version4
 )
 
 // ErrUnsupported means that a format version is outside the range from Oldest to Newest.
