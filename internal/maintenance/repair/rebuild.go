@@ -48,6 +48,9 @@ type Status struct {
 // It repairs the least redundant extents, and adds the others to the backlog. The repair position
 // follows and repairs those, after a pass in physical order has done the bulk of a large backlog.
 // Without a backlog the two are equal and each page is read once. Only the repair position is stored.
+//
+// The repair position never pursues the head, which clients may advance faster. Once it starts to move,
+// its end is fixed, and the inspection repairs all that it finds beyond that end.
 type Rebuilder struct {
 	*Repairer
 	// Wakeup is for the task that calls RunStep, and PhysicalWakeup for that of RunPhysicalStep.
@@ -56,6 +59,10 @@ type Rebuilder struct {
 
 	observeChanges            func([]versioned.Change)
 	inspection, repair, saved traversal
+	// backlogEnd is nil until the repair position starts to move.
+	backlogEnd *disk.Cursor
+	// catchUpEnd is the log position after which the disk has received its records as a voter.
+	catchUpEnd uint64
 	// RunStep sets isPhysicalPassPending once for a large backlog, and RunPhysicalStep clears it.
 	hasRequestedPhysicalPass bool
 	isPhysicalPassPending    atomic.Bool
@@ -73,7 +80,7 @@ func NewRebuilder(r *Repairer, observeChanges func([]versioned.Change)) *Rebuild
 	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
 	return &Rebuilder{
 		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(), PhysicalWakeup: worker.NewWakeup(),
-		inspection: saved, repair: saved, saved: saved, status: Status{IsBehind: true},
+		inspection: saved, repair: saved, saved: saved, status: Status{IsBehind: true}, catchUpEnd: r.Store.Head().Position,
 	}
 }
 
@@ -130,6 +137,12 @@ func (b *Rebuilder) RunStep(ctx context.Context) (time.Duration, error) {
 
 func (b *Rebuilder) advance(ctx context.Context, records replica.Status) (delay time.Duration, err error) {
 	isCopyingRecords := b.trackRecordCopy(records)
+	if isCopyingRecords {
+		b.backlogEnd = nil // The copied records extend the backlog.
+	}
+	if !records.Voting {
+		b.catchUpEnd = b.Store.Head().Position
+	}
 	isAtHead, err := b.advanceInspection(ctx, records.RepairedCount)
 	hasBacklog := b.repair != b.inspection
 	switch {
@@ -174,9 +187,11 @@ func (b *Rebuilder) advanceInspection(ctx context.Context, copiedRecordCount uin
 		b.ThrottleSince(ctx, startTime)
 	}
 	hasBacklog := b.repair != b.inspection
+	// The arrival of new records limits the work on them. A paced inspection might never reach the head,
+	// for which the repair position and a status request wait.
+	isPaced := !page.isLast && (b.inspection.isScanning || b.inspection.cursor.Position < b.catchUpEnd)
 	for names := range slices.Chunk(page.names, recordBatchSize) {
-		// At the head of the log, the arrival of records limits the work, and a status request waits for it.
-		if !page.isLast {
+		if isPaced {
 			b.admitRecords(ctx, len(names))
 		}
 		jobs := b.inspectAdmittedRecords(ctx, newJobs(names))
@@ -185,7 +200,10 @@ func (b *Rebuilder) advanceInspection(ctx context.Context, copiedRecordCount uin
 		}
 		b.addBacklog(listShards(jobs))
 		hasBacklog = true
-		if err := b.repairJobs(ctx, b.selectUrgentJobs(ctx, jobs)); err != nil {
+		if b.backlogEnd == nil {
+			jobs = b.selectUrgentJobs(ctx, jobs)
+		}
+		if err := b.repairJobs(ctx, jobs); err != nil {
 			return false, err
 		}
 	}
@@ -256,7 +274,10 @@ func (b *Rebuilder) advanceRepair(ctx context.Context) error {
 		b.PhysicalWakeup.Send()
 		return nil
 	}
-	page, err := b.repair.shorten(b.Store).readPage(ctx, b.Store)
+	if b.backlogEnd == nil {
+		b.backlogEnd = new(b.inspection.cursor)
+	}
+	page, err := b.repair.shorten(b.Store, *b.backlogEnd).readPage(ctx, b.Store)
 	if err != nil {
 		return err
 	}
@@ -265,19 +286,14 @@ func (b *Rebuilder) advanceRepair(ctx context.Context) error {
 			return err
 		}
 	}
-	b.moveRepair(page)
-	if !page.isLast {
-		b.admitBatch(ctx, int(page.cost))
-	}
-	return nil
-}
-
-func (b *Rebuilder) moveRepair(page traversalPage) {
-	b.repair = page.next
-	if page.isLast {
-		// The repair has passed the inspection, which must still observe every change.
+	if page.next.hasReached(*b.backlogEnd) {
 		b.repair = b.inspection
+		b.backlogEnd = nil
+		return nil
 	}
+	b.repair = page.next
+	b.admitBatch(ctx, int(page.cost))
+	return nil
 }
 
 // startScan starts a scan that finds the records which the repair queue had no room for.

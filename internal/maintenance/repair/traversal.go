@@ -36,18 +36,23 @@ func decodeTraversal(d *wire.Decoder) traversal {
 	return traversal{cursor: disk.Cursor{Run: d.Uint64(), Position: d.Uvarint()}, isScanning: d.Bool(), nextName: d.Text()}
 }
 
-func (t traversal) computeLogCost(store *disk.Store) int64 {
-	return max(0, int64(store.Head().Position)-int64(t.cursor.Position))
+func (t traversal) computeLogCost(end disk.Cursor) int64 {
+	return max(0, int64(end.Position)-int64(t.cursor.Position))
+}
+
+// hasReached reports whether t has passed every record that precedes end, a cursor of the current run.
+func (t traversal) hasReached(end disk.Cursor) bool {
+	return !t.isScanning && t.cursor.Run == end.Run && t.cursor.Position >= end.Position
 }
 
 func computeScanCost(store *disk.Store) int64 {
 	return scannedKeyCost * int64(store.Stats().RecordCount)
 }
 
-// shorten returns a new scan if the index is much smaller than the rest of the log, which also holds the inline shards.
-func (t traversal) shorten(store *disk.Store) traversal {
+// shorten returns a new scan if the index is much smaller than the log up to end, which also holds the inline shards.
+func (t traversal) shorten(store *disk.Store, end disk.Cursor) traversal {
 	const minScanSaving = 16 << 20
-	if !t.isScanning && t.computeLogCost(store) > minScanSaving+computeScanCost(store) {
+	if !t.isScanning && t.computeLogCost(end) > minScanSaving+computeScanCost(store) {
 		return traversal{}
 	}
 	return t
