@@ -16,6 +16,9 @@ import (
 // DefaultMaxOpenFiles covers the segments and index tables of 50 million records.
 const DefaultMaxOpenFiles = 3072
 
+// DefaultIOTimeout exceeds the longest system call of a healthy disk.
+const DefaultIOTimeout = 20 * time.Second
+
 // Options configures a Store. Only Directory is required.
 type Options struct {
 	FS        vfs.FS
@@ -84,7 +87,7 @@ func (o Options) withDefaults() Options {
 	o.MinArchivedChanges = cmp.Or(o.MinArchivedChanges, 32<<10)
 	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, DefaultMaxOpenFiles)
-	o.IOTimeout = cmp.Or(o.IOTimeout, 20*time.Second)
+	o.IOTimeout = cmp.Or(o.IOTimeout, DefaultIOTimeout)
 	return o
 }
 

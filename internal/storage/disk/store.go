@@ -180,9 +180,21 @@ func (s *Store) waitUntilReleased() error {
 	case <-s.released:
 		return nil
 	default:
-		return fmt.Errorf("directory=%q stays locked by an unfinished call: %w", s.options.Directory, os.ErrDeadlineExceeded)
+		return &HungError{Directory: s.options.Directory, Done: s.released}
 	}
 }
+
+// HungError reports a system call in Directory that has not returned. Done is closed once it has.
+type HungError struct {
+	Directory string
+	Done      <-chan struct{}
+}
+
+func (e *HungError) Error() string {
+	return fmt.Sprintf("directory=%q stays locked by an unfinished call: %v", e.Directory, e.Unwrap())
+}
+
+func (e *HungError) Unwrap() error { return os.ErrDeadlineExceeded }
 
 // Released is closed when all files are closed and the directory is unlocked.
 func (s *Store) Released() <-chan struct{} { return s.released }

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/pinnedfs"
 	"skerry/internal/storage/volume"
 )
 
@@ -165,6 +165,12 @@ func (m *Manager) claimSet(claimant *supervisor, set int) (int, error) {
 	return set, nil
 }
 
+func (m *Manager) hasClaimedSet(s *supervisor, set int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return s.hasClaim && s.lastSet == set
+}
+
 func (m *Manager) releaseSet(s *supervisor) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -182,10 +188,6 @@ func IsMountRoot(path string) bool {
 
 // findDevice returns the device number of the filesystem at path, or 0 if it is unknown.
 func findDevice(fs vfs.FS, path string) uint64 {
-	if info, err := fs.Stat(path); err == nil {
-		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-			return uint64(stat.Dev) //nolint:unconvert // The type of Dev depends on the platform.
-		}
-	}
-	return 0
+	id, _ := pinnedfs.ReadFileID(fs, path)
+	return id.Device
 }

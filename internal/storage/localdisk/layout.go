@@ -46,20 +46,20 @@ func (s Server) loadLayout(fs vfs.FS, path string) (epoch uint64, err error) {
 
 // exchangeLayouts gives both the server and the disk the newer of their layouts. A disk that the
 // layout no longer uses thereby stays out of service at the next start, also without a peer.
-func (s *supervisor) exchangeLayouts() {
+func (s *supervisor) exchangeLayouts(fs vfs.FS) {
 	options := &s.manager.options
-	epoch, err := options.loadLayout(options.Store.FS, s.path)
+	epoch, err := options.loadLayout(fs, s.path)
 	if err != nil {
 		s.logger.Warn("the disk's copy of the layout is unreadable, and will be replaced", "cause", err)
 	}
 	s.storedEpoch.Store(epoch)
 	if layout := options.Layout.Current(); layout.Epoch > epoch {
-		s.storeLayout(layout)
+		s.storeLayout(fs, layout)
 	}
 }
 
-func (s *supervisor) storeLayout(layout *topology.Topology) (isStored bool) {
-	if err := writeLayout(s.manager.options.Store.FS, s.path, layout); err != nil {
+func (s *supervisor) storeLayout(fs vfs.FS, layout *topology.Topology) (isStored bool) {
+	if err := writeLayout(fs, s.path, layout); err != nil {
 		s.logger.Warn("disk did not store the layout", "epoch", layout.Epoch, "cause", err)
 		return false
 	}
@@ -68,7 +68,7 @@ func (s *supervisor) storeLayout(layout *topology.Topology) (isStored bool) {
 }
 
 // copyLayouts writes each new layout to the open disk, until ctx ends.
-func (s *supervisor) copyLayouts(ctx context.Context) {
+func (s *supervisor) copyLayouts(ctx context.Context, fs vfs.FS) {
 	options := &s.manager.options
 	backoff := clock.Backoff{Min: layoutWriteInterval, Max: maxReopenDelay}
 	for {
@@ -76,7 +76,7 @@ func (s *supervisor) copyLayouts(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if s.storeLayout(layout) {
+		if s.storeLayout(fs, layout) {
 			backoff.Reset()
 		}
 		if !backoff.Sleep(ctx) {

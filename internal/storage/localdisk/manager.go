@@ -15,6 +15,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/pinnedfs"
 )
 
 // closeTimeout bounds how long a hung disk can delay the server's exit.
@@ -100,8 +101,8 @@ func NewManager(options Options) *Manager {
 		m.supervisors = append(m.supervisors, &supervisor{
 			manager: m, path: path, logger: options.Logger.With("disk", path),
 			replacements: make(chan chan error), probed: make(chan struct{}), stopped: make(chan struct{}),
-			suspensions: make(chan suspension),
-			status:      Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
+			suspensions: make(chan suspension), hungCalls: map[pinnedfs.FileID]*disk.HungError{},
+			status: Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
 		})
 	}
 	return m

@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"skerry/internal/base/clock"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/pinnedfs"
 	"skerry/internal/storage/volume"
 )
 
@@ -27,7 +30,7 @@ const (
 	firstProbeTimeout = 10 * time.Second
 )
 
-// supervisor performs all lifecycle I/O of one path on one goroutine, so a
+// supervisor orders all lifecycle I/O of one path on one goroutine, so a
 // store is always closed before its directory is opened or formatted again.
 type supervisor struct {
 	manager      *Manager
@@ -46,17 +49,20 @@ type supervisor struct {
 	hasClaim bool
 
 	// storedEpoch is that of the layout on the disk, or lower.
-	storedEpoch  atomic.Uint64
-	layoutCopier sync.WaitGroup
+	storedEpoch atomic.Uint64
 
 	// Owned by run.
 	stopLayoutCopier context.CancelFunc
+	layoutCopierDone <-chan struct{}
 	reopenBackoff    clock.Backoff
 	failureCount     uint64
 	storeFailure     error // why the last open store was closed
 	wasAutoFormatted bool
 	hasAttemptedOpen bool
 	acceptsFlashLoss bool
+	// directoryID identifies the directory of the latest access, and storeDirectoryID that of the open store.
+	directoryID, storeDirectoryID pinnedfs.FileID
+	hungCalls                     map[pinnedfs.FileID]*disk.HungError
 }
 
 func (s *supervisor) run(ctx context.Context) {
@@ -139,7 +145,7 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 }
 
 func (s *supervisor) usesFlash() bool {
-	directory, err := volume.ReadFlashDirectory(s.manager.options.Store.FS, s.path)
+	directory, err := accessDirectory(s, volume.ReadFlashDirectory)
 	return directory != "" || err != nil // The file exists, but is unreadable.
 }
 
@@ -152,7 +158,7 @@ func (s *supervisor) replaceFlash(ctx context.Context) error {
 }
 
 func (s *supervisor) readIdentity() (disk.Identity, error) {
-	identity, err := volume.ReadIdentity(s.manager.options.Store.FS, s.path)
+	identity, err := accessDirectory(s, volume.ReadIdentity)
 	if errors.Is(err, disk.ErrDamaged) {
 		err = errCorruptIdentity
 	}
@@ -166,12 +172,15 @@ func (s *supervisor) claimStoredIdentity() error {
 		return err
 	}
 	if identity.ClusterID == options.ClusterID {
-		s.exchangeLayouts()
+		_ = s.modifyDirectory(func(fs vfs.FS) error { // The next access reports a timeout.
+			s.exchangeLayouts(fs)
+			return nil
+		})
 	}
 	if err := options.checkIdentity(identity); err != nil {
 		return err
 	}
-	diskID, err := volume.ReadID(options.Store.FS, s.path)
+	diskID, err := accessDirectory(s, volume.ReadID)
 	if err != nil {
 		return err
 	}
@@ -187,7 +196,7 @@ func (s *supervisor) isEmptyMountRoot() bool {
 	if options.IsMountRoot == nil || !options.IsMountRoot(s.path) {
 		return false
 	}
-	names, err := options.Store.FS.List(s.path)
+	names, err := accessDirectory(s, vfs.FS.List)
 	return err == nil && (len(names) == 0 || slices.Equal(names, []string{"lost+found"}))
 }
 
@@ -204,7 +213,7 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := m.options.formatDisk(m.options.Store.FS, s.path, set); err != nil {
+	if err := s.modifyDirectory(func(fs vfs.FS) error { return m.options.formatDisk(fs, s.path, set) }); err != nil {
 		return err
 	}
 	s.reopenBackoff.Reset()
@@ -218,13 +227,23 @@ func (s *supervisor) openStore() error {
 	options.Directory = s.path
 	options.AcceptsFlashLoss = s.acceptsFlashLoss
 	store, err := s.openAndReportProgress(options)
+	if err == nil && !s.manager.hasClaimedSet(s, store.Identity().Set) {
+		err = errors.Join(errors.New("another disk was mounted while this one was being opened"), store.Close())
+	}
 	if err != nil {
+		s.recordHungCall(s.directoryID, err)
 		return err
 	}
+	s.storeDirectoryID = s.directoryID
 	s.manager.options.Attach(store)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopLayoutCopier = cancel
-	s.layoutCopier.Go(func() { s.copyLayouts(ctx) })
+	done := make(chan struct{})
+	s.layoutCopierDone = done
+	go func() {
+		defer close(done)
+		s.copyLayouts(ctx, s.pinDirectory())
+	}()
 	s.publishStatus(Open, store, nil)
 	s.logger.Info("disk opened", "set", store.Identity().Set)
 	return nil
@@ -279,8 +298,9 @@ func (s *supervisor) closeStore(cause error) {
 	// Releasing first lets another path take over the set if Close hangs.
 	s.manager.releaseSet(s)
 	s.stopLayoutCopier()
-	defer s.layoutCopier.Wait()
-	if err := store.Close(); err != nil && cause == nil {
+	err := errors.Join(store.Close(), s.waitForCall(s.storeDirectoryID, s.layoutCopierDone))
+	s.recordHungCall(s.storeDirectoryID, err)
+	if err != nil && cause == nil {
 		s.logger.Warn("disk did not close cleanly", "cause", err)
 	}
 }

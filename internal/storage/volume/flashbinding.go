@@ -195,6 +195,9 @@ func (v *Volume) attachFlash(directory string) error {
 	if err := WriteMetafile(fs, v.ResolvePath(flashFile), []byte(directory)); err != nil {
 		return err
 	}
+	if err := v.pinned.PinPath(path.Join(directory, LogDirectory)); err != nil {
+		return err
+	}
 	if err := v.flash.Enable(directory); err != nil {
 		return err
 	}

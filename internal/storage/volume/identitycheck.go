@@ -2,8 +2,15 @@ package volume
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"skerry/internal/storage/device"
 )
 
 // identityReadInterval bounds how long damage to the identity file of a rotating disk goes unnoticed.
@@ -15,10 +22,44 @@ type verifiedFile struct {
 	readTime time.Time
 }
 
-// checkIdentity detects a directory that was emptied, unmounted or replaced. A read costs a rotating disk
+// CheckMounts returns an error if the disk or its flash was emptied, unmounted or replaced. It needs no seek.
+func (v *Volume) CheckMounts() error {
+	_, err := v.Device.StoredFS.Stat(v.ResolvePath(lockFile)) // v.pinned first checks both devices.
+	if errors.Is(err, os.ErrNotExist) {
+		return v.stopAfterUnmount(errors.New("the lock file was deleted"))
+	}
+	return err
+}
+
+func (v *Volume) stopAfterUnmount(cause error) error {
+	if _, err := v.options.FS.Stat(v.ResolvePath(identityFile)); errors.Is(err, os.ErrNotExist) {
+		cause = fmt.Errorf("directory was emptied or unmounted: %w", ErrUnformatted)
+	}
+	return v.Device.Stop(cause)
+}
+
+// openAndStat fails on a filesystem that the kernel has shut down after the removal of its drive. Stat does not.
+func openAndStat(fs vfs.FS, filePath string) (vfs.FileInfo, error) {
+	file, err := fs.Open(filePath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Stat()
+}
+
+func (v *Volume) checkFlash() error {
+	if v.flash.Directory() == "" {
+		return nil
+	}
+	_, err := openAndStat(v.Device.StoredFS, path.Join(v.flash.Directory(), catalogEndName))
+	return device.IgnoreNotExist(err)
+}
+
+// checkIdentity detects a removed drive, and an identity file that was deleted or damaged. A read costs a rotating disk
 // a seek whenever the page was evicted, so such a disk trusts an unchanged modification time.
 func (v *Volume) checkIdentity() error {
-	info, statErr := v.Device.FS.Stat(v.ResolvePath(identityFile))
+	info, statErr := openAndStat(v.Device.StoredFS, v.ResolvePath(identityFile))
 	isUnchanged := statErr == nil && info.ModTime().Equal(v.verifiedIdentity.modTime)
 	if v.IsRotating() && isUnchanged && time.Since(v.verifiedIdentity.readTime) < identityReadInterval {
 		return nil

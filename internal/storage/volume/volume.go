@@ -5,6 +5,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
 	"skerry/internal/storage/media"
+	"skerry/internal/storage/pinnedfs"
 )
 
 // Options configures a Volume. disk.Options describes the fields that it shares.
@@ -40,9 +42,10 @@ type Volume struct {
 	Space, FlashSpace Space
 
 	options Options
-	// encryption lies below Device.FS, and flash below encryption.
+	// encryption lies below Device.FS, flash below encryption, and pinned below flash.
 	encryption *encryption.FS
 	flash      *flash.FS
+	pinned     *pinnedfs.FS
 	label      label
 	identity   identityState
 	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.
@@ -53,13 +56,12 @@ type Volume struct {
 
 // New does no I/O.
 func New(options Options) *Volume {
-	stored := flash.NewFS(options.FS, options.Directory)
-	encrypted := encryption.NewFS(stored)
-	probePath := options.FS.PathJoin(options.Directory, identityFile)
-	return &Volume{
-		Device: device.New(encrypted, stored, probePath, options.HandleCapacity),
-		Logger: options.Logger, options: options, encryption: encrypted, flash: stored,
-	}
+	v := &Volume{Logger: options.Logger, options: options}
+	v.pinned = pinnedfs.Wrap(options.FS, v.stopAfterUnmount)
+	v.flash = flash.NewFS(v.pinned, options.Directory)
+	v.encryption = encryption.NewFS(v.flash)
+	v.Device = device.New(v.encryption, v.flash, options.FS.PathJoin(options.Directory, identityFile), options.HandleCapacity)
+	return v
 }
 
 // Lock reads the identity, and excludes other processes from the directory until the result is closed.
@@ -74,6 +76,9 @@ func (v *Volume) Lock() (io.Closer, error) {
 	lock, err := fs.Lock(v.ResolvePath(lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("lock directory=%q: %w", v.options.Directory, err)
+	}
+	if err := v.pinned.PinPath(v.ResolvePath(lockFile)); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
@@ -104,6 +109,9 @@ func (v *Volume) CheckDirectory() error {
 		if _, err := v.Device.FS.Stat(v.ResolvePath(relativePath)); err != nil {
 			return err
 		}
+	}
+	if err := v.checkFlash(); err != nil {
+		return err
 	}
 	v.Device.Handles.Expire()
 	return nil

@@ -20,7 +20,7 @@ const (
 	lazyCommitDelay = 500 * time.Millisecond
 	// rotatingLazyCommitDelay lets a write's mark and the cursors that follow it share one seek.
 	rotatingLazyCommitDelay = 5 * time.Second
-	// pathCheckInterval bounds how long writes to an unlinked segment are acknowledged.
+	// pathCheckInterval bounds how long writes to an unlinked segment or an unmounted disk are acknowledged.
 	pathCheckInterval = 20 * time.Millisecond
 )
 
@@ -237,6 +237,9 @@ func (c *committer) writeGroup(g *group) error {
 		return err
 	}
 	c.lastPathCheck = time.Now()
+	if err := c.log.volume.CheckMounts(); err != nil {
+		return err
+	}
 	info, err := c.log.device.FS.Stat(g.segment.Path)
 	if err != nil {
 		return fmt.Errorf("directory was emptied or unmounted: %w", err)
