@@ -8,13 +8,15 @@ const SectorSize = 512
 // ReadAtFunc fills data from an offset in a segment's file.
 type ReadAtFunc func(data []byte, offset int64) error
 
-// FindValidEnd returns the position of the first torn entry in the last group, or last.end.
+// FindLastGroup returns the last group from start on, which ends at its first torn entry or at last.End.
 // Any other invalid entry is damage, which the replay reports.
 // readStored returns the bytes on the medium: decryption can make a few unwritten ones nonzero.
-func (r Reader) FindValidEnd(last Span, start uint64, readStored ReadAtFunc) (uint64, error) {
+func (r Reader) FindLastGroup(last Span, start uint64, readStored ReadAtFunc) (Span, error) {
+	group := Span{Start: start, End: last.End}
 	var invalidEntries []Entry
-	err := r.Scan(Span{Start: start, End: last.End}, func(e *Entry) bool {
+	err := r.Scan(group, func(e *Entry) bool {
 		if e.StartsGroup {
+			group.Start = e.Location.Position
 			invalidEntries = invalidEntries[:0]
 		}
 		if !e.Kind.IsValid() || !e.IsShardValid() {
@@ -23,15 +25,15 @@ func (r Reader) FindValidEnd(last Span, start uint64, readStored ReadAtFunc) (ui
 		return true
 	})
 	if err != nil {
-		return 0, err
+		return Span{}, err
 	}
 	for _, invalid := range invalidEntries {
 		isTorn, err := r.isTorn(&invalid, last, readStored)
 		if isTorn || err != nil {
-			return invalid.Location.Position, err
+			return Span{Start: group.Start, End: invalid.Location.Position}, err
 		}
 	}
-	return last.End, nil
+	return group, nil
 }
 
 // isTorn reports whether an incomplete write explains why invalid, an entry of source, is invalid.

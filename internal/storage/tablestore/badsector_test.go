@@ -168,6 +168,9 @@ func TestRetainedStatePrecedesTheFirstLostEntry(t *testing.T) {
 				require.NoError(t, f.PutKey(1, 1))
 				require.NoError(t, f.SetRetainedState("epoch", []byte("after key 1")))
 				require.NoError(t, f.PutKey(2, 1))
+				if test.losesIndex {
+					require.NoError(t, f.Sync(t.Context())) // The damaged entry then precedes the last group.
+				}
 
 				image := f.CloneDurableFiles()
 				position := f.GetRecord(test.damagedKeyIndex).Location.Position

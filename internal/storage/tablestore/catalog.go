@@ -2,6 +2,8 @@ package tablestore
 
 import (
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +22,21 @@ func decodeSpan(decoder *wire.Decoder) log.Span {
 	return log.Span{Start: start, End: start + decoder.Uvarint()}
 }
 
+func appendSpans(b []byte, spans []log.Span) []byte {
+	b = wire.AppendInt(b, len(spans))
+	for _, s := range spans {
+		b = appendSpan(b, s)
+	}
+	return b
+}
+
+func decodeSpans(decoder *wire.Decoder) (spans []log.Span) {
+	for range decoder.Count() {
+		spans = append(spans, decodeSpan(decoder))
+	}
+	return spans
+}
+
 // run is one Open of the Store. It ends where the next run starts.
 type run struct{ id, start uint64 }
 
@@ -34,6 +51,9 @@ type history struct {
 	changeFloor uint64
 	// logIncomplete is set when replaying the whole log might not reproduce the index.
 	logIncomplete bool
+	// skippedEntries are the entries of interrupted groups that a replay has left out of the index, in log
+	// order. A rebuild of the index omits them too, and loses nothing by that.
+	skippedEntries []log.Span
 }
 
 // catalog states what the disk held at the last checkpoint. Open detects missing segments and a
@@ -59,12 +79,13 @@ func (c *catalog) encode() []byte {
 	for _, flag := range []bool{c.logIncomplete, c.lossDetected, c.rebuildingIndex} {
 		b = wire.AppendBool(b, flag)
 	}
-	b = wire.AppendInt(b, len(c.spans))
-	for _, s := range c.spans {
-		b = appendSpan(b, s)
+	b = appendSpans(b, c.spans)
+	// The remaining fields are optional: a release that drops them only deletes more values.
+	b = wire.AppendUvarint(b, c.retainedStateFloor)
+	if len(c.skippedEntries) > 0 {
+		b = appendSpans(b, c.skippedEntries)
 	}
-	// The field is optional: a release that drops it only deletes more values.
-	return wire.AppendUvarint(b, c.retainedStateFloor)
+	return b
 }
 
 func decodeCatalog(body []byte) (catalog, error) {
@@ -75,12 +96,13 @@ func decodeCatalog(body []byte) (catalog, error) {
 	}
 	c.recordFloor, c.stateFloor, c.changeFloor = decoder.Uvarint(), decoder.Uvarint(), decoder.Uvarint()
 	c.logIncomplete, c.lossDetected, c.rebuildingIndex = decoder.Bool(), decoder.Bool(), decoder.Bool()
-	for range decoder.Count() {
-		c.spans = append(c.spans, decodeSpan(decoder))
-	}
+	c.spans = decodeSpans(decoder)
 	c.retainedStateFloor = c.stateFloor
 	if decoder.Len() > 0 {
 		c.retainedStateFloor = decoder.Uvarint()
+	}
+	if decoder.Len() > 0 {
+		c.skippedEntries = decodeSpans(decoder)
 	}
 	if decoder.Err() != nil || len(c.spans) == 0 {
 		return catalog{}, fmt.Errorf("decode catalog: %w", device.ErrDamaged)
@@ -101,6 +123,22 @@ func (s *Store) writeCatalog(c *catalog) error {
 		}
 		return s.volume.RecordCatalogEnd(c.getEnd())
 	})
+}
+
+// findSkippedEntry returns the index of the first skipped entry that ends after position.
+func (h *history) findSkippedEntry(position uint64) int {
+	return sort.Search(len(h.skippedEntries), func(index int) bool { return h.skippedEntries[index].End > position })
+}
+
+func (h *history) addSkippedEntry(e *log.Entry) {
+	skipped := log.Span{Start: e.Location.Position, End: e.Location.GetEnd()}
+	h.skippedEntries = slices.Insert(h.skippedEntries, h.findSkippedEntry(skipped.End), skipped)
+}
+
+// isSkipped reports whether e lies within one of skippedEntries.
+func (h *history) isSkipped(e *log.Entry) bool {
+	index := h.findSkippedEntry(e.Location.GetEnd() - 1)
+	return index < len(h.skippedEntries) && h.skippedEntries[index].Start <= e.Location.Position
 }
 
 // isDiscarded reports whether DiscardRecords has invalidated e.

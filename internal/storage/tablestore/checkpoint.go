@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"skerry/internal/storage/log"
@@ -132,6 +133,10 @@ func (s *Store) dropSegments(obsolete []log.Span, position uint64) *catalog {
 	s.log.DropSegments(obsolete)
 	for _, dropped := range obsolete {
 		s.damage.removeSegment(dropped.Start)
+		s.history.skippedEntries = slices.DeleteFunc(s.history.skippedEntries, func(skipped log.Span) bool { return dropped.Contains(skipped.Start) })
+	}
+	if s.log.FindSegment(0).Start >= s.incompleteLogEnd {
+		s.history.logIncomplete = false // Every record of that time was copied from the index, with its mark.
 	}
 	return &catalog{history: s.history, spans: s.log.ListSpans(position)}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 
 	"skerry/internal/storage/device"
@@ -26,6 +27,10 @@ type recovery struct {
 	*Store
 	catalog       catalog
 	verifyExtents ExtentVerifier
+	// lastGroup is the only part of the log whose write a power loss may have interrupted.
+	lastGroup log.Span
+	// isLossInLastGroup is set if the first lost entry is in lastGroup.
+	isLossInLastGroup bool
 }
 
 // ExtentVerifier returns a removal for each extent whose bytes the disk lacks although the log lists it.
@@ -70,8 +75,9 @@ func (r *recovery) preloadIndex() error {
 	return nil
 }
 
-func (r *recovery) discardTornTail() error {
-	return r.log.DiscardTornTail(max(r.catalog.getEnd(), r.summary.position))
+func (r *recovery) discardTornTail() (err error) {
+	r.lastGroup, err = r.log.DiscardTornTail(max(r.catalog.getEnd(), r.summary.position))
+	return err
 }
 
 // dropLostExtents removes the shards whose bytes an older image of the disk lacks. The loss deletes
@@ -223,21 +229,53 @@ func (r *recovery) replayLog() error {
 	if r.activeStart == r.log.GetEnd() {
 		return nil
 	}
-	r.freezeOverlayLocked(r.log.GetEnd())
+	return r.indexReplayedEntries(r.log.GetEnd())
+}
+
+// indexReplayedEntries advances the index to end, after the catalog lists the entries that it omits.
+func (r *recovery) indexReplayedEntries(end uint64) error {
+	if len(r.history.skippedEntries) > len(r.catalog.skippedEntries) {
+		r.catalog.skippedEntries = slices.Clone(r.history.skippedEntries)
+		if err := r.writeCatalog(&r.catalog); err != nil {
+			return err
+		}
+	}
+	r.freezeOverlayLocked(end)
 	return r.indexFrozenOverlay()
 }
 
+// skipDamagedEntry reports a loss even in the last group, where a sector that a power loss has destroyed
+// cannot be told from later damage to an acknowledged entry.
+func (r *recovery) skipDamagedEntry(e *log.Entry) error {
+	r.reportDamagedSegment(e.Location.Position)
+	isInLastGroup := r.lastGroup.Contains(e.Location.Position)
+	if isInLastGroup {
+		r.device.CorruptCount.Add(1)
+		r.history.addSkippedEntry(e)
+	}
+	if r.catalog.lossDetected {
+		return nil
+	}
+	r.isLossInLastGroup = isInLastGroup
+	return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.Location.Position, e.Location.Size))
+}
+
 func (r *recovery) replayEntry(e *log.Entry) error {
-	if !e.Kind.IsValid() {
-		r.reportDamagedSegment(e.Location.Position)
-		if r.catalog.lossDetected {
-			return nil
-		}
-		return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.Location.Position, e.Location.Size))
+	if e.Kind == log.KindPadding || r.history.isSkipped(e) {
+		return nil
+	}
+	// A disk that reported an interrupted write would count as a possible acknowledgment. With enough such
+	// disks, the version could be neither decoded nor ruled out.
+	isInLastGroup := r.lastGroup.Contains(e.Location.Position)
+	if !e.Kind.IsValid() || isInLastGroup && e.Kind.HasRecord() && !e.IsShardValid() {
+		return r.skipDamagedEntry(e)
 	}
 	// A state value after a lost entry may assert that the disk holds that entry.
 	followsLoss := r.catalog.lossDetected && e.Table == log.StateTable
-	if e.Kind == log.KindPadding || followsLoss || r.history.isDiscarded(e) {
+	if followsLoss && isInLastGroup {
+		r.history.addSkippedEntry(e)
+	}
+	if followsLoss || r.history.isDiscarded(e) {
 		return nil
 	}
 	e.Header = bytes.Clone(e.Header)
@@ -245,13 +283,13 @@ func (r *recovery) replayEntry(e *log.Entry) error {
 	if r.active.keyCount < 2*maxCheckpointBacklog*r.options.CheckpointKeyCount {
 		return nil
 	}
-	r.freezeOverlayLocked(e.Location.GetEnd())
-	return r.indexFrozenOverlay()
+	return r.indexReplayedEntries(e.Location.GetEnd())
 }
 
 // startRun commits all decisions of the recovery with one catalog.
 func (r *recovery) startRun() error {
 	end := r.log.GetEnd()
+	r.incompleteLogEnd = end
 	if r.catalog.rebuildingIndex {
 		r.history.changeFloor = end
 		r.history.logIncomplete = false

@@ -43,7 +43,9 @@ func (c *segmentCompaction) copyEntries() error {
 	scanErr := c.store.log.NewReader(context.Background(), scheduler.Maintenance).Scan(c.source, func(e *log.Entry) bool {
 		switch e.Kind {
 		case log.KindDamaged, log.KindTruncated:
-			c.damageEnd = e.Location.GetEnd()
+			if !c.store.isSkipped(e) {
+				c.damageEnd = e.Location.GetEnd()
+			}
 		case log.KindPadding:
 		default:
 			copyErr = c.addToBatch(e)
@@ -151,8 +153,19 @@ func (c *segmentCompaction) reportDroppedEntries() {
 	s.volume.Logger.Warn("compaction dropped damaged log entries", "position", c.source.Start)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.history.logIncomplete = true
+	s.markLogIncompleteLocked()
 	s.history.changeFloor = max(s.history.changeFloor, min(c.damageEnd, s.changes.End))
+}
+
+func (s *Store) markLogIncompleteLocked() {
+	s.history.logIncomplete = true
+	s.incompleteLogEnd = s.log.GetEnd()
+}
+
+func (s *Store) isSkipped(e *log.Entry) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history.isSkipped(e)
 }
 
 // copyRemoval keeps a removal while an earlier segment may hold a version that it dropped.
@@ -167,7 +180,7 @@ func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
 			return nil
 		case len(records) > 0 && records[0].Version.Compare(e.Version) <= 0:
 			// A removed version was put again, and a copy of the removal would drop it.
-			s.history.logIncomplete = true
+			s.markLogIncompleteLocked()
 			return nil
 		default:
 			return s.appendLocked(&removal, nil)

@@ -57,7 +57,8 @@ func (s *Store) State(name string) []byte {
 
 // recoverState loads the values that neither this recovery nor an earlier one has invalidated.
 func (r *recovery) recoverState() error {
-	if r.catalog.lossDetected && r.catalog.rebuildingIndex {
+	// No checkpoint covers the last group, so the sources of its copied removals still exist.
+	if r.catalog.lossDetected && r.catalog.rebuildingIndex && !r.isLossInLastGroup {
 		r.history.retainedStateFloor = r.log.GetEnd()
 	}
 	retained := map[string][]byte{}

@@ -76,6 +76,8 @@ type Store struct {
 	activeStart    uint64
 	summary        summary
 	indexBytes     uint64
+	// history.logIncomplete concerns only the segments that start before incompleteLogEnd.
+	incompleteLogEnd uint64
 }
 
 // New does no I/O.

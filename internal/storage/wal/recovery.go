@@ -83,38 +83,39 @@ func (l *Log) LoadSegments(catalogSpans []log.Span, reportMissingLog func(cause 
 // DiscardTornTail moves the end of the log before a partially written last group, or before
 // the unused zeros of a pre-written segment. Those bytes stay in their file,
 // outside the segment's span, because every run starts a new segment. The log is known to be
-// durable up to checkpointEnd.
-func (l *Log) DiscardTornTail(checkpointEnd uint64) error {
+// durable up to checkpointEnd. It returns the rest of the last group, whose write may have been interrupted.
+func (l *Log) DiscardTornTail(checkpointEnd uint64) (lastGroup log.Span, err error) {
 	lastIndex := len(l.state.segments) - 2
 	if lastIndex < 0 || l.state.segments[lastIndex].End <= checkpointEnd {
-		return nil
+		return log.Span{}, nil
 	}
 	last := l.state.segments[lastIndex]
 	if err := syncAndEvictFile(l.device.FS, last.Path); err != nil {
-		return err
+		return log.Span{}, err
 	}
 	storedPath, err := l.volume.FindStoredPath(last.Path)
 	if err != nil {
-		return err
+		return log.Span{}, err
 	}
 	defer l.device.Handles.Evict(storedPath)
 	readStored := func(data []byte, offset int64) error {
 		return l.readFileAroundBadBlocks(context.Background(), storedPath, data, offset, scheduler.Maintenance)
 	}
-	end, err := l.NewReader(context.Background(), scheduler.Maintenance).FindValidEnd(last.Span, max(last.Start, checkpointEnd), readStored)
+	lastGroup, err = l.NewReader(context.Background(), scheduler.Maintenance).FindLastGroup(last.Span, max(last.Start, checkpointEnd), readStored)
 	if err != nil {
-		return err
+		return log.Span{}, err
 	}
+	end := lastGroup.End
 	l.state.segments = l.state.segments[:lastIndex+1]
 	l.state.getActiveSegment().End = end
 	l.state.durableEnd = end
 	l.state.size -= int64(last.End - end)
 	if end == last.Start {
 		l.state.getActiveSegment().fileSize = 0
-		return l.device.RemoveFile(last.Path)
+		return lastGroup, l.device.RemoveFile(last.Path)
 	}
 	l.sealSegmentLocked()
-	return nil
+	return lastGroup, nil
 }
 
 // syncAndEvictFile ensures that reading path returns only durable bytes. After a process crash
