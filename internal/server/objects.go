@@ -27,7 +27,7 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, AdmitWrite: n.Quotas.AdmitWrite,
 	})
 	n.Uploads = multipart.NewCoordinator(multipart.Options{
-		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Logger: logger,
+		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Gate: n.Gate, Logger: logger,
 	})
 }
 

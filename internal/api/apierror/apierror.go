@@ -99,6 +99,8 @@ var errorCodes = [...]struct {
 	{disk.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{s3error.ErrOperationAborted, http.StatusServiceUnavailable, "SlowDown"}, // few clients retry S3's 409
 	{record.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
+	{s3error.ErrCompletionUndecidable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{record.ErrTooLate, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{record.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{extent.ErrNotDurable, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -35,7 +35,7 @@ type Client struct {
 	overwrites *combine.Group[record.Key, writeResult]
 
 	values  *lru.Cache[record.Key, record.Value]
-	pending *pendingWrites
+	pending atomic.Pointer[pendingWrites]
 	// A ticket starts at the first token that its key's request list is expected to cover: the absence
 	// token of the set, or the entry in firstListedTokens. A wrong guess can only leave an outcome unknown.
 	absenceTokens     growing.Array[atomic.Uint64] // by set
@@ -62,7 +62,7 @@ type Options struct {
 
 // New returns a Client. It has no goroutines.
 func New(options Options) *Client {
-	return &Client{
+	c := &Client{
 		sets:              options.Sets,
 		clock:             options.Clock,
 		refusals:          options.Refusals,
@@ -70,9 +70,10 @@ func New(options Options) *Client {
 		reads:             combine.NewGroup[readKey, readResult](maxCallsPerKey, maxCombiningDelay),
 		overwrites:        combine.NewGroup[record.Key, writeResult](maxCallsPerKey, maxCombiningDelay),
 		values:            lru.New[record.Key, record.Value](options.CacheBytes, nil),
-		pending:           newPendingWrites(),
 		firstListedTokens: lru.New[record.Key, uint64](cachedTokenCount, nil),
 	}
+	c.pending.Store(newPendingWrites())
+	return c
 }
 
 // Get returns the newest version of key. It fails with record.ErrNotFound only if a quorum confirms the absence.
@@ -120,6 +121,9 @@ func (c *Client) RewriteWithData(ctx context.Context, key record.Key, known reco
 
 // MajorityTime is quorum.Set.MajorityTime of set.
 func (c *Client) MajorityTime(set int) (time.Time, error) { return c.sets.Get(set).MajorityTime() }
+
+// GetSetTime returns the time that a write in set would get as its ModTime.
+func (c *Client) GetSetTime(set int) time.Time { return c.sets.Get(set).Now() }
 
 // ForwardStats holds counts since the start of the process.
 type ForwardStats struct {

@@ -22,6 +22,8 @@ type ClientWrite struct {
 	MustBeFresh bool
 	// SentAfter is zero, or the creation time of something that the request names. It needs no client's clock.
 	SentAfter time.Time
+	// Tracker is nil unless another gateway may have to resolve the write.
+	Tracker *WriteTracker
 }
 
 // timedWrite applies the rules for late writes in package protocol to a ClientWrite.
@@ -167,4 +169,4 @@ func (w *timedWrite) getRemainingFreshness() time.Duration {
 	return protocol.FreshnessLimit - w.request.EstimateAge(w.getSetTime())
 }
 
-func (w *timedWrite) getSetTime() time.Time { return w.client.sets.Get(w.Key.Set).Now() }
+func (w *timedWrite) getSetTime() time.Time { return w.client.GetSetTime(w.Key.Set) }

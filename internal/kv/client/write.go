@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -33,9 +31,12 @@ func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) 
 
 func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
 	route := c.newRoute(key)
-	// The hash omits the set, so that a write still finds those that began before its slot moved.
-	request := forward.Request{Kind: forward.Write, Key: key, Identity: c.pending.begin(xxh3.HashString(key.Name)), Write: &write}
-	defer c.pending.end(request.Identity.RequestID)
+	tracker := findTracker(ctx, key)
+	if tracker == nil {
+		tracker = c.TrackWrite(key)
+		defer tracker.End(false)
+	}
+	request := forward.Request{Kind: forward.Write, Key: key, Identity: tracker.identity, Write: &write}
 	for attempt := range maxWriteAttempts {
 		if err := route.authorizeWrite(ctx, &request); err != nil {
 			return modTime, err
@@ -109,6 +110,9 @@ func (r *route) confirmWrite(ctx context.Context, request *forward.Request) erro
 			return reply.Err
 		}
 		request.Ticket = ticket
+		if tracker := findTracker(ctx, request.Key); tracker != nil {
+			tracker.ticket = ticket
+		}
 		// The step may have confirmed for the key's next set, where the token means nothing.
 		if err := request.Write.Confirm(ctx); err != nil || !r.relocate() {
 			return err

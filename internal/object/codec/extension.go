@@ -12,6 +12,7 @@ import (
 const (
 	uploadIfMatchField     protowire.Number = 2
 	uploadIfNoneMatchField protowire.Number = 4
+	uploadReceiptField     protowire.Number = 5
 )
 
 // appendTextField omits an empty text.

@@ -34,8 +34,10 @@ type UploadRecord struct {
 
 	State      UploadState
 	Generation uint64 // of the bucket
-	// Object has the Metadata of the future object; in UploadCompleted, all other fields instead.
+	// Object has the Metadata of the future object until UploadCompleted. Its other fields are set in that state, and with a Receipt.
 	Object Info
+	// Receipt describes a write of the object whose outcome is not known. It needs format.Version4.
+	Receipt record.Receipt
 	// IfMatch and IfNoneMatch are the condition of the creation, which must hold at the completion.
 	IfMatch, IfNoneMatch string
 	unknownFields        []byte
@@ -69,13 +71,27 @@ func (u *UploadRecord) EncodeMeta() []byte {
 		meta = appendMetadata(meta, u.Object.Metadata)
 		meta = appendTextField(meta, uploadIfMatchField, u.IfMatch)
 		meta = appendTextField(meta, uploadIfNoneMatchField, u.IfNoneMatch)
+		if !u.Receipt.IsZero() {
+			meta = appendTextField(meta, uploadReceiptField, string(u.appendResult(u.Receipt.Append(nil))))
+		}
 		return append(meta, u.unknownFields...)
 	}
-	meta = appendChecksum(wire.AppendUvarint(meta, uint64(u.Object.Size)), u.Object.Checksum)
-	meta = wire.AppendString(meta, u.Object.ETag)
-	meta = appendTime(meta, u.Object.ModTime)
-	meta = wire.AppendInt(meta, u.Object.PartCount)
-	return append(meta, u.unknownFields...)
+	return append(u.appendResult(meta), u.unknownFields...)
+}
+
+// appendResult appends the fields of Object that answer a completion.
+func (u *UploadRecord) appendResult(b []byte) []byte {
+	b = appendChecksum(wire.AppendUvarint(b, uint64(u.Object.Size)), u.Object.Checksum)
+	b = wire.AppendString(b, u.Object.ETag)
+	b = appendTime(b, u.Object.ModTime)
+	return wire.AppendInt(b, u.Object.PartCount)
+}
+
+func (u *UploadRecord) readResult(d *wire.Decoder) {
+	u.Object.Size, u.Object.Checksum = readSummary(d)
+	u.Object.ETag = d.Text()
+	u.Object.ModTime = readTime(d)
+	u.Object.PartCount = d.Int(MaxPartCount)
 }
 
 // DecodeUpload decodes the upload record at key.
@@ -96,14 +112,17 @@ func DecodeUpload(key record.Key, value record.Value) (u UploadRecord, err error
 		d.Bytes() // unused
 		u.TakeoverCount = d.Int(MaxTakeoverCount)
 		u.Object.Metadata = readMetadata(d)
+		var receipt string
 		u.unknownFields = readTaggedFields(d, map[protowire.Number]*string{
-			uploadIfMatchField: &u.IfMatch, uploadIfNoneMatchField: &u.IfNoneMatch,
+			uploadIfMatchField: &u.IfMatch, uploadIfNoneMatchField: &u.IfNoneMatch, uploadReceiptField: &receipt,
 		})
+		if receipt != "" && d.Err() == nil {
+			d = wire.NewDecoder([]byte(receipt))
+			u.Receipt = record.ReadReceipt(d)
+			u.readResult(d)
+		}
 	} else {
-		u.Object.Size, u.Object.Checksum = readSummary(d)
-		u.Object.ETag = d.Text()
-		u.Object.ModTime = readTime(d)
-		u.Object.PartCount = d.Int(MaxPartCount)
+		u.readResult(d)
 		u.unknownFields = readTaggedFields(d, nil)
 	}
 	return u, checkDecoded(d, recordname.KindUpload)

@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/extent"
+	"skerry/internal/format"
 	"skerry/internal/kv/client"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
@@ -48,7 +50,12 @@ func (c *Coordinator) CompleteUpload(ctx context.Context, request CompleteReques
 // attemptCompletion moves an open upload through UploadCompleting. It leaves the
 // upload in that state only if the outcome of a write is unknown.
 func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.UploadRecord, request *CompleteRequest, etag string) (codec.Info, error) {
-	write := client.ClientWrite{Key: c.objects.LocateObject(request.Bucket, request.Key), SentAfter: upload.GetCreationTime()}
+	if !upload.Receipt.IsZero() {
+		return codec.Info{}, fmt.Errorf("%w: %w", record.ErrUnavailable, s3error.ErrCompletionUndecidable)
+	}
+	write := c.newObjectWrite(&upload)
+	isReceiptNeeded := false
+	defer func() { write.Tracker.End(isReceiptNeeded) }()
 	ctx, err := c.records.BeginSlowClientWrite(ctx, write)
 	if err != nil {
 		return codec.Info{}, err
@@ -58,20 +65,21 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 	if err := c.changeUploadState(ctx, &upload, codec.UploadCompleting); err != nil {
 		return codec.Info{}, err
 	}
-	info, mayBeApplied, err := c.commitParts(ctx, &upload, request, etag)
+	info, mayBeApplied, err := c.commitParts(ctx, &upload, request, etag, write.Tracker)
 	cleanupContext, cancel := recordio.NewCleanupContext(ctx)
 	defer cancel()
 	if err == nil {
 		if err = c.markCompleted(cleanupContext, upload.RecordKey, info); err == nil {
 			c.startCleanup(ctx, upload.UploadRef)
 		}
+		isReceiptNeeded = err != nil
 		return info, err
 	}
 	if mayBeApplied {
-		// The outcome can be determined only until the key is written again.
-		_ = c.recoverCompletion(cleanupContext, &upload)
+		isReceiptNeeded = c.recoverCompletion(cleanupContext, &upload) != nil
 		return codec.Info{}, err
 	}
+	upload.Receipt = record.Receipt{}
 	_ = c.changeUploadState(cleanupContext, &upload, codec.UploadOpen) // If this fails, recoverCompletion reopens the upload.
 	if errors.Is(err, extent.ErrNotDurable) {
 		// A disk has left, or garbage collection has fenced a part that was replaced after the scan.
@@ -80,8 +88,16 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 	return codec.Info{}, c.buckets.TranslateObjectError(ctx, upload.Bucket, upload.RecordKey.Set, err)
 }
 
+// newObjectWrite describes the write that completes upload. The caller must end its Tracker.
+func (c *Coordinator) newObjectWrite(upload *codec.UploadRecord) client.ClientWrite {
+	key := c.objects.LocateObject(upload.Bucket, upload.Key)
+	return client.ClientWrite{Key: key, SentAfter: upload.GetCreationTime(), Tracker: c.records.TrackWrite(key)}
+}
+
 // commitParts writes the object record, unless another request has taken over the upload.
-func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecord, request *CompleteRequest, etag string) (info codec.Info, mayBeApplied bool, err error) {
+func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecord, request *CompleteRequest, etag string,
+	tracker *client.WriteTracker,
+) (info codec.Info, mayBeApplied bool, err error) {
 	parts, err := c.readParts(ctx, upload.UploadRef, 0, codec.MaxPartCount)
 	if err == nil {
 		parts, err = request.selectParts(parts)
@@ -101,9 +117,8 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 		return info, false, err
 	}
 	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), Condition: condition}
-	key, revision := upload.RecordKey, upload.Revision
 	stored.ModTime, err = c.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
-		if err := c.checkRevision(ctx, key, revision); err != nil {
+		if err := c.storeReceipt(ctx, upload, tracker.GetReceipt(), stored.Info); err != nil {
 			return err
 		}
 		err := c.writer.ConfirmInServingSet(ctx, target, extents)
@@ -164,6 +179,17 @@ func selectStricterPattern(first, second string, weakPatterns ...string) (patter
 	return first, first == second
 }
 
+// storeReceipt records the write of the object with info, or returns ErrConflict if another request has taken over the upload.
+func (c *Coordinator) storeReceipt(ctx context.Context, upload *codec.UploadRecord, receipt record.Receipt, info codec.Info) error {
+	if c.gate.Version() < format.Version4 {
+		return c.checkRevision(ctx, upload.RecordKey, upload.Revision)
+	}
+	upload.Receipt = receipt
+	upload.Object = info
+	upload.Object.ModTime = c.records.GetSetTime(upload.RecordKey.Set)
+	return c.changeUploadState(ctx, upload, codec.UploadCompleting)
+}
+
 // checkRevision returns ErrConflict unless the upload record at key still has revision.
 func (c *Coordinator) checkRevision(ctx context.Context, key record.Key, revision string) error {
 	current, err := recordio.ReadUpload(ctx, c.records, key)
@@ -199,18 +225,31 @@ func (c *Coordinator) recoverCompletion(ctx context.Context, upload *codec.Uploa
 	}
 	current, err := c.writer.RewriteObject(ctx, c.objects.LocateObject(upload.Bucket, upload.Key))
 	switch {
-	case errors.Is(err, record.ErrNotFound):
-		return c.changeUploadState(ctx, upload, codec.UploadOpen)
-	case err != nil:
+	case err != nil && !errors.Is(err, record.ErrNotFound):
 		return err
 	case current.PartCount > 0 && current.UploadDataID == upload.DataID:
 		upload.Object = current.Info
 		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
-	default:
-		// The object may also have been written and then replaced. No client has been told so, and the parts
-		// were acknowledged, so they must stay. Another completion is then a new write, as a retried PUT is.
+	case upload.Receipt.IsZero():
 		return c.changeUploadState(ctx, upload, codec.UploadOpen)
+	default:
+		return c.resolveReceipt(ctx, upload)
 	}
+}
+
+// resolveReceipt decides whether the object was written and then replaced. If that is
+// unknown, the upload keeps its parts and its receipt, which prevents another completion.
+func (c *Coordinator) resolveReceipt(ctx context.Context, upload *codec.UploadRecord) error {
+	outcome, err := c.records.ResolveReceipt(ctx, c.objects.LocateObject(upload.Bucket, upload.Key), upload.Receipt)
+	switch {
+	case err != nil:
+		return err
+	case outcome == protocol.Applied:
+		return c.changeUploadState(ctx, upload, codec.UploadCompleted)
+	case outcome == protocol.NotApplied:
+		upload.Receipt = record.Receipt{}
+	}
+	return c.changeUploadState(ctx, upload, codec.UploadOpen)
 }
 
 // reencodeParts replaces the extents that are no longer durable on enough disks.

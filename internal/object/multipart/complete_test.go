@@ -104,7 +104,7 @@ func TestStalledCompletionIsRecovered(t *testing.T) {
 		request, commit = beginCompletion("replaced after the write")
 		require.NoError(f, commit())
 		f.PutObject(request.Key, []byte("predecessor"))
-		require.NoError(f, testobject.GetError(f.Reader.Uploads.ListParts(f.Ctx, request.UploadRef, 0, 1)))
+		require.ErrorIs(f, testobject.GetError(f.Reader.Uploads.ListParts(f.Ctx, request.UploadRef, 0, 1)), s3error.ErrNoSuchUpload)
 		f.RequireContent(request.Key, []byte("predecessor"))
 
 		request, commit = beginCompletion("replaced before the write")

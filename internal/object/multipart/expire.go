@@ -57,6 +57,13 @@ func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadReco
 	if err != nil {
 		return err
 	}
+	// A receipt must be resolved before the tombstone of a deleted object is purged.
+	isStalled := now.Sub(upload.ModTime) > recordio.TakeoverTimeout<<codec.MaxTakeoverCount
+	if upload.State == codec.UploadCompleting && !upload.Receipt.IsZero() && isStalled {
+		if err := c.recoverCompletion(ctx, upload); err != nil || upload.State == codec.UploadCompleted {
+			return err
+		}
+	}
 	size, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
 	if err != nil {
 		return err

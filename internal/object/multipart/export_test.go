@@ -18,7 +18,9 @@ func (c *Coordinator) BeginCompletion(ctx context.Context, request CompleteReque
 		return nil, err
 	}
 	return func() error {
-		_, _, err := c.commitParts(ctx, &upload, &request, etag)
+		write := c.newObjectWrite(&upload)
+		defer write.Tracker.End(true)
+		_, _, err := c.commitParts(c.records.BeginClientWrite(ctx, write), &upload, &request, etag, write.Tracker)
 		return err
 	}, c.changeUploadState(ctx, &upload, codec.UploadCompleting)
 }

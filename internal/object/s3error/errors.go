@@ -28,6 +28,8 @@ var (
 	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
 	ErrNotModified        = errors.New("object is not modified")
 	ErrOperationAborted   = errors.New("a conflicting operation is in progress")
+
+	ErrCompletionUndecidable = errors.New("an interrupted completion of this upload may have applied before the key was changed; abort the upload and start a new one")
 	ErrPreconditionFailed = errors.New("precondition failed")
 )
 
