@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
@@ -63,7 +64,7 @@ func TestCompletionAndPartOverwriteNeverBothSucceed(t *testing.T) {
 				return testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, request.UploadRef, 1, testobject.NewBody([]byte("new"))))
 			})
 			if results[0] == nil {
-				require.ErrorIs(f, results[1], s3error.ErrNoSuchUpload)
+				require.True(f, errors.Is(results[1], s3error.ErrNoSuchUpload) || errors.Is(results[1], record.ErrUnavailable), "PutPart: %v", results[1])
 				f.RequireContent(request.Key, []byte("old"))
 			} else {
 				require.ErrorIs(f, results[0], s3error.ErrInvalidPart)

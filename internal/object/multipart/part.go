@@ -36,12 +36,21 @@ func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, par
 	if err != nil {
 		return codec.Part{}, err
 	}
-	// A completion scans the parts after it leaves the open state. So if the upload
-	// is still open now, every completion sees this part.
-	if _, err = c.getOpenUpload(ctx, ref); errors.Is(err, s3error.ErrNoSuchUpload) {
-		_ = c.deleteParts(ctx, []codec.PartRecord{{RecordKey: key}}) // ExpireUploads deletes orphaned parts.
+	return codec.NewPart(partNumber, &info), c.confirmPart(ctx, ref, key)
+}
+
+// confirmPart follows the write of the part at key. A completion scans the parts after it leaves
+// the open state. So if the upload is still open now, every completion sees this part.
+func (c *Coordinator) confirmPart(ctx context.Context, ref recordname.UploadRef, key record.Key) error {
+	upload, err := c.getOpenUpload(ctx, ref)
+	if !errors.Is(err, s3error.ErrNoSuchUpload) {
+		return err
 	}
-	return codec.NewPart(partNumber, &info), err
+	_ = c.deleteParts(ctx, []codec.PartRecord{{RecordKey: key}}) // ExpireUploads deletes orphaned parts.
+	if upload.State == codec.UploadCompleted {
+		return fmt.Errorf("%w: a concurrent completion may have included the part", record.ErrUnavailable)
+	}
+	return err
 }
 
 // ListParts returns up to limit parts of an upload whose numbers exceed afterNumber.
@@ -53,6 +62,10 @@ func (c *Coordinator) ListParts(ctx context.Context, ref recordname.UploadRef, a
 	limit = min(max(limit, 0), codec.MaxPageEntries)
 	parts, err := c.readParts(ctx, ref, min(max(afterNumber, 0), codec.MaxPartCount), limit+1)
 	if err != nil {
+		return PartListing{}, err
+	}
+	// Parts are deleted only after their upload has ended, which is final.
+	if _, err := c.getOpenUpload(ctx, ref); err != nil {
 		return PartListing{}, err
 	}
 	listing := PartListing{Upload: upload.Upload, Truncated: len(parts) > limit}
