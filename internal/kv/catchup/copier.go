@@ -232,7 +232,8 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 	if !verifyShards {
 		return records, nil
 	}
-	shards := c.voter.ReadShards(ctx, names, records, disk.Heal, func(string) {})
+	// Only disk.Sweep bypasses the page cache, which may hold a corrupt shard intact.
+	shards := c.voter.ReadShards(ctx, names, records, disk.Sweep, func(string) {})
 	for keyIndex := range records {
 		records[keyIndex] = slices.Clone(records[keyIndex])
 		for index, record := range records[keyIndex] {

@@ -39,6 +39,9 @@ const (
 	// CorruptShard is an extent shard that is in the index, but whose bytes are wrong or lost. Its key
 	// is the extent ID. Only a read of those bytes finds it.
 	CorruptShard
+	// CorruptInlineShard has only overflows, which are those of reports of kind Record. The comparison
+	// that follows such an overflow trusts the index, so the log must be verified too.
+	CorruptInlineShard
 	kindCount
 )
 
@@ -122,6 +125,9 @@ func (q *Queue) Report(item Item) {
 	defer q.mutex.Unlock()
 	if q.reviseEntry(item) == nil && item.Kind != AbsentShard {
 		q.recordOverflow(item.Kind)
+		if item.Kind == Record {
+			q.recordOverflow(CorruptInlineShard)
+		}
 	}
 }
 

@@ -49,6 +49,7 @@ func Load(store *disk.Store) (*Queue, error) {
 	}
 	if stored.HasRecordOverflow {
 		q.overflowTimes[Record] = time.Now()
+		q.overflowTimes[CorruptInlineShard] = time.Now()
 	}
 	if stored.HasExtentsOverflow {
 		q.overflowTimes[Extents] = time.Now()
@@ -83,7 +84,7 @@ func (q *Queue) Save() (err error) {
 
 func (q *Queue) encode() *queuepb.Queue {
 	stored := &queuepb.Queue{
-		HasRecordOverflow:       !q.overflowTimes[Record].IsZero(),
+		HasRecordOverflow:       !q.overflowTimes[Record].IsZero() || !q.overflowTimes[CorruptInlineShard].IsZero(),
 		HasExtentsOverflow:      !q.overflowTimes[Extents].IsZero(),
 		HasCorruptShardOverflow: !q.overflowTimes[CorruptShard].IsZero(),
 	}

@@ -63,7 +63,7 @@ func (r *Repairer) queueLostShards() {
 func (r *Repairer) HasUnqueuedDamage() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.lostShards) > 0 || r.Store.Stats().LogIncomplete
+	return len(r.lostShards) > 0 || r.Store.Stats().LogIncomplete || r.Queue.CountPending(repairqueue.CorruptInlineShard) > 0
 }
 
 // ReportExtents queues damaged extent shards of a record. While the queue is full, it makes

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"skerry/internal/kv/repairqueue"
@@ -9,17 +10,26 @@ import (
 
 const overflowPollInterval = 5 * time.Second
 
-// RunOverflowStep verifies all extent shards if reads have found more corrupt ones than the repair queue holds.
+// RunOverflowStep verifies all inline or extent shards if reads have found more corrupt ones than the repair queue holds.
 func (s *Sweeper) RunOverflowStep(ctx context.Context) (time.Duration, error) {
-	if !s.Queue.IsScanDue(repairqueue.CorruptShard) || !s.IsVoting() {
+	if !s.IsVoting() {
 		return overflowPollInterval, nil
 	}
-	overflowCount := s.Queue.CountOverflows(repairqueue.CorruptShard)
-	for current := (pass{stage: stageShards}); current.stage != stageDone; {
+	inlineErr := s.verifyAfterOverflow(ctx, repairqueue.CorruptInlineShard, stageLog)
+	extentErr := s.verifyAfterOverflow(ctx, repairqueue.CorruptShard, stageShards)
+	return overflowPollInterval, errors.Join(inlineErr, extentErr)
+}
+
+func (s *Sweeper) verifyAfterOverflow(ctx context.Context, kind repairqueue.Kind, selected stage) error {
+	if !s.Queue.IsScanDue(kind) {
+		return nil
+	}
+	overflowCount := s.Queue.CountOverflows(kind)
+	for current := (pass{stage: selected}); current.stage == selected; {
 		if err := s.advancePass(ctx, &current); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	s.Queue.FinishScan(repairqueue.CorruptShard, overflowCount)
-	return 0, nil
+	s.Queue.FinishScan(kind, overflowCount)
+	return nil
 }
