@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,25 +33,33 @@ func Attach(fs vfs.FS, diskDirectory, flashDirectory string) error {
 	return errors.Join(device.SyncDirectory(fs, flashDirectory), device.SyncDirectory(fs, path.Dir(flashDirectory)))
 }
 
-// Detach durably copies the segments and the index of a closed disk from flashDirectory, which stays usable.
-func Detach(fs vfs.FS, diskDirectory, flashDirectory string) error {
-	if err := removeObsoleteFiles(fs, diskDirectory, flashDirectory); err != nil {
-		return err
+// Detach durably copies the segments and the index of a closed disk from flashDirectory, which it does not
+// modify. It returns the stored paths of the copies that lack an unreadable block.
+func Detach(fs vfs.FS, diskDirectory, flashDirectory string) (damagedPaths []string, err error) {
+	if err := emptyDirectory(fs, path.Join(diskDirectory, IndexDirectory)); err != nil {
+		return nil, err
 	}
-	names, err := listSegments(fs, flashDirectory)
-	if err != nil {
-		return err
+	names, flashErr := listSegments(fs, flashDirectory)
+	movedNames, diskErr := listSegments(fs, diskDirectory)
+	// The previous process may have ended before the name of a copy was durable.
+	if err := errors.Join(flashErr, diskErr, device.SyncDirectory(fs, path.Join(diskDirectory, LogDirectory))); err != nil {
+		return nil, err
 	}
 	copyPath := path.Join(diskDirectory, incompleteCopyPath)
-	for _, name := range names {
-		if err := vfs.Copy(fs, path.Join(flashDirectory, LogDirectory, name), copyPath); err != nil {
-			return err
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return slices.Contains(movedNames, name) }) {
+		copier := segmentCopier{fs: fs, flashDirectory: flashDirectory}
+		if err := copier.copySegment(name, copyPath); err != nil {
+			return nil, err
 		}
-		if err := renameDurably(fs, copyPath, path.Join(diskDirectory, LogDirectory, name)); err != nil {
-			return err
+		segmentPath := path.Join(diskDirectory, LogDirectory, name)
+		if err := renameDurably(fs, copyPath, segmentPath); err != nil {
+			return nil, err
+		}
+		if copier.hasBadSector {
+			damagedPaths = append(damagedPaths, segmentPath)
 		}
 	}
-	return copyIndex(fs, flashDirectory, diskDirectory)
+	return damagedPaths, copyIndex(fs, flashDirectory, diskDirectory)
 }
 
 // MoveSegment moves the first size bytes of a segment to the disk, and deletes it on flash. Other calls
@@ -137,15 +146,20 @@ func listSegments(fs vfs.FS, directory string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, SegmentSuffix) }), err
 }
 
+// copyIndex copies nothing of a missing or unreadable index, which is then rebuilt from the log.
 func copyIndex(fs vfs.FS, sourceDirectory, destinationDirectory string) error {
 	source := path.Join(sourceDirectory, IndexDirectory)
 	destination := path.Join(destinationDirectory, IndexDirectory)
 	names, err := fs.List(source)
-	if err != nil {
+	if device.IgnoreNotExist(err) != nil {
 		return err
 	}
 	for _, name := range names {
-		if err := vfs.Copy(fs, path.Join(source, name), path.Join(destination, name)); err != nil {
+		err := vfs.Copy(fs, path.Join(source, name), path.Join(destination, name))
+		if errors.Is(err, syscall.EIO) {
+			return emptyDirectory(fs, destination)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -77,13 +77,17 @@ func (s *Store) prepareWriteEntry(chunks []container.Chunk, onDurable func() err
 	}
 }
 
-// VerifyRecentWrites is a tablestore.ExtentVerifier. It finds the shards whose bytes an older image of the disk lacks.
-func (s *Store) VerifyRecentWrites(catalogEnd uint64) (removals []log.Entry, err error) {
+// VerifyRecentWrites is a tablestore.ExtentVerifier. It finds the shards whose bytes an older image of the disk lacks,
+// and with lacksEntries those that a lost entry had freed.
+func (s *Store) VerifyRecentWrites(catalogEnd uint64, lacksEntries bool) (removals []log.Entry, err error) {
 	writes, err := s.listWritesAfter(catalogEnd)
 	if err != nil {
 		return nil, err
 	}
 	lost, err := s.findRolledBackShards(writes)
+	if err == nil && lacksEntries {
+		err = s.addFreedShards(lost)
+	}
 	for id := range lost {
 		removals = append(removals, newRemoval(id))
 	}

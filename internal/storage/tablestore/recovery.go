@@ -27,6 +27,8 @@ type recovery struct {
 	*Store
 	catalog       catalog
 	verifyExtents ExtentVerifier
+	// damagedPaths are the segments that were copied from flash around bad sectors.
+	damagedPaths []string
 	// lastGroup is the only part of the log whose write a power loss may have interrupted.
 	lastGroup log.Span
 	// isLossInLastGroup is set if the first lost entry is in lastGroup.
@@ -35,7 +37,8 @@ type recovery struct {
 
 // ExtentVerifier returns a removal for each extent whose bytes the disk lacks although the log lists it.
 // The disk is known to hold everything that the log had before catalogEnd. It may read the tables.
-type ExtentVerifier func(catalogEnd uint64) (removals []log.Entry, err error)
+// lacksEntries means that the index was rebuilt from an incomplete log.
+type ExtentVerifier func(catalogEnd uint64, lacksEntries bool) (removals []log.Entry, err error)
 
 // Recover loads the log, brings the index up to date with it, and starts a new run.
 func (s *Store) Recover(verifyExtents ExtentVerifier) error {
@@ -52,7 +55,10 @@ func (s *Store) Recover(verifyExtents ExtentVerifier) error {
 }
 
 func (r *recovery) bindFlash() error {
-	return r.volume.BindFlash(volume.Catalog{End: r.catalog.getEnd(), IsReliable: !r.catalog.lossDetected, RecordFlashLoss: r.recordFlashLoss})
+	return r.volume.BindFlash(volume.Catalog{
+		End: r.catalog.getEnd(), IsReliable: !r.catalog.lossDetected, RecordFlashLoss: r.recordFlashLoss,
+		ReportDamagedSegment: func(path string) { r.damagedPaths = append(r.damagedPaths, path) },
+	})
 }
 
 func (r *recovery) recordFlashLoss(cause error) error {
@@ -63,7 +69,15 @@ func (r *recovery) recordFlashLoss(cause error) error {
 }
 
 func (r *recovery) loadSegments() error {
-	return r.log.LoadSegments(r.catalog.spans, r.reportMissingLog)
+	if err := r.log.LoadSegments(r.catalog.spans, r.reportMissingLog); err != nil {
+		return err
+	}
+	for _, loaded := range r.log.ListSegments() {
+		if slices.Contains(r.damagedPaths, loaded.Path) {
+			r.reportDamagedSegment(loaded.Start)
+		}
+	}
+	return nil
 }
 
 // preloadIndex precedes the replay, which looks up each of its keys. The disk takes no request before, so
@@ -80,14 +94,14 @@ func (r *recovery) discardTornTail() (err error) {
 	return err
 }
 
-// dropLostExtents removes the shards whose bytes an older image of the disk lacks. The loss deletes
+// dropLostExtents removes the shards whose bytes the disk lacks. The loss deletes
 // the state values, so the disk is compared with its peers before it votes, and inspected before it is healthy.
 func (r *recovery) dropLostExtents() error {
-	removals, err := r.verifyExtents(r.catalog.getEnd())
+	removals, err := r.verifyExtents(r.catalog.getEnd(), r.catalog.lossDetected && r.catalog.rebuildingIndex)
 	if err != nil || len(removals) == 0 {
 		return err
 	}
-	if err := r.reportLoss(fmt.Errorf("the containers lack shardCount=%d that the log on flash lists", len(removals))); err != nil {
+	if err := r.reportLoss(fmt.Errorf("the containers lack shardCount=%d that the log lists", len(removals))); err != nil {
 		return err
 	}
 	// The log cannot be written yet. There, the entries of the repairs supersede those of these shards.

@@ -15,6 +15,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
 )
 
@@ -42,6 +43,8 @@ type Catalog struct {
 	IsReliable bool
 	// RecordFlashLoss durably notes that the end of the log is lost.
 	RecordFlashLoss func(cause error) error
+	// ReportDamagedSegment receives the path of each segment that had a bad sector on the previous device.
+	ReportDamagedSegment func(path string)
 }
 
 // GetFlashDirectory returns the disk's directory on flash, or "".
@@ -81,7 +84,7 @@ func (v *Volume) BindFlash(catalog Catalog) error {
 	}
 	root := v.options.FlashDirectory
 	if current != "" && path.Dir(current) != root {
-		if err := v.detachFlash(current); err != nil {
+		if err := v.detachFlash(current, catalog); err != nil {
 			return fmt.Errorf("move files from flash directory=%q: %w", current, err)
 		}
 		current = ""
@@ -115,8 +118,7 @@ func (v *Volume) findFlashDirectory() (string, error) {
 	}
 	for _, candidate := range candidates {
 		if _, err := fs.Stat(path.Join(candidate, LogDirectory)); !errors.Is(err, os.ErrNotExist) {
-			// A deleted index is rebuilt from the log.
-			return candidate, errors.Join(err, CreateDirectories(fs, path.Join(candidate, IndexDirectory)))
+			return candidate, err
 		}
 	}
 	// An unmounted device looks the same as a lost one, and may be so on every server at once.
@@ -157,10 +159,25 @@ func (v *Volume) checkCatalogEnd(directory string, catalog Catalog) error {
 
 // abandonFlash records that the end of the log is lost.
 func (v *Volume) abandonFlash(catalog Catalog, cause error) error {
+	if err := v.checkFlashWritable(); err != nil {
+		return fmt.Errorf("flash directory=%q is not writable; mount its device, or create it on a new one: %w", v.options.FlashDirectory, err)
+	}
 	if err := catalog.RecordFlashLoss(cause); err != nil {
 		return err
 	}
 	return v.removeFlashFile()
+}
+
+// checkFlashWritable keeps a replacement that must fail from discarding a device that is only unmounted.
+func (v *Volume) checkFlashWritable() error {
+	if v.options.FlashDirectory == "" {
+		return nil
+	}
+	probePath := path.Join(v.options.FlashDirectory, "probe-"+v.formatFlashPrefix()+TemporarySuffix)
+	if err := WriteMetafile(v.Device.StoredFS, probePath, nil); err != nil {
+		return err
+	}
+	return v.Device.StoredFS.Remove(probePath)
 }
 
 func (v *Volume) removeFlashFile() error {
@@ -170,14 +187,24 @@ func (v *Volume) removeFlashFile() error {
 	return device.SyncDirectory(v.Device.StoredFS, v.ResolvePath(LogDirectory))
 }
 
-func (v *Volume) detachFlash(directory string) error {
-	if err := flash.Detach(v.Device.StoredFS, v.options.Directory, directory); err != nil {
+func (v *Volume) detachFlash(directory string, catalog Catalog) error {
+	damagedPaths, err := flash.Detach(v.Device.StoredFS, v.options.Directory, directory)
+	if err != nil {
 		return err
+	}
+	for _, storedPath := range damagedPaths {
+		v.Logger.Warn("copied a segment from flash without its unreadable blocks", "path", storedPath)
+		segmentPath, _ := encryption.SplitNonce(storedPath)
+		catalog.ReportDamagedSegment(segmentPath)
 	}
 	if err := v.removeFlashFile(); err != nil {
 		return err
 	}
-	return v.Device.StoredFS.RemoveAll(directory)
+	// A worn device becomes read-only.
+	if err := v.Device.StoredFS.RemoveAll(directory); err != nil {
+		v.Logger.Warn("cannot delete the previous directory on flash, which is no longer used", "path", directory, "cause", err)
+	}
+	return nil
 }
 
 // attachFlash enables directory, or a new one if that is "".
@@ -191,6 +218,10 @@ func (v *Volume) attachFlash(directory string) error {
 		if err := flash.Attach(fs, v.options.Directory, directory); err != nil {
 			return errors.Join(err, fs.RemoveAll(directory))
 		}
+	}
+	// A deleted index is rebuilt from the log.
+	if err := CreateDirectories(fs, path.Join(directory, IndexDirectory)); err != nil {
+		return err
 	}
 	if err := WriteMetafile(fs, v.ResolvePath(flashFile), []byte(directory)); err != nil {
 		return err

@@ -3,12 +3,10 @@ package volume
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format"
-	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 )
 
@@ -59,20 +57,4 @@ func formatDirectory(fs vfs.FS, directory string, content identityContent, creat
 	}
 	path := fs.PathJoin(directory, identityFile)
 	return replaceFile(fs, path, path+TemporarySuffix, content.encode())
-}
-
-// checkUnformatted returns an error if directory holds an identity or foreign files.
-func checkUnformatted(fs vfs.FS, directory string) error {
-	names, err := fs.List(directory)
-	if device.IgnoreNotExist(err) != nil {
-		return err
-	}
-	for _, name := range names {
-		switch name {
-		case LogDirectory, IndexDirectory, ExtentDirectory, identityFile + TemporarySuffix, "lost+found":
-		default:
-			return fmt.Errorf("directory is not empty: name=%q: %w", name, os.ErrExist)
-		}
-	}
-	return nil
 }
