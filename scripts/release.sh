@@ -28,7 +28,7 @@ binary=$staging_directory/skerry
 
 copy_documentation() {
   local path
-  git ls-files LICENSE README.md docs packaging ':!packaging/debian' | while read -r path; do
+  git ls-files LICENSE README.md CHANGELOG.md docs packaging ':!packaging/debian' ':!packaging/skerry-copy.py' | while read -r path; do
     install -D -m 644 "$path" "$1/$path"
   done
   # A static binary redistributes its dependencies, whose licenses require their notices.
@@ -44,6 +44,7 @@ copy_documentation() {
 build_archive() {
   local name=skerry-$version-linux-$GOARCH
   install -D "$binary" "$staging_directory/$name/skerry"
+  install packaging/skerry-copy.py "$staging_directory/$name/skerry-copy"
   copy_documentation "$staging_directory/$name"
   tar --create --directory "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner \
     --mtime="@$SOURCE_DATE_EPOCH" "$name" | gzip --no-name >"$output_directory/$name.tar.gz"
@@ -53,6 +54,7 @@ build_package() {
   # In Debian versions, "~" sorts a pre-release before its release.
   local root=$staging_directory/package-$GOARCH package_version=${version//-/\~} installed_kib
   install -D "$binary" "$root/usr/bin/skerry"
+  install packaging/skerry-copy.py "$root/usr/bin/skerry-copy"
   install -D -m 644 packaging/skerry.service "$root/usr/lib/systemd/system/skerry.service"
   install -D -m 644 packaging/skerry.default "$root/etc/default/skerry"
   install -D -m 644 LICENSE "$root/usr/share/doc/skerry/copyright"

@@ -1,8 +1,7 @@
 package clients_test
 
 import (
-	"os"
-	"path/filepath"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -15,29 +14,46 @@ import (
 	"skerry/test/cluster"
 )
 
-// unusualKey needs quoting in a shell, in a URL and in a list of rclone.
-const unusualKey = "# a b/é+*'[1].csv "
+const (
+	backupPage    = "docs/backup.md"
+	migrationPage = "docs/migration.md"
+	// unusualKey needs quoting in a shell and in a URL.
+	unusualKey = "# a b/é+*'[1].csv "
+)
 
-// startBothStores defines the mc aliases "skerry" and "minio", and the rclone remotes "skerry" and minioRemote.
-func startBothStores(t *testing.T, minioRemote string) (skerry, minio *session) {
-	skerry = newSession(t, cluster.New(t, cluster.Options{}), "genomes")
+// copySession is a session on Skerry in which skerry-copy also reaches a MinIO server.
+type copySession struct {
+	*session
+	prelude string
+}
+
+// startBothStores defines the profiles "skerry" and minioProfile.
+func startBothStores(t *testing.T, minioProfile string) (skerry *copySession, minio *session) {
+	skerry = &copySession{session: newSession(t, cluster.New(t, cluster.Options{}), "genomes")}
 	skerry.requireMinIOClient()
-	skerry.requireClient("rclone", "version")
+	skerry.requireClient("python3", "-c", "import boto3")
 	minio = skerry.startMinIO()
-	for name, s := range map[string]*session{"skerry": skerry, minioRemote: minio} {
-		s.runClient("rclone", "config", "create", name, "s3", "provider=Other", "env_auth=true", "endpoint="+s.endpoint)
-	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"skerry": skerry.endpoint, minioProfile: minio.endpoint})
 	return skerry, minio
 }
 
-// runProcedure runs the commands under a heading of the manual, unchanged.
-func (s *session) runProcedure(page, heading string, variables ...string) {
+func (s *copySession) runShell(script string, variables ...string) (string, error) {
+	return s.captureOutput("env", append(variables, "bash", "-ec", s.prelude+script)...)
+}
+
+// tryProcedure runs the commands under a heading of the manual, unchanged.
+func (s *copySession) tryProcedure(page, heading string, variables ...string) (string, error) {
 	s.t.Helper()
 	script := cluster.ReadProcedures(s.t, page)[heading]
 	require.NotEmpty(s.t, script)
-	// RCLONE_S3_ENDPOINT would override the endpoint of every remote.
-	arguments := append([]string{"--unset=RCLONE_S3_ENDPOINT"}, variables...)
-	s.runClient("env", append(arguments, "bash", "-ec", script)...)
+	return s.runShell(script, variables...)
+}
+
+func (s *copySession) runProcedure(page, heading string, variables ...string) string {
+	s.t.Helper()
+	output, err := s.tryProcedure(page, heading, variables...)
+	require.NoError(s.t, err)
+	return output
 }
 
 // putInParts stores an object whose ETag is no MD5 of its content.
@@ -75,7 +91,6 @@ func (s *session) readBucket() map[string]string {
 
 func TestDocumentedMigrationLeavesNoStaleObject(t *testing.T) {
 	t.Parallel()
-	const page = "docs/migration.md"
 	skerry, minio := startBothStores(t, "minio")
 	for _, key := range []string{"unchanged", "deleted", "late", unusualKey} {
 		minio.putInParts(key, "old")
@@ -85,42 +100,38 @@ func TestDocumentedMigrationLeavesNoStaleObject(t *testing.T) {
 		minio.putInParts(key, "new")
 		skerry.putInParts(key, "old")
 	}
-	skerry.runProcedure(page, "Copy")
+	skerry.runProcedure(migrationPage, "Copy")
 	overwriteDuringCopy(unusualKey)
-	verificationStart := time.Now().UTC().Format(time.RFC3339Nano)
-	skerry.runProcedure(page, "Verify")
-	// This replaces a wait of 20 minutes before the verification.
-	skerry.writeFile("genomes.cutoff", []byte(verificationStart))
+	skerry.runProcedure(migrationPage, "Verify")
 	overwriteDuringCopy("late")
 	minio.deleteObject("deleted")
 	minio.putInParts("added", "new")
 
-	skerry.runProcedure(page, "Switch")
+	output := skerry.runProcedure(migrationPage, "Switch")
 	assert.Equal(t, map[string]string{"unchanged": "old", "late": "new", unusualKey: "new", "added": "new"}, skerry.readBucket())
-	skippedKeys, err := os.ReadFile(filepath.Join(skerry.directory, "genomes.verified"))
-	require.NoError(t, err)
-	assert.Equal(t, "unchanged\n", string(skippedKeys))
+	assert.Contains(t, output, "3 copied, 1 deleted, 1 unchanged since the verification")
 }
 
 func TestDocumentedRestoreReturnsToTheChosenTime(t *testing.T) {
 	t.Parallel()
-	const page = "docs/backup.md"
 	skerry, backup := startBothStores(t, "backup")
 	for _, key := range []string{"overwritten", "deleted", unusualKey} {
 		skerry.putInParts(key, "original")
 	}
-	skerry.runProcedure(page, "Back up")
+	skerry.runProcedure(backupPage, "Back up")
 	restoreTime := time.Now().UTC().Format(time.RFC3339Nano)
 
 	for _, key := range []string{"overwritten", unusualKey, "added"} {
 		skerry.putInParts(key, "modified")
 	}
 	skerry.deleteObject("deleted")
-	skerry.runProcedure(page, "Back up")
-	require.Equal(t, skerry.readBucket(), backup.readBucket())
+	skerry.runProcedure(backupPage, "Back up")
+	stored := backup.readBucket()
+	maps.DeleteFunc(stored, func(key, _ string) bool { return strings.HasPrefix(key, ".skerry-backup/") })
+	require.Equal(t, skerry.readBucket(), stored)
 
-	skerry.runProcedure(page, "Restore", "RESTORE_TIME="+restoreTime)
+	skerry.runProcedure(backupPage, "Restore", "RESTORE_TIME="+restoreTime)
 	assert.Equal(t, map[string]string{"overwritten": "original", "deleted": "original", unusualKey: "original", "added": "modified"}, skerry.readBucket())
-	skerry.runProcedure(page, "Restore")
+	skerry.runProcedure(backupPage, "Restore")
 	assert.Equal(t, "modified", skerry.readBucket()["overwritten"])
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/stretchr/testify/require"
 )
 
@@ -109,4 +110,17 @@ func readProjectFile(t testing.TB, path string) string {
 	content, err := os.ReadFile(filepath.Join(findModuleDirectory(t), path))
 	require.NoError(t, err)
 	return string(content)
+}
+
+// DefineCopyScript returns shell code that defines the command skerry-copy, with the root key and one profile for each endpoint.
+func (c *Cluster) DefineCopyScript(endpointsByProfile map[string]string) string {
+	var profiles strings.Builder
+	for name, endpoint := range endpointsByProfile {
+		fmt.Fprintf(&profiles, "[profile %s]\nendpoint_url = %s\naws_access_key_id = %s\naws_secret_access_key = %s\n", name, endpoint, c.AccessKey, c.SecretKey)
+	}
+	configPath := filepath.Join(c.t.TempDir(), "config")
+	require.NoError(c.t, os.WriteFile(configPath, []byte(profiles.String()), 0o600))
+	scriptPath := filepath.Join(c.t.TempDir(), "skerry-copy")
+	require.NoError(c.t, os.WriteFile(scriptPath, []byte(readProjectFile(c.t, "packaging/skerry-copy.py")), 0o600))
+	return fmt.Sprintf("export AWS_CONFIG_FILE=%s\nskerry-copy() { python3 %s \"$@\" --workers 2; }\n", shellescape.Quote(configPath), shellescape.Quote(scriptPath))
 }

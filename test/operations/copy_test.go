@@ -3,7 +3,6 @@ package operations_test
 import (
 	"fmt"
 	"os/exec"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/testutil/prerequisite"
 	"skerry/test/cluster"
 )
 
@@ -35,15 +35,10 @@ func (f *fixture) startMinIO() *s3.Client {
 	return client
 }
 
-// defineRemotes returns shell code that defines skerry and otherName as rclone remotes and as mc aliases.
+// defineRemotes returns shell code that defines skerry-copy with the profiles skerry and otherName.
 func (f *fixture) defineRemotes(otherName string, other *s3.Client) (script string) {
-	for name, client := range map[string]*s3.Client{"skerry": f.sdk, otherName: other} {
-		script += fmt.Sprintf("export RCLONE_CONFIG_%s_{TYPE=s3,PROVIDER=Other,ENDPOINT=%s,ACCESS_KEY_ID=%s,SECRET_ACCESS_KEY=%s}\n",
-			strings.ToUpper(name), *client.Options().BaseEndpoint, f.AccessKey, f.SecretKey)
-		script += fmt.Sprintf("export MC_HOST_%s=http://%s:%s@%s\n",
-			name, f.AccessKey, f.SecretKey, strings.TrimPrefix(*client.Options().BaseEndpoint, "http://"))
-	}
-	return script
+	prerequisite.RequireClient(f.t, "boto3", exec.CommandContext(f.t.Context(), "python3", "-c", "import boto3").Run())
+	return f.DefineCopyScript(map[string]string{"skerry": f.Endpoints[0], otherName: *other.Options().BaseEndpoint})
 }
 
 func (f *fixture) putObjects(client *s3.Client) {
@@ -75,7 +70,7 @@ func (f *fixture) requireObjects() {
 }
 
 func TestMigrationPage(t *testing.T) {
-	requirePrograms(t, "mc", "minio", "rclone")
+	requirePrograms(t, "minio")
 	f := newFixture(t, cluster.New(t, cluster.Options{}))
 	defer f.startLoad()()
 	minio := f.startMinIO()
@@ -83,7 +78,7 @@ func TestMigrationPage(t *testing.T) {
 	require.NoError(t, putObject(t.Context(), minio, "deleted", 10))
 	require.NoError(t, putObject(t.Context(), minio, "empty", 10))
 	f.RunProcedure(cluster.Procedure{Page: "docs/migration.md", Heading: "Copy", Prelude: remotes})
-	assert.Equal(t, 2, f.countObjects(f.sdk, ""))
+	assert.Equal(t, 2, f.countObjects(f.sdk, "")-f.countObjects(f.sdk, ".skerry-migration/"))
 
 	f.deleteObject(minio, "deleted")
 	f.putObjects(minio)
@@ -92,7 +87,7 @@ func TestMigrationPage(t *testing.T) {
 }
 
 func TestBackupPage(t *testing.T) {
-	requirePrograms(t, "rclone", "minio")
+	requirePrograms(t, "minio")
 	f := newFixture(t, cluster.New(t, cluster.Options{}))
 	defer f.startLoad()()
 	backup := f.startMinIO()

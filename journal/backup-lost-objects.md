@@ -1,0 +1,25 @@
+# The backup omitted, deleted or mixed objects and exited with 0
+
+Status: current.
+
+**Found by** the independent model-run checks `procedures` and `reports`, which ran the manual's rclone commands against MinIO.
+
+| Symptom | Cause |
+|---|---|
+| An object had 125 MiB of one version and 175 MiB of another | Ranges were read without `If-Match` |
+| A prefix was omitted beside its other Unicode form; so were `/a`, `a/../b` and `dir/` | Keys were treated as file names |
+| Objects after a key with a control character were deleted from the backup | A listing without URL encoding skipped them, and absence from it meant deletion |
+| `p/q` beside `p` was not restored | MinIO does not list it |
+| Tags and the metadata `tier`, `md5chksum`, `mtime` and `btime` were lost | rclone omits or interprets them |
+| No run completed beside deletions | A listed object that had vanished was an error |
+
+**Fix.** `packaging/skerry-copy.py` replaces rclone. It reads an object with one GET, resumes only with `If-Match`, and deletes only after a `NoSuchKey`.
+Each run writes a manifest of keys, versions, headers and tags. The restore follows it, so it depends neither on the store's listing nor on its limits for keys and metadata,
+and it notices a missing version. Changes are detected by the listing's `metadata=true`, not by a cutoff time, which cannot show a tag change.
+
+**Rejected.** `--no-unicode-normalization --multi-thread-streams 0` fixed the mixed object and the omitted prefix in a trial, and leaves tags and path-like keys.
+A HEAD of every object in each run would find changes too, with a thousand times the requests.
+
+**Tests.** `TestBackup*` and `TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain` in `test/clients`.
+
+**Cost.** The procedure needs Python, boto3 and AWS profiles. Its first run copies everything, a tag change copies its object again, and each object is one sequential stream. Its speed was not measured.

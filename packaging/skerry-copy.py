@@ -1,0 +1,815 @@
+#!/usr/bin/env python3
+"""Runs the steps of docs/backup.md and docs/migration.md. Needs Python 3.11 and boto3.
+
+Keys are opaque strings, never paths. The exit code is 0 only if the step succeeded for every key.
+"""
+
+from __future__ import annotations
+
+import argparse
+import base64
+import contextlib
+import functools
+import gzip
+import hashlib
+import heapq
+import itertools
+import json
+import multiprocessing
+import os
+import re
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import IO, TYPE_CHECKING, Protocol, TypedDict, TypeVar, cast
+from urllib.parse import parse_qsl, quote, urlencode
+from xml.etree import ElementTree
+
+import boto3
+import botocore.session
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from urllib3.exceptions import HTTPError
+
+if TYPE_CHECKING:
+    from botocore.awsrequest import AWSResponse
+    from mypy_boto3_s3 import S3Client
+    from mypy_boto3_s3.literals import BucketLocationConstraintType
+
+MIN_PART_BYTES = 16 << 20
+MAX_PART_COUNT = 10_000
+ATTEMPT_COUNT = 8
+# Results are consumed in key order, so this many can wait behind the transfer of one large object.
+MAX_PENDING_RESULTS = 50_000
+
+BACKUP_PREFIX = ".skerry-backup/"
+MANIFEST_KEY = BACKUP_PREFIX + "manifest.jsonl.gz"
+# This object is written once, so it outlasts the expiry of old manifests.
+FIRST_RUN_KEY = BACKUP_PREFIX + "first-run"
+MIGRATION_MARKER_PREFIX = ".skerry-migration/"
+
+METADATA_PREFIX = "x-amz-meta-"
+STORED_HEADERS = {"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+
+
+class CopyError(Exception):
+    """A failure that a retry does not resolve."""
+
+
+class ConcurrentWriteError(CopyError):
+    """The object was replaced between two requests."""
+
+
+EXPECTED_ERRORS = (CopyError, BotoCoreError, ClientError, HTTPError, OSError, EOFError)
+
+
+# S3 access
+
+
+class SerializedRequest(TypedDict):
+    url: str
+    headers: dict[str, str]
+
+
+def extract_headers(params: dict[str, dict[str, str]], context: dict[str, dict[str, str]], **_: object) -> None:
+    """Makes the parameter Metadata carry literal headers. boto3 would reformat Expires and refuse non-ASCII values."""
+    context["literal_headers"] = params.pop("Metadata", {})
+
+
+def insert_headers(params: SerializedRequest, context: dict[str, dict[str, str]], **_: object) -> None:
+    params["headers"].update(context["literal_headers"])
+
+
+def request_listed_metadata(params: SerializedRequest, **_: object) -> None:
+    """Makes Skerry and MinIO list the metadata and tags, whose changes the ETag does not reveal."""
+    params["url"] += "&metadata=true"
+
+
+def keep_listing_elements(http_response: AWSResponse, parsed: dict[str, list[dict[str, ElementTree.Element]]], **_: object) -> None:
+    if "Contents" in parsed:
+        elements = ElementTree.fromstring(http_response.content).findall("{*}Contents")
+        for entry, element in zip(parsed["Contents"], elements, strict=True):
+            entry["Element"] = element
+
+
+@functools.cache
+def get_client(profile: str) -> S3Client:
+    # Content-MD5 protects each upload. Not every store supports boto3's default checksums.
+    os.environ["AWS_REQUEST_CHECKSUM_CALCULATION"] = os.environ["AWS_RESPONSE_CHECKSUM_VALIDATION"] = "when_required"
+    session = botocore.session.Session(profile=profile)
+    # An explicit endpoint keeps AWS_ENDPOINT_URL from directing both profiles to one store.
+    endpoint = session.get_scoped_config().get("endpoint_url")
+    if not endpoint:
+        raise CopyError(f"the AWS profile {profile!r} has no endpoint_url")
+    config = Config(retries={"mode": "standard", "max_attempts": 5}, read_timeout=300)
+    client: S3Client = boto3.Session(botocore_session=session).client("s3", endpoint_url=endpoint, config=config)
+    for operation in "PutObject", "CreateMultipartUpload":
+        client.meta.events.register(f"provide-client-params.s3.{operation}", extract_headers)
+        client.meta.events.register(f"before-call.s3.{operation}", insert_headers)
+    client.meta.events.register("before-call.s3.ListObjectsV2", request_listed_metadata)
+    client.meta.events.register("after-call.s3.ListObjectsV2", keep_listing_elements)
+    return client
+
+
+@dataclass(frozen=True)
+class Bucket:
+    profile: str
+    name: str
+
+    @property
+    def client(self) -> S3Client:
+        return get_client(self.profile)
+
+    def __str__(self) -> str:
+        return f"{self.profile}:{self.name}"
+
+
+def get_http_status(error: Exception) -> int | None:
+    return error.response["ResponseMetadata"]["HTTPStatusCode"] if isinstance(error, ClientError) else None
+
+
+def create_bucket_if_absent(bucket: Bucket) -> None:
+    try:
+        bucket.client.head_bucket(Bucket=bucket.name)
+    except ClientError as error:
+        if get_http_status(error) != 404:
+            raise
+        region = bucket.client.meta.region_name
+        if region in ("us-east-1", "aws-global"):
+            bucket.client.create_bucket(Bucket=bucket.name)
+        else:
+            constraint = cast("BucketLocationConstraintType", region)
+            bucket.client.create_bucket(Bucket=bucket.name, CreateBucketConfiguration={"LocationConstraint": constraint})
+
+
+def hash_text(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:32]
+
+
+# Listings
+
+
+@dataclass(frozen=True)
+class ListedObject:
+    key: str
+    size: int
+    etag: str
+    modified: datetime
+    tags: dict[str, str]
+    # Changes with the content, metadata or tags. It is empty if the listing has no metadata.
+    fingerprint: str
+
+
+def list_objects(bucket: Bucket, prefix: str = "") -> Iterator[ListedObject]:
+    for page in bucket.client.get_paginator("list_objects_v2").paginate(Bucket=bucket.name, Prefix=prefix):
+        for entry in page.get("Contents", []):
+            element = cast("dict[str, ElementTree.Element]", entry)["Element"]
+            metadata = sorted((header.tag, header.text or "") for header in element.findall("{*}UserMetadata/*"))
+            tags = sorted(parse_qsl(element.findtext("{*}UserTags", ""), keep_blank_values=True))
+            state = json.dumps([entry["ETag"], entry["Size"], entry["LastModified"].timestamp(), metadata, tags])
+            fingerprint = hash_text(state) if metadata else ""
+            yield ListedObject(entry["Key"], entry["Size"], entry["ETag"], entry["LastModified"], dict(tags), fingerprint)
+
+
+@dataclass(frozen=True)
+class ListedVersion:
+    key: str
+    version_id: str | None  # None for a delete marker
+    modified: datetime
+    is_latest: bool
+
+
+def list_versions(bucket: Bucket, prefix: str) -> Iterator[ListedVersion]:
+    for page in bucket.client.get_paginator("list_object_versions").paginate(Bucket=bucket.name, Prefix=prefix):
+        versions = [ListedVersion(entry["Key"], entry["VersionId"], entry["LastModified"], entry["IsLatest"]) for entry in page.get("Versions", [])]
+        markers = [ListedVersion(entry["Key"], None, entry["LastModified"], entry["IsLatest"]) for entry in page.get("DeleteMarkers", [])]
+        yield from heapq.merge(versions, markers, key=lambda version: version.key)
+
+
+def list_current_versions(bucket: Bucket, prefix: str = "", at_time: datetime | None = None) -> Iterator[ListedVersion]:
+    """Yields the version of each key that was current at at_time, by default now."""
+    for _, versions in itertools.groupby(list_versions(bucket, prefix), key=lambda version: version.key):
+        candidates = (version for version in versions if (version.modified <= at_time if at_time else version.is_latest))
+        current = max(candidates, key=lambda version: (version.modified, version.is_latest), default=None)
+        if current and current.version_id:
+            yield current
+
+
+class Keyed(Protocol):
+    @property
+    def key(self) -> str: ...
+
+
+First = TypeVar("First", bound=Keyed)
+Second = TypeVar("Second", bound=Keyed)
+Third = TypeVar("Third", bound=Keyed)
+
+
+def advance_past(key: str, head: First | None, entries: Iterator[First]) -> tuple[First | None, First | None]:
+    """Returns the entry for key, if head is one, and the new head of entries."""
+    if head is None or head.key != key:
+        return None, head
+    following = next(entries, None)
+    # The order of code points equals that of UTF-8 bytes, in which S3 lists.
+    if following is not None and following.key <= key:
+        raise CopyError(f"a listing is not sorted: {following.key!r} follows {key!r}")
+    return head, following
+
+
+def join_by_key(first: Iterator[First], second: Iterator[Second], third: Iterator[Third]) -> Iterator[tuple[str, First | None, Second | None, Third | None]]:
+    """Yields the full outer join of three sorted listings."""
+    first_head, second_head, third_head = next(first, None), next(second, None), next(third, None)
+    while keys := [head.key for head in (first_head, second_head, third_head) if head is not None]:
+        key = min(keys)
+        first_entry, first_head = advance_past(key, first_head, first)
+        second_entry, second_head = advance_past(key, second_head, second)
+        third_entry, third_head = advance_past(key, third_head, third)
+        yield key, first_entry, second_entry, third_entry
+
+
+# Transfers of one object
+
+
+def decode_header(name: str, value: str) -> str:
+    """Converts a value that http.client has decoded as Latin-1 to text that botocore sends as the same bytes."""
+    encoded = value.encode("latin-1")
+    try:
+        return encoded.decode()
+    except UnicodeDecodeError:
+        if not name.startswith(METADATA_PREFIX):
+            raise CopyError(f"the header {name} is not UTF-8: {encoded!r}") from None
+        return f"=?ISO-8859-1?b?{base64.b64encode(encoded).decode()}?="
+
+
+def decode_encoded_words(value: str) -> bytes:
+    """Reverses the RFC 2047 encoding in which Skerry returns a metadata value that is not ASCII."""
+    word = rb"=\?(?:UTF-8|ISO-8859-1)\?b\?((?:[A-Za-z0-9+/]{2}[A-Za-z0-9+/=]{2})*)\?=(?: (?==\?))?"
+    return re.sub(word, lambda match: base64.b64decode(match[1] + b"=="), value.encode())
+
+
+def compute_part_size(size: int) -> int:
+    return max(MIN_PART_BYTES, -(-size // MAX_PART_COUNT))
+
+
+class Download:
+    """The headers, tags and body of one version of an object."""
+
+    def __init__(self, bucket: Bucket, key: str, version_id: str | None) -> None:
+        self.get_object = functools.partial(bucket.client.get_object, Bucket=bucket.name, Key=key)
+        self.get_tagging = functools.partial(bucket.client.get_object_tagging, Bucket=bucket.name, Key=key)
+        self.head_object = functools.partial(bucket.client.head_object, Bucket=bucket.name, Key=key)
+        if version_id:
+            for request in self.get_object, self.get_tagging, self.head_object:
+                request.keywords["VersionId"] = version_id
+        self.response = self.get_object()
+        self.body = self.response["Body"]
+        self.size = self.response["ContentLength"]
+        self.headers = self.select_headers(self.response["ResponseMetadata"]["HTTPHeaders"])
+
+    @staticmethod
+    def select_headers(headers: dict[str, str]) -> dict[str, str]:
+        return {name: decode_header(name, value) for name, value in headers.items() if name in STORED_HEADERS or name.startswith(METADATA_PREFIX)}
+
+    @functools.cached_property
+    def tags(self) -> dict[str, str]:
+        try:
+            tags = {tag["Key"]: tag["Value"] for tag in self.get_tagging()["TagSet"]}
+            if not tags and not self.response.get("TagCount"):
+                return tags
+            current = self.head_object()
+        except ClientError as error:
+            if get_http_status(error) == 404:
+                raise ConcurrentWriteError("the object was deleted while its tags were read") from error
+            raise
+        is_same_write = (current["ETag"], current["LastModified"]) == (self.response["ETag"], self.response["LastModified"])
+        if not is_same_write or self.select_headers(current["ResponseMetadata"]["HTTPHeaders"]) != self.headers:
+            raise ConcurrentWriteError("the object was replaced while its tags were read")
+        return tags
+
+    def get_fingerprint(self, listed: ListedObject | None) -> str:
+        """Returns the fingerprint of listed if that describes this version, and otherwise the empty string."""
+        actual = (self.response["ETag"], self.response["LastModified"], self.tags)
+        return listed.fingerprint if listed and (listed.etag, listed.modified.replace(microsecond=0), listed.tags) == actual else ""
+
+    def read_parts(self) -> Iterator[bytes]:
+        part_size = compute_part_size(self.size)
+        for offset in range(0, self.size, part_size):
+            length = min(part_size, self.size - offset)
+            try:
+                part = self.read_exactly(length)
+            except (BotoCoreError, HTTPError, OSError):
+                self.body.close()
+                # If-Match keeps the rest from being that of another version.
+                self.body = self.get_object(Range=f"bytes={offset}-", IfMatch=self.response["ETag"])["Body"]
+                part = self.read_exactly(length)
+            yield part
+
+    def read_exactly(self, length: int) -> bytes:
+        part = self.body.read(length)
+        while len(part) < length:
+            if not (remainder := self.body.read(length - len(part))):
+                raise ConnectionError(f"the download ended {length - len(part)} bytes before the end of a part")
+            part += remainder
+        return part
+
+
+@contextlib.contextmanager
+def open_object(bucket: Bucket, key: str, version_id: str | None = None) -> Iterator[Download | None]:
+    """Yields None if the object does not exist."""
+    try:
+        download = Download(bucket, key, version_id)
+    except ClientError as error:
+        if error.response["Error"]["Code"] not in ("NoSuchKey", "NoSuchVersion"):
+            raise
+        download = None
+    try:
+        yield download
+    finally:
+        if download:
+            download.body.close()
+
+
+def upload_object(bucket: Bucket, key: str, parts: Iterator[bytes], headers: dict[str, str], tags: dict[str, str]) -> str:
+    """Returns the version ID, if the bucket has versioning."""
+
+    def compute_md5(part: bytes) -> str:
+        return base64.b64encode(hashlib.md5(part, usedforsecurity=False).digest()).decode()
+
+    def upload_part(number: int, part: bytes) -> str:
+        return client.upload_part(Bucket=bucket.name, Key=key, UploadId=upload_id, PartNumber=number, Body=part, ContentMD5=compute_md5(part))["ETag"]
+
+    client = bucket.client
+    if tags:
+        headers = headers | {"x-amz-tagging": urlencode(tags, quote_via=quote)}
+    first_part = next(parts, b"")
+    if len(first_part) < MIN_PART_BYTES:
+        response = client.put_object(Bucket=bucket.name, Key=key, Body=first_part, ContentMD5=compute_md5(first_part), Metadata=headers)
+        return response.get("VersionId", "")
+    upload_id = client.create_multipart_upload(Bucket=bucket.name, Key=key, Metadata=headers)["UploadId"]
+    try:
+        etags = {number: upload_part(number, part) for number, part in enumerate(itertools.chain([first_part], parts), 1)}
+        return client.complete_multipart_upload(
+            Bucket=bucket.name,
+            Key=key,
+            UploadId=upload_id,
+            MultipartUpload={"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in etags.items()]},
+        ).get("VersionId", "")
+    except BaseException:
+        with contextlib.suppress(*EXPECTED_ERRORS):
+            client.abort_multipart_upload(Bucket=bucket.name, Key=key, UploadId=upload_id)
+        raise
+
+
+def find_metadata_difference(expected: Download, actual: Download) -> str | None:
+    if expected.size != actual.size:
+        return f"size={actual.size}, expected {expected.size}"
+    for name in sorted(expected.headers.keys() | actual.headers.keys()):
+        expected_value, actual_value = expected.headers.get(name), actual.headers.get(name)
+        if expected_value is None or actual_value is None or decode_encoded_words(expected_value) != decode_encoded_words(actual_value):
+            return f"{name}={actual_value!r}, expected {expected_value!r}"
+    return None if expected.tags == actual.tags else f"tags={actual.tags}, expected {expected.tags}"
+
+
+def compare_objects(expected: Download, actual: Download) -> bool:
+    """Returns whether the metadata, tags and bytes are equal. It consumes both bodies."""
+    if find_metadata_difference(expected, actual):
+        return False
+    return all(expected_part == actual_part for expected_part, actual_part in zip(expected.read_parts(), actual.read_parts(), strict=True))
+
+
+def copy_and_read_back(original: Download, destination: Bucket, key: str) -> None:
+    expected_digests: list[bytes] = []
+
+    def record_digest(part: bytes) -> bytes:
+        expected_digests.append(hashlib.sha256(part).digest())
+        return part
+
+    upload_object(destination, key, map(record_digest, original.read_parts()), original.headers, original.tags)
+    with open_object(destination, key) as copy:
+        if not copy:
+            raise CopyError(f"{destination} lacks the object after its upload")
+        if difference := find_metadata_difference(original, copy):
+            raise CopyError(f"the copy has {difference}")
+        if [hashlib.sha256(part).digest() for part in copy.read_parts()] != expected_digests:
+            raise CopyError("the copy has other bytes than were uploaded")
+
+
+# Parallel execution
+
+
+@dataclass(frozen=True)
+class Record:
+    """One line of a backup's manifest, or of the file that `verify` writes for `switch`."""
+
+    key: str
+    source_fingerprint: str = ""
+    destination_fingerprint: str = ""
+    stored_key: str = ""  # empty if it equals key
+    version_id: str = ""
+    headers: dict[str, str] | None = None  # None if the stored version has the headers and tags
+    tags: dict[str, str] = field(default_factory=dict)
+    has_failed: bool = False  # The other fields are then those of an earlier run.
+
+
+def read_records(file: IO[bytes]) -> Iterator[Record]:
+    with gzip.open(file) as lines:
+        for line in lines:
+            yield Record(**json.loads(line))
+
+
+def write_records(file: IO[bytes], records: Iterable[Record]) -> None:
+    with gzip.open(file, "wt", compresslevel=1) as lines:
+        for record in records:
+            print(json.dumps({name: value for name, value in vars(record).items() if value}), file=lines)
+
+
+@dataclass(frozen=True)
+class Result:
+    outcome: str
+    record: Record | None = None
+    error: str | None = None
+
+
+@dataclass(frozen=True)
+class Task:
+    key: str
+    execute: Callable[[], Result]
+    failure_record: Record | None = None
+
+
+def run_task(task: Task) -> Result:
+    attempt = 0
+    while True:
+        attempt += 1
+        try:
+            return task.execute()
+        except EXPECTED_ERRORS as error:
+            status = get_http_status(error) or 500
+            is_permanent = type(error) is CopyError or (status < 500 and status != 412)
+            if is_permanent or attempt == ATTEMPT_COUNT:
+                return Result("failed", task.failure_record, f"{task.key!r}: {error}")
+            time.sleep(0.02 * 2**attempt)
+
+
+@dataclass
+class Job:
+    source: Bucket
+    destination: Bucket
+    prefix: str
+    restore_time: datetime | None
+    may_overwrite: bool
+    worker_count: int
+    outcome_counts: Counter[str] = field(default_factory=Counter)
+
+    def stream_records(self, tasks: Iterable[Task | Result]) -> Iterator[Record]:
+        """Runs tasks in worker processes, and yields their records in order. A Result stands for a task without requests."""
+        pending: deque[Future[Result] | Result] = deque()
+        pool = ProcessPoolExecutor(self.worker_count, multiprocessing.get_context("spawn"), start_parent_monitor)
+        try:
+            for task in tasks:
+                pending.append(pool.submit(run_task, task) if isinstance(task, Task) else task)
+                if len(pending) == MAX_PENDING_RESULTS:
+                    yield from self.collect_result(pending.popleft())
+            for result in pending:
+                yield from self.collect_result(result)
+        finally:
+            pool.shutdown(cancel_futures=True)
+
+    def collect_result(self, pending: Future[Result] | Result) -> Iterator[Record]:
+        result = pending if isinstance(pending, Result) else pending.result()
+        self.outcome_counts[result.outcome] += 1
+        if result.error:
+            print(result.error, file=sys.stderr)
+        if result.record:
+            yield result.record
+
+    def run_tasks(self, tasks: Iterable[Task | Result]) -> None:
+        deque(self.stream_records(tasks), maxlen=0)
+        self.report_outcomes()
+
+    def report_outcomes(self) -> None:
+        print("Objects:", ", ".join(f"{count} {outcome}" for outcome, count in sorted(self.outcome_counts.items())) or "none")
+        if failure_count := self.outcome_counts["failed"]:
+            raise CopyError(f"the step is incomplete: failure_count={failure_count}")
+
+
+def start_parent_monitor() -> None:
+    """Ends this worker if the main process is killed, so that it cannot write during a later step."""
+
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+
+
+# Backup and restore
+
+
+def get_stored_key(key: str) -> str:
+    """Replaces a key that MinIO, which maps keys to paths, would refuse, merge with another, or store without versions."""
+    is_portable = not key.startswith(BACKUP_PREFIX[:-1]) and not re.search(r"[\x00\\]|__XLDIR__|\[minio_cache:", key)
+    if is_portable and all(name.strip() not in ("", ".", "..", "xl.meta") and len(name.encode()) <= 255 for name in key.split("/")):
+        return key
+    return f"{BACKUP_PREFIX}objects/{hashlib.sha256(key.encode()).hexdigest()}"
+
+
+def find_version_id(bucket: Bucket, key: str, at_time: datetime | None = None) -> str | None:
+    return next((version.version_id for version in list_current_versions(bucket, key, at_time) if version.key == key), None)
+
+
+def read_manifest(backup: Bucket, version_id: str | None = None) -> Iterator[Record]:
+    with tempfile.TemporaryFile() as file:
+        with open_object(backup, MANIFEST_KEY, version_id) as manifest:
+            if manifest:
+                file.writelines(manifest.read_parts())
+            elif version_id:
+                raise CopyError(f"{backup} no longer has version {version_id} of {MANIFEST_KEY}")
+        file.seek(0)
+        yield from read_records(file)
+
+
+def is_stored(backup: Bucket, record: Record) -> bool:
+    try:
+        return backup.client.head_object(Bucket=backup.name, Key=record.stored_key or record.key).get("VersionId") == record.version_id
+    except ClientError as error:
+        if get_http_status(error) != 404:
+            raise
+        return False
+
+
+def back_up_object(source: Bucket, backup: Bucket, key: str, listed: ListedObject | None, has_metadata: bool = True) -> Result:
+    stored_key = get_stored_key(key)
+    with open_object(source, key) as original:
+        if not original:
+            backup.client.delete_object(Bucket=backup.name, Key=stored_key)
+            return Result("deleted")
+        record = Record(key, original.get_fingerprint(listed), headers=original.headers, tags=original.tags)
+        headers, tags = (original.headers, original.tags) if has_metadata else ({}, {})
+        try:
+            version_id = upload_object(backup, stored_key, original.read_parts(), headers, tags)
+        except ClientError as error:
+            if not has_metadata or get_http_status(error) not in (400, 403, 501):
+                raise
+            # The store has narrower limits for metadata or tags than Skerry. The restore takes them from the manifest.
+            original.body.close()
+            return back_up_object(source, backup, key, listed, has_metadata=False)
+    if version_id in ("", "null"):
+        raise CopyError(f"{backup} stored the object without a version")
+    return Result("copied", replace(record, version_id=version_id, stored_key="" if stored_key == key else stored_key))
+
+
+def back_up_unless_stored(source: Bucket, backup: Bucket, listed: ListedObject, record: Record) -> Result:
+    return Result("unchanged", record) if is_stored(backup, record) else back_up_object(source, backup, listed.key, listed)
+
+
+def plan_backup(source: Bucket, backup: Bucket) -> Iterator[Task | Result]:
+    stored_versions = (version for version in list_current_versions(backup) if get_stored_key(version.key) == version.key)
+    for key, listed, stored, record in join_by_key(list_objects(source), stored_versions, read_manifest(backup)):
+        failure_record = replace(record or Record(key, version_id=(stored.version_id or "") if stored else ""), has_failed=True)
+        if not (listed and listed.fingerprint and record and not record.has_failed and record.source_fingerprint == listed.fingerprint):
+            yield Task(key, functools.partial(back_up_object, source, backup, key, listed), failure_record)
+        elif stored and stored.version_id == record.version_id:
+            yield Result("unchanged", record)
+        else:
+            # The version is lost, has another stored_key, or is not listed: MinIO omits p/q if p exists.
+            yield Task(key, functools.partial(back_up_unless_stored, source, backup, listed, record), failure_record)
+
+
+def run_backup(job: Job) -> None:
+    """Copy the changes since the last run to a bucket with versioning, and write a manifest."""
+    backup = job.destination
+    next(list_objects(job.source), None)  # An unreadable source must fail before the backup changes.
+    create_bucket_if_absent(backup)
+    if backup.client.get_bucket_versioning(Bucket=backup.name).get("Status") != "Enabled":
+        backup.client.put_bucket_versioning(Bucket=backup.name, VersioningConfiguration={"Status": "Enabled"})
+    if not find_version_id(backup, FIRST_RUN_KEY):
+        upload_object(backup, FIRST_RUN_KEY, iter([]), {}, {})
+    with tempfile.TemporaryFile() as file:
+        write_records(file, job.stream_records(plan_backup(job.source, backup)))
+        part_size = compute_part_size(file.tell())
+        file.seek(0)
+        upload_object(backup, MANIFEST_KEY, iter(lambda: file.read(part_size), b""), {}, {})
+    job.report_outcomes()
+
+
+def restore_object(backup: Bucket, destination: Bucket, record: Record) -> Result:
+    if not record.version_id:
+        raise CopyError("the backup had failed to copy this object")
+    with open_object(backup, record.stored_key or record.key, record.version_id) as stored:
+        if not stored:
+            raise CopyError(f"{backup} no longer has version {record.version_id}")
+        if record.headers is not None:
+            stored.headers, stored.tags = record.headers, record.tags
+        copy_and_read_back(stored, destination, record.key)
+    if record.has_failed:
+        raise CopyError("the backup had failed to copy this object; the version of an earlier run was restored")
+    return Result("restored")
+
+
+def list_restorable_objects(job: Job) -> Iterator[Record]:
+    if version_id := find_version_id(job.source, MANIFEST_KEY, job.restore_time):
+        return (record for record in read_manifest(job.source, version_id) if record.key.startswith(job.prefix))
+    if find_version_id(job.source, FIRST_RUN_KEY, job.restore_time):
+        raise CopyError(f"{job.source} has no manifest for that time: it has expired, or the first run had not ended; choose another time")
+    print(f"{job.source} had no manifest at that time, as in a backup by rclone. Restoring the versions that it lists.", file=sys.stderr)
+    return (Record(version.key, version_id=version.version_id or "") for version in list_current_versions(job.source, job.prefix, job.restore_time))
+
+
+def run_restore(job: Job) -> None:
+    """Copy every object of a backup, and compare every byte."""
+    records = list_restorable_objects(job)
+    if not (first_record := next(records, None)):
+        raise CopyError(f"{job.source} has no object with prefix={job.prefix!r} at time={job.restore_time or 'latest'}")
+    create_bucket_if_absent(job.destination)
+    records = itertools.chain([first_record], records)
+    job.run_tasks(Task(record.key, functools.partial(restore_object, job.source, job.destination, record)) for record in records)
+
+
+# Migration
+
+
+def list_migrated_objects(bucket: Bucket, prefix: str) -> Iterator[ListedObject]:
+    return (listed for listed in list_objects(bucket, prefix) if not is_marker(listed.key))
+
+
+def is_marker(key: str) -> bool:
+    return key.startswith(MIGRATION_MARKER_PREFIX) and bool(re.fullmatch("[0-9a-f]{32}", key.removeprefix(MIGRATION_MARKER_PREFIX)))
+
+
+def get_marker_key(prefix: str) -> str:
+    """The marker exists from `copy` to the end of `switch`. Without it, the objects below prefix may be the applications' only copies."""
+    return MIGRATION_MARKER_PREFIX + hash_text(prefix)
+
+
+def list_migrating_prefixes(destination: Bucket) -> Iterator[str]:
+    for key in filter(is_marker, (listed.key for listed in list_objects(destination, MIGRATION_MARKER_PREFIX))):
+        with open_object(destination, key) as marker:
+            if marker:
+                yield b"".join(marker.read_parts()).decode()
+
+
+def get_verification_path(job: Job) -> Path:
+    return Path(f"{job.source.name}.{hash_text(f'{job.source} {job.destination} {job.prefix}')[:8]}.verified")
+
+
+def join_buckets(job: Job, records: Iterable[Record] = ()) -> Iterator[tuple[str, ListedObject | None, ListedObject | None, Record | None]]:
+    return join_by_key(list_migrated_objects(job.source, job.prefix), list_migrated_objects(job.destination, job.prefix), iter(records))
+
+
+def copy_object(source: Bucket, destination: Bucket, key: str) -> Result:
+    with open_object(source, key) as original:
+        if not original:
+            return Result("deleted in the source")
+        upload_object(destination, key, original.read_parts(), original.headers, original.tags)
+    return Result("copied")
+
+
+def run_copy(job: Job) -> None:
+    """Start or continue a migration: copy the objects that are missing or newer."""
+    next(list_objects(job.source, job.prefix), None)  # An unreadable source must fail before the destination changes.
+    create_bucket_if_absent(job.destination)
+    if job.prefix not in list_migrating_prefixes(job.destination):
+        if not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
+            raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
+        upload_object(job.destination, get_marker_key(job.prefix), iter([job.prefix.encode()]), {}, {})
+    job.run_tasks(
+        Task(key, functools.partial(copy_object, job.source, job.destination, key))
+        for key, original, copy, _ in join_buckets(job)
+        if original and not (copy and copy.size == original.size and copy.modified > original.modified)
+    )
+
+
+def verify_object(source: Bucket, destination: Bucket, listed_original: ListedObject, listed_copy: ListedObject) -> Result:
+    key = listed_original.key
+    with open_object(source, key) as original, open_object(destination, key) as copy, contextlib.suppress(ConcurrentWriteError):
+        if original and copy and compare_objects(original, copy):
+            return Result("equal", Record(key, original.get_fingerprint(listed_original), copy.get_fingerprint(listed_copy)))
+    return Result("left for the switch")
+
+
+def run_verify(job: Job) -> None:
+    """Compare every byte, and record the equal objects in the current directory."""
+    tasks = (
+        Task(key, functools.partial(verify_object, job.source, job.destination, original, copy)) if copy else Result("left for the switch")
+        for key, original, copy, _ in join_buckets(job)
+        if original
+    )
+    path = get_verification_path(job)
+    temporary_path = path.with_suffix(".partial")
+    with temporary_path.open("wb") as file:
+        write_records(file, job.stream_records(tasks))
+    temporary_path.replace(path)
+    job.report_outcomes()
+
+
+def switch_object(source: Bucket, destination: Bucket, key: str, is_listed: bool) -> Result:
+    with open_object(source, key) as original, open_object(destination, key) as copy:
+        if original and copy and compare_objects(original, copy):
+            return Result("equal")
+    with open_object(source, key) as original:
+        if original:
+            copy_and_read_back(original, destination, key)
+            return Result("copied")
+    if is_listed:
+        raise CopyError(f"{source} lists the object, but answers NoSuchKey")
+    destination.client.delete_object(Bucket=destination.name, Key=key)
+    return Result("deleted")
+
+
+def run_switch(job: Job) -> None:
+    """End a migration: make the destination equal to the source, whose writers must be stopped."""
+    if job.prefix not in list_migrating_prefixes(job.destination):
+        raise CopyError(f"{job.destination} has no migration of prefix={job.prefix!r} in progress: it has ended, or `copy` has not started it")
+    initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
+
+    def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
+        for key, original, copy, record in join_buckets(job, records):
+            if original:
+                initial_digest.update(repr(original).encode())
+            if original and copy and original.fingerprint and copy.fingerprint and record == Record(key, original.fingerprint, copy.fingerprint):
+                yield Result("unchanged since the verification")
+            else:
+                yield Task(key, functools.partial(switch_object, job.source, job.destination, key, original is not None))
+
+    path = get_verification_path(job)
+    with open(path if path.exists() else os.devnull, "rb") as file:
+        job.run_tasks(plan_switch(read_records(file)))
+    for key, original, copy, _ in join_buckets(job):
+        if original:
+            final_digest.update(repr(original).encode())
+            if not copy or copy.size != original.size:
+                raise CopyError(f"{job.destination} does not list {key!r} with size={original.size}: a writer runs, or it cannot store that key")
+    if initial_digest.digest() != final_digest.digest():
+        raise CopyError(f"{job.source} changed during the switch; stop its writers and repeat the step")
+    for prefix in list(list_migrating_prefixes(job.destination)):
+        if prefix.startswith(job.prefix) or job.prefix.startswith(prefix):
+            job.destination.client.delete_object(Bucket=job.destination.name, Key=get_marker_key(prefix))
+    print("All objects are equal.")
+
+
+# Command line
+
+
+def parse_bucket(text: str) -> Bucket:
+    if not (match := re.fullmatch(r"([^:]+):([\w.-]+)", text)):
+        raise argparse.ArgumentTypeError(f"expected PROFILE:BUCKET, found {text!r}")
+    return Bucket(match[1], match[2])
+
+
+def parse_time(text: str) -> datetime | None:
+    if text == "latest":
+        return None
+    with contextlib.suppress(ValueError):
+        if (parsed := datetime.fromisoformat(text)).tzinfo:
+            return parsed.astimezone(UTC)
+    raise argparse.ArgumentTypeError(f"expected latest, or a time with a zone such as 2027-01-31T06:00:00Z, found {text!r}")
+
+
+def parse_worker_count(text: str) -> int:
+    if not re.fullmatch("[1-9][0-9]{0,2}", text):
+        raise argparse.ArgumentTypeError(f"expected 1 to 999, found {text!r}")
+    return int(text)
+
+
+def parse_prefix(text: str) -> str:
+    if not text:
+        raise argparse.ArgumentTypeError("the value is empty; omit the option to select the whole bucket")
+    return text
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    for name, run in {"backup": run_backup, "restore": run_restore, "copy": run_copy, "verify": run_verify, "switch": run_switch}.items():
+        command = commands.add_parser(name, help=run.__doc__, description=run.__doc__)
+        command.add_argument("source", type=parse_bucket, help="PROFILE:BUCKET, with a profile of ~/.aws/config")
+        command.add_argument("destination", type=parse_bucket, help="PROFILE:BUCKET")
+        command.add_argument("--workers", type=parse_worker_count, default=8, help="objects to transfer at once, each in a process (default: 8)")
+        if name != "backup":
+            command.add_argument("--prefix", type=parse_prefix, help="select only the keys that start with PREFIX")
+        if name == "restore":
+            command.add_argument("--time", type=parse_time, help="use the last backup that had ended at TIME (default: latest)")
+        if name == "copy":
+            command.add_argument("--overwrite", action="store_true", help="let the migration replace or delete the destination's existing objects")
+        command.set_defaults(run=run, prefix=None, time=None, overwrite=False)
+    arguments = parser.parse_args()
+    job = Job(arguments.source, arguments.destination, arguments.prefix or "", arguments.time, arguments.overwrite, arguments.workers)
+    try:
+        if (job.source.client.meta.endpoint_url, job.source.name) == (job.destination.client.meta.endpoint_url, job.destination.name):
+            raise CopyError(f"{job.source} and {job.destination} are the same bucket")
+        arguments.run(job)
+    except EXPECTED_ERRORS as error:
+        sys.exit(f"{parser.prog}: {error}")
+
+
+if __name__ == "__main__":
+    main()
