@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/maintenance/health"
 	"skerry/test/cluster"
 )
 
@@ -28,11 +29,9 @@ func TestAddedServersReplaceTheInitialOnes(t *testing.T) {
 	}
 	f.requireCommand("disk", "format", "--name", "server4")
 	f.Start(added...)
+	f.waitForProblems(health.ProblemServerUnreachable, 0)
 	for disk := range 2 {
-		f.WaitUntil(stateTimeout, func() error {
-			_, err := f.runCommand("disk", "replace", "server5", f.DiskPath(added[1], disk))
-			return err
-		})
+		f.requireCommand("disk", "replace", "server5", f.DiskPath(added[1], disk))
 	}
 	f.WaitUntilSettled(3 * stateTimeout)
 

@@ -64,6 +64,12 @@ func (s *CommandServer) ReplaceDisk(ctx context.Context, request DiskRequest) (h
 func (s *CommandServer) replaceLocalDisk(ctx context.Context, path string) (health.DiskStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
 	defer cancel()
+	// An added server whose disks are all empty learns of its own addition from a peer, shortly after it connects.
+	for layout := s.options.Layout.Current(); s.options.Transport.Self() >= len(layout.Servers); layout = s.options.Layout.Current() {
+		if _, err := s.options.Layout.WaitForEpoch(ctx, layout.Epoch+1, replaceTimeout); err != nil {
+			return health.DiskStatus{}, fmt.Errorf("%s has not received the layout that adds it: %w", s.getLocalName(), err)
+		}
+	}
 	local, err := s.options.Disks.Replace(ctx, path)
 	if err != nil {
 		return health.DiskStatus{}, err
