@@ -33,9 +33,9 @@ func (s *Server) applyAction(request diskRequest, a message.Action, ids []disk.E
 	case message.ActionRemoveQuarantined:
 		return request.Store.RemoveQuarantined(ids...)
 	case message.ActionAbort:
-		s.getDiskState(request.Set.Index).abortUploads(ids)
+		request.state.abortUploads(ids)
 	case message.ActionDiscard:
-		s.getDiskState(request.Set.Index).abortUploads(ids)
+		request.state.abortUploads(ids)
 		return request.Store.RemoveExtents(ids...)
 	}
 	return nil

@@ -26,8 +26,10 @@ const (
 	maxBulkReads = 8
 )
 
-// diskState is the protocol state of one of this server's disks.
+// diskState is the protocol state of one open store. The requests of a hung disk may never
+// release their slots, so the next store of its set starts with a new diskState.
 type diskState struct {
+	store                  *disk.Store
 	queuedBytes, bulkReads *semaphore.Weighted
 
 	mutex   sync.Mutex
@@ -36,8 +38,9 @@ type diskState struct {
 	abortedIDs recentIDs
 }
 
-func newDiskState() *diskState {
+func newDiskState(store *disk.Store) *diskState {
 	return &diskState{
+		store:       store,
 		queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
 		bulkReads:   semaphore.NewWeighted(maxBulkReads),
 		uploads:     make(map[disk.ExtentID]*shardUpload),
@@ -48,6 +51,7 @@ func newDiskState() *diskState {
 type diskRequest struct {
 	*transport.Request
 	localshard.Disk
+	state      *diskState
 	viewDigest uint64
 	body       *wire.Decoder
 }
@@ -94,27 +98,35 @@ func (s *Server) dispatchRequest(request *transport.Request, handler diskHandler
 	if err != nil {
 		return err
 	}
-	store, err := s.findStore(set.Index)
+	state, err := s.findDiskState(set.Index)
 	if err != nil {
 		return err
 	}
-	queuedBytes, cost := s.getDiskState(set.Index).queuedBytes, int64(len(payload)+requestOverheadBytes)
+	queuedBytes, cost := state.queuedBytes, int64(len(payload)+requestOverheadBytes)
 	if !queuedBytes.TryAcquire(cost) {
 		return disk.ErrBusy
 	}
 	s.workers.Go(func() {
-		request.ReplyOwned(handler(diskRequest{Request: request, Disk: localshard.Disk{Store: store, Set: set}, viewDigest: viewDigest, body: body}))
+		target := localshard.Disk{Store: state.store, Set: set}
+		request.ReplyOwned(handler(diskRequest{Request: request, Disk: target, state: state, viewDigest: viewDigest, body: body}))
 		buffer.Put(payload)
 		queuedBytes.Release(cost)
 	})
 	return nil
 }
 
-// findStore returns the local disk of set.
-func (s *Server) findStore(set int) (*disk.Store, error) {
-	if s.getDiskState(set) != nil {
-		if store := s.disks.Store(set); store != nil {
-			return store, nil
+// findDiskState returns the state of the store that is attached to set.
+func (s *Server) findDiskState(set int) (*diskState, error) {
+	for state := s.getDiskState(set); state != nil; state = s.getDiskState(set) {
+		store := s.disks.Store(set)
+		if store == nil {
+			break
+		}
+		if store == state.store {
+			return state, nil
+		}
+		if s.states.At(set).CompareAndSwap(state, newDiskState(store)) {
+			state.abortAllUploads()
 		}
 	}
 	return nil, fmt.Errorf("set=%d: %w", set, disk.ErrOffline)

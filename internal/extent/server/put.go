@@ -18,9 +18,9 @@ func (s *Server) tryServePlaceholder(request *transport.Request) bool {
 	if err != nil || len(body.Bytes()) > 0 || body.Err() != nil {
 		return false
 	}
-	store, err := s.findStore(set.Index)
+	state, err := s.findDiskState(set.Index)
 	epochs := set.View.LocalEpochs()
-	if err != nil || store.PutPlaceholder(header.ID, header.Parent) != nil {
+	if err != nil || state.store.PutPlaceholder(header.ID, header.Parent) != nil {
 		return false
 	}
 	request.Reply(set.AppendReplyPrefix(nil, viewDigest, epochs, errcode.OK))

@@ -19,7 +19,7 @@ func (s *Server) serveRead(request diskRequest) ([]byte, error) {
 		priority = disk.Heal
 	case transport.Bulk:
 		priority = disk.Bulk
-		bulkReads := s.getDiskState(request.Set.Index).bulkReads
+		bulkReads := request.state.bulkReads
 		if err := bulkReads.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

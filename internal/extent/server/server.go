@@ -66,7 +66,7 @@ func New(options Options) *Server {
 func (s *Server) addDiskStates(layout *topology.Topology) {
 	for _, set := range layout.Sets {
 		if _, isMember := set.FindPosition(s.transport.Self()); isMember && s.getDiskState(set.Index) == nil {
-			s.states.At(set.Index).Store(newDiskState())
+			s.states.At(set.Index).Store(newDiskState(nil))
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (s *Server) serveWrite(request diskRequest) ([]byte, error) {
 	if write.IsWholeShard() {
 		return nil, request.NewWriter(disk.Bulk).ApplyWrite(write.WriteHeader, write.data)
 	}
-	upload, err := s.openUpload(request.Disk, write.ID)
+	upload, err := s.openUpload(request.state, request.Disk, write.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -53,8 +53,7 @@ func (s *Server) serveWrite(request diskRequest) ([]byte, error) {
 
 // openUpload returns the upload of id, or starts one that writes to file. Writes
 // arrive in any order, so any of them may be the first.
-func (s *Server) openUpload(target localshard.Disk, id disk.ExtentID) (*shardUpload, error) {
-	local := s.getDiskState(target.Set.Index)
+func (s *Server) openUpload(local *diskState, target localshard.Disk, id disk.ExtentID) (*shardUpload, error) {
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
 	if upload, found := local.uploads[id]; found {
@@ -92,6 +91,14 @@ func (d *diskState) abortUploads(ids []disk.ExtentID) {
 		if upload, found := d.uploads[id]; found {
 			upload.cancel(nil)
 		}
+	}
+}
+
+func (d *diskState) abortAllUploads() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, upload := range d.uploads {
+		upload.cancel(disk.ErrOffline)
 	}
 }
 
