@@ -102,6 +102,9 @@ func (d *Detector) CountUnresponsive(peer int) uint64 {
 	return d.getPeer(peer).unresponsiveCount.Load()
 }
 
+// CountDisconnections returns how often a connection to peer has ended.
+func (d *Detector) CountDisconnections(peer int) uint64 { return d.getPeer(peer).detachCount.Load() }
+
 // WatchUnresponsive returns a channel that is closed when IsResponsive(peer) next becomes false.
 func (d *Detector) WatchUnresponsive(peer int) <-chan struct{} {
 	return d.getPeer(peer).watchUnresponsive()

@@ -20,6 +20,7 @@ type peerState struct {
 	connection        atomic.Pointer[Connection] // nil while disconnected, and for this server
 	state             atomic.Int32               // the State that the pings show, which is never Busy
 	unresponsiveCount atomic.Uint64
+	detachCount       atomic.Uint64
 	onUnresponsive    chan struct{} // nil without watchers
 	processID         uint64        // of the process that announced load
 	load              Load
@@ -44,6 +45,7 @@ func (p *peerState) detachConnection() {
 	defer p.mutex.Unlock()
 	p.setStateLocked(Disconnected)
 	p.connection.Store(nil)
+	p.detachCount.Add(1)
 }
 
 func (p *peerState) getState() State { return State(p.state.Load()) }

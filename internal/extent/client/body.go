@@ -17,6 +17,18 @@ type bodySource struct {
 	// unreadBytes precede the rest of reader.
 	unreadBytes    []byte
 	hasReaderEnded bool
+	// pendingRead, unless it is nil, waits for a fill on another goroutine, which owns the other fields until then.
+	pendingRead func() error
+}
+
+// finishRead waits for pendingRead, and returns its error.
+func (b *bodySource) finishRead() error {
+	wait := b.pendingRead
+	if wait == nil {
+		return nil
+	}
+	b.pendingRead = nil
+	return wait()
 }
 
 func newBodySource(body io.Reader, size int64) (*bodySource, error) {

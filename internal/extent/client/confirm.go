@@ -27,6 +27,8 @@ type deficit struct {
 	durable     diskset.Mask
 	quarantined diskset.Mask
 	missing     diskset.Mask // disks that answered and can receive the shard
+	// uncounted has the disks that did not answer, or that store shards but have not rejoined the set yet.
+	uncounted diskset.Mask
 }
 
 // Confirm checks that each extent survives the loss of any ParityCount disks,
@@ -65,11 +67,12 @@ func (c *Client) Reencode(ctx context.Context, set int, extents []extent.Extent,
 			replacements[index] = []extent.Extent{e}
 			continue
 		}
+		excluded := deficits[0].uncounted
 		deficits = deficits[1:]
 		group.Go(func() (err error) {
 			// Where a part has more data shards than an object of its size, its copy keeps them.
 			isWide := e.DataShards > chooseDataShards(c.geometry, int(e.Size), false)
-			target := destination{set: set, dataID: extent.GetDataID(e.ID), parent: parent, isWide: isWide}
+			target := destination{set: set, dataID: extent.GetDataID(e.ID), parent: parent, isWide: isWide, excluded: excluded}
 			replacements[index], err = c.reencodeExtent(ctx, target, e)
 			return err
 		})
@@ -156,7 +159,8 @@ func (c *Client) listDeficits(replies *quorum.Replies, extents []extent.Extent) 
 		}
 		deficits = append(deficits, deficit{
 			extent: e, durable: durable[index], quarantined: quarantined[index],
-			missing: replies.Accepted & e.GetMembers(c.geometry.DiskCount) &^ durable[index] &^ quarantined[index],
+			missing:   replies.Accepted & e.GetMembers(c.geometry.DiskCount) &^ durable[index] &^ quarantined[index],
+			uncounted: diskset.Mask(1<<c.geometry.DiskCount-1) &^ replies.Accepted,
 		})
 	}
 	return deficits

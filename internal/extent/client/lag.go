@@ -19,8 +19,8 @@ const (
 
 // selectTargets returns the disks to send a new extent to, and the subset that
 // is expected to store it.
-func (c *Client) selectTargets(set int) (targets, reliable diskset.Mask) {
-	targets = c.sets.Get(set).ResponsivePositions()
+func (c *Client) selectTargets(set int, excluded diskset.Mask) (targets, reliable diskset.Mask) {
+	targets = c.sets.Get(set).ResponsivePositions() &^ excluded
 	reliable = c.sets.Get(set).WritablePositions() & targets
 	if reliable.Count() < c.geometry.WriteQuorum() {
 		targets = c.sets.Get(set).AllPositions()

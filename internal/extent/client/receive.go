@@ -28,6 +28,7 @@ const (
 // An upload first receives a prefix of its stripe, one block for each data shard, which shows its rate.
 // Only then does it ask for the buffer of a full stripe. If slow uploads hold too much of that memory,
 // it sends the prefix as a short stripe instead, from memory that only the disks can delay.
+// A writer releases its stripes in flight before it waits for memory, and while it waits for its client.
 type uploadMemory struct {
 	capacity    int64
 	fullStripes *semaphore.Weighted
@@ -50,9 +51,9 @@ func (m *uploadMemory) tryAcquireSlow(size int64) bool {
 }
 
 // acquireFast waits for size bytes of fullStripes. It returns false if ctx ends, or if uploads that
-// began fast and then slowed down hold most of the memory.
+// began fast and then slowed down hold most of the memory, or leave less than size bytes.
 func (m *uploadMemory) acquireFast(ctx context.Context, size int64) bool {
-	for ctx.Err() == nil && m.slowBytes.Load() <= m.capacity/2 {
+	for ctx.Err() == nil && m.slowBytes.Load() <= min(m.capacity/2, m.capacity-size) {
 		attemptContext, cancel := context.WithTimeout(ctx, slowStripeDuration)
 		err := m.fullStripes.Acquire(attemptContext, size)
 		cancel()
@@ -94,12 +95,21 @@ func (d stripeData) release() {
 // receiveStripe reads the next stripe from source. The first call also decides the shape of the extent.
 func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (stripeData, error) {
 	sizeLimit := min(w.maxDataShards*w.extent.GetUnitSize(), w.maxSize-int(w.extent.Size))
-	startedAt := time.Now()
-	prefix, err := receivePrefix(source, min(sizeLimit, w.maxDataShards*extent.BlockSize))
-	defer buffer.Put(prefix)
+	var prefix []byte
+	var prefixDuration time.Duration
+	err := w.awaitBody(ctx, source, func() (err error) {
+		startedAt := time.Now()
+		prefix, err = receivePrefix(source, min(sizeLimit, w.maxDataShards*extent.BlockSize))
+		prefixDuration = time.Since(startedAt)
+		return err
+	}, func() {
+		source.unread(prefix)
+		buffer.Put(prefix)
+	})
 	if err != nil {
 		return stripeData{}, err
 	}
+	defer buffer.Put(prefix)
 	if source.atEnd || len(prefix) == sizeLimit {
 		return w.copyShortStripe(ctx, source, prefix)
 	}
@@ -110,7 +120,7 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 		endsBody := source.readSize+int64(sizeLimit-len(prefix)) == source.expectedSize
 		encodedSize = w.planExtent(sizeLimit, endsBody).ComputeEncodedSize(sizeLimit, w.client.geometry.DiskCount)
 	}
-	expectedDuration := time.Since(startedAt) * time.Duration(sizeLimit/len(prefix))
+	expectedDuration := prefixDuration * time.Duration(sizeLimit/len(prefix))
 	isSlow := expectedDuration > slowStripeDuration
 	isAcquired := false
 	if expectedDuration <= maxStripeDuration || w.extent.Code == extent.CodeVersion1 {
@@ -128,15 +138,22 @@ func (w *stripeWriter) receiveStripe(ctx context.Context, source *bodySource) (s
 	}
 
 	memory := w.client.writeMemory
-	defer memory.trackFilling(int64(encodedSize), isSlow)()
+	stopTracking := memory.trackFilling(int64(encodedSize), isSlow)
 	data := stripeData{bytes: buffer.Get(encodedSize), budget: memory.fullStripes}
-	copy(data.bytes, prefix)
-	suffixSize, err := source.fill(data.bytes[len(prefix):sizeLimit])
-	if err != nil {
+	data.size = copy(data.bytes, prefix)
+	err = w.awaitBody(ctx, source, func() error {
+		suffixSize, err := source.fill(data.bytes[data.size:sizeLimit])
+		data.size += suffixSize
+		return err
+	}, func() {
+		source.unread(data.bytes[:data.size])
+		stopTracking()
 		data.release()
+	})
+	if err != nil {
 		return stripeData{}, err
 	}
-	data.size = len(prefix) + suffixSize
+	stopTracking()
 	w.extent = w.planExtent(data.size, source.atEnd)
 	data.isLast = w.endsExtent(data.size, source)
 	return data, nil
@@ -181,8 +198,16 @@ func (w *stripeWriter) copyShortStripe(ctx context.Context, source *bodySource, 
 	w.extent = w.planExtent(len(received), source.atEnd)
 	budget := w.client.writeMemory.receivedStripes
 	encodedSize := w.extent.ComputeEncodedSize(len(received), w.client.geometry.DiskCount)
-	if err := budget.Acquire(ctx, int64(encodedSize)); err != nil {
-		return stripeData{}, err
+	if !budget.TryAcquire(int64(encodedSize)) {
+		// Writers that wait for the budget while they hold stripes of it would deadlock.
+		err := w.waitForStripes(ctx, 0)
+		if err == nil {
+			err = budget.Acquire(ctx, int64(encodedSize))
+		}
+		if err != nil {
+			source.unread(received) // for errRestartExtent
+			return stripeData{}, err
+		}
 	}
 	data := stripeData{bytes: buffer.Get(encodedSize), budget: budget, size: len(received), isLast: w.endsExtent(len(received), source)}
 	copy(data.bytes, received)

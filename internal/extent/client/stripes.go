@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,16 +36,17 @@ type stripeWriter struct {
 	streams       [erasure.MaxShards]shardStream
 	inFlight      []*stripeWrite // oldest first
 	openedAt      time.Time      // of the streams
+	lastStripeAt  time.Time
+	omitted       diskset.Mask // disks that seemed unresponsive when the extent began
 	diskErrors    []error
-	// hasOmittedDisks is set if the first value of active lacked a disk.
-	hasOmittedDisks bool
-	isConfirmed     bool // by tryPutConfirmed
+	isConfirmed   bool // by tryPutConfirmed
 }
 
 // shardStream is the sequence of writes to one disk.
 type shardStream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
+	session diskSession    // at the first write
 	pending sync.WaitGroup // writes that the commit must follow
 	// causedDelay is the time for which the writer has waited for this disk although it was not required.
 	causedDelay time.Duration
@@ -78,6 +79,7 @@ type writeResult struct {
 
 // writeExtent stores the next bytes of source as one extent. With ErrNotDurable
 // it also returns an extent, which is readable but has too few shards.
+// The caller must call source.finishRead before it uses source again or returns.
 func (c *Client) writeExtent(ctx context.Context, target destination, source *bodySource) (extent.Extent, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		w := c.newStripeWriter(target)
@@ -105,9 +107,7 @@ func (w *stripeWriter) storeExtent(ctx context.Context, source *bodySource) (ext
 			err = errRestartExtent
 		}
 		if errors.Is(err, errRestartExtent) {
-			for _, stripe := range slices.Backward(w.inFlight) {
-				source.unread(stripe.data.bytes[:stripe.data.size])
-			}
+			err = cmp.Or(w.unreadStripes(source), err)
 		}
 		return extent.Extent{}, err
 	}
@@ -124,26 +124,40 @@ func (w *stripeWriter) storeExtent(ctx context.Context, source *bodySource) (ext
 	return w.extent, nil
 }
 
+// unreadStripes releases the stripes in flight, and returns their bytes to source.
+func (w *stripeWriter) unreadStripes(source *bodySource) error {
+	sent := make([]byte, 0, w.extent.Size)
+	for _, stripe := range w.inFlight {
+		sent = append(sent, stripe.data.bytes[:stripe.data.size]...)
+	}
+	w.releaseStripes(len(w.inFlight))
+	if err := source.finishRead(); err != nil {
+		return err
+	}
+	source.unread(sent)
+	return nil
+}
+
 // canTryOtherDisks reports whether the extent is wholly in memory, and has left out disks that seemed unresponsive.
 func (w *stripeWriter) canTryOtherDisks() bool {
 	isWhollyInMemory := len(w.inFlight) > 0 && w.inFlight[0].shardOffset == 0
-	return isWhollyInMemory && w.hasOmittedDisks && !w.omitsSpare
+	return isWhollyInMemory && w.omitted != 0 && !w.omitsSpare
 }
 
 func (c *Client) newStripeWriter(target destination) *stripeWriter {
-	targets, writable := c.selectTargets(target.set)
+	targets, writable := c.selectTargets(target.set, target.excluded)
 	maxDataShards := computeMaxDataShards(c.geometry, writable.Count())
 	if target.omitsSpare {
 		maxDataShards = c.geometry.WriteQuorum()
 	}
 	return &stripeWriter{
-		client:          c,
-		destination:     target,
-		extent:          extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
-		maxDataShards:   maxDataShards,
-		writable:        writable,
-		active:          targets,
-		hasOmittedDisks: targets.Count() < c.geometry.DiskCount,
+		client:        c,
+		destination:   target,
+		extent:        extent.Extent{ID: extent.NewExtentID(target.dataID), Coding: c.newCoding(target.set)},
+		maxDataShards: maxDataShards,
+		writable:      writable,
+		active:        targets,
+		omitted:       c.sets.Get(target.set).AllPositions() &^ targets &^ target.excluded,
 	}
 }
 
@@ -154,6 +168,7 @@ func (w *stripeWriter) openStreams() {
 	for position := range w.active.Positions() {
 		stream := &w.streams[position]
 		stream.ctx, stream.cancel = context.WithCancel(w.client.lifetime)
+		stream.session = w.client.getDiskSession(w.set, position)
 	}
 }
 
@@ -186,7 +201,7 @@ func (w *stripeWriter) cancelStreams() {
 	}
 }
 
-// writeStripes ends the extent early when a required disk fails.
+// writeStripes ends the extent early if mustCommit.
 func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) error {
 	w.maxSize = source.limitSize(extent.MaxSize)
 	for committing := false; !committing; {
@@ -195,9 +210,10 @@ func (w *stripeWriter) writeStripes(ctx context.Context, source *bodySource) err
 		}
 		isFirst := w.extent.Size == 0
 		data := stripeData{isLast: true}
-		if isFirst || w.isDurable(w.active) {
-			var err error
-			if data, err = w.receiveStripe(ctx, source); err != nil {
+		if isFirst || !w.mustCommit() {
+			if received, err := w.receiveStripe(ctx, source); err == nil {
+				data = received
+			} else if !errors.Is(err, errCommitExtent) {
 				return err
 			}
 		}
@@ -226,6 +242,7 @@ func (w *stripeWriter) startStripe(data stripeData) {
 		results:       make(chan writeResult, w.active.Count()),
 	}
 	stripe.userCount.Store(2)
+	w.lastStripeAt = stripe.startedAt
 	w.extent.Size += int64(data.size)
 	w.inFlight = append(w.inFlight, stripe)
 	if !stripe.commit {

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
 	"skerry/internal/extent"
+	"skerry/internal/format/diskset"
 )
 
 // WriteRequest describes an upload.
@@ -20,7 +22,7 @@ type WriteRequest struct {
 	PartNumber int
 	// OmitsSpare selects the code that takes the least space. The write then fails unless every disk stores its shard.
 	OmitsSpare bool
-	// Body is read up to io.EOF on the calling goroutine. Write wraps its errors.
+	// Body is read up to io.EOF by one goroutine at a time, and not after Write has returned. Write wraps its errors.
 	Body io.Reader
 	// Size is the exact size of Body, or -1 if it is unknown.
 	Size int64
@@ -54,12 +56,14 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 			written, err = c.reencodeExtent(ctx, target, e)
 			c.Discard(request.Set, []extent.Extent{e})
 		}
-		if err != nil {
+		if err == nil {
+			extents = append(extents, written...)
+		}
+		if err = cmp.Or(source.finishRead(), err); err != nil {
 			c.Discard(request.Set, extents)
 			return nil, err
 		}
 		c.writtenBytes.Add(uint64(e.Size))
-		extents = append(extents, written...)
 	}
 	return extents, nil
 }
@@ -73,6 +77,8 @@ type destination struct {
 	omitsSpare   bool
 	partNumber   int // 0 if it is unknown
 	confirmEarly EarlyConfirmer
+	// excluded has the disks whose shards a confirmation would not count.
+	excluded diskset.Mask
 }
 
 // reencodeExtent copies original to new extents whose data shard count suits
@@ -108,14 +114,13 @@ func (c *Client) copyExtent(ctx context.Context, target destination, original ex
 	// An extent ends early, without an error, if its source is slow or no stripe buffer is free.
 	for !source.atEnd {
 		e, err := c.writeExtent(ctx, target, source)
-		if errors.Is(err, extent.ErrNotDurable) {
-			c.Discard(target.set, []extent.Extent{e})
+		if err == nil || errors.Is(err, extent.ErrNotDurable) {
+			copies = append(copies, e)
 		}
-		if err != nil {
+		if err = cmp.Or(source.finishRead(), err); err != nil {
 			c.Discard(target.set, copies)
 			return nil, err
 		}
-		copies = append(copies, e)
 	}
 	return copies, nil
 }
