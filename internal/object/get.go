@@ -128,7 +128,7 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		if offset == o.Offset && next.Length < o.Length {
 			// Read pins the data only for its own duration. All extents of an object share one DataID.
 			for _, set := range codec.ListKeySets(o.store.layout.Current(), o.bucket, o.key) {
-				defer extents.Protect(set, extent.GetDataID(next.Extents[0].ID))()
+				defer extents.ProtectDownload(ctx, set, extent.GetDataID(next.Extents[0].ID))()
 			}
 		}
 		if err := extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w); err != nil {

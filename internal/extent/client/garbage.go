@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent"
 	"skerry/internal/extent/message"
@@ -24,17 +28,56 @@ const pinDelay = time.Second
 
 func formatPinName(dataID extent.DataID) string { return "data/" + dataID.String() }
 
-// Protect keeps garbage collection away from the extents of dataID until release
+// formatSetPinName names the pin of all uploads to a retiring set.
+func formatSetPinName(set int) string { return "set/" + strconv.Itoa(set) }
+
+// Protect keeps garbage collection away from the extents of dataID, and set from retiring, until release
 // is called. An upload holds it from before Write until after the commit. It does
-// not block: it takes a read pin in the background after pinDelay, with retries.
+// not block: it takes read pins in the background after pinDelay, with retries.
 func (c *Client) Protect(set int, dataID extent.DataID) (release func()) {
-	return c.schedulePins([]pinnedData{{set: set, dataID: dataID}}).release
+	pins := c.schedulePins([]pinnedData{{set: set, dataID: dataID}})
+	setPinDelay := pinDelay
+	if c.sets.Layout.Current().Sets[set].State == topology.Retiring {
+		setPinDelay = 0 // No grace period precedes the retirement of an empty set.
+	}
+	timer := time.AfterFunc(setPinDelay, func() { c.delayRetirement(pins.ctx, set) })
+	return func() {
+		timer.Stop()
+		pins.release()
+	}
+}
+
+// delayRetirement holds a read pin of set from the start of its retirement until ctx ends.
+func (c *Client) delayRetirement(ctx context.Context, set int) {
+	layout := c.sets.Layout.Current()
+	for layout.Sets[set].State != topology.Retiring {
+		var err error
+		if layout, err = c.sets.Layout.WaitForSuccessor(ctx, layout.Epoch); err != nil {
+			return
+		}
+	}
+	c.holdPin(ctx, set, formatSetPinName(set), func(error) {})
+}
+
+// ProtectDownload keeps garbage collection away from the extents of dataID between several calls of Read.
+// It waits for the first attempt to take the pin.
+func (c *Client) ProtectDownload(ctx context.Context, set int, dataID extent.DataID) (release func()) {
+	pins := c.schedulePins([]pinnedData{{set: set, dataID: dataID}})
+	pins.takeNow(ctx)
+	return pins.release
 }
 
 // scheduledPins are read pins that are taken in the background after pinDelay.
 type scheduledPins struct {
-	timer  *time.Timer
-	cancel context.CancelFunc
+	client      *Client
+	pins        []pinnedData
+	scheduledAt time.Time
+	timer       *time.Timer
+	ctx         context.Context
+	cancel      context.CancelFunc
+	attempts    chan struct{} // receives the end of each pin's first attempt
+	// timelyCount counts the pins that were granted within maxBufferingTime. A later one may follow a collection.
+	timelyCount atomic.Int32
 }
 
 type pinnedData struct {
@@ -43,19 +86,39 @@ type pinnedData struct {
 }
 
 func (c *Client) schedulePins(pins []pinnedData) *scheduledPins {
-	ctx, cancel := context.WithCancel(c.lifetime)
-	timer := time.AfterFunc(pinDelay, func() {
-		for _, data := range pins {
-			c.workers.Go(func() { c.holdPin(ctx, data.set, data.dataID) })
-		}
-	})
-	return &scheduledPins{timer: timer, cancel: cancel}
+	p := &scheduledPins{client: c, pins: pins, scheduledAt: time.Now(), attempts: make(chan struct{}, len(pins))}
+	p.ctx, p.cancel = context.WithCancel(c.lifetime)
+	p.timer = time.AfterFunc(pinDelay, p.requestPins)
+	return p
 }
 
-// takeNow skips the rest of pinDelay.
-func (p *scheduledPins) takeNow() {
-	if p.timer.Stop() {
-		p.timer.Reset(0)
+func (p *scheduledPins) requestPins() {
+	for _, data := range p.pins {
+		p.client.workers.Go(func() { p.client.holdPin(p.ctx, data.set, formatPinName(data.dataID), p.recordAttempt) })
+	}
+}
+
+func (p *scheduledPins) recordAttempt(err error) {
+	if err == nil && time.Since(p.scheduledAt) < maxBufferingTime {
+		p.timelyCount.Add(1)
+	}
+	p.attempts <- struct{}{}
+}
+
+func (p *scheduledPins) areTimely() bool { return int(p.timelyCount.Load()) == len(p.pins) }
+
+// takeNow skips the rest of pinDelay, and waits for the first attempts. It does nothing after pinDelay or a previous call.
+func (p *scheduledPins) takeNow(ctx context.Context) {
+	if !p.timer.Stop() {
+		return
+	}
+	p.requestPins()
+	for range p.pins {
+		select {
+		case <-p.attempts:
+		case <-p.ctx.Done():
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -64,14 +127,31 @@ func (p *scheduledPins) release() {
 	p.cancel()
 }
 
-func (c *Client) holdPin(ctx context.Context, set int, dataID extent.DataID) {
-	for ctx.Err() == nil {
-		if release, err := c.locks.Pin(ctx, set, formatPinName(dataID), lock.Read); err == nil {
+// holdPin holds a read pin until ctx ends, with retries. It passes the result of its first attempt to onFirstAttempt.
+func (c *Client) holdPin(ctx context.Context, set int, name string, onFirstAttempt func(error)) {
+	for isFirst := true; ctx.Err() == nil; isFirst = false {
+		release, err := c.locks.Pin(ctx, set, name, lock.Read)
+		if isFirst {
+			onFirstAttempt(err)
+		}
+		if err == nil {
 			<-ctx.Done()
 			release()
 		}
 		clock.Sleep(ctx, pinDelay)
 	}
+}
+
+// HasUploads reports whether an upload to a retiring set is protected. It may have no committed shard yet.
+func (c *Client) HasUploads(ctx context.Context, set int) (bool, error) {
+	release, err := c.locks.Pin(ctx, set, formatSetPinName(set), lock.Write)
+	if errors.Is(err, lock.ErrConflict) {
+		return true, nil
+	}
+	if err == nil {
+		release()
+	}
+	return false, err
 }
 
 // LockData takes the write pin of dataID for garbage collection. It fails with

@@ -39,12 +39,12 @@ const (
 	// can still get an error and retry. A download that has begun waits for quorumTimeout.
 	reconnectTimeout = time.Second
 	// sustainedReadAhead is reached once the client has accepted more than its socket buffers hold.
-	// The download is then pinned at once, and reads whole groups of parts from hard disks.
+	// The download then reads whole groups of parts from hard disks.
 	sustainedReadAhead = 4 << 20
 )
 
 // Read writes length bytes at offset of the concatenated extents to output. set is as in Extent.ResolveSet.
-// It takes no lock unless it runs long enough to need protection from garbage collection.
+// Before its first write, it has either fetched the whole range or pinned it against garbage collection.
 func (c *Client) Read(ctx context.Context, set int, extents []extent.Extent, offset, length int64, output io.Writer) error {
 	if size := extent.SumSizes(extents); offset < 0 || length < 0 || length > size-offset {
 		return fmt.Errorf("read offset=%d, length=%d: outside object size=%d", offset, length, size)
@@ -86,6 +86,9 @@ type rangeReader struct {
 	// isClientSlow is set while the client's rate limits readAhead.
 	isClientSlow bool
 	hasDelivered bool
+	pins         *scheduledPins
+	// hasSeveralPrefetches is set if the pins preceded the first prefetch, because that did not cover the range.
+	hasSeveralPrefetches bool
 
 	queue       []*prefetch // requested and not yet delivered, in order
 	queuedBytes int
@@ -117,18 +120,21 @@ func (p *prefetch) listPieces() ([][]byte, error) {
 	return pieces, nil
 }
 
-// readSmallRange needs no read-ahead, no memory budget and no pin.
+// readSmallRange needs no read-ahead and no memory budget. It needs no pin, because it fetches all before it writes.
 func (r *rangeReader) readSmallRange(ctx context.Context) error {
 	for r.unrequested.remaining > 0 {
 		p := r.newPrefetch()
+		defer p.ReleaseBuffers()
 		r.unrequested.takeGroup(p, r.set)
 		p.err = p.Run(ctx)
 		pieces, err := p.listPieces()
-		for index := 0; index < len(pieces) && err == nil; index++ {
-			err = r.writeOutput(pieces[index])
-		}
-		p.ReleaseBuffers()
 		if err != nil {
+			return err
+		}
+		r.pieces = append(r.pieces, pieces...)
+	}
+	for _, piece := range r.pieces {
+		if err := r.writeOutput(piece); err != nil {
 			return err
 		}
 	}
@@ -146,10 +152,10 @@ func (r *rangeReader) writeOutput(data []byte) error {
 }
 
 func (r *rangeReader) stream(ctx context.Context) error {
-	pins := r.client.schedulePins(r.undelivered.listPins(r.set))
-	defer pins.release()
+	r.pins = r.client.schedulePins(r.undelivered.listPins(r.set))
+	defer r.pins.release()
 	for r.undelivered.remaining > 0 {
-		if err := r.streamUntilIdle(ctx, pins); err != nil {
+		if err := r.streamUntilIdle(ctx); err != nil {
 			return err
 		}
 		r.unrequested = r.undelivered
@@ -161,7 +167,7 @@ func (r *rangeReader) stream(ctx context.Context) error {
 
 // streamUntilIdle returns without an error at the end of the range, and also after a write during
 // which the buffers were discarded.
-func (r *rangeReader) streamUntilIdle(ctx context.Context, pins *scheduledPins) error {
+func (r *rangeReader) streamUntilIdle(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	discardBuffers := func() {
 		cancel()
@@ -184,9 +190,6 @@ func (r *rangeReader) streamUntilIdle(ctx context.Context, pins *scheduledPins) 
 		delivered := r.dequeuePrefetch()
 		delivered.ReleaseBuffers()
 		r.adaptReadAhead(delivered, time.Since(startedAt))
-		if r.readAhead >= sustainedReadAhead && r.unrequested.remaining > 0 {
-			pins.takeNow()
-		}
 	}
 	return nil
 }
@@ -217,16 +220,21 @@ func (r *rangeReader) deliverPiece(onIdle func()) (wasIdle bool, err error) {
 		r.pieces = r.pieces[1:]
 	}
 	finished := make(chan struct{})
+	hasDiscarded := false
 	timer := time.AfterFunc(maxBufferingTime, func() {
 		defer close(finished)
-		onIdle()
+		// Without a pin, the buffers may be the only copy of the data.
+		if r.hasSeveralPrefetches || r.pins.areTimely() {
+			onIdle()
+			hasDiscarded = true
+		}
 	})
 	err = r.writeOutput(data)
 	if timer.Stop() {
 		return false, err
 	}
 	<-finished
-	return true, err
+	return hasDiscarded, err
 }
 
 func (r *rangeReader) adaptReadAhead(delivered *prefetch, duration time.Duration) {
@@ -246,6 +254,10 @@ func (r *rangeReader) requestPrefetches(ctx context.Context) {
 		next := r.reservePrefetch()
 		if next == nil {
 			return
+		}
+		if !r.hasDelivered && r.unrequested.remaining > 0 {
+			r.pins.takeNow(ctx)
+			r.hasSeveralPrefetches = true
 		}
 		next.fetched = make(chan struct{})
 		r.queue = append(r.queue, next)

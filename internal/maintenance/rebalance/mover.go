@@ -291,7 +291,7 @@ func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (tim
 	return pollInterval, nil // Each incarnation of the disk must drop again.
 }
 
-// markIfDrained lets a retiring set go once garbage collection has removed all its extents.
+// markIfDrained lets a retiring set go once garbage collection has removed all its extents, and its uploads have ended.
 // That proves that no record references them, and that their downloads have ended.
 func (m *mover) markIfDrained(ctx context.Context, layout *topology.Topology) error {
 	set := layout.Sets[m.Set.Index]
@@ -305,6 +305,9 @@ func (m *mover) markIfDrained(ctx context.Context, layout *topology.Topology) er
 		if err != nil || len(shards) > 0 || next != "" {
 			return err
 		}
+	}
+	if hasUploads, err := m.Extents.HasUploads(ctx, set.Index); err != nil || hasUploads {
+		return err
 	}
 	_, err := m.layoutRecord.Update(ctx, func(draft *topology.Topology) error { return draft.MarkDrained(set.Index) })
 	return err

@@ -200,7 +200,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "pins-of-downloads", directory: "extent/client", function: "stream",
-		original: "defer pins.release()", replacement: "pins.release()",
+		original: "defer r.pins.release()", replacement: "r.pins.release()",
 		test: "maintenance/rebalance:TestDownloadOutlastsAMove",
 	},
 	{

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/extent"
+	"skerry/internal/kv/lock"
+	"skerry/internal/storage/container"
+	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testextent"
+)
+
+// removeUnlessPinned does what garbage collection does to the extents of an overwritten object.
+func (c *testCluster) removeUnlessPinned(extents []extent.Extent) {
+	release, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(extents[0].ID))
+	if errors.Is(err, lock.ErrConflict) {
+		return
+	}
+	require.NoError(c, err)
+	defer release()
+	for _, node := range c.Nodes {
+		require.NoError(c, node.Store.RemoveExtents(extent.ListIDs(extents)...))
+	}
+}
+
+func TestDownloadSurvivesCollectionIfItsGatewayPausesAtTheFirstByte(t *testing.T) {
+	for _, partSizes := range [][]int{{1000, 1000}, {3 * testextent.UnitSize}, {2 * testextent.StripeSize}, {maxEagerSize + 1}} {
+		t.Run(fmt.Sprint("partSizes=", partSizes), func(t *testing.T) {
+			runCluster(t, 0, func(c *testCluster) {
+				var extents []extent.Extent
+				var expected, actual []byte
+				dataID := extent.NewDataID()
+				for index, size := range partSizes {
+					data := testbytes.Generate(0, size)
+					extents = append(extents, c.writePart(dataID, container.GroupLength+index, data)...)
+					expected = append(expected, data...)
+				}
+				require.NoError(c, c.gateway.Read(c.Context(), 0, extents, 0, int64(len(expected)), streamFunc(func(b []byte) (int, error) {
+					if actual == nil {
+						c.Network.Pause(c.Nodes[0].Address)
+						time.Sleep(4 * maxBufferingTime)
+						c.removeUnlessPinned(extents)
+						c.Network.Resume(c.Nodes[0].Address)
+					} else if len(actual) <= testextent.UnitSize {
+						time.Sleep(2 * maxBufferingTime) // A pin that is granted now protects nothing.
+					}
+					actual = append(actual, b...)
+					return len(b), nil
+				})))
+				require.True(c, bytes.Equal(expected, actual))
+			})
+		})
+	}
+}
