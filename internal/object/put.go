@@ -114,8 +114,8 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 	return stored.Info, err
 }
 
-// updateObject applies modify to an object's record by compare-and-swap. The
-// record references its extents without interruption, so they need no confirmation.
+// updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
+// the result counts as a new upload, whose data must have full redundancy.
 func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*codec.Info) error) (info codec.Info, err error) {
 	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key), MustBeFresh: keepModTime})
 	err = recordio.RetryOnConflict(ctx, func() error {
@@ -128,8 +128,12 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		}
 		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
 		target.Condition.IfVersion = stored.Version
+		if keepModTime {
+			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
+		} else {
+			err = s.writer.RecommitObject(ctx, target, &stored)
+		}
 		info = stored.Info
-		info.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
 		return recordio.ConvertToConflict(err)
 	})
 	return info, err

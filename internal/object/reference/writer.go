@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -91,13 +92,39 @@ func (w *Writer) CommitExtents(ctx context.Context, target Target, stored *codec
 	return w.CommitExtents(ctx, relocation.target, stored, relocation.substituteCopies(extents))
 }
 
+// RecommitObject writes stored, which has the content of the version in target.Condition, as a new upload, and sets its
+// ModTime. It therefore confirms the extents, and replaces those that have lost too many disks.
+func (w *Writer) RecommitObject(ctx context.Context, target Target, stored *codec.ObjectRecord) error {
+	extents, err := stored.ListExtents()
+	if err != nil {
+		return err
+	}
+	if len(extents) == 0 {
+		stored.ModTime, err = w.WriteObject(ctx, target, stored, nil)
+		return err
+	}
+	// The record references the extents without interruption, so those that a move has yet to copy may stay in their set.
+	stored.ModTime, err = w.WriteObject(ctx, target, stored, func(ctx context.Context) error { return w.ConfirmInOwnSets(ctx, target, extents) })
+	if !errors.Is(err, extent.ErrNotDurable) {
+		return err
+	}
+	defer w.extents.Protect(target.Key.Set, extent.GetDataID(extents[0].ID))()
+	return w.CommitExtents(ctx, target, stored, extents)
+}
+
 // commitInSet is CommitExtents for extents in target.Key.Set. If a disk has
 // left since an extent was written, the extent is re-encoded first.
 func (w *Writer) commitInSet(ctx context.Context, target Target, stored *codec.ObjectRecord, extents []extent.Extent) (err error) {
 	set := target.Key.Set
+	var extentMap codec.ExtentMap
+	if stored.PartCount > 0 {
+		if extentMap, err = stored.ParseExtentMap(); err != nil {
+			return err
+		}
+	}
 	for reencodeCount := 0; ; reencodeCount++ {
 		committed := extents
-		stored.Content = codec.EncodeExtentMap(nil, codec.ChecksumNone, committed)
+		stored.Content = extentMap.ReplaceExtents(committed)
 		stored.ModTime, err = w.WriteObject(ctx, target, stored, func(ctx context.Context) error {
 			return w.ConfirmInServingSet(ctx, target, committed)
 		})
@@ -149,6 +176,22 @@ func (w *Writer) ConfirmInServingSet(ctx context.Context, target Target, extents
 		return ErrForeignExtents
 	}
 	return w.extents.Confirm(ctx, parent, extents)
+}
+
+// ConfirmInOwnSets confirms each of the extents of target in the set that stores it.
+func (w *Writer) ConfirmInOwnSets(ctx context.Context, target Target, extents []extent.Extent) error {
+	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey())
+	extentsBySet := map[int][]extent.Extent{}
+	for _, e := range extents {
+		set := e.ResolveSet(initialSet)
+		extentsBySet[set] = append(extentsBySet[set], e)
+	}
+	for _, set := range slices.Sorted(maps.Keys(extentsBySet)) {
+		if err := w.extents.Confirm(ctx, set, extentsBySet[set]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RewriteObject fences every earlier write of key that has not been applied, and returns the record.
