@@ -85,9 +85,16 @@ type locateCommand struct {
 
 func (c *locateCommand) Run(ctx context.Context) error {
 	bucket, key := splitObjectPath(c.Object)
-	return runRequest(ctx, c.adminFlags, report.FormatLocation, func(ctx context.Context, s *session) (admin.ObjectLocation, error) {
+	location, err := sendRequest(ctx, c.adminFlags, func(ctx context.Context, s *session) (admin.ObjectLocation, error) {
 		return s.LocateObject(ctx, admin.LocateRequest{Bucket: bucket, Key: key, Verify: c.Verify})
 	})
+	if err == nil {
+		err = printResult(c.adminFlags, location, report.FormatLocation)
+	}
+	if err == nil && location.SizeError != "" {
+		return fmt.Errorf("object %q: %s", c.Object, location.SizeError)
+	}
+	return err
 }
 
 type locksCommand struct {

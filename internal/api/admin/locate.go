@@ -65,6 +65,8 @@ type ObjectLocation struct {
 	Extents          []ExtentLocation `json:"extents,omitempty"`
 	// ExtentsError states why the extents could not be listed.
 	ExtentsError string `json:"extents_error,omitempty"`
+	// SizeError is set if the extents lack bytes of the object. It is then unreadable, whatever the state of its shards.
+	SizeError string `json:"size_error,omitempty"`
 }
 
 // RecordCopy is one disk's copy of the record and its inline shard.
@@ -140,6 +142,8 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 	}
 	if err != nil {
 		location.ExtentsError = err.Error()
+	} else if err := codec.CheckExtentSizes(value); err != nil {
+		location.SizeError = err.Error()
 	}
 	return location, nil
 }

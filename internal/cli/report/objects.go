@@ -49,6 +49,8 @@ func describeData(location admin.ObjectLocation) string {
 	switch {
 	case location.ExtentsError != "":
 		return "the extent list is unreadable: " + location.ExtentsError
+	case location.SizeError != "":
+		return location.SizeError
 	case len(location.Extents) > 0:
 		size, dataShards := int64(0), 0
 		for _, extent := range location.Extents {

@@ -24,6 +24,8 @@ type ExtentMap struct {
 	Extents []extent.Extent
 	// Err means that Extents lacks those of unreadable versions.
 	Err error
+	// SizeErr is codec.ErrSizeMismatch for a version whose extents are all listed, but lack bytes of the object.
+	SizeErr error
 }
 
 // extentMapVersion is a version that references extents.
@@ -47,12 +49,24 @@ func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
 			extents, err := d.listExtents(ctx, version)
 			extentMap.Extents = append(extentMap.Extents, extents...)
 			extentMap.Err = errors.Join(extentMap.Err, err)
+			if err == nil && extentMap.SizeErr == nil {
+				extentMap.SizeErr = d.checkExtentSizes(version.value)
+			}
 		}
 		if len(recordVersions) > 1 {
 			extentMap.Extents = RemoveDuplicates(extentMap.Extents)
 		}
 	})
 	return extentMaps
+}
+
+// checkExtentSizes runs only on the first disk of a set. All disks have the same record, and status would
+// count the object once for each, and each disk as damaged.
+func (d *Disk) checkExtentSizes(value record.Value) error {
+	if d.Set.Position != 0 {
+		return nil
+	}
+	return codec.CheckExtentSizes(value)
 }
 
 func (d *Disk) listExtentMapVersions(name string) (versions []*extentMapVersion, err error) {
@@ -91,6 +105,7 @@ func (d *Disk) prefetchData(ctx context.Context, versions [][]*extentMapVersion)
 	}
 }
 
+// listExtents also adds its Data to version.
 func (d *Disk) listExtents(ctx context.Context, version *extentMapVersion) (extents []extent.Extent, err error) {
 	value := version.value
 	if codec.NeedsData(value) && value.Data == nil {
@@ -100,6 +115,7 @@ func (d *Disk) listExtents(ctx context.Context, version *extentMapVersion) (exte
 	if err != nil {
 		return nil, err
 	}
+	version.value = value
 	extents, err = codec.ListExtents(version.Key, value)
 	// During a move, the former parent's records keep the extents that are still there healed.
 	initialSet := d.References.LocateInitialSet(version.Key)

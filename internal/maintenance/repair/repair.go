@@ -101,7 +101,7 @@ func (r *Repairer) admitRecords(ctx context.Context, count int) {
 }
 
 func (r *Repairer) findMissingShards(ctx context.Context, job *job, extentMap local.ExtentMap) {
-	job.err = extentMap.Err
+	job.err = cmp.Or(extentMap.Err, extentMap.SizeErr)
 	for _, e := range extentMap.Extents {
 		shard, err := r.inspectShard(ctx, e, job.verify.Contains(e.ID))
 		job.err = cmp.Or(job.err, err)

@@ -226,7 +226,7 @@ func (v *verifier) verifyExtents(ctx context.Context, p *pass, name string, exte
 			failed.IDs = append(failed.IDs, e.ID)
 		}
 	}
-	if ctx.Err() != nil || !failed.IncludesAll && len(failed.IDs) == 0 {
+	if ctx.Err() != nil || !failed.IncludesAll && len(failed.IDs) == 0 && extentMap.SizeErr == nil {
 		return ctx.Err()
 	}
 	return v.repairer.ReportExtents(ctx, name, failed)

@@ -74,6 +74,9 @@ func (r *CompleteRequest) assembleObject(upload *codec.UploadRecord, selected []
 		if err != nil {
 			return stored, nil, err
 		}
+		if err := part.CheckExtentSizes(); err != nil {
+			return stored, nil, fmt.Errorf("%w: partNumber=%d: %w", s3error.ErrInvalidPart, part.Name.PartNumber, err)
+		}
 		extents = append(extents, partExtents...)
 		parts[index] = codec.NewPart(part.Name.PartNumber, &part.Info)
 		stored.Size += part.Size
