@@ -12,8 +12,12 @@ import (
 // bytes therefore delay everyone's commits, and no disk can reorder them. They must wait at the gateways.
 // See journal/fair-queue.md.
 const (
-	// targetWriteLatency is two commits of a hard disk that also serves reads.
+	// A write is late if it exceeds targetWriteLatency, which is two commits of a hard disk that also
+	// serves reads, and also baseLatencyFactor times the latency that no limit can lower.
 	targetWriteLatency = 60 * time.Millisecond
+	baseLatencyFactor  = 2
+	// baseLatencySampleCount is the time constant of that latency's moving average, in writes.
+	baseLatencySampleCount = 8
 	// writeOverheadBytes is the cost of a write without a body.
 	writeOverheadBytes = 4 << 10
 	// minWriteBytes is over ten times what the design load keeps in flight from one gateway to one set.
@@ -23,8 +27,12 @@ const (
 	// so those that wait for one stalled holder of 16 do not lower it for long.
 	lateWriteDivisor   = 2
 	timelyWriteDivisor = 8
-	// sharingTime is how long a set counts as shared after writes of two owners.
-	sharingTime = 10 * time.Second
+	// A timely write that has waited this long raises the limit by its whole cost, so that the limit recovers before writes are refused.
+	excessiveWriteWait = maxProcessorWait / 8
+	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount
+	// writes. So an owner with a negligible part of the writes cannot throttle the others.
+	sharingTime       = 10 * time.Second
+	sharingWriteCount = 32
 )
 
 // writeLimiter bounds the bytes of small writes that one gateway has in flight to one set. The
@@ -35,6 +43,10 @@ type writeLimiter struct {
 	mutex           sync.Mutex
 	lastOwner       fair.Owner
 	ownerChangeTime time.Time
+	// consecutiveCount is the number of writes since ownerChangeTime.
+	consecutiveCount int
+	// baseLatency is the mean latency of the writes that the lowest limit would have admitted too.
+	baseLatency time.Duration
 }
 
 func newWriteLimiter() *writeLimiter {
@@ -50,12 +62,16 @@ type runningWrite struct {
 	owner     fair.Owner
 	cost      int64
 	startTime time.Time
+	waitTime  time.Duration // before startTime
+	// fitsMinLimit is true if at most minWriteBytes of other writes were in flight at startTime.
+	fitsMinLimit bool
 }
 
 // AdmitWrite is AdmitRequest for a request that writes one record with bodySize bytes to set.
 func (t *Ticket) AdmitWrite(ctx context.Context, set int, bodySize int64) (context.Context, error) {
 	t.Release()
 	limiter, cost := t.controller.getSetQueues(set).writes, bodySize+writeOverheadBytes
+	arrivalTime := time.Now()
 	// The set comes first, so that the writes that wait for a slow set hold no slot.
 	permit, err := limiter.bytes.Acquire(ctx, cost)
 	if err != nil {
@@ -65,7 +81,10 @@ func (t *Ticket) AdmitWrite(ctx context.Context, set int, bodySize int64) (conte
 		permit.Release()
 		return ctx, err
 	}
-	t.write = runningWrite{limiter: limiter, permit: permit, owner: fair.GetOwner(ctx), cost: cost, startTime: time.Now()}
+	t.write = runningWrite{
+		limiter: limiter, permit: permit, owner: fair.GetOwner(ctx), cost: cost, startTime: time.Now(), waitTime: time.Since(arrivalTime),
+		fitsMinLimit: limiter.bytes.GetOccupancy().HeldWeight-cost <= minWriteBytes,
+	}
 	return ctx, nil
 }
 
@@ -82,10 +101,16 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	defer l.mutex.Unlock()
 	if l.lastOwner.IsAccessKey() && l.lastOwner != finished.owner {
 		l.ownerChangeTime = now
+		l.consecutiveCount = 0
 	}
+	l.consecutiveCount++
 	l.lastOwner = finished.owner
-	isShared := now.Sub(l.ownerChangeTime) < sharingTime
-	isLate := now.Sub(finished.startTime) > targetWriteLatency
+	isShared := now.Sub(l.ownerChangeTime) < sharingTime && l.consecutiveCount <= sharingWriteCount
+	latency := now.Sub(finished.startTime)
+	if finished.fitsMinLimit {
+		l.baseLatency += (latency - l.baseLatency) / baseLatencySampleCount
+	}
+	isLate := latency > max(targetWriteLatency, baseLatencyFactor*l.baseLatency)
 	occupancy := l.bytes.GetOccupancy()
 	var limit int64
 	switch {
@@ -93,6 +118,8 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 		limit = maxWriteBytes
 	case isLate:
 		limit = min(occupancy.Limit, occupancy.HeldWeight) - finished.cost/lateWriteDivisor
+	case finished.waitTime > excessiveWriteWait:
+		limit = occupancy.Limit + finished.cost
 	default:
 		limit = occupancy.Limit + finished.cost/timelyWriteDivisor
 	}

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,4 +32,32 @@ func TestWriteLimitFallsOnlyWhileASharedSetIsSlow(t *testing.T) {
 		assert.Equal(t, maxWriteBytes, runWrite("second", slowLatency))
 		assert.Zero(t, controller.getSetQueues(set).writes.bytes.GetOccupancy().HeldWeight)
 	})
+}
+
+func TestSecondKeyFailsNoWriteOfASetWithConstantLatency(t *testing.T) {
+	// The first key sends 100 writes per second, and the second key one for each secondKeyPeriod of them.
+	for _, secondKeyPeriod := range []int{300, 10, 1} {
+		virtualtime.Test(t, func(t *testing.T) {
+			controller := NewController(Options{})
+			var writes sync.WaitGroup
+			var refusedCount atomic.Int64
+			runWrite := func(accessKeyID string, bodySize int64) {
+				ticket := controller.NewTicket()
+				defer ticket.Release()
+				if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), 0, bodySize); err != nil {
+					refusedCount.Add(1)
+				}
+				time.Sleep(150 * time.Millisecond)
+			}
+			for index := range 2000 {
+				if index%secondKeyPeriod == 0 {
+					writes.Go(func() { runWrite("second", 1) })
+				}
+				writes.Go(func() { runWrite("first", 64<<10) })
+				time.Sleep(10 * time.Millisecond)
+			}
+			writes.Wait()
+			assert.Zero(t, refusedCount.Load(), "secondKeyPeriod=%d", secondKeyPeriod)
+		})
+	}
 }
