@@ -3,7 +3,9 @@ package audit
 
 import (
 	"net/http"
+	"net/url"
 	"time"
+	"unicode/utf8"
 
 	"skerry/internal/object/access"
 )
@@ -39,6 +41,10 @@ type Entry struct {
 	Range     string `json:"range,omitempty"`
 	UploadID  string `json:"upload_id,omitempty"`
 	Part      string `json:"part,omitempty"`
+	// These have the percent-encoded form of a Key, Prefix or Source that is not UTF-8.
+	EncodedKey    string `json:"encoded_key,omitempty"`
+	EncodedPrefix string `json:"encoded_prefix,omitempty"`
+	EncodedSource string `json:"encoded_source,omitempty"`
 	// Rule is the ID of the lifecycle rule that caused a deletion.
 	Rule string `json:"rule,omitempty"`
 	// Parameters is the body of an admin command, or the query string of an admin query.
@@ -94,6 +100,17 @@ func (e *Entry) limitClientText() {
 	if !e.isAdminAction {
 		e.Parameters = truncateText(e.Parameters)
 	}
+}
+
+// encodeInvalidNames preserves the bytes that JSON replaces by U+FFFD. The keys of Deletions come from XML, and so are UTF-8.
+func (e *Entry) encodeInvalidNames() {
+	encodeName := func(name string) string {
+		if utf8.ValidString(name) {
+			return ""
+		}
+		return url.PathEscape(name)
+	}
+	e.EncodedKey, e.EncodedPrefix, e.EncodedSource = encodeName(e.Key), encodeName(e.Prefix), encodeName(e.Source)
 }
 
 func truncateText(text string) string {

@@ -138,6 +138,7 @@ func writeEntry(writer *linebuffer.Writer, entry *Entry, byteRate *rate.Limiter)
 	if writer == nil {
 		return
 	}
+	entry.encodeInvalidNames()
 	line, err := json.Marshal(entry) // It fails if the clock is outside the years that JSON can represent.
 	if err != nil || byteRate != nil && !byteRate.AllowN(time.Now(), len(line)) {
 		writer.RecordDrop()

@@ -143,3 +143,21 @@ func BenchmarkRecord(b *testing.B) {
 		})
 	}
 }
+
+// collectLines returns the output of a Log on which record has run.
+func collectLines(logger *slog.Logger, record func(*Log)) (authenticated, unauthenticated string) {
+	first, second := &faultyOutput{freeBytes: 1 << 30}, &faultyOutput{freeBytes: 1 << 30}
+	l := NewLog(Options{Outputs: &Outputs{Authenticated: first, Unauthenticated: second}, Logger: logger})
+	record(l)
+	l.Close()
+	return first.content.String(), second.content.String()
+}
+
+func TestNamesThatAreNotUTF8StayDistinct(t *testing.T) {
+	lines, _ := collectLines(slog.Default(), func(l *Log) {
+		l.Record(testRequest, time.Now(), &Entry{IsAuthenticated: true, Key: "M\xfcller"})
+		l.RecordServerAction(&Entry{Key: "M\xf6ller"})
+	})
+	assert.Contains(t, lines, `"encoded_key":"M%FCller"`)
+	assert.Contains(t, lines, `"encoded_key":"M%F6ller"`)
+}

@@ -150,9 +150,14 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 	if err != nil {
 		return page, nil, "", err
 	}
-	page.setResult(listing.Prefixes, listing.Truncated)
+	if err := page.setResult(listing.Prefixes, listing.NextMarker, listing.Truncated); err != nil {
+		return page, nil, "", err
+	}
 	entries = make([]objectEntry, len(listing.Objects))
 	for i, summary := range listing.Objects {
+		if err := page.checkListedKey(summary.Key); err != nil {
+			return page, nil, "", err
+		}
 		entry := template
 		entry.Key, entry.Size, entry.StorageClass = page.encodeKey(summary.Key), summary.Size, standardStorageClass
 		entry.LastModified, entry.ETag = s3xml.FormatTime(summary.ModTime), s3xml.NewETag(summary.ETag)
@@ -175,11 +180,23 @@ func (r *request) parseListArguments(limitName string) (page listPage, limit int
 	return page, limit, err
 }
 
-func (p *listPage) setResult(prefixes []string, truncated bool) {
+func (p *listPage) setResult(prefixes []string, nextMarker string, truncated bool) error {
 	p.IsTruncated = truncated
 	for _, prefix := range prefixes {
+		if err := p.checkListedKey(prefix); err != nil {
+			return err
+		}
 		p.CommonPrefixes = append(p.CommonPrefixes, commonPrefix{p.encodeKey(prefix)})
 	}
+	return p.checkListedKey(nextMarker)
+}
+
+// checkListedKey refuses a page that would alter key. A client that continued after the altered key would skip or repeat others.
+func (p *listPage) checkListedKey(key string) error {
+	if p.EncodingType != "" || s3xml.IsRepresentable(key) {
+		return nil
+	}
+	return fmt.Errorf("%w: XML cannot represent the key %q; list with encoding-type=url", s3error.ErrInvalidArgument, key)
 }
 
 // encodeKey applies the requested encoding-type.

@@ -68,7 +68,7 @@ func (r *request) createUpload() error {
 	checksumType, typeErr := r.parseChecksumType()
 	// minio-go sends its conditions only here, not with the completion.
 	condition, conditionErr := s3header.ParseWriteCondition(r.header)
-	if err := cmp.Or(metadataErr, algorithmErr, typeErr, conditionErr); err != nil {
+	if err := cmp.Or(checkNewKey(r.key), metadataErr, algorithmErr, typeErr, conditionErr); err != nil {
 		return err
 	}
 	upload, err := r.uploads.CreateUpload(r.ctx, multipart.CreateUploadRequest{
@@ -163,13 +163,18 @@ func (r *request) listUploads() error {
 	if err != nil {
 		return err
 	}
-	page.setResult(listing.Prefixes, listing.Truncated)
+	if err := page.setResult(listing.Prefixes, listing.NextKeyMarker, listing.Truncated); err != nil {
+		return err
+	}
 	result := listUploadsResult{
 		Bucket: r.bucket, MaxUploads: limit, listPage: page,
 		KeyMarker: page.encodeKey(list.KeyMarker), UploadIDMarker: list.UploadIDMarker,
 		NextKeyMarker: page.encodeKey(listing.NextKeyMarker), NextUploadIDMarker: listing.NextUploadIDMarker,
 	}
 	for _, upload := range listing.Uploads {
+		if err := page.checkListedKey(upload.Key); err != nil {
+			return err
+		}
 		entry := newUploadEntry(upload)
 		entry.Key, entry.Initiated = page.encodeKey(upload.Key), s3xml.FormatTime(upload.Initiated)
 		result.Uploads = append(result.Uploads, entry)

@@ -1,8 +1,10 @@
 package s3api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
+	"unicode/utf8"
 
 	"skerry/internal/api/s3header"
 	"skerry/internal/object"
@@ -40,7 +42,15 @@ func (r *request) parseDestination() (metadata codec.Metadata, condition object.
 	if metadata, err = s3header.ParseMetadata(r.header); err == nil {
 		condition, err = s3header.ParseWriteCondition(r.header)
 	}
-	return metadata, condition, err
+	return metadata, condition, cmp.Or(checkNewKey(r.key), err)
+}
+
+// checkNewKey applies only to uploads, because earlier releases have stored keys that are not UTF-8.
+func checkNewKey(key string) error {
+	if !utf8.ValidString(key) {
+		return fmt.Errorf("%w: key %q is not valid UTF-8", s3error.ErrInvalidArgument, key)
+	}
+	return nil
 }
 
 func (r *request) writeUploadResult(etag string, checksum codec.Checksum, checksumType codec.ChecksumType) {

@@ -36,6 +36,10 @@ func (r *request) writeHeader(status int) {
 	if r.connection != nil && r.connection.IsListenerFull() {
 		r.setHeader("Connection", "close")
 	}
+	if status == statusClientClosed {
+		// A client that has closed only its sending side still reads the response, and a 4xx would deny that its write may apply.
+		status = http.StatusServiceUnavailable
+	}
 	r.writer.WriteHeader(status)
 }
 

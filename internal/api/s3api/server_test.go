@@ -2,9 +2,11 @@ package s3api_test
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -80,4 +82,17 @@ func TestAbandonedRangeStopsReading(t *testing.T) {
 	require.NoError(t, conn.Close())
 	assert.Equal(t, http.StatusPartialContent, (<-finished).Status)
 	assert.Less(t, int(f.cluster.Nodes[0].Extents.Stats().ReadBytes), size/2)
+}
+
+func TestCanceledWriteGetsAServerError(t *testing.T) {
+	statuses := make(chan int, 1)
+	f := newFixture(t, s3api.Options{Observe: func(o s3api.Observation) { statuses <- o.Status }})
+	require.Equal(t, http.StatusOK, <-statuses)
+	// net/http also cancels the request of a client that has closed only its sending side.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	recorder := httptest.NewRecorder()
+	f.handler.ServeHTTP(recorder, f.buildRequest("PUT /bucket/key", "data").WithContext(ctx))
+	assert.Equal(t, http.StatusServiceUnavailable, recorder.Code)
+	assert.Equal(t, 499, <-statuses)
 }

@@ -2,7 +2,9 @@ package s3xml
 
 import (
 	"encoding/xml"
+	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // TimeFormat is the time layout of all documents.
@@ -27,3 +29,11 @@ type ETag struct {
 
 // NewETag takes an ETag of package object, which has only hexadecimal digits and hyphens.
 func NewETag(etag string) ETag { return ETag{"&quot;" + etag + "&quot;"} }
+
+// IsRepresentable reports whether XML 1.0 can carry text. encoding/xml substitutes U+FFFD otherwise.
+func IsRepresentable(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool {
+		isControl := character < ' ' && character != '\t' && character != '\n' && character != '\r'
+		return isControl || character == 0xFFFE || character == 0xFFFF
+	})
+}
