@@ -17,7 +17,7 @@ const (
 	targetWriteLatency = 60 * time.Millisecond
 	baseLatencyFactor  = 2
 	// baseLatencySampleCount is the time constant of that latency's moving average, in writes.
-	baseLatencySampleCount = 8
+	baseLatencySampleCount = 32
 	// writeOverheadBytes is the cost of a write without a body.
 	writeOverheadBytes = 4 << 10
 	// minWriteBytes is over ten times what the design load keeps in flight from one gateway to one set.
