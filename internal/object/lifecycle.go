@@ -24,11 +24,16 @@ var errRulesChanged = errors.New("the lifecycle configuration has changed")
 type LifecycleDeletion struct {
 	recordname.Name
 	RuleID string
+	// IsUncertain marks a deletion that has failed, but may have applied.
+	IsUncertain bool
 }
 
 // LifecyclePass applies one version of a bucket's lifecycle rules to the keys of one set, a page at a time.
 // Any number of passes may run at once. One pass is not safe for concurrent use.
 type LifecyclePass struct {
+	// CheckAuthor, if set, must accept the access key that has stored the rules before each batch of deletions.
+	CheckAuthor func(ctx context.Context, accessKeyID string) error
+
 	store    *Store
 	set      int
 	bucket   string
@@ -156,6 +161,11 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 	if !bytes.Equal(document, p.document) {
 		return nil, errRulesChanged
 	}
+	if author := lifecycle.FindAuthor(document); author != "" && p.CheckAuthor != nil {
+		if err := p.CheckAuthor(ctx, author); err != nil {
+			return nil, err
+		}
+	}
 	results := recordio.RunConcurrently(len(entries), func(index int) error {
 		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
 		// ExpireUploads deletes the parts of a deleted upload.
@@ -164,10 +174,9 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 		return err
 	})
 	for index, result := range results {
-		if result == nil {
+		if !recordio.IsConditionFailure(result) {
 			name, _ := recordname.Parse(entries[index].Key.Name)
-			deleted = append(deleted, LifecycleDeletion{Name: name, RuleID: entries[index].ruleID})
-		} else if !recordio.IsConditionFailure(result) {
+			deleted = append(deleted, LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: result != nil})
 			err = cmp.Or(err, result)
 		}
 	}

@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 
 	"skerry/internal/api/audit"
 	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/expiry"
 	"skerry/internal/object"
+	"skerry/internal/object/access"
 )
 
 // observedPass is an expiry.Pass whose deletions appear in the metrics and the audit log.
@@ -18,7 +21,19 @@ type observedPass struct {
 
 func (n *Node) beginLifecyclePass(ctx context.Context, set int, bucketName string) (expiry.Pass, error) {
 	pass, err := n.Objects.BeginLifecyclePass(ctx, set, bucketName)
-	return observedPass{LifecyclePass: pass, node: n}, err
+	if err != nil {
+		return nil, err
+	}
+	pass.CheckAuthor = n.checkRuleAuthor
+	return observedPass{LifecyclePass: pass, node: n}, nil
+}
+
+func (n *Node) checkRuleAuthor(ctx context.Context, accessKeyID string) error {
+	_, err := n.Keys.LookupKey(ctx, accessKeyID)
+	if errors.Is(err, access.ErrUnknownKey) {
+		return fmt.Errorf("access key %s, which stored the rules, is revoked or has expired; review them and store them again", accessKeyID)
+	}
+	return err
 }
 
 func (p observedPass) ExpirePage(ctx context.Context) error {
@@ -30,12 +45,16 @@ func (p observedPass) ExpirePage(ctx context.Context) error {
 }
 
 func (n *Node) observeExpiry(deletion object.LifecycleDeletion) {
-	n.Metrics.ObserveLifecycleDeletion()
+	status := http.StatusServiceUnavailable
+	if !deletion.IsUncertain {
+		status = http.StatusNoContent
+		n.Metrics.ObserveLifecycleDeletion()
+	}
 	operation := "LifecycleDeleteObject"
 	if deletion.Kind == recordname.KindUpload {
 		operation = "LifecycleAbortUpload"
 	}
 	n.Audit.RecordServerAction(&audit.Entry{
-		Operation: operation, Bucket: deletion.Bucket, Key: deletion.Key, UploadID: deletion.UploadID, Rule: deletion.RuleID, Status: http.StatusNoContent,
+		Operation: operation, Bucket: deletion.Bucket, Key: deletion.Key, UploadID: deletion.UploadID, Rule: deletion.RuleID, Status: status,
 	})
 }

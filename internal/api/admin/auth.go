@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"skerry/internal/api/audit"
 	"skerry/internal/api/sigv4"
@@ -26,7 +27,9 @@ func (s *CommandServer) CheckSecret(ctx context.Context, id, secret string) (*ac
 	if err != nil {
 		return nil, err
 	}
-	if subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
+	isCorrect := subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) == 1
+	audit.GetLogin(ctx).RecordResult(key, isCorrect)
+	if !isCorrect {
 		return nil, ErrBadCredentials
 	}
 	audit.GetEntry(ctx).SetAuthenticatedKey(key)
@@ -39,7 +42,10 @@ func (s *CommandServer) lookUpKey(ctx context.Context, id string) (*access.Key, 
 	if errors.Is(err, access.ErrUnknownKey) {
 		return nil, ErrBadCredentials
 	}
-	return key, err
+	if err != nil {
+		return nil, err
+	}
+	return key, audit.GetLogin(ctx).CheckLimit(key)
 }
 
 // RequireRole admits only requests that carry a key with role, as a SigV4
@@ -51,18 +57,49 @@ func (s *CommandServer) RequireRole(role access.Role, next http.Handler) http.Ha
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 		key, err := s.authenticateRequest(&verifier, r)
+		if err == nil {
+			err = s.confirmKeyAfterBody(r, key)
+		}
 		switch {
 		case errors.Is(err, access.ErrUnavailable):
 			writeError(w, http.StatusServiceUnavailable, fmt.Errorf("%w; the root key works without quorum", err))
+		case errors.Is(err, ErrInvalidRequest):
+			writeError(w, http.StatusBadRequest, err)
 		case err != nil:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Skerry"`)
 			writeError(w, http.StatusUnauthorized, fmt.Errorf("authentication failed: %w", err))
 		case !key.Role.Includes(role):
 			writeError(w, http.StatusForbidden, fmt.Errorf("the access key has role %v, expected %v", key.Role, role))
 		default:
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerExpiryKey{}, key.Expires)))
 		}
 	})
+}
+
+type callerExpiryKey struct{}
+
+// getCallerExpiry returns the expiry of the key that RequireRole has admitted, or zero for none.
+func getCallerExpiry(ctx context.Context) time.Time {
+	expiry, _ := ctx.Value(callerExpiryKey{}).(time.Time)
+	return expiry
+}
+
+// confirmKeyAfterBody buffers the body, which a client can delay beyond the revocation or expiry of key.
+func (s *CommandServer) confirmKeyAfterBody(r *http.Request, key *access.Key) error {
+	if err := bufferBody(r, r.Body); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	if r.ContentLength == 0 {
+		return nil
+	}
+	_, err := s.lookUpKey(r.Context(), key.ID)
+	return err
+}
+
+func bufferBody(r *http.Request, source io.Reader) error {
+	body, err := io.ReadAll(source)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return err
 }
 
 // authenticateRequest replaces a signed request's body by its verified content.
@@ -70,6 +107,8 @@ func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Re
 	if id, secret, isBasic := r.BasicAuth(); isBasic {
 		return s.CheckSecret(r.Context(), id, secret)
 	}
+	entry := audit.GetEntry(r.Context())
+	entry.AccessKey, entry.IsPresigned = sigv4.FindClaimedKey(r)
 	var key *access.Key
 	authorization, err := verifier.Verify(r, "", func(id string) (secret string, err error) {
 		if key, err = s.lookUpKey(r.Context(), id); err != nil {
@@ -77,21 +116,28 @@ func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Re
 		}
 		return string(key.Secret), nil
 	})
+	if err == nil || errors.Is(err, sigv4.ErrSignatureMismatch) {
+		audit.GetLogin(r.Context()).RecordResult(key, err == nil)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if authorization.IsVersion2 {
 		return nil, sigv4.ErrUnsupportedScheme // It does not sign the arguments of a query or command.
 	}
+	if entry.IsPresigned && r.Method == http.MethodPost {
+		return nil, errors.New("a command cannot be presigned, because the signature would not cover its body")
+	}
+	if s.options.Keys.HasExpired(authorization.ExpiresAt) {
+		return nil, sigv4.ErrExpired // Verify has only the local clock.
+	}
 	payload, err := authorization.OpenPayload(r.Body, nil)
 	if err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(payload)
-	if err != nil {
+	if err := bufferBody(r, payload); err != nil {
 		return nil, err
 	}
-	audit.GetEntry(r.Context()).SetAuthenticatedKey(key)
-	r.Body = io.NopCloser(bytes.NewReader(body))
+	entry.SetAuthenticatedKey(key)
 	return key, nil
 }

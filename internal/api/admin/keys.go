@@ -35,16 +35,24 @@ type Key struct {
 	KeyRequest
 	Created time.Time `json:"created,omitzero"`
 	Root    bool      `json:"root"`
+	// Warning says why CreateKey would no longer accept the stored policy.
+	Warning string `json:"warning,omitempty"`
 }
 
 func describeKey(key *access.Key) Key {
+	var warning string
+	if key.Policy != nil {
+		if _, err := policy.Parse(key.Policy.Document()); err != nil {
+			warning = err.Error()
+		}
+	}
 	return Key{
 		KeyID: KeyID{AccessKey: key.ID},
 		KeyRequest: KeyRequest{
 			Role: key.Role.String(), Buckets: key.Buckets, Description: key.Description,
 			Expires: key.Expires, Policy: key.Policy.Document(),
 		},
-		Created: key.Created, Root: key.IsRoot,
+		Created: key.Created, Root: key.IsRoot, Warning: warning,
 	}
 }
 
@@ -53,6 +61,9 @@ func (s *CommandServer) CreateKey(ctx context.Context, request KeyRequest) (Key,
 	role, err := access.ParseRole(request.Role)
 	if err != nil {
 		return Key{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	if limit := getCallerExpiry(ctx); !limit.IsZero() && (request.Expires.IsZero() || request.Expires.After(limit)) {
+		return Key{}, fmt.Errorf("%w: the new key must expire by %s, as the key that creates it does", ErrInvalidRequest, limit.UTC().Format(time.RFC3339))
 	}
 	creation := access.CreateRequest{Role: role, Buckets: request.Buckets, Description: request.Description, Expires: request.Expires}
 	if request.Policy != nil {

@@ -57,7 +57,8 @@ type Entry struct {
 	Deletions     []Deletion `json:"deletions,omitempty"`
 	CreatedKey    string     `json:"created_access_key,omitempty"`
 
-	isAdminAction bool
+	isAdminAction, isMonitor bool
+	login                    Login
 }
 
 // Deletion is the result for one key of a DeleteObjects request.
@@ -71,6 +72,7 @@ func (e *Entry) SetAuthenticatedKey(key *access.Key) {
 	e.AccessKey = key.ID
 	e.IsAuthenticated = true
 	e.KeyDescription = key.Description
+	e.isMonitor = key.Role == access.Monitor
 }
 
 // RedactUnverifiedKey returns id, unless it is long enough to be a secret key that was typed in its place.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"path"
+	"strings"
 	"time"
 )
 
@@ -18,12 +20,11 @@ func GetEntry(ctx context.Context) *Entry {
 	return &Entry{}
 }
 
-// WrapHandler records the requests to the admin API, the metrics and the console. It omits those
-// that need no credentials: health checks and static files.
+// WrapHandler records the requests to the admin API, the metrics and the console. It omits health checks.
 func (l *Log) WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		started := time.Now()
-		entry := &Entry{Operation: r.Method + " " + r.URL.Path, Status: http.StatusOK}
+		entry := &Entry{Operation: r.Method + " " + r.URL.Path, Status: http.StatusOK, login: l.BeginLogin(r)}
 		// A handler that aborts its response panics, possibly after it has sent data.
 		entry.Error = "Aborted"
 		defer l.recordInternalRequest(r, started, entry)
@@ -33,8 +34,9 @@ func (l *Log) WrapHandler(next http.Handler) http.Handler {
 }
 
 func (l *Log) recordInternalRequest(r *http.Request, started time.Time, entry *Entry) {
-	isDenied := entry.Status == http.StatusUnauthorized || entry.Status == http.StatusForbidden
-	if entry.AccessKey == "" && !isDenied {
+	// Any other request under this prefix needs a key.
+	isHealthCheck := strings.HasPrefix(path.Clean(r.URL.Path), "/-/health/") && entry.AccessKey == "" && entry.Status != http.StatusUnauthorized
+	if isHealthCheck {
 		return
 	}
 	entry.isAdminAction = entry.IsAuthenticated && r.Method == http.MethodPost

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"skerry/internal/base/linebuffer"
+	"skerry/internal/base/lru"
 )
 
 // Anyone can send a request without a valid key, so the rate of their lines is limited.
@@ -24,6 +26,13 @@ const (
 	// These apply to Outputs.Unauthenticated. The rate allows about 400 ordinary lines a second.
 	unauthenticatedBytesPerSecond = 128 << 10
 	unauthenticatedBurstBytes     = 1 << 20
+)
+
+// Denied requests and those of monitor keys need no access to any data. Their lines beyond
+// this rate go to Outputs.Unauthenticated, so that they cannot quickly displace the others.
+const (
+	unprivilegedBytesPerSecond = 2 << 10
+	unprivilegedBurstBytes     = 1 << 20
 )
 
 const (
@@ -48,6 +57,8 @@ type Log struct {
 	options                        Options
 	authenticated, unauthenticated *linebuffer.Writer // nil without Options.Outputs
 	unauthenticatedBytes           *rate.Limiter
+	unprivilegedBytes              *rate.Limiter
+	loginHistories                 *lru.Cache[string, *loginHistory] // by client address
 	failedLogins                   *rate.Limiter
 	failureReports                 rate.Sometimes
 	// droppedLoginCount counts the failed logins that are missing from the server's log.
@@ -59,6 +70,8 @@ func NewLog(options Options) *Log {
 	l := &Log{
 		options:              options,
 		unauthenticatedBytes: rate.NewLimiter(unauthenticatedBytesPerSecond, unauthenticatedBurstBytes),
+		unprivilegedBytes:    rate.NewLimiter(unprivilegedBytesPerSecond, unprivilegedBurstBytes),
+		loginHistories:       lru.New[string, *loginHistory](maxLoginClientCount, nil),
 		failedLogins:         rate.NewLimiter(failedLoginsPerSecond, failedLoginBurst),
 		failureReports:       rate.Sometimes{Interval: time.Minute},
 	}
@@ -113,34 +126,41 @@ func (l *Log) Record(r *http.Request, started time.Time, entry *Entry) {
 
 	switch {
 	case entry.isAdminAction:
-		l.annotateLogger(entry).Info("admin action", "parameters", entry.Parameters)
+		l.logAtAnyLevel(entry, slog.LevelInfo, "admin action", slog.String("parameters", entry.Parameters))
 	case entry.isFailedLogin() && l.failedLogins.Allow():
-		l.annotateLogger(entry).Warn("authentication failed")
+		l.logAtAnyLevel(entry, slog.LevelWarn, "authentication failed")
 	case entry.isFailedLogin():
 		l.droppedLoginCount.Add(1)
 	}
-	if entry.IsAuthenticated {
-		writeEntry(l.authenticated, entry, nil)
-	} else {
-		writeEntry(l.unauthenticated, entry, l.unauthenticatedBytes)
-	}
+	l.writeEntry(entry, entry.IsAuthenticated)
+}
+
+// logAtAnyLevel calls the handler directly, because the logger would apply the server's level.
+func (l *Log) logAtAnyLevel(entry *Entry, level slog.Level, message string, attributes ...slog.Attr) {
+	record := slog.NewRecord(time.Now(), level, message, 0)
+	record.AddAttrs(attributes...)
+	_ = l.annotateLogger(entry).Handler().Handle(context.Background(), record) // slog.Logger ignores this error too.
 }
 
 // RecordServerAction logs a change that the server has made without a request.
 func (l *Log) RecordServerAction(entry *Entry) {
 	entry.Time = time.Now().UTC()
 	entry.Server = l.options.Server
-	writeEntry(l.authenticated, entry, nil)
+	l.writeEntry(entry, true)
 }
 
-// writeEntry does nothing if writer is nil. A nil byteRate is unlimited.
-func writeEntry(writer *linebuffer.Writer, entry *Entry, byteRate *rate.Limiter) {
-	if writer == nil {
+func (l *Log) writeEntry(entry *Entry, isAuthenticated bool) {
+	if !l.RecordsAllRequests() {
 		return
 	}
 	entry.encodeInvalidNames()
 	line, err := json.Marshal(entry) // It fails if the clock is outside the years that JSON can represent.
-	if err != nil || byteRate != nil && !byteRate.AllowN(time.Now(), len(line)) {
+	writer := l.authenticated
+	isUnprivileged := entry.isMonitor || entry.Status == http.StatusForbidden
+	if !isAuthenticated || isUnprivileged && !l.unprivilegedBytes.AllowN(time.Now(), len(line)) {
+		writer = l.unauthenticated
+	}
+	if err != nil || writer == l.unauthenticated && !l.unauthenticatedBytes.AllowN(time.Now(), len(line)) {
 		writer.RecordDrop()
 		return
 	}

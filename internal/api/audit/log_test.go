@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/object/access"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -160,4 +162,38 @@ func TestNamesThatAreNotUTF8StayDistinct(t *testing.T) {
 	})
 	assert.Contains(t, lines, `"encoded_key":"M%FCller"`)
 	assert.Contains(t, lines, `"encoded_key":"M%F6ller"`)
+}
+
+func TestServerLogHasAdminActionsAndFailedLoginsAtAnyLevel(t *testing.T) {
+	var serverLog strings.Builder
+	collectLines(slog.New(slog.NewTextHandler(&serverLog, &slog.HandlerOptions{Level: slog.LevelError})), func(l *Log) {
+		l.Record(testRequest, time.Now(), &Entry{IsAuthenticated: true, isAdminAction: true})
+		l.Record(testRequest, time.Now(), &Entry{AccessKey: "claimed", Status: http.StatusForbidden})
+	})
+	assert.Regexp(t, "admin action.*\n.*authentication failed", serverLog.String())
+}
+
+func TestOnlyHealthChecksHaveNoLine(t *testing.T) {
+	for path, expectedCount := range map[string]int{"/-/health/ready": 0, "/-/console/logout": 1, "/-/health/../admin/keys": 1} {
+		_, lines := collectLines(slog.Default(), func(l *Log) {
+			l.WrapHandler(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil))
+		})
+		assert.Equal(t, expectedCount, strings.Count(lines, "\n"), path)
+	}
+}
+
+func TestUnprivilegedRequestsDisplaceFewLines(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		for role, status := range map[access.Role]int{access.Monitor: http.StatusOK, access.ReadOnly: http.StatusForbidden} {
+			lines, excessLines := collectLines(slog.Default(), func(l *Log) {
+				for range 1500 {
+					entry := &Entry{Key: strings.Repeat("k", 1000), Status: status}
+					entry.SetAuthenticatedKey(&access.Key{Role: role})
+					l.Record(testRequest, time.Now(), entry)
+				}
+			})
+			assert.InEpsilon(t, unprivilegedBurstBytes, len(lines), 0.01)
+			assert.Equal(t, 1500, strings.Count(lines+excessLines, "\n"))
+		}
+	})
 }

@@ -2,11 +2,14 @@ package s3api
 
 import (
 	"cmp"
-	"strings"
+	"time"
 
 	"skerry/internal/api/audit"
 	"skerry/internal/api/s3header"
+	"skerry/internal/api/sigv4"
 )
+
+const runningDownloadDelay = time.Second
 
 // auditDetails are the facts about a request that only the audit log needs.
 type auditDetails struct {
@@ -21,12 +24,27 @@ func (r *request) recordAuditEntry() {
 	if log == nil || r.audit.isAuthenticated && !log.RecordsAllRequests() {
 		return
 	}
-	// An expired presigned URL is refused before its key is looked up.
-	presignedKey, _, _ := strings.Cut(cmp.Or(r.query.Get("X-Amz-Credential"), r.query.Get("AWSAccessKeyId")), "/")
+	log.Record(r.http, r.started, r.buildAuditEntry())
+}
+
+// auditRunningDownload records a download that lasts for runningDownloadDelay, so that a crash cannot conceal it.
+func (r *request) auditRunningDownload() (cancel func()) {
+	log := r.options.Audit
+	if log == nil || !log.RecordsAllRequests() || !r.observation.Bulk {
+		return func() {}
+	}
+	entry := r.buildAuditEntry()
+	entry.Operation, entry.Status = "DownloadRunning", r.bodyStatus
+	timer := time.AfterFunc(runningDownloadDelay, func() { log.Record(r.http, r.started, entry) })
+	return func() { timer.Stop() }
+}
+
+func (r *request) buildAuditEntry() *audit.Entry {
+	accessKey, isPresigned := sigv4.FindClaimedKey(r.http)
 	entry := &audit.Entry{
 		RequestID:     r.id,
-		AccessKey:     cmp.Or(r.audit.claimedKey, presignedKey),
-		IsPresigned:   presignedKey != "" && r.header.Get("Authorization") == "",
+		AccessKey:     cmp.Or(r.audit.claimedKey, accessKey),
+		IsPresigned:   isPresigned,
 		Operation:     r.observation.Operation,
 		Bucket:        r.bucket,
 		Key:           r.key,
@@ -44,7 +62,7 @@ func (r *request) recordAuditEntry() {
 	if r.audit.isAuthenticated {
 		entry.SetAuthenticatedKey(r.accessKey)
 	}
-	log.Record(r.http, r.started, entry)
+	return entry
 }
 
 // getRequestedRange selects the header by the operation, so that the other one cannot mislead the log.

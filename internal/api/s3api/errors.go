@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"context"
 	"encoding/xml"
 	"errors"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
+	"skerry/internal/object/access"
 )
 
 // statusClientClosed is the conventional status for a request that its client abandoned.
@@ -24,6 +26,10 @@ func (r *request) reportError(err error) apierror.Error {
 	}
 	if r.http.Context().Err() != nil || errors.Is(err, errClientDisconnected) || errors.Is(err, httpserver.ErrEvicted) {
 		return apierror.Error{Status: statusClientClosed, Code: "ClientDisconnected", Message: "the client closed the connection"}
+	}
+	if errors.Is(context.Cause(r.ctx), access.ErrUnknownKey) {
+		// A 403 would deny that an interrupted write may apply.
+		return apierror.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: "the access key was revoked or expired during the request"}
 	}
 	if second := time.Now().Unix(); r.lastErrorLogSecond.Swap(second) != second {
 		r.options.Logger.Warn("S3 request failed", "request_id", r.id, "operation", r.observation.Operation,

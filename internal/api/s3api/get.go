@@ -31,6 +31,7 @@ func (r *request) getObject() error {
 	if r.bodyStatus, err = r.setObjectHeaders(&result); err != nil || result.Length == 0 {
 		return r.writeEmpty(r.bodyStatus, err)
 	}
+	defer r.auditRunningDownload()()
 	return result.WriteBody(r.ctx, r)
 }
 

@@ -42,6 +42,9 @@ func (r *request) putLifecycleRules() error {
 	if err := r.authorizeLifecycleRules(rules); err != nil {
 		return err
 	}
+	if !r.accessKey.IsRoot {
+		data = lifecycle.AppendAuthor(data, r.accessKey.ID)
+	}
 	switch minimumSize := r.header.Get(minimumSizeHeader); minimumSize {
 	case "", defaultMinimumSize:
 	case varyingMinimumSize:

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -104,6 +105,7 @@ func (r *request) serve(hostBucket string) error {
 		return err
 	}
 	r.removeImpliedCacheControl()
+	defer r.watchAccessKey()()
 	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
 	if !r.accessKey.Role.Includes(access.ReadOnly) {
 		return apierror.New(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
@@ -137,6 +139,11 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
+	if op.role != access.ReadOnly {
+		if err := r.checkAccessKey(); err != nil {
+			return err
+		}
+	}
 	if err := client.CheckArrivalAge(r.ctx); err != nil {
 		return err
 	}
@@ -146,6 +153,7 @@ func (r *request) serve(hostBucket string) error {
 }
 
 func (r *request) authenticate(hostBucket string) (err error) {
+	login := r.options.Audit.BeginLogin(r.http)
 	r.authorization, err = r.verifier.Verify(r.http, hostBucket, func(id string) (string, error) {
 		r.audit.claimedKey = id
 		key, err := r.options.Keys.LookupKey(r.ctx, id)
@@ -153,8 +161,11 @@ func (r *request) authenticate(hostBucket string) (err error) {
 			return "", err
 		}
 		r.accessKey = key
-		return string(key.Secret), nil
+		return string(key.Secret), login.CheckLimit(key)
 	})
+	if err == nil || errors.Is(err, sigv4.ErrSignatureMismatch) {
+		login.RecordResult(r.accessKey, err == nil)
+	}
 	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
 		return sigv4.ErrExpired // Verify has only the local clock.
 	}
@@ -180,8 +191,7 @@ func (r *request) confirmAccessKey() error {
 	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
 		return sigv4.ErrExpired
 	}
-	_, err := r.options.Keys.LookupKey(r.ctx, r.accessKey.ID)
-	return err
+	return r.checkAccessKey()
 }
 
 func (r *request) authorize(role access.Role, bucket string) error {

@@ -255,3 +255,15 @@ func copyParametersToHeader(query url.Values, header http.Header) error {
 	}
 	return nil
 }
+
+// FindClaimedKey returns the access key that r names, even if Verify refuses r before it looks the key up.
+func FindClaimedKey(r *http.Request) (accessKey string, isPresigned bool) {
+	header := r.Header.Get("Authorization")
+	_, credential, _ := strings.Cut(header, "Credential=")
+	if header == "" {
+		query := r.URL.Query()
+		credential = cmp.Or(query.Get("X-Amz-Credential"), query.Get("AWSAccessKeyId"))
+	}
+	accessKey, _, _ = strings.Cut(credential, "/")
+	return accessKey, header == "" && accessKey != ""
+}

@@ -43,7 +43,13 @@ func FormatKeys(keys []admin.Key) string {
 		}
 		d.addRow(key.AccessKey, key.Role, describeBuckets(key), formatTime(key.Created), formatTime(key.Expires), cmp.Or(key.Description, "-"))
 	}
-	return d.String()
+	var warnings strings.Builder
+	for _, key := range keys {
+		if key.Warning != "" {
+			fmt.Fprintf(&warnings, "\nReplace %s: %s\n", key.AccessKey, key.Warning)
+		}
+	}
+	return d.String() + warnings.String()
 }
 
 // FormatRevokedKey confirms a revocation.

@@ -22,8 +22,9 @@ import (
 const (
 	maxBucketsPerKey    = 100
 	maxDescriptionBytes = 256
-	// maxTableBytes leaves room in the record for keys that are created concurrently.
-	maxTableBytes = record.MaxDataSize / 2
+	maxValidKeyBytes    = record.MaxDataSize / 2
+	// maxTableBytes includes the revoked IDs, and leaves room in the record for keys that are created concurrently.
+	maxTableBytes = record.MaxDataSize - record.MaxDataSize/8
 )
 
 // Options are the dependencies and configuration of a KeyStore.
@@ -104,6 +105,11 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 			return nil, err
 		}
 	}
+	if request.Policy != nil && request.Policy.NeedsFormatVersion3() {
+		if err := s.store.keyring.gate.Require(format.Version3, "a policy that names s3:PutEncryptionConfiguration"); err != nil {
+			return nil, err
+		}
+	}
 	keys, err := s.store.readTable(ctx)
 	if err != nil {
 		return nil, err
@@ -118,12 +124,8 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 		_, isUsed = keys[key.ID]
 	}
 	keys[key.ID] = key
-	encoded, err := keys.encode()
-	if err != nil {
+	if err := keys.checkSize(); err != nil {
 		return nil, err
-	}
-	if len(encoded) > maxTableBytes {
-		return nil, fmt.Errorf("%w: the key table would exceed %d bytes; revoke unused keys", ErrInvalidKey, maxTableBytes)
 	}
 	if err := s.store.writeTable(ctx, keys); err != nil {
 		return nil, err

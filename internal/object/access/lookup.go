@@ -125,7 +125,13 @@ func (s *KeyStore) requestRefresh() {
 // serveRefreshRequests is the only writer of s.snapshot.
 func (s *KeyStore) serveRefreshRequests(ctx context.Context) {
 	for {
+		// An outage makes lookups trust the cached Monitor keys, so those must be current when it begins.
+		var periodicRefresh <-chan time.Time
+		if s.snapshot.Load().keys.hasMonitorKey() {
+			periodicRefresh = time.After(refreshAge)
+		}
 		select {
+		case <-periodicRefresh:
 		case <-s.refreshRequests:
 		case <-ctx.Done():
 			return

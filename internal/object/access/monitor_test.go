@@ -26,3 +26,15 @@ func TestOnlyMonitorKeysOutlastALossOfQuorum(t *testing.T) {
 		requireLookupResult(t, cluster, monitor, access.ErrUnknownKey)
 	})
 }
+
+func TestOutageDoesNotRestoreARevokedMonitorKey(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
+		monitor, err := cluster.Nodes[0].Keys.CreateKey(t.Context(), access.CreateRequest{Role: access.Monitor})
+		require.NoError(t, err)
+		requireLookupResult(t, cluster, monitor, nil)
+		require.NoError(t, cluster.Nodes[0].Keys.RevokeKey(t.Context(), monitor.ID))
+		time.Sleep(access.MaxRevocationDelay)
+		cluster.DetachSet(0, 1)
+		requireLookupResult(t, cluster, monitor, access.ErrUnknownKey)
+	})
+}

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +27,31 @@ func (t table) merge(other table) (hasChanged bool) {
 		}
 	}
 	return hasChanged
+}
+
+func (t table) hasMonitorKey() bool {
+	for _, key := range t {
+		if key != nil && key.Role == Monitor {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSize returns ErrInvalidKey if t exceeds maxValidKeyBytes or maxTableBytes.
+func (t table) checkSize() error {
+	validKeys := maps.Clone(t)
+	maps.DeleteFunc(validKeys, func(_ string, key *Key) bool { return key == nil })
+	encodedKeys, keysErr := validKeys.encode()
+	encodedTable, tableErr := t.encode()
+	switch {
+	case len(encodedKeys) > maxValidKeyBytes:
+		return fmt.Errorf("%w: the key table would exceed %d bytes; revoke unused keys", ErrInvalidKey, maxValidKeyBytes)
+	case len(encodedTable) > maxTableBytes:
+		return fmt.Errorf("%w: with the IDs of %d revoked keys, the key table would exceed %d bytes", ErrInvalidKey, len(t)-len(validKeys), maxTableBytes)
+	default:
+		return errors.Join(keysErr, tableErr)
+	}
 }
 
 func (t table) encode() ([]byte, error) {

@@ -63,11 +63,11 @@ func (c *Configuration) FindUploadExpiry(key string, initiated time.Time) (expir
 	return expiry
 }
 
-// IsExpiryTag reports whether tag is in the filter of a rule that can delete the object at key.
+// IsExpiryTag reports whether tag is in the filter of a rule that can delete the object at key, now or once it is enabled.
 func (c *Configuration) IsExpiryTag(key string, tag Tag) bool {
 	return slices.ContainsFunc(c.Rules, func(rule Rule) bool {
 		predicates := rule.getPredicates()
-		return rule.expiresObjects() && strings.HasPrefix(key, predicates.getPrefix()) && slices.Contains(predicates.Tags, tag)
+		return rule.Expiration != nil && strings.HasPrefix(key, predicates.getPrefix()) && slices.Contains(predicates.Tags, tag)
 	})
 }
 

@@ -68,4 +68,6 @@ var (
 		GetObjectTagging, PutObjectTagging, DeleteObjectTagging, GetObjectACL, PutObjectACL,
 	}
 	allActions = slices.Concat(bucketActions, objectActions)
+	// A new action needs a new format version, because an older release cannot load a policy that names it.
+	version3Actions = []Action{PutEncryptionConfiguration}
 )

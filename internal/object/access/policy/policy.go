@@ -20,6 +20,8 @@ type statement struct {
 	// resourcePatterns are the alternatives of resources, with their wildcards.
 	resourcePatterns []string
 	conditions       []condition
+	// needsVersion3 is true if an action pattern matches nothing in the releases of format version 2.
+	needsVersion3 bool
 }
 
 type condition struct {
@@ -67,6 +69,11 @@ func (s statement) matches(request Request, resource string) bool {
 	return true
 }
 
+// NeedsFormatVersion3 reports whether a release of format version 2 would fail to load p, and so allow nothing.
+func (p *Policy) NeedsFormatVersion3() bool {
+	return slices.ContainsFunc(p.statements, func(s statement) bool { return s.needsVersion3 })
+}
+
 // Document returns the policy as compact JSON, or nil for a nil Policy. The result is read-only.
 func (p *Policy) Document() []byte {
 	if p == nil {
@@ -82,6 +89,9 @@ func Load(document []byte) *Policy {
 		return nil
 	}
 	parsed, err := compileDocument(document)
+	if err == nil {
+		err = parsed.extendDeletionDenials()
+	}
 	if err != nil {
 		return &Policy{document: document}
 	}

@@ -58,14 +58,41 @@ func (s statement) checkDenyProtectsObjects() error {
 	if !s.isDeny || actionIndex < 0 {
 		return nil
 	}
+	if buckets := s.listBucketsWithoutObjects(); len(buckets) > 0 {
+		return fmt.Errorf("denies %s, but Resource %[2]s is a bucket and matches none of its objects; "+
+			"add %[2]s/*, or name only bucket actions", s.actions[actionIndex], resourcePrefix+buckets[0])
+	}
+	return nil
+}
+
+// listBucketsWithoutObjects returns the bucket patterns of s for which it names no object.
+func (s statement) listBucketsWithoutObjects() (buckets []string) {
 	for _, bucket := range s.resourcePatterns {
 		namesObjectsOfBucket := func(pattern string) bool {
 			return isObjectPattern(pattern) && matchesAnyWithPrefix(pattern, bucket+"/")
 		}
 		if !isObjectPattern(bucket) && !slices.ContainsFunc(s.resourcePatterns, namesObjectsOfBucket) {
-			return fmt.Errorf("denies %s, but Resource %[2]s is a bucket and matches none of its objects; "+
-				"add %[2]s/*, or name only bucket actions", s.actions[actionIndex], resourcePrefix+bucket)
+			buckets = append(buckets, bucket)
 		}
+	}
+	return buckets
+}
+
+// extendDeletionDenials makes a stored Deny that checkDenyProtectsObjects would refuse protect its buckets' objects
+// from DeleteObject. Its other actions keep their IAM meaning, so that an upgrade stops no reads or uploads.
+func (p *Policy) extendDeletionDenials() (err error) {
+	for _, s := range p.statements {
+		extension := statement{isDeny: true, actions: []Action{DeleteObject}}
+		for _, bucket := range s.listBucketsWithoutObjects() {
+			extension.resourcePatterns = append(extension.resourcePatterns, bucket+"/*")
+		}
+		if !s.isDeny || !slices.Contains(s.actions, DeleteObject) || extension.resourcePatterns == nil {
+			continue
+		}
+		if extension.resources, err = compileAlternatives(extension.resourcePatterns, translateWildcards); err != nil {
+			return err
+		}
+		p.statements = append(p.statements, extension)
 	}
 	return nil
 }

@@ -62,3 +62,11 @@ func TestDenyThatProtectsNoObjectOfItsBucketIsRefused(t *testing.T) {
 		assert.NoError(t, err)
 	}
 }
+
+func TestStoredDenyOnABucketPreventsDeletions(t *testing.T) {
+	stored := Load(formatDocument("*", "s3:Delete*", "genomes"))
+	assert.False(t, stored.Allows(Request{Action: DeleteObject, Bucket: "genomes", Key: "a"}))
+	assert.False(t, stored.AllowsPrefix(DeleteObject, "genomes", "raw/"))
+	assert.True(t, stored.Allows(Request{Action: DeleteObject, Bucket: "other", Key: "a"}))
+	assert.True(t, Load(formatDocument("*", "s3:DeleteBucket", "genomes")).AllowsPrefix(DeleteObject, "genomes", ""))
+}

@@ -1,0 +1,16 @@
+package lifecycle_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/object/lifecycle"
+)
+
+func TestTagOfADisabledRuleIsAnExpiryTag(t *testing.T) {
+	rules, err := lifecycle.Parse([]byte("<LifecycleConfiguration><Rule><Status>Disabled</Status>" +
+		"<Filter><Tag><Key>temporary</Key><Value>yes</Value></Tag></Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"))
+	require.NoError(t, err)
+	require.True(t, rules.IsExpiryTag("key", lifecycle.Tag{Name: "temporary", Value: "yes"}))
+}
