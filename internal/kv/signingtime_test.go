@@ -36,7 +36,7 @@ func (w signedWrite) send(ctx context.Context, gateway *server.Node) error {
 	signature := sendtime.Signature{Time: time.Now().Add(-w.lag).Truncate(time.Second), Fingerprint: 1, Client: "worker"}
 	request := sendtime.NewRequest(arrival, signature)
 	time.Sleep(w.bodyPause)
-	request.RecordBodyWait(w.bodyPause)
+	request.RecordBodyWait(w.bodyPause, len(w.text))
 	arrival.Complete(0)
 	ctx = gateway.Records.BeginClientWrite(sendtime.WithRequest(ctx, request), w.ClientWrite)
 	_, err := gateway.Records.Write(ctx, w.Key, record.Write{ETag: w.text, Data: []byte(w.text)})

@@ -10,7 +10,6 @@ import (
 	"io"
 	"sync"
 
-	"skerry/internal/kv/client"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/s3error"
@@ -22,7 +21,7 @@ var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 // CopyObject copies one version of the source. A copy onto the source replaces
 // only its metadata, moves no data and keeps the ETag.
 func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info, error) {
-	ctx, err := s.records.BeginSlowClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(request.Bucket, request.Key)})
+	ctx, err := s.records.BeginSlowClientWrite(ctx, s.buckets.NewObjectWrite(request.Bucket, request.Key))
 	if err != nil {
 		return codec.Info{}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -14,7 +13,7 @@ import (
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
 func (s *Store) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
-	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key)})
+	ctx = s.records.BeginClientWrite(ctx, s.buckets.NewObjectWrite(bucket, key))
 	// An object proves that its bucket exists, so its deletion needs no other request.
 	entry := DeleteEntry{Key: key, Condition: condition}
 	if err := s.writeTombstone(ctx, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
@@ -41,7 +40,7 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 		return nil, err
 	}
 	return recordio.RunConcurrently(len(entries), func(index int) error {
-		write := client.ClientWrite{Key: s.LocateObject(bucket, entries[index].Key)}
+		write := s.buckets.NewObjectWrite(bucket, entries[index].Key)
 		return runStep(ctx, write.Key.Set, func(ctx context.Context) error {
 			return s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
 		})

@@ -7,8 +7,8 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format"
 	"skerry/internal/format/recordname"
-	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -29,15 +29,18 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 		Key:       s.LocateObject(request.Bucket, request.Key),
 		Condition: request.Condition.Convert(),
 	}
-	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: target.Key})
+	ctx = s.records.BeginRequest(ctx)
+	write := s.buckets.NewObjectWrite(request.Bucket, request.Key)
 	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
 		// Do not receive gigabytes for a bucket that does not exist.
-		if _, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set); err != nil {
+		identity, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set)
+		if err != nil {
 			return codec.Info{}, err
 		}
+		write.CheckScope = s.buckets.NewGenerationCheck(request.Bucket, request.Key, identity.Generation)
 		target.DataID = extent.NewDataID()
 	}
-	info, err := s.storeBody(ctx, target, request.Body, request.Metadata)
+	info, err := s.storeBody(s.records.BeginClientWrite(ctx, write), target, request.Body, request.Metadata)
 	if err != nil {
 		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateServingSet(target), err)
 	}
@@ -117,7 +120,10 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 // updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
 // the result counts as a new upload, whose data must have full redundancy.
 func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*codec.Info) error) (info codec.Info, err error) {
-	ctx = s.records.BeginClientWrite(ctx, client.ClientWrite{Key: s.LocateObject(bucket, key), MustBeFresh: keepModTime})
+	hasTagTimes := s.gate.Version() >= format.Version4
+	write := s.buckets.NewObjectWrite(bucket, key)
+	write.MustBeFresh = keepModTime && !hasTagTimes
+	ctx = s.records.BeginClientWrite(ctx, write)
 	err = recordio.RetryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {
@@ -128,6 +134,9 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		}
 		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
 		target.Condition.IfVersion = stored.Version
+		if keepModTime && hasTagTimes {
+			stored.TagTime = s.records.GetSetTime(target.Key.Set)
+		}
 		if keepModTime {
 			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
 		} else {

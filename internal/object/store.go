@@ -10,6 +10,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/format"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
@@ -24,6 +25,7 @@ type Options struct {
 	Extents *extentclient.Client
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
+	Gate    *format.Gate
 	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite.
 	AdmitWrite func(ctx context.Context, bucket string, size int64) (endWrite func(), err error)
 }
@@ -35,6 +37,7 @@ type Store struct {
 	extents    *extentclient.Client
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
+	gate       *format.Gate
 	admitWrite func(ctx context.Context, bucket string, size int64) (endWrite func(), err error)
 }
 
@@ -42,7 +45,7 @@ type Store struct {
 func NewStore(options Options) *Store {
 	return &Store{
 		layout: options.Layout, records: options.Records, extents: options.Extents,
-		buckets: options.Buckets, writer: options.Writer, admitWrite: options.AdmitWrite,
+		buckets: options.Buckets, writer: options.Writer, gate: options.Gate, admitWrite: options.AdmitWrite,
 	}
 }
 

@@ -96,7 +96,7 @@ func (c *client) receiveRequest(ctx context.Context, gateway *process, sent tran
 	return context.WithValue(ctx, bodyGapKey{}, bodyGap(func() {
 		waitStart := stalls.Now()
 		runOnGlobalClock(func() { time.Sleep(sent.deliveryTime - c.getElapsed()) })
-		request.RecordBodyWait(stalls.Now() - waitStart)
+		request.RecordBodyWait(stalls.Now()-waitStart, 1)
 		arrival.Complete(0)
 	}))
 }

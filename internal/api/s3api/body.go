@@ -49,7 +49,7 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	wait := time.Since(started)
 	b.waited += wait
 	if b.arrival != nil {
-		b.sendTime.RecordBodyWait(wait)
+		b.sendTime.RecordBodyWait(wait, n)
 	}
 	if b.receivedBytes%uploadProgressBytes+int64(n) >= uploadProgressBytes {
 		b.waited = 0

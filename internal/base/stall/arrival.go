@@ -49,6 +49,12 @@ func (a *Arrival) Age() time.Duration {
 // GetHeaderAge returns the time since the header was read.
 func (a *Arrival) GetHeaderAge() time.Duration { return a.monitor.Now() - a.startedAt }
 
+// GetHeaderTime returns the value of Monitor.Now at which the header was read.
+func (a *Arrival) GetHeaderTime() time.Duration { return a.startedAt }
+
+// GetMonitor returns the clock of a.
+func (a *Arrival) GetMonitor() *Monitor { return a.monitor }
+
 // SumEarlyStalls returns the duration of the stalls that were noticed within period after the header was
 // read. A freeze is noticed only when a peer reveals it, so it may have preceded the request.
 func (a *Arrival) SumEarlyStalls(period time.Duration) (total time.Duration) {

@@ -22,6 +22,11 @@ type ClientWrite struct {
 	MustBeFresh bool
 	// SentAfter is zero, or the creation time of something that the request names. It needs no client's clock.
 	SentAfter time.Time
+	// FindChangeTime, if set, returns the time of the latest change that the write must
+	// not undo and that the ModTime of current, the key's version, does not show.
+	FindChangeTime func(ctx context.Context, current record.Value) (time.Time, error)
+	// CheckScope, if set, is a part of each Confirm step of the write.
+	CheckScope func(context.Context) error
 	// Tracker is nil unless another gateway may have to resolve the write.
 	Tracker *WriteTracker
 }
@@ -90,6 +95,11 @@ func (c *Client) CheckReplacement(ctx context.Context, key record.Key, modTime t
 	})
 }
 
+// IsRequestFresh reports whether the request of ctx may replace any version of key.
+func (c *Client) IsRequestFresh(ctx context.Context, key record.Key) bool {
+	return isWriteFresh(c.BeginClientWrite(ctx, ClientWrite{Key: key}), key)
+}
+
 // isWriteFresh reports whether a write of key under ctx may replace any version.
 func isWriteFresh(ctx context.Context, key record.Key) bool {
 	write := findTimedWrite(ctx, key)
@@ -114,9 +124,13 @@ func (w *timedWrite) limitRequest(ctx context.Context, request *forward.Request)
 			request.ExpiresAt = now + min(ticketLifetime, remaining)
 			return nil
 		}
-		request.Predecessor, err = w.readPredecessor(ctx)
+		if request.Predecessor, err = w.readPredecessor(ctx); err != nil {
+			return err
+		}
+		// Under a later token, an absent key may belong to a later bucket.
+		request.Ticket.MaxToken = min(request.Ticket.MaxToken, request.Predecessor.Token)
 		request.ExpiresAt = w.client.clock.Now() + ticketLifetime
-		return err
+		return nil
 	})
 }
 
@@ -138,7 +152,7 @@ func (w *timedWrite) checkAllowingRetry(ctx context.Context, content string, che
 
 // readPredecessor returns the key's current version, if a write that is not fresh may replace it.
 func (w *timedWrite) readPredecessor(ctx context.Context) (*protocol.Predecessor, error) {
-	if w.MustBeFresh || w.request.HasEarlyStall() {
+	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
 		return nil, record.ErrTooLate
 	}
 	route := w.client.newRoute(w.Key)
@@ -149,6 +163,15 @@ func (w *timedWrite) readPredecessor(ctx context.Context) (*protocol.Predecessor
 	modTime := reply.Value.ModTime
 	if reply.Value.Version.IsZero() {
 		modTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), w.client.tombstoneAge, time.UnixMilli(reply.ImportedAt))
+	}
+	if w.FindChangeTime != nil {
+		changeTime, err := w.FindChangeTime(ctx, reply.Value)
+		if err != nil {
+			return nil, err
+		}
+		if changeTime.After(modTime) {
+			modTime = changeTime
+		}
 	}
 	return &protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token}, w.checkModTime(modTime)
 }
@@ -170,3 +193,17 @@ func (w *timedWrite) getRemainingFreshness() time.Duration {
 }
 
 func (w *timedWrite) getSetTime() time.Time { return w.client.GetSetTime(w.Key.Set) }
+
+// prepareConfirmation precedes the Confirm step of a write under ticket. It accepts a nil receiver.
+func (w *timedWrite) prepareConfirmation(ctx context.Context, ticket protocol.Ticket) error {
+	if w == nil {
+		return nil
+	}
+	if w.Tracker != nil {
+		w.Tracker.ticket = ticket
+	}
+	if w.CheckScope == nil {
+		return nil
+	}
+	return w.CheckScope(ctx)
+}

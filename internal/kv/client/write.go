@@ -110,8 +110,8 @@ func (r *route) confirmWrite(ctx context.Context, request *forward.Request) erro
 			return reply.Err
 		}
 		request.Ticket = ticket
-		if tracker := findTracker(ctx, request.Key); tracker != nil {
-			tracker.ticket = ticket
+		if err := findTimedWrite(ctx, request.Key).prepareConfirmation(ctx, ticket); err != nil {
+			return err
 		}
 		// The step may have confirmed for the key's next set, where the token means nothing.
 		if err := request.Write.Confirm(ctx); err != nil || !r.relocate() {

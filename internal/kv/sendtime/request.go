@@ -22,11 +22,10 @@ const (
 	lagTolerance = 2 * time.Second
 	// maxLag is the largest difference between the clocks at which a signature is accepted.
 	maxLag = 15 * time.Minute
-	// minBodyPause is the shortest wait for body bytes that counts as an outage and not as a slow transfer.
-	// A shorter one fits between protocol.FreshnessLimit and the documented limit.
-	minBodyPause = time.Second
 	// minEarlyStall is the time within which the revocation of an access key takes effect.
 	minEarlyStall = 3 * time.Second
+	// minLongStall leaves a write's ticket time to expire within the 15 s after which an unknown outcome is final.
+	minLongStall = 10 * time.Second
 )
 
 // Signature describes how a client signed a request.
@@ -41,9 +40,11 @@ type Signature struct {
 
 // Request is the evidence for the send time of one client request. It is safe for concurrent use.
 type Request struct {
-	arrival    *stall.Arrival
-	signature  Signature
-	pauseTotal atomic.Int64 // nanoseconds
+	arrival   *stall.Arrival
+	signature Signature
+	body      bodyDelays
+	// ageAtHeader is the delay by stalls that was known when the header was read.
+	ageAtHeader time.Duration
 
 	// One decision of Refusals covers all keys of the request.
 	decision sync.Once
@@ -53,15 +54,17 @@ type Request struct {
 
 // NewRequest describes a request whose header has just been read.
 func NewRequest(arrival *stall.Arrival, signature Signature) *Request {
-	return &Request{arrival: arrival, signature: signature}
+	headerAt := arrival.GetHeaderTime()
+	return &Request{
+		arrival: arrival, signature: signature, ageAtHeader: arrival.Age(),
+		body: bodyDelays{lastReadAt: headerAt, segments: []bodySegment{{startedAt: headerAt}}},
+	}
 }
 
-// RecordBodyWait notes how long one read of the body waited. The client may have
-// sent the remaining bytes before a long pause, and have given up during it.
-func (r *Request) RecordBodyWait(wait time.Duration) {
-	if wait > minBodyPause {
-		r.pauseTotal.Add(int64(wait))
-	}
+// RecordBodyWait notes that a read of the body has returned byteCount bytes after wait. The client may
+// have sent the remaining bytes before a long pause or while this server did not read, and have given up since.
+func (r *Request) RecordBodyWait(wait time.Duration, byteCount int) {
+	r.body.recordRead(r.arrival.GetMonitor().Now(), wait, byteCount)
 }
 
 // HasWaitedTooLong reports whether the request is no longer fresh by this server's own measurement.
@@ -73,9 +76,18 @@ func (r *Request) HasEarlyStall() bool {
 	return r.arrival.SumEarlyStalls(protocol.FreshnessLimit) >= minEarlyStall
 }
 
+// HasLongStall reports whether this server has stalled for so long, since the client
+// may have sent the last byte, that the client may take the outcome that it reads for final.
+func (r *Request) HasLongStall() bool {
+	return r.arrival.GetMonitor().FindLatestStallEnd(minLongStall) > r.body.getSummary().startedAt
+}
+
 // EstimateAge returns how long before now, a wall time, the client may have sent the last byte.
 func (r *Request) EstimateAge(now time.Time) time.Duration {
-	return r.estimateTransitTime(now) + time.Duration(r.pauseTotal.Load()) + r.arrival.Age()
+	// A delay of the body can overlap with a stall or with the time in the kernel's buffer.
+	age := r.arrival.Age()
+	maxAge := max(age, r.ageAtHeader+r.arrival.GetHeaderAge())
+	return r.estimateTransitTime(now) + min(age+r.body.getSummary().delay, maxAge)
 }
 
 // estimateTransitTime returns how long the header may have been on its way to this server.

@@ -80,15 +80,26 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string) error {
 	}
 	return recordio.RetryOnConflict(ctx, func() error {
 		bucket, err := c.readActiveBucket(ctx, name)
+		if err == nil {
+			return c.updateModTime(ctx, name, &bucket)
+		}
 		if !errors.Is(err, s3error.ErrNoSuchBucket) {
 			return err
 		}
 		if err := c.checkReplacement(ctx, name, &bucket); err != nil {
 			return err
 		}
-		identity := codec.BucketIdentity{Generation: bucket.Epoch + 1, Created: time.Now()}
+		identity := codec.BucketIdentity{Generation: bucket.Epoch + 1, Created: c.records.GetSetTime(c.locateBucket(name).Set)}
 		return c.activateBucket(ctx, name, codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, Revision: bucket.Revision})
 	})
+}
+
+// updateModTime makes a delayed DeleteBucket too late. Concurrent requests share one write.
+func (c *Catalog) updateModTime(ctx context.Context, name string, bucket *codec.BucketRecord) error {
+	if c.records.GetSetTime(c.locateBucket(name).Set).Sub(bucket.ModTime) < time.Second {
+		return nil
+	}
+	return c.swapBucket(ctx, name, bucket)
 }
 
 func (c *Catalog) activateBucket(ctx context.Context, name string, bucket codec.BucketRecord) error {
@@ -134,6 +145,9 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 	err := c.closeScopes(ctx, name, bucket)
 	if err == nil {
 		err = c.checkBucketEmpty(ctx, name, true)
+	}
+	if err == nil {
+		err = c.checkUploadTimes(ctx, name)
 	}
 	if err == nil {
 		bucket.EncodedTags = nil

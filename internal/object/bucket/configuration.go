@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"time"
 
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
@@ -51,7 +52,11 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 		}
 	}
 	key := c.locateConfiguration(bucket, kind)
-	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{Key: key})
+	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{
+		Key: key, FindChangeTime: func(ctx context.Context, _ record.Value) (time.Time, error) {
+			return c.findRecreationTime(ctx, bucket, "")
+		},
+	})
 	return recordio.RetryOnConflict(ctx, func() error {
 		stored, generation, err := c.readConfiguration(ctx, bucket, kind)
 		switch {

@@ -111,6 +111,9 @@ func (c *Catalog) FindBucket(ctx context.Context, name string, set int) (codec.B
 	if err == nil && bucket.State != codec.BucketActive {
 		bucket, err = c.readBucket(ctx, name)
 	}
+	if bucket.Created.After(bucket.ModTime) {
+		bucket.Created = bucket.ModTime // The clock of the creating server was ahead.
+	}
 	return bucket.BucketIdentity, err
 }
 

@@ -25,6 +25,14 @@ type BucketIdentity struct {
 	Created    time.Time
 }
 
+// GetRecreationTime returns Created if an earlier bucket had the same name, and otherwise the zero time.
+func (i BucketIdentity) GetRecreationTime() time.Time {
+	if i.Generation <= 1 {
+		return time.Time{}
+	}
+	return i.Created
+}
+
 // BucketRecord is a bucket's main record, or the copy of it in a scope record.
 // Neither is ever deleted, so the epochs of a name only increase.
 type BucketRecord struct {

@@ -2,6 +2,9 @@ package codec
 
 import (
 	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
@@ -22,7 +25,9 @@ type ObjectRecord struct {
 	HasExtentMap bool
 	// Content is the extent map if HasExtentMap, otherwise the body. It is empty if it
 	// is stored in Data and the record was read without Data.
-	Content       []byte
+	Content []byte
+	// TagTime is the time of the latest change of only the tags, or zero. It needs format.Version4.
+	TagTime       time.Time
 	unknownFields []byte
 }
 
@@ -43,7 +48,11 @@ func (o *ObjectRecord) Encode(kind recordname.Kind) record.Write {
 		}
 		meta = wire.AppendBytes(meta, metaExtentMap)
 	}
-	write.Meta = append(appendMetadata(meta, o.Metadata), o.unknownFields...)
+	meta = appendMetadata(meta, o.Metadata)
+	if !o.TagTime.IsZero() {
+		meta = appendTextField(meta, objectTagTimeField, string(appendTime(nil, o.TagTime)))
+	}
+	write.Meta = append(meta, o.unknownFields...)
 	return write
 }
 
@@ -70,8 +79,18 @@ func DecodeObject(value record.Value) (ObjectRecord, error) {
 		d.Fail()
 	}
 	o.Metadata = readMetadata(d)
-	o.unknownFields = readTaggedFields(d, nil)
+	if d.Len() > 0 {
+		o.readOptionalFields(d)
+	}
 	return o, checkDecoded(d, recordname.KindObject)
+}
+
+func (o *ObjectRecord) readOptionalFields(d *wire.Decoder) {
+	var tagTime string
+	o.unknownFields = readTaggedFields(d, map[protowire.Number]*string{objectTagTimeField: &tagTime})
+	if tagTime != "" {
+		o.TagTime = readTime(wire.NewDecoder([]byte(tagTime)))
+	}
 }
 
 // ParseExtentMap returns a view of Content. It requires HasExtentMap.

@@ -90,8 +90,11 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 
 // newObjectWrite describes the write that completes upload. The caller must end its Tracker.
 func (c *Coordinator) newObjectWrite(upload *codec.UploadRecord) client.ClientWrite {
-	key := c.objects.LocateObject(upload.Bucket, upload.Key)
-	return client.ClientWrite{Key: key, SentAfter: upload.GetCreationTime(), Tracker: c.records.TrackWrite(key)}
+	write := c.buckets.NewObjectWrite(upload.Bucket, upload.Key)
+	write.SentAfter = upload.GetCreationTime()
+	write.CheckScope = c.buckets.NewGenerationCheck(upload.Bucket, upload.Key, upload.Generation)
+	write.Tracker = c.records.TrackWrite(write.Key)
+	return write
 }
 
 // commitParts writes the object record, unless another request has taken over the upload.

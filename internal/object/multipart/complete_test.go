@@ -176,3 +176,13 @@ func TestConditionOfAnUploadsCreationAppliesAtItsCompletion(t *testing.T) {
 		}
 	})
 }
+
+func TestRunningCompletionDoesNotEnterARecreatedBucket(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		commit, err := f.Writer.Uploads.BeginCompletion(f.Ctx, f.UploadText("key", "upload"))
+		require.NoError(f, err)
+		f.RecreateBucket()
+		require.ErrorIs(f, commit(), s3error.ErrNoSuchBucket)
+		f.RequireAbsent("key")
+	})
+}

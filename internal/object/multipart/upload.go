@@ -38,6 +38,9 @@ func (c *Coordinator) CreateUpload(ctx context.Context, request CreateUploadRequ
 	if err != nil {
 		return codec.Upload{}, err
 	}
+	if err := c.records.CheckReplacement(ctx, upload.RecordKey, identity.GetRecreationTime()); err != nil {
+		return codec.Upload{}, err
+	}
 	upload.Generation = identity.Generation
 	upload.Object.Metadata = request.Metadata
 	upload.IfMatch = request.Condition.IfMatch

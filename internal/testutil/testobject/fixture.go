@@ -182,3 +182,10 @@ func (f *Fixture) ExpireUploads(maxIdle time.Duration) (total multipart.UploadSt
 func (f *Fixture) BindCompletion(node *server.Node, request multipart.CompleteRequest) func() error {
 	return func() error { return GetError(node.Uploads.CompleteUpload(f.Ctx, request)) }
 }
+
+// RecreateBucket deletes the empty bucket and creates it again.
+func (f *Fixture) RecreateBucket() {
+	f.Helper()
+	require.NoError(f, f.Reader.Buckets.DeleteBucket(f.Ctx, Bucket))
+	require.NoError(f, f.Reader.Buckets.CreateBucket(f.Ctx, Bucket))
+}

@@ -65,6 +65,34 @@ var lateWriteMutations = []mutation{
 		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeIsRefused",
 	},
 	{
+		name: "stall-during-body", directory: "kv/sendtime", function: "HasLongStall",
+		replacement: "return false", test: "kv:TestBodyThatWaitedThroughALongStallDoesNotApply",
+	},
+	{
+		name: "unread-body", directory: "kv/sendtime", function: "recordRead",
+		original: "max(0, now-wait-b.lastReadAt)", replacement: "time.Duration(0)", test: "kv:TestTimeInWhichAGatewayDoesNotReadAgesABufferedBody",
+	},
+	{
+		name: "time-of-tag-change", directory: "object/bucket", function: "NewObjectWrite",
+		original: "stored.TagTime", replacement: "stored.ModTime", test: "object:TestDelayedRequestUndoesNoLaterTagChange",
+	},
+	{
+		name: "time-of-bucket-recreation", directory: "object/codec", function: "GetRecreationTime",
+		replacement: "return time.Time{}", test: "object:TestDelayedRequestsDoNotEnterARecreatedBucket",
+	},
+	{
+		name: "bucket-generation", directory: "object/bucket", function: "NewGenerationCheck",
+		original: "identity.Generation != generation", replacement: "identity.Generation == 0", test: "object/multipart:TestRunningCompletionDoesNotEnterARecreatedBucket",
+	},
+	{
+		name: "uploads-of-late-bucket-deletion", directory: "object/bucket", function: "checkUploadTimes",
+		original: "c.records.IsRequestFresh(ctx, key)", replacement: "true", test: "object:TestDelayedBucketDeletionUndoesNoLaterRequest",
+	},
+	{
+		name: "receipt-of-completion", directory: "object/multipart", function: "recoverCompletion",
+		original: "upload.Receipt.IsZero()", replacement: "true", test: "object/multipart:TestRetryOfInterruptedCompletionUndoesNoLaterWrite",
+	},
+	{
 		name: "age-of-clock-samples", directory: "cluster/quorum", function: "Now",
 		original: ".EstimateWallTime", replacement: ".WallTime", test: "kv:TestOldClockSamplesDoNotDelayTheTimeOfASet",
 	},

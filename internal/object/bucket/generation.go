@@ -1,0 +1,64 @@
+package bucket
+
+import (
+	"context"
+	"time"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/internal/recordio"
+	"skerry/internal/object/s3error"
+)
+
+// NewObjectWrite describes a client's change of the object key. If it is late, it undoes no
+// change of the object's tags, and does not enter a later bucket of the same name.
+func (c *Catalog) NewObjectWrite(bucket, key string) client.ClientWrite {
+	return client.ClientWrite{
+		Key: codec.LocateObject(c.layout.Current(), bucket, key),
+		FindChangeTime: func(ctx context.Context, current record.Value) (time.Time, error) {
+			if stored, err := codec.DecodeObject(current); err == nil {
+				return stored.TagTime, nil // An object is newer than its bucket.
+			}
+			return c.findRecreationTime(ctx, bucket, key)
+		},
+	}
+}
+
+func (c *Catalog) findRecreationTime(ctx context.Context, bucket, key string) (time.Time, error) {
+	identity, err := c.FindBucket(ctx, bucket, c.layout.Current().LocateSet(bucket, key))
+	return identity.GetRecreationTime(), err
+}
+
+// NewGenerationCheck returns the client.ClientWrite.CheckScope of a write of key that began in generation.
+// The scope of a later generation refuses every token that was taken before the check.
+func (c *Catalog) NewGenerationCheck(bucket, key string, generation uint64) func(context.Context) error {
+	return func(ctx context.Context) error {
+		identity, err := c.FindBucket(ctx, bucket, c.layout.Current().LocateSet(bucket, key))
+		if err == nil && identity.Generation != generation {
+			return s3error.ErrNoSuchBucket
+		}
+		return err
+	}
+}
+
+// checkUploadTimes returns record.ErrTooLate if the DeleteBucket of ctx would discard an upload or a part that is newer than itself.
+func (c *Catalog) checkUploadTimes(ctx context.Context, name string) error {
+	key := c.locateBucket(name)
+	if c.records.IsRequestFresh(ctx, key) {
+		return nil
+	}
+	for _, kind := range []recordname.Kind{recordname.KindUpload, recordname.KindPart} {
+		scan := record.ScanRequest{Prefix: recordname.FormatEscapedPrefix(kind, name, ""), Limit: codec.MaxPageEntries}
+		for entry, err := range recordio.Scan(ctx, c.records, scan) {
+			if err == nil {
+				err = c.records.CheckReplacement(ctx, key, entry.Value.ModTime)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

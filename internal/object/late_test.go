@@ -1,0 +1,114 @@
+package object_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/object/multipart"
+	"skerry/internal/object/s3error"
+	"skerry/internal/testutil/testobject"
+)
+
+// delayRequest returns a copy of f whose requests were sent longer ago than the reordering limit.
+func delayRequest(f *testobject.Fixture) *testobject.Fixture {
+	delayed := *f
+	delayed.Ctx = f.Writer.Records.BeginRequest(f.Ctx)
+	time.Sleep(record.ReorderingLimit + time.Second)
+	return &delayed
+}
+
+func TestDelayedRequestsDoNotEnterARecreatedBucket(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		sendRequests := func(ctx context.Context) []error {
+			put := object.PutRequest{Bucket: testobject.Bucket, Key: "key", Body: testobject.NewBody(nil)}
+			return []error{
+				testobject.GetError(f.Writer.Objects.PutObject(ctx, put)),
+				testobject.GetError(f.Writer.Uploads.CreateUpload(ctx, multipart.CreateUploadRequest{Bucket: testobject.Bucket, Key: "key"})),
+				f.Writer.Buckets.SetBucketConfiguration(ctx, testobject.Bucket, recordname.KindCORS, []byte("rules")),
+			}
+		}
+		delayed := delayRequest(f)
+		f.RecreateBucket()
+		for index, err := range sendRequests(delayed.Ctx) {
+			assert.ErrorIs(f, err, record.ErrTooLate, "index=%d", index)
+		}
+		assert.Equal(f, []error{nil, nil, nil}, sendRequests(delayRequest(f).Ctx))
+	})
+}
+
+func TestRunningPutDoesNotEnterARecreatedBucket(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		for _, size := range []int{testobject.ExtentSize, 4 << 20} {
+			reader, writer := io.Pipe()
+			result := make(chan error)
+			go func() {
+				put := object.PutRequest{Bucket: testobject.Bucket, Key: "key", Body: object.Body{Reader: reader, Size: int64(size)}}
+				result <- testobject.GetError(f.Writer.Objects.PutObject(f.Ctx, put))
+			}()
+			data := bytes.NewReader(f.GenerateData(size))
+			require.NoError(f, testobject.GetError(io.CopyN(writer, data, int64(size)-1)))
+			f.RecreateBucket()
+			require.NoError(f, testobject.GetError(io.Copy(writer, data)))
+			require.NoError(f, writer.Close())
+			require.ErrorIs(f, <-result, s3error.ErrNoSuchBucket, "size=%d", size)
+			f.RequireAbsent("key")
+		}
+	})
+}
+
+func TestDelayedBucketDeletionUndoesNoLaterRequest(t *testing.T) {
+	for name, send := range map[string]func(*testobject.Fixture, recordname.UploadRef) error{
+		"CreateBucket": func(f *testobject.Fixture, _ recordname.UploadRef) error {
+			return f.Reader.Buckets.CreateBucket(f.Ctx, testobject.Bucket)
+		},
+		"CreateUpload": func(f *testobject.Fixture, _ recordname.UploadRef) error {
+			return testobject.GetError(f.Reader.Uploads.CreateUpload(f.Ctx, multipart.CreateUploadRequest{Bucket: testobject.Bucket, Key: "later"}))
+		},
+		"PutPart": func(f *testobject.Fixture, earlier recordname.UploadRef) error {
+			return testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, earlier, 2, testobject.NewBody(nil)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testobject.Run(t, func(f *testobject.Fixture) {
+				earlier := f.UploadText("earlier", "part")
+				delayed := delayRequest(f)
+				require.NoError(f, send(f, earlier.UploadRef))
+				require.ErrorIs(f, f.Writer.Buckets.DeleteBucket(delayed.Ctx, testobject.Bucket), record.ErrTooLate)
+				require.NoError(f, testobject.GetError(f.Reader.Uploads.ListParts(f.Ctx, earlier.UploadRef, 0, 1)))
+				require.NoError(f, f.Writer.Buckets.DeleteBucket(delayRequest(f).Ctx, testobject.Bucket))
+			})
+		})
+	}
+}
+
+func TestDelayedRequestUndoesNoLaterTagChange(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		tags := []codec.Pair{{Name: "retain", Value: "yes"}}
+		f.PutObject("key", []byte("current"))
+		delayed := delayRequest(f)
+		require.NoError(f, f.Reader.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", tags))
+		require.ErrorIs(f, delayed.TryPut("key", nil), record.ErrTooLate)
+		require.ErrorIs(f, f.Writer.Objects.DeleteObject(delayed.Ctx, testobject.Bucket, "key", object.Condition{}), record.ErrTooLate)
+		require.ErrorIs(f, f.Writer.Objects.SetObjectTags(delayed.Ctx, testobject.Bucket, "key", nil), record.ErrTooLate)
+		require.Equal(f, tags, f.RequireContent("key", []byte("current")).Tags)
+	})
+}
+
+func TestDelayedTagChangeOfAnUnchangedObjectApplies(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		tags := []codec.Pair{{Name: "qc", Value: "pass"}}
+		f.PutObject("key", nil)
+		require.NoError(f, f.Writer.Objects.SetObjectTags(delayRequest(f).Ctx, testobject.Bucket, "key", tags))
+		require.Equal(f, tags, f.RequireContent("key", nil).Tags)
+	})
+}
