@@ -29,7 +29,7 @@ from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Protocol, TypedDict, TypeVar, cast
-from urllib.parse import parse_qsl, quote, urlencode
+from urllib.parse import parse_qsl, quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
 import boto3
@@ -167,10 +167,19 @@ class ListedObject:
     fingerprint: str
 
 
-def list_objects(bucket: Bucket, prefix: str = "") -> Iterator[ListedObject]:
+def list_objects(bucket: Bucket, prefix: str = "", key_errors: list[str] | None = None) -> Iterator[ListedObject]:
+    """Fails for a key that boto3 cannot address, unless key_errors collects the messages."""
     for page in bucket.client.get_paginator("list_objects_v2").paginate(Bucket=bucket.name, Prefix=prefix):
         for entry in page.get("Contents", []):
             element = cast("dict[str, ElementTree.Element]", entry)["Element"]
+            # Earlier releases of Skerry accepted such keys. boto3 replaces their bytes, so the object would seem deleted.
+            encoded_key = element.findtext("{*}Key", "")
+            if "\ufffd" in entry["Key"] and unquote_plus(encoded_key, errors="surrogateescape") != entry["Key"]:
+                message = f"the percent-encoded key {encoded_key!r} is not UTF-8; store its object under another key"
+                if key_errors is None:
+                    raise CopyError(message)
+                key_errors.append(message)
+                continue
             metadata = sorted((header.tag, header.text or "") for header in element.findall("{*}UserMetadata/*"))
             tags = sorted(parse_qsl(element.findtext("{*}UserTags", ""), keep_blank_values=True))
             state = json.dumps([entry["ETag"], entry["Size"], entry["LastModified"].timestamp(), metadata, tags])
@@ -573,7 +582,8 @@ def back_up_unless_stored(source: Bucket, backup: Bucket, listed: ListedObject, 
 
 def plan_backup(source: Bucket, backup: Bucket) -> Iterator[Task | Result]:
     stored_versions = (version for version in list_current_versions(backup) if get_stored_key(version.key) == version.key)
-    for key, listed, stored, record in join_by_key(list_objects(source), stored_versions, read_manifest(backup)):
+    key_errors: list[str] = []
+    for key, listed, stored, record in join_by_key(list_objects(source, key_errors=key_errors), stored_versions, read_manifest(backup)):
         failure_record = replace(record or Record(key, version_id=(stored.version_id or "") if stored else ""), has_failed=True)
         if not (listed and listed.fingerprint and record and not record.has_failed and record.source_fingerprint == listed.fingerprint):
             yield Task(key, functools.partial(back_up_object, source, backup, key, listed), failure_record)
@@ -582,12 +592,13 @@ def plan_backup(source: Bucket, backup: Bucket) -> Iterator[Task | Result]:
         else:
             # The version is lost, has another stored_key, or is not listed: MinIO omits p/q if p exists.
             yield Task(key, functools.partial(back_up_unless_stored, source, backup, listed, record), failure_record)
+    yield from (Result("failed", error=message) for message in key_errors)
 
 
 def run_backup(job: Job) -> None:
     """Copy the changes since the last run to a bucket with versioning, and write a manifest."""
     backup = job.destination
-    next(list_objects(job.source), None)  # An unreadable source must fail before the backup changes.
+    job.source.client.head_bucket(Bucket=job.source.name)  # An unreadable source must fail before the backup changes.
     create_bucket_if_absent(backup)
     if backup.client.get_bucket_versioning(Bucket=backup.name).get("Status") != "Enabled":
         backup.client.put_bucket_versioning(Bucket=backup.name, VersioningConfiguration={"Status": "Enabled"})

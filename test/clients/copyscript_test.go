@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/testutil/knownbug"
 	"skerry/test/cluster"
 )
 
@@ -151,7 +152,9 @@ func TestBackupCopiesOneVersionBesideWriters(t *testing.T) {
 	t.Parallel()
 	const size = 20 << 20
 	skerry, backup := startBothStores(t, "backup")
-	skerry.putDescribedObject("sample.bam", withBody(bytes.Repeat([]byte("A"), size)))
+	// With tags, the check that follows their read would already notice the overwrite.
+	withoutTags := func(input *s3.PutObjectInput) { input.Tagging = nil }
+	skerry.putDescribedObject("sample.bam", withBody(bytes.Repeat([]byte("A"), size)), withoutTags)
 	skerry.putDescribedObject("temporary")
 	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{
 		// The download breaks in its second part, after an overwrite of the same size.
@@ -159,7 +162,7 @@ func TestBackupCopiesOneVersionBesideWriters(t *testing.T) {
 			received, err := io.ReadAll(io.LimitReader(response.Body, 18<<20))
 			assert.NoError(t, err)
 			assert.NoError(t, response.Body.Close())
-			skerry.putDescribedObject("sample.bam", withBody(bytes.Repeat([]byte("B"), size)))
+			skerry.putDescribedObject("sample.bam", withBody(bytes.Repeat([]byte("B"), size)), withoutTags)
 			response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(received), iotest.ErrReader(io.ErrUnexpectedEOF)))
 		}),
 		// The manifest is read after the source's listing, and before any object.
@@ -170,6 +173,22 @@ func TestBackupCopiesOneVersionBesideWriters(t *testing.T) {
 	skerry.deleteObject("sample.bam")
 	skerry.runProcedure(backupPage, "Restore")
 	assert.Equal(t, expected, skerry.describeBucket("genomes"))
+}
+
+func TestBackupFailsForAKeyThatIsNotUTF8(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	skerry.putInParts("donn---es", "content")
+	skerry.putInParts("valid", "content")
+	isListing := func(r *http.Request) bool { return r.URL.Query().Has("list-type") }
+	// Only an earlier release could store such a key.
+	insertLatin1Key := func(response *http.Response) {
+		response.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(skerry.readBody(response.Body), []byte("donn---es"), []byte("donn%E9es"))))
+	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"skerry": skerry.interceptOnce(isListing, insertLatin1Key), "backup": backup.endpoint})
+	_, err := skerry.tryProcedure(backupPage, "Back up")
+	require.ErrorContains(t, err, "'donn%E9es' is not UTF-8")
+	assert.Contains(t, backup.listKeys(), "valid")
 }
 
 func TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain(t *testing.T) {
@@ -307,6 +326,8 @@ func TestMigrationOfKeysThatMinIODoesNotList(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "genomes/p/q\n", unlisted)
 	skerry.runProcedure(migrationPage, "Copy")
+	_, err = skerry.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &skerry.bucket, Key: new("p/q")})
+	knownbug.Expect(t, "the migration does not discover an object that MinIO omits from its listings", err)
 	skerry.runClient("mc", "cp", "-a", "minio/genomes/p/q", "skerry/genomes/p/q")
 	minio.putInParts("p/q", "new")
 	skerry.runProcedure(migrationPage, "Switch")
