@@ -1,4 +1,4 @@
-# Bug: a failed `disk replace` discarded intact flash
+# A failed `disk replace` discarded intact flash
 
 Status: current.
 

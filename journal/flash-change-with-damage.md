@@ -1,4 +1,4 @@
-# Bug: a bad sector or read-only flash made a change of `flash` fail for ever
+# A bad sector or read-only flash made a change of `flash` fail for ever
 
 Status: current.
 

@@ -1,4 +1,4 @@
-# Bug: after the loss of flash, a repaired shard pointed to a hole
+# After the loss of flash, a repaired shard pointed to a hole
 
 Status: current.
 

@@ -1,4 +1,4 @@
-# Bug: a format erased another program's files
+# A format erased another program's files
 
 Status: current.
 

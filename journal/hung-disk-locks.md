@@ -1,4 +1,4 @@
-# Bug: a hung disk blocked its server's other disks and its own replacement
+# A hung disk blocked its server's other disks and its own replacement
 
 Status: current.
 

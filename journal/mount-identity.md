@@ -1,4 +1,4 @@
-# Bug: a store kept using its path after another disk was mounted there
+# A store kept using its path after another disk was mounted there
 
 Status: current.
 

@@ -1,4 +1,4 @@
-# Bug: a full repair queue dropped the reports of corrupt inline shards
+# A full repair queue dropped the reports of corrupt inline shards
 
 Status: current.
 

@@ -1,4 +1,4 @@
-# Bug: a rebuild never ended under steady writes
+# A rebuild never ended under steady writes
 
 Status: current.
 

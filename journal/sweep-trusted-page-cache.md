@@ -1,4 +1,4 @@
-# Bug: the sweep did not repair an inline shard that the page cache held intact
+# The sweep did not repair an inline shard that the page cache held intact
 
 Status: current.
 

@@ -21,7 +21,9 @@ import (
 )
 
 func TestCorruptInlineShardIsRepairedAlthoughTheQueueIsFull(t *testing.T) {
-	runSimulation(t, testnode.Options{}, func(f *fixture) {
+	// A compaction, which follows a checkpoint, would find the shard by itself.
+	configure := func(options *server.NodeOptions) { options.Store.CheckpointInterval = time.Hour }
+	runSimulation(t, testnode.Options{Configure: configure}, func(f *fixture) {
 		f.putObject("key", inlineSize)
 		time.Sleep(time.Minute) // The first sweep ends.
 		f.corruptInlineShard("key")

@@ -23,8 +23,8 @@ func TestLossOfFlashDoesNotRestoreFreedShard(t *testing.T) {
 			testdisk.WaitForMaintenance() // Their segment moves to the disk.
 			require.NoError(t, f.RemoveExtents(shards[1].ID))
 			testdisk.WaitForMaintenance()
-			require.NoError(t, f.Close())
 			require.NoError(t, f.Options.FS.RemoveAll(f.Volume.GetFlashDirectory()))
+			_ = f.Close() // An earlier Close would move the last segment to the disk.
 			f.Options.AcceptsFlashLoss = true
 			f.Open()
 			require.ElementsMatch(t, []disk.ExtentID{shards[0].ID, shards[2].ID}, f.ListAllExtents())
