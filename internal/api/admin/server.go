@@ -69,7 +69,7 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// CommandServer answers for the whole cluster. It runs nothing between requests.
+// CommandServer answers for the whole cluster. Between requests it only exchanges the paths of disks.
 type CommandServer struct {
 	options Options
 	started time.Time
@@ -108,6 +108,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.ListPeers, s.listLocalPeers)
 	handleMethod(s, rpc.ListLocks, s.listLocalLocks)
 	handleMethod(s, rpc.ReplaceDisk, s.replaceLocalDisk)
+	handleMethod(s, rpc.ExchangeDiskPaths, s.recordDiskPaths)
 	handleMethod(s, rpc.DeclareLost, s.recordLostDisk)
 	handleMethod(s, rpc.SetThrottle, s.setLocalThrottle)
 	handleMethod(s, rpc.StartSweep, s.startLocalSweep)

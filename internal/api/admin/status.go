@@ -64,6 +64,7 @@ func (s *CommandServer) gatherStatus(ctx context.Context) *health.ClusterStatus 
 		}
 		servers[index] = describeUnreachableServer(layout, index, err)
 	}
+	assignUnreachableDisks(layout, servers)
 	status := summarizeCluster(s.options.Config.ClusterID, layout, servers)
 	status.ReportedBy = s.getLocalName()
 	return status
@@ -164,6 +165,7 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	status.IndexBytes = stats.IndexBytes
 	status.IndexMemoryBytes = stats.IndexMemoryBytes
 	status.IndexEvictedBytes = stats.IndexEvictedBytes
+	status.PeerPaths = readPeerPaths(local.Store, s.options.Layout.Current().Geometry.DiskCount)
 	status.Media = local.Store.Volume.GetMedia()
 	status.Classify(time.Now(), s.options.Healer.Settings().SweepCycle)
 	return status

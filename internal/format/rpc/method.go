@@ -81,6 +81,7 @@ const (
 
 	CountAvailableSets Method = 120
 	GetLoad            Method = 121
+	ExchangeDiskPaths  Method = 125
 )
 
 // Upgrades and secrets, in package api/admin.

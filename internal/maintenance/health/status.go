@@ -161,6 +161,8 @@ type DiskStatus struct {
 	Media media.Type `json:"media,omitempty"`
 	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.
 	LaggingPositions diskset.Mask `json:"lagging_positions"`
+	// PeerPaths has, by position, the last paths of those peers that have left the layout's. Only servers exchange it.
+	PeerPaths map[int]string `json:"peer_paths,omitempty"`
 	// Filesystem is equal for disks that share their capacity.
 	Filesystem string `json:"filesystem,omitempty"`
 	// IndexMemoryBytes is the disk's share of the page cache, and IndexEvictedBytes what it last had to read

@@ -68,10 +68,20 @@ func (s Server) checkInUse(diskID uint64) error {
 	return nil
 }
 
-// completeSets replaces each unknownSet in sets, which is indexed like Paths,
-// by a set that no other path has. A path gets its default set if that is free.
-func (s Server) completeSets(sets []int) []int {
-	defaults := s.Layout.Current().ListServerSets(s.Index)
+// OrderSets returns the set of each of paths. defaults has those of the layout, and lastPaths, by set,
+// the paths at which disks are known to have been open last.
+func OrderSets(defaults []int, paths []string, lastPaths map[int]string) []int {
+	return completeSets(slices.Repeat([]int{unknownSet}, len(paths)), defaults, paths, lastPaths)
+}
+
+// completeSets replaces each unknownSet in sets, which is indexed like paths, by a set that no other path has.
+// A path gets the set that it last had if that is free, or else its default set.
+func completeSets(sets, defaults []int, paths []string, lastPaths map[int]string) []int {
+	for _, set := range defaults {
+		if index := slices.Index(paths, lastPaths[set]); index >= 0 && sets[index] == unknownSet && !slices.Contains(sets, set) {
+			sets[index] = set
+		}
+	}
 	for index, set := range defaults {
 		if sets[index] == unknownSet && !slices.Contains(sets, set) {
 			sets[index] = set
@@ -108,7 +118,7 @@ func (s Server) FormatDisks(fs vfs.FS) (formatted []string, err error) {
 		}
 		sets[index] = identity.Set
 	}
-	for index, set := range s.completeSets(slices.Clone(sets)) {
+	for index, set := range completeSets(slices.Clone(sets), s.Layout.Current().ListServerSets(s.Index), s.Paths, nil) {
 		if sets[index] == unknownSet {
 			if err := s.formatDisk(fs, s.Paths[index], set); err != nil {
 				return formatted, err
@@ -141,7 +151,7 @@ func (m *Manager) assignSets() []int {
 	for index, s := range m.supervisors {
 		sets[index] = s.lastSet
 	}
-	return m.options.completeSets(sets)
+	return completeSets(sets, m.options.Layout.Current().ListServerSets(m.options.Index), m.options.Paths, nil)
 }
 
 // claimSet reserves set for claimant until releaseSet, so that no two paths
