@@ -1,0 +1,200 @@
+#!/usr/bin/env python3
+"""Runs black-box fault scenarios against a skerry binary."""
+
+import argparse
+import collections
+import contextlib
+import enum
+import importlib
+import math
+import multiprocessing
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+from cluster import MAX_SERVER_COUNT, Cluster, Failure, Skip  # noqa: E402 (follows dont_write_bytecode)
+
+# These measure time or saturate the processors.
+EXCLUSIVE_MODULES = {"load", "scale", "stress"}
+# These modules and scenarios use loop devices, and some of them FUSE or frozen filesystems, which can outlast a killed scenario.
+LOOP_DEVICE_USERS = {"swaps", "retired-key-remains", "sweep-does-not-repair-cached-shard"}
+BLOCK_DEVICE_SCENARIOS = {"cold-index"}
+SCENARIO_TIMEOUT = 300
+MIN_FREE_BYTES = 20 << 30
+MAX_MESSAGE_LENGTH = 4000  # A result must fit into the buffer of its pipe.
+EXPECTED_FAILURES_PATH = Path(__file__).with_name("expected_failures.toml")
+
+
+class Outcome(enum.StrEnum):
+    PASS = "pass"
+    SKIP = "skip"
+    FAILURE = "FAIL"
+    ERROR = "ERROR"
+    EXPECTED_FAILURE = "expected-failure"
+    UNEXPECTED_PASS = "unexpected-pass"
+    INCONCLUSIVE = "inconclusive"
+
+
+OUTCOMES_OF_EXPECTED_FAILURES = {Outcome.PASS: Outcome.UNEXPECTED_PASS, Outcome.FAILURE: Outcome.EXPECTED_FAILURE, Outcome.ERROR: Outcome.INCONCLUSIVE}
+
+
+def load_scenarios() -> dict[str, Callable[[Cluster], None]]:
+    """Returns the test_ functions of all modules beside this script by name. Those of EXCLUSIVE_MODULES come last."""
+    module_names = {path.stem for path in Path(__file__).parent.glob("*.py")} - {Path(__file__).stem}
+    scenarios: dict[str, Callable[[Cluster], None]] = {}
+    for module in map(importlib.import_module, sorted(module_names, key=lambda name: (name in EXCLUSIVE_MODULES, name))):
+        for function_name, function in vars(module).items():
+            if function_name.startswith("test_"):
+                name = function_name.removeprefix("test_").replace("_", "-")
+                if name in scenarios:
+                    sys.exit(f"scenario {name} is in both {scenarios[name].__module__}.py and {module.__name__}.py")
+                scenarios[name] = function
+    return scenarios
+
+
+SCENARIOS = load_scenarios()
+EXPECTED_FAILURES = {name for names in tomllib.loads(EXPECTED_FAILURES_PATH.read_text()).values() for name in names}
+
+
+def expand_modules(names: set[str]) -> set[str]:
+    """Returns the scenarios that are in names, or whose module is."""
+    return {name for name, function in SCENARIOS.items() if {name, function.__module__} & names}
+
+
+def select_parent_directory(name: str) -> str | None:
+    """Returns /dev/shm, or None for the default temporary directory."""
+    if name in BLOCK_DEVICE_SCENARIOS or "TMPDIR" in os.environ or shutil.disk_usage("/dev/shm").free < MIN_FREE_BYTES:
+        return None
+    return "/dev/shm"
+
+
+def get_max_concurrency(name: str, job_count: int) -> int:
+    return 1 if SCENARIOS[name].__module__ in EXCLUSIVE_MODULES else job_count
+
+
+class ScenarioRun:
+    """One scenario with its own process group, directory and ports."""
+
+    def __init__(self, name: str, binary: Path, source_directory: Path, base_port: int) -> None:
+        self.name, self.start_time = name, time.monotonic()
+        self.directory = Path(tempfile.mkdtemp(prefix="skerry-scenario-", dir=select_parent_directory(name)))
+        cluster = Cluster(binary, source_directory, self.directory, base_port)
+        self.results: multiprocessing.SimpleQueue[tuple[Outcome, str]] = multiprocessing.SimpleQueue()
+        self.process = multiprocessing.get_context("fork").Process(target=self.execute_scenario, args=(cluster,))
+        self.process.start()
+        assert self.process.pid
+        self.process_group = self.process.pid
+        os.setpgid(self.process_group, 0)
+
+    def execute_scenario(self, cluster: Cluster) -> None:
+        os.setpgid(0, 0)
+        try:
+            SCENARIOS[self.name](cluster)
+            outcome, message = Outcome.PASS, ""
+        except Skip as reason:
+            outcome, message = Outcome.SKIP, str(reason)
+        except Failure as failure:
+            outcome, message = Outcome.FAILURE, str(failure)
+        except Exception as error:
+            outcome, message = Outcome.ERROR, f"{type(error).__name__}: {error}"
+        cluster.stop_servers(list(cluster.processes))
+        self.results.put((outcome, message[:MAX_MESSAGE_LENGTH]))
+
+    def get_elapsed_seconds(self) -> float:
+        return time.monotonic() - self.start_time
+
+    def collect_result(self) -> tuple[Outcome, str]:
+        """Kills the remaining processes of the scenario and removes its directory."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process_group, signal.SIGKILL)
+        self.process.join()
+        for _ in range(10):  # A killed server may still complete the creation of a file.
+            shutil.rmtree(self.directory, ignore_errors=True)
+            if not self.directory.exists():
+                break
+            time.sleep(0.2)
+        return (Outcome.ERROR, "no result before the timeout") if self.results.empty() else self.results.get()
+
+
+def run_scenarios(names: list[str], binary: Path, source_directory: Path, base_port: int, job_count: int, timeout: float) -> dict[str, Outcome]:
+    """Prints each result when it arrives, and returns the outcomes by name."""
+    pending, deadline = list(names), time.monotonic() + timeout
+    running: list[ScenarioRun] = []
+    outcomes: dict[str, Outcome] = {}
+
+    def report_result(name: str, seconds: float, outcome: Outcome, message: str) -> None:
+        outcomes[name] = OUTCOMES_OF_EXPECTED_FAILURES.get(outcome, outcome) if name in EXPECTED_FAILURES else outcome
+        print(outcomes[name], name, f"({seconds:.0f} s)", *message.split(), flush=True)
+
+    try:
+        while pending or running:
+            while pending and time.monotonic() > deadline:
+                report_result(pending.pop(0), 0, Outcome.ERROR, "not started before the timeout")
+            while pending and len(running) < get_max_concurrency(pending[0], job_count):
+                name = pending.pop(0)
+                running.append(ScenarioRun(name, binary, source_directory, base_port + 2 * MAX_SERVER_COUNT * names.index(name)))
+            time.sleep(0.1)
+            for run in list(running):
+                if not run.process.is_alive() or run.get_elapsed_seconds() > SCENARIO_TIMEOUT or time.monotonic() > deadline:
+                    report_result(run.name, run.get_elapsed_seconds(), *run.collect_result())
+                    running.remove(run)
+    finally:
+        for run in running:
+            run.collect_result()
+    return outcomes
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Scenarios: " + " ".join(SCENARIOS))
+    parser.add_argument("--binary", required=True, type=Path, metavar="PATH")
+    parser.add_argument("--source", type=Path, default=".", metavar="DIRECTORY", help="the repository of the binary (default: the current directory)")
+    parser.add_argument("--base-port", type=int, default=12000, metavar="N", help=f"each scenario uses {2 * MAX_SERVER_COUNT} ports (default: %(default)s)")
+    parser.add_argument("--jobs", type=int, default=4, metavar="N", help="number of concurrent scenarios (default: %(default)s)")
+    parser.add_argument("--timeout", type=float, default=math.inf, metavar="SECONDS", help="time limit of the whole run (default: none)")
+    parser.add_argument("--expected-failures", action="store_true", help=f"run only the scenarios of {EXPECTED_FAILURES_PATH.name}")
+    parser.add_argument("--unattended", action="store_true", help="omit the scenarios that run alone or use loop devices")
+    parser.add_argument("names", nargs="*", metavar="NAME", help="scenarios or modules to run (default: all)")
+    arguments = parser.parse_args()
+    if unknown_names := EXPECTED_FAILURES - set(SCENARIOS):
+        parser.error(f"unknown scenarios in {EXPECTED_FAILURES_PATH.name}: {' '.join(sorted(unknown_names))}")
+    if unknown_names := {name for name in [*arguments.names, *EXCLUSIVE_MODULES, *LOOP_DEVICE_USERS] if not expand_modules({name})}:
+        parser.error(f"unknown scenarios: {' '.join(sorted(unknown_names))}")
+    if arguments.jobs < 1:
+        parser.error(f"--jobs {arguments.jobs} is below 1")
+    if not shutil.which(arguments.binary.resolve()):
+        parser.error(f"--binary {arguments.binary} is not an executable file")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    for signal_number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
+        signal.signal(signal_number, lambda *_: sys.exit("interrupted"))
+
+    selected_names = expand_modules(set(arguments.names or SCENARIOS))
+    if arguments.expected_failures:
+        selected_names &= EXPECTED_FAILURES
+    if arguments.unattended:
+        selected_names -= expand_modules(EXCLUSIVE_MODULES | LOOP_DEVICE_USERS)
+    names = [name for name in SCENARIOS if name in selected_names]
+    outcomes = run_scenarios(names, arguments.binary.resolve(), arguments.source.resolve(), arguments.base_port, arguments.jobs, arguments.timeout)
+
+    counts = collections.Counter(outcomes.values())
+    for outcome, count in counts.items():
+        is_expected = outcome in (Outcome.PASS, Outcome.EXPECTED_FAILURE)
+        print(f"{outcome}: {count} of {len(names)}", *(name for name in names if outcomes[name] == outcome and not is_expected))
+    if arguments.expected_failures and names and not counts[Outcome.EXPECTED_FAILURE]:
+        sys.exit(f"no selected scenario of {EXPECTED_FAILURES_PATH.name} reproduced its bug")
+    sys.exit(1 if counts[Outcome.FAILURE] or counts[Outcome.ERROR] else 0)
+
+
+if __name__ == "__main__":
+    main()
