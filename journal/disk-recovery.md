@@ -24,5 +24,5 @@ recovery. In 2 of 300 seeds the index was needlessly rebuilt: Pebble's marker fi
 MANIFEST. The wrapper now syncs the directory between them. On a full ext4 loop file, DELETE was refused after the ballast had
 been freed, because free space had been measured before that.
 
-**Known limits.** An index rebuild reads the whole log, shards included, before Open returns. Pebble's `Fatalf` leaks its
-goroutine and can keep the directory locked until the process restarts. `disk-damage.md` covers unreadable sectors.
+**Known limits.** An index rebuild reads the whole log, shards included, before Open returns.
+`disk-damage.md` covers unreadable sectors.

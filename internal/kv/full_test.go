@@ -14,6 +14,7 @@ import (
 	"skerry/internal/object/multipart"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -74,5 +75,23 @@ func TestOperationsThatFreeSpaceWorkOnFullDisks(t *testing.T) {
 		require.NoError(t, node.Buckets.SetQuota(ctx, bucket, new(int64(1))))
 		require.NoError(t, node.Uploads.AbortUpload(ctx, upload.UploadRef))
 		require.NoError(t, node.Buckets.DeleteBucket(ctx, bucket))
+	})
+}
+
+func TestWriteThatFullDisksRefuseHasAKnownOutcome(t *testing.T) {
+	runFillableCluster(t, func(t *testing.T, c *testnode.Cluster, isFull *atomic.Bool) {
+		time.Sleep(300 * time.Millisecond)
+		key := record.Key{Name: "Data"}
+		writeText(t, c.Nodes[0].Records, key, "old")
+		isFull.Store(true)
+		for _, node := range c.Nodes {
+			store := node.Replicas.Store(0)
+			store.Volume.RefreshSpace(store.MeasureBacklog()) // The write precedes the disks' reports.
+		}
+		_, err := c.Nodes[0].Records.Write(t.Context(), key, record.Write{Data: []byte("new")})
+		if errors.Is(err, record.ErrFull) {
+			err = nil
+		}
+		knownbug.Expect(t, "a write that is in flight when the disks become full gets 503 instead of 507", err)
 	})
 }

@@ -48,6 +48,7 @@ import (
 	"skerry/internal/storage/blockingfs"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
+	"skerry/internal/storage/volume"
 )
 
 // defaultIndexCachePerDisk includes Pebble's memtables, which it charges to the cache.
@@ -263,6 +264,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 	owner.Layout = n.Layout
 	options.Store.MasterKeys = options.Config.ListEncryptionKeys()
 	options.Store.FlashDirectory = options.Config.Servers[owner.Index].FlashDirectory
+	options.Store.FlashSpace = volume.NewSpace()
 	options.Store.Media = cmp.Or(options.Store.Media, options.Config.Servers[owner.Index].Media)
 	options.Store.RequireEncryption = options.Config.RequireEncryption
 	n.indexCache = pebble.NewCache(

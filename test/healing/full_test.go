@@ -1,13 +1,17 @@
 package healing
 
 import (
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
+	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -33,5 +37,65 @@ func TestFullDisksRecoverAndCatchUp(t *testing.T) {
 		f.cluster.Restart(6)
 		f.cluster.Restart(7)
 		f.waitForVotingDisks(8)
+	})
+}
+
+// runWithFillableDisk gives damagedServer a filesystem that reports freeBytes.
+func runWithFillableDisk(t *testing.T, test func(f *fixture, freeBytes *atomic.Uint64)) {
+	const capacity = 1 << 30
+	var freeBytes atomic.Uint64
+	freeBytes.Store(capacity)
+	configure := func(node *server.NodeOptions) {
+		if node.Self == damagedServer {
+			node.Store.FS = faultfs.WithDiskUsage(node.Store.FS, func() vfs.DiskUsage {
+				return vfs.DiskUsage{TotalBytes: capacity, AvailBytes: freeBytes.Load()}
+			})
+		}
+	}
+	runSimulation(t, testnode.Options{Configure: configure}, func(f *fixture) { test(f, &freeBytes) })
+}
+
+func TestFullDiskCatchesUpWithoutShardsUntilSpaceReturns(t *testing.T) {
+	runWithFillableDisk(t, func(f *fixture, freeBytes *atomic.Uint64) {
+		f.cluster.Stop(damagedServer)
+		for index := range 40 {
+			f.putObject(strconv.Itoa(index), object.MaxInlineBytes)
+		}
+		f.putObject("large", fileExtentSize)
+		freeBytes.Store(20 << 20)
+		f.cluster.Restart(damagedServer)
+		f.waitForVotingDisks(8)
+		time.Sleep(10 * time.Second)
+		require.Less(f, f.getStore(damagedServer).Log.GetSize(), int64(4*object.MaxInlineBytes))
+		require.Zero(f, f.getHealStatus(damagedServer).UnrepairableCount)
+
+		freeBytes.Store(1 << 30)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestDiskWithoutSpaceForCatchUpCopiesDeletions(t *testing.T) {
+	runWithFillableDisk(t, func(f *fixture, freeBytes *atomic.Uint64) {
+		f.putObject("old", inlineSize)
+		time.Sleep(time.Minute) // The disk stores cursors after this write.
+		f.cluster.Stop(damagedServer)
+		f.putObject("new", inlineSize)
+		f.deleteObject("old")
+		freeBytes.Store(600 << 10) // enough for tombstones only
+		f.cluster.Restart(damagedServer)
+		time.Sleep(5 * time.Second)
+		freeBytes.Store(8 << 20)
+		time.Sleep(5 * time.Second)
+		require.False(f, f.cluster.Nodes[damagedServer].Replicas.Status(0).Voting)
+		records, err := f.getStore(damagedServer).Get(f.getGateway().LocateObject(bucket, "old").Name)
+		require.NoError(f, err)
+		require.Len(f, records, 1)
+		require.NotZero(f, records[0].Flags&versioned.Tombstone)
+
+		// A set that lacks a quorum needs the votes of the full disk.
+		f.cluster.Stop(6)
+		f.cluster.Stop(7)
+		f.waitForVotingDisks(6)
+		f.requireExpectedObjects()
 	})
 }

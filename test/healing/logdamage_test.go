@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/versioned"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -47,6 +48,19 @@ func TestDamagedLogHeaderAfterPurgeKeepsOtherRecords(t *testing.T) {
 		f.cluster.Restart(damagedServer)
 		f.cluster.WaitUntilHealthy()
 		require.EqualValues(f, 1, f.cluster.Nodes[damagedServer].Replicas.Status(0).RepairedCount)
+		f.requireFullRedundancy()
+	})
+}
+
+func TestDamagedHeaderOfLoggedExtentIsRepaired(t *testing.T) {
+	runSimulation(t, testnode.Options{}, func(f *fixture) {
+		f.putObject("key", loggedExtentSize)
+		f.cluster.WaitUntilHealthy()
+		store := f.getStore(damagedServer)
+		damaged := store.Log.FindSegment(0)
+		f.corruptFirstLogOccurrence(damagedServer, string(f.listExtents(damagedServer)[0].ID[:]))
+		f.runSweep(damagedServer, heal.SweepRequest{})
+		f.waitUntil(time.Minute, "the segment is deleted", func() bool { return store.Log.FindSegment(0).Start > damaged.Start })
 		f.requireFullRedundancy()
 	})
 }

@@ -66,31 +66,39 @@ func (f *Follower) advanceComparison(ctx context.Context) error {
 
 // comparePage repairs the local disk for one page of keys, and returns the start of the next or "".
 func (c *Copier) comparePage(ctx context.Context, startAt string, keyLimit int) (nextKey string, keyCount int, err error) {
+	keys, found, nextKey, err := c.scanPage(ctx, startAt, keyLimit)
+	if err != nil {
+		return "", 0, err
+	}
+	keyCount = len(keys)
+	keys = slices.DeleteFunc(keys, func(k *message.ScannedKey) bool {
+		return len(k.Candidates) == 1 && k.Candidates[0].ShardDisks.Has(c.set.Position)
+	})
+	return nextKey, keyCount, c.repairScanned(ctx, keys, found, copyMissing)
+}
+
+// scanPage returns the versions that the sources, this disk included, have of one page of keys.
+func (c *Copier) scanPage(ctx context.Context, startAt string, keyLimit int) (keys []*message.ScannedKey, found sources, nextKey string, err error) {
 	request := message.ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
 	encoded := request.Append(nil)
 	replies, found, err := c.gatherSources(ctx, rpc.ScanRecords, func(int) []byte { return encoded })
 	if err != nil {
-		return "", 0, err
+		return nil, found, "", err
 	}
 	self := c.set.Position
 	replies.Bodies[self], err = c.voter.AnswerScan(&request)
 	if err != nil {
-		return "", 0, err
+		return nil, found, "", err
 	}
 	var merger message.ScanMerger
 	for position := range found.present.Positions() {
 		d := wire.NewDecoder(replies.Bodies[position])
 		merger.Add(position, d)
 		if d.Err() != nil {
-			return "", 0, d.Err()
+			return nil, found, "", d.Err()
 		}
 	}
-	keys := merger.ListKeys()
-	keyCount = len(keys)
-	keys = slices.DeleteFunc(keys, func(k *message.ScannedKey) bool {
-		return len(k.Candidates) == 1 && k.Candidates[0].ShardDisks.Has(self)
-	})
-	return merger.NextKey, keyCount, c.repairScanned(ctx, keys, found, copyMissing)
+	return merger.ListKeys(), found, merger.NextKey, nil
 }
 
 // Compare repairs the disk for one page of keys from start.

@@ -267,9 +267,6 @@ func (c *Copier) copyBatch(ctx context.Context, jobs []*repairJob, found *source
 // reports it absent, and an uncommitted one is left out. Both are retried.
 func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
 	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
-	if !c.voter.IsVoting() && !c.voter.IsBlank() {
-		write.Record.Flags |= versioned.Essential // without votes, no DELETE could free space
-	}
 	storesBody := version.ShardSize > 0 && c.voter.KeepsBody(job.Key)
 	shard, decodeErr := c.reconstructShard(version, storesBody)
 	defer buffer.Put(shard)
@@ -293,6 +290,9 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 		write.Record.Flags |= versioned.HasBody
 	}
 	err := c.voter.StoreCopy(ctx, &write, shard, version.Disks)
+	if errors.Is(err, disk.ErrFull) && !c.voter.IsVoting() && !c.voter.IsBlank() {
+		return c.installInReserve(ctx, job, version, found, &write, shard)
+	}
 	if err == nil && decodeErr == nil {
 		c.repairedCount.Add(1)
 		c.repairedBytes.Add(uint64(len(shard)))

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/voter"
+	"skerry/internal/storage/disk"
 )
 
 const (
@@ -60,8 +61,10 @@ type Follower struct {
 	votingPeers diskset.Mask
 	// failedLogPeers are those whose logs a copy in log order has abandoned.
 	failedLogPeers diskset.Mask
-	late           latePolls
-	wakeup         worker.Wakeup
+	// nextDeletionKey is where copyDeletions continues.
+	nextDeletionKey string
+	late            latePolls
+	wakeup          worker.Wakeup
 	backlogSamples
 }
 
@@ -94,6 +97,9 @@ func (f *Follower) Run(ctx context.Context) error {
 		Backoff: clock.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
 		Step: func(ctx context.Context) (time.Duration, error) {
 			err := errors.Join(f.runStep(ctx), f.saveCatchUpState())
+			if errors.Is(err, disk.ErrFull) && f.voter.HasJoined() {
+				err = errors.Join(err, f.copyDeletions(ctx))
+			}
 			if errors.Is(err, voter.ErrSuperseded) || errors.Is(err, voter.ErrMissedPurge) || err != nil && f.store.Err() != nil {
 				stop(err)
 			}

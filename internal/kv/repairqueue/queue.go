@@ -7,6 +7,7 @@ package repairqueue
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -84,7 +85,11 @@ func (e *Entry) IsInFlight() bool { return e.Failure.IsUnmarked && e.FailureCoun
 
 // IsUnrepairable reports whether data that may be committed has failed its repair. The first
 // failure of a Record does not count: peers drop a version as soon as a newer one is committed.
+// Nor does a repair that only waits for space.
 func (e *Entry) IsUnrepairable() bool {
+	if errors.Is(e.Failure.Err, disk.ErrFull) {
+		return false
+	}
 	if e.Kind != Record {
 		return e.FailureCount > 0
 	}

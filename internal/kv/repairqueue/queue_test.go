@@ -100,3 +100,18 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestFullDiskStoresLargeQueueAsOverflow(t *testing.T) {
+	fs := vfs.NewMem()
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 16 << 20})
+	store := teststore.Open(t, fs, format.Newest)
+	queue := loadQueue(t, store)
+	for index := range Capacity {
+		queue.Add(Item{Kind: Extents, Key: fmt.Sprintf("%1000d", index)}, selectID(1))
+	}
+	require.NoError(t, queue.Save())
+	assert.Less(t, len(store.State(stateName)), 100)
+	queue = loadQueue(t, store)
+	assert.Equal(t, 1, queue.CountPending(Extents))
+	assert.Equal(t, 1, queue.CountPending(CorruptShard))
+}

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv/repairqueue/queuepb"
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 )
 
 // stateName holds the queue from format.Version2 on: the version as one byte, then a queuepb.Queue.
@@ -73,13 +74,30 @@ func (q *Queue) Save() (err error) {
 	if !q.isDirty {
 		return nil
 	}
+	stored := q.encode()
+	// Each value is written whole. On a full disk, scans after a restart replace a large one, which would use up the reserve.
+	reserve := q.store.Volume.GetLogReserve()
+	if q.store.Volume.GetAvailableLogSpace(volume.NewData) < reserve/2 && int64(proto.Size(stored)) > reserve/256 {
+		stored = replaceEntriesWithOverflows(stored)
+	}
 	if q.store.FormatVersion() == format.Version1 {
-		err = writeVersion1(q.store, q.encode())
+		err = writeVersion1(q.store, stored)
 	} else {
-		err = q.store.SetState(stateName, wire.AppendMessage([]byte{byte(format.Version2)}, q.encode()))
+		err = q.store.SetState(stateName, wire.AppendMessage([]byte{byte(format.Version2)}, stored))
 	}
 	q.isDirty = err != nil
 	return err
+}
+
+func replaceEntriesWithOverflows(stored *queuepb.Queue) *queuepb.Queue {
+	verifiesShards := slices.ContainsFunc(stored.ExtentsEntries, func(entry *queuepb.ExtentsEntry) bool {
+		return entry.VerifiesAll || len(entry.VerifiedIds) > 0
+	})
+	return &queuepb.Queue{
+		HasRecordOverflow:       stored.HasRecordOverflow || len(stored.RecordKeys) > 0,
+		HasExtentsOverflow:      stored.HasExtentsOverflow || len(stored.ExtentsEntries) > 0,
+		HasCorruptShardOverflow: stored.HasCorruptShardOverflow || len(stored.CorruptShardIds) > 0 || verifiesShards,
+	}
 }
 
 func (q *Queue) encode() *queuepb.Queue {

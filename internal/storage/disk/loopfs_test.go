@@ -91,3 +91,24 @@ func TestExt4WithoutInodesIsFullAndAcceptsDeletions(t *testing.T) {
 	require.NoError(t, os.RemoveAll(directory))
 	testdisk.WaitUntil(t, func() bool { return f.PutKey(100, 1) == nil })
 }
+
+func TestExt4FilledByAnotherProgramStartsInSubdirectory(t *testing.T) {
+	root, _ := testdisk.NewOnExt4(t)
+	require.NoError(t, root.Close())
+	f := testdisk.New(t, func(options *disk.Options) {
+		*options = disk.Options{FS: root.Options.FS, Directory: root.Volume.ResolvePath("subdirectory")}
+	})
+	f.PutKeys(10, 1)
+	fillFilesystem := func(name string) {
+		require.ErrorIs(t, os.WriteFile(root.Volume.ResolvePath(name), make([]byte, testdisk.LoopImageSize), 0o600), syscall.ENOSPC)
+	}
+	fillFilesystem("first")
+	testdisk.WaitUntil(t, func() bool { return f.Stats().FreeBytes == 0 && f.PutTombstone(9, 2) == nil })
+	require.NoError(t, f.Checkpoint())
+	require.NoError(t, f.Close())
+	fillFilesystem("second")
+	f.Open()
+	f.RequireKeys(9, 1)
+	require.NoError(t, f.PutTombstone(0, 2))
+	require.NoError(t, f.Close())
+}

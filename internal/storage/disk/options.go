@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/storage/media"
+	"skerry/internal/storage/volume"
 )
 
 // DefaultMaxOpenFiles covers the segments and index tables of 50 million records.
@@ -27,6 +28,8 @@ type Options struct {
 	// log segments. Open moves them if they are elsewhere. It takes all commits off a hard disk, and is
 	// empty by default because it needs another device. journal/disk-flash.md has the gain.
 	FlashDirectory string
+	// FlashSpace is shared by the disks that share FlashDirectory. Default: private.
+	FlashSpace *volume.Space
 	// AcceptsFlashLoss lets Open continue with the older segments instead of returning ErrFlashMissing.
 	AcceptsFlashLoss bool
 	// Media overrides the medium that the first Open has measured. Default: media.Auto.

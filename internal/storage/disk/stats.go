@@ -3,12 +3,13 @@ package disk
 import (
 	"skerry/internal/base/fair"
 	"skerry/internal/storage/scheduler"
+	"skerry/internal/storage/volume"
 )
 
 // Stats does no I/O. RecordCount and UsedBytes lag until the next checkpoint.
 func (s *Store) Stats() Stats {
 	usage := s.GetUsage()
-	space := &s.Volume.Space
+	space := s.Volume.Space
 	d := s.device
 	stats := Stats{
 		CapacityBytes:     uint64(space.GetCapacity()),
@@ -30,8 +31,8 @@ func (s *Store) Stats() Stats {
 		ReclaimedBytes:    d.ReclaimedBytes.Load(),
 		LogIncomplete:     usage.LogIncomplete,
 	}
-	stats.FreeBytes = min(uint64(max(0, space.GetAvailable(false))), stats.CapacityBytes)
-	if s.Volume.FlashSpace.GetAvailable(false) <= 0 {
+	stats.FreeBytes = min(uint64(max(0, space.GetAvailable(volume.NewData))), stats.CapacityBytes)
+	if s.Volume.FlashSpace.GetAvailable(volume.NewData) <= 0 {
 		stats.FreeBytes = 0
 	}
 	return stats

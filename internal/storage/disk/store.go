@@ -87,6 +87,7 @@ func newStore(options Options) *Store {
 		FS:                options.FS,
 		Directory:         options.Directory,
 		FlashDirectory:    options.FlashDirectory,
+		FlashSpace:        options.FlashSpace,
 		AcceptsFlashLoss:  options.AcceptsFlashLoss,
 		Media:             options.Media,
 		MasterKeys:        options.MasterKeys,
@@ -157,10 +158,14 @@ func (s *Store) recoverDirectory() (err error) {
 	return s.Recover(s.VerifyRecentWrites)
 }
 
+// PrepareClose ends the waits for space or descriptors, so that the Store's users can stop before Close.
+// From now on, a write that lacks them takes the disk offline.
+func (s *Store) PrepareClose() { s.device.IsServing.Store(false) }
+
 // Close makes earlier mutations durable, unless the disk is offline, and releases the directory.
 // It does not wait for a hung system call; the directory then stays locked until the call returns.
 func (s *Store) Close() error {
-	s.device.IsServing.Store(false)
+	s.PrepareClose()
 	var err error
 	if s.Err() == nil {
 		s.Log.SealSegment() // the next Open then need not search its unused end
@@ -235,4 +240,4 @@ func (s *Store) checkHealth() error {
 	return s.OpenNewIndexTables()
 }
 
-func (s *Store) manageSpace() error { return s.Volume.ManageSpace(s.Log.MeasureBacklog()) }
+func (s *Store) manageSpace() error { return s.Volume.ManageSpace(s.MeasureBacklog()) }

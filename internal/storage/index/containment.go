@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -42,13 +43,21 @@ func (x *Index) runCall(call hookfs.Call) (int, error) {
 		}
 		return 0, err
 	default:
+		var endsCompaction bool
 		err := x.device.RunCritical("write index", func() error {
 			_, err := call.Run()
+			if endsCompaction = device.IsOutOfSpace(err) && x.compactions.isOutput(filepath.Base(call.Path)); endsCompaction {
+				return nil
+			}
 			if call.Operation == hookfs.Remove && errors.Is(err, os.ErrNotExist) {
 				return nil
 			}
 			return err
 		})
+		if endsCompaction && err == nil {
+			x.compactions.postpone()
+			return 0, errcode.DiskFull
+		}
 		if call.Operation == hookfs.Create {
 			return 0, err
 		}
@@ -98,13 +107,17 @@ func (x *Index) scheduleRead(call hookfs.Call) (size int, err error) {
 // indexFile is a file that Pebble writes.
 type indexFile struct {
 	vfs.File
-	path   string
-	device *device.Device
-	offset int64 // of the next Write
+	path        string
+	device      *device.Device
+	compactions *compactionFiles
+	offset      int64 // of the next Write
 }
 
 // Write names its offset, so that runCall can repeat it after a full filesystem has taken a part of data.
 func (f *indexFile) Write(data []byte) (int, error) {
+	if err := f.compactions.allocate(filepath.Base(f.path), int64(len(data))); err != nil {
+		return 0, err
+	}
 	size, err := f.WriteAt(data, f.offset)
 	f.offset += int64(size)
 	return size, err
@@ -122,12 +135,20 @@ func (f *indexFile) SyncTo(int64) (fullSync bool, err error) {
 // indexFS creates Pebble's files in memory once the device is offline.
 type indexFS struct {
 	vfs.FS
-	device *device.Device
-	memory *vfs.MemFS
+	device      *device.Device
+	compactions *compactionFiles
+	memory      *vfs.MemFS
 }
 
 func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory && !fs.compactions.addOutput(fs.PathBase(path)) {
+		fs.device.SleepWhileOnline(compactionRetryDelay) // Pebble repeats the compaction at once
+		return nil, errcode.DiskFull
+	}
 	file, err := fs.FS.Create(path, category)
+	if errors.Is(err, errcode.DiskFull) {
+		return nil, err
+	}
 	if err != nil {
 		return fs.memory.Create(fs.PathBase(path), category)
 	}
@@ -137,7 +158,12 @@ func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		// An error takes the device offline.
 		_ = fs.device.RunCritical("sync index directory", func() error { return device.SyncDirectory(fs.FS, fs.PathDir(path)) })
 	}
-	return &indexFile{File: file, path: path, device: fs.device}, nil
+	return &indexFile{File: file, path: path, device: fs.device, compactions: fs.compactions}, nil
+}
+
+func (fs *indexFS) Remove(path string) error {
+	defer fs.compactions.release(fs.PathBase(path))
+	return fs.FS.Remove(path)
 }
 
 func (fs *indexFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

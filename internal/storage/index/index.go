@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,16 +28,20 @@ type Index struct {
 	logger        *slog.Logger
 	damagedPath   string
 	openSnapshots sync.WaitGroup
+	compactions   *compactionFiles
 
 	newTablesMutex sync.Mutex
 	// newTableKeys holds the first key of each table that OpenNewTables has not opened.
 	newTableKeys [][]byte
 }
 
-// Options configures Open. All fields except Cache are required.
+// Options configures Open. All fields except Cache and IsSpaceLow are required.
 type Options struct {
 	Device    *device.Device
 	Directory string
+	Space     Space
+	// IsSpaceLow makes Open delete unused tables before it writes.
+	IsSpaceLow bool
 	// DamagedPath is the file that is created when the index is found damaged.
 	DamagedPath  string
 	Cache        *pebble.Cache
@@ -47,8 +52,9 @@ type Options struct {
 // Open opens or creates the index in settings.Directory.
 func Open(settings Options) (*Index, error) {
 	x := &Index{device: settings.Device, logger: settings.Logger, damagedPath: settings.DamagedPath}
+	x.compactions = &compactionFiles{space: settings.Space, outputSizes: map[string]int64{}, obsoleteSizes: map[string]int64{}}
 	options := &pebble.Options{
-		FS:                 &indexFS{FS: hookfs.Wrap(x.device.MaintenanceFS, x.containCall), device: x.device, memory: vfs.NewMem()},
+		FS:                 &indexFS{FS: hookfs.Wrap(x.device.MaintenanceFS, x.containCall), device: x.device, compactions: x.compactions, memory: vfs.NewMem()},
 		Cache:              settings.Cache,
 		Logger:             x,
 		DisableWAL:         true,
@@ -56,7 +62,7 @@ func Open(settings Options) (*Index, error) {
 		// The overlay is the write buffer. A batch larger than this bypasses the memtable.
 		MemTableSize:          64 << 10,
 		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: 32,
+		L0StopWritesThreshold: math.MaxInt32, // WaitForCompactions replaces it
 		MaxManifestFileSize:   4 << 20,
 		BytesPerSync:          device.MaintenanceWriteSize,
 		MaxOpenFiles:          settings.MaxOpenFiles,
@@ -64,14 +70,15 @@ func Open(settings Options) (*Index, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.ReportDamage(info.Details) },
 			BackgroundError: func(err error) { _ = x.CheckError(err) },
 			FlushEnd:        func(info pebble.FlushInfo) { x.addNewTables(info.Output) },
-			CompactionEnd:   func(info pebble.CompactionInfo) { x.addNewTables(info.Output.Tables) },
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				x.compactions.finish(info)
+				x.addNewTables(info.Output.Tables)
+			},
 		},
 	}
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
-	// The default scheduler polls every 100 ms for a change of the concurrency limit, which is
-	// constant here.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
@@ -81,6 +88,9 @@ func Open(settings Options) (*Index, error) {
 	}
 	options.EnsureDefaults()
 	x.Options = options
+	if settings.IsSpaceLow {
+		removeUnlistedTables(settings.Directory, options)
+	}
 	var err error
 	if x.DB, err = pebble.Open(settings.Directory, options); err != nil {
 		return nil, err
@@ -94,6 +104,7 @@ func (x *Index) Close() {
 	if err := x.DB.Close(); err != nil {
 		x.logger.Warn("cannot close the index", "error", err)
 	}
+	x.compactions.releaseAll()
 }
 
 func (x *Index) addNewTables(tables []pebble.TableInfo) {
@@ -146,6 +157,9 @@ func (x *Index) CheckError(err error) error {
 	if err == nil {
 		return x.device.GetError()
 	}
+	if errors.Is(err, errcode.DiskFull) {
+		return err // Only a compaction gets this error, and Pebble repeats it.
+	}
 	if device.IsResourceExhausted(err) {
 		return fmt.Errorf("%w: %w", errcode.DiskBusy, err)
 	}
@@ -177,8 +191,10 @@ func (x *Index) Errorf(format string, arguments ...any) {
 	x.logger.Warn("index error", "message", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf implements pebble.Logger. Pebble requires that it does not return.
+// Fatalf implements pebble.Logger. Pebble requires that it does not return, and may hold its mutex. No I/O error
+// reaches it, only a broken invariant. So it ends the process, after it has made the next Open rebuild the index.
 func (x *Index) Fatalf(format string, arguments ...any) {
-	x.ReportDamage(fmt.Errorf(format, arguments...))
-	select {}
+	cause := fmt.Errorf(format, arguments...)
+	x.ReportDamage(cause)
+	panic(fmt.Sprintf("fatal error in the index: %v", cause))
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -222,4 +223,16 @@ func TestIsMountRoot(t *testing.T) {
 	assert.False(t, IsMountRoot(t.TempDir()))
 	assert.False(t, IsMountRoot(t.TempDir()+"/missing"))
 	assert.True(t, IsMountRoot("/dev"))
+}
+
+func TestCloseEndsCommitThatWaitsForSpace(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.startManager(false)
+		store := f.ListDisks()[0].Store
+		f.options.Detach = func(int) { _ = store.Sync(t.Context()) }
+		defer f.fs.Inject(faultfs.Fault{Operations: hookfs.Write, PathContains: "/a0", Err: syscall.ENOSPC})()
+		f.putRecord(0)
+		f.Close()
+		require.ErrorIs(t, store.Err(), disk.ErrOffline)
+	})
 }

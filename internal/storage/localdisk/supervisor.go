@@ -294,6 +294,7 @@ func (s *supervisor) closeStore(cause error) {
 	}
 	s.storeFailure = cause
 	s.publishStatus(classifyCause(cause), nil, cause)
+	store.PrepareClose() // Detach waits for tasks that wait for a commit.
 	s.manager.options.Detach(store.Identity().Set)
 	// Releasing first lets another path take over the set if Close hangs.
 	s.manager.releaseSet(s)

@@ -54,7 +54,7 @@ func (s *Store) reserveContainerSpace(size int64, sequence container.Sequence) (
 	if err := s.device.GetError(); err != nil {
 		return container.Reservation{}, err
 	}
-	if err := s.volume.Space.Allocate(int(size), false); err != nil {
+	if err := s.volume.Space.Allocate(int(size), volume.NewData); err != nil {
 		return container.Reservation{}, err
 	}
 	if s.volume.Space.IsLow() {

@@ -61,7 +61,7 @@ func (s *Store) createExtentFile(path string, priority scheduler.Class) (*extent
 func (f *extentFile) runWrite(size int, call func() error) error {
 	s := f.store
 	return s.device.RunQueued(context.Background(), f.priority, func() error {
-		if err := s.volume.Space.Allocate(size, false); err != nil {
+		if err := s.volume.Space.Allocate(size, volume.NewData); err != nil {
 			return err
 		}
 		return s.device.ClassifyWriteError(call())

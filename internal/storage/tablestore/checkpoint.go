@@ -72,7 +72,7 @@ func (s *Store) runCheckpointer() {
 // canPostponeCheckpoint reports whether a rotating disk has too few changes to be worth the seeks of a
 // periodic checkpoint. age is the time since the previous one.
 func (s *Store) canPostponeCheckpoint(age time.Duration) bool {
-	if !s.volume.IsRotating() || s.volume.Space.IsLow() || age >= maxPostponedIntervals*s.options.CheckpointInterval {
+	if !s.volume.IsRotating() || s.volume.IsLogSpaceLow() || age >= maxPostponedIntervals*s.options.CheckpointInterval {
 		return false
 	}
 	s.mutex.Lock()
@@ -91,7 +91,7 @@ func (s *Store) isCountingLocked() bool {
 // random, so that the disks of a set do not delay the same commits.
 func (s *Store) drawCheckpointInterval() time.Duration {
 	interval := s.options.CheckpointInterval
-	if !s.volume.IsRotating() || s.volume.Space.IsLow() {
+	if !s.volume.IsRotating() || s.volume.IsLogSpaceLow() {
 		return interval - rand.N(interval/4+1)
 	}
 	return 2*interval + rand.N(2*interval)
@@ -100,6 +100,9 @@ func (s *Store) drawCheckpointInterval() time.Duration {
 // writeCheckpoint makes durable, in this order, the log, the index, the catalog and the deletion
 // of segments. Every error has taken the disk offline.
 func (s *Store) writeCheckpoint(request checkpointRequest) error {
+	if s.volume.FlashSpace.IsCritical() && !s.device.LacksDescriptors.Load() {
+		s.log.SealSegment() // Only sealed segments move to the disk.
+	}
 	s.mutex.Lock()
 	position := s.log.SealGroup() // later padding would need another checkpoint
 	if position == s.summary.position && !s.isCountingLocked() && !request.discardsRecords && len(request.obsolete) == 0 {
@@ -179,12 +182,13 @@ func (s *Store) indexFrozenOverlay() error {
 // publishSummary atomically replaces the frozen overlay with the current state of the index.
 func (s *Store) publishSummary(current summary) {
 	created := s.index.NewSnapshot()
-	indexBytes := s.index.DB.Metrics().DiskSpaceUsage()
+	s.measureIndex()
+	retainedBytes := current.sumRetainedBytes()
 	s.mutex.Lock()
 	previous := s.snapshot
 	s.snapshot = created
 	s.summary = current
-	s.indexBytes = indexBytes
+	s.maxLogSize = retainedBytes + s.computeActiveGarbageLimit(retainedBytes)
 	s.frozen = &overlay{}
 	s.history.recordFloor = max(s.history.recordFloor, current.recordFloor)
 	s.history.changeFloor = max(s.history.changeFloor, current.changeFloor)

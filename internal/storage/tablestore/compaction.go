@@ -11,6 +11,7 @@ import (
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
+	"skerry/internal/storage/volume"
 	"skerry/internal/storage/wal"
 )
 
@@ -48,13 +49,48 @@ func (s *Store) runCompactor() {
 		if s.device.LacksDescriptors.Load() {
 			continue // sealing the active segment would stop commits
 		}
-		// Reclaiming space comes first, because a damaged segment may have no garbage.
-		reclaimErr := c.compactSegments(c.selectSegments())
-		replaceErr := c.compactSegments(s.listDamagedSegments())
-		if err := errors.Join(reclaimErr, replaceErr, s.moveSegmentsToDisk()); err != nil && s.device.GetError() == nil {
+		if err := c.runRound(); err != nil && s.device.GetError() == nil {
 			s.volume.Logger.Warn("log compaction failed", "error", err)
 		}
 	}
+}
+
+// runRound reclaims some space. Its checkpoint starts another round.
+func (c *compactor) runRound() error {
+	s := c.store
+	if s.volume.IsLogSpaceLow() {
+		s.measureIndex()
+		s.measureSpace()
+	}
+	previousReclaimedBytes := s.device.ReclaimedBytes.Load()
+	// The index comes first, because each copied entry adds a row to it.
+	isIndexCompacted, indexErr := s.compactIndex()
+	// Reclaiming space precedes repairs, because a damaged segment may have no garbage.
+	reclaimErr := c.compactSegments(c.selectSegments())
+	replaceErr := c.compactSegments(s.listDamagedSegments())
+	moveErr := s.moveSegmentsToDisk()
+	if s.volume.IsLogSpaceLow() {
+		s.measureSpace()
+		if !isIndexCompacted && s.device.ReclaimedBytes.Load() == previousReclaimedBytes && !s.hasUnexaminedLog() {
+			if s.needsIndexRebuild() {
+				s.index.ReportDamage(errors.New("the index has no space for a compaction, and is rebuilt from the log instead"))
+			}
+			s.volume.Space.ShrinkReserve()
+			s.volume.FlashSpace.ShrinkReserve()
+		}
+	}
+	return errors.Join(indexErr, reclaimErr, replaceErr, moveErr)
+}
+
+// hasUnexaminedLog reports whether the next checkpoint may reveal a significant part of the reserve as garbage.
+func (s *Store) hasUnexaminedLog() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int64(s.log.GetEnd()-s.summary.position) > s.volume.GetLogReserve()/16
+}
+
+func (s *Store) computeActiveGarbageLimit(retainedBytes int64) int64 {
+	return retainedBytes/4 + 4*s.options.SegmentSize
 }
 
 // computeGarbageLimit returns the garbage, in bytes, above which compaction starts. It is higher
@@ -69,7 +105,7 @@ func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
 	case s.volume.Space.IsLow():
 		return retainedBytes/50 + segmentSize/32
 	case time.Since(c.lastActiveTime) < s.options.CheckpointInterval:
-		return retainedBytes/4 + 4*segmentSize
+		return s.computeActiveGarbageLimit(retainedBytes)
 	default:
 		return retainedBytes/10 + segmentSize/8
 	}
@@ -85,18 +121,37 @@ func (c *compactor) selectSegments() []log.Span {
 		isUsageKnown := current.Start == usage.Start && current.Size() <= usage.Size()+usage.Size()/8
 		return usage.Size() == 0 || !isUsageKnown || s.damage.findSegment(usage.Start) != nil
 	})
+	firstDamagedStart := s.damage.findFirstStart()
+	indexBytes := s.indexTableBytes
 	s.mutex.Unlock()
 
+	isLow := s.volume.Space.IsLow()
+	computeReclaimableBytes := func(usage segmentUsage) int64 {
+		if !isLow {
+			return usage.getGarbageBytes()
+		}
+		// The padding of the copies can exceed the limit of a full disk, and must not start another round.
+		groupCount := (usage.getRetainedBytes() + relocationSyncSize - 1) / relocationSyncSize
+		return max(0, usage.getGarbageBytes()-groupCount*minGarbageLimit)
+	}
 	var retainedBytes, garbageBytes, removalBytes int64
 	for _, usage := range candidates {
 		retainedBytes += usage.getRetainedBytes()
-		garbageBytes += usage.getGarbageBytes()
-		removalBytes += usage.removalBytes
+		garbageBytes += computeReclaimableBytes(usage)
+		// A damaged segment may be kept indefinitely, and all later removals with it.
+		if usage.Start < firstDamagedStart {
+			removalBytes += usage.removalBytes
+		}
 	}
 	limit := max(c.computeGarbageLimit(retainedBytes), minGarbageLimit)
+	removalLimit := limit
+	if s.volume.Space.IsCritical() {
+		// The usual share of a large log exceeds the whole reserve.
+		limit = min(limit, s.volume.Space.GetHeldReserve()/16)
+	}
 	// Only the oldest segment can drop its removals, so an excess of them selects in log order.
 	inLogOrder := garbageBytes <= limit
-	if inLogOrder && removalBytes <= limit {
+	if inLogOrder && removalBytes <= removalLimit {
 		return nil
 	}
 	if !inLogOrder {
@@ -105,15 +160,27 @@ func (c *compactor) selectSegments() []log.Span {
 		})
 	}
 	var selected []log.Span
-	budget := min(s.volume.Space.GetAvailable(true), max(s.volume.Space.GetReserve()/4, s.volume.Space.GetAvailable(false)/2))
-	for _, usage := range candidates[:min(len(candidates), maxCompactedSegments)] {
-		budget -= usage.getRetainedBytes()
-		if budget < 0 && usage.getRetainedBytes() > 0 {
+	availableBytes := s.volume.GetAvailableLogSpace(volume.Compaction)
+	// The copies of a round must not take the space of deletions.
+	budget := min(availableBytes, max(s.volume.GetLogReserve()/8, s.volume.GetAvailableLogSpace(volume.NewData)/2))
+	rowBytesPerByte := min(1, float64(indexBytes)/float64(retainedBytes+1))
+	var requiredBytes int64
+	for _, usage := range candidates {
+		if !inLogOrder && computeReclaimableBytes(usage) == 0 {
+			continue
+		}
+		rowBytes := int64(float64(usage.getRetainedBytes()) * rowBytesPerByte)
+		if !inLogOrder && usage.getGarbageBytes() < rowBytes && s.index.LacksCompactionSpace() {
+			break // The index would grow by more than the log shrinks.
+		}
+		requiredBytes += usage.getRetainedBytes() + rowBytes
+		hasSpace := requiredBytes <= budget || len(selected) == 0 && requiredBytes <= availableBytes
+		if !hasSpace && usage.getRetainedBytes() > 0 {
 			break
 		}
 		selected = append(selected, usage.Span)
-		garbageBytes -= usage.getGarbageBytes()
-		if !inLogOrder && garbageBytes <= limit*3/4 {
+		garbageBytes -= computeReclaimableBytes(usage)
+		if len(selected) == maxCompactedSegments || !inLogOrder && garbageBytes <= limit*3/4 {
 			break
 		}
 	}

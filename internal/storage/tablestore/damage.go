@@ -3,12 +3,15 @@ package tablestore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 )
@@ -29,6 +32,8 @@ type damagedSegment struct {
 	// retryTime is zero until a compaction has listed the lost shards.
 	retryTime time.Time
 	backoff   clock.Backoff
+	// lostExtentEntries locates the extent shards that compaction could not copy.
+	lostExtentEntries map[log.Span]bool
 }
 
 // logDamage is the known damage that has not been repaired. Store.mutex protects it. It need not be
@@ -49,10 +54,19 @@ func (d *logDamage) findSegment(start uint64) *damagedSegment {
 	return nil
 }
 
+// findFirstStart returns the start of the oldest damaged segment, or math.MaxUint64.
+func (d *logDamage) findFirstStart() uint64 {
+	first := uint64(math.MaxUint64)
+	for _, damaged := range d.segments {
+		first = min(first, damaged.start)
+	}
+	return first
+}
+
 func (d *logDamage) addSegment(start uint64) *damagedSegment {
 	if d.findSegment(start) == nil {
 		backoff := clock.Backoff{Min: minSalvageRetryDelay, Max: maxSalvageRetryDelay}
-		d.segments = append(d.segments, damagedSegment{start: start, backoff: backoff})
+		d.segments = append(d.segments, damagedSegment{start: start, backoff: backoff, lostExtentEntries: map[log.Span]bool{}})
 	}
 	return d.findSegment(start)
 }
@@ -73,7 +87,25 @@ func (s *Store) readLog(ctx context.Context, b []byte, position uint64, priority
 	if errors.Is(err, errcode.ShardCorrupt) {
 		s.reportDamagedSegment(position)
 	}
+	// The bytes of an extent shard are intact if only its entry's header is damaged. They still serve
+	// reads, but a verification must fail, because only a repair lets compaction delete the segment.
+	if err == nil && priority == scheduler.Sweep && s.overlapsLostExtent(log.Span{Start: position, End: position + uint64(len(b))}) {
+		return s.device.ReportCorruption(fmt.Errorf("the log entry of the extent shard at position=%d is invalid", position))
+	}
 	return err
+}
+
+func (s *Store) overlapsLostExtent(bounds log.Span) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if damaged := s.damage.findSegment(s.log.FindSegment(bounds.Start).Start); damaged != nil {
+		for lost := range damaged.lostExtentEntries {
+			if lost.Start < bounds.End && bounds.Start < lost.End {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // reportDamagedSegment has the segment that contains position compacted.
@@ -107,18 +139,18 @@ func (s *Store) listDamagedSegments() (due []log.Span) {
 	return due
 }
 
-// reportLostShard notes that compaction cannot copy the shard of key from the segment at start.
-func (s *Store) reportLostShard(start uint64, t log.Table, key string) {
+// reportLostShard notes that compaction cannot copy the shard of key at location, in the segment at start.
+func (s *Store) reportLostShard(start uint64, t log.Table, key string, location versioned.Location) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t == log.RecordTable {
 		s.damage.addLostKey(key)
 		return
 	}
-	// An extent shard stays intact, and is not rewritten, if only its entry's header is damaged.
-	// Reporting it again would interrupt the state healthy at each retry.
-	damaged := s.damage.findSegment(start)
-	isRetry := damaged != nil && !damaged.retryTime.IsZero()
+	// An unreferenced extent is not repaired. Reporting it again would interrupt the state healthy at each retry.
+	lostEntries, entry := s.damage.addSegment(start).lostExtentEntries, log.Span{Start: location.Position, End: location.GetEnd()}
+	isRetry := lostEntries[entry]
+	lostEntries[entry] = true
 	if !isRetry && len(s.damage.lostExtents) < maxLostKeys {
 		s.damage.lostExtents = append(s.damage.lostExtents, ExtentID([]byte(key)))
 	}

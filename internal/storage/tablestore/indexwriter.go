@@ -26,6 +26,8 @@ type indexWriter struct {
 	describeExtent     DescribeFunc
 	// maxCountedKeys bounds the work of countIndexedKeys.
 	maxCountedKeys int
+	// dropsChanges is set if the index has no space for archived changes.
+	dropsChanges bool
 	// key, value and records are reused between rows.
 	key, value []byte
 	records    []versioned.Record
@@ -34,8 +36,10 @@ type indexWriter struct {
 // applyOverlay writes changes as one atomic, sorted batch and flushes it. spans describes the log
 // up to the last entry of changes.
 func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Span, recordFloor uint64) (summary, error) {
+	s.index.WaitForCompactions()
 	w := indexWriter{
-		db: s.index.DB, minArchivedChanges: s.options.MinArchivedChanges,
+		dropsChanges: s.volume.GetIndexSpace().IsCritical(),
+		db:           s.index.DB, minArchivedChanges: s.options.MinArchivedChanges,
 		batch: s.index.DB.NewBatchWithSize(changes.keyCount * typicalIndexRowSize), summary: previous,
 		measure: s.getMeasureFunc(), describeExtent: s.options.DescribeExtent, maxCountedKeys: s.options.CheckpointKeyCount,
 	}
@@ -116,6 +120,7 @@ func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t log.Table, key strin
 	var err error
 	existed := iterator.SeekPrefixGE(w.key)
 	if existed {
+		w.summary.replacedRowBytes += int64(len(w.key) + len(iterator.Value()))
 		w.records, err = decodeIndexValue(w.records, iterator.Value())
 	}
 	if err = errors.Join(err, iterator.Error()); err != nil {
@@ -144,6 +149,9 @@ func (w *indexWriter) mergeKey(iterator *pebble.Iterator, t log.Table, key strin
 
 func (w *indexWriter) archiveChanges(changes []loggedChange) error {
 	for _, change := range changes {
+		if w.dropsChanges {
+			w.summary.changeFloor = max(w.summary.changeFloor, change.end)
+		}
 		if change.end <= w.summary.changeFloor {
 			continue
 		}
@@ -158,6 +166,9 @@ func (w *indexWriter) archiveChanges(changes []loggedChange) error {
 
 func (w *indexWriter) trimArchivedChanges() error {
 	limit := max(w.minArchivedChanges, w.summary.recordCount/recordsPerArchivedChange)
+	if w.dropsChanges {
+		limit = 0
+	}
 	excessCount := w.summary.archivedChangeCount - limit
 	if excessCount <= 0 {
 		return nil
@@ -165,6 +176,7 @@ func (w *indexWriter) trimArchivedChanges() error {
 	w.summary.archivedChangeCount = limit
 	err := scanArchivedChanges(w.db, log.Span{Start: w.summary.changeFloor, End: w.summary.position}, func(change loggedChange) bool {
 		w.summary.changeFloor = change.end
+		w.summary.replacedRowBytes += int64(len(change.Key)) + indexRowOverhead
 		excessCount--
 		return excessCount > 0
 	})

@@ -81,6 +81,9 @@ func (d *delta) add(next log.Operation) {
 	}
 }
 
+// indexRowOverhead is the size of a row of the index without its key and Record.Header.
+const indexRowOverhead = 48
+
 // maxUnsortedKeys bounds the time for which sortKeys holds Store.mutex.
 const maxUnsortedKeys = 512
 
@@ -114,6 +117,8 @@ func (t *deltaTable) sortKeys() {
 type overlay struct {
 	tables   [log.TableCount]deltaTable
 	keyCount int
+	// rowBytes estimates the growth of the index by these changes.
+	rowBytes int64
 	// removals locates the KindRemove entries, for space accounting.
 	removals []versioned.Location
 	// archivedChanges are the change log entries of segments under compaction.
@@ -145,7 +150,9 @@ func (o *overlay) addOperation(t log.Table, key string, next log.Operation) {
 			deltas.sortKeys()
 		}
 		o.keyCount++
+		o.rowBytes += int64(len(key)) + indexRowOverhead
 	}
+	o.rowBytes += int64(len(next.Header))
 	target.add(next)
 }
 

@@ -183,7 +183,10 @@ func (r *recovery) loadIndex() error {
 }
 
 func (r *recovery) openIndex() (*index.Index, error) {
+	r.measureSpace()
 	return index.Open(index.Options{
+		Space:        r.volume.GetIndexSpace(),
+		IsSpaceLow:   r.volume.GetIndexSpace().IsLow(),
 		Device:       r.device,
 		Directory:    r.volume.ResolvePath(volume.IndexDirectory),
 		DamagedPath:  r.volume.ResolvePath(volume.IndexDamagedFile),
@@ -307,6 +310,7 @@ func (r *recovery) startRun() error {
 	if r.catalog.rebuildingIndex {
 		r.history.changeFloor = end
 		r.history.logIncomplete = false
+		r.compactedRowBytes = new(r.summary.replacedRowBytes)
 	}
 	if r.catalog.lossDetected {
 		r.history.stateFloor = end

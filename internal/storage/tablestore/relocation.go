@@ -138,7 +138,7 @@ func (c *segmentCompaction) restoreRecord(t log.Table, key string, record versio
 		shard = s.State(key)
 	} else if record.ShardSize > 0 && record.Flags&versioned.NoShard == 0 {
 		c.lostShardCount++
-		s.reportLostShard(c.source.Start, t, key)
+		s.reportLostShard(c.source.Start, t, key, record.Location)
 		return nil
 	}
 	_, err := c.appendCopy(log.Entry{Table: t, Key: key, Shard: shard, ShardChecksum: xxh3.Hash(shard)}, record)
@@ -183,7 +183,7 @@ func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
 			s.markLogIncompleteLocked()
 			return nil
 		default:
-			return s.appendLocked(&removal, nil)
+			return s.appendInClassLocked(&removal, volume.Compaction, nil)
 		}
 	})
 	return errors.Join(err, c.limitUnsyncedSize(removal.Location))
@@ -252,7 +252,7 @@ func (c *segmentCompaction) relocateRecord(e *log.Entry, held versioned.Record) 
 	default:
 		s.reportDamagedSegment(held.Location.Position)
 		mark := log.NewVersionEntry(log.KindMark, e.Table, e.Key, held.Version)
-		return versioned.Record{}, s.updateKey(e.Table, e.Key, func([]versioned.Record) error { return s.appendLocked(&mark, nil) })
+		return versioned.Record{}, s.updateKey(e.Table, e.Key, func([]versioned.Record) error { return s.appendInClassLocked(&mark, volume.Compaction, nil) })
 	}
 }
 
@@ -267,7 +267,7 @@ func (c *segmentCompaction) appendCopy(copied log.Entry, expected versioned.Reco
 		}
 		copied.Operation = log.Operation{Record: records[index], Kind: log.KindRelocate}
 		if copied.Location == expected.Location {
-			if err := s.appendLocked(&copied, nil); err != nil {
+			if err := s.appendInClassLocked(&copied, volume.Compaction, nil); err != nil {
 				return err
 			}
 		}

@@ -80,6 +80,8 @@ type summary struct {
 	// usage is sorted, and immutable once the summary is published.
 	usage    []segmentUsage
 	accounts accounts
+	// replacedRowBytes sums the rows that this run has made obsolete. It is not stored.
+	replacedRowBytes int64
 }
 
 // findUsage returns the usage of the segment that contains position, or nil.
@@ -130,6 +132,13 @@ func decodeSummary(value []byte) (summary, error) {
 	}
 	m.accounts = decodeAccounts(decoder)
 	return m, decoder.Err()
+}
+
+func (m *summary) sumRetainedBytes() (size int64) {
+	for index := range m.usage {
+		size += m.usage[index].getRetainedBytes()
+	}
+	return size
 }
 
 func (m *summary) sumExtentBytes() int64 {

@@ -62,6 +62,10 @@ type Store struct {
 	checkpointSignal, compactionSignal worker.Wakeup
 	checkpointRequests                 chan checkpointRequest
 
+	// compactedRowBytes, if set, is summary.replacedRowBytes from when the index last had no obsolete rows.
+	// After Recover, only the compaction goroutine uses it.
+	compactedRowBytes *int64
+
 	// mutex protects the following fields. It is held while an entry is appended to the log, so the overlay
 	// has the order of the log. It is never held during I/O.
 	mutex   sync.Mutex
@@ -76,6 +80,10 @@ type Store struct {
 	activeStart    uint64
 	summary        summary
 	indexBytes     uint64
+	// indexTableBytes is the part of indexBytes in current tables.
+	indexTableBytes int64
+	// maxLogSize is the size at which the log may exceed its garbage limit.
+	maxLogSize int64
 	// history.logIncomplete concerns only the segments that start before incompleteLogEnd.
 	incompleteLogEnd uint64
 }

@@ -8,6 +8,7 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/volume"
 )
 
 const (
@@ -78,39 +79,61 @@ func (s *Store) appendLazily(e log.Entry) error {
 
 // appendLocked adds e to the log and the overlay, which retains e.Header.
 func (s *Store) appendLocked(e *log.Entry, done func(error)) error {
-	if err := s.admitLocked(e); err != nil {
+	return s.appendInClassLocked(e, classifyEntry(e), done)
+}
+
+func (s *Store) appendInClassLocked(e *log.Entry, class volume.SpaceClass, done func(error)) error {
+	if err := s.admitLocked(e, class); err != nil {
 		return err
 	}
+	e.Flags &^= versioned.Essential
 	if err := s.log.Append(e, done); err != nil {
 		return err
 	}
+	previousRowBytes := s.active.rowBytes
 	s.active.add(e, s.options.DescribeExtent)
-	if s.hasBacklogLocked(1) {
+	s.volume.ChargeIndexRows(s.active.rowBytes - previousRowBytes)
+	if s.isCheckpointDueLocked() {
 		s.checkpointSignal.Send()
 	}
 	return nil
 }
 
-func (s *Store) admitLocked(e *log.Entry) error {
+func (s *Store) admitLocked(e *log.Entry, class volume.SpaceClass) error {
 	if err := s.device.GetError(); err != nil {
 		return err
 	}
 	if len(e.Key) > log.MaxKeySize {
 		return log.NewSizeError("keySize", len(e.Key), log.MaxKeySize)
 	}
-	// Entries that free space or keep the replica voting may use the reserve and longer queues.
-	// That includes records with extents, which garbage collection rewrites before it frees any.
-	isEssential := e.Kind != log.KindPut || e.Table == log.StateTable || e.Flags&(versioned.Tombstone|versioned.HasExtents|versioned.Essential) != 0
-	e.Flags &^= versioned.Essential
+	// Entries that free space or keep the replica voting may use longer queues.
 	scale := 1
-	if isEssential {
+	if class != volume.NewData {
 		scale = 2
 	}
 	if s.log.GetPendingSize() >= int64(scale)*s.options.MaxPendingBytes || s.hasBacklogLocked(scale*maxCheckpointBacklog) {
 		s.log.RequestCommit(0)
 		return errcode.DiskBusy
 	}
-	return s.volume.AllocateLogSpace(e.GetMaxSize(), isEssential)
+	err := s.volume.AllocateLogSpace(e.GetMaxSize(), class)
+	if err != nil && class <= volume.Rewrite && class != volume.Compaction {
+		s.checkpointSignal.Send() // Compaction follows it.
+	}
+	return err
+}
+
+// isCheckpointDueLocked reports whether the overlay is full, or compaction is due. That knows only the
+// garbage of the latest checkpoint.
+func (s *Store) isCheckpointDueLocked() bool {
+	size := int64(s.log.GetEnd() - s.activeStart)
+	switch {
+	case s.active.keyCount >= s.options.CheckpointKeyCount || size >= s.options.CheckpointBytes:
+		return true
+	case size >= max(2*s.options.SegmentSize, s.maxLogSize/8) && s.log.GetSize() > s.maxLogSize:
+		return true
+	default:
+		return size >= max(s.volume.GetLogReserve()/16, s.volume.GetAvailableLogSpace(volume.NewData))
+	}
 }
 
 // hasBacklogLocked reports whether the active overlay has reached factor checkpoint thresholds.

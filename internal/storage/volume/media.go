@@ -39,7 +39,7 @@ func (v *Volume) applyMedia() error {
 func (v *Volume) measureMediaOnce() error {
 	content := *v.identity.current.Load()
 	probeSize := media.ComputeProbeSize(v.Space.capacity.Load())
-	if content.media != "" || v.Space.GetAvailable(true) < probeSize {
+	if content.media != "" || v.Space.GetAvailable(Compaction) < probeSize {
 		return nil
 	}
 	var err error

@@ -5,6 +5,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,7 @@ type Options struct {
 	FS                vfs.FS
 	Directory         string
 	FlashDirectory    string
+	FlashSpace        *Space
 	AcceptsFlashLoss  bool
 	Media             media.Type
 	MasterKeys        [][]byte
@@ -39,7 +41,7 @@ type Volume struct {
 	Device *device.Device
 	Logger *slog.Logger
 	// Space is that of the disk. FlashSpace has no limit if the disk uses no flash.
-	Space, FlashSpace Space
+	Space, FlashSpace *Space
 
 	options Options
 	// encryption lies below Device.FS, flash below encryption, and pinned below flash.
@@ -48,6 +50,8 @@ type Volume struct {
 	pinned     *pinnedfs.FS
 	label      label
 	identity   identityState
+	// flashCharges has the charges to FlashSpace since this disk measured it.
+	flashCharges spaceCharges
 	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.
 	isBallastAllocated bool
 	// verifiedIdentity is used only by CheckDirectory.
@@ -56,7 +60,7 @@ type Volume struct {
 
 // New does no I/O.
 func New(options Options) *Volume {
-	v := &Volume{Logger: options.Logger, options: options}
+	v := &Volume{Logger: options.Logger, Space: NewSpace(), FlashSpace: cmp.Or(options.FlashSpace, NewSpace()), options: options}
 	v.pinned = pinnedfs.Wrap(options.FS, v.stopAfterUnmount)
 	v.flash = flash.NewFS(v.pinned, options.Directory)
 	v.encryption = encryption.NewFS(v.flash)

@@ -103,5 +103,5 @@ func (l *Log) computeSegmentSizeLocked() int64 {
 	minSize := l.options.SegmentSize
 	size := min(max(l.state.size/targetSegmentCount, minSize), maxSegmentGrowth*minSize)
 	// The reserve must hold a copy of any segment, so that a full disk can compact it.
-	return min(size, l.volume.Space.GetReserve()/8, l.volume.FlashSpace.GetReserve()/8)
+	return min(size, l.volume.GetLogReserve()/8)
 }

@@ -135,7 +135,7 @@ func (l *Log) runPrewriter() {
 		l.mutex.Lock()
 		size := l.state.spare.size
 		l.mutex.Unlock()
-		err := l.volume.AllocateLogSpace(int(size), false)
+		err := l.volume.AllocateLogSpace(int(size), volume.NewData)
 		if err == nil {
 			err = l.device.ClassifyWriteError(l.writeSpare(size))
 		}

@@ -1,0 +1,53 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+
+	"skerry/internal/format/versioned"
+	"skerry/internal/kv/message"
+	"skerry/internal/kv/repairqueue"
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
+)
+
+// installInReserve stores a version that a full disk needs in order to vote. Without votes, no DELETE
+// could free space. The shard of a committed version is queued until space has returned.
+func (c *Copier) installInReserve(ctx context.Context, job *repairJob, version *message.Candidate, found *sources, write *message.WriteRequest, shard []byte) error {
+	if version.IsMarked() && len(shard) > 0 {
+		job.failure = repairqueue.Failure{Err: disk.ErrFull, Version: version.Version}
+		write.Record.Flags = write.Record.Flags&^versioned.HasBody | versioned.NoShard
+	}
+	if write.Record.Flags&versioned.NoShard != 0 && version.Disks.Has(c.set.Position) {
+		return nil
+	}
+	hasQuorum := found.voting.Count() >= c.set.WriteQuorum()
+	if hasQuorum && c.store.Volume.GetAvailableLogSpace(volume.CatchUp) <= 0 {
+		return disk.ErrFull
+	}
+	write.Record.Flags |= versioned.Essential
+	return c.voter.StoreCopy(ctx, write, shard, version.Disks)
+}
+
+// copyDeletions advances a cyclic pass that copies only the tombstones of records that this disk holds.
+// The cursors of a full disk stop at the first copy that does not fit, before the deletions that would free it.
+func (f *Follower) copyDeletions(ctx context.Context) error {
+	keys, found, nextKey, err := f.copier.scanPage(ctx, f.nextDeletionKey, f.copier.AdmitScan(ctx))
+	if err != nil {
+		return err
+	}
+	keys = slices.DeleteFunc(keys, func(key *message.ScannedKey) bool { return !holdsDeletedVersion(key, f.set.Position) })
+	if err := f.copier.repairScanned(ctx, keys, found, copyMissing); err != nil {
+		return err
+	}
+	f.nextDeletionKey = nextKey
+	return nil
+}
+
+// holdsDeletedVersion reports whether the disk at position has a version of key below a committed tombstone.
+func holdsDeletedVersion(key *message.ScannedKey, position int) bool {
+	if len(key.Candidates) == 0 || !key.Candidates[0].IsMarked() || key.Candidates[0].Flags&versioned.Tombstone == 0 {
+		return false
+	}
+	return slices.ContainsFunc(key.Candidates[1:], func(older *message.Candidate) bool { return older.Disks.Has(position) })
+}

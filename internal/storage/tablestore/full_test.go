@@ -1,0 +1,185 @@
+package tablestore_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testdisk"
+	"skerry/internal/testutil/virtualtime"
+)
+
+const limitedCapacity = 24 << 20
+
+// recordSizes describes the records that fill a disk.
+type recordSizes struct{ keySize, headerSize, shardSize int }
+
+func (r recordSizes) formatKey(index int) string {
+	return fmt.Sprintf("%-*s", r.keySize, testdisk.FormatScatteredKey(index))
+}
+
+func (r recordSizes) putRecord(f *testdisk.Fixture, index int, flags versioned.Flags) error {
+	record := versioned.Record{Version: versioned.Version{Token: 1}, Flags: flags | versioned.Marked, Header: make([]byte, r.headerSize)}
+	_, err := f.Put(r.formatKey(index), record, make([]byte, r.shardSize), nil)
+	return err
+}
+
+// retryMutation repeats mutate for 5 s while the disk is busy or full. Like the server, it reopens a
+// disk that has to rebuild its index.
+func retryMutation(f *testdisk.Fixture, mutate func() error) (err error) {
+	for range 50 {
+		synctest.Wait()
+		if errors.Is(f.Err(), disk.ErrDamaged) {
+			f.Reopen()
+		}
+		if err = mutate(); !errors.Is(err, disk.ErrFull) && !errors.Is(err, disk.ErrBusy) {
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return err
+}
+
+// fillDisks writes records from index start on until one is refused for good, and returns its index.
+func (r recordSizes) fillDisks(start int, flags versioned.Flags, disks ...*testdisk.Fixture) int {
+	for index := start; ; index++ {
+		for _, f := range disks {
+			if err := retryMutation(f, func() error { return r.putRecord(f, index, flags) }); err != nil {
+				require.ErrorIs(f.T, err, disk.ErrFull)
+				return index
+			}
+		}
+	}
+}
+
+// deleteRecords commits a tombstone for each of keyCount records, and only then purges them.
+func (r recordSizes) deleteRecords(keyCount int, disks ...*testdisk.Fixture) {
+	tombstone := versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Tombstone}
+	for index := range keyCount {
+		for _, f := range disks {
+			require.NoError(f.T, retryMutation(f, func() error {
+				_, err := f.Put(r.formatKey(index), tombstone, nil, func(error) {})
+				return err
+			}), "index=%d, keyCount=%d", index, keyCount)
+			require.NoError(f.T, retryMutation(f, func() error { return f.Mark(r.formatKey(index), tombstone.Version) }))
+		}
+	}
+	for index := range keyCount {
+		for _, f := range disks {
+			require.NoError(f.T, retryMutation(f, func() error { return f.Remove(r.formatKey(index), tombstone.Version) }))
+		}
+	}
+	time.Sleep(time.Minute)
+}
+
+func openLimitedDisk(t *testing.T) (f *testdisk.Fixture, fs *faultfs.LimitedFS) {
+	f = testdisk.New(t, func(options *disk.Options) {
+		fs = faultfs.NewLimited(options.FS, options.Directory, limitedCapacity)
+		*options = disk.Options{FS: fs, Directory: options.Directory}
+	})
+	return f, fs
+}
+
+func runWithEachRecordSize(t *testing.T, test func(*testing.T, recordSizes)) {
+	for name, sizes := range map[string]recordSizes{
+		"long keys":      {keySize: 1000, headerSize: 60},
+		"large metadata": {keySize: 1000, headerSize: 2000, shardSize: 50},
+		"small shards":   {keySize: 100, headerSize: 60, shardSize: 1500},
+		"large shards":   {keySize: 100, headerSize: 60, shardSize: 64 << 10},
+	} {
+		t.Run(name, func(t *testing.T) { virtualtime.Test(t, func(t *testing.T) { test(t, sizes) }) })
+	}
+}
+
+func TestFullDiskRestartsAndRegainsItsSpace(t *testing.T) {
+	runWithEachRecordSize(t, func(t *testing.T, sizes recordSizes) {
+		f, fs := openLimitedDisk(t)
+		keyCount := sizes.fillDisks(0, 0, f)
+		keyCount = sizes.fillDisks(keyCount, versioned.HasExtents, f)
+		f.Reopen()
+		records, err := f.Get(sizes.formatKey(keyCount - 1))
+		require.NoError(t, err)
+		require.Len(t, records, 1)
+		store := f.Store
+		sizes.deleteRecords(keyCount, f)
+		require.NoError(t, store.Err())
+		require.Zero(t, fs.CountRefusedWrites())
+		require.Greater(t, f.Stats().FreeBytes, uint64(limitedCapacity/2))
+	})
+}
+
+// Earlier releases kept no space for the index, and another program may take it.
+func TestDiskWithoutSpaceForIndexCompactionRegainsItsSpace(t *testing.T) {
+	runWithEachRecordSize(t, func(t *testing.T, sizes recordSizes) {
+		f, fs := openLimitedDisk(t)
+		keyCount := sizes.fillDisks(0, 0, f)
+		require.NoError(t, f.Close())
+		fs.SetFreeBytes(3 << 20)
+		f.Open()
+		sizes.deleteRecords(keyCount, f)
+		require.NoError(t, sizes.putRecord(f, 0, 0))
+	})
+}
+
+func TestDisksOnFullSharedFlashRegainItsSpace(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		fs := faultfs.NewLimited(vfs.NewMem(), testdisk.FlashRoot, limitedCapacity)
+		flashSpace := volume.NewSpace()
+		disks := make([]*testdisk.Fixture, 12)
+		for index := range disks {
+			disks[index] = testdisk.New(t, func(options *disk.Options) {
+				*options = disk.Options{FS: fs, Directory: fmt.Sprint("/mnt/disk", index), FlashSpace: flashSpace}
+			}, testdisk.UseFlash)
+		}
+		sizes := recordSizes{keySize: 1000, headerSize: 2000, shardSize: 50}
+		sizes.deleteRecords(sizes.fillDisks(0, 0, disks...), disks...)
+		require.Zero(t, fs.CountRefusedWrites())
+		require.NoError(t, sizes.putRecord(disks[0], 0, 0))
+	})
+}
+
+func TestFullDiskReclaimsGarbageBelowItsUsualLimit(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f, fs := openLimitedDisk(t)
+		// The usual limit now exceeds the reserve, as it does for a log of more than 200 GB.
+		f.Options.SegmentSize = 1 << 30
+		f.Reopen()
+		sizes := recordSizes{keySize: 100, headerSize: 60, shardSize: 8 << 10}
+		sizes.deleteRecords(sizes.fillDisks(0, 0, f), f)
+		require.Zero(t, fs.CountRefusedWrites())
+	})
+}
+
+func TestOverwritesKeepGarbageNearItsLimit(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		for token := range 200 {
+			require.NoError(t, f.PutKey(0, token+1))
+			synctest.Wait()
+			require.Less(t, f.Log.GetSize(), 6*f.Options.SegmentSize)
+		}
+	})
+}
+
+func TestKeptSegmentDoesNotCauseEndlessCompaction(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		f.Faults.Inject(testdisk.SlowCommits) // An endless compaction must not stop the virtual clock.
+		f.PutKeys(1, 1)
+		require.NoError(t, faultfs.FlipByte(f.Memory, f.Log.FindSegment(0).Path, int64(f.GetRecord(0).Location.GetEnd())-1))
+		f.ReportDamagedSegment(0)
+		synctest.Wait()
+		for index := range 20 {
+			require.NoError(t, f.Remove(recordSizes{keySize: 1000}.formatKey(index), versioned.Version{Token: 1}))
+		}
+		testdisk.WaitForMaintenance()
+		require.Less(t, f.Stats().ReclaimedBytes, uint64(200_000))
+	})
+}

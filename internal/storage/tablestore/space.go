@@ -1,0 +1,99 @@
+package tablestore
+
+import (
+	"errors"
+
+	"skerry/internal/format/errcode"
+	"skerry/internal/format/versioned"
+	"skerry/internal/storage/log"
+	"skerry/internal/storage/volume"
+)
+
+// minObsoleteIndexBytes keeps a full disk with a tiny index from compacting it after every checkpoint.
+const minObsoleteIndexBytes = 128 << 10
+
+// classifyEntry returns the part of the reserve that e may use, unless compaction writes it.
+func classifyEntry(e *log.Entry) volume.SpaceClass {
+	isTombstone := e.Flags&versioned.Tombstone != 0
+	switch {
+	case e.Kind != log.KindPut, e.Table == log.StateTable, e.Table == log.ExtentTable && isTombstone:
+		return volume.Reclamation
+	case isTombstone:
+		return volume.Deletion
+	case e.Flags&versioned.Essential != 0:
+		return volume.Rewrite
+	case e.Flags&versioned.HasExtents != 0:
+		return volume.UploadRecord
+	default:
+		return volume.NewData
+	}
+}
+
+// MeasureBacklog returns the space that the log and the index will still need.
+func (s *Store) MeasureBacklog() volume.LogBacklog {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	backlog := s.log.MeasureBacklog()
+	backlog.IndexBytes = s.indexTableBytes
+	backlog.PendingIndexBytes = s.active.rowBytes
+	if s.frozen != nil {
+		backlog.PendingIndexBytes += s.frozen.rowBytes
+	}
+	return backlog
+}
+
+func (s *Store) measureSpace() { s.volume.RefreshSpace(s.MeasureBacklog()) }
+
+// compactIndex frees the obsolete rows of a full disk, which Pebble would keep until further writes fill a
+// level. In an index beyond volume.MaxIndexCompactionBytes, Pebble's levels bound them to about a tenth.
+func (s *Store) compactIndex() (isCompacted bool, err error) {
+	s.mutex.Lock()
+	indexBytes, obsoleteBytes, replacedBytes := s.indexTableBytes, s.estimateObsoleteIndexBytesLocked(), s.summary.replacedRowBytes
+	s.mutex.Unlock()
+	isWorthwhile := obsoleteBytes > max(indexBytes/16, minObsoleteIndexBytes) && indexBytes <= volume.MaxIndexCompactionBytes
+	if !isWorthwhile || !s.volume.GetIndexSpace().IsLow() || s.index.LacksCompactionSpace() {
+		return false, nil
+	}
+	if err := s.index.Compact(); err != nil {
+		if errors.Is(err, errcode.DiskFull) {
+			return false, nil
+		}
+		return false, err
+	}
+	s.compactedRowBytes = &replacedBytes
+	s.measureIndex()
+	s.measureSpace()
+	return true, nil
+}
+
+func (s *Store) estimateObsoleteIndexBytesLocked() int64 {
+	if s.compactedRowBytes == nil {
+		return s.indexTableBytes // The obsolete rows of earlier runs are unknown.
+	}
+	return s.summary.replacedRowBytes - *s.compactedRowBytes
+}
+
+// needsIndexRebuild reports whether deletions depend on obsolete rows of an index that has no space for a
+// compaction. A rebuild needs none, but takes the disk offline. So it is limited to a short log, of which
+// deletions free too little by themselves.
+func (s *Store) needsIndexRebuild() bool {
+	const maxLogBytesPerIndexByte = 4
+	space := s.volume.GetIndexSpace()
+	if !space.IsExhausted() || !s.index.LacksCompactionSpace() || s.device.LacksSpace.Load() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isLogShort := s.log.GetSize() <= maxLogBytesPerIndexByte*min(s.indexTableBytes, volume.MaxIndexCompactionBytes)
+	isLogIntact := !s.history.logIncomplete && len(s.damage.segments) == 0
+	return isLogShort && isLogIntact && s.estimateObsoleteIndexBytesLocked() > max(space.GetHeldReserve()/8, minObsoleteIndexBytes)
+}
+
+// measureIndex updates the sizes of the index, which compactions change between checkpoints.
+func (s *Store) measureIndex() {
+	metrics := s.index.DB.Metrics()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.indexBytes = metrics.DiskSpaceUsage()
+	s.indexTableBytes = metrics.Total().TablesSize
+}

@@ -1,0 +1,13 @@
+# Log garbage reached five times its limit
+
+Status: current.
+
+**Found by** the independent model-run check `disks`: under overwrites of 2 MiB, the log grew to 169 MiB, with a documented limit of 33 MiB.
+
+**Cause.** Compaction knows only the garbage of the latest checkpoint, and those came every 128 MiB.
+
+**Fix.** A checkpoint is also due when the log exceeds its last known live bytes by the garbage limit, and has grown by 16 MiB and an eighth.
+
+**Test.** `TestOverwritesKeepGarbageNearItsLimit`.
+
+**Cost.** Up to eight times as many checkpoints under fast writes to a log below 1 GiB that is near its limit.
