@@ -16,6 +16,9 @@ const (
 	maxBatchStepsPerSet = 32
 	// batchStepWeight is the number of slots that a step holds. A write sends about four times the messages of a typical request.
 	batchStepWeight = 4
+	// Running and queued steps take at most 1/batchSlotDivisor of the slots. Nothing refuses a
+	// step, so more of them would form a backlog that gets their owner's small requests refused.
+	batchSlotDivisor = 2
 )
 
 // AdmitBatch exchanges the ticket's slot for the permission to call RunBatchStep keyCount times.
@@ -33,11 +36,17 @@ func (c *Controller) RunBatchStep(ctx context.Context, set int, step func(contex
 		return err
 	}
 	defer setPermit.Release()
+	share, err := c.processors.batchSlots.AcquireAdmitted(ctx, batchStepWeight)
+	if err != nil {
+		return err
+	}
+	defer share.Release()
 	c.processors.scheduleSample()
 	slots, err := c.processors.slots.AcquireAdmitted(ctx, batchStepWeight)
 	if err != nil {
 		return err
 	}
+	slots.Attach(share)
 	defer slots.Release()
 	return step(fair.WithPermit(ctx, slots))
 }

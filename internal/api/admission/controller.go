@@ -29,6 +29,9 @@ const (
 	// own limit, so that anonymous clients cannot take the capacity of signed requests.
 	maxAnonymousRequests = 32
 
+	// poolReserveDivisor gives the part of a pool that no single access key can take.
+	poolReserveDivisor = 8
+
 	// maxBulkWait is the wait of a transfer or a batch. It leaves time to execute within deltalake's 30-second timeout.
 	maxBulkWait = 15 * time.Second
 )
@@ -64,7 +67,9 @@ type Controller struct {
 	anonymous  *fair.Semaphore
 	pools      [poolCount]*fair.Semaphore
 	batchKeys  *fair.Semaphore
-	refusals   refusalSchedule
+	// waitingResponses has the bytes of the encoded responses that wait for the Documents pool. It does not queue.
+	waitingResponses *fair.Semaphore
+	refusals         refusalSchedule
 
 	mutex sync.Mutex // protects sets
 	sets  map[int]setQueues
@@ -81,18 +86,20 @@ func NewController(options Options) *Controller {
 		processors: newProcessorLimiter(minRequestsPerProcessor*processorCount, maxRequests, measureSchedulingDelay),
 		anonymous:  fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxAnonymousRequests, MaxWait: maxProcessorWait}),
 		pools: [poolCount]*fair.Semaphore{
-			Uploads:   newPool(transferBytes),
-			Downloads: newPool(transferBytes),
-			Documents: newPool(transferBytes / 2),
+			Uploads:   newPool(transferBytes, maxBulkWait),
+			Downloads: newPool(transferBytes, maxBulkWait),
+			Documents: newPool(transferBytes/2, maxBulkWait),
 		},
-		batchKeys: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
-		refusals:  refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
-		sets:      map[int]setQueues{},
+		waitingResponses: newPool(transferBytes/2, 0),
+		batchKeys:        fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
+		refusals:         refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
+		sets:             map[int]setQueues{},
 	}
 }
 
-func newPool(byteCount int64) *fair.Semaphore {
-	return fair.NewSemaphore(fair.SemaphoreOptions{Limit: byteCount, MaxWait: maxBulkWait})
+func newPool(byteCount int64, maxWait time.Duration) *fair.Semaphore {
+	reserve := byteCount / poolReserveDivisor
+	return fair.NewSemaphore(fair.SemaphoreOptions{Limit: byteCount - reserve, Reserve: reserve, MaxWait: maxWait})
 }
 
 // setQueues holds the work that waits for one set.

@@ -32,6 +32,7 @@ const (
 // for a processor. Requests that wait for disks or peers use no processor, and so never lower the limit.
 type processorLimiter struct {
 	slots              *fair.Semaphore
+	batchSlots         *fair.Semaphore // the part of slots that batch steps may hold or wait for
 	minLimit, maxLimit int64
 	measureDelay       func() time.Duration
 	meanDelay          atomic.Int64 // moving average of the samples, in nanoseconds
@@ -43,7 +44,8 @@ func newProcessorLimiter(minLimit, maxLimit int, measureDelay func() time.Durati
 		slots: fair.NewSemaphore(fair.SemaphoreOptions{
 			Limit: int64(maxLimit), IsLimitSoft: true, MaxWait: maxProcessorWait, MaxCredit: int64(minLimit),
 		}),
-		minLimit: int64(min(minLimit, maxLimit)), maxLimit: int64(maxLimit), measureDelay: measureDelay,
+		batchSlots: fair.NewSemaphore(fair.SemaphoreOptions{Limit: int64(maxLimit / batchSlotDivisor)}),
+		minLimit:   int64(min(minLimit, maxLimit)), maxLimit: int64(maxLimit), measureDelay: measureDelay,
 	}
 }
 
@@ -73,7 +75,9 @@ func (l *processorLimiter) adjustLimit(schedulingDelay time.Duration) {
 		factor := max(float64(maxSchedulingDelay)/float64(schedulingDelay), 0.5)
 		limit = int64(factor * float64(effectiveLimit))
 	}
-	l.slots.SetLimit(min(max(limit, l.minLimit), l.maxLimit))
+	boundedLimit := min(max(limit, l.minLimit), l.maxLimit)
+	l.slots.SetLimit(boundedLimit)
+	l.batchSlots.SetLimit(boundedLimit / batchSlotDivisor)
 	l.isSampling.Store(false)
 	if limit < l.maxLimit {
 		l.scheduleSample()

@@ -43,6 +43,18 @@ func (t *Ticket) ReserveBuffers(ctx context.Context, pool Pool, byteCount int64)
 	return err
 }
 
+// ReserveResponse is ReserveBuffers for a document that occupies its byteCount bytes already.
+// It fails at once if too many such bytes are waiting.
+func (t *Ticket) ReserveResponse(ctx context.Context, byteCount int64) error {
+	t.Release()
+	waiting, err := t.controller.waitingResponses.Acquire(ctx, byteCount)
+	if err != nil {
+		return err
+	}
+	defer waiting.Release()
+	return t.ReserveBuffers(ctx, Documents, byteCount)
+}
+
 // StartTransfer is ReserveBuffers for a body that is streamed at the rate of the client.
 func (t *Ticket) StartTransfer(ctx context.Context, pool Pool, byteCount int64) (*Transfer, error) {
 	if err := t.ReserveBuffers(ctx, pool, byteCount); err != nil {

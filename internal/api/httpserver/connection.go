@@ -40,6 +40,8 @@ type Connection struct {
 	// idleSince is a duration since the listener started, connectionActive or connectionEvicted.
 	idleSince     atomic.Int64
 	cancelContext context.CancelFunc // cancels the requests on this connection
+	owner         atomic.Uint32      // the fair.Owner of the active request
+	isStreaming   atomic.Bool        // between StartTransfer and FinishTransfer
 	// hasExplicitDeadline is true while a caller's write deadline overrides downloadTimeout.
 	hasExplicitDeadline atomic.Bool
 
@@ -111,6 +113,7 @@ func (c *Connection) Write(p []byte) (int, error) {
 // writeWithTimeout waits until the client has accepted p, or nothing for downloadTimeout.
 func (c *Connection) writeWithTimeout(p []byte) (writtenCount int, err error) {
 	defer c.clearImplicitDeadline()
+	defer c.BeginClientWait()()
 	// The time is counted in attempts, so that a pause of this process is not charged to the client.
 	var blockedDuration time.Duration
 	for {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"skerry/internal/base/fair"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	minIdleTime = 250 * time.Millisecond
 	// One search for idle connections closes up to 1/evictionDivisor of the limit, to amortize its cost.
 	evictionDivisor = 64
+
+	// excessClientWaitTimeout lets prompt clients pass while slow ones fill limitedListener.clientWaits.
+	excessClientWaitTimeout = time.Second
 
 	// Values of Connection.idleSince that are not times.
 	connectionActive  = -1
@@ -34,7 +39,7 @@ var (
 //
 // A connection is active while it carries an authenticated S3 request, and otherwise idle. At the
 // limit, the longest idle connections are closed. Active connections have a smaller limit, and
-// streamed transfers a smaller one still, which leaves room for health checks and small requests.
+// those that wait for their clients a smaller one still, which leaves room for health checks and small requests.
 type limitedListener struct {
 	net.Listener
 	maxConnections int
@@ -42,7 +47,8 @@ type limitedListener struct {
 	ctx            context.Context
 	cancel         context.CancelFunc
 
-	activeRequests, transfers quota
+	// clientWaits counts the transfers, and the other requests while they wait for their clients.
+	activeRequests, clientWaits, transfers *quota
 	// isFull is set while a new connection waits for room. Responses then end their connections.
 	isFull atomic.Bool
 	// removals signals that a connection was closed.
@@ -52,32 +58,18 @@ type limitedListener struct {
 	connections map[*Connection]struct{}
 }
 
-// quota is a counter with a limit. Nothing waits for it, because to wait would occupy a connection too.
-type quota struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (q *quota) tryAcquire() bool {
-	if q.used.Add(1) > q.limit {
-		q.release()
-		return false
-	}
-	return true
-}
-
-func (q *quota) release() { q.used.Add(-1) }
-
 func newLimitedListener(listener net.Listener, maxConnections int) *limitedListener {
 	ctx, cancel := context.WithCancel(context.Background())
+	reserve := maxConnections / 32
 	return &limitedListener{
 		Listener:       listener,
 		maxConnections: maxConnections,
 		startedAt:      time.Now(),
 		ctx:            ctx,
 		cancel:         cancel,
-		activeRequests: quota{limit: int64(maxConnections - maxConnections/8)},
-		transfers:      quota{limit: int64(maxConnections - maxConnections/4)},
+		activeRequests: newQuota(maxConnections-maxConnections/8, reserve),
+		clientWaits:    newQuota(maxConnections-3*maxConnections/16, reserve),
+		transfers:      newQuota(maxConnections-maxConnections/4, reserve),
 		removals:       make(chan struct{}, 1),
 		connections:    make(map[*Connection]struct{}),
 	}
@@ -166,8 +158,9 @@ func (l *limitedListener) evictIdleConnections() (evictedCount int) {
 func (c *Connection) markIdle() { c.idleSince.Store(int64(time.Since(c.listener.startedAt))) }
 
 // Activate protects the connection of an authenticated request from eviction. Deactivate must follow a success.
-func (c *Connection) Activate() error {
-	if !c.listener.activeRequests.tryAcquire() {
+func (c *Connection) Activate(owner fair.Owner) error {
+	c.owner.Store(uint32(owner))
+	if !c.listener.activeRequests.tryAcquire(owner) {
 		return ErrConnectionLimit
 	}
 	if c.idleSince.Swap(connectionActive) == connectionEvicted {
@@ -177,22 +170,46 @@ func (c *Connection) Activate() error {
 	return nil
 }
 
+func (c *Connection) getOwner() fair.Owner { return fair.Owner(c.owner.Load()) }
+
 // Deactivate makes the connection idle again.
 func (c *Connection) Deactivate() {
-	c.listener.activeRequests.release()
+	c.listener.activeRequests.release(c.getOwner())
 	c.markIdle()
 }
 
 // StartTransfer counts the connection against the limit of streamed transfers. FinishTransfer must follow a success.
 func (c *Connection) StartTransfer() error {
-	if !c.listener.transfers.tryAcquire() {
+	if !c.listener.transfers.tryAcquire(c.getOwner()) {
 		return ErrConnectionLimit
 	}
+	if !c.listener.clientWaits.tryAcquire(c.getOwner()) {
+		c.listener.transfers.release(c.getOwner())
+		return ErrConnectionLimit
+	}
+	c.isStreaming.Store(true)
 	return nil
 }
 
 // FinishTransfer undoes StartTransfer.
-func (c *Connection) FinishTransfer() { c.listener.transfers.release() }
+func (c *Connection) FinishTransfer() {
+	c.isStreaming.Store(false)
+	c.listener.clientWaits.release(c.getOwner())
+	c.listener.transfers.release(c.getOwner())
+}
+
+// BeginClientWait precedes a read or write that may wait for the client. If too many active
+// connections wait already, this one is closed unless finish follows within excessClientWaitTimeout.
+func (c *Connection) BeginClientWait() (finish func()) {
+	if c.idleSince.Load() != connectionActive || c.isStreaming.Load() {
+		return func() {}
+	}
+	if owner := c.getOwner(); c.listener.clientWaits.tryAcquire(owner) {
+		return func() { c.listener.clientWaits.release(owner) }
+	}
+	timer := time.AfterFunc(excessClientWaitTimeout, func() { _ = c.Close() }) // Close fails only if it is repeated.
+	return func() { timer.Stop() }
+}
 
 // IsListenerFull reports whether a new client waits for room. A response should then end its connection.
 func (c *Connection) IsListenerFull() bool { return c.listener.isFull.Load() }

@@ -23,7 +23,7 @@ func (r *request) admit() (err error) {
 	if size < 0 || size > maxSmallBytes {
 		return r.startTransfer(admission.Uploads, admission.TransferReservationBytes)
 	}
-	if err := r.body.prefetch(int(size)); err != nil {
+	if err := r.prefetchBody(int(size)); err != nil {
 		return err
 	}
 	switch r.observation.Operation {
@@ -33,6 +33,13 @@ func (r *request) admit() (err error) {
 		r.ctx, err = r.ticket.AdmitRequest(r.ctx)
 	}
 	return err
+}
+
+func (r *request) prefetchBody(size int) error {
+	if size > 0 && r.connection != nil {
+		defer r.connection.BeginClientWait()()
+	}
+	return r.body.prefetch(size)
 }
 
 // reserveBuffers replaces what the request holds with byteCount bytes of pool.
@@ -70,7 +77,7 @@ func (r *request) activateConnection() error {
 	if r.connection == nil {
 		return nil
 	}
-	err := r.connection.Activate()
+	err := r.connection.Activate(fair.GetOwner(r.ctx))
 	r.isConnectionActive = err == nil
 	return err
 }

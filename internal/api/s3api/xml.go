@@ -15,11 +15,15 @@ import (
 const (
 	// maxXMLBytes holds 10,000 parts with checksums, or 1,000 keys of maximum length.
 	maxXMLBytes = 8 << 20
+	// maxUnreservedResponseBytes holds a page of short keys, within the memory that the connection limit allows for each connection.
+	maxUnreservedResponseBytes = 384 << 10
 
 	xmlContentType       = "application/xml"
 	xmlNamespace         = "http://s3.amazonaws.com/doc/2006-03-01/"
 	standardStorageClass = "STANDARD"
 )
+
+var errEmptyDocument = fmt.Errorf("%w: the body is empty", s3xml.ErrMalformed)
 
 // readXML decodes the request body into document, after verifying its checksums.
 func readXML[Document any](r *request, document *Document) error {
@@ -39,6 +43,9 @@ func readXMLFrom[Document any](r *request, body object.Body, document *Document)
 	data, err := body.ReadAll()
 	if err != nil {
 		return err
+	}
+	if len(data) == 0 {
+		return errEmptyDocument
 	}
 	return s3xml.DecodeDocument(data, document)
 }
@@ -69,12 +76,18 @@ func writeXML[Document any](r *request, rootName string, document Document) erro
 	if err := xml.NewEncoder(encoded).EncodeElement(document, root); err != nil {
 		return fmt.Errorf("encode %s: %w", rootName, err)
 	}
-	if encoded.Len() > admission.TransferReservationBytes {
-		if err := r.reserveBuffers(admission.Documents, int64(encoded.Len())); err != nil {
+	data := encoded.Bytes()
+	if len(data) > maxSmallBytes {
+		data = bytes.Clone(data) // The buffer has up to twice that capacity.
+	}
+	r.releaseTicket() // What remains depends on the client.
+	if len(data) > maxUnreservedResponseBytes {
+		r.observation.Bulk = true
+		if err := r.ticket.ReserveResponse(r.ctx, int64(len(data))); err != nil {
 			return err
 		}
 	}
-	return r.writeEncodedXML(http.StatusOK, encoded.Bytes())
+	return r.writeEncodedXML(http.StatusOK, data)
 }
 
 func quoteETag(etag string) string { return `"` + etag + `"` }

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,9 @@ type SemaphoreOptions struct {
 	// IsLimitSoft admits an owner that holds less than an equal share of Limit even if the others hold all of it.
 	// Work that keeps its weight for long then cannot delay that owner. It is not for a limit on memory.
 	IsLimitSoft bool
+	// Reserve is further weight for owners that hold nothing, or at most half of it.
+	// Work that keeps all of Limit for long then cannot exclude them.
+	Reserve int64
 	// MaxWait and MaxCredit are as in Queue. The cost of work is its weight.
 	MaxWait   time.Duration
 	MaxCredit int64
@@ -22,6 +26,7 @@ type SemaphoreOptions struct {
 // Semaphore is a weighted semaphore whose waiters are in a Queue. It is safe for concurrent use.
 type Semaphore struct {
 	isLimitSoft bool
+	reserve     int64
 
 	mutex       sync.Mutex
 	limit       int64
@@ -34,6 +39,7 @@ type Semaphore struct {
 func NewSemaphore(options SemaphoreOptions) *Semaphore {
 	return &Semaphore{
 		isLimitSoft: options.IsLimitSoft,
+		reserve:     options.Reserve,
 		limit:       options.Limit,
 		queue:       Queue[chan struct{}]{MaxWait: options.MaxWait, MaxCredit: options.MaxCredit},
 	}
@@ -127,7 +133,12 @@ func (s *Semaphore) fitsShareLocked(state *ownerState, weight int64) bool {
 	if state.heldWeight == 0 {
 		ownerCount++
 	}
-	return s.isLimitSoft && state.heldWeight+weight <= s.limit/ownerCount
+	return s.isLimitSoft && state.heldWeight+weight <= s.limit/ownerCount || s.fitsReserveLocked(state, weight)
+}
+
+func (s *Semaphore) fitsReserveLocked(state *ownerState, weight int64) bool {
+	isEligible := state.heldWeight == 0 || state.heldWeight+weight <= s.reserve/2
+	return s.reserve > 0 && isEligible && s.heldWeight+weight <= s.limit+s.reserve
 }
 
 func (s *Semaphore) addWeightLocked(state *ownerState, difference int64) {
@@ -144,6 +155,14 @@ func (s *Semaphore) addWeightLocked(state *ownerState, difference int64) {
 func (s *Semaphore) admitWaitersLocked() {
 	for next := s.queue.Peek(); next != nil && s.fitsLimitLocked(next.Cost); next = s.queue.Peek() {
 		s.admitLocked(next)
+	}
+	if s.reserve == 0 {
+		return
+	}
+	for _, state := range slices.Clone(s.queue.backlogged) {
+		for state.entries.Len() > 0 && s.fitsReserveLocked(state, s.queue.getOldestEntry(state).Cost) {
+			s.admitLocked(s.queue.getOldestEntry(state))
+		}
 	}
 }
 
@@ -197,12 +216,17 @@ type Permit struct {
 	owner      Owner
 	isReleased atomic.Bool
 	weight     int64
+	attached   *Permit // may be nil
 }
+
+// Attach makes Release also release other. It must precede any concurrent use of p.
+func (p *Permit) Attach(other *Permit) { p.attached = other }
 
 // Release returns the weight, unless p is nil or has been released. It is safe for concurrent use.
 func (p *Permit) Release() {
 	if p != nil && !p.isReleased.Swap(true) {
 		p.semaphore.release(p)
+		p.attached.Release()
 	}
 }
 

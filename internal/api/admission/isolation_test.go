@@ -1,0 +1,77 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/base/fair"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func TestOneAccessKeyCannotFillAPool(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		controller := NewController(Options{MaxBufferedBytes: 64 << 20})
+		for pool := range poolCount {
+			reserveBuffers := func(accessKeyID string) error {
+				ticket := controller.NewTicket()
+				return ticket.ReserveBuffers(controller.WithAccessKey(t.Context(), accessKeyID), pool, TransferReservationBytes)
+			}
+			for _, accessKeyID := range []string{"first", "second", "third"} {
+				require.NoError(t, reserveBuffers(accessKeyID))
+				for range 32 {
+					_ = reserveBuffers(accessKeyID) // The key takes all that it can.
+				}
+			}
+		}
+		assert.EqualValues(t, (32+32+16)<<20, controller.Stats().BufferedBytes)
+	})
+}
+
+func TestWaitingResponsesAreBounded(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		controller := NewController(Options{MaxBufferedBytes: 32 << 20})
+		var responses sync.WaitGroup
+		for range 100 {
+			responses.Go(func() {
+				ticket := controller.NewTicket()
+				_ = ticket.ReserveResponse(t.Context(), 1<<20)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		assert.Equal(t, Stats{QueuedRequests: 7, BufferedBytes: 7 << 20}, controller.Stats())
+		responses.Wait()
+	})
+}
+
+func TestBatchStepsOfManySetsLeaveSlotsForRequests(t *testing.T) {
+	for _, isOutage := range []bool{false, true} {
+		virtualtime.Test(t, func(t *testing.T) {
+			const setCount = 36
+			controller := NewController(Options{})
+			var steps sync.WaitGroup
+			for index := range setCount * maxBatchStepsPerSet {
+				steps.Go(func() {
+					assert.NoError(t, controller.RunBatchStep(t.Context(), index%setCount, func(ctx context.Context) error {
+						if isOutage {
+							fair.ReleasePermit(ctx)
+						}
+						time.Sleep(time.Minute)
+						return nil
+					}))
+				})
+			}
+			synctest.Wait()
+			ticket := controller.NewTicket()
+			_, err := ticket.AdmitRequest(t.Context())
+			assert.NoError(t, err)
+			assert.Equal(t, isOutage, controller.processors.batchSlots.GetOccupancy().HeldWeight == 0, "steps in an outage must not delay those of other sets")
+			steps.Wait()
+		})
+	}
+}
