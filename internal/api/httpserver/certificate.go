@@ -1,12 +1,17 @@
 package httpserver
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/maintenance/health"
 )
 
@@ -14,6 +19,8 @@ const (
 	certificateReloadInterval = time.Second
 	// certificateReloadTimeout bounds how long a hung filesystem delays handshakes, once.
 	certificateReloadTimeout = time.Second
+	// certificateStartTimeout is longer, because the server cannot start without the files.
+	certificateStartTimeout = 5 * time.Second
 )
 
 // certificateLoader rereads a key pair when it is used, at most once per
@@ -38,7 +45,8 @@ type keyPairResult struct {
 // newCertificateLoader accepts an expired certificate, because the server's peers still need its disks.
 func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) (*certificateLoader, error) {
 	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
-	if err := loader.installKeyPair(loader.readKeyPair()); err != nil {
+	certificate, err := clock.CallWithTimeout(certificateStartTimeout, func() (tls.Certificate, error) { return tls.LoadX509KeyPair(certificateFile, keyFile) })
+	if err := loader.installKeyPair(keyPairResult{certificate: certificate, err: err}); err != nil {
 		return nil, err
 	}
 	if err := describeCertificate(loader.certificate).CheckValidity(time.Now()); err != nil {
@@ -47,8 +55,38 @@ func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) 
 	return loader, nil
 }
 
+// describeCertificate returns the period in which both the leaf and its issuer are valid.
 func describeCertificate(certificate *tls.Certificate) health.Certificate {
-	return health.Certificate{NotBefore: certificate.Leaf.NotBefore, NotAfter: certificate.Leaf.NotAfter}
+	description := health.Certificate{NotBefore: certificate.Leaf.NotBefore, NotAfter: certificate.Leaf.NotAfter}
+	issuer := findIntermediateIssuer(certificate)
+	if issuer != nil && issuer.NotBefore.After(description.NotBefore) {
+		description.NotBefore = issuer.NotBefore
+	}
+	if issuer != nil && issuer.NotAfter.Before(description.NotAfter) {
+		description.NotAfter = issuer.NotAfter
+	}
+	return description
+}
+
+// findIntermediateIssuer returns the chain's longest valid issuer of the leaf, or nil. It ignores a root and
+// all higher certificates, which may be cross-signed roots: clients use their own copies of those.
+func findIntermediateIssuer(certificate *tls.Certificate) (issuer *x509.Certificate) {
+	for _, encoded := range certificate.Certificate[1:] {
+		candidate, err := x509.ParseCertificate(encoded)
+		if err != nil || !bytes.Equal(candidate.RawSubject, certificate.Leaf.RawIssuer) || bytes.Equal(candidate.RawSubject, candidate.RawIssuer) {
+			continue
+		}
+		if issuer == nil || candidate.NotAfter.After(issuer.NotAfter) {
+			issuer = candidate
+		}
+	}
+	return issuer
+}
+
+// coversAnyName reports whether certificate is valid for a host name or address of other.
+func coversAnyName(certificate, other *x509.Certificate) bool {
+	return slices.ContainsFunc(other.DNSNames, func(name string) bool { return certificate.VerifyHostname(name) == nil }) ||
+		slices.ContainsFunc(other.IPAddresses, func(address net.IP) bool { return certificate.VerifyHostname(address.String()) == nil })
 }
 
 func (l *certificateLoader) readKeyPair() keyPairResult {
@@ -78,9 +116,13 @@ func (l *certificateLoader) installKeyPair(result keyPairResult) error {
 		return fmt.Errorf("load TLS certificate %q with key %q: %w", l.certificateFile, l.keyFile, result.err)
 	}
 	certificate := result.certificate
-	if l.certificate != nil && !l.certificate.Leaf.Equal(certificate.Leaf) {
+	if l.certificate != nil && !slices.EqualFunc(l.certificate.Certificate, certificate.Certificate, bytes.Equal) {
 		if err := describeCertificate(&certificate).CheckValidity(l.checkedAt); err != nil {
 			return fmt.Errorf("load TLS certificate %q: %w", l.certificateFile, err)
+		}
+		current, renewed := l.certificate.Leaf, certificate.Leaf
+		if hasNames := coversAnyName(current, current); hasNames && !coversAnyName(renewed, current) && !coversAnyName(current, renewed) {
+			return fmt.Errorf("load TLS certificate %q: it has none of the current certificate's names; restart the server to use it", l.certificateFile)
 		}
 		l.logger.Info("reloaded the TLS certificate", "not_after", certificate.Leaf.NotAfter)
 	}

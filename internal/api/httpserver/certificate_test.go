@@ -63,4 +63,7 @@ func TestHungCertificateFileKeepsThePreviousCertificate(t *testing.T) {
 	certificate := server.DescribeCertificate()
 	assert.Contains(t, certificate.ReloadError, "did not respond")
 	assert.NoError(t, certificate.CheckValidity(time.Now()))
+
+	_, err = httpserver.New(options)
+	assert.ErrorContains(t, err, "no response within", "a start must fail instead of blocking")
 }

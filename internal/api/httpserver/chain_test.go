@@ -1,0 +1,38 @@
+package httpserver
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRenewalNeedsAValidIssuerAndACommonName(t *testing.T) {
+	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+	require.NoError(t, err)
+	createCertificate := func(name, issuer string, lifetime time.Duration) []byte {
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotAfter: time.Now().Add(lifetime)}
+		encoded, err := x509.CreateCertificate(rand.Reader, template, &x509.Certificate{Subject: pkix.Name{CommonName: issuer}}, publicKey, privateKey)
+		require.NoError(t, err)
+		return encoded
+	}
+	loader := &certificateLoader{logger: slog.New(slog.DiscardHandler)}
+	installChain := func(host string, issuers ...[]byte) error {
+		leaf, err := x509.ParseCertificate(createCertificate(host, "intermediate", 24*time.Hour))
+		require.NoError(t, err)
+		return loader.installKeyPair(keyPairResult{certificate: tls.Certificate{Leaf: leaf, Certificate: append([][]byte{leaf.Raw}, issuers...)}})
+	}
+	intermediate := createCertificate("intermediate", "root", time.Hour)
+	require.NoError(t, installChain("node.test", intermediate))
+	assert.ErrorContains(t, installChain("node.test", createCertificate("intermediate", "root", -time.Hour)), "expired")
+	assert.ErrorContains(t, installChain("other.test", intermediate), "names")
+	assert.NoError(t, installChain("node.test", intermediate, createCertificate("root", "older-root", -time.Hour)))
+	assert.ErrorContains(t, describeCertificate(loader.certificate).CheckValidity(time.Now().Add(2*time.Hour)), "expired")
+}
