@@ -52,6 +52,9 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, 
 	if err != nil {
 		return codec.Info{}, err
 	}
+	if err := request.checkCopiedTags(source.Tags); err != nil {
+		return codec.Info{}, err
+	}
 	body, closeBody := source.openBody(ctx)
 	defer closeBody()
 	body.Algorithm = cmp.Or(request.Algorithm, source.Checksum.Algorithm)
@@ -118,6 +121,13 @@ func (o *Object) findMD5() []byte {
 	return sum
 }
 
+func (r *CopyRequest) checkCopiedTags(sourceTags []codec.Pair) error {
+	if r.ReplaceTags || len(sourceTags) == 0 {
+		return nil
+	}
+	return r.TagDenial
+}
+
 func (r *CopyRequest) mergeMetadata(source codec.Metadata) codec.Metadata {
 	merged, tags := source, source.Tags
 	if r.ReplaceMetadata {
@@ -132,6 +142,9 @@ func (r *CopyRequest) mergeMetadata(source codec.Metadata) codec.Metadata {
 
 // applyToSource executes a copy whose source and destination are both info.
 func (r *CopyRequest) applyToSource(info *codec.Info) error {
+	if err := r.checkCopiedTags(info.Tags); err != nil {
+		return err
+	}
 	writeCondition := ReadCondition{IfMatch: r.Condition.IfMatch, IfNoneMatch: r.Condition.IfNoneMatch}
 	switch {
 	case r.Source.Condition.evaluate(info) != nil || writeCondition.evaluate(info) != nil:

@@ -81,6 +81,8 @@ type CopyRequest struct {
 	ReplaceTags     bool                    // use Metadata.Tags instead of the source's
 	Algorithm       codec.ChecksumAlgorithm // ChecksumNone keeps the source's algorithm
 	Condition       Condition
+	// TagDenial, if set, is the error of a copy that would carry over any tag of the source.
+	TagDenial error
 }
 
 // ListRequest is the input of Store.ListObjects.

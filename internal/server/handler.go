@@ -3,10 +3,13 @@ package server
 import (
 	"log/slog"
 	"net/http"
+	"slices"
+	"strings"
 
 	"skerry/internal/api/console"
 	"skerry/internal/api/metrics"
 	"skerry/internal/api/s3api"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/object/access"
 )
@@ -18,7 +21,8 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	handler := s3api.NewHandler(s3api.Options{
 		Buckets: n.Buckets, Objects: n.Objects, Uploads: n.Uploads, LifecycleRules: n.LifecycleRules,
 		Keys: n.Keys, Region: cluster.S3.Region, Domains: cluster.S3.Domains, IsEncrypted: cluster.RequireEncryption,
-		Admission: n.Admission, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
+		IsServerHost: n.isServerHost,
+		Admission:    n.Admission, Internal: n.Audit.WrapHandler(internalRoutes), Audit: n.Audit, Observe: n.observeRequest, Logger: logger,
 	})
 	n.Admin.RegisterRoutes(internalRoutes)
 	internalRoutes.Handle("GET "+metrics.Path, n.Admin.RequireRole(access.Monitor, metrics.NewHandler(metrics.Sources{
@@ -29,6 +33,10 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	internalRoutes.Handle(console.Path,
 		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, SessionKey: console.DeriveSessionKey(cluster)}))
 	return n.Admin.TrackRequests(handler)
+}
+
+func (n *Node) isServerHost(host string) bool {
+	return slices.ContainsFunc(n.Layout.Current().Servers, func(server topology.Server) bool { return strings.EqualFold(server.Host, host) })
 }
 
 func (n *Node) observeRequest(observation s3api.Observation) {

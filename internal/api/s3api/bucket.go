@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -76,15 +77,9 @@ func (r *request) listReadableBuckets(prefix, after string, minCount int) (entri
 }
 
 func (r *request) createBucket() error {
-	body, err := r.openBody()
-	if err != nil {
-		return err
-	}
 	var document createBucketDocument
-	if body.Size != 0 {
-		if err := readXMLFrom(r, body, &document); err != nil {
-			return err
-		}
+	if err := readXML(r, &document); err != nil && !errors.Is(err, errEmptyDocument) {
+		return err
 	}
 	if len(document.Unsupported) > 0 {
 		return apierror.NewUnsupported("the bucket configuration element %s", document.Unsupported[0].XMLName.Local)

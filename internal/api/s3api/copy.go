@@ -41,10 +41,7 @@ func (r *request) copyObject() error {
 	}
 	copyRequest := object.CopyRequest{
 		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm,
-		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags,
-	}
-	if err := r.restrictCopiedTags(&copyRequest); err != nil {
-		return err
+		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags, TagDenial: r.authorizeCopiedTags(source),
 	}
 	info, err := runWithKeepAlive(r, func() (codec.Info, error) { return r.objects.CopyObject(r.ctx, copyRequest) })
 	if err != nil {

@@ -28,8 +28,37 @@ type deleteDocument struct {
 type deleteTarget struct {
 	Key         string
 	ETag        *string
-	VersionID   *string            `xml:"VersionId"`
-	Unsupported *s3xml.TextElement `xml:",any"`
+	VersionID   *string
+	Unsupported *s3xml.TextElement
+}
+
+// UnmarshalXML refuses a repeated element, of which encoding/xml would keep only the last.
+func (t *deleteTarget) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	var elements struct {
+		All []s3xml.TextElement `xml:",any"`
+	}
+	if err := decoder.DecodeElement(&elements, &start); err != nil {
+		return err
+	}
+	seenNames := map[string]bool{}
+	for _, element := range elements.All {
+		name := element.XMLName.Local
+		if seenNames[name] {
+			return fmt.Errorf("an Object has several %s elements", name)
+		}
+		seenNames[name] = true
+		switch name {
+		case "Key":
+			t.Key = element.Text
+		case "ETag":
+			t.ETag = &element.Text
+		case "VersionId":
+			t.VersionID = &element.Text
+		default:
+			t.Unsupported = &element
+		}
+	}
+	return nil
 }
 
 type deleteOutcome struct {
@@ -64,11 +93,15 @@ func (r *request) deleteObjects() error {
 		return fmt.Errorf("%w: unknown element %s", s3xml.ErrMalformed, document.Unsupported.XMLName.Local)
 	}
 	var result deleteResult
+	retryableCount := 0
 	addOutcome := func(target deleteTarget, err error) {
 		deletion := audit.Deletion{Key: target.Key}
 		if err != nil {
 			failure := r.reportError(err)
 			deletion.Error = failure.Code
+			if failure.Status >= statusClientClosed && failure.Status != http.StatusNotImplemented {
+				retryableCount++
+			}
 			result.Errors = append(result.Errors, deleteOutcome{target.Key, target.VersionID, failure.Code, failure.Message})
 		} else if !document.Quiet {
 			result.Deleted = append(result.Deleted, deleteOutcome{Key: target.Key, VersionID: target.VersionID})
@@ -100,6 +133,10 @@ func (r *request) deleteObjects() error {
 	// Clients retry only a failure of the whole request.
 	if err := sendtime.CheckRefusal(r.ctx); err != nil {
 		return err
+	}
+	if retryableCount > 0 {
+		return apierror.New(http.StatusServiceUnavailable, "ServiceUnavailable",
+			"%d of %d keys may not have been deleted; repeat the request", retryableCount, len(document.Objects))
 	}
 	return writeXML(r, "DeleteResult", result)
 }

@@ -51,8 +51,8 @@ func (r *request) selectBytes(readObject func(context.Context, object.GetRequest
 	}
 	result, err := readObject(r.ctx, read)
 	hasInfo := err == nil || errors.Is(err, s3error.ErrInvalidRange)
-	if read.Range != nil && hasInfo && !r.matchesIfRange(&result.Info) {
-		read.Range = nil
+	if (read.Range != nil || read.PartNumber > 0) && hasInfo && !r.matchesIfRange(&result.Info) {
+		read.Range, read.PartNumber = nil, 0
 		return readObject(r.ctx, read)
 	}
 	return result, err

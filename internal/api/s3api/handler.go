@@ -34,6 +34,8 @@ type Options struct {
 	Region string
 	// Domains enables virtual-host addressing for the hosts BUCKET.DOMAIN.
 	Domains []string
+	// IsServerHost, if set, reports whether a host name is a server's own, which names no bucket even under Domains.
+	IsServerHost func(host string) bool
 	// Admission may be nil, for a controller with the default limits.
 	Admission *admission.Controller
 	// Internal, if set, receives path-style requests under /-/, which is no valid bucket name.
@@ -89,6 +91,9 @@ func NewHandler(options Options) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	hostBucket := s3header.FindHostBucket(httpRequest.Host, h.options.Domains)
+	if host, _, _ := strings.Cut(httpRequest.Host, ":"); hostBucket != "" && h.options.IsServerHost != nil && h.options.IsServerHost(host) {
+		hostBucket = ""
+	}
 	if hostBucket == "" && h.options.Internal != nil && strings.HasPrefix(httpRequest.URL.Path, "/-/") {
 		w.Header().Set("Cache-Control", "no-store") // These responses depend on the time, the credentials and Accept.
 		h.options.Internal.ServeHTTP(w, httpRequest)

@@ -115,3 +115,12 @@ func TestListAndAbortUploads(t *testing.T) {
 	f.sendRequest("GET "+second.target, "").expectStatus("404 NoSuchUpload")
 	f.sendRequest("DELETE /bucket/key?uploadId=unknown", "").expectStatus("404 NoSuchUpload")
 }
+
+func TestListedPartNumbersSelectTheirParts(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	head, u := generateData(codec.MinPartBytes), f.createUpload("key")
+	u.completeParts(u.uploadPart(2, head) + u.uploadPart(7, "tail")).expectStatus("200")
+	f.sendRequest("GET /bucket/key?attributes", "", "x-amz-object-attributes: ObjectParts").expectTexts("Part/PartNumber", "1", "2")
+	f.sendRequest("GET /bucket/key?partNumber=1", "").expectBody(head)
+	f.sendRequest("GET /bucket/key?partNumber=2", "").expectBody("tail")
+}

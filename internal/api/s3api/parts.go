@@ -3,7 +3,6 @@ package s3api
 import (
 	"cmp"
 	"fmt"
-	"sort"
 	"strings"
 
 	"skerry/internal/api/s3xml"
@@ -129,7 +128,11 @@ func newObjectParts(page partPage, parts []codec.Part) *objectParts {
 	if len(parts) == 0 {
 		return nil
 	}
-	remaining := parts[sort.Search(len(parts), func(i int) bool { return parts[i].Number > page.PartNumberMarker }):]
+	// An upload may skip numbers, but an object's parts count from 1, as GetObject's partNumber does.
+	for index := range parts {
+		parts[index].Number = index + 1
+	}
+	remaining := parts[min(page.PartNumberMarker, len(parts)):]
 	page.setResult(remaining[:min(len(remaining), page.MaxParts)], len(remaining) > page.MaxParts)
 	return &objectParts{len(parts), page}
 }

@@ -137,3 +137,12 @@ func (r *request) checkEmptyBody() error {
 	_, err = body.ReadAll()
 	return err
 }
+
+// checkBodyFraming refuses an upload without Content-Length and Transfer-Encoding, whose body HTTP takes to be empty.
+func (r *request) checkBodyFraming() error {
+	isUpload := r.observation.Operation == "PutObject" || r.observation.Operation == "UploadPart"
+	if isUpload && r.connection != nil && r.http.ContentLength == 0 && r.header["Content-Length"] == nil {
+		return apierror.New(http.StatusLengthRequired, "MissingContentLength", "an upload needs Content-Length or Transfer-Encoding: chunked")
+	}
+	return nil
+}

@@ -104,27 +104,11 @@ func (r *request) checkAction(action policy.Action, bucket, key string) error {
 		r.accessKey.ID, action, bucket+"/"+cmp.Or(key, permission.Prefix))
 }
 
-// restrictCopiedTags keeps a copy from reading or writing tags against the policy.
-func (r *request) restrictCopiedTags(copyRequest *object.CopyRequest) error {
-	source := copyRequest.Source
-	denial := cmp.Or(
+// authorizeCopiedTags returns the error of a copy that would read or write the tags of source against the policy.
+func (r *request) authorizeCopiedTags(source object.CopySource) error {
+	return cmp.Or(
 		r.checkAction(policy.GetObjectTagging, source.Bucket, source.Key),
 		r.checkAction(policy.PutObjectTagging, r.bucket, r.key))
-	if denial == nil || copyRequest.ReplaceTags {
-		return nil
-	}
-	// As in S3, a source without tags needs neither permission.
-	info, err := r.objects.StatObject(r.ctx, source.Bucket, source.Key)
-	if err != nil {
-		return err
-	}
-	if len(info.Tags) > 0 {
-		return denial
-	}
-	// Tags that are added from now on must not be copied either.
-	copyRequest.ReplaceTags = true
-	copyRequest.Metadata.Tags = nil
-	return nil
 }
 
 // authorizeLifecycleRules keeps a key from deleting through a rule what it may not delete itself.

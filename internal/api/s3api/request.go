@@ -100,6 +100,8 @@ func (r *request) serve(hostBucket string) error {
 	if routeErr == nil {
 		r.observation.Operation = op.name
 		r.vary = op.vary
+	} else {
+		r.vary = "Origin"
 	}
 	if err := r.authenticate(hostBucket); err != nil {
 		return err
@@ -122,6 +124,9 @@ func (r *request) serve(hostBucket string) error {
 		}
 	}
 	if err := r.checkInputs(op); err != nil {
+		return err
+	}
+	if err := r.checkBodyFraming(); err != nil {
 		return err
 	}
 	if err := r.confirmEncryption(); err != nil {

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -14,6 +15,22 @@ import (
 type tag struct {
 	Name  string `xml:"Key"`
 	Value string
+}
+
+// UnmarshalXML refuses the unknown and repeated elements that encoding/xml would ignore.
+func (t *tag) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	var elements struct {
+		Key, Value  []string
+		Unsupported *s3xml.TextElement `xml:",any"`
+	}
+	if err := decoder.DecodeElement(&elements, &start); err != nil {
+		return err
+	}
+	if len(elements.Key) > 1 || len(elements.Value) > 1 || elements.Unsupported != nil {
+		return errors.New("a Tag may have only one Key and one Value")
+	}
+	*t = tag{Name: cmp.Or(elements.Key...), Value: cmp.Or(elements.Value...)}
+	return nil
 }
 
 type taggingDocument struct {

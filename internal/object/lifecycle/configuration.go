@@ -7,6 +7,8 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"skerry/internal/base/strictxml"
@@ -55,8 +57,18 @@ type Filter struct {
 type Predicates struct {
 	Prefix                *string
 	Tags                  []Tag `xml:"Tag"`
-	ObjectSizeGreaterThan *int64
-	ObjectSizeLessThan    *int64
+	ObjectSizeGreaterThan *ByteCount
+	ObjectSizeLessThan    *ByteCount
+}
+
+// ByteCount is an object size.
+type ByteCount int64
+
+// UnmarshalText refuses empty text, which encoding/xml decodes as 0 for an integer.
+func (c *ByteCount) UnmarshalText(text []byte) error {
+	count, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	*c = ByteCount(count)
+	return err
 }
 
 // Tag is one tag of an object.

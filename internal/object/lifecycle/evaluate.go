@@ -119,8 +119,8 @@ func (p Predicates) getPrefix() string {
 }
 
 func (p Predicates) match(object Object) bool {
-	isTooSmall := p.ObjectSizeGreaterThan != nil && object.Size <= *p.ObjectSizeGreaterThan
-	isTooLarge := p.ObjectSizeLessThan != nil && object.Size >= *p.ObjectSizeLessThan
+	isTooSmall := p.ObjectSizeGreaterThan != nil && ByteCount(object.Size) <= *p.ObjectSizeGreaterThan
+	isTooLarge := p.ObjectSizeLessThan != nil && ByteCount(object.Size) >= *p.ObjectSizeLessThan
 	if isTooSmall || isTooLarge || !strings.HasPrefix(object.Key, p.getPrefix()) {
 		return false
 	}
