@@ -20,6 +20,8 @@ and it notices a missing version. Changes are detected by the listing's `metadat
 **Rejected.** `--no-unicode-normalization --multi-thread-streams 0` fixed the mixed object and the omitted prefix in a trial, and leaves tags and path-like keys.
 A HEAD of every object in each run would find changes too, with a thousand times the requests.
 The first version of the script took a key that is not UTF-8 for deleted, because boto3 replaces its bytes. It now names the key and fails.
+The independent model-run check `operator` found three more faults in it. It never obtained the tags of a continuously overwritten key, and now gets them with the GET.
+Python refused responses with 100 headers, and botocore removed an `Expires` value that is no date.
 
 **Tests.** `TestBackup*` and `TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain` in `test/clients`.
 

@@ -13,6 +13,7 @@ import functools
 import gzip
 import hashlib
 import heapq
+import http.client
 import itertools
 import json
 import multiprocessing
@@ -42,6 +43,7 @@ if TYPE_CHECKING:
     from botocore.awsrequest import AWSResponse
     from mypy_boto3_s3 import S3Client
     from mypy_boto3_s3.literals import BucketLocationConstraintType
+    from mypy_boto3_s3.type_defs import GetObjectOutputTypeDef, HeadObjectOutputTypeDef
 
 MIN_PART_BYTES = 16 << 20
 MAX_PART_COUNT = 10_000
@@ -87,6 +89,11 @@ def insert_headers(params: SerializedRequest, context: dict[str, dict[str, str]]
     params["headers"].update(context["literal_headers"])
 
 
+def request_tags(params: SerializedRequest, **_: object) -> None:
+    """Makes Skerry and MinIO return the tags with the version to which they belong."""
+    params["headers"]["x-amz-tagging-directive"] = "ACCESS"
+
+
 def request_listed_metadata(params: SerializedRequest, **_: object) -> None:
     """Makes Skerry and MinIO list the metadata and tags, whose changes the ETag does not reveal."""
     params["url"] += "&metadata=true"
@@ -103,6 +110,8 @@ def keep_listing_elements(http_response: AWSResponse, parsed: dict[str, list[dic
 def get_client(profile: str) -> S3Client:
     # Content-MD5 protects each upload. Not every store supports boto3's default checksums.
     os.environ["AWS_REQUEST_CHECKSUM_CALCULATION"] = os.environ["AWS_RESPONSE_CHECKSUM_VALIDATION"] = "when_required"
+    # Each metadata entry is a header, and the default limit is 100.
+    vars(http.client)["_MAXHEADERS"] = 4096
     session = botocore.session.Session(profile=profile)
     # An explicit endpoint keeps AWS_ENDPOINT_URL from directing both profiles to one store.
     endpoint = session.get_scoped_config().get("endpoint_url")
@@ -113,6 +122,7 @@ def get_client(profile: str) -> S3Client:
     for operation in "PutObject", "CreateMultipartUpload":
         client.meta.events.register(f"provide-client-params.s3.{operation}", extract_headers)
         client.meta.events.register(f"before-call.s3.{operation}", insert_headers)
+    client.meta.events.register("before-call.s3.GetObject", request_tags)
     client.meta.events.register("before-call.s3.ListObjectsV2", request_listed_metadata)
     client.meta.events.register("after-call.s3.ListObjectsV2", keep_listing_elements)
     return client
@@ -280,14 +290,20 @@ class Download:
         self.response = self.get_object()
         self.body = self.response["Body"]
         self.size = self.response["ContentLength"]
-        self.headers = self.select_headers(self.response["ResponseMetadata"]["HTTPHeaders"])
+        self.headers = self.select_headers(self.response)
 
     @staticmethod
-    def select_headers(headers: dict[str, str]) -> dict[str, str]:
+    def select_headers(response: GetObjectOutputTypeDef | HeadObjectOutputTypeDef) -> dict[str, str]:
+        headers = dict(response["ResponseMetadata"]["HTTPHeaders"])
+        # botocore removes an Expires header that is no date.
+        if expires := response.get("ExpiresString"):
+            headers["expires"] = str(expires)
         return {name: decode_header(name, value) for name, value in headers.items() if name in STORED_HEADERS or name.startswith(METADATA_PREFIX)}
 
     @functools.cached_property
     def tags(self) -> dict[str, str]:
+        if encoded_tags := self.response["ResponseMetadata"]["HTTPHeaders"].get("x-amz-tagging"):
+            return dict(parse_qsl(encoded_tags, keep_blank_values=True))
         try:
             tags = {tag["Key"]: tag["Value"] for tag in self.get_tagging()["TagSet"]}
             if not tags and not self.response.get("TagCount"):
@@ -298,7 +314,7 @@ class Download:
                 raise ConcurrentWriteError("the object was deleted while its tags were read") from error
             raise
         is_same_write = (current["ETag"], current["LastModified"]) == (self.response["ETag"], self.response["LastModified"])
-        if not is_same_write or self.select_headers(current["ResponseMetadata"]["HTTPHeaders"]) != self.headers:
+        if not is_same_write or self.select_headers(current) != self.headers:
             raise ConcurrentWriteError("the object was replaced while its tags were read")
         return tags
 

@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -130,8 +131,15 @@ func TestBackupRestoresEveryKeyHeaderAndTag(t *testing.T) {
 		input.Metadata = map[string]string{"notes": strings.Repeat("ø", 1000)}
 		input.Tagging = new("site=Troms%C3%B8")
 	})
+	manyEntries := map[string]string{}
+	for index := range 150 {
+		manyEntries[fmt.Sprint(index)] = "1"
+	}
+	_, err := skerry.sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &skerry.bucket, Key: new("unusual headers"), Metadata: manyEntries},
+		s3.WithAPIOptions(smithyhttp.SetHeaderValue("Expires", "never")))
+	require.NoError(t, err)
 	first := skerry.describeBucket("genomes")
-	require.Len(t, first, len(keys)+3)
+	require.Len(t, first, len(keys)+4)
 	skerry.runProcedure(backupPage, "Back up")
 	firstTime := time.Now().UTC().Format(time.RFC3339Nano)
 
@@ -142,7 +150,7 @@ func TestBackupRestoresEveryKeyHeaderAndTag(t *testing.T) {
 	}
 	assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), fmt.Sprintf("2 copied, 3 deleted, %d unchanged", len(first)-5))
 
-	_, err := skerry.runShell("skerry-copy restore backup:genomes skerry:second; skerry-copy restore backup:genomes skerry:first --time " + firstTime)
+	_, err = skerry.runShell("skerry-copy restore backup:genomes skerry:second; skerry-copy restore backup:genomes skerry:first --time " + firstTime)
 	require.NoError(t, err)
 	assert.Equal(t, first, skerry.describeBucket("first"))
 	assert.Equal(t, skerry.describeBucket("genomes"), skerry.describeBucket("second"))
@@ -152,7 +160,6 @@ func TestBackupCopiesOneVersionBesideWriters(t *testing.T) {
 	t.Parallel()
 	const size = 20 << 20
 	skerry, backup := startBothStores(t, "backup")
-	// With tags, the check that follows their read would already notice the overwrite.
 	withoutTags := func(input *s3.PutObjectInput) { input.Tagging = nil }
 	skerry.putDescribedObject("sample.bam", withBody(bytes.Repeat([]byte("A"), size)), withoutTags)
 	skerry.putDescribedObject("temporary")
@@ -173,6 +180,19 @@ func TestBackupCopiesOneVersionBesideWriters(t *testing.T) {
 	skerry.deleteObject("sample.bam")
 	skerry.runProcedure(backupPage, "Restore")
 	assert.Equal(t, expected, skerry.describeBucket("genomes"))
+}
+
+func TestBackupNeedsNoSecondRequestForTheTagsOfAHotKey(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	skerry.putDescribedObject("hot")
+	expected := skerry.describeObject("hot")
+	overwrite := func(*http.Response) {
+		skerry.putDescribedObject("hot", withBody([]byte("newer")), func(input *s3.PutObjectInput) { input.Tagging = new("run=8") })
+	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"skerry": skerry.interceptOnce(matchDownload("hot"), overwrite), "backup": backup.endpoint})
+	skerry.runProcedure(backupPage, "Back up")
+	assert.Equal(t, expected, backup.describeObject("hot"))
 }
 
 func TestBackupFailsForAKeyThatIsNotUTF8(t *testing.T) {
