@@ -73,6 +73,10 @@ func (u UpgradeStatus) CheckFinalizable() error {
 			olderServers = append(olderServers, server.Server)
 		}
 	}
+	if len(olderServers) == 0 && len(u.Servers) > 0 {
+		// Only the answering server, which is then no member, can have lowered TargetVersion.
+		return fmt.Errorf("switch off or upgrade the removed servers first, which support format versions only up to %d", u.TargetVersion)
+	}
 	if len(olderServers) < len(u.Servers) {
 		return fmt.Errorf("upgrade these servers first, which support format versions only up to %d: %s",
 			u.TargetVersion, strings.Join(olderServers, ", "))
@@ -98,11 +102,32 @@ func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeReq
 	if request.FormatVersion != status.TargetVersion {
 		return status, fmt.Errorf("%w: format_version is %d, expected %d", ErrInvalidRequest, request.FormatVersion, status.TargetVersion)
 	}
+	if err := s.checkRemovedServers(ctx, status.TargetVersion); err != nil {
+		return status, err
+	}
 	s.options.Logger.Info("operator is finalizing an upgrade", "from", status.FormatVersion, "to", status.TargetVersion)
 	if err := s.raiseFormatVersion(ctx, status.FormatVersion, status.TargetVersion); err != nil {
 		return status, fmt.Errorf("finalizing was interrupted; run it again, and do not roll back: %w", err)
 	}
 	return s.GetUpgradeStatus(ctx), nil
+}
+
+// checkRemovedServers refuses while a removed server that does not support target is connected, because it still serves clients.
+func (s *CommandServer) checkRemovedServers(ctx context.Context, target format.Version) error {
+	servers, failures := runOnServers(ctx, s, func(int) bool { return true }, func(ctx context.Context, server int) (ServerFormats, error) {
+		return callServer[ServerFormats](ctx, s, server, rpc.DescribeFormats, noArguments{})
+	})
+	var olderServers []string
+	for index, server := range servers {
+		if failures[index] == nil && server.NewestFormatVersion < target {
+			olderServers = append(olderServers, server.Server)
+		}
+	}
+	if len(olderServers) > 0 {
+		return fmt.Errorf("switch off or upgrade these removed servers first, which do not support format version %d: %s",
+			target, strings.Join(olderServers, ", "))
+	}
+	return nil
 }
 
 func (s *CommandServer) raiseFormatVersion(ctx context.Context, current, target format.Version) error {
