@@ -29,7 +29,12 @@ type clusterRemoveCommand struct {
 
 func (c *clusterRemoveCommand) Run(ctx context.Context) error {
 	request := admin.RemoveRequest{Servers: c.Servers, DryRun: true}
-	removeServers := func(ctx context.Context, s *session) (admin.ResizePlan, error) { return s.RemoveServers(ctx, request) }
+	removeServers := func(ctx context.Context, s *session) (admin.ResizePlan, error) {
+		if err := s.cluster.RefuseAmbiguousNames(c.Servers...); err != nil {
+			return admin.ResizePlan{}, err
+		}
+		return s.RemoveServers(ctx, request)
+	}
 	plan, err := sendRequest(ctx, c.adminFlags, removeServers)
 	if err != nil {
 		return err

@@ -58,6 +58,9 @@ type diskReplaceCommand struct {
 
 func (c *diskReplaceCommand) Run(ctx context.Context) error {
 	return runRequest(ctx, c.adminFlags, report.FormatReplacement, func(ctx context.Context, s *session) (health.DiskStatus, error) {
+		if err := s.cluster.RefuseAmbiguousNames(c.Server); err != nil {
+			return health.DiskStatus{}, err
+		}
 		return s.ReplaceDisk(ctx, c.makeRequest(s.cluster))
 	})
 }
@@ -73,6 +76,9 @@ func (c *diskDeclareLostCommand) Run(ctx context.Context) error {
 			"pass --yes if its data will not return")
 	}
 	return runRequest(ctx, c.adminFlags, report.FormatLostDisk, func(ctx context.Context, s *session) (admin.LostDiskReport, error) {
+		if err := s.cluster.RefuseAmbiguousNames(c.Server); err != nil {
+			return admin.LostDiskReport{}, err
+		}
 		return s.DeclareLost(ctx, c.makeRequest(s.cluster))
 	})
 }

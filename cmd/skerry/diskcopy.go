@@ -144,7 +144,10 @@ func (r *machineReplacement) waitUntilStoppable(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		verdict := status.CheckStop([]string{r.server.Name})
+		verdict, err := r.client.CheckStop(ctx, status, []string{r.server.Name})
+		if err != nil {
+			return err
+		}
 		if verdict.Safe {
 			return nil
 		}

@@ -25,6 +25,9 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
+	if err := s.cluster.RefuseAmbiguousNames(c.Server); err != nil {
+		return err
+	}
 	if !c.Cancel && !c.Force {
 		if err := c.checkStop(ctx, s); err != nil {
 			return err
@@ -61,7 +64,11 @@ func (c *drainCommand) checkStop(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	if verdict := status.CheckStop([]string{s.cluster.Servers[index].Name}); !verdict.Safe {
+	verdict, err := s.CheckStop(ctx, status, []string{s.cluster.Servers[index].Name})
+	if err != nil {
+		return err
+	}
+	if !verdict.Safe {
 		fmt.Fprint(os.Stderr, report.FormatStopVerdict(verdict))
 		return fmt.Errorf("%s cannot be stopped safely; pass --force to drain it anyway", c.Server)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"skerry/internal/api/adminclient"
@@ -25,7 +26,9 @@ func selectDefaultConfig(developmentFile, systemFile string) string {
 		_, err := os.Stat(path)
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	if isAbsent(developmentFile) && !isAbsent(systemFile) {
+	// A working directory that this user cannot search, as after runuser in root's home, has no usable trial.
+	_, directoryErr := os.Stat(filepath.Dir(developmentFile))
+	if (directoryErr != nil || isAbsent(developmentFile)) && !isAbsent(systemFile) {
 		return systemFile
 	}
 	return developmentFile
@@ -56,6 +59,13 @@ func (f localServerFlags) loadServer() (cluster *config.Config, index int, err e
 	if f.Name == "" {
 		if f.Name, err = os.Hostname(); err != nil {
 			return nil, 0, err
+		}
+		// With a final dot, a host called server<i> does not select the server of that name.
+		if index, err = cluster.FindServer(f.Name + "."); err == nil {
+			return cluster, index, nil
+		}
+		if err := cluster.RefuseAmbiguousNames(f.Name); err != nil {
+			return nil, 0, fmt.Errorf("--name: %w", err)
 		}
 	}
 	if index, err = cluster.FindServer(f.Name); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/api/adminclient"
 	"skerry/internal/cli/report"
 	"skerry/internal/maintenance/health"
 )
@@ -50,6 +51,9 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	}
 	defer s.Close()
 	cluster := s.cluster
+	if err := cluster.RefuseAmbiguousNames(c.Servers...); err != nil {
+		return err
+	}
 	names := make([]string, len(c.Servers))
 	for position, name := range c.Servers {
 		index, err := cluster.FindServer(name)
@@ -60,7 +64,10 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	}
 	return c.pollStatus(ctx, deadline, func(status *health.ClusterStatus) (bool, error) {
 		var refusal error
-		verdict := status.CheckStop(names)
+		verdict, err := s.CheckStop(ctx, status, names)
+		if err != nil && (!adminclient.IsUnreachable(err) || !time.Now().Before(deadline)) {
+			return true, err
+		}
 		if !verdict.Safe {
 			if time.Now().Before(deadline) {
 				return false, nil

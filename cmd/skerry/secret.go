@@ -123,6 +123,9 @@ func (c *secretRetireCommand) Run(ctx context.Context) error {
 }
 
 func (c *secretRetireCommand) prepareRetirement(ctx context.Context, s *session) (admin.RetirementReport, error) {
+	if err := s.cluster.RefuseAmbiguousNames(c.Stopped...); err != nil {
+		return admin.RetirementReport{}, err
+	}
 	return s.PrepareRetirement(ctx, admin.RetirementRequest{
 		Fingerprint: s.cluster.FingerprintSecrets(), PreviousFingerprint: s.cluster.FingerprintPreviousSecrets(), StoppedServers: c.Stopped,
 	})

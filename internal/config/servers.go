@@ -45,6 +45,23 @@ func (c *Config) ListMachines() []topology.Machine {
 // FindServer is FindMachine for the servers of c.
 func (c *Config) FindServer(name string) (int, error) { return FindMachine(c.ListMachines(), name) }
 
+// RefuseAmbiguousNames returns an error if one of names is both a server's name and another server's host.
+// FindMachine selects the former, which an operator who means the host does not expect.
+func (c *Config) RefuseAmbiguousNames(names ...string) error {
+	for _, named := range c.Servers {
+		if !slices.Contains(names, named.Name) {
+			continue
+		}
+		for _, other := range c.Servers {
+			if other.Host != named.Host && hasHostPrefix(other.Host, named.Name) {
+				return fmt.Errorf("%q is the name of the server on %s, and the host of %s; pass the full host name with a final dot: %s. or %s. respectively",
+					named.Name, named.Host, other.Name, named.Host, other.Host)
+			}
+		}
+	}
+	return nil
+}
+
 // FindMachine returns the ID of the server called name, or of the only
 // server whose host is name with or without a domain.
 func FindMachine(machines []topology.Machine, name string) (int, error) {

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/pace"
@@ -31,7 +33,13 @@ func (s *CommandServer) GetPublicConfig() PublicConfig {
 
 // listMachines uses the layout, because the configuration lacks the servers that were added after this one started.
 func (s *CommandServer) listMachines() (machines []topology.Machine) {
-	for _, server := range s.options.Layout.Current().Servers {
+	servers := s.options.Layout.Current().Servers
+	for _, server := range servers {
+		// A host that was added again selects its new server.
+		isSuccessor := func(other topology.Server) bool { return other.State != topology.Retired && other.Host == server.Host }
+		if server.State == topology.Retired && slices.ContainsFunc(servers, isSuccessor) {
+			server.Host = ""
+		}
 		machines = append(machines, server.Machine)
 	}
 	return machines

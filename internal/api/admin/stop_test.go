@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,5 +38,40 @@ func TestCheckStopTrustsOnlyAConfirmedLayout(t *testing.T) {
 			c.Stop(server)
 		}
 		assert.False(t, c.GetStatus().CheckStop(added).Safe, "a server that the peers may have activated")
+	})
+}
+
+func TestCheckStopConsidersTheConnectionsOfEveryServer(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		c.WaitUntilHealthy()
+		status := c.GetStatus()
+		checkStop := func(name string) health.StopVerdict {
+			return c.Nodes[0].Admin.ListPeers(t.Context()).CheckStop(status, []string{name})
+		}
+		require.True(t, checkStop("server3").Safe)
+		c.Network.SetBlackhole(c.Address(1), c.Address(2), true)
+		c.Network.SetBlackhole(c.Address(2), c.Address(1), true)
+		time.Sleep(10 * time.Second)
+		assert.False(t, checkStop("server3").Safe)
+		assert.Equal(t, "server1", checkStop("server3").Gateway)
+		assert.True(t, checkStop("server2").Safe)
+	})
+}
+
+func TestHostThatWasAddedAgainSelectsItsNewServer(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		service := c.Nodes[0].Admin
+		_, request := testnode.GrowConfig(t, c.Config, 4, 1)
+		_, err := service.AddServers(t.Context(), request)
+		require.NoError(t, err)
+		require.NoError(t, c.RemoveServers(4, 5, 6, 7))
+		request.FirstID = 8
+		_, err = service.AddServers(t.Context(), request)
+		require.NoError(t, err)
+		index, err := service.GetPublicConfig().ToConfig().FindServer(request.Machines[0].Host)
+		require.NoError(t, err)
+		assert.Equal(t, 8, index)
 	})
 }

@@ -161,6 +161,9 @@ func FormatStopVerdict(verdict health.StopVerdict) string {
 	}
 	d.addLine("Do not stop %s: %s would have fewer than %d complete disks.",
 		servers, formatQuantity(len(verdict.BlockingSets), "set"), verdict.WriteQuorum)
+	if verdict.Gateway != "" {
+		d.addLine("That is the view of %s, which lacks connections; see `skerry peers --links`.", verdict.Gateway)
+	}
 	d.startSection("SET", "DISKS LEFT", "ALREADY IMPAIRED")
 	for _, set := range verdict.BlockingSets {
 		var impaired []string

@@ -10,6 +10,8 @@ type StopVerdict struct {
 	BlockingSets []BlockingSet `json:"blocking_sets"`
 	// UnknownServers are those of Servers for which the status cannot tell which sets need them.
 	UnknownServers []string `json:"unknown_servers,omitempty"`
+	// Gateway is set if BlockingSets apply only to this server, which lacks connections to its peers.
+	Gateway string `json:"gateway,omitempty"`
 	// FailureTolerance is the lowest tolerance among the affected sets after the stop.
 	FailureTolerance int `json:"failure_tolerance"`
 }
@@ -24,10 +26,16 @@ type BlockingSet struct {
 
 // CheckStop evaluates stopping the named servers together. Servers that are draining count as stopped.
 func (c *ClusterStatus) CheckStop(servers []string) StopVerdict {
+	return c.CheckStopForGateway(servers, nil)
+}
+
+// CheckStopForGateway is CheckStop for the requests through a server that has no connection to disconnectedPeers.
+func (c *ClusterStatus) CheckStopForGateway(servers, disconnectedPeers []string) StopVerdict {
 	verdict := StopVerdict{
 		Servers: servers, WriteQuorum: c.WriteQuorum, FailureTolerance: c.ParityCount, BlockingSets: []BlockingSet{},
 	}
-	isStopping := func(disk *DiskStatus) bool { return slices.Contains(servers, disk.Server) }
+	isConnected := func(disk *DiskStatus) bool { return !slices.Contains(disconnectedPeers, disk.Server) }
+	isStopping := func(disk *DiskStatus) bool { return isConnected(disk) && slices.Contains(servers, disk.Server) }
 	disksBySet := c.groupDisksBySet()
 	for _, current := range c.Sets {
 		disks := disksBySet[current.Index]
@@ -41,7 +49,11 @@ func (c *ClusterStatus) CheckStop(servers []string) StopVerdict {
 		}
 		set := BlockingSet{Index: current.Index}
 		for _, disk := range slices.DeleteFunc(disks, isStopping) {
-			if isUsable(disk) && !c.isDraining(disk.Server) {
+			if !isConnected(disk) {
+				unreachable := *disk
+				unreachable.State = DiskUnreachable
+				set.ImpairedDisks = append(set.ImpairedDisks, unreachable)
+			} else if isUsable(disk) && !c.isDraining(disk.Server) {
 				set.RemainingCount++
 			} else {
 				set.ImpairedDisks = append(set.ImpairedDisks, *disk)
