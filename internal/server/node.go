@@ -179,6 +179,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	go faultReporter.Run()
 	n.Locks.Start()
 	n.Disks.Start()
+	n.Admin.StartPathExchange()
 	n.controller = membership.StartController(membership.ControllerOptions{
 		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, ListDisks: n.Disks.ListDisks,
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
@@ -282,6 +283,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 			n.Healer.Attach(store)
 			n.Mover.Attach(store)
 		},
+		FetchLastPaths: func(ctx context.Context) { n.Admin.FetchDiskPaths(ctx) },
 		OnInitialIndexLoad: func() {
 			n.Admin.ExtendStartup()
 			n.Transport.Health().RestartSlowStart()

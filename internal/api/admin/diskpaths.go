@@ -3,8 +3,13 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/localdisk"
@@ -12,6 +17,12 @@ import (
 
 // Disks may be mounted in any order, and only a readable one tells its set. So each disk stores the path at which
 // every other disk of its set was last open. It stores nothing for one that has always had the layout's path.
+
+const (
+	pathPollInterval = 500 * time.Millisecond
+	// maxPathExchangeInterval bounds how long a new or returning disk lacks the paths of its peers.
+	maxPathExchangeInterval = 30 * time.Second
+)
 
 // diskPaths holds paths of one server's disks, by set.
 type diskPaths = map[int]string
@@ -75,6 +86,62 @@ func selectCommonPath(paths []string) (selected string) {
 		}
 	}
 	return selected
+}
+
+func (s *CommandServer) listOpenPaths() diskPaths {
+	paths := diskPaths{}
+	for _, local := range s.options.Disks.ListDisks() {
+		if local.State == localdisk.Open {
+			paths[local.Set] = local.Path
+		}
+	}
+	return paths
+}
+
+// exchangeDiskPaths announces openPaths, and passes the paths that the peers hold to the disk manager.
+func (s *CommandServer) exchangeDiskPaths(ctx context.Context, openPaths diskPaths) (hasReachedMajority bool) {
+	request := pathAnnouncement{Server: s.options.Transport.Self(), Paths: openPaths}
+	replies, failures := callAllServers[diskPaths](ctx, s, rpc.ExchangeDiskPaths, request)
+	reported := map[int][]string{}
+	for _, reply := range replies {
+		for set, path := range reply {
+			reported[set] = append(reported[set], path)
+		}
+	}
+	for _, set := range slices.Sorted(maps.Keys(reported)) {
+		if path := selectCommonPath(reported[set]); path != "" {
+			s.options.Disks.SetLastPath(set, path)
+		}
+	}
+	return 2*len(s.listFailures(failures)) < len(s.options.Layout.Current().ListMembers())
+}
+
+// FetchDiskPaths is localdisk.Options.FetchLastPaths. A server that has just started first has to connect to its peers.
+func (s *CommandServer) FetchDiskPaths(ctx context.Context) {
+	for !s.exchangeDiskPaths(ctx, nil) && time.Since(s.started) < connectTimeout {
+		if !clock.Sleep(ctx, connectRetryInterval) {
+			return
+		}
+	}
+}
+
+// StartPathExchange announces the paths of the open disks after each change, and then ever less often, until Close.
+func (s *CommandServer) StartPathExchange() {
+	s.startCall(func() {
+		var announced diskPaths
+		var nextExchange time.Time
+		backoff := clock.Backoff{Min: pathPollInterval, Max: maxPathExchangeInterval}
+		for clock.Sleep(s.ctx, pathPollInterval) {
+			if current := s.listOpenPaths(); !maps.Equal(current, announced) {
+				announced = current
+				backoff.Reset()
+			} else if time.Now().Before(nextExchange) {
+				continue
+			}
+			s.exchangeDiskPaths(s.ctx, announced)
+			nextExchange = time.Now().Add(backoff.NextDelay())
+		}
+	})
 }
 
 // assignUnreachableDisks gives the disks of unreachable servers the sets that their peers report, and removes those reports.

@@ -76,8 +76,8 @@ func accessDirectory[T any](s *supervisor, access func(fs vfs.FS, path string) (
 	return result, accessErr
 }
 
-// modifyDirectory is accessDirectory without a result.
-func (s *supervisor) modifyDirectory(modify func(fs vfs.FS) error) error {
+// runInDirectory is accessDirectory without a result.
+func (s *supervisor) runInDirectory(modify func(fs vfs.FS) error) error {
 	_, err := accessDirectory(s, func(fs vfs.FS, _ string) (struct{}, error) { return struct{}{}, modify(fs) })
 	return err
 }

@@ -151,7 +151,23 @@ func (m *Manager) assignSets() []int {
 	for index, s := range m.supervisors {
 		sets[index] = s.lastSet
 	}
-	return completeSets(sets, m.options.Layout.Current().ListServerSets(m.options.Index), m.options.Paths, nil)
+	return completeSets(sets, m.options.Layout.Current().ListServerSets(m.options.Index), m.options.Paths, m.lastPaths)
+}
+
+// SetLastPath records where, according to its peers, the server's disk of set was last open.
+func (m *Manager) SetLastPath(set int, path string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastPaths[set] = path
+}
+
+// isSetAmbiguous reports whether a new disk of s could take the set of one that is merely unmounted or unreadable.
+func (m *Manager) isSetAmbiguous(s *supervisor) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return s.lastSet == unknownSet && slices.ContainsFunc(m.supervisors, func(other *supervisor) bool {
+		return other != s && other.lastSet == unknownSet
+	})
 }
 
 // claimSet reserves set for claimant until releaseSet, so that no two paths

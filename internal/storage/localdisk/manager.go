@@ -74,6 +74,8 @@ type Options struct {
 	Store disk.Options
 	// IsMountRoot selects the empty directories that are formatted automatically. It may be nil.
 	IsMountRoot func(path string) bool
+	// FetchLastPaths, if not nil, calls SetLastPath with what the peers know. It precedes a format whose set is ambiguous.
+	FetchLastPaths func(context.Context)
 	// Attach follows each successful open, and Detach precedes each close.
 	Attach func(*disk.Store)
 	Detach func(set int)
@@ -90,13 +92,14 @@ type Manager struct {
 	replaced     chan struct{}
 	replacedOnce sync.Once
 
-	// mutex guards the status and claim of every supervisor.
-	mutex sync.Mutex
+	// mutex guards lastPaths, and the status and claim of every supervisor.
+	mutex     sync.Mutex
+	lastPaths map[int]string
 }
 
 // NewManager returns a Manager that opens its disks once Start is called.
 func NewManager(options Options) *Manager {
-	m := &Manager{options: options, replaced: make(chan struct{})}
+	m := &Manager{options: options, replaced: make(chan struct{}), lastPaths: map[int]string{}}
 	for _, path := range options.Paths {
 		m.supervisors = append(m.supervisors, &supervisor{
 			manager: m, path: path, logger: options.Logger.With("disk", path),

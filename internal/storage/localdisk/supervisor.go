@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,7 +171,7 @@ func (s *supervisor) claimStoredIdentity() error {
 		return err
 	}
 	if identity.ClusterID == options.ClusterID {
-		_ = s.modifyDirectory(func(fs vfs.FS) error { // The next access reports a timeout.
+		_ = s.runInDirectory(func(fs vfs.FS) error { // The next access reports a timeout.
 			s.exchangeLayouts(fs)
 			return nil
 		})
@@ -196,13 +195,15 @@ func (s *supervisor) isEmptyMountRoot() bool {
 	if options.IsMountRoot == nil || !options.IsMountRoot(s.path) {
 		return false
 	}
-	names, err := accessDirectory(s, vfs.FS.List)
-	return err == nil && (len(names) == 0 || slices.Equal(names, []string{"lost+found"}))
+	return s.runInDirectory(func(fs vfs.FS) error { return volume.CheckEmpty(fs, s.path) }) == nil
 }
 
 func (s *supervisor) formatDisk(ctx context.Context) error {
 	m := s.manager
 	m.waitForAll(ctx, firstProbeTimeout, func(other *supervisor) <-chan struct{} { return other.probed })
+	if m.options.FetchLastPaths != nil && m.isSetAmbiguous(s) {
+		m.options.FetchLastPaths(ctx)
+	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -213,7 +214,7 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.modifyDirectory(func(fs vfs.FS) error { return m.options.formatDisk(fs, s.path, set) }); err != nil {
+	if err := s.runInDirectory(func(fs vfs.FS) error { return m.options.formatDisk(fs, s.path, set) }); err != nil {
 		return err
 	}
 	s.reopenBackoff.Reset()

@@ -1,0 +1,22 @@
+# The set of an absent disk was guessed from its path
+
+Status: current.
+
+**Found by** the independent model-run check `procedures`, with a server's disks mounted in another order. A new disk took the set of an intact one that
+was not mounted yet, which then stayed `foreign`. For a stopped server, `status` showed the wrong sets, and `disk declare-lost` declared another disk lost.
+
+**Cause.** Only a readable disk tells its set. For any other path, the set came from its index in the configuration.
+
+**Fix.** Each server announces the paths of its open disks, and the other disks of each set store any path that differs from the layout's. `status` uses them
+for an unreachable server, and a server asks for them before it formats a disk beside another unidentified one.
+
+| Option | Result |
+|---|---|
+| Refuse while two paths are unidentified | An unmounted disk looks like an emptied one, so two lost disks could never be replaced |
+| Store the order on the server's own disks | None of them is readable in these cases |
+| Remember it in the peers' memory | `declare-lost` is needed above all after a power failure |
+
+**Tests.** `TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk`, `TestDeclarationForStoppedServerSelectsTheLastSetOfThePath`.
+
+**Cost.** A new admin method, called on each peer about every 30 s. Older releases refuse it, and ignore the state values.
+The configuration's order still decides if no other disk of the set is in service, and for `disk format`, which runs without the cluster.
