@@ -145,18 +145,7 @@ func (c *Coordinator) confirmMovingParts(ctx context.Context, request *CompleteR
 	if err != nil || !slices.EqualFunc(parts, current, func(a, b codec.PartRecord) bool { return bytes.Equal(a.Content, b.Content) }) {
 		return recordio.ErrConflict
 	}
-	initialSet := c.layout.Current().LocateInitialSet(request.Bucket, request.Key)
-	extentsBySet := map[int][]extent.Extent{}
-	for _, e := range extents {
-		set := e.ResolveSet(initialSet)
-		extentsBySet[set] = append(extentsBySet[set], e)
-	}
-	for set, inSet := range extentsBySet {
-		if err := c.extents.Confirm(ctx, set, inSet); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.writer.ConfirmInOwnSets(ctx, reference.Target{Bucket: request.Bucket, Key: c.objects.LocateObject(request.Bucket, request.Key)}, extents)
 }
 
 // combineConditions returns the condition that holds if both do.

@@ -1,0 +1,17 @@
+# A copy onto its own key lacked redundancy
+
+Status: current.
+
+**Found by** a model's review of the manual, which listed it as a limit, and shown by the independent model-run check `extents`.
+
+**Symptoms.** With two disks gone, a copy of a large object onto itself got 200. After the loss of `m` more disks the object was unreadable.
+
+**Cause.** The copy rewrote only the record. It skipped the confirmation, on the argument that the collector cannot remove referenced extents.
+But the confirmation also counts their shards.
+
+**Fix.** The copy confirms each extent in the set that stores it. If one has too few shards, it commits as an upload does, which re-encodes that
+extent. The ETag and the part boundaries stay. A tag change still confirms nothing: it writes no data, and keeps the modification time.
+
+**Test.** `TestCopyOntoItsSourceRestoresRedundancy`.
+
+**Cost.** One round to the disks for each such copy of a large object, and a re-encoding while more disks are away than it has spare shards.
