@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/base/fair"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -74,4 +75,19 @@ func TestBatchStepsOfManySetsLeaveSlotsForRequests(t *testing.T) {
 			steps.Wait()
 		})
 	}
+}
+
+func TestSecondAccessKeyGetsHalfOfAFullPool(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		controller := NewController(Options{MaxBufferedBytes: 64 << 20})
+		startDownloads := func(accessKeyID string, count int) (err error) {
+			for ; count > 0 && err == nil; count-- {
+				ticket := controller.NewTicket()
+				err = ticket.ReserveBuffers(controller.WithAccessKey(t.Context(), accessKeyID), Downloads, TransferReservationBytes)
+			}
+			return err
+		}
+		require.NoError(t, startDownloads("first", 28))
+		knownbug.Expect(t, "long transfers keep more than their key's share of a pool", startDownloads("second", 14))
+	})
 }
