@@ -24,7 +24,7 @@ func newEndpointCommand(t *testing.T, endpoint, accessKey, secretKey, arguments 
 
 func TestWaitsOutlastARefusedConnection(t *testing.T) {
 	c := cluster.New(t, cluster.Options{})
-	key := loadConfig(t, c.ConfigFile).GetSigningKey()
+	key := loadConfig(t, c.ConfigFile).ListRootKeys()[0]
 	c.Kill(0)
 	for _, arguments := range []string{"status", "status --wait-healthy 10ms"} {
 		output, err := newEndpointCommand(t, c.Endpoints[0], key.AccessKey, key.SecretKey, arguments).CombinedOutput()

@@ -119,7 +119,7 @@ func (c *secretRetireCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.printEdit("Each rejects the previous secrets after its restart.")
+	return c.printEdit("Any previous root key is revoked. Each server rejects the other previous secrets after its restart.")
 }
 
 func (c *secretRetireCommand) prepareRetirement(ctx context.Context, s *session) (admin.RetirementReport, error) {

@@ -52,13 +52,6 @@ func (c *Config) ListRootKeys() []Credentials {
 	return keys
 }
 
-// GetSigningKey returns the root key that every server accepts. During a rotation that is the
-// previous one, because a server learns the new one only when it restarts.
-func (c *Config) GetSigningKey() Credentials {
-	keys := c.ListRootKeys()
-	return keys[len(keys)-1]
-}
-
 // ListClusterSecrets returns the cluster secret, followed during a rotation by the previous one.
 func (c *Config) ListClusterSecrets() [][]byte {
 	return omitAbsentKeys(c.ClusterSecret, c.PreviousClusterSecret)

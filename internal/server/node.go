@@ -227,7 +227,8 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		rootKeys[key.AccessKey] = access.Secret(key.SecretKey)
 	}
 	n.Keys, err = access.NewKeyStore(access.Options{
-		Layout: n.Layout, Records: n.Records, Gate: n.Gate, Stalls: n.Transport.Clock().Stalls(), RootKeys: rootKeys,
+		Layout: n.Layout, Records: n.Records, Gate: n.Gate, Stalls: n.Transport.Clock().Stalls(),
+		RootKeys: rootKeys, CurrentRootID: cluster.AccessKey,
 		GetTime:        func() time.Time { return n.Replicas.Sets().Get(n.Layout.Current().KeyTableSets[0]).Now() },
 		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})

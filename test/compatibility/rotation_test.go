@@ -6,12 +6,14 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/config"
 	"skerry/internal/format"
+	"skerry/internal/object/access"
 	"skerry/test/cluster"
 )
 
@@ -52,6 +54,15 @@ func TestRootKeyRotation(t *testing.T) {
 	l.verifyHistory()
 
 	l = startLoad(t, c, loadConfig(t, c).ListRootKeys()[0], "current/")
+	rotatingConfig, err := os.ReadFile(c.ConfigFile)
+	require.NoError(t, err)
+	runCommand(t, c, "secret", "retire")
+	time.Sleep(access.MaxRevocationDelay)
+	for _, server := range c.ListServers() {
+		require.ErrorContains(t, listBuckets(t, c, server, previous), "InvalidAccessKeyId", "before the second restart")
+	}
+	// Another host's copy of the file still has the revoked key.
+	require.NoError(t, os.WriteFile(c.ConfigFile, rotatingConfig, 0o600))
 	runCommand(t, c, "secret", "retire")
 	l.restartServers(c.ListServers()...)
 	l.verifyHistory()

@@ -64,6 +64,7 @@ type RetirementReport struct {
 }
 
 // PrepareRetirement succeeds once no server, disk or stored access key needs a previous secret.
+// It then has revoked the previous root key.
 func (s *CommandServer) PrepareRetirement(ctx context.Context, request RetirementRequest) (RetirementReport, error) {
 	if err := s.requireMembership(); err != nil {
 		return RetirementReport{}, err
@@ -88,10 +89,12 @@ func (s *CommandServer) PrepareRetirement(ctx context.Context, request Retiremen
 			}
 		}
 	}
-	if s.options.Config.PreviousClusterSecret == nil {
-		return report, nil
+	if s.options.Config.PreviousClusterSecret != nil {
+		if err := s.options.Keys.ReencryptTable(ctx); err != nil {
+			return report, err
+		}
 	}
-	return report, s.options.Keys.ReencryptTable(ctx)
+	return report, s.options.Keys.RevokePreviousRootKey(ctx)
 }
 
 // confirmNewSecrets includes the removed servers that still run, because they accept clients and can write the key table.

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
@@ -34,8 +35,11 @@ type Client struct {
 	// endpoints are the URLs among which each request selects one.
 	endpoints []string
 	resolver  *resolver.Cache
-	signer    *sigv4.Signer
 	http      *http.Client
+	// signers has the current root key, followed during a rotation by the previous one.
+	signers []*sigv4.Signer
+	// firstSignerIndex is that of the last successful request, so that polling does not repeat a failed login.
+	firstSignerIndex *atomic.Int64
 }
 
 // NewClient returns a Client that signs with the root key. It trusts the system's
@@ -54,7 +58,7 @@ func NewClient(cluster *config.Config) (*Client, error) {
 		roots.AppendCertsFromPEM(certificate)
 		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 	}
-	c := newClient(transport, cluster.GetSigningKey(), cluster.S3.Region)
+	c := newClient(transport, cluster.ListRootKeys(), cluster.S3.Region)
 	c.cluster = cluster
 	for _, server := range cluster.Servers {
 		c.endpoints = append(c.endpoints, server.S3URL)
@@ -70,7 +74,7 @@ func Connect(ctx context.Context, endpoint string, key config.Credentials) (*Cli
 	if err != nil || endpoint != "http://"+parsed.Host && endpoint != "https://"+parsed.Host {
 		return nil, fmt.Errorf("endpoint %q: expected a URL such as https://node01.example.org:9000", endpoint)
 	}
-	c := newClient(&http.Transport{}, key, config.DefaultRegion)
+	c := newClient(&http.Transport{}, []config.Credentials{key}, config.DefaultRegion)
 	c.endpoints = []string{endpoint}
 	public, err := sendQuery[admin.PublicConfig](ctx, c, "config", nil)
 	if err != nil {
@@ -81,15 +85,15 @@ func Connect(ctx context.Context, endpoint string, key config.Credentials) (*Cli
 	return c, nil
 }
 
-func newClient(transport *http.Transport, key config.Credentials, region string) *Client {
+func newClient(transport *http.Transport, keys []config.Credentials, region string) *Client {
 	addresses := resolver.NewCache(context.Background(), net.DefaultResolver.LookupHost)
 	dial := addresses.WrapDial(resolver.LimitDial(resolver.DialTCP, dialTimeout))
 	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
-	return &Client{
-		resolver: addresses,
-		signer:   sigv4.NewSigner(key.AccessKey, key.SecretKey, region),
-		http:     &http.Client{Transport: transport},
+	c := &Client{resolver: addresses, http: &http.Client{Transport: transport}, firstSignerIndex: new(atomic.Int64)}
+	for _, key := range keys {
+		c.signers = append(c.signers, sigv4.NewSigner(key.AccessKey, key.SecretKey, region))
 	}
+	return c
 }
 
 // Config returns the cluster's configuration. After Connect, it has only the fields of admin.PublicConfig.
@@ -241,13 +245,29 @@ func sendToEndpoint[Reply any](ctx context.Context, c *Client, endpoint, method,
 	return reply, err
 }
 
-// openResponse returns the body of a successful response.
-func (c *Client) openResponse(ctx context.Context, endpoint, method, target string, body []byte) (io.ReadCloser, error) {
+// openResponse returns the body of a successful response. During a rotation it tries both root keys:
+// a server learns the current one only when it restarts, and the previous one needs quorum and is revoked in the end.
+func (c *Client) openResponse(ctx context.Context, endpoint, method, target string, body []byte) (response io.ReadCloser, err error) {
+	firstIndex := int(c.firstSignerIndex.Swap(0))
+	for offset := range c.signers {
+		index := (firstIndex + offset) % len(c.signers)
+		response, err = c.openSignedResponse(ctx, c.signers[index], endpoint, method, target, body)
+		if err == nil {
+			c.firstSignerIndex.Store(int64(index))
+		}
+		if _, isRejected := errors.AsType[rejectedKeyError](err); !isRejected {
+			break
+		}
+	}
+	return response, err
+}
+
+func (c *Client) openSignedResponse(ctx context.Context, signer *sigv4.Signer, endpoint, method, target string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, endpoint+admin.APIPrefix+target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	c.signer.Sign(request, sigv4.HashPayload(body))
+	signer.Sign(request, sigv4.HashPayload(body))
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err

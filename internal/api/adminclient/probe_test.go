@@ -26,7 +26,7 @@ func (delays delayedHosts) RoundTrip(request *http.Request) (*http.Response, err
 func TestOverloadedServerIsSelectedWithoutWaitingForAPausedOne(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const overloadDelay = 5 * time.Second
-		c := newClient(&http.Transport{}, config.Credentials{}, config.DefaultRegion)
+		c := newClient(&http.Transport{}, []config.Credentials{{}}, config.DefaultRegion)
 		c.http.Transport = delayedHosts{"127.0.0.1:1": time.Hour, "127.0.0.1:2": overloadDelay}
 		start := time.Now()
 		endpoint, err := c.selectEndpoint(t.Context(), []string{"http://127.0.0.1:1", "http://127.0.0.1:2"})

@@ -38,6 +38,8 @@ type Options struct {
 	GetTime func() time.Time
 	// RootKeys maps the ID of each root key to its secret. A rotation has two.
 	RootKeys map[string]Secret
+	// CurrentRootID selects the one that cannot be revoked, and so works without quorum.
+	CurrentRootID string
 	// ClusterSecrets has the cluster secret, followed during a rotation by the previous one.
 	ClusterSecrets [][]byte
 	// IDKey signs key IDs. It never changes.
@@ -53,6 +55,9 @@ type KeyStore struct {
 	getTime func() time.Time
 	logger  *slog.Logger
 	cancel  context.CancelFunc
+
+	// previousRoot is the one of roots that a rotation is replacing, or nil.
+	previousRoot *Key
 
 	snapshot        atomic.Pointer[snapshot]
 	attemptCount    atomic.Uint64 // refresh attempts started
@@ -83,6 +88,11 @@ func NewKeyStore(options Options) (*KeyStore, error) {
 		logger:          options.Logger,
 		cancel:          cancel,
 		refreshRequests: make(chan struct{}, 1),
+	}
+	for id, root := range roots {
+		if id != options.CurrentRootID {
+			s.previousRoot = root
+		}
 	}
 	s.snapshot.Store(&snapshot{superseded: make(chan struct{})})
 	s.store.tasks.Go(func() { s.serveRefreshRequests(lifetime) })

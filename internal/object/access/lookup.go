@@ -49,7 +49,7 @@ func (s *snapshot) getAge(now clockReading) time.Duration {
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
 // It takes no lock and performs no I/O while the cached table is fresh.
 func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
-	if root, isRoot := s.roots[id]; isRoot {
+	if root, isRoot := s.roots[id]; isRoot && root != s.previousRoot {
 		return root, nil
 	}
 	key, err := s.lookUpStoredKey(ctx, id)
@@ -110,7 +110,7 @@ func (s *KeyStore) mayBeStored(id string, current *snapshot) bool {
 	// The IDs of a retired cluster secret fail verifyID. They were issued before this process
 	// started without that secret, so its first successful read returns all of them.
 	if current.readAt.wall.IsZero() {
-		return hasIDSyntax(id)
+		return hasIDSyntax(id) || s.roots[id] != nil
 	}
 	return s.store.keyring.verifyID(id)
 }
@@ -160,6 +160,7 @@ func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapsh
 	}
 	// A revocation that has reached only a minority of the copies must not be forgotten.
 	next.keys.merge(previous.keys)
+	s.addPreviousRoot(next.keys)
 	if previous.err != nil {
 		s.logger.Info("stored access keys are readable again")
 	}
