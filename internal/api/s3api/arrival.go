@@ -18,9 +18,11 @@ var fingerprintHeaders = [...]string{
 // refuses a write that could undo later writes of a client that has given up on it.
 func (r *request) trackArrival() {
 	host, _, _ := net.SplitHostPort(r.http.RemoteAddr)
+	client := r.accessKey.ID + " at " + host
 	r.body.arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
 	r.body.sendTime = sendtime.NewRequest(r.body.arrival, sendtime.Signature{
-		Time: r.authorization.SignedAt, Fingerprint: r.computeFingerprint(), Client: r.accessKey.ID + " at " + host,
+		Time: r.authorization.SignedAt, Fingerprint: r.computeFingerprint(),
+		Client: client, Sender: xxh3.HashStringSeed(r.header.Get("X-Forwarded-For"), xxh3.HashString(client)),
 	})
 	r.ctx = sendtime.WithRequest(r.ctx, r.body.sendTime)
 	r.body.expectedBytes = r.http.ContentLength

@@ -49,6 +49,9 @@ func (a *Arrival) Age() time.Duration {
 // GetHeaderAge returns the time since the header was read.
 func (a *Arrival) GetHeaderAge() time.Duration { return a.monitor.Now() - a.startedAt }
 
+// GetMaxAge returns the time since the request could first have been sent on its connection.
+func (a *Arrival) GetMaxAge() time.Duration { return a.monitor.Now() - a.sentAfter }
+
 // GetHeaderTime returns the value of Monitor.Now at which the header was read.
 func (a *Arrival) GetHeaderTime() time.Duration { return a.startedAt }
 

@@ -117,6 +117,9 @@ func (c *Client) limitWriteTime(ctx context.Context, request *forward.Request) e
 }
 
 func (w *timedWrite) limitRequest(ctx context.Context, request *forward.Request) error {
+	if err := w.waitIfOvertaken(ctx); err != nil {
+		return err
+	}
 	return w.checkAllowingRetry(ctx, request.Write.ETag, func() (err error) {
 		now := w.client.clock.Now()
 		if remaining := w.getRemainingFreshness(); remaining > 0 {
@@ -132,6 +135,25 @@ func (w *timedWrite) limitRequest(ctx context.Context, request *forward.Request)
 		request.ExpiresAt = w.client.clock.Now() + ticketLifetime
 		return nil
 	})
+}
+
+// waitIfOvertaken fails if the key may have been written since the request was sent, and the client has left.
+// A slow client and a delayed request look alike, but only the latter is followed by the end of its connection.
+func (w *timedWrite) waitIfOvertaken(ctx context.Context) error {
+	now := w.getSetTime()
+	age, mayBeAbandoned := w.client.refusals.FindPossibleAge(w.request, now)
+	if !mayBeAbandoned {
+		return nil
+	}
+	readContext, cancel := context.WithTimeout(ctx, sendtime.DisconnectDelay)
+	defer cancel()
+	route := w.client.newRoute(w.Key)
+	reply := route.call(readContext, &forward.Request{Kind: forward.Read})
+	isKnown := reply.Err == nil || errors.Is(reply.Err, record.ErrNotFound)
+	if isKnown && reply.Value.ModTime.Before(now.Add(-age)) {
+		return nil
+	}
+	return sendtime.WaitForDisconnection(ctx)
 }
 
 // checkAllowingRetry runs check. If that finds the request too late, but it is

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/base/clock"
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/base/wire"
@@ -22,10 +21,7 @@ const (
 	maxRetryDelay = 3 * time.Second
 	// maxLagDifference exceeds the resolution of a signing time.
 	maxLagDifference = 1500 * time.Millisecond
-	// disconnectDelay is the time in which the end of an abandoned connection follows its
-	// request: a round trip, or TCP's shortest retransmission timeout.
-	disconnectDelay = 250 * time.Millisecond
-	recordTimeout   = time.Second
+	recordTimeout    = time.Second
 	// maxRefusalCount bounds memory. A retry whose refusal was forgotten is refused once more.
 	maxRefusalCount = 1 << 16
 )
@@ -72,6 +68,7 @@ type Refusals struct {
 	clock         *stall.Monitor
 	attempts      *lru.Cache[uint64, attempt] // by fingerprint
 	skewedClients *lru.Cache[string, SkewedClient]
+	clockLeads    *lru.Cache[uint64, clockLead] // by Signature.Sender
 }
 
 // NewRefusals registers its method on t.
@@ -81,6 +78,7 @@ func NewRefusals(t *transport.Transport, clock *stall.Monitor) *Refusals {
 		clock:         clock,
 		attempts:      lru.New[uint64, attempt](maxRefusalCount, nil),
 		skewedClients: lru.New[string, SkewedClient](maxSkewedClientCount, nil),
+		clockLeads:    lru.New[uint64, clockLead](maxClockLeadCount, nil),
 	}
 	t.Handle(rpc.RecordRefusal, r.handleRecord)
 	return r
@@ -100,10 +98,8 @@ func (r *Refusals) RefuseUnlessRetry(ctx context.Context, now time.Time, content
 			request.refusal.Store(&LagError{Lag: lag})
 			return
 		}
-		// Some clients do not sign again, so two of their abandoned attempts can look like a retry. The
-		// wait lets the end of such a connection arrive, which cancels ctx.
-		clock.Sleep(ctx, disconnectDelay)
-		if ctx.Err() == nil {
+		// Some clients do not sign again, so two of their abandoned attempts can look like a retry.
+		if WaitForDisconnection(ctx) == nil {
 			request.isRetry.Store(true)
 			r.recordSkewedClient(request.signature.Client, lag)
 		}

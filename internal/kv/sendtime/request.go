@@ -36,6 +36,8 @@ type Signature struct {
 	Fingerprint uint64
 	// Client names the sender for an operator.
 	Client string
+	// Sender is a hash that also tells the clients of one proxy apart.
+	Sender uint64
 }
 
 // Request is the evidence for the send time of one client request. It is safe for concurrent use.

@@ -45,8 +45,12 @@ var lateWriteMutations = []mutation{
 		original: "lagDifference.Abs()", replacement: "0*lagDifference", test: abandonedAttemptsTest,
 	},
 	{
-		name: "retry-disconnection", directory: "kv/sendtime", function: "RefuseUnlessRetry",
-		original: "ctx, disconnectDelay", replacement: "ctx, 0", test: abandonedAttemptsTest,
+		name: "retry-disconnection", directory: "kv/sendtime", function: "WaitForDisconnection",
+		original: "ctx, DisconnectDelay", replacement: "ctx, 0", test: abandonedAttemptsTest,
+	},
+	{
+		name: "disconnection-of-overtaken-write", directory: "kv/client", function: "waitIfOvertaken",
+		original: "!mayBeAbandoned", replacement: "mayBeAbandoned || true", test: "kv:TestOvertakenWriteAppliesOnlyIfItsClientStillWaits",
 	},
 	{
 		name: "upload-creation-time", directory: "kv/client", function: "checkModTime",

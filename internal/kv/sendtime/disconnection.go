@@ -1,0 +1,48 @@
+package sendtime
+
+import (
+	"context"
+	"time"
+
+	"skerry/internal/base/clock"
+)
+
+const (
+	// DisconnectDelay is the time in which the end of an abandoned connection follows its
+	// request: a round trip, or TCP's shortest retransmission timeout.
+	DisconnectDelay = 250 * time.Millisecond
+	// maxClockLeadCount bounds memory. A client that has been forgotten is recorded again at its next prompt write.
+	maxClockLeadCount = 4096
+)
+
+// clockLead is a lower bound of the amount by which a client's clock is ahead.
+type clockLead struct{ lead, observedAt time.Duration }
+
+// FindPossibleAge returns an upper bound of the time since request was sent, if its client may have given up and
+// the end of its connection may still be on its way. Unlike Request.EstimateAge, it needs no sign of a delay.
+func (r *Refusals) FindPossibleAge(request *Request, now time.Time) (age time.Duration, mayBeAbandoned bool) {
+	age = request.estimateTransitTime(now) + request.arrival.GetHeaderAge() + r.updateClockLead(request, now)
+	if request.signature.Time.IsZero() {
+		age = request.arrival.GetMaxAge()
+	}
+	return age, age >= lagTolerance && r.clock.Now()-request.body.getSummary().lastReadAt < DisconnectDelay
+}
+
+// updateClockLead returns how far the recent signatures of the request's sender were in the future.
+func (r *Refusals) updateClockLead(request *Request, now time.Time) time.Duration {
+	known, _ := r.clockLeads.Get(request.signature.Sender)
+	if r.clock.Now()-known.observedAt > maxLag {
+		known = clockLead{}
+	}
+	if lead := -request.computeLag(now); lead > lagTolerance {
+		known = clockLead{lead: lead, observedAt: r.clock.Now()}
+		r.clockLeads.Set(request.signature.Sender, known, 1)
+	}
+	return known.lead
+}
+
+// WaitForDisconnection lets the end of an abandoned connection arrive, which cancels ctx. It returns the error of ctx.
+func WaitForDisconnection(ctx context.Context) error {
+	clock.Sleep(ctx, DisconnectDelay)
+	return ctx.Err()
+}
