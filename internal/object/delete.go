@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
+	"skerry/internal/base/growing"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -39,10 +41,20 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 	if _, err := s.buckets.GetBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
+	var outages growing.Array[atomic.Pointer[error]] // by set
 	return recordio.RunConcurrently(len(entries), func(index int) error {
 		write := s.buckets.NewObjectWrite(bucket, entries[index].Key)
 		return runStep(ctx, write.Key.Set, func(ctx context.Context) error {
-			return s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
+			// Each further key of an unavailable set would wait for its own timeout.
+			outage := outages.At(write.Key.Set)
+			if cause := outage.Load(); cause != nil {
+				return *cause
+			}
+			err := s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
+			if errors.Is(err, record.ErrUnavailable) && !errors.Is(err, record.ErrTooLate) {
+				outage.Store(&err)
+			}
+			return err
 		})
 	}), nil
 }

@@ -76,7 +76,8 @@ func CheckArrivalAge(ctx context.Context) error {
 // that takes long after its last byte needs this, because only the retry of a prompt refusal can be recognized.
 func (c *Client) BeginSlowClientWrite(ctx context.Context, write ClientWrite) (context.Context, error) {
 	ctx = c.BeginClientWrite(ctx, write)
-	err := c.limitWriteTime(ctx, &forward.Request{Key: write.Key, Write: &record.Write{}})
+	route := c.newRoute(write.Key)
+	err := route.limitWriteTime(ctx, &forward.Request{Key: write.Key, Write: &record.Write{}})
 	if errors.Is(err, record.ErrTooLate) {
 		return nil, err
 	}
@@ -108,15 +109,15 @@ func isWriteFresh(ctx context.Context, key record.Key) bool {
 
 // limitWriteTime sets when request expires, and what it may replace. The holder
 // enforces both, because this server can stall right after this check.
-func (c *Client) limitWriteTime(ctx context.Context, request *forward.Request) error {
+func (r *route) limitWriteTime(ctx context.Context, request *forward.Request) error {
 	if write := findTimedWrite(ctx, request.Key); write != nil {
-		return write.limitRequest(ctx, request)
+		return write.limitRequest(ctx, r, request)
 	}
-	request.ExpiresAt = c.clock.Now() + ticketLifetime
+	request.ExpiresAt = r.client.clock.Now() + ticketLifetime
 	return nil
 }
 
-func (w *timedWrite) limitRequest(ctx context.Context, request *forward.Request) error {
+func (w *timedWrite) limitRequest(ctx context.Context, writeRoute *route, request *forward.Request) error {
 	if err := w.waitIfOvertaken(ctx); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (w *timedWrite) limitRequest(ctx context.Context, request *forward.Request)
 			request.ExpiresAt = now + min(ticketLifetime, remaining)
 			return nil
 		}
-		if request.Predecessor, err = w.readPredecessor(ctx); err != nil {
+		if request.Predecessor, err = w.readPredecessor(ctx, *writeRoute); err != nil {
 			return err
 		}
 		// Under a later token, an absent key may belong to a later bucket.
@@ -173,11 +174,11 @@ func (w *timedWrite) checkAllowingRetry(ctx context.Context, content string, che
 }
 
 // readPredecessor returns the key's current version, if a write that is not fresh may replace it.
-func (w *timedWrite) readPredecessor(ctx context.Context) (*protocol.Predecessor, error) {
+// route is a copy of the write's, so that both share one retryTimeout.
+func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protocol.Predecessor, error) {
 	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
 		return nil, record.ErrTooLate
 	}
-	route := w.client.newRoute(w.Key)
 	reply := route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor})
 	if reply.Err != nil && !errors.Is(reply.Err, record.ErrNotFound) {
 		return nil, reply.Err

@@ -25,12 +25,16 @@ type scanRound struct {
 	result  quorum.Result
 	request []byte
 	merger  message.ScanMerger
-	awaited diskset.Mask // disks that must reply, besides the minimum count
+	// awaited, if set, returns the disks that must reply besides the minimum count.
+	awaited func() diskset.Mask
 }
 
 func (r *scanRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
 func (r *scanRound) ReadReply(position int, d *wire.Decoder)              { r.merger.Add(position, d) }
-func (r *scanRound) IsComplete(accepted diskset.Mask) bool                { return r.awaited&^accepted == 0 }
+
+func (r *scanRound) IsComplete(accepted diskset.Mask) bool {
+	return r.awaited == nil || r.awaited()&^accepted == 0
+}
 
 // setPage takes the result of a round that has succeeded.
 func (s *setScan) setPage(r *scanRound) {
@@ -112,7 +116,7 @@ func (c *Client) fetchPage(ctx context.Context, scan *setScan, isStrict bool) er
 		r := &scanRound{request: scan.request.Append(nil)}
 		if isStrict && isFirst {
 			// Also find an unacknowledged write on few disks, which cannot be resolved once its scope stays closed.
-			r.awaited = scan.set.ResponsivePositions()
+			r.awaited = scan.set.ResponsivePositions
 		}
 		r.result = r.round.Run(scan.set, c.planScan(ctx, rpc.ScanRecords, diskCount), r)
 		if r.result.Err == nil {

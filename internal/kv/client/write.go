@@ -83,7 +83,7 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	} else if err := r.confirmWrite(ctx, request); err != nil {
 		return err
 	}
-	if err := c.limitWriteTime(ctx, request); err != nil {
+	if err := r.limitWriteTime(ctx, request); err != nil {
 		return err
 	}
 	// The client is checked after the expiry is set, so that a stall in between cannot extend the expiry.

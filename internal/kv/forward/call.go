@@ -29,10 +29,11 @@ type callResult[T *Reply | []byte] struct {
 
 // call is a request that has been sent to a holder.
 type call[T *Reply | []byte] struct {
-	transport     *transport.Transport
-	server        int
-	handle        transport.CallHandle
-	wasResponsive bool // false for this server itself
+	transport   *transport.Transport
+	set         *quorum.Set
+	server      int
+	handle      transport.CallHandle
+	canFailOver bool // the holder is another server, and some server of the set responds
 	// results has room for the holder's result and a hedge's, so neither sender blocks.
 	results chan callResult[T]
 }
@@ -42,7 +43,9 @@ func startCall[T *Reply | []byte](
 ) call[T] {
 	t, server := set.Transport, set.Servers[holder]
 	results := make(chan callResult[T], 2)
-	started := call[T]{transport: t, server: server, wasResponsive: server != t.Self() && t.Health().IsResponsive(server), results: results}
+	// The holder may have become unresponsive since it was selected. The call must not wait for its disconnection then.
+	hasResponsiveServer := t.Health().IsResponsive(server) || set.ResponsivePositions() != 0
+	started := call[T]{transport: t, set: set, server: server, canFailOver: server != t.Self() && hasResponsiveServer, results: results}
 	var expiry clock.PeerTime
 	if request.Kind == Write {
 		expiry = t.Clock().ConvertToPeerTime(server, request.ExpiresAt)
@@ -75,12 +78,15 @@ func (c *call[T]) wait(ctx context.Context, reportsSilence bool) (T, error) {
 		case <-ticker.C:
 		case <-unresponsive:
 		}
-		if c.wasResponsive {
+		if c.set.ResponsivePositions().Count() < c.set.WriteQuorum() {
+			fair.ReleasePermit(ctx) // The holder's round may wait for its whole timeout.
+		}
+		if c.canFailOver {
 			unresponsive = c.transport.Health().WatchUnresponsive(c.server)
 		}
 		switch {
 		case len(c.results) > 0:
-		case c.wasResponsive && !c.transport.Health().IsResponsive(c.server):
+		case c.canFailOver && !c.transport.Health().IsResponsive(c.server):
 			return nil, fmt.Errorf("holder server=%d is unresponsive", c.server)
 		case reportsSilence && c.transport.CountReceivedBytes(c.server) == byteCount:
 			return nil, errSilent
