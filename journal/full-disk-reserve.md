@@ -25,6 +25,7 @@ segments. Each class of write leaves a part of the reserve to the classes that f
 - Raising the index reserve only at each measurement let a burst of records with large metadata overshoot it by 8 of 9 MiB. Each row now raises it at once.
 - On shared flash, one disk's measurement at first discarded the charges of the others, and the indexes took the whole reserve.
 - With the lower garbage limit, the padding of compaction's own groups started the next round. On a full disk it no longer counts.
+- An abandoned compaction of the index was at first repeated only with more space, although deletions had shrunk its output.
 - With such records, log compaction alone loses space: each copy adds an index row that only a compaction of the index removes. On a disk without
   space for that, deletions stopped after 374 of 2,718 records. A rebuild of the index needs no space, and is the last resort for a short log.
 

@@ -53,6 +53,14 @@ func formatTableName(table pebble.TableInfo) string { return fmt.Sprintf("%s.sst
 // LacksCompactionSpace reports whether the latest compaction has failed for lack of space, and would fail again.
 func (x *Index) LacksCompactionSpace() bool { return x.compactions.lacksSpace() }
 
+// AddObsoleteBytes notes that size bytes of rows were replaced, so that a compaction may need that much less space.
+func (x *Index) AddObsoleteBytes(size int64) {
+	c := x.compactions
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requiredBytes = max(0, c.requiredBytes-size)
+}
+
 func (c *compactionFiles) lacksSpace() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -89,47 +89,6 @@ func openLimitedDisk(t *testing.T) (f *testdisk.Fixture, fs *faultfs.LimitedFS) 
 	return f, fs
 }
 
-func runWithEachRecordSize(t *testing.T, test func(*testing.T, recordSizes)) {
-	for name, sizes := range map[string]recordSizes{
-		"long keys":      {keySize: 1000, headerSize: 60},
-		"large metadata": {keySize: 1000, headerSize: 2000, shardSize: 50},
-		"small shards":   {keySize: 100, headerSize: 60, shardSize: 1500},
-		"large shards":   {keySize: 100, headerSize: 60, shardSize: 64 << 10},
-	} {
-		t.Run(name, func(t *testing.T) { virtualtime.Test(t, func(t *testing.T) { test(t, sizes) }) })
-	}
-}
-
-func TestFullDiskRestartsAndRegainsItsSpace(t *testing.T) {
-	runWithEachRecordSize(t, func(t *testing.T, sizes recordSizes) {
-		f, fs := openLimitedDisk(t)
-		keyCount := sizes.fillDisks(0, 0, f)
-		keyCount = sizes.fillDisks(keyCount, versioned.HasExtents, f)
-		f.Reopen()
-		records, err := f.Get(sizes.formatKey(keyCount - 1))
-		require.NoError(t, err)
-		require.Len(t, records, 1)
-		store := f.Store
-		sizes.deleteRecords(keyCount, f)
-		require.NoError(t, store.Err())
-		require.Zero(t, fs.CountRefusedWrites())
-		require.Greater(t, f.Stats().FreeBytes, uint64(limitedCapacity/2))
-	})
-}
-
-// Earlier releases kept no space for the index, and another program may take it.
-func TestDiskWithoutSpaceForIndexCompactionRegainsItsSpace(t *testing.T) {
-	runWithEachRecordSize(t, func(t *testing.T, sizes recordSizes) {
-		f, fs := openLimitedDisk(t)
-		keyCount := sizes.fillDisks(0, 0, f)
-		require.NoError(t, f.Close())
-		fs.SetFreeBytes(3 << 20)
-		f.Open()
-		sizes.deleteRecords(keyCount, f)
-		require.NoError(t, sizes.putRecord(f, 0, 0))
-	})
-}
-
 func TestDisksOnFullSharedFlashRegainItsSpace(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		fs := faultfs.NewLimited(vfs.NewMem(), testdisk.FlashRoot, limitedCapacity)
@@ -181,5 +140,30 @@ func TestKeptSegmentDoesNotCauseEndlessCompaction(t *testing.T) {
 		}
 		testdisk.WaitForMaintenance()
 		require.Less(t, f.Stats().ReclaimedBytes, uint64(200_000))
+	})
+}
+
+func TestIndexCompactionIsRepeatedWhenItsOutputHasShrunk(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const keyCount = 500
+		sizes := recordSizes{keySize: 50, headerSize: 8000}
+		f, fs := openLimitedDisk(t)
+		for index := range keyCount {
+			require.NoError(t, sizes.putRecord(f, index, 0))
+		}
+		require.NoError(t, f.Checkpoint())
+		require.NoError(t, errors.Join(sizes.putRecord(f, 0, 0), f.Close()))
+		// The space that the log frees does not reach the index.
+		const freeBytes = 3 << 20
+		fs.SetFreeBytes(freeBytes)
+		f.Options.FS = faultfs.WithDiskUsage(fs, func() vfs.DiskUsage {
+			usage, _ := fs.GetDiskUsage(f.Options.Directory)
+			usage.AvailBytes = min(usage.AvailBytes, freeBytes)
+			return usage
+		})
+		f.Open()
+		time.Sleep(time.Minute)
+		sizes.deleteRecords(keyCount, f)
+		require.Less(t, f.Stats().IndexBytes, uint64(1<<20))
 	})
 }

@@ -56,6 +56,7 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 		w.summary.findUsage(removal.Position).removalBytes += int64(removal.Size)
 	}
 	err := w.commitBatch(changes, recordFloor > previous.recordFloor)
+	s.index.AddObsoleteBytes(w.summary.replacedRowBytes - previous.replacedRowBytes)
 	return w.summary, errors.Join(err, w.batch.Close())
 }
 

@@ -1,0 +1,55 @@
+//go:build !race
+
+// These tests compact an index hundreds of times, which takes minutes with the race detector.
+
+package tablestore_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/format/versioned"
+	"skerry/internal/testutil/virtualtime"
+)
+
+func runWithEachRecordSize(t *testing.T, test func(*testing.T, recordSizes)) {
+	for name, sizes := range map[string]recordSizes{
+		"long keys":      {keySize: 1000, headerSize: 60},
+		"large metadata": {keySize: 1000, headerSize: 2000, shardSize: 50},
+		"small shards":   {keySize: 100, headerSize: 60, shardSize: 1500},
+		"large shards":   {keySize: 100, headerSize: 60, shardSize: 64 << 10},
+	} {
+		t.Run(name, func(t *testing.T) { virtualtime.Test(t, func(t *testing.T) { test(t, sizes) }) })
+	}
+}
+
+func TestFullDiskRestartsAndRegainsItsSpace(t *testing.T) {
+	runWithEachRecordSize(t, func(t *testing.T, sizes recordSizes) {
+		f, fs := openLimitedDisk(t)
+		keyCount := sizes.fillDisks(0, 0, f)
+		keyCount = sizes.fillDisks(keyCount, versioned.HasExtents, f)
+		f.Reopen()
+		records, err := f.Get(sizes.formatKey(keyCount - 1))
+		require.NoError(t, err)
+		require.Len(t, records, 1)
+		store := f.Store
+		sizes.deleteRecords(keyCount, f)
+		require.NoError(t, store.Err())
+		require.Zero(t, fs.CountRefusedWrites())
+		require.Greater(t, f.Stats().FreeBytes, uint64(limitedCapacity/2))
+	})
+}
+
+// Earlier releases kept no space for the index, and another program may take it.
+func TestDiskWithoutSpaceForIndexCompactionRegainsItsSpace(t *testing.T) {
+	runWithEachRecordSize(t, func(t *testing.T, sizes recordSizes) {
+		f, fs := openLimitedDisk(t)
+		keyCount := sizes.fillDisks(0, 0, f)
+		require.NoError(t, f.Close())
+		fs.SetFreeBytes(3 << 20)
+		f.Open()
+		sizes.deleteRecords(keyCount, f)
+		require.NoError(t, sizes.putRecord(f, 0, 0))
+	})
+}
