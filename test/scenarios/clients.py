@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 
-from cluster import Cluster, check_result, check_setup, map_concurrently, measure_seconds, wait_until
+from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently, measure_seconds, wait_until
 from s3 import BUCKET, KIB, MIB, Request, Response, build_bucket_request, open_connection, read_response
 
 
@@ -167,3 +167,25 @@ def test_paused_quota_coordinator_delays_writes(cluster: Cluster) -> None:
     cluster.require_command("bucket", "quota", BUCKET, "20MiB")
     durations_with_quota = [measure_write(server) for server in range(8)]
     check_result(max(durations_with_quota) <= 1.6, "at most 1.5 s with a quota", f"{durations_with_quota} by paused server; without a quota {durations}")
+
+
+def test_restart_during_outage_disables_quota(cluster: Cluster) -> None:
+    """A quota must hold on a healthy set, also if its gateway restarts while another set has no quorum. The control omits the restart."""
+    body, keys = bytes(100 * KIB), [f"key{index}" for index in range(96)]
+    for restarted_servers, check in ([], check_setup), ([0], check_result):
+        cluster.start_cluster(4)
+        cluster.require_command("cluster", "add", "--servers", 4, "--yes")
+        cluster.start_servers(range(4, 8))
+        cluster.require_command("cluster", "wait")
+        cluster.require_command("bucket", "quota", BUCKET, "1MiB")
+        cluster.stop_servers([5, 6, 7])
+        time.sleep(10)
+        cluster.stop_servers(restarted_servers)
+        cluster.start_servers(restarted_servers)
+        time.sleep(15)
+        reads = map_concurrently(cluster.get_object, keys, 32)
+        check_setup(any(response.status == 404 for response in reads), "a set that serves requests", count_responses(reads))
+        responses = map_concurrently(cluster.send_request, [Request("PUT", key, body) for key in keys], 32)
+        stored_bytes = sum(response.is_success() for response in responses) * len(body)
+        check(stored_bytes <= 1.01 * MIB, "at most 101% of the quota", f"{100 * stored_bytes // MIB}%")
+        cluster.destroy_cluster()

@@ -240,3 +240,18 @@ def test_queued_upload_replaces_newer_write(cluster: Cluster) -> None:
     replaced_keys = [key for key, body in old_bodies.items() if cluster.get_object(key).body == body]
     check_setup("control" not in replaced_keys, "no late overwrite by a body that was wholly in the receive buffer", responses)
     check_result(not replaced_keys, "no PUT to replace a write that began 9 s after its last byte was sent", f"the old body in {replaced_keys}; {responses}")
+
+
+def test_completion_reencodes_whole_upload(cluster: Cluster) -> None:
+    """The traffic of a completion, and so its duration, must not grow with its upload if two servers have stopped. The control stops one."""
+    parts = [os.urandom(16 * MIB)] * 4
+    for stopped_servers, check in ([7], check_setup), ([6, 7], check_result):
+        cluster.start_cluster(8)
+        completion = cluster.upload_parts("sample.bam", parts)
+        cluster.require_healthy()
+        cluster.stop_servers(stopped_servers)
+        initial_bytes = cluster.sum_metric("skerry_peer_sent_bytes_total", 'class="heal"')
+        cluster.require_success(completion)
+        ratio = (cluster.sum_metric("skerry_peer_sent_bytes_total", 'class="heal"') - initial_bytes) / sum(map(len, parts))
+        check(ratio < 0.5, "under 0.5 peer bytes per uploaded byte", f"{ratio:.2f}")
+        cluster.destroy_cluster()

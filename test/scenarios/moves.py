@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import select
 import shutil
 import signal
@@ -404,3 +405,64 @@ def test_restored_disk_fails_uploads(cluster: Cluster) -> None:
         errors = list_errors_at_start()
         check_result(not errors, "no error at a restart with the image", count_responses(errors))
         cluster.require_healthy()
+
+
+def test_unreadable_object_blocks_retirement(cluster: Cluster) -> None:
+    """Removed servers must retire, also if one object has lost more than `parity` shards. In the control it has lost one."""
+    for damaged_servers, check in ([0], check_setup), ([0, 1], check_result):
+        cluster.start_cluster(4, extra_config="heal: {garbage_grace: 1s}\n")
+        put_large_objects(cluster, 1, 2 * MIB)
+        for server in damaged_servers:
+            for path in cluster.get_disk_path(server).glob("extents/*/*.container"):
+                with path.open("r+b") as container:
+                    container.write(bytes(512))
+        add_servers(cluster, range(4, 8))
+        check_setup(remove_servers(cluster, range(4)).returncode == 0, "`cluster remove` to succeed", describe_layout(cluster))
+        check(wait_until(lambda: get_layout(cluster)["retired_servers"], 90, 1), "retired servers within 90 s", describe_layout(cluster))
+        cluster.destroy_cluster()
+
+
+def test_read_error_fails_disk_copy(cluster: Cluster) -> None:
+    """`disk copy` must finish although one container is unreadable, because the set can rebuild it. A directory in its place gives the error."""
+    for has_read_error, check in (False, check_setup), (True, check_result):
+        cluster.start_cluster(4)
+        put_large_objects(cluster, 1, 2 * MIB)
+        if has_read_error:
+            path = min(cluster.get_disk_path(3).glob("extents/*/*.container"))
+            path.unlink()
+            path.symlink_to(cluster.get_disk_path(3) / "log")
+        check(start_disk_copy(cluster, 3, 8).wait(90) == 0, "exit code 0", read_copy_log(cluster, 3)[-300:])
+        cluster.destroy_cluster()
+
+
+def test_growth_reports_false_cause(cluster: Cluster) -> None:
+    """During a growth without a fault, a healthy status must not say that a set needs a disk or lacks its write quorum."""
+
+    def check_status() -> bool:
+        """Returns True once a move has started or ended."""
+        status = cluster.get_status()
+        layout = status["layout"]
+        cause = layout.get("cause", "")
+        online_count = sum(disk["state"] == "online" for server in status["servers"] for disk in server["disks"] or [])
+        if status["state"] == "healthy" and online_count == 12:
+            check_result(not re.search("replace|quorum", cause), "no fault in the cause while all disks are online", cause)
+        return bool(layout["moves"] or layout["settled"])
+
+    for _ in range(4):  # The false cause lasts for about one second.
+        cluster.start_cluster(6)
+        cluster.require_command("cluster", "add", "--servers", 6, "--yes")
+        cluster.start_servers(range(6, 12))
+        check_setup(wait_until(check_status, 60, 0.05), "a move within 60 s", describe_layout(cluster))
+        cluster.destroy_cluster()
+
+
+def test_replaced_machine_with_same_address_runs(cluster: Cluster) -> None:
+    """A replaced machine with erased disks must exit, also if its successor has its address. In the control, the ports differ."""
+    for successor, check in (8, check_setup), (3, check_result):
+        cluster.start_cluster(4)
+        check_setup(start_disk_copy(cluster, 3, successor).wait(90) == 0, "`disk copy` to succeed", read_copy_log(cluster, 3)[-300:])
+        cluster.processes.pop(3).wait(30)
+        cluster.erase_disk(3)
+        cluster.start_server(3)
+        check(wait_until(lambda: cluster.has_exited(3), 20), "an exit within 20 s", cluster.read_log(3)[-200:])
+        cluster.destroy_cluster()

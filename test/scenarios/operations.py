@@ -5,6 +5,8 @@ import contextlib
 import os
 import re
 import shutil
+import signal
+import threading
 import time
 from pathlib import Path
 from typing import cast
@@ -212,3 +214,16 @@ def test_status_of_previous_release(cluster: Cluster) -> None:
     cluster.binary = current_binary
     false_statements = set(re.findall(r"can take 0 more failures|Resizing:.*|-\d{12,}", cluster.run_command("status").stdout))
     check_result(not false_statements, "a correct status or an error", sorted(false_statements))
+
+
+def test_status_omits_briefly_paused_server(cluster: Cluster) -> None:
+    """`status` must wait for a server that pauses for 0.9 s. The control pauses it for 0.1 s."""
+    cluster.start_cluster(4)
+    for pause_seconds, check in (0.1, check_setup), (0.9, check_result):
+        cluster.require_healthy()
+        resumption = threading.Timer(pause_seconds, cluster.signal_servers, ([3], signal.SIGCONT))
+        cluster.signal_servers([3], signal.SIGSTOP)
+        resumption.start()
+        state = cluster.get_status()["state"]
+        resumption.join()
+        check(state == "healthy", f"the state healthy with {pause_seconds=}", state)

@@ -1,12 +1,16 @@
 """Scenarios for packaging/skerry-copy.py."""
 
+import functools
 import os
 import subprocess
 import sys
 import threading
+from unittest import mock
+from urllib.parse import quote
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, wait_until
 from host import find_source_file, require_programs
+from operator_upgrade import find_previous_binary
 from s3 import ACCESS_KEY, SECRET_KEY, Request, send_unsigned_get
 
 
@@ -84,3 +88,18 @@ def test_restore_drops_invalid_expires(cluster: Cluster) -> None:
             check_setup(result.returncode == 0, f"{arguments[0]} to succeed", result.stdout)
         actual = cluster.get_object("sample").headers["expires"]
         check(actual == value, f"Expires: {value}", actual)
+
+
+def test_backup_omits_non_utf8_key(cluster: Cluster) -> None:
+    """The backup must copy an object of the previous release whose key is not UTF-8, or else exit with 1."""
+    mock.patch("s3.quote", functools.partial(quote, errors="surrogateescape")).start()
+    new_binary, cluster.binary = cluster.binary, find_previous_binary(cluster)
+    start_stores(cluster)
+    cluster.put_object("caf\u00e9.vcf", b"control")
+    cluster.put_object("m\udcfcller.vcf", b"data")  # Latin-1
+    cluster.binary = new_binary
+    cluster.restart_cluster()
+    cluster.require_success(Request("GET", "m\udcfcller.vcf"))
+    result = run_script(cluster, "backup", "skerry:genomes", "minio:backup")
+    check_setup(" copied" in result.stdout, "a copy of the object with a UTF-8 key", result.stdout)
+    check_result(result.returncode == 1 or "2 copied" in result.stdout, "two copies or exit code 1", f"exit code {result.returncode}, {result.stdout!r}")

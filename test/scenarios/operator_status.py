@@ -1,11 +1,14 @@
 """Scenarios for `status` and `can-stop`."""
 
 import os
+import shutil
 import signal
 import time
+from pathlib import Path
 
-from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently
+from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently, wait_until
 from host import enter_network_namespace, run_ip, run_program
+from operations import start_server_as_user
 from s3 import MIB, Request
 
 FIRST_USER_ID = 61000
@@ -57,3 +60,23 @@ def test_can_stop_ignores_cut_link(cluster: Cluster) -> None:
     check_setup(is_correct, "a correct verdict with all links", description)
     is_correct, description = stop_server(True)
     check_result(is_correct, "a correct verdict without the link between server1 and server2", description)
+
+
+def test_status_ignores_cut_link(cluster: Cluster) -> None:
+    """The status must list a problem while two servers cannot reach each other, also if a third one answers."""
+    enter_network_namespace()
+    cluster.start_cluster(4)
+    cluster.binary = Path(shutil.copy(cluster.binary, cluster.directory / "skerry"))
+    for path in cluster.binary, cluster.directory, cluster.directory.parent:
+        path.chmod(0o755)
+    cluster.stop_servers([1, 2], signal.SIGTERM)
+    for server in 1, 2:
+        start_server_as_user(cluster, server, FIRST_USER_ID + server)
+    cluster.require_healthy()
+    initial_count = len(cluster.get_status()["problems"])
+    run_ip("rule add priority 100 lookup local", "rule delete priority 0")
+    for source, destination in (1, 2), (2, 1):
+        user_id = FIRST_USER_ID + source
+        run_ip(f"rule add priority 10 uidrange {user_id}-{user_id} dport {cluster.get_port(destination) + 1} blackhole")
+    is_reported = wait_until(lambda: len(cluster.get_status()["problems"]) > initial_count, 20, 1)
+    check_result(is_reported, "a problem within 20 s", f"none, and failure_tolerance={cluster.get_status()['failure_tolerance']}")

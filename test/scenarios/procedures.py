@@ -524,3 +524,44 @@ def test_conversion_leaves_plaintext_on_flash(cluster: Cluster) -> None:
         f"{count_files_with(key)} files have the name and {count_files_with('plaintext-genotype')} the body; "
         f"the status is healthy without problems, and GET reports {algorithm}",
     )
+
+
+def test_declare_lost_serves_stale_version(cluster: Cluster) -> None:
+    """After the loss of more than `parity` disks, no command may make a set serve an overwritten version. The control loses 2 of 5 disks."""
+    for lost_servers, check in ([0, 1], check_setup), ([0, 1, 2], check_result):
+        cluster.start_cluster(5, parity=2)
+        cluster.put_object("manifest", b"version 1")
+        cluster.require_healthy()
+        cluster.stop_servers([3, 4])
+        cluster.put_object("manifest", b"version 2")
+        cluster.stop_servers([0, 1, 2])
+        for server in lost_servers:
+            cluster.erase_disk(server)
+        cluster.start_servers([2, 3, 4])
+        time.sleep(10)
+        for server in 0, 1:
+            cluster.run_command("disk", "declare-lost", f"server{server}", cluster.get_disk_path(server), "--yes")
+        cluster.run_command("disk", "replace", "server2", cluster.get_disk_path(2))
+        wait_until(lambda: cluster.get_object("manifest", 3).status == 200, 40, 1)
+        response = cluster.get_object("manifest", 3)
+        may_fail = len(lost_servers) > 2
+        check(response.body == b"version 2" or (may_fail and response.status == 503), f"no stale version with {lost_servers=}", response)
+        cluster.destroy_cluster()
+
+
+def test_rotation_at_format_2_keeps_data_key(cluster: Cluster) -> None:
+    """A rotation of the encryption key must give new files a new data key, or be refused, also at format version 2. The control finalizes first."""
+    current_binary, previous_binary = cluster.binary, find_previous_binary(cluster)
+    for is_finalized, check in (True, check_setup), (False, check_result):
+        cluster.binary = previous_binary
+        cluster.start_cluster(4)
+        cluster.binary = current_binary
+        cluster.restart_cluster()
+        if is_finalized:
+            cluster.require_command("upgrade", "finalize", "--yes")
+        is_refused = cluster.run_command("secret", "rotate", "encryption-key").returncode != 0
+        cluster.restart_cluster()
+        cluster.put_object("sample.bam", os.urandom(2 * MIB))
+        [path] = cluster.get_disk_path(0).rglob("*.container")
+        check(is_refused or re.search(r"[0-9a-f]{32}-\d+\.", path.name), "the number of a data key in the name of a new file", path.name)
+        cluster.destroy_cluster()

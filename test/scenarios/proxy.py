@@ -1,12 +1,15 @@
 """Scenarios for clients behind packaging/haproxy.cfg."""
 
 import os
+import signal
+import socket
 import subprocess
+import time
 from unittest import mock
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, wait_until
 from host import require_programs, start_proxy
-from s3 import ACCESS_KEY, BUCKET, SECRET_KEY, Request, send_request
+from s3 import ACCESS_KEY, BUCKET, MIB, SECRET_KEY, Request, open_connection, read_response, send_request, write_request
 
 SAM_TEXT = "@HD\tVN:1.6\n@SQ\tSN:chr1\tLN:1000\nread1\t0\tchr1\t1\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
 
@@ -54,3 +57,22 @@ def test_many_metadata_entries_through_proxy(cluster: Cluster) -> None:
             check_setup(cluster.get_object("sample").body == b"data", "a direct GET to succeed", "an error")
             response = send_request(proxy_port, Request("GET", "sample"))
         check(response.body == b"data", f"a GET with entry_count={entry_count} to succeed", response)
+
+
+def test_proxy_truncates_download_after_pause(cluster: Cluster) -> None:
+    """A download through the proxy must survive a pause of its server for 2 s, as a direct one does."""
+    proxy_port = start_cluster_behind_proxy(cluster)
+    body = os.urandom(64 * MIB)
+    cluster.put_object("sample.bam", body)
+    for port, check in (cluster.get_port(3), check_setup), (proxy_port, check_result):
+        cluster.require_healthy()
+        time.sleep(2)  # for the health checks of the proxy
+        connections = [open_connection(port) for _ in cluster.processes]
+        for connection in connections:  # The proxy selects the server with the fewest connections.
+            write_request(connection, Request("GET", "sample.bam"))
+            connection.recv(1, socket.MSG_PEEK)
+        cluster.signal_servers([3], signal.SIGSTOP)
+        time.sleep(2)
+        cluster.signal_servers([3], signal.SIGCONT)
+        failures = [str(response) for response in map(read_response, connections) if response.body != body]
+        check(not failures, f"complete downloads from {port=}", failures)

@@ -88,7 +88,7 @@ def test_invalid_utf8_key(cluster: Cluster) -> None:
     def count_objects(port: int) -> int:
         response = send_request(port, Request("GET", query={"encoding-type": "url"}))
         check_setup(response.is_success(), f"ListObjects on port={port} to succeed", response)
-        return len(response.find_all("Key"))
+        return sum(not key.startswith(".skerry-backup") for key in response.find_all("Key"))  # skerry-copy keeps its manifest there.
 
     def upload_and_back_up(encoding: str) -> int:
         """Sends a PUT whose key is percent-encoded from encoding. Returns the exit code of the backup."""

@@ -1,6 +1,7 @@
 """Scenarios about access keys, policies, the audit log and encryption."""
 
 import base64
+import contextlib
 import hmac
 import json
 import os
@@ -187,3 +188,39 @@ def test_retired_key_remains(cluster: Cluster) -> None:
         run_program("umount", cluster.get_disk_path(server))
     filesystems = [image.name for server, image in images.items() if old_identities[server] in image.read_bytes()]
     check_result(not filesystems, "no copy of the previous identity file on the device", f"found on {filesystems}")
+
+
+def test_deleted_small_object_stays_on_disk(cluster: Cluster) -> None:
+    """The content of a deleted object must leave the files of an idle disk, also if it is small. The control has 1 MiB."""
+    cluster.environment["SKERRY_ENCRYPTION"] = "false"
+    cluster.start_cluster(4, extra_config="heal: {garbage_grace: 1s, tombstone_age: 5s}\n")
+
+    def count_files_with(marker: bytes) -> int:
+        file_count = 0
+        for path in cluster.directory.glob("server*/disk0/**/*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                file_count += marker in path.read_bytes()
+        return file_count
+
+    for size, check in (1024 * KIB, check_setup), (KIB, check_result):
+        marker = os.urandom(32)
+        cluster.put_object("patient.vcf", marker * (size // len(marker)))
+        check_setup(count_files_with(marker), "the content in a file", "none")
+        cluster.delete_keys(["patient.vcf"])
+        check(wait_until(lambda: not count_files_with(marker), 60, 2), f"no content of {size=} after 60 s", f"{count_files_with(marker)} files")
+
+
+def test_rotated_root_key_outlasts_retirement(cluster: Cluster) -> None:
+    """The previous root key must be refused 3 s after `secret retire`, as a revoked key is. The control follows a further restart."""
+    cluster.start_cluster(4)
+    cluster.require_command("secret", "rotate", "root-key")
+    for name in "SKERRY_ACCESS_KEY", "SKERRY_SECRET_KEY":
+        del cluster.environment[name]
+    cluster.restart_cluster()
+    cluster.require_command("secret", "retire")
+    time.sleep(4)
+    response = cluster.send_request(Request("GET"))
+    cluster.restart_cluster()
+    control = cluster.send_request(Request("GET"))
+    check_setup(control.status == 403, "403 after the second restart", control)
+    check_result(response.status == 403, "403 after `secret retire`", response)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import multiprocessing
 import os
 import resource
 import socket
@@ -10,9 +11,9 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Unpack
 
-from cluster import Cluster, ClusterOptions, check_result, check_setup, count_responses, map_concurrently
+from cluster import Cluster, ClusterOptions, check_result, check_setup, count_responses, map_concurrently, measure_seconds
 from host import limit_cores
-from s3 import KIB, MIB, Credentials, Request, Response, build_bulk_delete, open_connection, read_response, write_request
+from s3 import KIB, MIB, Credentials, Request, Response, build_bulk_delete, open_connection, read_response, send_request, write_request
 
 
 def start_sized_cluster(cluster: Cluster, server_count: int, memory: str, **options: Unpack[ClusterOptions]) -> None:
@@ -289,3 +290,23 @@ def test_bulk_deletes_refuse_small_requests(cluster: Cluster) -> None:
             check(
                 all(response.is_success() for response in responses), f"60 GETs to succeed beside {client_count} deleting clients", count_responses(responses)
             )
+
+
+def test_listings_delay_other_key(cluster: Cluster) -> None:
+    """One access key's listings must not raise the p99 of another key's small GETs above 200 ms. The control has 2 listing clients."""
+    limit_cores(4)
+    cluster.start_cluster(6)
+    probe = Request("GET", put_long_keys(cluster, 100)[0], **cluster.create_key())
+
+    def list_repeatedly(index: int, stop_event: threading.Event) -> None:
+        while not stop_event.is_set():
+            cluster.send_request(Request("GET", query={"list-type": "2"}), index % 6)
+
+    for client_count, check in (2, check_setup), (600, check_result):
+        with run_clients(list_repeatedly, client_count):
+            time.sleep(3)
+            # A separate process keeps the listing threads from delaying the measurement.
+            with multiprocessing.get_context("spawn").Pool(1) as pool:
+                latencies = pool.starmap(measure_seconds, [(send_request, cluster.get_port(0), probe)] * 200)
+        p99_seconds = sorted(latencies)[-3]
+        check(p99_seconds <= 0.2, f"a p99 of at most 200 ms beside {client_count} listing clients", f"{p99_seconds * 1000:.0f} ms")
