@@ -13,6 +13,9 @@ request ID and token in the upload before it sends the write, and a takeover res
 takes a new origin, as after a restart, so that its request stays listed. The expiry pass resolves abandoned receipts before a purge can
 discard the list. If the list is gone all the same, the upload refuses further completions.
 
+The independent model-run check `histories` broke the first version: a list of over 8 requests was emptied once its key had been idle for a minute,
+which is the normal state of a key that many gateways share. That rule only saved bytes, and is removed.
+
 **Rejected.** Treating the completion as applied whenever the key has changed is wrong if the other write was conditional on the version
 before. Carrying upload IDs in all later versions of the key would have been a second request list.
 
@@ -20,4 +23,5 @@ before. Carrying upload IDs in all later versions of the key would have been a s
 
 **Cost.** Format version 4, and the fix is inactive until the upgrade is finalized. A completion has one more small commit, in place of a read.
 An upload whose receipt cannot be resolved must be sent again. That takes a crash in the commit itself, and then, before the takeover, the
-end of a move into the set of a key without a record, or the emptying of a long request list.
+end of a move into the set of a key without a record, or a request list that reaches 1,024 entries.
+A shared key now keeps about 10 bytes for each gateway process that ended soon after writing it.

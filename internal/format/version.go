@@ -17,7 +17,7 @@ const (
 	Version2 Version = 2
 	// Version3 adds several data keys per disk, and the replaced addresses and the size of a resize to the layout.
 	Version3 Version = 3
-	// Version4 adds the receipt of a completion to its upload, and the time of the latest tag change to an object.
+	// Version4 adds completion receipts, the times of tag changes, and tombstones that stand for an absent key.
 	Version4 Version = 4
 
 	// Oldest is the lowest version that this binary supports.

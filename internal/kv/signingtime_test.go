@@ -190,3 +190,27 @@ func TestConcurrentDelayedRequestsDoNotCountAsARetry(t *testing.T) {
 		requireText(t, c, key, "newer")
 	})
 }
+
+func TestRewriteOfAnAbsentKeyIsNoDeletion(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		for range 2 {
+			_, err := c.Nodes[0].Records.Rewrite(t.Context(), key)
+			require.ErrorIs(t, err, record.ErrNotFound)
+		}
+		require.NoError(t, newSignedWrite(key, "slow", 20*time.Second).send(t.Context(), c.Nodes[1]))
+	})
+}
+
+func TestRewriteDoesNotHideADeletionThatAMoveLeftBehind(t *testing.T) {
+	runSlotMove(t, func(t *testing.T, m *slotMove) {
+		records := m.Nodes[0].Records
+		_, err := records.Write(t.Context(), m.key, record.Write{Delete: true})
+		require.NoError(t, err)
+		m.startMove(0, 1)
+		m.finishMove()
+		_, err = records.Rewrite(t.Context(), m.key)
+		require.ErrorIs(t, err, record.ErrNotFound)
+		require.ErrorIs(t, newSignedWrite(m.key, "delayed", time.Minute).send(t.Context(), m.Nodes[0]), record.ErrTooLate)
+	})
+}

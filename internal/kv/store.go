@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/holder"
 	"skerry/internal/kv/lock"
@@ -26,6 +27,7 @@ type Options struct {
 	Transport *transport.Transport
 	Locks     *lock.Manager
 	Replicas  *replica.Registry
+	Gate      *format.Gate
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.
@@ -51,7 +53,7 @@ func NewStore(options Options) *Store {
 			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, CacheBytes: clientCacheBytes, TombstoneAge: options.TombstoneAge,
 		}),
 		Refusals: refusals,
-		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, cacheBytes-clientCacheBytes),
+		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, options.Gate, cacheBytes-clientCacheBytes),
 	}
 }
 

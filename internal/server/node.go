@@ -218,7 +218,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 		UploadExpiry: cluster.Heal.UploadExpiry, TombstoneAge: cluster.Heal.TombstoneAge,
 	}.ApplyDefaults()
 	n.Records = kv.NewStore(kv.Options{
-		Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
+		Gate: n.Gate, Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
 		TombstoneAge: healSettings.TombstoneAge,
 	})
 	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}

@@ -186,6 +186,8 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 	modTime := reply.Value.ModTime
 	if reply.Value.Version.IsZero() {
 		modTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), w.client.tombstoneAge, time.UnixMilli(reply.ImportedAt))
+	} else if importedAt, isAbsence := reply.Value.ParseAbsence(); isAbsence && reply.Err != nil {
+		modTime = protocol.EstimateAbsenceTime(reply.Value.Version.Token, modTime, w.client.tombstoneAge, importedAt)
 	}
 	if w.FindChangeTime != nil {
 		changeTime, err := w.FindChangeTime(ctx, reply.Value)

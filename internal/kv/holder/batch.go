@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/format"
 	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
@@ -59,12 +60,21 @@ func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh 
 	}
 	switch {
 	case mustRewrite:
-		k.startCommit(held, new(*held.latest), batch, 0)
+		k.startCommit(held, k.newRewrite(held), batch, 0)
 	case isFresh:
 		k.answerOperations(held, held.latest, batch)
 	default:
 		k.validateLatest(held, batch)
 	}
+}
+
+// newRewrite returns the next version of a key that no write has changed.
+func (k *keyState) newRewrite(held *heldLock) *record.State {
+	next := *held.latest
+	if next.Version.IsZero() && k.holder.gate.Version() >= format.Version4 {
+		next.MarkAsAbsence(held.importedAt)
+	}
+	return &next
 }
 
 func (k *keyState) refuseIfExpired(op *operation) bool {
@@ -131,7 +141,7 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 		}
 		if appliedCount == 0 {
 			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken}
-			next.Requests = k.holder.ended.listPending(base, batch, held.token, k.set.Now())
+			next.Requests = k.holder.ended.listPending(base, batch, held.token)
 		}
 		k.applyWrite(next, op)
 		appliedCount++

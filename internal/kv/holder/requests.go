@@ -3,21 +3,14 @@ package holder
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
-const (
-	// maxListedRequests bounds a record's request list. A full list is emptied under a new token.
-	maxListedRequests = 1024
-	// A list longer than idleListedRequests is emptied once the record is older than
-	// requestListLifetime, when no gateway is waiting any more. One that is gets an unknown outcome.
-	idleListedRequests  = 8
-	requestListLifetime = time.Minute
-)
+// maxListedRequests bounds a record's request list. A full list is emptied under a new token.
+const maxListedRequests = 1024
 
 // endedWrites is what a holder has learned from the identities of the writes of all keys.
 type endedWrites struct {
@@ -26,13 +19,12 @@ type endedWrites struct {
 }
 
 // listPending returns a copy of base's request list, for a version under token, without
-// the requests that have ended as far as batch and earlier batches show. now is the set's time, like ModTime.
-func (e *endedWrites) listPending(base *record.State, batch []*operation, token uint64, now time.Time) protocol.RequestList {
+// the requests that have ended as far as batch and earlier batches show.
+func (e *endedWrites) listPending(base *record.State, batch []*operation, token uint64) protocol.RequestList {
 	list := base.Requests
 	isFull := len(list.IDs) >= maxListedRequests
-	isAbandoned := len(list.IDs) > idleListedRequests && now.Sub(base.ModTime) > requestListLifetime
 	// A list covers whole tokens, so it can start again only with a new one.
-	if (isFull || isAbandoned) && base.Version.Token < token {
+	if isFull && base.Version.Token < token {
 		return protocol.RequestList{FirstToken: base.Version.Token + 1}
 	}
 	oldestOfKey := map[uint64]uint64{}

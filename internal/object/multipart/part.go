@@ -42,15 +42,13 @@ func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, par
 // confirmPart follows the write of the part at key. A completion scans the parts after it leaves
 // the open state. So if the upload is still open now, every completion sees this part.
 func (c *Coordinator) confirmPart(ctx context.Context, ref recordname.UploadRef, key record.Key) error {
-	upload, err := c.getOpenUpload(ctx, ref)
-	if !errors.Is(err, s3error.ErrNoSuchUpload) {
+	_, err := c.getOpenUpload(ctx, ref)
+	if !errors.Is(err, s3error.ErrNoSuchUpload) && !errors.Is(err, s3error.ErrNoSuchBucket) {
 		return err
 	}
 	_ = c.deleteParts(ctx, []codec.PartRecord{{RecordKey: key}}) // ExpireUploads deletes orphaned parts.
-	if upload.State == codec.UploadCompleted {
-		return fmt.Errorf("%w: a concurrent completion may have included the part", record.ErrUnavailable)
-	}
-	return err
+	// A listing or the completion may have seen the part, so the error must not be a refusal.
+	return fmt.Errorf("%w: the upload ended while its part was written: %v", record.ErrUnavailable, err)
 }
 
 // ListParts returns up to limit parts of an upload whose numbers exceed afterNumber.

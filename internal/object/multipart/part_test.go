@@ -3,11 +3,14 @@ package multipart_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/record"
+	"skerry/internal/object"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/s3error"
 	"skerry/internal/testutil/memnet"
@@ -59,5 +62,29 @@ func TestListPartsDuringAnAbortOmitsNoPart(t *testing.T) {
 				require.Len(f, listing.Parts, 1, "round=%d", round)
 			}
 		}
+	})
+}
+
+func TestPartThatIsWrittenDuringAnAbortIsNotRefused(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		ref := f.UploadText("key", "part").UploadRef
+		reader, writer := io.Pipe()
+		time.AfterFunc(time.Second, func() { writer.CloseWithError(f.Writer.Uploads.AbortUpload(f.Ctx, ref)) })
+		_, err := f.Reader.Uploads.PutPart(f.Ctx, ref, 1, object.Body{Reader: reader, Size: -1})
+		require.ErrorIs(f, err, record.ErrUnavailable)
+		require.NotErrorIs(f, err, s3error.ErrNoSuchUpload)
+	})
+}
+
+func TestDelayedAbortDiscardsNoLaterPart(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		ref := f.UploadText("key", "part").UploadRef
+		beforePart := f.Writer.Records.BeginRequest(f.Ctx)
+		time.Sleep(record.ReorderingLimit)
+		require.NoError(f, testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, ref, 2, testobject.NewBody(nil))))
+		afterPart := f.Writer.Records.BeginRequest(f.Ctx)
+		time.Sleep(record.ReorderingLimit)
+		require.ErrorIs(f, f.Writer.Uploads.AbortUpload(beforePart, ref), record.ErrTooLate)
+		require.NoError(f, f.Writer.Uploads.AbortUpload(afterPart, ref))
 	})
 }

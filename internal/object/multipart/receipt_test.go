@@ -79,3 +79,21 @@ func TestRetryOfInterruptedCompletionUndoesNoPurgedDeletion(t *testing.T) {
 		f.RequireAbsent(unresolved.Key)
 	})
 }
+
+func TestReceiptOfAKeyWithManyWritersSurvivesAnIdlePeriod(t *testing.T) {
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 12}, func(f *testobject.Fixture) {
+		for _, node := range f.Cluster.Nodes {
+			f.Writer = node
+			f.PutObject("key", nil)
+		}
+		request := f.UploadText("key", "upload")
+		require.NoError(f, interruptCompletion(f, request))
+		time.Sleep(70 * time.Second)
+		for _, node := range f.Cluster.Nodes {
+			node.Records.ReleaseIdleLocks()
+		}
+		f.PutObject("key", []byte("newer"))
+		require.NoError(f, f.BindCompletion(f.Reader, request)())
+		f.RequireContent("key", []byte("newer"))
+	})
+}

@@ -56,12 +56,27 @@ func (c *Coordinator) AbortUpload(ctx context.Context, ref recordname.UploadRef)
 		if err != nil {
 			return err
 		}
+		if err := c.checkPartTimes(ctx, &upload); err != nil {
+			return err
+		}
 		if err := c.deleteUploadRecord(ctx, &upload); err != nil {
 			return err
 		}
 		c.startCleanup(ctx, upload.UploadRef)
 		return nil
 	})
+}
+
+// checkPartTimes returns record.ErrTooLate if the abort of ctx would discard a part that is newer than itself.
+func (c *Coordinator) checkPartTimes(ctx context.Context, upload *codec.UploadRecord) error {
+	if c.records.IsRequestFresh(ctx, upload.RecordKey) {
+		return nil
+	}
+	_, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
+	if err != nil {
+		return err
+	}
+	return c.records.CheckReplacement(ctx, upload.RecordKey, lastPartTime)
 }
 
 // changeUploadState writes upload under a new revision, or returns ErrConflict.
