@@ -1,7 +1,6 @@
 package admin_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/object/s3error"
-	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -65,10 +63,6 @@ func TestDeclarationsBeyondParityCauseNoStaleRead(t *testing.T) {
 
 		_, err = c.Nodes[3].Objects.StatObject(t.Context(), bucket, "acknowledged")
 		require.Error(t, err)
-		var violation error
-		if errors.Is(err, s3error.ErrNoSuchKey) {
-			violation = err
-		}
-		knownbug.Expect(t, "declared and emptied disks that together exceed the parity return a set to service", violation)
+		require.NotErrorIs(t, err, s3error.ErrNoSuchKey)
 	})
 }

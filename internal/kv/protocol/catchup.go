@@ -21,14 +21,14 @@ type Sources struct {
 // Every absent disk may have. A voting source has not, since it would still have the update. A
 // source that does not vote may have lost it, and so may a disk that is declared lost, but the
 // fault model allows that for at most m disks at a time. This is what lets a set start after a power cut,
-// when no disk votes. If more than m are visibly blank, the model is exceeded and all of them
+// when no disk votes. If more than m are blank or declared lost, the model is exceeded and all of them
 // count, so that empty disks never outvote the remaining data.
 func (s Sources) CountPossibleAcks(lacking diskset.Mask) int {
 	lacking &= s.Present
 	lost := s.Lost &^ s.Present
 	stateLossCount := min((lacking&^s.Voting | lost).Count(), s.Geometry.ParityCount)
 	if s.HasRecords {
-		stateLossCount = max(stateLossCount, (lacking & s.Blank).Count())
+		stateLossCount = max(stateLossCount, (lacking&s.Blank | lost).Count())
 	}
 	return s.Geometry.DiskCount - (lacking | lost).Count() + stateLossCount
 }
