@@ -197,7 +197,7 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	stats := store.Stats()
 	return quorum.DiskCondition{
 		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
-		IsRebuilding: store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
+		IsRebuilding: n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
 	}
 }
 

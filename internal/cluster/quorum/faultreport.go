@@ -95,7 +95,7 @@ type DiskCondition struct {
 	IsBusy bool
 	// IsFull means that the disk will soon refuse new data.
 	IsFull bool
-	// IsRebuilding means that a hard disk spends much of its time in long flushes of rebuilt shards.
+	// IsRebuilding means that the disk lacks many extent shards, or is a hard disk that spends much of its time in flushes of rebuilt ones.
 	IsRebuilding bool
 }
 

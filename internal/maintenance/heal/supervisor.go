@@ -106,6 +106,12 @@ func (s *Supervisor) Status(set int) Status {
 	return Status{Set: set, Phase: PhaseOffline}
 }
 
+// HasLargeBacklog is repair.Repairer.HasLargeBacklog for this server's disk of set.
+func (s *Supervisor) HasLargeBacklog(set int) bool {
+	h := s.healers.At(set).Load()
+	return h != nil && h.rebuilder.HasLargeBacklog()
+}
+
 // SweepRequest selects what an on-demand sweep verifies.
 type SweepRequest struct {
 	// Sets selects local disks by their set; nil selects all of them.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/maintenance/pace"
@@ -34,16 +35,36 @@ func (d *Disk) EstimateMissingExtentBytes() int64 {
 
 // FindLostDisks returns the disks of the set that are being rebuilt or need a replacement.
 func (d *Disk) FindLostDisks() (lost diskset.Mask) {
-	setBytes := d.GetSetExtentBytes()
 	incarnations := d.Set.View.State().Incarnations
-	for position, report := range d.Replicas.ListDiskReports(d.Set.Index) {
+	reports := d.Replicas.ListDiskReports(d.Set.Index)
+	for position, report := range reports {
 		isAway := min(time.Since(report.Time), time.Since(d.attachTime)) > lostDiskTimeout
-		lacksExtents := !report.Time.IsZero() && report.ExtentBytes+max(setBytes/16, minRebuildBytes) < setBytes
-		if isAway || lacksExtents || report.IsBlank || incarnations[position].IsLost() {
+		if isAway || report.IsBlank || incarnations[position].IsLost() {
 			lost |= diskset.MaskOf(position)
 		}
 	}
-	return lost
+	return lost | findIncompleteDisks(reports, d.GetSetExtentBytes(), d.findDisksWithoutBacklog())
+}
+
+// findDisksWithoutBacklog returns the disks whose servers would report a large backlog, and do not.
+func (d *Disk) findDisksWithoutBacklog() (found diskset.Mask) {
+	for position := range (d.Set.ResponsivePositions() &^ d.Set.RebuildingPositions()).Positions() {
+		if d.Set.Transport.Protocol(d.Set.Servers[position]) >= format.Protocol5 {
+			found |= diskset.MaskOf(position)
+		}
+	}
+	return found
+}
+
+// findIncompleteDisks returns the disks that have far less than setBytes of extents, except withoutBacklog. Those have
+// only an older checkpoint than the others, or were left out of the extents that were written during their outage.
+func findIncompleteDisks(reports catchup.DiskReports, setBytes uint64, withoutBacklog diskset.Mask) (incomplete diskset.Mask) {
+	for position, report := range reports {
+		if !report.Time.IsZero() && report.ExtentBytes+max(setBytes/16, minRebuildBytes) < setBytes {
+			incomplete |= diskset.MaskOf(position)
+		}
+	}
+	return incomplete &^ withoutBacklog
 }
 
 // FindServingDisks returns the disks of the set that answer and have their records.

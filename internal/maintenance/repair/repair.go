@@ -78,6 +78,13 @@ func (r *Repairer) HasBacklog() bool {
 	return r.backlog.ShardCount > 0
 }
 
+// HasLargeBacklog reports whether the backlog fills several batches.
+func (r *Repairer) HasLargeBacklog() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.backlog.ByteCount >= minPhysicalPassBytes
+}
+
 // inspectRecords fills in the missing shards of jobs, and returns those that need repair.
 func (r *Repairer) inspectRecords(ctx context.Context, jobs []*job) []*job {
 	r.admitRecords(ctx, len(jobs))
