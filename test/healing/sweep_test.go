@@ -2,6 +2,7 @@ package healing
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"skerry/internal/format/versioned"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/object"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -70,12 +72,13 @@ func TestScheduledSweepRepairsWithoutReadsOrRequests(t *testing.T) {
 	const cycle = time.Minute
 	runSimulation(t, testnode.Options{Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
 		f.putAllSizes("a")
-		// The deleted object causes a compaction, which would find the damage before the sweep does.
+		// A compaction would find the damage before the sweep does. The deleted object causes one, and
+		// later ones spare this shard, because it fills a segment.
 		time.Sleep(2 * cycle)
-		f.corruptInlineShard("a/10000")
+		f.corruptInlineShard(fmt.Sprint("a/", object.MaxInlineBytes))
 		files := f.listFiles(0, "extents")
 		f.corruptFiles(0, files)
-		time.Sleep(2 * cycle)
+		time.Sleep(19 * cycle / 10) // after the end of a pass, and before the start of the next
 		status := f.getHealStatus(0).Sweep
 		assert.EqualValues(f, len(files)+1, status.DamagedShards)
 		assert.WithinDuration(f, time.Now(), status.LastCompleted, cycle)
