@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/extent"
+	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/transcode"
 	"skerry/internal/object"
@@ -26,17 +27,21 @@ func (f *fixture) removeSpareParity(key string) {
 	require.NoError(f, f.cluster.Nodes[0].References.TranscodeObject(f.Context(), name, func(context.Context, int64) {}))
 }
 
+func (f *fixture) newLocalDisk(node *server.Node) *local.Disk {
+	services := local.Services{
+		Replicas: node.Replicas, Records: node.Records, References: node.References, Pacer: node.Pacer,
+		Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
+	}
+	return local.NewDisk(services, node.Replicas.Store(0))
+}
+
 // runTranscoders runs one pass on each running server.
 func (f *fixture) runTranscoders(policy transcode.Policy) {
 	for _, node := range f.cluster.Nodes {
 		if node == nil {
 			continue
 		}
-		services := local.Services{
-			Replicas: node.Replicas, Records: node.Records, References: node.References, Pacer: node.Pacer,
-			Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
-		}
-		_, err := transcode.New(local.NewDisk(services, node.Replicas.Store(0)), policy).RunStep(f.Context())
+		_, err := transcode.New(f.newLocalDisk(node), policy).RunStep(f.Context())
 		require.NoError(f, err)
 	}
 }
@@ -149,4 +154,43 @@ func TestCrashDuringTranscodingLosesNoDataAndLeavesNoGarbage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// smallFS reports 60 MiB of free space.
+type smallFS struct{ vfs.FS }
+
+func (smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 400 << 20, AvailBytes: 60 << 20}, nil
+}
+
+func TestTranscodingOnSmallDisksWaitsForTheCollectionOfOriginals(t *testing.T) {
+	configure := func(node *server.NodeOptions) { node.Store.FS = smallFS{node.Store.FS} }
+	runSimulation(t, testnode.Options{ServerCount: 8, Configure: configure}, func(f *fixture) {
+		d := f.newLocalDisk(f.cluster.Nodes[0])
+		var keys []string
+		for index := 0; len(keys) < 3; index++ {
+			key := fmt.Sprint(index)
+			if protocol.FindPartition(0, f.getGateway().LocateObject(bucket, key).Name, d.Set.AllPositions()) == d.Set.Position {
+				f.putObject(key, 8<<20)
+				keys = append(keys, key)
+			}
+		}
+		countTranscoded := func() int {
+			return len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return f.readLayout(key)[0].DataShards < d.Set.WriteQuorum() }))
+		}
+		for index := range 1024 {
+			f.putObject(fmt.Sprint("second-page/", index), 1)
+		}
+		time.Sleep(15 * time.Second)
+		policy := transcode.Policy{GarbageGrace: time.Minute}
+		ctx, cancel := context.WithTimeout(f.Context(), policy.GarbageGrace)
+		defer cancel()
+		_, err := transcode.New(d, policy).RunStep(ctx)
+		require.Equal(f, 1, countTranscoded(), "two copies by each disk would take over half of the free space")
+		require.ErrorIs(f, err, context.DeadlineExceeded)
+
+		_, err = transcode.New(d, policy).RunStep(f.Context())
+		require.NoError(f, err)
+		require.Equal(f, len(keys), countTranscoded(), "a restart repeats the interrupted page")
+	})
 }

@@ -26,6 +26,9 @@ func (d *Disk) ResumeTraversal(stateName string) *Traversal {
 // IsBetweenPasses reports whether the next page is the first.
 func (t *Traversal) IsBetweenPasses() bool { return t.nextName == "" }
 
+// GetNextName returns the start of the next page.
+func (t *Traversal) GetNextName() string { return t.nextName }
+
 // VisitPage calls visit for the next page. That returns the start of the following one, or "" after the
 // last. An error repeats the page, so visit must skip an item that fails, and leave it to the next pass.
 func (t *Traversal) VisitPage(ctx context.Context, visit func(startName string) (nextName string, err error)) error {

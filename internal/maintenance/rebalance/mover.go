@@ -44,6 +44,8 @@ type mover struct {
 	// completionEpochs has the first layout epoch in which this mover saw each move complete.
 	completionEpochs map[uint64]uint64
 	nextRetryTime    time.Time
+	// redundancyErrorTime is that of the first of the consecutive checks that have ended with a redundancyError.
+	redundancyErrorTime time.Time
 }
 
 // repeatOnNewLayout returns a step that ends its delay early when the layout changes.
@@ -133,7 +135,7 @@ func (m *mover) runMoveStep(ctx context.Context, layout *topology.Topology) (tim
 		return 0, m.advanceMove(ctx, layout, move)
 	case canStart:
 		err := m.startMove(ctx, layout, next.Destination)
-		m.progress.setCause(0, err)
+		m.progress.setCause(0, m.filterCause(err))
 		return pollInterval, err
 	}
 	m.progress.resetRates()
@@ -151,7 +153,7 @@ func (m *mover) advanceMove(ctx context.Context, layout *topology.Topology, move
 	if errors.Is(err, topology.ErrMoveAdvanced) {
 		err = nil // Another mover was faster.
 	}
-	m.reportStep(move, err)
+	m.reportStep(move, m.filterCause(err))
 	if isRetry {
 		// Retries may end in timeouts, and must leave most of the time to the moves that advance.
 		m.nextRetryTime = time.Now().Add(minRetryInterval + 2*time.Since(startTime))

@@ -2,16 +2,20 @@ package rebalance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/base/worker"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/protocol"
@@ -24,6 +28,8 @@ const (
 	reportTimeout = time.Second
 	// minFreeFraction of a destination's disks is left to clients.
 	minFreeFraction = 0.03
+	// reportPropagationTime exceeds the time in which the disks of a new set learn that their peers are in service.
+	reportPropagationTime = 5 * time.Second
 )
 
 func (s *Supervisor) handleReportSet(request *transport.Request) {
@@ -66,13 +72,32 @@ func (m *mover) checkSets(ctx context.Context, layout *topology.Topology, destin
 	if err != nil {
 		return err
 	}
-	return m.checkReport(layout, destination, report)
+	err = m.checkReport(layout, destination, report)
+	if !isRedundancyError(err) {
+		m.redundancyErrorTime = time.Time{}
+	} else if m.redundancyErrorTime.IsZero() {
+		m.redundancyErrorTime = time.Now()
+	}
+	return err
+}
+
+// redundancyError follows from the disks' latest reports about each other.
+type redundancyError struct{ error }
+
+func isRedundancyError(err error) bool { return errors.As(err, new(redundancyError)) }
+
+// filterCause returns the cause to display for err. It omits a redundancyError that outdated reports may explain.
+func (m *mover) filterCause(err error) error {
+	if isRedundancyError(err) && time.Since(m.redundancyErrorTime) < reportPropagationTime {
+		return nil
+	}
+	return err
 }
 
 // checkReport is checkSets with an earlier report of destination.
 func (m *mover) checkReport(layout *topology.Topology, destination int, report *rebalancepb.SetReport) error {
 	if report.GetIsAlmostFull() {
-		return fmt.Errorf("the disks of set %d have less than %.0f%% free space", destination, 100*minFreeFraction)
+		return fmt.Errorf("a disk of set %d has less than %.0f%% free space", destination, 100*minFreeFraction)
 	}
 	if err := checkRedundancy(layout, destination, report); err != nil {
 		return err
@@ -82,11 +107,20 @@ func (m *mover) checkReport(layout *topology.Topology, destination int, report *
 
 func (m *mover) fetchDestinationReport(ctx context.Context, destination int) (*rebalancepb.SetReport, error) {
 	set := m.Replicas.Sets().Get(destination)
-	report, err := fetchReport(ctx, set, protocol.SelectHolder(rand.Uint64(), set.ResponsivePositions()))
-	if err == nil {
-		m.destinationReport.Store(report)
+	positions := set.ResponsivePositions()
+	selected := protocol.SelectHolder(rand.Uint64(), positions)
+	reports := make([]*rebalancepb.SetReport, set.DiskCount)
+	errs := make([]error, set.DiskCount)
+	worker.RunConcurrently(slices.Collect((positions | diskset.MaskOf(selected)).Positions()), set.DiskCount, func(_, position int) {
+		reports[position], errs[position] = fetchReport(ctx, set, position)
+	})
+	if errs[selected] != nil {
+		return nil, errs[selected]
 	}
-	return report, err
+	// Each disk reports only its own free space, and the disks of a set may differ in size.
+	reports[selected].IsAlmostFull = slices.ContainsFunc(reports, (*rebalancepb.SetReport).GetIsAlmostFull)
+	m.destinationReport.Store(reports[selected])
+	return reports[selected], nil
 }
 
 // refreshDestinationReport keeps the duty cycle current during a page, which can take hours.
@@ -100,9 +134,9 @@ func (m *mover) refreshDestinationReport(ctx context.Context, destination int) {
 func checkRedundancy(layout *topology.Topology, set int, report *rebalancepb.SetReport) error {
 	switch servingCount := int(report.GetServingDiskCount()); {
 	case servingCount < layout.Geometry.WriteQuorum():
-		return fmt.Errorf("set %d has %d disks in service, below the write quorum of %d", set, servingCount, layout.Geometry.WriteQuorum())
+		return redundancyError{fmt.Errorf("set %d has %d disks in service, below the write quorum of %d", set, servingCount, layout.Geometry.WriteQuorum())}
 	case report.GetLostDiskCount() > 0 && layout.Sets[set].State != topology.Retiring:
-		return fmt.Errorf("wait for the replacement or rebuild of %d of the disks of set %d", report.GetLostDiskCount(), set)
+		return redundancyError{fmt.Errorf("wait for the replacement or rebuild of %d of the disks of set %d", report.GetLostDiskCount(), set)}
 	}
 	return nil
 }

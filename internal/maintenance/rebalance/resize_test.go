@@ -177,3 +177,30 @@ func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	}
 	return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes}, nil
 }
+
+func TestNoMoveStartsToASetWithOneFullDisk(t *testing.T) {
+	configure := func(options *server.NodeOptions) {
+		options.Store.FS = sizedFS{FS: options.Store.FS, isFull: func() bool { return options.Self == serverCount }}
+	}
+	runWithCluster(t, testnode.Options{DisksPerServer: 1, Configure: configure}, func(f *fixture) {
+		f.AddServers(serverCount, 1)
+		time.Sleep(30 * time.Second)
+		layout := f.GetStatus().Layout
+		require.Equal(f, topology.SlotCount/2, layout.RemainingSlots)
+		require.Contains(f, layout.Cause, "free space")
+	})
+}
+
+func TestGrowthOfAHealthyClusterReportsNoMissingDisk(t *testing.T) {
+	runWithCluster(t, testnode.Options{DisksPerServer: 1}, func(f *fixture) {
+		f.AddServers(serverCount, 1)
+		for range 1000 {
+			for _, node := range f.Nodes {
+				for _, progress := range node.Mover.ListProgress() {
+					require.NotRegexp(f, "replacement or rebuild|below the write quorum", progress.Cause)
+				}
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}

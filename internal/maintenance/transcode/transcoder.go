@@ -33,6 +33,11 @@ const (
 	idleInterval = time.Minute
 	// passInterval separates the passes over the index, each of which reads this disk's share of the extent lists.
 	passInterval = 24 * time.Hour
+	// collectionDelay exceeds the time that garbage collection takes without Policy.GarbageGrace.
+	collectionDelay = 30 * time.Second
+	// The margin of free space exceeds that at which a disk counts as full: 2.5% of the capacity, up to maxMarginBytes.
+	marginDivisor  = 40
+	maxMarginBytes = 2 << 30
 )
 
 // Policy selects the objects to transcode.
@@ -41,6 +46,8 @@ type Policy struct {
 	MinUsedRatio float64
 	// MinAge excludes the temporary files of a pipeline.
 	MinAge time.Duration
+	// GarbageGrace is the time for which garbage collection keeps an original that it has found.
+	GarbageGrace time.Duration
 }
 
 // DefaultPolicy starts early enough to finish before a set that fills in a year needs the space.
@@ -51,6 +58,8 @@ type Transcoder struct {
 	*local.Disk
 	policy Policy
 	scan   *local.Traversal
+	// uncollectedBytes is the size of the objects copied since the last wait for the collection of their originals.
+	uncollectedBytes int64
 }
 
 // New returns a Transcoder that resumes the pass of d.
@@ -58,25 +67,23 @@ func New(d *local.Disk, policy Policy) *Transcoder {
 	return &Transcoder{Disk: d, policy: policy, scan: d.ResumeTraversal(stateName)}
 }
 
-// RunStep transcodes the objects of one page of the index. One that fails, or that a restart interrupts, is left to the next pass.
+// RunStep transcodes the objects of one page of the index. One that fails is left to the next pass.
 func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 	if !t.isSpaceNeeded() || !t.isSetComplete() {
 		return idleInterval, nil
 	}
 	ctx = fair.WithOwner(ctx, fair.Move)
-	var names []string
-	var extentMaps []local.ExtentMap
-	err := t.scan.VisitPage(ctx, func(startName string) (nextName string, err error) {
-		limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.ExtentMapBatchSize}
-		names, nextName, err = local.ScanRecordPage(t.Store, startName, limits, t.isCandidate)
-		extentMaps = t.ReadExtentMaps(ctx, names)
-		return nextName, err
-	})
+	startTime := time.Now()
+	limits := local.PageLimits{MaxScannedCount: pageSize, MaxSelectedCount: local.ExtentMapBatchSize}
+	names, nextName, err := local.ScanRecordPage(t.Store, t.scan.GetNextName(), limits, t.isCandidate)
+	extentMaps := t.ReadExtentMaps(ctx, names)
+	t.ThrottleSince(ctx, startTime)
 	if err != nil {
 		return 0, err
 	}
 	for index, name := range names {
-		if !t.isWorthTranscoding(extentMaps[index].Extents) {
+		extents := extentMaps[index].Extents
+		if !t.canShrink(extents) || !t.reserveSpace(ctx, extent.SumSizes(extents)) {
 			continue
 		}
 		for !t.isSetComplete() {
@@ -91,6 +98,10 @@ func (t *Transcoder) RunStep(ctx context.Context) (time.Duration, error) {
 		if err != nil {
 			t.Logger.Warn("transcoding failed and will be retried in the next pass", "name", name, "cause", err)
 		}
+	}
+	// The position follows the copies, so that a restart repeats the page.
+	if err := t.scan.VisitPage(ctx, func(string) (string, error) { return nextName, ctx.Err() }); err != nil {
+		return 0, err
 	}
 	if t.scan.IsBetweenPasses() {
 		return passInterval, nil
@@ -120,13 +131,31 @@ func (t *Transcoder) isCandidate(name string, versions []versioned.Record) bool 
 	return parsed.Kind == recordname.KindObject && err == nil && time.Since(value.ModTime) >= t.policy.MinAge
 }
 
-// isWorthTranscoding also requires ample room for the copy, which coexists with the original until it is complete.
-func (t *Transcoder) isWorthTranscoding(extents []extent.Extent) bool {
+func (t *Transcoder) canShrink(extents []extent.Extent) bool {
 	size := extent.SumSizes(extents)
-	canShrink := slices.ContainsFunc(extents, func(e extent.Extent) bool { return extentclient.CanShrink(t.Set.Geometry, e, size) })
-	bytesPerDisk := uint64(size) / uint64(t.Set.WriteQuorum())
-	// Each disk of the set may be transcoding one object.
-	return canShrink && bytesPerDisk*uint64(t.Set.DiskCount) < t.Store.Stats().FreeBytes
+	return slices.ContainsFunc(extents, func(e extent.Extent) bool { return extentclient.CanShrink(t.Set.Geometry, e, size) })
+}
+
+// reserveSpace reports whether an object of size bytes may be copied. If necessary, it waits for the collection of earlier originals.
+func (t *Transcoder) reserveSpace(ctx context.Context, size int64) bool {
+	if t.uncollectedBytes > 0 && !t.hasSpaceFor(t.uncollectedBytes+size) {
+		if !clock.Sleep(ctx, collectionDelay+t.policy.GarbageGrace) {
+			return false
+		}
+		t.uncollectedBytes = 0
+	}
+	if !t.hasSpaceFor(size) {
+		return false
+	}
+	t.uncollectedBytes += size
+	return true
+}
+
+// hasSpaceFor reports whether clients keep half of their space if each disk of the set copies objects of size bytes.
+func (t *Transcoder) hasSpaceFor(size int64) bool {
+	stats := t.Store.Stats()
+	requiredBytes := 2 * uint64(size) / uint64(t.Set.WriteQuorum()) * uint64(t.Set.DiskCount)
+	return requiredBytes+min(stats.CapacityBytes/marginDivisor, maxMarginBytes) < stats.FreeBytes
 }
 
 func (t *Transcoder) newCopyThrottle() reference.AdmitCopy {
