@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
@@ -41,6 +42,8 @@ type LifecyclePass struct {
 	rules    *lifecycle.Configuration
 	// scans holds the remaining name ranges. The first one is in progress.
 	scans []record.ScanRequest
+	// isRetry is set if a deletion of the next page has failed already.
+	isRetry bool
 }
 
 // BeginLifecyclePass reads the rules of bucket. Without rules or without the bucket, the pass is done at once.
@@ -81,9 +84,28 @@ func (p *LifecyclePass) readDocument(ctx context.Context) ([]byte, error) {
 // IsDone reports whether the pass has visited every key, or has found that the rules have changed.
 func (p *LifecyclePass) IsDone() bool { return len(p.scans) == 0 }
 
+// GetPosition returns the start of the next page, or "" if the pass is done.
+func (p *LifecyclePass) GetPosition() string {
+	if p.IsDone() {
+		return ""
+	}
+	return string(wire.AppendString(wire.AppendInt(nil, len(p.scans)), p.scans[0].StartAt))
+}
+
+// Resume skips the pages that an earlier pass with the same rules had visited at position. It must precede ExpirePage.
+func (p *LifecyclePass) Resume(position string) {
+	d := wire.NewDecoder([]byte(position))
+	remainingScanCount := d.Int(len(p.scans))
+	startName := d.Text()
+	if d.Err() == nil && remainingScanCount > 0 {
+		p.scans = p.scans[len(p.scans)-remainingScanCount:]
+		p.scans[0].StartAt = startName
+	}
+}
+
 // ExpirePage deletes the expired objects or uploads of the next page, and returns them, also
-// together with an error. A page that cannot be read is repeated by the next call. A key that
-// cannot be decoded or deleted is left to the next pass, so that it does not block the later keys.
+// together with an error. The next call repeats a page that has failed. A key that cannot be decoded,
+// or whose deletion fails again, is left to the next pass, so that it does not block the later keys.
 func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDeletion, firstErr error) {
 	if p.IsDone() {
 		return nil, nil
@@ -96,20 +118,28 @@ func (p *LifecyclePass) ExpirePage(ctx context.Context) (deleted []LifecycleDele
 	if err != nil {
 		return nil, err
 	}
-	if isTruncated {
-		p.scans[0].StartAt = entries[len(entries)-1].Key.Name + "\x00"
-	} else {
-		p.scans = p.scans[1:]
-	}
 	expired, firstErr := p.selectExpired(entries, now)
 	for batch := range slices.Chunk(expired, recordio.MaxConcurrency) {
 		deletions, err := p.deleteBatch(ctx, batch)
 		if errors.Is(err, errRulesChanged) {
 			p.scans = nil
-			break
+			return deleted, firstErr
 		}
 		deleted = append(deleted, deletions...)
 		firstErr = cmp.Or(firstErr, err)
+		if err != nil && len(deletions) == 0 {
+			return deleted, firstErr // The rules could not be confirmed, so no later key could be deleted either.
+		}
+		if err != nil && !p.isRetry {
+			p.isRetry = true
+			return deleted, firstErr
+		}
+	}
+	p.isRetry = false
+	if isTruncated {
+		p.scans[0].StartAt = entries[len(entries)-1].Key.Name + "\x00"
+	} else {
+		p.scans = p.scans[1:]
 	}
 	return deleted, firstErr
 }

@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -186,5 +187,44 @@ func TestConfigurationNeedsFormatVersion2(t *testing.T) {
 		assert.ErrorIs(f, err, format.ErrNotFinalized)
 		setRules(f, nil)
 		assert.Empty(f, f.ScanRecords(recordname.KindLifecycle))
+	})
+}
+
+func TestPassRepeatsThePageThatAnOutageHasInterrupted(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		setRules(f, formatRules("", expireAtOnce))
+		failureCount := 0
+		for delay := time.Duration(0); delay < 12*time.Millisecond; delay += time.Millisecond {
+			f.PutObject("key", nil)
+			pass := beginPass(f, "key")
+			ctx, cancel := context.WithTimeout(f.Ctx, delay)
+			_, err := pass.ExpirePage(ctx)
+			cancel()
+			if err != nil {
+				failureCount++
+				require.False(f, pass.IsDone(), "delay=%v", delay)
+			}
+			require.NoError(f, testobject.GetError(pass.ExpirePage(f.Ctx)))
+			require.True(f, pass.IsDone())
+			require.ErrorIs(f, testobject.GetError(f.Writer.Objects.StatObject(f.Ctx, testobject.Bucket, "key")), s3error.ErrNoSuchKey)
+		}
+		assert.Positive(f, failureCount)
+	})
+}
+
+func TestResumedPassVisitsOnlyTheRemainingPages(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		const abortUploads = "<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>"
+		f.PutObject("key", nil)
+		setRules(f, formatRules("", expireAtOnce+abortUploads))
+		first := beginPass(f, "key")
+		first.Resume("")
+		require.NoError(f, testobject.GetError(first.ExpirePage(f.Ctx))) // the page of the uploads
+		second := beginPass(f, "key")
+		second.Resume(first.GetPosition())
+		deleted, err := second.ExpirePage(f.Ctx)
+		require.NoError(f, err)
+		assert.Len(f, deleted, 1)
+		assert.Empty(f, second.GetPosition())
 	})
 }

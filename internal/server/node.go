@@ -156,7 +156,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
 	})
 	n.Expiry = expiry.NewScheduler(expiry.Options{
-		Sets: n.Sets, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
+		Sets: n.Sets, FindStore: n.Replicas.Store, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
 		Gate: n.Gate, Pacer: n.Pacer, Logger: options.Logger,
 	})
 	n.Admin = admin.NewCommandServer(admin.Options{

@@ -1,7 +1,7 @@
 // Package expiry schedules the passes that apply the buckets' lifecycle rules.
 //
-// Each set is served by one of its servers. The choice needs no agreement and the progress no
-// storage: every deletion is conditional, so a duplicate or restarted pass only repeats reads.
+// Each set is served by one of its servers. The choice needs no agreement, and the progress is stored
+// only on that server: every deletion is conditional, so a duplicate or restarted pass only repeats reads.
 package expiry
 
 import (
@@ -21,6 +21,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
 	"skerry/internal/maintenance/pace"
+	"skerry/internal/storage/disk"
 )
 
 const (
@@ -38,13 +39,17 @@ const (
 type Pass interface {
 	// ExpirePage deletes the expired objects or uploads of the next page.
 	ExpirePage(ctx context.Context) error
-	// IsDone reports whether no page remains.
-	IsDone() bool
+	// GetPosition returns the start of the next page, or "" if no page remains.
+	GetPosition() string
+	// Resume makes a new pass continue at the position of an earlier one. It ignores "".
+	Resume(position string)
 }
 
 // Options are the dependencies of a Scheduler.
 type Options struct {
 	Sets *quorum.Sets
+	// FindStore returns this server's disk of set, or nil.
+	FindStore func(set int) *disk.Store
 	// ListRuleRevisions returns, by bucket, a revision that changes with the bucket's lifecycle rules.
 	ListRuleRevisions func(ctx context.Context) (map[string]string, error)
 	// BeginPass starts to apply the current rules of bucket to the keys of set.
@@ -210,7 +215,7 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 		j.hasPassFailed = true
 		delay = pollInterval
 	}
-	if j.pass != nil && j.pass.IsDone() {
+	if j.pass != nil && j.pass.GetPosition() == "" {
 		delay = computePassDelay(j.worked, len(s.jobs), s.options.Sets.Get(j.set).Now())
 		j.endPass()
 	}
@@ -223,7 +228,12 @@ func (s *Scheduler) expirePage(ctx context.Context, j *job) error {
 		if err != nil {
 			return err
 		}
+		pass.Resume(s.loadPosition(j.jobKey))
 		j.pass = pass
 	}
-	return j.pass.ExpirePage(ctx)
+	err := j.pass.ExpirePage(ctx)
+	if position := j.pass.GetPosition(); position != s.loadPosition(j.jobKey) {
+		s.savePosition(j.jobKey, position)
+	}
+	return err
 }

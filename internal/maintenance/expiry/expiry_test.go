@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,7 +26,9 @@ func (emptyPass) ExpirePage(context.Context) error {
 	return nil
 }
 
-func (emptyPass) IsDone() bool { return true }
+func (emptyPass) GetPosition() string { return "" }
+
+func (emptyPass) Resume(string) {}
 
 func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 	const bucketCount = 10_000
@@ -39,7 +42,7 @@ func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
 		var passCount atomic.Int64
 		scheduler := expiry.NewScheduler(expiry.Options{
-			Sets: node.Sets, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) { return revisions, nil },
 			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
 				passCount.Add(1)
@@ -55,6 +58,50 @@ func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 	})
 }
 
+// longPass has pageCount pages of a second each, and records their numbers.
+type longPass struct {
+	nextPage     int
+	visitedPages *[]int
+}
+
+const pageCount = 10
+
+func (p *longPass) ExpirePage(context.Context) error {
+	time.Sleep(time.Second)
+	*p.visitedPages = append(*p.visitedPages, p.nextPage)
+	p.nextPage = (p.nextPage + 1) % pageCount
+	return nil
+}
+
+func (p *longPass) GetPosition() string { return strings.Repeat("x", p.nextPage) }
+
+func (p *longPass) Resume(position string) { p.nextPage = len(position) }
+
+func TestPassResumesAfterARestartUnlessTheRulesHaveChanged(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		runServer := func(revision string) (visitedPages []int) {
+			c.Restart(0)
+			c.WaitUntilHealthy()
+			node := c.Nodes[0]
+			scheduler := expiry.NewScheduler(expiry.Options{
+				Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+				ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": revision}, nil },
+				BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
+					return &longPass{visitedPages: &visitedPages}, nil
+				},
+			})
+			scheduler.Start()
+			time.Sleep(22500 * time.Millisecond) // The first poll is after 20 s.
+			scheduler.Close()
+			return visitedPages
+		}
+		assert.Equal(t, []int{0, 1, 2}, runServer("first"))
+		assert.Equal(t, []int{3, 4, 5}, runServer("first"))
+		assert.Equal(t, []int{0, 1, 2}, runServer("second"))
+	})
+}
+
 // failedPass is a pass that skips a key which it cannot delete.
 type failedPass struct{ emptyPass }
 
@@ -67,7 +114,7 @@ func TestRepeatedFailuresAreListedUntilAPassSucceeds(t *testing.T) {
 		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
 		var isRepaired atomic.Bool
 		scheduler := expiry.NewScheduler(expiry.Options{
-			Sets: node.Sets, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
 			ListRuleRevisions: func(context.Context) (map[string]string, error) {
 				return map[string]string{"intact": "revision", "damaged": "revision"}, nil
 			},
