@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -31,26 +32,30 @@ func setLowestRate(t *testing.T, node *server.Node) {
 	require.NoError(t, node.Pacer.SetLimits(pace.Limits{MinDutyCycle: 0.01, MaxDutyCycle: 0.01}))
 }
 
-func runAtLowestRate(t *testing.T, test func(*fixture)) {
+func runAtLowestRate(t *testing.T, test func(*fixture)) { runServersAtLowestRate(t, 4, test) }
+
+func runServersAtLowestRate(t *testing.T, serverCount int, test func(*fixture)) {
 	configure := func(options *server.NodeOptions) {
 		options.BeforeStart = func(node *server.Node) { setLowestRate(t, node) }
 	}
-	runSimulation(t, testnode.Options{ServerCount: 4, Configure: configure}, test)
+	runSimulation(t, testnode.Options{ServerCount: serverCount, Configure: configure}, test)
 }
 
 // putMixedSizes gives records and extents about equal shares of the healing time.
-func (f *fixture) putMixedSizes() {
+func (f *fixture) putMixedSizes() { f.putSizesUpTo("", mixedObjectCount, fileExtentSize) }
+
+func (f *fixture) putSizesUpTo(prefix string, count, maxSize int) {
 	random := rand.New(rand.NewPCG(7, 8))
-	content := f.generateData(fileExtentSize)
-	sizes := make([]int, mixedObjectCount)
+	content := f.generateData(maxSize)
+	sizes := make([]int, count)
 	for index := range sizes {
 		sizes[index] = 1 + random.IntN(inlineSize)
 		if random.IntN(60) == 0 {
-			sizes[index] = loggedExtentSize + random.IntN(fileExtentSize-loggedExtentSize)
+			sizes[index] = loggedExtentSize + random.IntN(maxSize-loggedExtentSize)
 		}
 	}
 	worker.RunConcurrently(sizes, 16, func(index, size int) {
-		_, err := f.getGateway().PutObject(f.Context(), object.PutRequest{Bucket: bucket, Key: fmt.Sprint(index), Body: newBody(content[:size])})
+		_, err := f.getGateway().PutObject(f.Context(), object.PutRequest{Bucket: bucket, Key: fmt.Sprint(prefix, index), Body: newBody(content[:size])})
 		assert.NoError(f, err)
 	})
 	time.Sleep(time.Minute)
@@ -140,6 +145,24 @@ func TestProgressOfCatchUp(t *testing.T) {
 	})
 }
 
+// The disk gets only placeholders of these extents, so it stores less than its peers after each outage.
+func TestProgressOfCatchUpsWithNarrowExtents(t *testing.T) {
+	runServersAtLowestRate(t, 8, func(f *fixture) {
+		for _, prefix := range []string{"first/", "second/"} {
+			time.Sleep(5 * time.Second)
+			f.cluster.Stop(damagedServer)
+			f.putSizesUpTo(prefix, 5000, 3<<20)
+			for index := range 5 {
+				f.putObject(fmt.Sprint(prefix, "last/", index), 16<<20)
+			}
+			stopLoad := f.startSteadyLoad()
+			f.cluster.Restart(damagedServer)
+			f.requireTrueProgress()
+			stopLoad()
+		}
+	})
+}
+
 func TestProgressOfRebuildSurvivesCrashes(t *testing.T) {
 	runAtLowestRate(t, func(f *fixture) {
 		f.putMixedSizes()
@@ -158,5 +181,22 @@ func TestProgressOfRebuildSurvivesCrashes(t *testing.T) {
 			require.True(f, sample.IsRebuild)
 		}
 		assert.False(f, f.getHealStatus(damagedServer).IsRebuild)
+	})
+}
+
+// Moves and transcoding yield to a rebuild only while its disk reports it.
+func TestDiskReportsALargeBacklogUntilItIsRebuilt(t *testing.T) {
+	runAtLowestRate(t, func(f *fixture) {
+		for index := range 10 {
+			f.putObject(fmt.Sprint(index), 16<<20)
+		}
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		for _, expectedCount := range []int{1, 0} {
+			f.waitUntil(time.Minute, fmt.Sprint("rebuilding disks: ", expectedCount), func() bool {
+				return !slices.ContainsFunc(f.cluster.Nodes, func(node *server.Node) bool {
+					return node.Sets.Get(0).RebuildingPositions().Count() != expectedCount
+				})
+			})
+		}
 	})
 }

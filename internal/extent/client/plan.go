@@ -44,6 +44,11 @@ func computeMaxDataShards(geometry topology.Geometry, writableCount int) int {
 	return max(writableCount, geometry.WriteQuorum()) - geometry.ParityCount
 }
 
+// OmitsAbsentDisks reports whether all extents that are written while a disk is away are narrow, and so give it only a placeholder.
+func (c *Client) OmitsAbsentDisks() bool {
+	return c.geometry.DiskCount >= minDisksForWideSpare && c.gate.Version() != format.Version1
+}
+
 // chooseDataShards returns the data shard count, before its upper limit, of an extent that is one
 // stripe of size bytes.
 func chooseDataShards(geometry topology.Geometry, size int, isWide bool) int {

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 
 	"skerry/internal/format/diskset"
@@ -71,20 +72,21 @@ func (f *Follower) sampleLog(peer int, reply pollReply) {
 }
 
 // estimateMissedWrites uses the log that has been read furthest: the others repeat its changes.
+// The sample of a peer that began to answer late may thus cover no copy at all.
 func (f *Follower) estimateMissedWrites(pendingCount uint64) uint64 {
-	var estimates []uint64
+	var samples []logSample
 	for _, sample := range f.logSamples {
-		if sample.position <= sample.startPosition {
-			continue
+		if sample.position > sample.startPosition {
+			samples = append(samples, sample)
 		}
-		copiedCount := f.copier.repairedCount.Load() + pendingCount - sample.startCopiedCount
-		estimates = append(estimates, uint64(float64(copiedCount)*sample.computeRemainingRatio()))
 	}
 	// Once half of the logs are exhausted, they have reported every committed write.
-	if 2*len(estimates) <= f.votingPeers.Count() {
+	if 2*len(samples) <= f.votingPeers.Count() {
 		return 0
 	}
-	return slices.Min(estimates)
+	furthest := slices.MinFunc(samples, func(a, b logSample) int { return cmp.Compare(a.computeRemainingRatio(), b.computeRemainingRatio()) })
+	copiedCount := f.copier.repairedCount.Load() + pendingCount - furthest.startCopiedCount
+	return uint64(float64(copiedCount) * furthest.computeRemainingRatio())
 }
 
 // publishBacklog updates the estimate. pendingCount keys of the sampled pages are not copied yet.

@@ -8,7 +8,6 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
 	"skerry/internal/base/worker"
-	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/gc"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/repair"
@@ -34,7 +33,7 @@ type healer struct {
 
 	progressMutex sync.Mutex // keeps the samples of concurrent callers in order
 	progress      progressTracker
-	lastIdle      replica.Status
+	lastIdle      facts
 	isRebuild     bool
 
 	cancel context.CancelFunc
@@ -57,6 +56,8 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,
 	}
+	transcodePolicy := transcode.DefaultPolicy()
+	transcodePolicy.GarbageGrace = settings.GarbageGrace
 	for _, task := range []worker.Task{
 		{Name: "extent healing", Owner: fair.Repair, Step: h.rebuilder.RunStep, Wakeup: h.rebuilder.Wakeup, Failure: h.trackFailure()},
 		{Name: "extent healing in physical order", Owner: fair.Repair, Step: h.rebuilder.RunPhysicalStep, Wakeup: h.rebuilder.PhysicalWakeup},
@@ -68,7 +69,7 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		{Name: "garbage scan", Owner: fair.Collection, Step: finder.RunScanStep},
 		{Name: "search for moved extents", Owner: fair.Collection, Step: gc.NewForeignFinder(finder).RunStep},
 		{Name: "garbage collection", Owner: fair.Collection, Step: collector.RunStep},
-		{Name: "transcoding", Step: transcode.New(d, transcode.DefaultPolicy()).RunStep},
+		{Name: "transcoding", Step: transcode.New(d, transcodePolicy).RunStep},
 		{Name: "upload expiry", Owner: fair.Expiry, Step: h.expirer.RunExpiryStep},
 		{Name: "tombstone purge", Owner: fair.Purge, Step: h.expirer.RunPurgeStep},
 		{Name: "state of the set", Step: d.RunSetStateStep},

@@ -71,11 +71,33 @@ func newWork(recordCount, comparedCount, inlineBytes uint64, extents repair.Amou
 	return work{
 		objectCount: recordCount + uint64(extents.ObjectCount),
 		byteCount:   inlineBytes + uint64(extents.ByteCount),
-		cost:        computeCost(recordCount+uint64(extents.ShardCount), comparedCount, uint64(extents.ByteCount)),
+		cost:        computeCost(recordCount+uint64(extents.ShardCount), comparedCount, uint64(extents.ByteCount+extents.TraversalCost)),
 	}
 }
 
-// estimateRemainingWork takes the extent bytes that the disk has less than a typical one of its set.
+// estimateMissingExtentBytes estimates the extent bytes to rebuild before the disk has the records that name them.
+func (h *healer) estimateMissingExtentBytes(f facts) int64 {
+	// Large objects may all come last, so only the other disks can tell.
+	deficit := h.EstimateMissingExtentBytes()
+	if h.isRebuild || !h.Extents.OmitsAbsentDisks() {
+		return deficit
+	}
+	// Most of the deficit is permanent, because the extents of this and of earlier outages omit the disk.
+	return min(deficit, f.extrapolateExtentBytes(h.lastIdle))
+}
+
+// extrapolateExtentBytes assumes that the records ahead lack as many extent bytes as those copied since lastIdle.
+func (f facts) extrapolateExtentBytes(lastIdle facts) int64 {
+	copiedCount := f.records.RepairedCount
+	if f.records.Incarnation == lastIdle.records.Incarnation {
+		copiedCount -= lastIdle.records.RepairedCount
+	}
+	foundBytes := f.extents.Backlog.ByteCount + f.extents.Repaired.Subtract(lastIdle.extents.Repaired).ByteCount
+	remainingRatio := float64(f.records.Backlog.CopyCount) / float64(max(1, copiedCount))
+	return f.extents.Backlog.ByteCount + int64(float64(foundBytes)*remainingRatio)
+}
+
+// estimateRemainingWork takes the result of estimateMissingExtentBytes.
 func (f facts) estimateRemainingWork(missingExtentBytes int64) work {
 	extents := f.extents.Backlog
 	extents.ObjectCount += int64(f.queuedExtentCount)
@@ -83,7 +105,6 @@ func (f facts) estimateRemainingWork(missingExtentBytes int64) work {
 	lacksRecords := f.records.Rebuilding || f.records.Comparing || f.records.Backlog.CopyCount > 0
 	isInspected := !f.extents.IsBehind && f.extents.InspectedRecordCount == f.records.RepairedCount
 	if lacksRecords || !isInspected {
-		// Large objects may all come last, so only the other disks can tell.
 		extents.ByteCount = max(extents.ByteCount, missingExtentBytes)
 	}
 	recordCount := f.records.Backlog.CopyCount + uint64(f.records.QueuedCount)
@@ -103,22 +124,22 @@ func (h *healer) measureProgress() Status {
 		Set: h.Set.Index, Phase: f.selectPhase(), RepairedObjects: done.objectCount, RepairedBytes: done.byteCount,
 		ObjectsPerSecond: h.progress.objectRate.GetRate(now), BytesPerSecond: h.progress.byteRate.GetRate(now),
 	}
+	if f.records.StartedBlank && f.records.Incarnation != h.lastIdle.records.Incarnation {
+		h.isRebuild = true
+	}
 	switch {
 	case h.Store.Err() != nil:
 		status.Phase = PhaseOffline
 	case status.Phase == PhaseIdle:
 		h.progress.endHealing()
-		h.lastIdle = f.records
+		h.lastIdle = f
 		h.isRebuild = false
 	case status.Phase != PhaseOffline && f.records.Backlog.IsKnown:
-		remaining := f.estimateRemainingWork(h.EstimateMissingExtentBytes())
+		remaining := f.estimateRemainingWork(h.estimateMissingExtentBytes(f))
 		status.Progress = new(h.progress.computeFraction(remaining))
 		status.ETA = h.progress.estimateRemainingTime(now, remaining)
 		status.RemainingObjects = remaining.objectCount
 		status.RemainingBytes = remaining.byteCount
-	}
-	if f.records.StartedBlank && f.records.Incarnation != h.lastIdle.Incarnation {
-		h.isRebuild = true
 	}
 	status.IsRebuild = h.isRebuild
 	return status

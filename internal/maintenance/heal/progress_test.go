@@ -51,3 +51,15 @@ func TestProgressAndETAFollowTheLatestEstimate(t *testing.T) {
 	assert.InDelta(t, 0.25, tracker.computeFraction(work{cost: 1500}), 1e-9, "the replica's counters have restarted")
 	assert.Zero(t, tracker.estimateRemainingTime(now.Add(30*time.Second), work{cost: 1500}), "an interrupted rebuild has no ETA")
 }
+
+func TestExtentBytesAreExtrapolatedFromTheCurrentHealing(t *testing.T) {
+	lastIdle := facts{
+		records: replica.Status{Progress: catchup.Progress{RepairedCount: 500}},
+		extents: repair.Status{Repaired: repair.Amount{ByteCount: 9000}},
+	}
+	f := facts{
+		records: replica.Status{Progress: catchup.Progress{RepairedCount: 600, Backlog: catchup.Backlog{CopyCount: 300}}},
+		extents: repair.Status{Repaired: repair.Amount{ByteCount: 9010}, Backlog: repair.Amount{ByteCount: 40}},
+	}
+	assert.EqualValues(t, 40+3*50, f.extrapolateExtentBytes(lastIdle))
+}

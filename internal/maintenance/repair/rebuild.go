@@ -90,7 +90,8 @@ func (b *Rebuilder) GetStatus() Status {
 	defer b.mutex.Unlock()
 	status := b.status
 	status.IsComplete = status.IsComplete && status.completeStep >= b.requiredStep
-	status.Backlog = b.backlog
+	// The last page does not wait for the pacer.
+	status.Backlog = b.backlog.Subtract(Amount{TraversalCost: traversalPageSize * changeCost})
 	status.Repaired = b.repaired
 	return status
 }
@@ -210,8 +211,22 @@ func (b *Rebuilder) advanceInspection(ctx context.Context, copiedRecordCount uin
 	b.moveInspection(page, copiedRecordCount)
 	if !hasBacklog {
 		b.repair = page.next
+	} else if b.backlogEnd == nil {
+		b.addTraversalCost(page.cost)
 	}
 	return page.isLast, nil
+}
+
+// addTraversalCost counts a page that the repair position has yet to pass.
+func (b *Rebuilder) addTraversalCost(cost int64) {
+	willScan := b.repair.shorten(b.Store, b.inspection.cursor) != b.repair
+	scanCost := computeScanCost(b.Store)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.backlog.TraversalCost += cost
+	if willScan {
+		b.backlog.TraversalCost = scanCost
+	}
 }
 
 func (b *Rebuilder) moveInspection(page traversalPage, copiedRecordCount uint64) {
@@ -293,6 +308,7 @@ func (b *Rebuilder) advanceRepair(ctx context.Context) error {
 	}
 	b.repair = page.next
 	b.admitBatch(ctx, int(page.cost))
+	b.countRepaired(Amount{TraversalCost: page.cost})
 	return nil
 }
 

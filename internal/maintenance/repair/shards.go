@@ -21,12 +21,17 @@ const (
 )
 
 // Amount measures extent shards.
-type Amount struct{ ObjectCount, ShardCount, ByteCount int64 }
+type Amount struct {
+	ObjectCount, ShardCount, ByteCount int64
+	// TraversalCost is that of the pass over the records that follows their inspection, in bytes for the pacer.
+	TraversalCost int64
+}
 
 func (a Amount) add(other Amount) Amount {
 	a.ObjectCount += other.ObjectCount
 	a.ShardCount += other.ShardCount
 	a.ByteCount += other.ByteCount
+	a.TraversalCost += other.TraversalCost
 	return a
 }
 
@@ -35,6 +40,7 @@ func (a Amount) Subtract(other Amount) Amount {
 	a.ObjectCount = max(0, a.ObjectCount-other.ObjectCount)
 	a.ShardCount = max(0, a.ShardCount-other.ShardCount)
 	a.ByteCount = max(0, a.ByteCount-other.ByteCount)
+	a.TraversalCost = max(0, a.TraversalCost-other.TraversalCost)
 	return a
 }
 
