@@ -24,6 +24,7 @@ def check_recovery(cluster: Cluster, keys: list[str]) -> None:
                 check_result(False, f"deletion of key {index} of {len(keys)}", describe())
             time.sleep(1)
     check_result(wait_until(lambda: cluster.send_request(Request("PUT", "new", bytes(100 * KIB))).is_success(), 90, 1), "a new PUT", describe())
+    check_result(cluster.wait_until_healthy(70), "a healthy cluster", describe())
     print(
         f"keys={len(keys)} retry_count={retry_count} seconds={time.time() - start:.0f} rebuilds={cluster.read_log(0).count('rebuilding the index')}",
         describe()[:90],
