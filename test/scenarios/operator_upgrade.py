@@ -1,5 +1,6 @@
 """Scenarios for an upgrade from commit 071869f."""
 
+import functools
 import json
 import os
 import signal
@@ -11,6 +12,7 @@ from host import build_commit
 from s3 import Request, send_unsigned_get
 
 
+@functools.cache
 def find_previous_binary(cluster: Cluster) -> Path:
     return Path(os.environ.get("PREVIOUS_BINARY") or build_commit(cluster, "071869f"))
 
