@@ -82,11 +82,73 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		"deleted bucket accepts a write":    {"linearizability", []operation{deletion, write("a", succeeded, 0)}},
 		"empty prefix is listed":            {"linearizability", []operation{newOperation(listPrefix, absent, succeeded, 0, 1)}},
 	} {
-		h := history{quorumPeriods: []period{{start: 100 * time.Second, end: 115 * time.Second}}}
-		for _, op := range test.operations {
-			h.addOperation(op)
+		assert.Equal(t, test.expectedViolation, classifyHistory(test.operations...), name)
+	}
+}
+
+// classifyHistory returns the kind of the violation in operations, or "".
+func classifyHistory(operations ...operation) string {
+	h := history{quorumPeriods: []period{{start: 100 * time.Second, end: 115 * time.Second}}}
+	for _, op := range operations {
+		h.addOperation(op)
+	}
+	kind, _, _ := strings.Cut(strings.Join(h.checkConsistency(), ""), ":")
+	return kind
+}
+
+// newCompletion returns an attempt to complete the upload "a", which was created at the time creation. Times are in seconds.
+func newCompletion(result outcome, creation, call, send, response int64) operation {
+	op := newOperation(writeObject, "a", result, send, response)
+	op.call = instant{call, time.Duration(call) * time.Second}
+	op.uploadCreation = instant{creation, time.Duration(creation) * time.Second}
+	op.storesReceipt = true
+	return op
+}
+
+func TestCheckerAppliesARetriedCompletionOnce(t *testing.T) {
+	for _, retryOutcome := range []outcome{succeeded, unknown} {
+		// The key is read, overwritten with "b" before the retry, and read again after it.
+		classifyReads := func(firstETag, secondETag string, storesReceipt bool) string {
+			first := newCompletion(unknown, 1, 2, 2, 3)
+			first.storesReceipt = storesReceipt
+			return classifyHistory(first, newOperation(readObject, firstETag, succeeded, 4, 5), newOperation(writeObject, "b", succeeded, 20, 21),
+				newCompletion(retryOutcome, 1, 2, 22, 23), newOperation(readObject, secondETag, succeeded, 24, 25))
 		}
-		actual, _, _ := strings.Cut(strings.Join(h.checkConsistency(), ""), ":")
+		assert.Empty(t, classifyReads("a", "b", true), "the first attempt applies")
+		assert.Empty(t, classifyReads(absent, "a", true), "the retry applies")
+		assert.Equal(t, "linearizability", classifyReads("a", "a", true), "both apply")
+		assert.Empty(t, classifyReads("a", "a", false), "both apply before format version 4")
+	}
+}
+
+func TestCheckerSeparatesBucketGenerations(t *testing.T) {
+	abandonWrite := func(call int64) operation {
+		op := newOperation(writeObject, "a", unknown, call, call+1)
+		op.ending = leftOpen
+		return op
+	}
+	// The bucket is deleted at 10 s and created at 12 s, and then has the object.
+	for name, test := range map[string]struct {
+		expectedViolation string
+		write             operation
+	}{
+		"recent write":               {"", abandonWrite(6)},
+		"old abandoned write":        {"reordering", abandonWrite(4)},
+		"old acknowledged write":     {"reordering", newOperation(writeObject, "a", succeeded, 4, 16)},
+		"completion of a new upload": {"", newCompletion(succeeded, 14, 15, 15, 16)},
+		"completion of an old one":   {"reordering", newCompletion(succeeded, 8, 15, 15, 16)},
+		"running completion":         {"reordering", newCompletion(succeeded, 8, 9, 9, 16)},
+		"unanswered completion":      {"reordering", newCompletion(unknown, 8, 9, 9, 16)},
+	} {
+		actual := classifyHistory(test.write, newOperation(deleteBucket, absent, succeeded, 10, 11),
+			newOperation(createBucket, absent, succeeded, 12, 13), newOperation(readObject, "a", succeeded, 20, 21))
 		assert.Equal(t, test.expectedViolation, actual, name)
 	}
+}
+
+func TestCheckerRequiresFinalityOnAnOpenConnection(t *testing.T) {
+	write := newOperation(writeObject, "a", unknown, 0, 1)
+	write.ending = leftOpen
+	actual := classifyHistory(write, newOperation(readObject, absent, succeeded, 116, 117), newOperation(readObject, "a", succeeded, 200, 201))
+	assert.Equal(t, "finality", actual)
 }

@@ -84,10 +84,16 @@ type operation struct {
 	// transmission is set for a write. Its sendTime is later than call for a repeated completion.
 	transmission
 	hasBody bool
+	// uploadCreation is set for a completion. It follows the response to CreateUpload, and identifies the upload.
+	uploadCreation instant
+	// storesReceipt is set if the gateway had format.Version4, from which the attempts of a completion are one write.
+	storesReceipt bool
 	// processingTime is how long the gateway works on a write before it can commit it.
 	processingTime time.Duration
 	writeLimits    // set by the checker
 }
+
+func (op operation) isCompletion() bool { return op.uploadCreation != instant{} }
 
 func (op operation) String() string {
 	return fmt.Sprintf("%s %v etag=%.8q ifMatch=%.8q ifAbsent=%t: %s, %s [%.6f, %.6f]",
@@ -121,15 +127,47 @@ func (h *history) addOperation(op operation) {
 // checkConsistency returns one violation per group whose history Porcupine does not accept in time.
 func (h *history) checkConsistency() (violations []string) {
 	for _, group := range slices.Sorted(maps.Keys(h.operations)) {
-		events := convertOperations(h.listConstraints(group))
-		switch porcupine.CheckOperationsTimeout(newModel(group, withFinality), events, checkerTimeout) {
-		case porcupine.Illegal:
-			violations = append(violations, describeIllegalHistory(group, events))
-		case porcupine.Unknown:
-			violations = append(violations, fmt.Sprintf("checker: group=%d is unverified after timeout=%v", group, checkerTimeout))
+		constraints := h.listConstraints(group)
+		violation := findViolation(group, constraints)
+		// The first check applies the limits of each attempt, and the second allows one effect per upload.
+		if merged := mergeCompletions(constraints); violation == "" && len(merged) < len(constraints) {
+			violation = findViolation(group, merged)
+		}
+		if violation != "" {
+			violations = append(violations, violation)
 		}
 	}
 	return violations
+}
+
+// findViolation returns "" if Porcupine accepts constraints.
+func findViolation(group int, constraints []operation) string {
+	events := convertOperations(constraints)
+	switch porcupine.CheckOperationsTimeout(newModel(group, withFinality), events, checkerTimeout) {
+	case porcupine.Ok:
+		return ""
+	case porcupine.Illegal:
+		return describeIllegalHistory(group, events)
+	default:
+		return fmt.Sprintf("checker: group=%d is unverified after timeout=%v", group, checkerTimeout)
+	}
+}
+
+// mergeCompletions replaces the attempts that may have completed one upload by the last of them, with the latest of their limits.
+func mergeCompletions(constraints []operation) (merged []operation) {
+	indexes := map[instant]int{} // in merged, by uploadCreation
+	for _, op := range constraints {
+		if !op.isCompletion() || !op.storesReceipt || op.outcome != succeeded && op.outcome != unknown {
+			merged = append(merged, op)
+		} else if index, isRetry := indexes[op.uploadCreation]; isRetry {
+			op.writeLimits = mergeLimits(op.writeLimits, merged[index].writeLimits)
+			merged[index] = op
+		} else {
+			indexes[op.uploadCreation] = len(merged)
+			merged = append(merged, op)
+		}
+	}
+	return merged
 }
 
 // listConstraints returns the operations of group that the checker must explain, with their limits.

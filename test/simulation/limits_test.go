@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -19,16 +18,15 @@ const (
 	maxServerDelay = time.Minute
 )
 
-// period is an interval between two values of getElapsed, in which only absentHosts had faults.
-type period struct {
-	start, end  time.Duration
-	absentHosts []*host
-}
+// period is an interval between two values of getElapsed.
+type period struct{ start, end time.Duration }
 
 // writeLimits holds the bounds that docs/guarantees.md sets for one write.
 type writeLimits struct {
 	// deadline is the latest call time of a write that it may replace.
 	deadline time.Duration
+	// bucketDeadline is the latest call time of a deletion of its bucket after which it may take effect.
+	bucketDeadline time.Duration
 	// finalityTime is the latest call time of a read after which it may take effect.
 	finalityTime time.Duration
 }
@@ -42,7 +40,22 @@ func (h *history) computeWriteLimits(operations []operation, index int) writeLim
 	if op.ending != leftOpen {
 		limits.deadline = min(limits.deadline, op.response.elapsed+abandonedWriteLifetime)
 	}
+	limits.bucketDeadline = limits.deadline
+	if op.isCompletion() {
+		limits.bucketDeadline = min(limits.bucketDeadline, op.uploadCreation.elapsed)
+	} else if op.ending == answered {
+		limits.bucketDeadline = min(limits.bucketDeadline, op.response.elapsed)
+	}
 	return limits
+}
+
+// mergeLimits returns limits that allow everything that a or b allows.
+func mergeLimits(a, b writeLimits) writeLimits {
+	return writeLimits{
+		deadline:       max(a.deadline, b.deadline),
+		bucketDeadline: max(a.bucketDeadline, b.bucketDeadline),
+		finalityTime:   max(a.finalityTime, b.finalityTime),
+	}
 }
 
 // computeHiddenDelay returns how much of a request's delay wrong clocks can conceal.
@@ -72,9 +85,7 @@ func resemblesRetry(operations []operation, index int) bool {
 func (h *history) findFinalityTime(op operation) time.Duration {
 	for _, quorumPeriod := range h.quorumPeriods {
 		finalityTime := max(quorumPeriod.start, op.deliveryTime+op.processingTime) + finalityLimit
-		// The limit counts from the end of the connection, which a paused gateway may not have reached.
-		mayStillRun := op.ending == leftOpen && slices.Contains(quorumPeriod.absentHosts, op.gatewayHost)
-		if op.outcome == unknown && !mayStillRun && finalityTime <= quorumPeriod.end {
+		if op.outcome == unknown && finalityTime <= quorumPeriod.end {
 			return finalityTime
 		}
 	}

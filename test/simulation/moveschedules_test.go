@@ -232,6 +232,7 @@ func (m *directedMove) completeDuringMove() {
 	}
 	partSum := md5.Sum(content)
 	op := operation{kind: writeObject, key: m.key, etag: fmt.Sprintf("%x-1", md5.Sum(partSum[:]))}
+	op.uploadCreation = m.load.takeInstant()
 	m.load.setContent(op.etag, content)
 	m.operator.completeUpload(op, multipart.CompleteRequest{UploadRef: upload.UploadRef, Parts: []multipart.CompletedPart{{Number: 1, ETag: partETag}}})
 	if m.awaitImport() {

@@ -217,6 +217,23 @@ func (c *client) listPage(key objectKey, request object.ListRequest) {
 func (c *client) useTemporaryBucket(key objectKey) {
 	key.group = temporaryGroup
 	drawElement(c.random, c.putObject, c.putObject, c.getObject, c.listObjects, c.createBucket, c.deleteBucket)(key)
+	if c.plan.hasExtents && c.random.drawBool(0.15) {
+		c.uploadDuringBucketRecreation(key)
+	}
+}
+
+// uploadDuringBucketRecreation runs a multipart upload while a second client deletes its bucket and creates it again.
+func (c *client) uploadDuringBucketRecreation(key objectKey) {
+	c.createBucket(key)
+	other, finished := c.newClient(), make(chan struct{})
+	time.AfterFunc(c.random.drawDuration(time.Millisecond, time.Second), func() {
+		defer close(finished)
+		other.deleteBucket(key)
+		other.createBucket(key)
+	})
+	c.uploadParts(key)
+	<-finished
+	c.getObject(key)
 }
 
 func (c *client) createBucket(key objectKey) {
@@ -254,6 +271,7 @@ func (c *client) uploadParts(key objectKey) {
 	if err != nil {
 		return
 	}
+	uploadCreation := c.takeInstant()
 	sizes := []int{c.drawSize()}
 	if c.random.drawBool(0.01) {
 		sizes = []int{codec.MinPartBytes, sizes[0]}
@@ -266,7 +284,7 @@ func (c *client) uploadParts(key objectKey) {
 		if _, err := callServer(c, "PutPart", func(ctx context.Context, gateway *process) (codec.Part, error) {
 			return gateway.Uploads.PutPart(ctx, upload.UploadRef, number, newBody(part))
 		}); err != nil {
-			c.checkUploadExists(err)
+			c.checkUploadExists(key, err)
 			return
 		}
 		if c.random.drawBool(0.7) {
@@ -287,6 +305,7 @@ func (c *client) uploadParts(key objectKey) {
 		return
 	}
 	op := c.newWrite(key, fmt.Sprintf("%x-%d", md5.Sum(sums), len(sizes)))
+	op.uploadCreation = uploadCreation
 	c.setContent(op.etag, content)
 	c.completeUpload(op, request)
 }
@@ -301,7 +320,7 @@ func (c *client) completeUpload(op operation, request multipart.CompleteRequest)
 			return err
 		})
 		if attempt == 0 {
-			c.checkUploadExists(err)
+			c.checkUploadExists(op.key, err)
 		}
 		if classifyError(err) != unknown {
 			return
@@ -319,7 +338,10 @@ func (c *client) expireUploads(key objectKey) {
 }
 
 // checkUploadExists takes the error of a request for an upload that was neither completed nor aborted.
-func (c *client) checkUploadExists(err error) {
+func (c *client) checkUploadExists(key objectKey, err error) {
+	if key.group == temporaryGroup {
+		return // The deletion of a bucket discards its uploads.
+	}
 	if errors.Is(err, s3error.ErrNoSuchUpload) && c.plan.keepsUploads() {
 		c.reportViolation("expiry: an upload ended before uploadExpiry=%v: %v", c.plan.heal.UploadExpiry, err)
 	}

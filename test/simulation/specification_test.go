@@ -87,7 +87,7 @@ func (s groupState) isExpired(op *operation) bool {
 	if s.level == onlyLinearizability || op.kind != writeObject {
 		return false
 	}
-	precedesBucketDeletion := op.ending == answered && s.latestBucketDeletion > op.response.elapsed
+	precedesBucketDeletion := s.latestBucketDeletion > op.bucketDeadline
 	isFinal := s.level == withFinality && s.latestReads[op.key.index] > op.finalityTime
 	return precedesBucketDeletion || isFinal || s.latestCalls[op.key.index] > op.deadline
 }

@@ -17,7 +17,6 @@ const maxSignatureSkew = 15 * time.Minute
 
 // transmission describes how a request gets from its client to its gateway. Its durations are values of getElapsed.
 type transmission struct {
-	gatewayHost *host
 	// The client sends the last byte at sendTime. The gateway's machine receives the header
 	// at headerTime, and the last byte at deliveryTime.
 	sendTime, headerTime, deliveryTime time.Duration
@@ -41,15 +40,15 @@ func (c *client) selectGateway() *process {
 
 // newTransmission describes a presigned request that is sent now. It waits for the end of a link outage.
 func (c *client) newTransmission(gateway *process) transmission {
-	if gateway == nil {
-		return transmission{}
-	}
 	now := c.getElapsed()
-	delay := max(0, time.Duration(gateway.host.clientOutageEnd.Load())-now)
+	var delay time.Duration
+	if gateway != nil {
+		delay = max(0, time.Duration(gateway.host.clientOutageEnd.Load())-now)
+	}
 	if delay > 0 && c.random.drawBool(0.3) {
 		delay += c.random.drawDuration(time.Millisecond, maxRetransmissionDelay)
 	}
-	return transmission{gatewayHost: gateway.host, sendTime: now, headerTime: now + delay, deliveryTime: now + delay}
+	return transmission{sendTime: now, headerTime: now + delay, deliveryTime: now + delay}
 }
 
 // newWriteTransmission is newTransmission for a request that the client signs.
