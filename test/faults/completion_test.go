@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/testutil/testbytes"
+	"skerry/test/cluster"
+	"skerry/test/history"
 )
 
 // Disks that are destroyed between a part and the completion must not count as holding their shards.
@@ -42,4 +46,46 @@ func TestCompletionSurvivesParityCountLossesAfterAcknowledgment(t *testing.T) {
 			require.True(t, f.getText(client, key) == content, "content of key=%q differs", key)
 		})
 	}
+}
+
+// The gateway is killed among staggered completions, some of which have written their object but not yet marked
+// their upload. The check of the history detects a retry that writes such an object again.
+func TestRetriedCompletionsOfAKilledGatewayApplyOnce(t *testing.T) {
+	f := startFixture(t, cluster.Options{}, recoveryTimeout)
+	keys := formatKeys("retried/", 32)
+	var uploads []*history.Upload
+	for _, key := range keys {
+		uploads = append(uploads, f.recorder.StartUpload(0, history.Write{Key: key}))
+	}
+	answers := make(chan *history.Operation, len(keys))
+	waitForCompletions := startTasks(t, len(keys), func(_ context.Context, index int) {
+		time.Sleep(time.Duration(index) * 200 * time.Microsecond)
+		answers <- f.recorder.CompleteUpload(0, uploads[index], history.Interruption{})
+	})
+	<-answers
+	f.Kill(0)
+	waitForCompletions()
+	f.Start(0)
+	f.WaitUntilReady()
+	f.waitUntilHealthy()
+
+	f.readBack()
+	for _, key := range keys {
+		f.putObject(1, key, inlineSize)
+	}
+	retries := sendConcurrently(len(keys), func(index int) *history.Operation {
+		return f.recorder.CompleteUpload(1, uploads[index], history.Interruption{})
+	})
+	require.True(t, slices.ContainsFunc(retries, (*history.Operation).IsAnswered), "no retry was answered: %v", retries)
+	f.readBack()
+}
+
+func TestUploadOfADeletedBucketDoesNotCompleteInTheRecreatedOne(t *testing.T) {
+	f := startFixture(t, cluster.Options{}, recoveryTimeout)
+	upload := f.recorder.StartUpload(0, history.Write{Key: "old"})
+	f.requireOutcome(history.Succeeded, f.recorder.DeleteBucket(1))
+	require.NoError(t, f.recorder.CreateBucket(newRecoveryContext(t)))
+	require.ErrorContains(t, f.recorder.CompleteUpload(0, upload, history.Interruption{}).Err, "NoSuchUpload")
+	f.requireOutcome(history.Succeeded, f.recorder.Put(0, history.Write{Key: "new", IsMultipart: true}))
+	f.readBack()
 }

@@ -29,7 +29,7 @@ func (r *Recorder) Check() error {
 	group.SetLimit(checkConcurrency)
 	for index, key := range keys {
 		group.Go(func() error {
-			results[index] = CheckKey(r.ListOperations(key))
+			results[index] = CheckKey(append(r.ListOperations(key), r.listBucketDeletions()...))
 			return results[index]
 		})
 	}
@@ -45,6 +45,7 @@ func (r *Recorder) Check() error {
 
 // CheckKey checks that operations on one initially absent key are linearizable, and that no write applied too late.
 func CheckKey(operations []*Operation) error {
+	operations = mergeCompletions(operations)
 	var events []porcupine.Operation
 	for _, op := range selectConstraints(operations) {
 		event := porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(op.Return)}
@@ -69,6 +70,30 @@ func CheckKey(operations []*Operation) error {
 	}
 }
 
+// mergeCompletions replaces the attempts that may have completed one upload by one write, with the
+// latest of their limits. It ends at the first success, after which no attempt may have an effect.
+func mergeCompletions(operations []*Operation) (merged []*Operation) {
+	indexes := map[string]int{} // in merged, by ETag
+	for _, op := range sortByReturn(operations) {
+		index, isRetry := indexes[op.ETag]
+		switch {
+		case op.Kind != Multipart || op.Outcome != Succeeded && op.Outcome != Unknown:
+			merged = append(merged, op)
+		case !isRetry:
+			indexes[op.ETag] = len(merged)
+			merged = append(merged, op)
+		case merged[index].Outcome == Unknown:
+			combined := *op
+			combined.Call = merged[index].Call
+			if merged[index].Delivery == 0 {
+				combined.Delivery = 0
+			}
+			merged[index] = &combined
+		}
+	}
+	return merged
+}
+
 // selectConstraints omits the operations that the others imply, because the
 // search is exponential in the number of concurrent ones. An ETag is current
 // during one interval. If that overlaps the read that returned first and the read
@@ -83,7 +108,7 @@ func selectConstraints(operations []*Operation) (selected []*Operation) {
 			isReplaced[op.IfMatch] = true
 		}
 		switch {
-		case op.Outcome == Failed:
+		case op.Outcome == Failed, op.Kind == DeleteBucket && op.Outcome != Succeeded:
 		case op.Outcome == Succeeded && !op.IsWrite() && op.ETag != absent:
 			if first := firstRead[op.ETag]; first == nil {
 				firstRead[op.ETag], selected = op, append(selected, op)

@@ -99,3 +99,54 @@ func TestCheckKeyLimitsUnknownOutcomes(t *testing.T) {
 	assert.NoError(t, checkWithReadAt(14_900))
 	assert.ErrorContains(t, checkWithReadAt(15_100), "applied too late")
 }
+
+func TestCheckKeyAppliesARetriedCompletionOnce(t *testing.T) {
+	for _, outcomes := range [][2]Outcome{{Unknown, Succeeded}, {Unknown, Unknown}, {Succeeded, Succeeded}, {Succeeded, Unknown}} {
+		// The key is read, overwritten with "b" before the retry, and read again after it.
+		checkReads := func(firstETag, secondETag string) error {
+			return CheckKey([]*Operation{
+				newOperation(0, 5, Multipart, "a", outcomes[0]), newOperation(10, 15, List, firstETag, Succeeded), newOperation(20, 25, Put, "b", Succeeded),
+				newOperation(30, 35, Multipart, "a", outcomes[1]), newOperation(40, 45, List, secondETag, Succeeded),
+			})
+		}
+		assert.NoError(t, checkReads("a", "b"), "outcomes=%v", outcomes)
+		assert.ErrorContains(t, checkReads("a", "a"), "is not linearizable", "outcomes=%v", outcomes)
+		assert.Equal(t, outcomes[0] == Unknown, checkReads(absent, "a") == nil, "outcomes=%v", outcomes)
+	}
+	assert.ErrorContains(t, CheckKey([]*Operation{
+		newOperation(0, 5, Multipart, "a", Unknown), newOperation(10, 15, Multipart, "a", Succeeded), newOperation(20, 25, Get, absent, NotFound),
+	}), "is not linearizable", "an acknowledged retry has no effect")
+}
+
+func TestCheckKeySeparatesBucketGenerations(t *testing.T) {
+	// The bucket is deleted at 10 s, and has the object at 30 s. Times are in milliseconds.
+	for name, test := range map[string]struct {
+		kind                                        Kind
+		outcome                                     Outcome
+		uploadCreation, call, delivery, end, status int
+		expectedError                               string
+	}{
+		"new write":             {kind: Put, outcome: Succeeded, call: 11_000, end: 11_005, status: 200},
+		"recent write":          {kind: Put, outcome: Unknown, call: 9000, end: 9005},
+		"new upload":            {kind: Multipart, outcome: Succeeded, uploadCreation: 11_000, call: 12_000, end: 12_005, status: 200},
+		"acknowledged write":    {kind: Put, outcome: Succeeded, call: 9000, end: 9005, status: 200, expectedError: "is not linearizable"},
+		"write that got 503":    {kind: Put, outcome: Unknown, call: 9000, end: 9005, status: 503, expectedError: "too late"},
+		"abandoned write":       {kind: Put, outcome: Unknown, call: 5000, end: 5005, expectedError: "too late"},
+		"delayed write":         {kind: Put, outcome: Succeeded, call: 4000, delivery: 4001, end: 20_000, status: 200, expectedError: "too late"},
+		"old upload":            {kind: Multipart, outcome: Succeeded, uploadCreation: 9000, call: 12_000, end: 12_005, status: 200, expectedError: "too late"},
+		"unanswered completion": {kind: Multipart, outcome: Unknown, uploadCreation: 9000, call: 9500, end: 12_000, expectedError: "too late"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			write := newOperation(test.call, test.end, test.kind, "a", test.outcome)
+			write.Status = test.status
+			write.Delivery = time.Duration(test.delivery) * time.Millisecond
+			write.UploadCreation = time.Duration(test.uploadCreation) * time.Millisecond
+			err := CheckKey([]*Operation{write, newOperation(10_000, 10_005, DeleteBucket, absent, Succeeded), newOperation(30_000, 30_005, Get, "a", Succeeded)})
+			if test.expectedError == "" {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorContains(t, err, test.expectedError)
+			}
+		})
+	}
+}

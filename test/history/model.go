@@ -21,12 +21,14 @@ const (
 // register is the sequential specification of one key.
 type register struct {
 	etag string
-	// limitsLateWrites adds MaxWriteDelay, ReorderingLimit and FinalityLimit to linearizability.
+	// limitsLateWrites adds MaxWriteDelay, ReorderingLimit, FinalityLimit and bucket generations to linearizability.
 	limitsLateWrites bool
 	// latestCall is the latest Call among the acknowledged writes that have taken effect.
 	latestCall time.Duration
 	// latestRead is the latest Call among the reads that have taken effect.
 	latestRead time.Duration
+	// latestBucketDeletion is the latest Call among the deletions of the bucket that have taken effect.
+	latestBucketDeletion time.Duration
 	// pending holds the Unknown writes that may still take effect. They are applied
 	// only when an observation requires it, which keeps the search polynomial in their number.
 	pending []*Operation
@@ -76,6 +78,9 @@ func (r register) explainOutcome(op *Operation, pendingCount int) (successors []
 		return successors
 	case !r.permitsOutcome(op):
 		return nil
+	case op.Kind == DeleteBucket:
+		r.latestBucketDeletion = max(r.latestBucketDeletion, op.Call)
+		return []register{r.applyWrite(op)}
 	case op.IsWrite() && op.Outcome == Succeeded:
 		return []register{r.applyWrite(op)}
 	case op.IsWrite():
@@ -113,10 +118,13 @@ func (r register) applyWrite(write *Operation) register {
 	return r
 }
 
-// isExpired reports whether write would replace one that began too much later, or appear after its outcome was final.
+// isExpired reports whether write would replace one that began too much later, or appear
+// after its outcome was final or in a later generation of its bucket.
 func (r register) isExpired(write *Operation) bool {
 	isPastDisconnection := r.latestCall > write.Return+MaxWriteDelay
 	isPastDelivery := write.Delivery != 0 && r.latestCall > write.Delivery+ReorderingLimit
 	isPastFinality := write.Finality != 0 && r.latestRead > write.Finality
-	return r.limitsLateWrites && (isPastDisconnection || isPastDelivery || isPastFinality)
+	isPastBucketDeletion := write.Status != 0 && r.latestBucketDeletion > write.Return ||
+		write.Kind == Multipart && r.latestBucketDeletion > write.UploadCreation
+	return r.limitsLateWrites && (isPastDisconnection || isPastDelivery || isPastFinality || isPastBucketDeletion)
 }

@@ -21,6 +21,8 @@ const (
 	GetRange  Kind = "range"
 	Head      Kind = "head"
 	List      Kind = "list"
+	// DeleteBucket is part of the history of every key.
+	DeleteBucket Kind = "delete-bucket"
 )
 
 // Outcome is what a client may conclude from a response or from its absence.
@@ -71,6 +73,8 @@ type Operation struct {
 	Delivery time.Duration
 	// Finality is when an Unknown write has applied or never will. It is 0 if no such time is known.
 	Finality time.Duration
+	// UploadCreation is a time by which the upload of a Multipart write had been created.
+	UploadCreation time.Duration
 }
 
 // IsWrite reports whether op can change its key.

@@ -64,10 +64,11 @@ type recording struct {
 	transport     *http.Transport
 	lastContentID atomic.Uint64
 
-	mutex      sync.Mutex
-	contents   map[string]content      // by ETag
-	operations map[string][]*Operation // by key
-	violations []error
+	mutex           sync.Mutex
+	contents        map[string]content      // by ETag
+	operations      map[string][]*Operation // by key
+	bucketDeletions []*Operation
+	violations      []error
 }
 
 // NewRecorder returns a Recorder with an empty history.
@@ -121,8 +122,18 @@ func (r *Recorder) endOperation(op *Operation, answer response) *Operation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	op.Size = r.contents[op.ETag].size
-	r.operations[op.Key] = append(r.operations[op.Key], op)
+	if op.Kind == DeleteBucket {
+		r.bucketDeletions = append(r.bucketDeletions, op)
+	} else {
+		r.operations[op.Key] = append(r.operations[op.Key], op)
+	}
 	return op
+}
+
+func (r *Recorder) listBucketDeletions() []*Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.bucketDeletions)
 }
 
 func (r *Recorder) reportViolation(format string, arguments ...any) {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing/iotest"
@@ -51,6 +52,8 @@ type request struct {
 	query    url.Values
 	header   http.Header
 	body     []byte
+	// permittedCodes are error codes that are correct for this request, although no fault justifies them.
+	permittedCodes []string
 	Interruption
 }
 
@@ -120,7 +123,7 @@ func (r *Recorder) attemptRequest(q request) response {
 		return answer
 	}
 	isRead := q.method == http.MethodGet || q.method == http.MethodHead
-	if !answer.classifyOutcome() || isRead && answer.status == http.StatusInsufficientStorage {
+	if !answer.classifyOutcome(q.permittedCodes) || isRead && answer.status == http.StatusInsufficientStorage {
 		r.reportViolation("unexpected response at %.6f: server=%d %s key=%q query=%q: %v",
 			answer.endTime.Sub(r.StartTime).Seconds(), q.server, q.method, q.key, q.query.Encode(), answer.err)
 	}
@@ -154,7 +157,7 @@ func (r *Recorder) exchangeHeaders(ctx context.Context, q request) (*http.Respon
 }
 
 // classifyOutcome sets outcome and err from the status, and reports whether the status is permitted.
-func (a *response) classifyOutcome() (isPermitted bool) {
+func (a *response) classifyOutcome(permittedCodes []string) (isPermitted bool) {
 	if a.status < http.StatusMultipleChoices {
 		a.outcome = Succeeded
 		return true
@@ -172,7 +175,7 @@ func (a *response) classifyOutcome() (isPermitted bool) {
 			a.outcome = Failed
 		}
 		return a.status == http.StatusServiceUnavailable || a.status == http.StatusInsufficientStorage ||
-			a.status == http.StatusRequestedRangeNotSatisfiable || failure.Code == "RequestTimeout"
+			a.status == http.StatusRequestedRangeNotSatisfiable || failure.Code == "RequestTimeout" || slices.Contains(permittedCodes, failure.Code)
 	}
 	return true
 }

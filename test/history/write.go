@@ -30,22 +30,60 @@ func (r *Recorder) CreateBucket(ctx context.Context) error {
 
 // Put uploads new, unique content through server.
 func (r *Recorder) Put(server int, write Write) *Operation {
-	body, etag := r.createContent(write.Size, write.IsMultipart)
+	if write.IsMultipart {
+		return r.CompleteUpload(server, r.StartUpload(server, write), write.Interruption)
+	}
+	body, etag := r.createContent(write.Size, false)
 	op := r.beginOperation(Put, server, write.Key)
 	op.ETag, op.Condition = etag, write.Condition
-	commit := request{server: server, method: http.MethodPut, key: write.Key, body: body}
-	if write.IsMultipart {
-		op.Kind = Multipart
-		var failure *response
-		if commit, failure = r.uploadParts(server, write.Key, body); failure != nil {
-			failure.outcome = Failed
-			return r.endOperation(op, *failure)
-		}
-		op.Call = time.Since(r.StartTime) // The object must not be visible before its completion.
-	}
-	commit.header, commit.Interruption = write.formatHeader(), write.Interruption
-	commit.endpoint = r.client.CommitEndpoint
+	return r.sendCommit(op, request{method: http.MethodPut, key: write.Key, body: body}, write.Interruption)
+}
+
+func (r *Recorder) sendCommit(op *Operation, commit request, interruption Interruption) *Operation {
+	commit.server, commit.endpoint = op.Server, r.client.CommitEndpoint
+	commit.header, commit.Interruption = op.formatHeader(), interruption
 	return r.endOperation(op, r.sendRequest(commit))
+}
+
+// Upload is the result of StartUpload.
+type Upload struct {
+	write        Write
+	etag         string
+	creationTime time.Duration
+	completion   request
+	failure      *response // of the creation or of a part
+}
+
+// StartUpload creates a multipart upload of new, unique content through server, and sends its parts.
+// CompleteUpload reports a failure of these requests.
+func (r *Recorder) StartUpload(server int, write Write) *Upload {
+	body, etag := r.createContent(write.Size, true)
+	completion, failure := r.uploadParts(server, write.Key, body)
+	if failure != nil {
+		failure.outcome = Failed
+	}
+	return &Upload{write: write, etag: etag, creationTime: time.Since(r.StartTime), completion: completion, failure: failure}
+}
+
+// CompleteUpload makes one attempt to complete upload through server. The attempts for one upload must
+// not overlap. Check allows them one effect together, which needs format version 4.
+func (r *Recorder) CompleteUpload(server int, upload *Upload, interruption Interruption) *Operation {
+	op := r.beginOperation(Multipart, server, upload.write.Key) // The object must not be visible before its completion.
+	op.ETag, op.Condition, op.UploadCreation = upload.etag, upload.write.Condition, upload.creationTime
+	if upload.failure != nil {
+		upload.failure.endTime = time.Now()
+		return r.endOperation(op, *upload.failure)
+	}
+	if len(r.listBucketDeletions()) > 0 {
+		upload.completion.permittedCodes = []string{"NoSuchUpload", "NoSuchBucket"}
+	}
+	return r.sendCommit(op, upload.completion, interruption)
+}
+
+// DeleteBucket deletes the bucket through server. It must be empty, and CreateBucket must precede other requests.
+func (r *Recorder) DeleteBucket(server int) *Operation {
+	op := r.beginOperation(DeleteBucket, server, "")
+	return r.endOperation(op, r.sendRequest(request{server: server, method: http.MethodDelete}))
 }
 
 // uploadParts returns the request that completes the upload, or the response that ended it.
