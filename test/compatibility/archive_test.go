@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	archiveSuffix   = ".tar.zst"
-	maxArchiveBytes = 500_000
+	archiveSuffix = ".tar.zst"
+	// maxArchiveBytes keeps the repository small. Most of an encrypted archive is the log's sector padding, which does not compress.
+	maxArchiveBytes = 1_250_000
 )
 
 func writeArchive(t *testing.T, path, sourceDirectory string) {

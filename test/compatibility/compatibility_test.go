@@ -183,9 +183,9 @@ func restoreCluster(t *testing.T, archivePath string) *cluster.Cluster {
 	// With the default, the open uploads would expire a week after the archive was created.
 	content = append(content, "heal: {upload_expiry: 876000h}\n"...)
 	require.NoError(t, os.WriteFile(c.ConfigFile, content, 0o600))
-	var secrets map[string]string
+	var secrets map[string]yaml.Node
 	require.NoError(t, new(sections["secrets"]).Decode(&secrets))
-	c.AccessKey, c.SecretKey = secrets["access_key"], secrets["secret_key"]
+	c.AccessKey, c.SecretKey = secrets["access_key"].Value, secrets["secret_key"].Value
 	return c
 }
 

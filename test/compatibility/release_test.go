@@ -18,13 +18,21 @@ import (
 var (
 	version1Binary = flag.String("version1-binary", "", "test the upgrade from the binary of commit 586ee3e at `PATH`")
 	version2Binary = flag.String("version2-binary", "", "test the upgrade from the binary of commit 0e13b4f at `PATH`")
+	version3Binary = flag.String("version3-binary", "", "test the upgrade from the binary of commit 071869f at `PATH`")
 )
+
+func TestRollbackToTheVersion3Release(t *testing.T) {
+	if *version3Binary == "" {
+		t.Skip("set -version3-binary to run it")
+	}
+	testRollingUpgradeAndRollback(t, *version3Binary, format.Version3, format.Protocol5)
+}
 
 func TestRollbackToTheVersion2Release(t *testing.T) {
 	if *version2Binary == "" {
 		t.Skip("set -version2-binary to run it")
 	}
-	testRollingUpgradeAndRollback(t, *version2Binary, format.Version2)
+	testRollingUpgradeAndRollback(t, *version2Binary, format.Version2, format.Protocol4)
 }
 
 // Unlike TestRollingUpgradeAndRollback, whose older binary shares this tree's decoders, this test

@@ -37,19 +37,19 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	for initial := format.Oldest; initial < format.Newest; initial++ {
 		t.Run(fmt.Sprint("from format version ", initial), func(t *testing.T) {
 			t.Parallel()
-			testRollingUpgradeAndRollback(t, buildOlderBinary(t, initial), initial)
+			testRollingUpgradeAndRollback(t, buildOlderBinary(t, initial), initial, format.OldestProtocol)
 		})
 	}
 }
 
-func testRollingUpgradeAndRollback(t *testing.T, older string, initial format.Version) {
+func testRollingUpgradeAndRollback(t *testing.T, older string, initial format.Version, olderProtocol format.Protocol) {
 	newer := cluster.FindBinary(t)
 	c := cluster.New(t, cluster.Options{Binary: older, DisksPerServer: 2})
 	l := startLoad(t, c, createKey(t, c, "read-write"), "")
 
 	c.Binary = newer
 	l.restartServers(0, 2)
-	requireProtocols(t, c, map[string]format.Protocol{"server1": format.OldestProtocol, "server2": format.NewestProtocol})
+	requireProtocols(t, c, map[string]format.Protocol{"server1": olderProtocol, "server2": format.NewestProtocol})
 	// An error keeps its code in both protocol versions.
 	requireRefusal(t, c, "invalid request: "+c.DiskPath(1, 0)+" holds a formatted disk", "disk", "replace", "server1", c.DiskPath(1, 0))
 	requireRefusal(t, c, fmt.Sprintf("only up to %d: server1, server3", initial), "upgrade", "finalize", "--yes")
