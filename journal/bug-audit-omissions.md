@@ -13,5 +13,9 @@ Found by the independent model-run check `permissions`.
 | No trace of 20 downloads after SIGKILL | Lines are written at the end | A further line after 1 s | The same |
 | A monitor key displaced 128 MiB in 8 s | Any valid key wrote without a limit | Divert the excess of monitor keys and of denied requests | `TestUnprivilegedRequestsDisplaceFewLines` |
 
+The excess first shared the files and the rate limit of anonymous requests. The independent model-run check `requests` showed that those then displaced 945 of 1,000 denials,
+so it has its own files (`TestAnonymousRequestsDisplaceNoDenial`). That check also erased the log with 160 denied DeleteObjects requests, whose status is 200.
+They now count as denied (`TestDeniedBulkDeletionsDisplaceFewLines`).
+
 A crash still loses the lines of shorter requests and of the last 0.1 s, because no request waits for the log.
-Costs: long downloads have two lines, a repeated lifecycle deletion several, and a flood of denied requests loses some, which are counted.
+Costs: long downloads have two lines, a repeated lifecycle deletion several, a flood of denied requests displaces earlier excess lines, and the main files have a sixteenth less space.

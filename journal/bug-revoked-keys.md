@@ -1,6 +1,6 @@
 # Permissions that outlasted their key
 
-Status: current.
+Status: current. Partly open.
 
 Found by the independent model-run check `permissions`, and by a model's review of the documented limits. Mostly, a key was checked once, before a wait.
 
@@ -12,10 +12,12 @@ Found by the independent model-run check `permissions`, and by a model's review 
 | A revoked key's rule kept deleting | Rules had no author | A processing instruction in the stored document names it, and each batch checks it | `TestRulesEndWithTheirAccessKey` |
 | An expiring admin key created permanent keys | No comparison | Refuse a later expiry | `TestNoKeyOutlastsTheKeyThatCreatesIt` |
 | A presigned admin command accepted any body | Its signature omits the body | Refuse it | `TestPresignedCommandIsRefused` |
-| Secrets could be guessed at any rate | No limit | Limit the root key's failures by address | `TestGuessesOfTheRootSecretAreLimitedByAddress` |
 
-We rejected a limit on the failures of stored keys: their secrets cannot be guessed, and anyone who had seen a presigned URL could lock its key out.
-For a similar reason, an address that has logged in is exempt. Behind a proxy that is not in `audit.trusted_proxies`, all clients share one address.
+Open: failed logins have no limit, which matters for a weak, chosen root secret. We limited the root key's failures by address, except for addresses that had logged in.
+The independent model-run check `requests` showed that after a restart, one client with an outdated secret then locked out the correct one, behind a proxy for everyone.
+Any effective limit must also refuse or delay the correct secret, and no other admin key works without quorum, so we removed it (`TestWrongSecretsDoNotLockOutTheRootKey`).
+
+That check also found `x-amz-expiration` for stopped rules. The headers now check the author too (`TestRulesOfARevokedKeyAreNotAnnounced`). `key revoke` does not name the affected buckets.
 
 Costs: a transfer ends when its key expires. An upload that ends while the key table is unreadable gets 503. Replacing a key requires storing its lifecycle rules again.
 Rules of earlier releases have no author, and continue.

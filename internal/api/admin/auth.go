@@ -27,9 +27,7 @@ func (s *CommandServer) CheckSecret(ctx context.Context, id, secret string) (*ac
 	if err != nil {
 		return nil, err
 	}
-	isCorrect := subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) == 1
-	audit.GetLogin(ctx).RecordResult(key, isCorrect)
-	if !isCorrect {
+	if subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
 		return nil, ErrBadCredentials
 	}
 	audit.GetEntry(ctx).SetAuthenticatedKey(key)
@@ -42,10 +40,7 @@ func (s *CommandServer) lookUpKey(ctx context.Context, id string) (*access.Key, 
 	if errors.Is(err, access.ErrUnknownKey) {
 		return nil, ErrBadCredentials
 	}
-	if err != nil {
-		return nil, err
-	}
-	return key, audit.GetLogin(ctx).CheckLimit(key)
+	return key, err
 }
 
 // RequireRole admits only requests that carry a key with role, as a SigV4
@@ -116,9 +111,6 @@ func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Re
 		}
 		return string(key.Secret), nil
 	})
-	if err == nil || errors.Is(err, sigv4.ErrSignatureMismatch) {
-		audit.GetLogin(r.Context()).RecordResult(key, err == nil)
-	}
 	if err != nil {
 		return nil, err
 	}

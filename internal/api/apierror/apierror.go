@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"skerry/internal/api/audit"
 	"skerry/internal/api/cors"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3xml"
@@ -83,7 +82,6 @@ var errorCodes = [...]struct {
 	{format.ErrNotFinalized, http.StatusBadRequest, "InvalidRequest"},
 
 	{access.ErrUnknownKey, http.StatusForbidden, "InvalidAccessKeyId"},
-	{audit.ErrTooManyFailures, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrAnonymous, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrMissingDate, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrExpired, http.StatusForbidden, "AccessDenied"},

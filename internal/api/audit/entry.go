@@ -4,6 +4,7 @@ package audit
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -58,7 +59,6 @@ type Entry struct {
 	CreatedKey    string     `json:"created_access_key,omitempty"`
 
 	isAdminAction, isMonitor bool
-	login                    Login
 }
 
 // Deletion is the result for one key of a DeleteObjects request.
@@ -86,6 +86,12 @@ func RedactUnverifiedKey(id string) string {
 // isFailedLogin excludes the requests whose key could not be looked up.
 func (e *Entry) isFailedLogin() bool {
 	return e.AccessKey != "" && !e.IsAuthenticated && e.Status <= http.StatusForbidden
+}
+
+// isUnprivileged reports whether the request needed no access to any data. DeleteObjects reports denials with status 200.
+func (e *Entry) isUnprivileged() bool {
+	hasDeleted := slices.ContainsFunc(e.Deletions, func(deletion Deletion) bool { return deletion.Error == "" })
+	return e.isMonitor || e.Status == http.StatusForbidden || e.Status == http.StatusOK && len(e.Deletions) > 0 && !hasDeleted
 }
 
 // limitClientText shortens the fields whose length the client controls.

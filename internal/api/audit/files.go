@@ -15,7 +15,7 @@ import (
 const (
 	// fileCount is the number of files among which an output divides its space.
 	fileCount = 16
-	// unauthenticatedSpaceDivisor gives the share of the space for Outputs.Unauthenticated.
+	// unauthenticatedSpaceDivisor gives the share of the space for Outputs.Unauthenticated, and that for Outputs.Unprivileged.
 	unauthenticatedSpaceDivisor = 16
 	// openTimeout bounds how long a hung filesystem delays the server's start.
 	openTimeout = 5 * time.Second
@@ -29,13 +29,16 @@ const (
 // lines have an output of their own, where they cannot displace the others.
 type Outputs struct {
 	Authenticated, Unauthenticated io.WriteCloser
+	// Unprivileged receives the excess lines of denied requests and of monitor keys.
+	Unprivileged io.WriteCloser
 }
 
 // OpenFiles returns Outputs that append to rotating files in directory, of maxBytes in total.
 func OpenFiles(directory, serverName string, maxBytes int64, logger *slog.Logger) (*Outputs, error) {
 	stem := filepath.Join(directory, serverName)
 	unauthenticated := &rotatingFile{stem: stem + ".unauthenticated", maxTotalBytes: maxBytes / unauthenticatedSpaceDivisor}
-	authenticated := &rotatingFile{stem: stem, maxTotalBytes: maxBytes - unauthenticated.maxTotalBytes}
+	unprivileged := &rotatingFile{stem: stem + ".unprivileged", maxTotalBytes: unauthenticated.maxTotalBytes}
+	authenticated := &rotatingFile{stem: stem, maxTotalBytes: maxBytes - unauthenticated.maxTotalBytes - unprivileged.maxTotalBytes}
 	result := make(chan error, 1)
 	go func() { result <- checkWritable(stem + fileExtension) }()
 	select {
@@ -47,7 +50,7 @@ func OpenFiles(directory, serverName string, maxBytes int64, logger *slog.Logger
 		logger.Error("the audit directory does not respond; the server starts, and drops lines once their buffer is full",
 			"directory", directory, "timeout", openTimeout)
 	}
-	return &Outputs{Authenticated: authenticated, Unauthenticated: unauthenticated}, nil
+	return &Outputs{Authenticated: authenticated, Unauthenticated: unauthenticated, Unprivileged: unprivileged}, nil
 }
 
 func checkWritable(path string) error {

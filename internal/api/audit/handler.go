@@ -24,7 +24,7 @@ func GetEntry(ctx context.Context) *Entry {
 func (l *Log) WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		started := time.Now()
-		entry := &Entry{Operation: r.Method + " " + r.URL.Path, Status: http.StatusOK, login: l.BeginLogin(r)}
+		entry := &Entry{Operation: r.Method + " " + r.URL.Path, Status: http.StatusOK}
 		// A handler that aborts its response panics, possibly after it has sent data.
 		entry.Error = "Aborted"
 		defer l.recordInternalRequest(r, started, entry)

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"skerry/internal/base/linebuffer"
-	"skerry/internal/base/lru"
 )
 
 // Anyone can send a request without a valid key, so the rate of their lines is limited.
@@ -29,7 +28,7 @@ const (
 )
 
 // Denied requests and those of monitor keys need no access to any data. Their lines beyond
-// this rate go to Outputs.Unauthenticated, so that they cannot quickly displace the others.
+// this rate go to Outputs.Unprivileged, so that they cannot quickly displace the others.
 const (
 	unprivilegedBytesPerSecond = 2 << 10
 	unprivilegedBurstBytes     = 1 << 20
@@ -54,13 +53,12 @@ type Options struct {
 
 // Log is the audit log of one server. It is safe for concurrent use.
 type Log struct {
-	options                        Options
-	authenticated, unauthenticated *linebuffer.Writer // nil without Options.Outputs
-	unauthenticatedBytes           *rate.Limiter
-	unprivilegedBytes              *rate.Limiter
-	loginHistories                 *lru.Cache[string, *loginHistory] // by client address
-	failedLogins                   *rate.Limiter
-	failureReports                 rate.Sometimes
+	options                                      Options
+	authenticated, unauthenticated, unprivileged *linebuffer.Writer // nil without Options.Outputs
+	unauthenticatedBytes                         *rate.Limiter
+	unprivilegedBytes                            *rate.Limiter
+	failedLogins                                 *rate.Limiter
+	failureReports                               rate.Sometimes
 	// droppedLoginCount counts the failed logins that are missing from the server's log.
 	droppedLoginCount atomic.Uint64
 }
@@ -71,13 +69,13 @@ func NewLog(options Options) *Log {
 		options:              options,
 		unauthenticatedBytes: rate.NewLimiter(unauthenticatedBytesPerSecond, unauthenticatedBurstBytes),
 		unprivilegedBytes:    rate.NewLimiter(unprivilegedBytesPerSecond, unprivilegedBurstBytes),
-		loginHistories:       lru.New[string, *loginHistory](maxLoginClientCount, nil),
 		failedLogins:         rate.NewLimiter(failedLoginsPerSecond, failedLoginBurst),
 		failureReports:       rate.Sometimes{Interval: time.Minute},
 	}
 	if l.RecordsAllRequests() {
 		l.authenticated = l.startWriter(options.Outputs.Authenticated)
 		l.unauthenticated = l.startWriter(options.Outputs.Unauthenticated)
+		l.unprivileged = l.startWriter(options.Outputs.Unprivileged)
 	}
 	return l
 }
@@ -100,7 +98,7 @@ func (l *Log) Close() {
 	if !l.RecordsAllRequests() {
 		return
 	}
-	if err := errors.Join(l.authenticated.Close(), l.unauthenticated.Close()); err != nil {
+	if err := errors.Join(l.authenticated.Close(), l.unauthenticated.Close(), l.unprivileged.Close()); err != nil {
 		l.options.Logger.Error("audit log did not close cleanly", "error", err)
 	}
 }
@@ -113,7 +111,7 @@ func (l *Log) GetDroppedCount() uint64 {
 	if !l.RecordsAllRequests() {
 		return l.droppedLoginCount.Load()
 	}
-	return l.authenticated.GetDroppedCount() + l.unauthenticated.GetDroppedCount()
+	return l.authenticated.GetDroppedCount() + l.unauthenticated.GetDroppedCount() + l.unprivileged.GetDroppedCount()
 }
 
 // Record completes and logs the entry of a finished request. It never waits for Options.Outputs.
@@ -156,9 +154,10 @@ func (l *Log) writeEntry(entry *Entry, isAuthenticated bool) {
 	entry.encodeInvalidNames()
 	line, err := json.Marshal(entry) // It fails if the clock is outside the years that JSON can represent.
 	writer := l.authenticated
-	isUnprivileged := entry.isMonitor || entry.Status == http.StatusForbidden
-	if !isAuthenticated || isUnprivileged && !l.unprivilegedBytes.AllowN(time.Now(), len(line)) {
+	if !isAuthenticated {
 		writer = l.unauthenticated
+	} else if entry.isUnprivileged() && !l.unprivilegedBytes.AllowN(time.Now(), len(line)) {
+		writer = l.unprivileged
 	}
 	if err != nil || writer == l.unauthenticated && !l.unauthenticatedBytes.AllowN(time.Now(), len(line)) {
 		writer.RecordDrop()

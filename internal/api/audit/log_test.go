@@ -77,7 +77,7 @@ func TestSlowOutputDelaysNoRequestAndEveryDropIsCounted(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const sentCount = 5000
 		output := &faultyOutput{delay: time.Second, freeBytes: 1 << 30}
-		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
+		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}, Unprivileged: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
 		start := time.Now()
 		recordRequests(l, sentCount)
 		assert.Zero(t, time.Since(start))
@@ -93,7 +93,7 @@ func TestSlowOutputDelaysNoRequestAndEveryDropIsCounted(t *testing.T) {
 func TestLogResumesAfterAFullFilesystem(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		output := &faultyOutput{freeBytes: 2500} // one line and part of a second
-		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
+		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}, Unprivileged: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
 		recordRequests(l, 10)
 		time.Sleep(time.Second)
 		output.freeSpace()
@@ -147,9 +147,9 @@ func BenchmarkRecord(b *testing.B) {
 }
 
 // collectLines returns the output of a Log on which record has run.
-func collectLines(logger *slog.Logger, record func(*Log)) (authenticated, unauthenticated string) {
+func collectLines(logger *slog.Logger, record func(*Log)) (authenticated, others string) {
 	first, second := &faultyOutput{freeBytes: 1 << 30}, &faultyOutput{freeBytes: 1 << 30}
-	l := NewLog(Options{Outputs: &Outputs{Authenticated: first, Unauthenticated: second}, Logger: logger})
+	l := NewLog(Options{Outputs: &Outputs{Authenticated: first, Unauthenticated: second, Unprivileged: second}, Logger: logger})
 	record(l)
 	l.Close()
 	return first.content.String(), second.content.String()
@@ -195,5 +195,32 @@ func TestUnprivilegedRequestsDisplaceFewLines(t *testing.T) {
 			assert.InEpsilon(t, unprivilegedBurstBytes, len(lines), 0.01)
 			assert.Equal(t, 1500, strings.Count(lines+excessLines, "\n"))
 		}
+	})
+}
+
+func TestAnonymousRequestsDisplaceNoDenial(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		key := strings.Repeat("k", 1000)
+		lines, otherLines := collectLines(slog.Default(), func(l *Log) {
+			for range 2000 {
+				l.Record(testRequest, time.Now(), &Entry{Key: key, Status: http.StatusForbidden})
+				l.Record(testRequest, time.Now(), &Entry{Key: key, Status: http.StatusForbidden, IsAuthenticated: true})
+			}
+		})
+		assert.Equal(t, 2000, strings.Count(lines+otherLines, `"authenticated":true`))
+	})
+}
+
+func TestDeniedBulkDeletionsDisplaceFewLines(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		denial := Deletion{Key: strings.Repeat("k", 1000), Error: "AccessDenied"}
+		lines, _ := collectLines(slog.Default(), func(l *Log) {
+			for range 2000 {
+				l.Record(testRequest, time.Now(), &Entry{IsAuthenticated: true, Status: http.StatusOK, Deletions: []Deletion{denial}})
+			}
+			l.Record(testRequest, time.Now(), &Entry{IsAuthenticated: true, Status: http.StatusOK, Deletions: []Deletion{denial, {Key: "deleted"}}})
+		})
+		assert.InEpsilon(t, unprivilegedBurstBytes, len(lines), 0.01)
+		assert.Equal(t, 1, strings.Count(lines, `"deleted"`))
 	})
 }

@@ -121,8 +121,6 @@ func (m *sessionManager) rejectRequest(w http.ResponseWriter, cause error) {
 		m.serveLoginPage(w, http.StatusUnauthorized, "")
 	case errors.Is(cause, admin.ErrBadCredentials):
 		m.serveLoginPage(w, http.StatusUnauthorized, "The access key or secret key is wrong.")
-	case errors.Is(cause, audit.ErrTooManyFailures):
-		m.serveLoginPage(w, http.StatusUnauthorized, "Too many logins with the root key have failed from this address. Retry in a second.")
 	default:
 		m.serveLoginPage(w, http.StatusServiceUnavailable, "Stored access keys are unavailable. The root key works without quorum.")
 	}

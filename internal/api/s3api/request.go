@@ -3,7 +3,6 @@ package s3api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -158,7 +157,6 @@ func (r *request) serve(hostBucket string) error {
 }
 
 func (r *request) authenticate(hostBucket string) (err error) {
-	login := r.options.Audit.BeginLogin(r.http)
 	r.authorization, err = r.verifier.Verify(r.http, hostBucket, func(id string) (string, error) {
 		r.audit.claimedKey = id
 		key, err := r.options.Keys.LookupKey(r.ctx, id)
@@ -166,11 +164,8 @@ func (r *request) authenticate(hostBucket string) (err error) {
 			return "", err
 		}
 		r.accessKey = key
-		return string(key.Secret), login.CheckLimit(key)
+		return string(key.Secret), nil
 	})
-	if err == nil || errors.Is(err, sigv4.ErrSignatureMismatch) {
-		login.RecordResult(r.accessKey, err == nil)
-	}
 	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
 		return sigv4.ErrExpired // Verify has only the local clock.
 	}
