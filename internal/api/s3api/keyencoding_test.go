@@ -10,18 +10,27 @@ import (
 	"skerry/internal/object"
 )
 
-func TestListingNeverAltersAKey(t *testing.T) {
+func TestTruncatedListingNeverEndsInAnAlteredKey(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	for _, key := range []string{"a%0D", "b%1B/c", "ba"} {
 		f.putObject(key, "")
 		f.createUpload(key)
 	}
-	for _, listing := range []string{"marker=", "list-type=2", "versions", "uploads"} {
-		f.sendRequest("GET /bucket?"+listing, "").expectStatus("400 InvalidArgument")
-		f.sendRequest("GET /bucket?delimiter=/&"+listing, "").expectStatus("400 InvalidArgument")
-		f.sendRequest("GET /bucket?prefix=a&"+listing, "").expectTexts("Key", "a\r")
-		f.sendRequest("GET /bucket?encoding-type=url&"+listing, "").expectTexts("Key", "a%0D", "b%1B/c", "ba")
+	for _, listing := range []string{"max-keys=", "list-type=2&max-keys=", "versions&max-keys=", "uploads&max-uploads="} {
+		f.sendRequest("GET /bucket?"+listing+"3", "").expectTexts("Key", "a\r", "b\uFFFD/c", "ba")
+		f.sendRequest("GET /bucket?prefix=b%1B&"+listing+"3", "").expectTexts("Key", "b\uFFFD/c")
+		f.sendRequest("GET /bucket?prefix=b&"+listing+"1", "").expectStatus("400 InvalidArgument")
+		f.sendRequest("GET /bucket?prefix=b&delimiter=/&"+listing+"1", "").expectStatus("400 InvalidArgument")
+		f.sendRequest("GET /bucket?encoding-type=url&"+listing+"2", "").expectTexts("Key", "a%0D", "b%1B/c")
 	}
+	for _, listing := range []string{"marker=", "list-type=2&start-after=", "versions&key-marker="} {
+		firstPage := f.sendRequest("GET /bucket?max-keys=2&"+listing, "")
+		firstPage.expectTexts("Key", "a\r")
+		firstPage.expectTexts("IsTruncated", "true")
+		f.sendRequest("GET /bucket?max-keys=2&"+listing+"a%0D", "").expectTexts("Key", "b\uFFFD/c", "ba")
+	}
+	f.sendRequest("GET /bucket?max-keys=2&delimiter=/", "").expectTexts("NextMarker", "a\r")
+	f.sendRequest("GET /bucket?max-keys=2&delimiter=/&list-type=2", "").expectTexts("KeyCount", "1")
 }
 
 func TestOnlyExistingKeysMayBeInvalidUTF8(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 
 	"skerry/internal/api/s3header"
@@ -150,14 +151,14 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 	if err != nil {
 		return page, nil, "", err
 	}
+	if page.EncodingType == "" && !s3xml.IsRepresentable(listing.NextMarker) {
+		listing.Objects, listing.Prefixes, listing.NextMarker = trimPage(listing.Objects, listing.Prefixes, listing.NextMarker)
+	}
 	if err := page.setResult(listing.Prefixes, listing.NextMarker, listing.Truncated); err != nil {
 		return page, nil, "", err
 	}
 	entries = make([]objectEntry, len(listing.Objects))
 	for i, summary := range listing.Objects {
-		if err := page.checkListedKey(summary.Key); err != nil {
-			return page, nil, "", err
-		}
 		entry := template
 		entry.Key, entry.Size, entry.StorageClass = page.encodeKey(summary.Key), summary.Size, standardStorageClass
 		entry.LastModified, entry.ETag = s3xml.FormatTime(summary.ModTime), s3xml.NewETag(summary.ETag)
@@ -168,6 +169,22 @@ func (r *request) readObjectPage(marker string, template objectEntry) (page obje
 		entries[i] = entry
 	}
 	return page, entries, listing.NextMarker, nil
+}
+
+// trimPage ends a truncated page at its last entry that XML can represent, if it has one.
+// A client can then continue from the marker, the continuation token or the last key.
+func trimPage(objects []codec.Summary, prefixes []string, nextMarker string) ([]codec.Summary, []string, string) {
+	names := slices.Clone(prefixes)
+	for _, summary := range objects {
+		names = append(names, summary.Key)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !s3xml.IsRepresentable(name) })
+	if len(names) > 0 {
+		nextMarker = slices.Max(names)
+		objects = slices.DeleteFunc(objects, func(summary codec.Summary) bool { return summary.Key > nextMarker })
+		prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return prefix > nextMarker })
+	}
+	return objects, prefixes, nextMarker
 }
 
 func (r *request) parseListArguments(limitName string) (page listPage, limit int, err error) {
@@ -183,16 +200,13 @@ func (r *request) parseListArguments(limitName string) (page listPage, limit int
 func (p *listPage) setResult(prefixes []string, nextMarker string, truncated bool) error {
 	p.IsTruncated = truncated
 	for _, prefix := range prefixes {
-		if err := p.checkListedKey(prefix); err != nil {
-			return err
-		}
 		p.CommonPrefixes = append(p.CommonPrefixes, commonPrefix{p.encodeKey(prefix)})
 	}
-	return p.checkListedKey(nextMarker)
+	return p.checkNextMarker(nextMarker)
 }
 
-// checkListedKey refuses a page that would alter key. A client that continued after the altered key would skip or repeat others.
-func (p *listPage) checkListedKey(key string) error {
+// checkNextMarker refuses a truncated page whose last key XML would alter. A client that continued after the altered key would skip or repeat others.
+func (p *listPage) checkNextMarker(key string) error {
 	if p.EncodingType != "" || s3xml.IsRepresentable(key) {
 		return nil
 	}

@@ -172,9 +172,6 @@ func (r *request) listUploads() error {
 		NextKeyMarker: page.encodeKey(listing.NextKeyMarker), NextUploadIDMarker: listing.NextUploadIDMarker,
 	}
 	for _, upload := range listing.Uploads {
-		if err := page.checkListedKey(upload.Key); err != nil {
-			return err
-		}
 		entry := newUploadEntry(upload)
 		entry.Key, entry.Initiated = page.encodeKey(upload.Key), s3xml.FormatTime(upload.Initiated)
 		result.Uploads = append(result.Uploads, entry)
