@@ -15,4 +15,7 @@ With another cause of the latency, it stayed at 256 KiB.
 Test: `TestSecondKeyFailsNoWriteOfASetWithConstantLatency`. With only the first two rules it still refused 124 of 2,200 writes while the limit recovered,
 and 68 with a faster average. We kept the limit, because without it a burst takes another key's PUT p99 to 724 ms.
 
+The independent model-run check `requests` still got 315 refusals in a server's first 4 s with commits of 200 ms, because the average needed 22 writes to rise from 0.
+Its first samples now weigh more. A later sudden rise of the latency still takes that many writes.
+
 Cost: beside a sustained flood, other keys' writes may take twice as long as before. The short burst of `test/load` still meets its limit.

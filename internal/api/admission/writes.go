@@ -18,6 +18,8 @@ const (
 	baseLatencyFactor  = 2
 	// baseLatencySampleCount is the time constant of that latency's moving average, in writes.
 	baseLatencySampleCount = 32
+	// The average starts with initialSampleCount latencies of 0, so that it follows the first few writes, but not a single one.
+	initialSampleCount = 3
 	// writeOverheadBytes is the cost of a write without a body.
 	writeOverheadBytes = 4 << 10
 	// minWriteBytes is over ten times what the design load keeps in flight from one gateway to one set.
@@ -47,10 +49,12 @@ type writeLimiter struct {
 	consecutiveCount int
 	// baseLatency is the mean latency of the writes that the lowest limit would have admitted too.
 	baseLatency time.Duration
+	// sampleCount is the number of writes in baseLatency, up to baseLatencySampleCount.
+	sampleCount int
 }
 
 func newWriteLimiter() *writeLimiter {
-	return &writeLimiter{bytes: fair.NewSemaphore(fair.SemaphoreOptions{
+	return &writeLimiter{sampleCount: initialSampleCount, bytes: fair.NewSemaphore(fair.SemaphoreOptions{
 		Limit: maxWriteBytes, IsLimitSoft: true, MaxWait: maxProcessorWait, MaxCredit: minWriteBytes,
 	})}
 }
@@ -108,7 +112,8 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	isShared := now.Sub(l.ownerChangeTime) < sharingTime && l.consecutiveCount <= sharingWriteCount
 	latency := now.Sub(finished.startTime)
 	if finished.fitsMinLimit {
-		l.baseLatency += (latency - l.baseLatency) / baseLatencySampleCount
+		l.sampleCount = min(l.sampleCount+1, baseLatencySampleCount)
+		l.baseLatency += (latency - l.baseLatency) / time.Duration(l.sampleCount)
 	}
 	isLate := latency > max(targetWriteLatency, baseLatencyFactor*l.baseLatency)
 	occupancy := l.bytes.GetOccupancy()

@@ -36,7 +36,7 @@ func TestWriteLimitFallsOnlyWhileASharedSetIsSlow(t *testing.T) {
 
 func TestSecondKeyFailsNoWriteOfASetWithConstantLatency(t *testing.T) {
 	// The first key sends 100 writes per second, and the second key one for each secondKeyPeriod of them.
-	for _, secondKeyPeriod := range []int{300, 10, 1} {
+	for secondKeyPeriod, latencyMilliseconds := range map[int]int{300: 150, 20: 220, 10: 150, 1: 150} {
 		virtualtime.Test(t, func(t *testing.T) {
 			controller := NewController(Options{})
 			var writes sync.WaitGroup
@@ -47,7 +47,7 @@ func TestSecondKeyFailsNoWriteOfASetWithConstantLatency(t *testing.T) {
 				if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), 0, bodySize); err != nil {
 					refusedCount.Add(1)
 				}
-				time.Sleep(150 * time.Millisecond)
+				time.Sleep(time.Duration(latencyMilliseconds) * time.Millisecond)
 			}
 			for index := range 2000 {
 				if index%secondKeyPeriod == 0 {
