@@ -12,9 +12,12 @@ Found by the independent model-run check `stress`.
 | One key's unread listings or long downloads excluded another key | The pools shared only the order of admission | Reserve an eighth for keys that hold little | `TestOneAccessKeyCannotFillAPool` |
 | Bulk deletions over 36 sets failed GETs | Steps were bounded only per set | Bound them to half of the slots | `TestBatchStepsOfManySetsLeaveSlotsForRequests` |
 
+Counting smaller responses let 80 unread pages fill the pool of a server with 2 GiB for 15 minutes, as the independent model-run check `requests` showed.
+A slow response now loses its connection while others wait and its key holds more than an equal share (`TestSlowResponsesAreAbortedOnlyIfTheirKeyBlocksThePool`).
+
 We rejected making long transfers yield their reservations: a paused transfer still holds its memory and its stripe buffers.
 
 Costs: a lone key has an eighth fewer concurrent transfers, and a server runs at most 128 deletions at once instead of 256.
 
-Open: until the first key's transfers end, a second key gets a sixteenth of a pool instead of half. A key that saturates the processors still takes another's
+Open: until the first key's transfers end, a second key gets a sixteenth of a pool instead of half, and two such keys exhaust the reserve. A key that saturates the processors still takes another's
 p99 to 1 s, without failing its requests; see [the fair queue](fair-queue.md#saturated-processors).

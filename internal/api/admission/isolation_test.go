@@ -91,3 +91,27 @@ func TestSecondAccessKeyGetsHalfOfAFullPool(t *testing.T) {
 		knownbug.Expect(t, "long transfers keep more than their key's share of a pool", startDownloads("second", 14))
 	})
 }
+
+func TestSlowResponsesAreAbortedOnlyIfTheirKeyBlocksThePool(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		controller := NewController(Options{MaxBufferedBytes: 32 << 20})
+		abortedKeys := make(chan string, 8)
+		startResponse := func(accessKeyID string) (stop func()) {
+			ctx, ticket := controller.WithAccessKey(t.Context(), accessKeyID), controller.NewTicket()
+			require.NoError(t, ticket.ReserveResponse(ctx, 1<<20))
+			return controller.WatchResponse(ctx, 1<<20, func() {
+				abortedKeys <- accessKeyID
+				ticket.Release()
+			})
+		}
+		defer startResponse("light")()
+		time.Sleep(time.Millisecond)
+		for range 6 {
+			defer startResponse("heavy")()
+		}
+		time.Sleep(time.Minute + slowResponseCheckInterval/2)
+		assert.Empty(t, abortedKeys)
+		defer startResponse("heavy")()
+		assert.Equal(t, "heavy", <-abortedKeys)
+	})
+}

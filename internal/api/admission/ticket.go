@@ -2,8 +2,18 @@ package admission
 
 import (
 	"context"
+	"sync"
+	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
+)
+
+const (
+	// A response is slow after slowResponseDelay, plus its size at minResponseBytesPerSecond. The delay is well below maxBulkWait.
+	slowResponseDelay         = 5 * time.Second
+	minResponseBytesPerSecond = 1 << 20
+	slowResponseCheckInterval = time.Second
 )
 
 // Ticket is what one request holds. Each method that acquires a slot or buffers first releases what
@@ -53,6 +63,26 @@ func (t *Ticket) ReserveResponse(ctx context.Context, byteCount int64) error {
 	}
 	defer waiting.Release()
 	return t.ReserveBuffers(ctx, Documents, byteCount)
+}
+
+// WatchResponse calls abort if a reserved response of byteCount bytes is slow while its owner blocks the Documents pool.
+// Unlike a transfer, it cannot return its memory in any other way. abort is not called after stop has returned.
+func (c *Controller) WatchResponse(ctx context.Context, byteCount int64, abort func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // A canceled request can still be blocked in a write.
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		delay := slowResponseDelay + time.Duration(byteCount)*time.Second/minResponseBytesPerSecond
+		for ; clock.Sleep(ctx, delay); delay = slowResponseCheckInterval {
+			if c.pools[Documents].IsOwnerBlocking(fair.GetOwner(ctx)) {
+				abort()
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 // StartTransfer is ReserveBuffers for a body that is streamed at the rate of the client.

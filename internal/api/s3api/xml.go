@@ -86,6 +86,9 @@ func writeXML[Document any](r *request, rootName string, document Document) erro
 		if err := r.ticket.ReserveResponse(r.ctx, int64(len(data))); err != nil {
 			return err
 		}
+		if connection := r.connection; connection != nil {
+			defer r.options.Admission.WatchResponse(r.ctx, int64(len(data)), func() { _ = connection.Close() })()
+		}
 	}
 	return r.writeEncodedXML(http.StatusOK, data)
 }

@@ -203,6 +203,14 @@ func (s *Semaphore) GetOccupancy() Occupancy {
 	return Occupancy{Limit: s.limit, HeldWeight: s.heldWeight, QueuedCount: int64(s.queue.Len())}
 }
 
+// IsOwnerBlocking reports whether work waits while owner holds more than an equal share. The waiter counts as a further holder.
+func (s *Semaphore) IsOwnerBlocking(owner Owner) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.queue.owners[owner]
+	return s.queue.Len() > 0 && state != nil && state.heldWeight > s.limit/(s.holderCount+1)
+}
+
 // ListUsage is Queue.ListUsage.
 func (s *Semaphore) ListUsage() []Usage {
 	s.mutex.Lock()
