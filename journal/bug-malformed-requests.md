@@ -13,4 +13,7 @@ Found by the independent model-run check `connectors`. Each came from a lenient 
 Tests: `TestUploadWithoutFramingIsRefused` and `TestAmbiguousElementsAreRefused`. `TestUnusualRequestForms` covers three omissions that it also found:
 `If-Range` with `partNumber`, `Vary` on a 501, and CreateBucket with an empty chunked body.
 
-Costs: an empty upload needs `Content-Length: 0`. A stored rule with an empty size fails until it is replaced.
+The first fix also refused stored documents. The independent model-run check `requests` showed that an upgrade then stopped all rules of such a bucket,
+and that reading them got 500 (`TestStoredEmptySizeDisablesOnlyItsRule`).
+
+Costs: an empty upload needs `Content-Length: 0`. A stored rule with an empty size is disabled.

@@ -57,7 +57,7 @@ func (s *Store) BeginLifecyclePass(ctx context.Context, set int, bucket string) 
 		return pass, nil
 	}
 	pass.document = document
-	pass.rules, err = lifecycle.Parse(document)
+	pass.rules, err = lifecycle.ParseStored(document)
 	if err != nil {
 		return nil, fmt.Errorf("stored rules of bucket %q: %w", bucket, err)
 	}

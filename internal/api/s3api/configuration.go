@@ -21,16 +21,18 @@ type bucketConfiguration[Document any] struct {
 	absentCode string // the S3 error code for a bucket without the document
 	maxBytes   int64
 	parse      func([]byte) (*Document, error)
+	// decodeStored also accepts the documents of earlier releases.
+	decodeStored func([]byte) (*Document, error)
 }
 
 var (
 	corsConfiguration = bucketConfiguration[cors.Configuration]{
 		kind: recordname.KindCORS, rootName: "CORSConfiguration", absentCode: "NoSuchCORSConfiguration",
-		maxBytes: cors.MaxDocumentBytes, parse: cors.Parse,
+		maxBytes: cors.MaxDocumentBytes, parse: cors.Parse, decodeStored: cors.Parse,
 	}
 	lifecycleConfiguration = bucketConfiguration[lifecycle.Configuration]{
 		kind: recordname.KindLifecycle, rootName: "LifecycleConfiguration", absentCode: "NoSuchLifecycleConfiguration",
-		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse,
+		maxBytes: lifecycle.MaxDocumentBytes, parse: lifecycle.Parse, decodeStored: lifecycle.ParseStored,
 	}
 )
 
@@ -44,7 +46,7 @@ func (c bucketConfiguration[Document]) loadDocument(ctx context.Context, buckets
 }
 
 func (c bucketConfiguration[Document]) parseStored(data []byte) (*Document, error) {
-	document, err := c.parse(data)
+	document, err := c.decodeStored(data)
 	if err != nil {
 		// The cause is not wrapped, because it is no error of this client.
 		return nil, fmt.Errorf("parse the stored %s: %s", c.rootName, err.Error())

@@ -2,11 +2,14 @@ package s3api
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
 
+	"skerry/internal/object/access"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/object/s3error"
@@ -20,6 +23,9 @@ const (
 	// varyingMinimumSizeMarker ends a stored document that has that setting. XML parsers skip it.
 	varyingMinimumSizeMarker = "<?minimum-size " + varyingMinimumSize + "?>"
 )
+
+// authorLookupTimeout bounds how long an unreadable key table delays an advisory header.
+const authorLookupTimeout = 100 * time.Millisecond
 
 func (r *request) getLifecycleRules() error {
 	data, err := r.buckets.GetBucketConfiguration(r.ctx, r.bucket, lifecycleConfiguration.kind)
@@ -70,7 +76,7 @@ func (r *request) setExpirationHeader(info *codec.Info) {
 	if rules == nil {
 		return
 	}
-	if expiry := rules.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() {
+	if expiry := rules.FindObjectExpiry(lifecycle.NewObject(r.key, info)); expiry.IsScheduled() && !r.isAuthorRevoked(rules.Author) {
 		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(expiry.Time)+`", rule-id="`+url.PathEscape(expiry.RuleID)+`"`)
 	}
 }
@@ -81,8 +87,19 @@ func (r *request) setAbortHeaders(initiated time.Time) {
 	if rules == nil {
 		return
 	}
-	if expiry := rules.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() {
+	if expiry := rules.FindUploadExpiry(r.key, initiated); expiry.IsScheduled() && !r.isAuthorRevoked(rules.Author) {
 		r.setHeader("X-Amz-Abort-Date", formatHTTPTime(expiry.Time))
 		r.setHeader("X-Amz-Abort-Rule-Id", url.PathEscape(expiry.RuleID))
 	}
+}
+
+// isAuthorRevoked reports whether the revocation or expiry of accessKeyID has stopped its rules.
+func (r *request) isAuthorRevoked(accessKeyID string) bool {
+	if accessKeyID == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, authorLookupTimeout)
+	defer cancel()
+	_, err := r.options.Keys.LookupKey(ctx, accessKeyID)
+	return errors.Is(err, access.ErrUnknownKey)
 }

@@ -78,3 +78,16 @@ func TestStoredRulesNameTheirAccessKey(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, accessKeyID, lifecycle.FindAuthor(document))
 }
+
+func TestRulesOfARevokedKeyAreNotAnnounced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, s3api.Options{})
+	f.putObject("key", "data")
+	writer, accessKeyID := f.createWriter()
+	writer.sendRequest("PUT /bucket?lifecycle", "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/>"+
+		"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>").expectStatus("200")
+	isAnnounced := func() bool { return f.sendRequest("HEAD /bucket/key", "").header.Get("X-Amz-Expiration") != "" }
+	require.Eventually(t, isAnnounced, waitTimeout, pollInterval)
+	require.NoError(t, f.cluster.Nodes[0].Keys.RevokeKey(t.Context(), accessKeyID))
+	require.Eventually(t, func() bool { return !isAnnounced() }, waitTimeout, pollInterval)
+}

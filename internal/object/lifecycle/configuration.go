@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -64,8 +65,17 @@ type Predicates struct {
 // ByteCount is an object size.
 type ByteCount int64
 
-// UnmarshalText refuses empty text, which encoding/xml decodes as 0 for an integer.
+// emptyByteCount represents an element without text.
+const emptyByteCount ByteCount = math.MinInt64
+
+func (c *ByteCount) isEmpty() bool { return c != nil && *c == emptyByteCount }
+
+// UnmarshalText distinguishes empty text, which encoding/xml decodes as 0 for an integer.
 func (c *ByteCount) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		*c = emptyByteCount
+		return nil
+	}
 	count, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
 	*c = ByteCount(count)
 	return err
@@ -88,7 +98,13 @@ type UploadExpiration struct{ DaysAfterInitiation int }
 
 // Parse returns a valid Configuration in which every rule has an ID, ErrInvalid, or an error of strictxml.Unmarshal.
 // A stored rule with a predicate of a later release is therefore an error and deletes nothing.
-func Parse(document []byte) (*Configuration, error) {
+func Parse(document []byte) (*Configuration, error) { return parseDocument(document, false) }
+
+// ParseStored is Parse for a document that an earlier release may have accepted.
+// It disables a rule with an empty ObjectSizeGreaterThan, which would select objects of any size.
+func ParseStored(document []byte) (*Configuration, error) { return parseDocument(document, true) }
+
+func parseDocument(document []byte, isStored bool) (*Configuration, error) {
 	var configuration Configuration
 	if err := strictxml.Unmarshal(document, &configuration); err != nil {
 		return nil, err
@@ -98,6 +114,10 @@ func Parse(document []byte) (*Configuration, error) {
 	}
 	usedIDs := map[string]bool{}
 	for index, rule := range configuration.Rules {
+		if lower := rule.getPredicates().ObjectSizeGreaterThan; isStored && lower.isEmpty() {
+			*lower = 0
+			configuration.Rules[index].Status = statusDisabled
+		}
 		if err := rule.validate(); err != nil {
 			return nil, fmt.Errorf("%w: rule %d: %w", ErrInvalid, index+1, err)
 		}
@@ -181,6 +201,8 @@ func (p Predicates) count() int {
 func (p Predicates) validate() error {
 	lower, upper := p.ObjectSizeGreaterThan, p.ObjectSizeLessThan
 	switch {
+	case lower.isEmpty(), upper.isEmpty():
+		return fmt.Errorf("%w: ObjectSizeGreaterThan or ObjectSizeLessThan is empty", strictxml.ErrMalformed)
 	case lower != nil && *lower < 0:
 		return fmt.Errorf("ObjectSizeGreaterThan=%d is negative", *lower)
 	case upper != nil && *upper < 1:

@@ -14,3 +14,14 @@ func TestTagOfADisabledRuleIsAnExpiryTag(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, rules.IsExpiryTag("key", lifecycle.Tag{Name: "temporary", Value: "yes"}))
 }
+
+func TestStoredEmptySizeDisablesOnlyItsRule(t *testing.T) {
+	const action = "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration>"
+	document := []byte("<LifecycleConfiguration><Rule><Filter><ObjectSizeGreaterThan/></Filter>" + action + "</Rule>" +
+		"<Rule><Prefix>work/</Prefix>" + action + "</Rule></LifecycleConfiguration>")
+	_, err := lifecycle.Parse(document)
+	require.Error(t, err)
+	rules, err := lifecycle.ParseStored(document)
+	require.NoError(t, err)
+	require.Equal(t, []string{"work/"}, rules.ListObjectPrefixes())
+}

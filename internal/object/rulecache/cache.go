@@ -39,6 +39,13 @@ type Cache struct {
 	entries   *lru.Cache[string, *entry] // by bucket
 }
 
+// Rules are the rules of one bucket.
+type Rules struct {
+	*lifecycle.Configuration
+	// Author is the result of lifecycle.FindAuthor.
+	Author string
+}
+
 // entry is the state of one bucket.
 type entry struct {
 	mutex  sync.Mutex
@@ -50,7 +57,7 @@ type read struct {
 	started time.Time
 	done    chan struct{}
 
-	rules     *lifecycle.Configuration
+	rules     *Rules
 	expiresAt time.Time
 }
 
@@ -65,7 +72,7 @@ func New(t *transport.Transport, buckets *bucket.Catalog) *Cache {
 }
 
 // GetRules returns the read-only rules of bucketName, or nil if it has none or they cannot be read within maxWait.
-func (c *Cache) GetRules(ctx context.Context, bucketName string) *lifecycle.Configuration {
+func (c *Cache) GetRules(ctx context.Context, bucketName string) *Rules {
 	latest := c.getOrStartRead(ctx, bucketName)
 	if latest.isDone() {
 		return latest.rules
@@ -107,7 +114,10 @@ func (c *Cache) readRules(owner fair.Owner, bucketName string, result *read) {
 	defer cancel()
 	document, err := c.buckets.GetBucketConfiguration(ctx, bucketName, recordname.KindLifecycle)
 	if document != nil {
-		result.rules, err = lifecycle.Parse(document)
+		var configuration *lifecycle.Configuration
+		if configuration, err = lifecycle.ParseStored(document); err == nil {
+			result.rules = &Rules{Configuration: configuration, Author: lifecycle.FindAuthor(document)}
+		}
 	}
 	if err != nil {
 		result.expiresAt = time.Now().Add(retryDelay)
