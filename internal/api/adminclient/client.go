@@ -20,9 +20,11 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/base/clock"
 	"skerry/internal/base/resolver"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/health"
@@ -42,6 +44,9 @@ type Client struct {
 	firstSignerIndex *atomic.Int64
 }
 
+// certificateReadTimeout bounds how long a hung filesystem delays a command.
+const certificateReadTimeout = 5 * time.Second
+
 // NewClient returns a Client that signs with the root key. It trusts the system's
 // certificate authorities and the configured certificate, if this machine has it.
 func NewClient(cluster *config.Config) (*Client, error) {
@@ -51,9 +56,9 @@ func NewClient(cluster *config.Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		certificate, err := os.ReadFile(cluster.S3.TLSCertificate)
+		certificate, err := clock.CallWithTimeout(certificateReadTimeout, func() ([]byte, error) { return os.ReadFile(cluster.S3.TLSCertificate) })
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, fmt.Errorf("read s3.tls_certificate %q: %w", cluster.S3.TLSCertificate, err)
 		}
 		roots.AppendCertsFromPEM(certificate)
 		transport.TLSClientConfig = &tls.Config{RootCAs: roots}

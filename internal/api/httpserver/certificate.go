@@ -124,6 +124,9 @@ func (l *certificateLoader) installKeyPair(result keyPairResult) error {
 		if hasNames := coversAnyName(current, current); hasNames && !coversAnyName(renewed, current) && !coversAnyName(current, renewed) {
 			return fmt.Errorf("load TLS certificate %q: it has none of the current certificate's names; restart the server to use it", l.certificateFile)
 		}
+		if bytes.Equal(current.RawIssuer, renewed.RawIssuer) && findIntermediateIssuer(l.certificate) != nil && findIntermediateIssuer(&certificate) == nil {
+			return fmt.Errorf("load TLS certificate %q: it lacks the intermediate certificate %q; append that, or restart the server", l.certificateFile, renewed.Issuer)
+		}
 		l.logger.Info("reloaded the TLS certificate", "not_after", certificate.Leaf.NotAfter)
 	}
 	l.certificate = &certificate

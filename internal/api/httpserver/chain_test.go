@@ -33,6 +33,7 @@ func TestRenewalNeedsAValidIssuerAndACommonName(t *testing.T) {
 	require.NoError(t, installChain("node.test", intermediate))
 	assert.ErrorContains(t, installChain("node.test", createCertificate("intermediate", "root", -time.Hour)), "expired")
 	assert.ErrorContains(t, installChain("other.test", intermediate), "names")
+	assert.ErrorContains(t, installChain("node.test"), "lacks the intermediate")
 	assert.NoError(t, installChain("node.test", intermediate, createCertificate("root", "older-root", -time.Hour)))
 	assert.ErrorContains(t, describeCertificate(loader.certificate).CheckValidity(time.Now().Add(2*time.Hour)), "expired")
 }
