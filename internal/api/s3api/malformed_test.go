@@ -56,6 +56,7 @@ func TestUnusualRequestForms(t *testing.T) {
 func TestServerHostNamesNoBucket(t *testing.T) {
 	f := newFixture(t, s3api.Options{Domains: []string{"storage.test"}, IsServerHost: func(host string) bool { return host == "node.storage.test" }})
 	f.putObject("key", "data", "Host: node.storage.test:9000")
+	f.sendRequest("GET /bucket/key", "", "Host: s3.storage.test").expectBody("data")
 	f.sendRequest("GET /key", "", "Host: bucket.storage.test").expectBody("data")
 }
 

@@ -10,6 +10,8 @@ import (
 // NullVersionID is the version of every object.
 const NullVersionID = "null"
 
+const minBucketNameLength = 3
+
 // FindHostBucket returns the bucket of a virtual-host request, or "" for a
 // path-style request. The longest matching domain wins.
 func FindHostBucket(host string, domains []string) (bucket string) {
@@ -22,6 +24,9 @@ func FindHostBucket(host string, domains []string) (bucket string) {
 		if found && (bucket == "" || len(name) < len(bucket)) {
 			bucket = name
 		}
+	}
+	if len(bucket) < minBucketNameLength {
+		return "" // A host such as s3.DOMAIN is a load balancer.
 	}
 	return bucket
 }
