@@ -22,7 +22,10 @@ A HEAD of every object in each run would find changes too, with a thousand times
 The first version of the script took a key that is not UTF-8 for deleted, because boto3 replaces its bytes. It now names the key and fails.
 The independent model-run check `operator` found three more faults in it. It never obtained the tags of a continuously overwritten key, and now gets them with the GET.
 Python refused responses with 100 headers, and botocore removed an `Expires` value that is no date.
+The independent model-run check `backups` showed that a stalled run replaced the manifest of a later one. A run now fails if the manifest's version has changed since its start.
+The comparison precedes the upload and is not atomic with it, because not every store supports `If-Match`.
+With Debian 12's botocore, an invalid `Expires` still ended every run. Timestamps are now parsed leniently, any exception fails only its key, and listings are retried like objects.
 
-**Tests.** `TestBackup*` and `TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain` in `test/clients`.
+**Tests.** `TestBackup*` and `TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain` in `test/clients`, and the scenario `backup-crashes-with-debian-boto3`.
 
 **Cost.** The procedure needs Python, boto3 and AWS profiles. Its first run copies everything, a tag change copies its object again, and each object is one sequential stream. Its speed was not measured.

@@ -11,10 +11,12 @@ modification time, without checking that it still existed or was the same versio
 **Fix.** `packaging/skerry-copy.py` runs the three steps. The verification records a fingerprint of each store's listing entry, with metadata and tags, and the switch skips only objects for which both are unchanged.
 It deletes only after the source's `NoSuchKey`, and ends by listing both buckets again. A marker in the destination permits the switch, which removes it.
 A marker for "finished", the first design, would have stayed among the users' objects, and its loss would have permitted the deletions again. A local file would not protect against another machine.
+The independent model-run check `backups` found two faults in that script. The final listing ignored a key that only the destination had, which MinIO reveals after the deletion of its parent; the switch now fails for it.
+Headers that Skerry normalizes (`aws-chunked`, empty values) failed every switch, and are now normalized for the comparison.
 
 **Not fixable over S3.** MinIO RELEASE.2025-01-20 hides `p/q` beside an object `p`. We tried ListObjectsV2 and ListObjectVersions with the prefixes `p`, `p/` and `p/q`, with and without a delimiter, and none returns it.
 The manual therefore finds such keys on MinIO's disks. MinIO also stores `/a` as `a`, so the original spelling no longer exists.
 
-**Tests.** `TestMigration*` and `TestSwitchFailsForKeysThatTheDestinationChanges` in `test/clients`.
+**Tests.** `TestMigration*` and `TestSwitch*` in `test/clients`.
 
 **Cost.** As for the [backup](backup-lost-objects.md). A destination that already has objects needs `--overwrite`.

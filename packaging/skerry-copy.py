@@ -29,7 +29,7 @@ from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Protocol, TypedDict, TypeVar, cast
+from typing import IO, TYPE_CHECKING, ParamSpec, Protocol, TypedDict, TypeVar, cast
 from urllib.parse import parse_qsl, quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
@@ -37,6 +37,7 @@ import boto3
 import botocore.session
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from botocore.utils import parse_timestamp
 from urllib3.exceptions import HTTPError
 
 if TYPE_CHECKING:
@@ -106,6 +107,30 @@ def keep_listing_elements(http_response: AWSResponse, parsed: dict[str, list[dic
             entry["Element"] = element
 
 
+def parse_timestamp_leniently(value: str) -> datetime | None:
+    """Older releases of botocore fail a whole response whose Expires header is no date."""
+    try:
+        return parse_timestamp(value)
+    except (ValueError, OverflowError, RuntimeError):
+        return None
+
+
+Parameters = ParamSpec("Parameters")
+ReturnValue = TypeVar("ReturnValue")
+
+
+def call_with_retries(function: Callable[Parameters, ReturnValue], *args: Parameters.args, **kwargs: Parameters.kwargs) -> ReturnValue:
+    for attempt in range(1, ATTEMPT_COUNT):
+        try:
+            return function(*args, **kwargs)
+        except EXPECTED_ERRORS as error:
+            status = get_http_status(error) or 500
+            if type(error) is CopyError or (status < 500 and status != 412):
+                raise
+            time.sleep(0.02 * 2**attempt)
+    return function(*args, **kwargs)
+
+
 @functools.cache
 def get_client(profile: str) -> S3Client:
     # Content-MD5 protects each upload. Not every store supports boto3's default checksums.
@@ -113,6 +138,7 @@ def get_client(profile: str) -> S3Client:
     # Each metadata entry is a header, and the default limit is 100.
     vars(http.client)["_MAXHEADERS"] = 4096
     session = botocore.session.Session(profile=profile)
+    session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_timestamp_leniently)
     # An explicit endpoint keeps AWS_ENDPOINT_URL from directing both profiles to one store.
     endpoint = session.get_scoped_config().get("endpoint_url")
     if not endpoint:
@@ -125,6 +151,8 @@ def get_client(profile: str) -> S3Client:
     client.meta.events.register("before-call.s3.GetObject", request_tags)
     client.meta.events.register("before-call.s3.ListObjectsV2", request_listed_metadata)
     client.meta.events.register("after-call.s3.ListObjectsV2", keep_listing_elements)
+    for method in "list_objects_v2", "list_object_versions":  # The paginators call these for each page.
+        setattr(client, method, functools.partial(call_with_retries, getattr(client, method)))
     return client
 
 
@@ -392,12 +420,23 @@ def upload_object(bucket: Bucket, key: str, parts: Iterator[bytes], headers: dic
         raise
 
 
+def normalize_header(name: str, value: str | None) -> bytes | None:
+    """Removes the differences between stores: Skerry drops empty standard headers and the encoding aws-chunked."""
+    if value is None:
+        return None
+    if name.startswith(METADATA_PREFIX):
+        return decode_encoded_words(value)
+    if name == "content-encoding":
+        value = ",".join(encoding for encoding in map(str.strip, value.split(",")) if encoding.lower() not in ("", "aws-chunked"))
+    return decode_encoded_words(value) or None
+
+
 def find_metadata_difference(expected: Download, actual: Download) -> str | None:
     if expected.size != actual.size:
         return f"size={actual.size}, expected {expected.size}"
     for name in sorted(expected.headers.keys() | actual.headers.keys()):
         expected_value, actual_value = expected.headers.get(name), actual.headers.get(name)
-        if expected_value is None or actual_value is None or decode_encoded_words(expected_value) != decode_encoded_words(actual_value):
+        if normalize_header(name, expected_value) != normalize_header(name, actual_value):
             return f"{name}={actual_value!r}, expected {expected_value!r}"
     return None if expected.tags == actual.tags else f"tags={actual.tags}, expected {expected.tags}"
 
@@ -470,17 +509,10 @@ class Task:
 
 
 def run_task(task: Task) -> Result:
-    attempt = 0
-    while True:
-        attempt += 1
-        try:
-            return task.execute()
-        except EXPECTED_ERRORS as error:
-            status = get_http_status(error) or 500
-            is_permanent = type(error) is CopyError or (status < 500 and status != 412)
-            if is_permanent or attempt == ATTEMPT_COUNT:
-                return Result("failed", task.failure_record, f"{task.key!r}: {error}")
-            time.sleep(0.02 * 2**attempt)
+    try:
+        return call_with_retries(task.execute)
+    except Exception as error:  # One object must not end the run.
+        return Result("failed", task.failure_record, f"{task.key!r}: {error if isinstance(error, EXPECTED_ERRORS) else repr(error)}")
 
 
 @dataclass
@@ -620,11 +652,22 @@ def run_backup(job: Job) -> None:
         backup.client.put_bucket_versioning(Bucket=backup.name, VersioningConfiguration={"Status": "Enabled"})
     if not find_version_id(backup, FIRST_RUN_KEY):
         upload_object(backup, FIRST_RUN_KEY, iter([]), {}, {})
-    with tempfile.TemporaryFile() as file:
-        write_records(file, job.stream_records(plan_backup(job.source, backup)))
+    initial_version_id = find_version_id(backup, MANIFEST_KEY)
+
+    def require_initial_manifest() -> None:
+        if find_version_id(backup, MANIFEST_KEY) != initial_version_id:
+            raise CopyError(f"another backup to {backup} ended during this run, and its manifest remains current; run one backup at a time")
+
+    def read_manifest_parts(file: IO[bytes]) -> Iterator[bytes]:
         part_size = compute_part_size(file.tell())
         file.seek(0)
-        upload_object(backup, MANIFEST_KEY, iter(lambda: file.read(part_size), b""), {}, {})
+        require_initial_manifest()
+        yield from iter(lambda: file.read(part_size), b"")
+        require_initial_manifest()  # before a multipart upload is completed
+
+    with tempfile.TemporaryFile() as file:
+        write_records(file, job.stream_records(plan_backup(job.source, backup)))
+        upload_object(backup, MANIFEST_KEY, read_manifest_parts(file), {}, {})
     job.report_outcomes()
 
 
@@ -775,6 +818,11 @@ def run_switch(job: Job) -> None:
             final_digest.update(repr(original).encode())
             if not copy or copy.size != original.size:
                 raise CopyError(f"{job.destination} does not list {key!r} with size={original.size}: a writer runs, or it cannot store that key")
+        else:
+            # MinIO lists p/q only after the deletion of p.
+            with open_object(job.source, key) as unlisted_original:
+                if not unlisted_original:
+                    raise CopyError(f"{job.destination} now lists {key!r}, which {job.source} lacks; repeat the step to delete it")
     if initial_digest.digest() != final_digest.digest():
         raise CopyError(f"{job.source} changed during the switch; stop its writers and repeat the step")
     for prefix in list(list_migrating_prefixes(job.destination)):

@@ -353,3 +353,59 @@ func TestMigrationOfKeysThatMinIODoesNotList(t *testing.T) {
 	skerry.runProcedure(migrationPage, "Switch")
 	assert.Equal(t, map[string]string{"p": "old", "p.txt": "old", "p/q": "new", "pq/r": "old"}, skerry.readBucket())
 }
+
+func TestBackupKeepsTheManifestOfAnOverlappingRun(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	skerry.putInParts("sample", "old")
+	runLaterBackup := func(*http.Response) {
+		skerry.putInParts("sample", "new")
+		_, err := skerry.tryProcedure(backupPage, "Back up")
+		assert.NoError(t, err)
+	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{
+		"skerry": skerry.interceptOnce(matchDownload("sample"), runLaterBackup), "backup": backup.endpoint,
+	})
+	_, err := skerry.tryProcedure(backupPage, "Back up")
+	require.ErrorContains(t, err, "another backup")
+	skerry.deleteObject("sample")
+	skerry.runProcedure(backupPage, "Restore")
+	assert.Equal(t, map[string]string{"sample": "new"}, skerry.readBucket())
+}
+
+func TestBackupRetriesAListing(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	skerry.putInParts("sample", "content")
+	isListing := func(r *http.Request) bool { return r.URL.Query().Has("list-type") }
+	// botocore itself does not retry this status.
+	failListing := func(response *http.Response) {
+		assert.NoError(t, response.Body.Close())
+		response.StatusCode, response.Header = http.StatusInsufficientStorage, http.Header{}
+		response.Body = io.NopCloser(strings.NewReader("<Error><Code>InsufficientStorage</Code></Error>"))
+	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"skerry": skerry.interceptOnce(isListing, failListing), "backup": backup.endpoint})
+	assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), "1 copied")
+}
+
+func TestSwitchNoticesAKeyThatItsDeletionReveals(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	minio.putInParts("p", "deleted")
+	minio.putInParts("p/q", "deleted")
+	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes; skerry-copy switch skerry:genomes minio:genomes")
+	require.ErrorContains(t, err, "now lists 'p/q'")
+	_, err = skerry.runShell("skerry-copy switch skerry:genomes minio:genomes")
+	require.NoError(t, err)
+	assert.Empty(t, minio.listKeys())
+}
+
+func TestSwitchAcceptsNormalizedHeaders(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	minio.putDescribedObject("sample", func(input *s3.PutObjectInput) {
+		input.ContentEncoding, input.CacheControl = new("gzip, aws-chunked"), new("")
+	})
+	skerry.runProcedure(migrationPage, "Copy")
+	assert.Contains(t, skerry.runProcedure(migrationPage, "Switch"), "All objects are equal.")
+}
