@@ -12,9 +12,18 @@ import (
 func (r PeerReport) CheckStop(status *health.ClusterStatus, servers []string) health.StopVerdict {
 	verdict := status.CheckStop(servers)
 	disconnectedPeers := map[string][]string{}
+	hasReported, isRunning := map[string]bool{}, map[string]bool{}
+	for _, link := range r.Links {
+		hasReported[link.Server] = true
+		isRunning[link.Peer] = isRunning[link.Peer] || link.Connected
+	}
 	for _, link := range r.Links {
 		if !link.Connected && !slices.Contains(servers, link.Server) {
 			disconnectedPeers[link.Server] = append(disconnectedPeers[link.Server], link.Peer)
+		}
+		// The view of a running server that the answering one cannot reach follows from the other ends of its links.
+		if !link.Connected && isRunning[link.Peer] && !hasReported[link.Peer] && !slices.Contains(servers, link.Peer) {
+			disconnectedPeers[link.Peer] = append(disconnectedPeers[link.Peer], link.Server)
 		}
 	}
 	for _, gateway := range slices.Sorted(maps.Keys(disconnectedPeers)) {

@@ -59,6 +59,19 @@ func TestCheckStopConsidersTheConnectionsOfEveryServer(t *testing.T) {
 	})
 }
 
+func TestCheckStopConsidersAServerThatOnlyOthersReach(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		c.WaitUntilHealthy()
+		for _, isRunning := range []bool{false, true} {
+			report := admin.PeerReport{Links: []admin.PeerLink{
+				{Server: "server0", Peer: "server4"}, {Server: "server2", Peer: "server4", Connected: isRunning},
+			}}
+			assert.Equal(t, !isRunning, report.CheckStop(c.GetStatus(), []string{"server1"}).Safe, "isRunning=%v", isRunning)
+		}
+	})
+}
+
 func TestHostThatWasAddedAgainSelectsItsNewServer(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4})
