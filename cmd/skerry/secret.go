@@ -27,13 +27,20 @@ func (f secretFlags) Validate() error {
 	return nil
 }
 
-// checkConfigIsCurrent refuses a file that would lose a secret or a server if it were copied to every host.
+// checkConfigIsCurrent refuses a file that would lose a secret or a server, or restore a retired secret, if it were copied to every host.
 // addedServerCount is the number of servers that the command appends to it.
 func (f adminFlags) checkConfigIsCurrent(ctx context.Context, addedServerCount int) error {
+	return f.sendConfigCheck(ctx, func(request *admin.ConfigCheckRequest) { request.ServerCount += addedServerCount })
+}
+
+// sendConfigCheck describes the file to a server, after applyEdit has applied the command's change to the description.
+func (f adminFlags) sendConfigCheck(ctx context.Context, applyEdit func(*admin.ConfigCheckRequest)) error {
 	_, err := sendRequest(ctx, f, func(ctx context.Context, s *session) (struct{}, error) {
-		return s.CheckConfig(ctx, admin.ConfigCheckRequest{
-			Fingerprints: s.cluster.ListCoveredFingerprints(), ServerCount: len(s.cluster.Servers) + addedServerCount,
-		})
+		request := admin.ConfigCheckRequest{
+			Fingerprints: s.cluster.ListCoveredFingerprints(), OldestFingerprint: s.cluster.FingerprintOldestSecrets(), ServerCount: len(s.cluster.Servers),
+		}
+		applyEdit(&request)
+		return s.CheckConfig(ctx, request)
 	})
 	if err != nil {
 		return fmt.Errorf("compare %s with the running servers: %w", f.Config, err)
@@ -105,7 +112,7 @@ type secretRetireCommand struct {
 }
 
 func (c *secretRetireCommand) Run(ctx context.Context) error {
-	if err := c.checkConfigIsCurrent(ctx, 0); err != nil {
+	if err := c.sendConfigCheck(ctx, func(request *admin.ConfigCheckRequest) { request.OldestFingerprint = "" }); err != nil {
 		return err
 	}
 	err := config.EditSecrets(c.Config, func(secrets *config.Secrets) error {

@@ -97,6 +97,13 @@ func (c *Config) FingerprintPreviousSecrets() string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
+// FingerprintOldestSecrets identifies the secrets from which c is rotating. ListCoveredFingerprints
+// of another configuration contains it only if that configuration has all previous secrets of c.
+func (c *Config) FingerprintOldestSecrets() string {
+	clusterSecrets, roots := c.ListClusterSecrets(), c.ListRootKeys()
+	return computeFingerprint(clusterSecrets[len(clusterSecrets)-1], roots[len(roots)-1], c.PreviousEncryptionKey)
+}
+
 // ListCoveredFingerprints returns FingerprintSecrets of every configuration whose current secrets are all in c.
 func (c *Config) ListCoveredFingerprints() (fingerprints []string) {
 	for _, clusterSecret := range c.ListClusterSecrets() {

@@ -59,6 +59,18 @@ func TestOutdatedConfigIsNotEdited(t *testing.T) {
 	f.requireUnchangedRefusal(f.ConfigFile, "too few servers of set 0 answer", "secret rotate root-key")
 }
 
+func TestConfigWithARetiredSecretIsNotEdited(t *testing.T) {
+	f := newFixture(t, cluster.New(t, cluster.Options{}))
+	f.requireCommand("secret", "rotate", "cluster-secret")
+	outdatedPath := f.copyConfig("outdated.yaml")
+	f.restartTogether(f.ListServers()...)
+	f.requireCommand("secret", "retire")
+	f.restartTogether(f.ListServers()...)
+	for _, commandLine := range []string{"secret rotate root-key", "cluster add --servers 4 --yes"} {
+		f.requireUnchangedRefusal(outdatedPath, "no longer accepts", commandLine)
+	}
+}
+
 func TestRetireNeedsThePreviousSecretOnTheAnsweringServer(t *testing.T) {
 	f := newFixture(t, cluster.New(t, cluster.Options{}))
 	f.requireCommand("key", "create", "--description", "pipeline")

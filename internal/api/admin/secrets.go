@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -15,6 +16,8 @@ type ConfigCheckRequest struct {
 	// Fingerprints is config.Config.ListCoveredFingerprints of the file.
 	Fingerprints []string `json:"fingerprints"`
 	ServerCount  int      `json:"server_count"`
+	// OldestFingerprint is its config.Config.FingerprintOldestSecrets, or empty if the edit removes the previous secrets.
+	OldestFingerprint string `json:"oldest_fingerprint,omitempty"`
 }
 
 // CheckConfig refuses a file that lacks a member or a member's secret. The operator copies an edited
@@ -43,6 +46,10 @@ func (s *CommandServer) CheckConfig(ctx context.Context, request ConfigCheckRequ
 				}
 			}
 		}
+	}
+	if request.OldestFingerprint != "" && !slices.Contains(s.options.Config.ListCoveredFingerprints(), request.OldestFingerprint) {
+		return struct{}{}, fmt.Errorf("%w: secrets.previous of the configuration file has a secret that %s no longer accepts; use the file of that server",
+			ErrInvalidRequest, s.getLocalName())
 	}
 	return struct{}{}, nil
 }
@@ -79,6 +86,12 @@ func (s *CommandServer) PrepareRetirement(ctx context.Context, request Retiremen
 	// The following steps use this server's previous secrets, which must therefore be the ones to retire.
 	if s.options.Config.FingerprintPreviousSecrets() != request.PreviousFingerprint {
 		return report, fmt.Errorf("%s runs with other values of secrets.previous than this file has; restart it with this file first", s.getLocalName())
+	}
+	if s.options.Config.PreviousRootKey != nil {
+		// The releases before format.Version4 ignore the revocation.
+		if olderServers := s.listOlderServers(ctx, format.Version4); len(olderServers) > 0 {
+			return report, fmt.Errorf("upgrade these servers first, whose release cannot revoke the previous root key: %s", strings.Join(olderServers, ", "))
+		}
 	}
 	if s.options.Config.PreviousEncryptionKey != nil {
 		// A disk changes to the new key when it opens. Any other might become unreadable.

@@ -112,8 +112,8 @@ func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeReq
 	return s.GetUpgradeStatus(ctx), nil
 }
 
-// checkRemovedServers refuses while a removed server that does not support target is connected, because it still serves clients.
-func (s *CommandServer) checkRemovedServers(ctx context.Context, target format.Version) error {
+// listOlderServers returns the names of the reachable servers, including removed ones, that do not support target.
+func (s *CommandServer) listOlderServers(ctx context.Context, target format.Version) []string {
 	servers, failures := runOnServers(ctx, s, func(int) bool { return true }, func(ctx context.Context, server int) (ServerFormats, error) {
 		return callServer[ServerFormats](ctx, s, server, rpc.DescribeFormats, noArguments{})
 	})
@@ -123,7 +123,12 @@ func (s *CommandServer) checkRemovedServers(ctx context.Context, target format.V
 			olderServers = append(olderServers, server.Server)
 		}
 	}
-	if len(olderServers) > 0 {
+	return olderServers
+}
+
+// checkRemovedServers refuses while a removed server that does not support target is connected, because it still serves clients.
+func (s *CommandServer) checkRemovedServers(ctx context.Context, target format.Version) error {
+	if olderServers := s.listOlderServers(ctx, target); len(olderServers) > 0 {
 		return fmt.Errorf("switch off or upgrade these removed servers first, which do not support format version %d: %s",
 			target, strings.Join(olderServers, ", "))
 	}

@@ -174,6 +174,7 @@ func (s *KeyStore) ListKeys(ctx context.Context) ([]*Key, error) {
 		return nil, err
 	}
 	maps.Copy(keys, s.roots)
+	s.addPreviousRoot(keys)
 	var listed []*Key
 	for _, key := range keys {
 		if key != nil {

@@ -30,6 +30,11 @@ func TestRetirementRevokesThePreviousRootKey(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(access.MaxRevocationDelay)
 		requireLookupResult(t, cluster, previous, access.ErrUnknownKey)
+		listed, err := cluster.Nodes[0].Keys.ListKeys(t.Context())
+		require.NoError(t, err)
+		for _, key := range listed {
+			require.NotEqual(t, previous.ID, key.ID)
+		}
 
 		cluster.Restart(1)
 		cluster.WaitUntilHealthy()
