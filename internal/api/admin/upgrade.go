@@ -112,7 +112,7 @@ func (s *CommandServer) FinalizeUpgrade(ctx context.Context, request FinalizeReq
 	return s.GetUpgradeStatus(ctx), nil
 }
 
-// listOlderServers returns the names of the reachable servers, including removed ones, that do not support target.
+// listOlderServers returns the names of the connected servers, including removed ones, that do not confirm their support of target.
 func (s *CommandServer) listOlderServers(ctx context.Context, target format.Version) []string {
 	servers, failures := runOnServers(ctx, s, func(int) bool { return true }, func(ctx context.Context, server int) (ServerFormats, error) {
 		return callServer[ServerFormats](ctx, s, server, rpc.DescribeFormats, noArguments{})
@@ -121,6 +121,12 @@ func (s *CommandServer) listOlderServers(ctx context.Context, target format.Vers
 	for index, server := range servers {
 		if failures[index] == nil && server.NewestFormatVersion < target {
 			olderServers = append(olderServers, server.Server)
+		}
+	}
+	for _, stats := range s.options.Transport.PeerStats() {
+		// A paused server keeps its connection, so no handshake would check its release later.
+		if stats.Connected && stats.Peer < len(failures) && failures[stats.Peer] != nil {
+			olderServers = append(olderServers, s.getServerName(stats.Peer)+" (unconfirmed: it is connected, but did not answer)")
 		}
 	}
 	return olderServers
