@@ -293,6 +293,8 @@ func (c *Client) openSignedResponse(ctx context.Context, signer *sigv4.Signer, e
 		return nil, rejectedKeyError(failure.Message)
 	case isFromServer && code == http.StatusMisdirectedRequest:
 		return nil, removedServerError(failure.Message)
+	case !isFromServer && code == http.StatusNotFound:
+		return nil, fmt.Errorf("%s for %s; if it runs an older release than this binary, upgrade the servers first or use their binary", failure.Message, request.URL.Path)
 	case isFromServer && code == http.StatusGone:
 		return nil, fmt.Errorf("%w: %s", fs.ErrNotExist, failure.Message)
 	}
