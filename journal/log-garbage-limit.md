@@ -11,3 +11,6 @@ Status: current.
 **Test.** `TestOverwritesKeepGarbageNearItsLimit`.
 
 **Cost.** Up to eight times as many checkpoints under fast writes to a log below 1 GiB that is near its limit.
+
+The first version also checkpointed a small log that had grown only by live entries. The additional index table failed
+`TestRebootedServerTakesNoLoadUntilItsIndexIsInMemory`, so the limit now counts the live entries since the last checkpoint.

@@ -81,6 +81,15 @@ func (d *delta) add(next log.Operation) {
 	}
 }
 
+func (d *delta) sumLiveBytes() (size int64) {
+	for index := range d.operations {
+		if d.operations[index].Kind.HasRecord() {
+			size += int64(d.operations[index].Location.Size)
+		}
+	}
+	return size
+}
+
 // indexRowOverhead is the size of a row of the index without its key and Record.Header.
 const indexRowOverhead = 48
 
@@ -119,6 +128,8 @@ type overlay struct {
 	keyCount int
 	// rowBytes estimates the growth of the index by these changes.
 	rowBytes int64
+	// liveBytes is the size of the entries among them that no later one has replaced.
+	liveBytes int64
 	// removals locates the KindRemove entries, for space accounting.
 	removals []versioned.Location
 	// archivedChanges are the change log entries of segments under compaction.
@@ -153,7 +164,9 @@ func (o *overlay) addOperation(t log.Table, key string, next log.Operation) {
 		o.rowBytes += int64(len(key)) + indexRowOverhead
 	}
 	o.rowBytes += int64(len(next.Header))
+	o.liveBytes -= target.sumLiveBytes()
 	target.add(next)
+	o.liveBytes += target.sumLiveBytes()
 }
 
 func (o *overlay) getOperations(t log.Table, key string) []log.Operation {

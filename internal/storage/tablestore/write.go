@@ -126,10 +126,11 @@ func (s *Store) admitLocked(e *log.Entry, class volume.SpaceClass) error {
 // garbage of the latest checkpoint.
 func (s *Store) isCheckpointDueLocked() bool {
 	size := int64(s.log.GetEnd() - s.activeStart)
+	maxLogSize := max(s.maxLogSize, s.active.liveBytes+s.computeActiveGarbageLimit(s.active.liveBytes))
 	switch {
 	case s.active.keyCount >= s.options.CheckpointKeyCount || size >= s.options.CheckpointBytes:
 		return true
-	case size >= max(2*s.options.SegmentSize, s.maxLogSize/8) && s.log.GetSize() > s.maxLogSize:
+	case size >= max(2*s.options.SegmentSize, maxLogSize/8) && s.log.GetSize() > maxLogSize:
 		return true
 	default:
 		return size >= max(s.volume.GetLogReserve()/16, s.volume.GetAvailableLogSpace(volume.NewData))
