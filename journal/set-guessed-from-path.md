@@ -16,7 +16,11 @@ for an unreachable server, and a server asks for them before it formats a disk b
 | Store the order on the server's own disks | None of them is readable in these cases |
 | Remember it in the peers' memory | `declare-lost` is needed above all after a power failure |
 
-**Tests.** `TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk`, `TestDeclarationForStoppedServerSelectsTheLastSetOfThePath`.
+The independent model-run check `mounts` broke the first version twice. A dead disk's path stayed stored after another disk had taken it, and is now
+cleared. The wait for the peers also came between the check of a mount and its automatic format, which now checks again.
+
+**Tests.** `TestDeclarationIgnoresAPathThatAnotherDiskHasTaken`, `TestMountPointIsNotFormattedAfterAnUnmountDuringTheWaitForPeers`,
+`TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk`, `TestDeclarationForStoppedServerSelectsTheLastSetOfThePath`.
 
 **Cost.** A new admin method, called on each peer about every 30 s. Older releases refuse it, and ignore the state values.
 The configuration's order still decides if no other disk of the set is in service, and for `disk format`, which runs without the cluster.

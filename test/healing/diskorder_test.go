@@ -52,3 +52,18 @@ func TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk(t *testing.T) {
 		f.cluster.WaitUntilHealthy()
 	})
 }
+
+func TestDeclarationIgnoresAPathThatAnotherDiskHasTaken(t *testing.T) {
+	runWithExchangedDisks(t, func(f *fixture, request admin.DiskRequest) {
+		fs := f.cluster.FS(damagedServer)
+		require.NoError(f, fs.RemoveAll(testnode.DiskPath(1)))
+		require.NoError(f, fs.Rename(request.Path, testnode.DiskPath(1)))
+		f.cluster.Restart(damagedServer)
+		f.waitForVotingDisks(7)
+		time.Sleep(5 * time.Second)
+		f.cluster.Stop(damagedServer)
+		report, err := f.cluster.Nodes[0].Admin.DeclareLost(f.Context(), request)
+		require.NoError(f, err)
+		require.Equal(f, 0, report.Set)
+	})
+}

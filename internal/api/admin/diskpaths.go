@@ -50,7 +50,8 @@ func (s *CommandServer) recordDiskPaths(_ context.Context, announced pathAnnounc
 		name := formatPathStateName(position)
 		previous, path := string(local.Store.State(name)), announced.Paths[local.Set]
 		isImplied := previous == "" && path == findLayoutPath(layout, local.Set, position)
-		if path != "" && path != previous && !isImplied {
+		hasOtherSet := path == "" && slices.Contains(slices.Collect(maps.Values(announced.Paths)), previous)
+		if hasOtherSet || path != "" && path != previous && !isImplied {
 			_ = local.Store.SetState(name, []byte(path)) // The announcement is repeated.
 		}
 		stored[local.Set] = string(local.Store.State(name))

@@ -30,6 +30,8 @@ type fixture struct {
 	server   Server
 	attached sync.Map
 	log      strings.Builder
+	// configure, if set, changes the options of startManager.
+	configure func(*Options)
 }
 
 func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
@@ -48,7 +50,7 @@ func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) startManager(isMountRoot bool) {
-	f.Manager = NewManager(Options{
+	options := Options{
 		Server: f.server, Store: disk.Options{FS: f.fs}, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		IsMountRoot: func(string) bool { return isMountRoot },
 		Attach: func(store *disk.Store) {
@@ -56,7 +58,11 @@ func (f *fixture) startManager(isMountRoot bool) {
 			assert.False(f.t, wasAttached, "set=%d was attached twice", store.Identity().Set)
 		},
 		Detach: func(set int) { f.attached.Delete(set) },
-	})
+	}
+	if f.configure != nil {
+		f.configure(&options)
+	}
+	f.Manager = NewManager(options)
 	f.Start()
 	f.t.Cleanup(f.Close)
 	time.Sleep(time.Second)

@@ -108,7 +108,7 @@ func (s *supervisor) probeDisk(ctx context.Context) {
 	err := s.claimStoredIdentity()
 	s.probedOnce.Do(func() { close(s.probed) })
 	if errors.Is(err, disk.ErrUnformatted) && s.isEmptyMountRoot() {
-		err = s.formatDisk(ctx)
+		err = s.formatDisk(ctx, true)
 		s.wasAutoFormatted = err == nil
 	}
 	if err == nil {
@@ -134,7 +134,7 @@ func (s *supervisor) replaceDisk(ctx context.Context) error {
 	}
 	s.closeStore(nil)
 	s.wasAutoFormatted = false
-	if err = s.formatDisk(ctx); err == nil {
+	if err = s.formatDisk(ctx, false); err == nil {
 		err = s.openStore()
 	}
 	if err != nil {
@@ -198,7 +198,7 @@ func (s *supervisor) isEmptyMountRoot() bool {
 	return s.runInDirectory(func(fs vfs.FS) error { return volume.CheckEmpty(fs, s.path) }) == nil
 }
 
-func (s *supervisor) formatDisk(ctx context.Context) error {
+func (s *supervisor) formatDisk(ctx context.Context, isAutomatic bool) error {
 	m := s.manager
 	m.waitForAll(ctx, firstProbeTimeout, func(other *supervisor) <-chan struct{} { return other.probed })
 	if m.options.FetchLastPaths != nil && m.isSetAmbiguous(s) {
@@ -214,7 +214,13 @@ func (s *supervisor) formatDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.runInDirectory(func(fs vfs.FS) error { return m.options.formatDisk(fs, s.path, set) }); err != nil {
+	err = s.runInDirectory(func(fs vfs.FS) error {
+		if isAutomatic && (!m.options.IsMountRoot(s.path) || volume.CheckEmpty(fs, s.path) != nil) {
+			return disk.ErrUnformatted // The empty filesystem was unmounted during the waits above.
+		}
+		return m.options.formatDisk(fs, s.path, set)
+	})
+	if err != nil {
 		return err
 	}
 	s.reopenBackoff.Reset()
