@@ -12,6 +12,9 @@ But the confirmation also counts their shards.
 **Fix.** The copy confirms each extent in the set that stores it. If one has too few shards, it commits as an upload does, which re-encodes that
 extent. The ETag and the part boundaries stay. A tag change still confirms nothing: it writes no data, and keeps the modification time.
 
-**Test.** `TestCopyOntoItsSourceRestoresRedundancy`.
+The first version re-encoded after every conflict. In the independent model-run check `transfers`, concurrent tag changes made it store 9 to 12
+copies and answer 503. The copies now outlast a conflict while the record has the same extents.
+
+**Tests.** `TestCopyOntoItsSourceRestoresRedundancy` and `TestCopyOntoItsSourceReusesItsExtentsAfterAConflict`.
 
 **Cost.** One round to the disks for each such copy of a large object, and a re-encoding while more disks are away than it has spare shards.

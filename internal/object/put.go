@@ -124,6 +124,8 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 	write := s.buckets.NewObjectWrite(bucket, key)
 	write.MustBeFresh = keepModTime && !hasTagTimes
 	ctx = s.records.BeginClientWrite(ctx, write)
+	recommit := s.writer.BeginRecommit()
+	defer recommit.End()
 	err = recordio.RetryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {
@@ -140,7 +142,7 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		if keepModTime {
 			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
 		} else {
-			err = s.writer.RecommitObject(ctx, target, &stored)
+			err = recommit.WriteObject(ctx, target, &stored)
 		}
 		info = stored.Info
 		return recordio.ConvertToConflict(err)

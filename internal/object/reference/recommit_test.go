@@ -9,6 +9,7 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
+	"skerry/internal/object/reference"
 	"skerry/internal/testutil/testobject"
 )
 
@@ -36,4 +37,42 @@ func TestCopyOntoItsSourceRestoresRedundancy(t *testing.T) {
 		require.NoError(f, err)
 		require.Equal(f, originalParts, parts)
 	})
+}
+
+func TestCopyOntoItsSourceReusesItsExtentsAfterAConflict(t *testing.T) {
+	for _, overwrites := range []bool{false, true} {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			data := f.GenerateData(codec.MinPartBytes)
+			f.PutObject("key", data)
+			replacement := f.GenerateData(len(data))
+			f.Cluster.Crash(3)
+			target := reference.Target{Bucket: testobject.Bucket, Key: f.Writer.References.LocateObject(testobject.Bucket, "key")}
+			readRecord := func() *codec.ObjectRecord {
+				value, err := f.Writer.Records.Get(f.Ctx, target.Key, true)
+				require.NoError(f, err)
+				stored, err := codec.DecodeObject(value)
+				require.NoError(f, err)
+				target.Condition.IfVersion = stored.Version
+				return &stored
+			}
+			recommit := newWriter(f).BeginRecommit()
+			defer recommit.End()
+			outdated := readRecord()
+			originalContent := slices.Clone(outdated.Content)
+			require.NoError(f, f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", nil))
+			require.True(f, reference.IsRefused(recommit.WriteObject(f.Ctx, target, outdated)))
+			require.NotEqual(f, originalContent, outdated.Content)
+
+			expectedContent := outdated.Content
+			if overwrites {
+				data = replacement
+				f.PutObject("key", data)
+				expectedContent = readRecord().Content
+			}
+			current := readRecord()
+			require.NoError(f, recommit.WriteObject(f.Ctx, target, current))
+			require.Equal(f, expectedContent, readRecord().Content, "overwrites=%v", overwrites)
+			f.RequireContent("key", data)
+		})
+	}
 }

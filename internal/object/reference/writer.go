@@ -74,6 +74,7 @@ func IsRefused(err error) bool {
 
 // CommitExtents writes stored with a layout of extents and sets its ModTime. Only the records of a set
 // keep its extents healed, so the extents are copied first if their slot has moved since they were written.
+// Even after an error, stored has the extents of the last attempt.
 func (w *Writer) CommitExtents(ctx context.Context, target Target, stored *codec.ObjectRecord, extents []extent.Extent) error {
 	err := w.commitInSet(ctx, target, stored, extents)
 	if !errors.Is(err, ErrForeignExtents) {
@@ -90,26 +91,6 @@ func (w *Writer) CommitExtents(ctx context.Context, target Target, stored *codec
 		return err
 	}
 	return w.CommitExtents(ctx, relocation.target, stored, relocation.substituteCopies(extents))
-}
-
-// RecommitObject writes stored, which has the content of the version in target.Condition, as a new upload, and sets its
-// ModTime. It therefore confirms the extents, and replaces those that have lost too many disks.
-func (w *Writer) RecommitObject(ctx context.Context, target Target, stored *codec.ObjectRecord) error {
-	extents, err := stored.ListExtents()
-	if err != nil {
-		return err
-	}
-	if len(extents) == 0 {
-		stored.ModTime, err = w.WriteObject(ctx, target, stored, nil)
-		return err
-	}
-	// The record references the extents without interruption, so those that a move has yet to copy may stay in their set.
-	stored.ModTime, err = w.WriteObject(ctx, target, stored, func(ctx context.Context) error { return w.ConfirmInOwnSets(ctx, target, extents) })
-	if !errors.Is(err, extent.ErrNotDurable) {
-		return err
-	}
-	defer w.extents.Protect(target.Key.Set, extent.GetDataID(extents[0].ID))()
-	return w.CommitExtents(ctx, target, stored, extents)
 }
 
 // commitInSet is CommitExtents for extents in target.Key.Set. If a disk has
