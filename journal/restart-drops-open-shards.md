@@ -11,14 +11,17 @@ for over 10 minutes, without any fault.
 a restarted disk accepts later stripes, so the loss showed only at the commit. By then more than `m` servers had restarted.
 
 **Fix.** The writer watches its disks while it waits for the client. It commits the extent when one disconnects or changes its incarnation, when an
-omitted server returns to an extent without tolerance, and after 5 minutes without a stripe. If too few shards remain, it re-encodes them at once,
+omitted or dropped server returns, and after 5 minutes without a stripe. If too few shards remain, it re-encodes them at once,
 before the next server stops. The bytes of the unfinished stripe begin the next extent. An extent that is still in memory starts again on the
 disks that it had omitted, instead of failing.
 
 A drain that waits for open shards was not built: a slow client would block it for hours, and a crash has no drain. The first version committed after
 any disconnection, which would have failed idle uploads whenever their own gateway was cut off. It now waits until a quorum is responsive.
 
-**Tests.** `TestPausedPutSurvivesARollingRestart`, `TestExtentIsCommittedOnceADiskDisconnects`, `TestUploadOutlastsTheIdleTimeoutOfItsShards`,
+It also committed for a returned server only if the extent could lose no further disk. The independent model-run check `transfers` then stopped
+`m` servers at once, as `can-stop` allows, and the PUT got 503.
+
+**Tests.** `TestExtentIsCommittedOnceAnOmittedServerReturns`, `TestPausedPutSurvivesARollingRestart`, `TestExtentIsCommittedOnceADiskDisconnects`, `TestUploadOutlastsTheIdleTimeoutOfItsShards`,
 `TestIdleUploadSurvivesADisconnectionOfItsGateway` and `TestUploadFallsBackToDisksThatSeemedUnresponsive`.
 
 **Cost.** One more extent for each such event, and a copy of at most one stripe outside the memory budget.

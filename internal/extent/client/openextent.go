@@ -42,14 +42,14 @@ func (w *stripeWriter) mustCommit() bool {
 	if (w.active & responsive).Count() < w.getQuorumSize() {
 		return false // The commit would fail, and this gateway may reconnect before the next stripe.
 	}
-	for position := range w.active.Positions() {
-		if w.streams[position].session != w.client.getDiskSession(w.set, position) {
+	// Once an omitted or dropped server is back, m others may stop.
+	for position := range (w.active | responsive).Positions() {
+		if stream := &w.streams[position]; stream.ctx != nil && stream.session != w.client.getDiskSession(w.set, position) {
 			return true
 		}
 	}
-	// Once an omitted server is back, the next one may stop.
 	hasReturnedDisks := w.omitted&responsive != 0
-	return hasReturnedDisks && w.active.Count() <= w.getQuorumSize() || time.Since(w.lastStripeAt) > maxIdleDuration
+	return hasReturnedDisks || time.Since(w.lastStripeAt) > maxIdleDuration
 }
 
 // awaitBody runs read, which reads from source for as long as the client takes. Meanwhile it releases the

@@ -136,3 +136,27 @@ func TestReencodingOmitsDisksThatConfirmationDoesNotCount(t *testing.T) {
 		c.requireSurvivesLoss(extents, data)
 	})
 }
+
+func TestExtentIsCommittedOnceAnOmittedServerReturns(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := testbytes.Generate(0, 3*testextent.StripeSize)
+		var pause errgroup.Group
+		pause.Go(func() error {
+			c.pauseServer(5, 4*time.Second)
+			return nil
+		})
+		time.Sleep(2 * time.Second)
+		var countDuringPause, countAfterPause int
+		extents, err := c.writeBody(newInterruptedReader(data, len(data)/2, func() {
+			time.Sleep(time.Second)
+			countDuringPause = c.CountShards()
+			time.Sleep(5 * time.Second)
+			countAfterPause = c.CountShards()
+		}), len(data))
+		require.NoError(c, pause.Wait())
+		require.NoError(c, err)
+		require.Zero(c, countDuringPause)
+		require.GreaterOrEqual(c, countAfterPause, testextent.DiskCount-1)
+		c.requireSurvivesLoss(extents, data)
+	})
+}
