@@ -64,6 +64,8 @@ type Client struct {
 
 	progress growing.Array[writeProgress] // by set
 
+	setPins growing.Array[setPin] // by set
+
 	writtenBytes, readBytes, reencoded atomic.Uint64
 
 	lifetime context.Context

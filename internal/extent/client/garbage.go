@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +29,18 @@ const pinDelay = time.Second
 
 func formatPinName(dataID extent.DataID) string { return "data/" + dataID.String() }
 
-// formatSetPinName names the pin of all uploads to a retiring set.
-func formatSetPinName(set int) string { return "set/" + strconv.Itoa(set) }
+// formatSetPinName names the pin of one gateway's uploads to a retiring set.
+func formatSetPinName(set, server int) string {
+	return "set/" + strconv.Itoa(set) + "/" + strconv.Itoa(server)
+}
+
+// setPin is shared by this gateway's uploads to a retiring set. It is a write
+// pin, because a read pin would outlive a crash by lock.ReadPinRetention.
+type setPin struct {
+	mutex       sync.Mutex
+	uploadCount int
+	release     context.CancelFunc
+}
 
 // Protect keeps garbage collection away from the extents of dataID, and set from retiring, until release
 // is called. An upload holds it from before Write until after the commit. It does
@@ -47,7 +58,7 @@ func (c *Client) Protect(set int, dataID extent.DataID) (release func()) {
 	}
 }
 
-// delayRetirement holds a read pin of set from the start of its retirement until ctx ends.
+// delayRetirement holds the setPin of set from the start of its retirement until ctx ends.
 func (c *Client) delayRetirement(ctx context.Context, set int) {
 	layout := c.sets.Layout.Current()
 	for layout.Sets[set].State != topology.Retiring {
@@ -56,7 +67,21 @@ func (c *Client) delayRetirement(ctx context.Context, set int) {
 			return
 		}
 	}
-	c.holdPin(ctx, set, formatSetPinName(set), func(error) {})
+	pin := c.setPins.At(set)
+	pin.mutex.Lock()
+	if pin.uploadCount++; pin.uploadCount == 1 {
+		var pinCtx context.Context
+		pinCtx, pin.release = context.WithCancel(c.lifetime)
+		go c.holdPin(pinCtx, set, formatSetPinName(set, c.transport.Self()), lock.Write, func(error) {})
+	}
+	pin.mutex.Unlock()
+
+	<-ctx.Done()
+	pin.mutex.Lock()
+	defer pin.mutex.Unlock()
+	if pin.uploadCount--; pin.uploadCount == 0 {
+		pin.release()
+	}
 }
 
 // ProtectDownload keeps garbage collection away from the extents of dataID between several calls of Read.
@@ -94,7 +119,7 @@ func (c *Client) schedulePins(pins []pinnedData) *scheduledPins {
 
 func (p *scheduledPins) requestPins() {
 	for _, data := range p.pins {
-		p.client.workers.Go(func() { p.client.holdPin(p.ctx, data.set, formatPinName(data.dataID), p.recordAttempt) })
+		p.client.workers.Go(func() { p.client.holdPin(p.ctx, data.set, formatPinName(data.dataID), lock.Read, p.recordAttempt) })
 	}
 }
 
@@ -127,10 +152,10 @@ func (p *scheduledPins) release() {
 	p.cancel()
 }
 
-// holdPin holds a read pin until ctx ends, with retries. It passes the result of its first attempt to onFirstAttempt.
-func (c *Client) holdPin(ctx context.Context, set int, name string, onFirstAttempt func(error)) {
+// holdPin holds a pin until ctx ends, with retries. It passes the result of its first attempt to onFirstAttempt.
+func (c *Client) holdPin(ctx context.Context, set int, name string, mode lock.Mode, onFirstAttempt func(error)) {
 	for isFirst := true; ctx.Err() == nil; isFirst = false {
-		release, err := c.locks.Pin(ctx, set, name, lock.Read)
+		release, err := c.locks.Pin(ctx, set, name, mode)
 		if isFirst {
 			onFirstAttempt(err)
 		}
@@ -144,14 +169,17 @@ func (c *Client) holdPin(ctx context.Context, set int, name string, onFirstAttem
 
 // HasUploads reports whether an upload to a retiring set is protected. It may have no committed shard yet.
 func (c *Client) HasUploads(ctx context.Context, set int) (bool, error) {
-	release, err := c.locks.Pin(ctx, set, formatSetPinName(set), lock.Write)
-	if errors.Is(err, lock.ErrConflict) {
-		return true, nil
-	}
-	if err == nil {
+	for server := range c.sets.Layout.Current().Servers {
+		release, err := c.locks.Pin(ctx, set, formatSetPinName(set, server), lock.Write)
+		if errors.Is(err, lock.ErrConflict) {
+			return true, nil
+		}
+		if err != nil {
+			return false, err
+		}
 		release()
 	}
-	return false, err
+	return false, nil
 }
 
 // LockData takes the write pin of dataID for garbage collection. It fails with

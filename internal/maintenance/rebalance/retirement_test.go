@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/testutil/testbytes"
@@ -37,5 +38,30 @@ func TestRetirementWaitsForAnUploadWithoutACommittedShard(t *testing.T) {
 		writer.CloseWithError(err)
 		require.NoError(f, upload.Wait())
 		f.WaitUntilSettled()
+	})
+}
+
+func TestUploadsDelayARetirementOnlyWhileTheirGatewayRuns(t *testing.T) {
+	runWithCluster(t, testnode.Options{}, func(f *fixture) {
+		f.AddServers(serverCount, 1)
+		f.WaitUntilSettled()
+		requireUploads := func(expected bool) {
+			time.Sleep(10 * time.Second)
+			hasUploads, err := f.Nodes[0].Extents.HasUploads(f.ctx, 0)
+			require.NoError(f, err)
+			require.Equal(f, expected, hasUploads)
+		}
+		releaseFirst := f.Nodes[3].Extents.Protect(0, extent.NewDataID())
+		defer f.Nodes[3].Extents.Protect(0, extent.NewDataID())()
+		require.NoError(f, f.RemoveServers(0, 1, 2, 3))
+		requireUploads(true)
+		releaseFirst()
+		time.Sleep(collectionTime)
+		requireUploads(true)
+		require.False(f, f.Nodes[0].Layout.Current().Sets[0].IsDrained)
+
+		f.Crash(3)
+		time.Sleep(time.Minute)
+		require.NotEqual(f, topology.Retiring, f.Nodes[serverCount].Layout.Current().Sets[0].State)
 	})
 }
