@@ -184,8 +184,8 @@ def check_repair_survives_flash_loss(cluster: Cluster, object_size: int, table: 
 
 
 def test_flash_loss_restores_corrupt_log_extent(cluster: Cluster) -> None:
-    """The loss of flash does not undo the repair of a 200 KiB object's shard under `healthy`. The control keeps its flash."""
-    check_repair_survives_flash_loss(cluster, 200 * KIB, EXTENT_TABLE)
+    """The loss of flash does not undo the repair of a 700 KiB object's shard under `healthy`. The control keeps its flash."""
+    check_repair_survives_flash_loss(cluster, 700 * KIB, EXTENT_TABLE)
 
 
 def test_flash_loss_restores_corrupt_inline_shard(cluster: Cluster) -> None:
@@ -287,7 +287,7 @@ def test_retried_flash_change_forgets_bad_sector(cluster: Cluster) -> None:
     cluster.create_bucket()
     for index, check in enumerate((check_setup, check_result)):
         time.sleep(5)  # The first scheduled sweep ends.
-        keys = put_objects(cluster, 41, 200 * KIB, f"round{index}-")
+        keys = put_objects(cluster, 15, 700 * KIB, f"round{index}-")
         cluster.require_healthy()
         cluster.stop_servers([3], signal.SIGTERM)
         devices[index].damage_middle_block(max(flash_paths[index].glob("*/log/*.log"), key=lambda path: path.stat().st_size))
