@@ -12,4 +12,8 @@ As in the log's reader, a block counts as bad only while others are readable. Th
 **Tests.** `TestChangeOfFlashRebuildsUnreadableIndex`, `TestRemovalOfFlashReportsTheKeysInABadSector`, `TestRemovalOfFlashNeedsItReadableButNotWritable`.
 Their first form closed the disk cleanly, which can move the last segment off flash.
 
-**Cost.** If the server restarts between the copy and the compaction, only the next sweep or read finds those shards.
+**Failed attempt.** The first fix kept the damaged segments in memory. The independent model-run check `mounts` created the new directory late: the retried start
+knew of no damage, and a GET failed under `healthy` without one more server. The catalog now lists a damaged segment from before its copy is renamed until
+compaction deletes it (`TestRetriedChangeOfFlashReportsTheKeysInABadSector`).
+
+**Cost.** An optional last field in the catalog. An earlier release ignores it, and leaves those shards to the sweep.

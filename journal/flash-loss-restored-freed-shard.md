@@ -13,3 +13,7 @@ Status: current.
 **Test.** `TestLossOfFlashDoesNotRestoreFreedShard`.
 
 **Cost.** One `lseek` for each shard in a container, at such a start only.
+
+**The first fix covered only containers.** The independent model-run check `mounts` showed the same for a corrupt shard in the log. A rebuild of the index now
+verifies each shard's checksum, without additional reads, and has a segment with a wrong one compacted, which reports the shards that are still current
+(`TestLossOfFlashReportsCorruptShardsInTheLog`).

@@ -34,32 +34,34 @@ func Attach(fs vfs.FS, diskDirectory, flashDirectory string) error {
 }
 
 // Detach durably copies the segments and the index of a closed disk from flashDirectory, which it does not
-// modify. It returns the stored paths of the copies that lack an unreadable block.
-func Detach(fs vfs.FS, diskDirectory, flashDirectory string) (damagedPaths []string, err error) {
+// modify. It calls recordDamage for a copy that lacks an unreadable block, before that copy gets storedPath.
+func Detach(fs vfs.FS, diskDirectory, flashDirectory string, recordDamage func(storedPath string) error) error {
 	if err := emptyDirectory(fs, path.Join(diskDirectory, IndexDirectory)); err != nil {
-		return nil, err
+		return err
 	}
 	names, flashErr := listSegments(fs, flashDirectory)
 	movedNames, diskErr := listSegments(fs, diskDirectory)
 	// The previous process may have ended before the name of a copy was durable.
 	if err := errors.Join(flashErr, diskErr, device.SyncDirectory(fs, path.Join(diskDirectory, LogDirectory))); err != nil {
-		return nil, err
+		return err
 	}
 	copyPath := path.Join(diskDirectory, incompleteCopyPath)
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return slices.Contains(movedNames, name) }) {
 		copier := segmentCopier{fs: fs, flashDirectory: flashDirectory}
 		if err := copier.copySegment(name, copyPath); err != nil {
-			return nil, err
+			return err
 		}
 		segmentPath := path.Join(diskDirectory, LogDirectory, name)
-		if err := renameDurably(fs, copyPath, segmentPath); err != nil {
-			return nil, err
-		}
 		if copier.hasBadSector {
-			damagedPaths = append(damagedPaths, segmentPath)
+			if err := recordDamage(segmentPath); err != nil {
+				return err
+			}
+		}
+		if err := renameDurably(fs, copyPath, segmentPath); err != nil {
+			return err
 		}
 	}
-	return damagedPaths, copyIndex(fs, flashDirectory, diskDirectory)
+	return copyIndex(fs, flashDirectory, diskDirectory)
 }
 
 // MoveSegment moves the first size bytes of a segment to the disk, and deletes it on flash. Other calls

@@ -64,6 +64,8 @@ type catalog struct {
 	spans []log.Span
 	// lossDetected and rebuildingIndex carry decisions across a crash during Open.
 	lossDetected, rebuildingIndex bool
+	// damagedSegmentNames are the file names of the segments that compaction must replace.
+	damagedSegmentNames []string
 }
 
 func (c *catalog) getEnd() uint64 { return c.spans[len(c.spans)-1].End }
@@ -80,10 +82,17 @@ func (c *catalog) encode() []byte {
 		b = wire.AppendBool(b, flag)
 	}
 	b = appendSpans(b, c.spans)
-	// The remaining fields are optional: a release that drops them only deletes more values.
+	// The remaining fields are optional: a release that drops them only deletes more values,
+	// or leaves damage to the sweep.
 	b = wire.AppendUvarint(b, c.retainedStateFloor)
-	if len(c.skippedEntries) > 0 {
+	if len(c.skippedEntries) > 0 || len(c.damagedSegmentNames) > 0 {
 		b = appendSpans(b, c.skippedEntries)
+	}
+	if len(c.damagedSegmentNames) > 0 {
+		b = wire.AppendInt(b, len(c.damagedSegmentNames))
+		for _, name := range c.damagedSegmentNames {
+			b = wire.AppendString(b, name)
+		}
 	}
 	return b
 }
@@ -103,6 +112,11 @@ func decodeCatalog(body []byte) (catalog, error) {
 	}
 	if decoder.Len() > 0 {
 		c.skippedEntries = decodeSpans(decoder)
+	}
+	if decoder.Len() > 0 {
+		for range decoder.Count() {
+			c.damagedSegmentNames = append(c.damagedSegmentNames, decoder.Text())
+		}
 	}
 	if decoder.Err() != nil || len(c.spans) == 0 {
 		return catalog{}, fmt.Errorf("decode catalog: %w", device.ErrDamaged)

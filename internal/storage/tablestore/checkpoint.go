@@ -141,7 +141,7 @@ func (s *Store) dropSegments(obsolete []log.Span, position uint64) *catalog {
 	if s.log.FindSegment(0).Start >= s.incompleteLogEnd {
 		s.history.logIncomplete = false // Every record of that time was copied from the index, with its mark.
 	}
-	return &catalog{history: s.history, spans: s.log.ListSpans(position)}
+	return &catalog{history: s.history, spans: s.log.ListSpans(position), damagedSegmentNames: s.listDamagedSegmentNamesLocked()}
 }
 
 // freezeOverlayLocked starts a new overlay for the entries from position on.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -36,8 +37,8 @@ type damagedSegment struct {
 	lostExtentEntries map[log.Span]bool
 }
 
-// logDamage is the known damage that has not been repaired. Store.mutex protects it. It need not be
-// durable, because the next scan of the log finds the same damage.
+// logDamage is the known damage that has not been repaired. Store.mutex protects it. The catalog
+// lists only the segments, because their compaction after a restart finds the same shards.
 type logDamage struct {
 	segments []damagedSegment
 	lostKeys map[string]bool
@@ -137,6 +138,13 @@ func (s *Store) listDamagedSegments() (due []log.Span) {
 		}
 	}
 	return due
+}
+
+func (s *Store) listDamagedSegmentNamesLocked() (names []string) {
+	for _, damaged := range s.damage.segments {
+		names = append(names, filepath.Base(s.log.FindSegment(damaged.start).Path))
+	}
+	return names
 }
 
 // reportLostShard notes that compaction cannot copy the shard of key at location, in the segment at start.

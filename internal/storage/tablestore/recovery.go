@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -27,8 +28,6 @@ type recovery struct {
 	*Store
 	catalog       catalog
 	verifyExtents ExtentVerifier
-	// damagedPaths are the segments that were copied from flash around bad sectors.
-	damagedPaths []string
 	// lastGroup is the only part of the log whose write a power loss may have interrupted.
 	lastGroup log.Span
 	// isLossInLastGroup is set if the first lost entry is in lastGroup.
@@ -57,8 +56,15 @@ func (s *Store) Recover(verifyExtents ExtentVerifier) error {
 func (r *recovery) bindFlash() error {
 	return r.volume.BindFlash(volume.Catalog{
 		End: r.catalog.getEnd(), IsReliable: !r.catalog.lossDetected, RecordFlashLoss: r.recordFlashLoss,
-		ReportDamagedSegment: func(path string) { r.damagedPaths = append(r.damagedPaths, path) },
+		RecordDamagedSegment: r.recordDamagedSegment,
 	})
+}
+
+func (r *recovery) recordDamagedSegment(path string) error {
+	if name := filepath.Base(path); !slices.Contains(r.catalog.damagedSegmentNames, name) {
+		r.catalog.damagedSegmentNames = append(r.catalog.damagedSegmentNames, name)
+	}
+	return r.writeCatalog(&r.catalog)
 }
 
 func (r *recovery) recordFlashLoss(cause error) error {
@@ -73,7 +79,7 @@ func (r *recovery) loadSegments() error {
 		return err
 	}
 	for _, loaded := range r.log.ListSegments() {
-		if slices.Contains(r.damagedPaths, loaded.Path) {
+		if slices.Contains(r.catalog.damagedSegmentNames, filepath.Base(loaded.Path)) {
 			r.reportDamagedSegment(loaded.Start)
 		}
 	}
@@ -295,6 +301,10 @@ func (r *recovery) replayEntry(e *log.Entry) error {
 	if followsLoss || r.history.isDiscarded(e) {
 		return nil
 	}
+	// The entry that repaired this shard may be lost. Compaction reports the shard if it is still current.
+	if r.catalog.rebuildingIndex && e.Kind.HasRecord() && !e.IsShardValid() {
+		r.reportDamagedSegment(e.Location.Position)
+	}
 	e.Header = bytes.Clone(e.Header)
 	r.active.add(e, r.options.DescribeExtent)
 	if r.active.keyCount < 2*maxCheckpointBacklog*r.options.CheckpointKeyCount {
@@ -319,5 +329,5 @@ func (r *recovery) startRun() error {
 	}
 	r.history.runs = append(r.history.runs[max(0, len(r.history.runs)+1-maxRetainedRuns):], run{id: r.runID, start: end})
 	r.changes = recentChanges{Span: log.Span{Start: end, End: end}, capacity: r.options.CheckpointKeyCount}
-	return r.writeCatalog(&catalog{history: r.history, spans: r.log.ListSpans(end)})
+	return r.writeCatalog(&catalog{history: r.history, spans: r.log.ListSpans(end), damagedSegmentNames: r.listDamagedSegmentNamesLocked()})
 }

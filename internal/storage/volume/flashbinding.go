@@ -43,8 +43,8 @@ type Catalog struct {
 	IsReliable bool
 	// RecordFlashLoss durably notes that the end of the log is lost.
 	RecordFlashLoss func(cause error) error
-	// ReportDamagedSegment receives the path of each segment that had a bad sector on the previous device.
-	ReportDamagedSegment func(path string)
+	// RecordDamagedSegment durably notes a segment that had a bad sector on the previous device.
+	RecordDamagedSegment func(path string) error
 }
 
 // GetFlashDirectory returns the disk's directory on flash, or "".
@@ -188,14 +188,13 @@ func (v *Volume) removeFlashFile() error {
 }
 
 func (v *Volume) detachFlash(directory string, catalog Catalog) error {
-	damagedPaths, err := flash.Detach(v.Device.StoredFS, v.options.Directory, directory)
-	if err != nil {
-		return err
-	}
-	for _, storedPath := range damagedPaths {
+	err := flash.Detach(v.Device.StoredFS, v.options.Directory, directory, func(storedPath string) error {
 		v.Logger.Warn("copied a segment from flash without its unreadable blocks", "path", storedPath)
 		segmentPath, _ := encryption.SplitNonce(storedPath)
-		catalog.ReportDamagedSegment(segmentPath)
+		return catalog.RecordDamagedSegment(segmentPath)
+	})
+	if err != nil {
+		return err
 	}
 	if err := v.removeFlashFile(); err != nil {
 		return err

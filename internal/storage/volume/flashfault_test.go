@@ -90,3 +90,45 @@ func TestRemovalOfFlashNeedsItReadableButNotWritable(t *testing.T) {
 		f.RequireKeys(100, 1)
 	}, testdisk.UseFlash)
 }
+
+func TestRetriedChangeOfFlashReportsTheKeysInABadSector(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		f.PutKeys(3, 1)
+		cutPower(f)
+		addBadSectors(f, f.Volume.GetFlashDirectory()+"/log", ".log")
+		f.Options.FlashDirectory = "/mnt/other"
+		_, err := disk.Open(f.Options)
+		require.Error(t, err)
+		require.NoError(t, f.Memory.MkdirAll(f.Options.FlashDirectory, 0o700))
+		for range 2 { // A restart before the repair reports the key again.
+			f.Open()
+			testdisk.WaitForMaintenance()
+			require.Equal(t, []string{testdisk.FormatKey(0)}, f.TakeLostKeys())
+			require.NoError(t, f.Close())
+		}
+		f.Open()
+		f.RequireKey(1, 1)
+	}, testdisk.UseFlash, testdisk.UseMasterKey, func(options *disk.Options) {
+		options.SegmentSize = 1 << 20 // With a smaller one, the padding starts a compaction that finds the damage.
+	})
+}
+
+func TestLossOfFlashReportsCorruptShardsInTheLog(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		f.PutKeys(3, 1)
+		f.Reopen()
+		testdisk.WaitForMaintenance() // Their segment moves to the disk.
+		f.Reopen()
+		testdisk.WaitForMaintenance() // So does a segment that compaction has copied them to.
+		location := f.GetRecord(0).Location
+		segment := f.Log.FindSegment(location.Position)
+		require.NoError(t, f.Close())
+		require.NoError(t, faultfs.FlipByte(f.Memory, segment.Path, int64(location.GetEnd()-segment.Start)-1))
+		require.NoError(t, f.Memory.RemoveAll(f.Volume.GetFlashDirectory()))
+		f.Options.AcceptsFlashLoss = true
+		f.Open()
+		testdisk.WaitForMaintenance()
+		require.Equal(t, []string{testdisk.FormatKey(0)}, f.TakeLostKeys())
+		f.RequireKey(1, 1)
+	}, testdisk.UseFlash)
+}
