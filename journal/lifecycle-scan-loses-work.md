@@ -12,3 +12,6 @@ damaged key block all later ones. From format version 4, the set's disk stores t
 **Tests.** `TestPassRepeatsThePageThatAnOutageHasInterrupted` and `TestPassResumesAfterARestartUnlessTheRulesHaveChanged`.
 
 **Cost.** One unsynced log entry per page of a scan with several pages. The last one stays after its bucket is deleted.
+
+The independent model-run check `resizing` found that a server which took a set over for the second time resumed its old position, and skipped the earlier keys
+until the next day. A complete pass now follows each resumed one.

@@ -87,6 +87,8 @@ type job struct {
 	// failures ends with a pass that has no error. hasPassFailed describes the current pass.
 	failures      failureStreak
 	hasPassFailed bool
+	// isResumed means that the current pass began at a stored position, which may be of any age.
+	isResumed bool
 }
 
 func (j *job) endPass() {
@@ -217,6 +219,9 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 	}
 	if j.pass != nil && j.pass.GetPosition() == "" {
 		delay = computePassDelay(j.worked, len(s.jobs), s.options.Sets.Get(j.set).Now())
+		if j.isResumed {
+			delay = 0
+		}
 		j.endPass()
 	}
 	j.dueAt = time.Now().Add(delay)
@@ -228,7 +233,9 @@ func (s *Scheduler) expirePage(ctx context.Context, j *job) error {
 		if err != nil {
 			return err
 		}
-		pass.Resume(s.loadPosition(j.jobKey))
+		position := s.loadPosition(j.jobKey)
+		pass.Resume(position)
+		j.isResumed = position != ""
 		j.pass = pass
 	}
 	err := j.pass.ExpirePage(ctx)

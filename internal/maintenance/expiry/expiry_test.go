@@ -80,7 +80,7 @@ func (p *longPass) Resume(position string) { p.nextPage = len(position) }
 func TestPassResumesAfterARestartUnlessTheRulesHaveChanged(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4})
-		runServer := func(revision string) (visitedPages []int) {
+		runServer := func(revision string, maxPageCount int) (visitedPages []int) {
 			c.Restart(0)
 			c.WaitUntilHealthy()
 			node := c.Nodes[0]
@@ -92,13 +92,14 @@ func TestPassResumesAfterARestartUnlessTheRulesHaveChanged(t *testing.T) {
 				},
 			})
 			scheduler.Start()
-			time.Sleep(22500 * time.Millisecond) // The first poll is after 20 s.
+			time.Sleep(19500*time.Millisecond + time.Duration(maxPageCount)*time.Second) // The first poll is after 20 s.
 			scheduler.Close()
 			return visitedPages
 		}
-		assert.Equal(t, []int{0, 1, 2}, runServer("first"))
-		assert.Equal(t, []int{3, 4, 5}, runServer("first"))
-		assert.Equal(t, []int{0, 1, 2}, runServer("second"))
+		assert.Equal(t, []int{0, 1, 2}, runServer("first", 3))
+		assert.Equal(t, []int{3, 4, 5}, runServer("first", 3))
+		assert.Equal(t, []int{0, 1, 2}, runServer("second", 3))
+		assert.Equal(t, []int{3, 4, 5, 6, 7, 8, 9, 0, 1}, runServer("second", 9), "a complete pass follows a resumed one")
 	})
 }
 
