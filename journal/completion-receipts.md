@@ -23,5 +23,5 @@ before. Carrying upload IDs in all later versions of the key would have been a s
 
 **Cost.** Format version 4, and the fix is inactive until the upgrade is finalized. A completion has one more small commit, in place of a read.
 An upload whose receipt cannot be resolved must be sent again. That takes a crash in the commit itself, and then, before the takeover, the
-end of a move into the set of a key without a record, or a request list that reaches 1,024 entries.
+end of a move or a purge of later tombstones in the set of a key without a record, or a request list that reaches 1,024 entries.
 A shared key now keeps about 10 bytes for each gateway process that ended soon after writing it.

@@ -16,6 +16,9 @@ The server has one more input: a client that gives up closes its connection, and
 that may be old by those bounds, and whose key has changed since, now waits 250 ms for it. If the client is still connected, it is waiting for the answer,
 and applying the write is what it expects.
 
+The independent model-run check `retries` found that the first version ignored changes of tags, and that one signature from a clock that was ahead delayed
+its sender's overwrites for 15 minutes. The age of the connection now bounds that lead.
+
 **What remains.** These two executions give a server the same bytes at the same times:
 
 1. A client sends 24 KiB at once, gives up after 8 s and overwrites the key. A proxy delivers the body at 2 KiB/s and keeps its connection open.

@@ -12,6 +12,8 @@ Status: current.
 
 The first form of the second test stopped 3 of 8 servers and passed without the fix: with a lock majority, the write fails in its resolution instead.
 
+The independent model-run check `retries` found that a key moving out of an unavailable set failed the keys of its destination. Moving keys now count separately.
+
 I did not make a round fail as soon as too few servers are responsive. Under CPU saturation, servers count as unresponsive although they answer,
 and only such a round still finds them. A commit that is in flight when its set stalls therefore still waits 5 s.
 

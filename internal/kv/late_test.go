@@ -44,12 +44,18 @@ func TestSlowWriteReplacesOnlyItsPredecessor(t *testing.T) {
 }
 
 func TestWriteFromBeforeAFreezeIsRefused(t *testing.T) {
+	for _, duration := range []time.Duration{6 * time.Second, 30 * time.Second} {
+		requireRefusalAfterFreeze(t, duration)
+	}
+}
+
+func requireRefusalAfterFreeze(t *testing.T, duration time.Duration) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
 		ctx := gateway.Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
 		writeText(t, c.Nodes[1].Records, key, "newer")
 		stalls := gateway.Transport.Clock().Stalls()
-		stalls.AdvanceTo(stalls.Now() + 30*time.Second)
+		stalls.AdvanceTo(stalls.Now() + duration)
 		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")

@@ -82,3 +82,13 @@ func TestOvertakenWriteWhoseProxyHidesTheDisconnectionIsRefused(t *testing.T) {
 		knownbug.Expect(t, "a write whose delay and disconnection are both hidden", violation)
 	})
 }
+
+func TestCorrectedClockDoesNotDelayOverwrites(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		require.NoError(t, newSignedWrite(key, "ahead", -5*time.Second).send(t.Context(), c.Nodes[0]))
+		startTime := time.Now()
+		require.NoError(t, newSignedWrite(key, "corrected", 0).send(t.Context(), c.Nodes[0]))
+		require.Less(t, time.Since(startTime), sendtime.DisconnectDelay)
+	})
+}

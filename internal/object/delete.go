@@ -41,12 +41,13 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 	if _, err := s.buckets.GetBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
-	var outages growing.Array[atomic.Pointer[error]] // by set
+	var outages growing.Array[growing.Array[atomic.Pointer[error]]] // by the sets that a key needs, which differ while it moves
 	return recordio.RunConcurrently(len(entries), func(index int) error {
 		write := s.buckets.NewObjectWrite(bucket, entries[index].Key)
 		return runStep(ctx, write.Key.Set, func(ctx context.Context) error {
 			// Each further key of an unavailable set would wait for its own timeout.
-			outage := outages.At(write.Key.Set)
+			sets := codec.ListKeySets(s.layout.Current(), bucket, entries[index].Key)
+			outage := outages.At(sets[0]).At(sets[len(sets)-1])
 			if cause := outage.Load(); cause != nil {
 				return *cause
 			}

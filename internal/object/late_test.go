@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
@@ -74,6 +75,9 @@ func TestDelayedBucketDeletionUndoesNoLaterRequest(t *testing.T) {
 		"CreateUpload": func(f *testobject.Fixture, _ recordname.UploadRef) error {
 			return testobject.GetError(f.Reader.Uploads.CreateUpload(f.Ctx, multipart.CreateUploadRequest{Bucket: testobject.Bucket, Key: "later"}))
 		},
+		"SetBucketConfiguration": func(f *testobject.Fixture, _ recordname.UploadRef) error {
+			return f.Reader.Buckets.SetBucketConfiguration(f.Ctx, testobject.Bucket, recordname.KindCORS, []byte("rules"))
+		},
 		"PutPart": func(f *testobject.Fixture, earlier recordname.UploadRef) error {
 			return testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, earlier, 2, testobject.NewBody(nil)))
 		},
@@ -110,5 +114,21 @@ func TestDelayedTagChangeOfAnUnchangedObjectApplies(t *testing.T) {
 		f.PutObject("key", nil)
 		require.NoError(f, f.Writer.Objects.SetObjectTags(delayRequest(f).Ctx, testobject.Bucket, "key", tags))
 		require.Equal(f, tags, f.RequireContent("key", nil).Tags)
+	})
+}
+
+func TestAbandonedWriteThatLooksFreshErasesNoTags(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		f.PutObject("key", []byte("current"))
+		time.Sleep(time.Second)
+		stalls := f.Writer.Transport.Clock().Stalls()
+		connectedAt := stalls.Now()
+		time.Sleep(2 * record.ReorderingLimit)
+		require.NoError(f, f.Reader.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", []codec.Pair{{Name: "retain"}}))
+		ctx, cancel := context.WithTimeout(f.Ctx, sendtime.DisconnectDelay/2)
+		defer cancel()
+		ctx = sendtime.WithRequest(ctx, sendtime.NewRequest(stalls.BeginArrival(connectedAt), sendtime.Signature{}))
+		require.Error(f, f.Writer.Objects.DeleteObject(ctx, testobject.Bucket, "key", object.Condition{}))
+		f.RequireContent("key", []byte("current"))
 	})
 }

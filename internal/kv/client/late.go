@@ -151,7 +151,8 @@ func (w *timedWrite) waitIfOvertaken(ctx context.Context) error {
 	route := w.client.newRoute(w.Key)
 	reply := route.call(readContext, &forward.Request{Kind: forward.Read})
 	isKnown := reply.Err == nil || errors.Is(reply.Err, record.ErrNotFound)
-	if isKnown && reply.Value.ModTime.Before(now.Add(-age)) {
+	changeTime, err := w.includeChangeTime(readContext, reply.Value, reply.Value.ModTime)
+	if isKnown && err == nil && changeTime.Before(now.Add(-age)) {
 		return nil
 	}
 	return sendtime.WaitForDisconnection(ctx)
@@ -189,16 +190,23 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 	} else if importedAt, isAbsence := reply.Value.ParseAbsence(); isAbsence && reply.Err != nil {
 		modTime = protocol.EstimateAbsenceTime(reply.Value.Version.Token, modTime, w.client.tombstoneAge, importedAt)
 	}
-	if w.FindChangeTime != nil {
-		changeTime, err := w.FindChangeTime(ctx, reply.Value)
-		if err != nil {
-			return nil, err
-		}
-		if changeTime.After(modTime) {
-			modTime = changeTime
-		}
+	modTime, err := w.includeChangeTime(ctx, reply.Value, modTime)
+	if err != nil {
+		return nil, err
 	}
 	return &protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token}, w.checkModTime(modTime)
+}
+
+// includeChangeTime returns the later of modTime and the FindChangeTime of current.
+func (w *timedWrite) includeChangeTime(ctx context.Context, current record.Value, modTime time.Time) (time.Time, error) {
+	if w.FindChangeTime == nil {
+		return modTime, nil
+	}
+	changeTime, err := w.FindChangeTime(ctx, current)
+	if changeTime.After(modTime) {
+		return changeTime, err
+	}
+	return modTime, err
 }
 
 func (w *timedWrite) checkModTime(modTime time.Time) error {

@@ -147,7 +147,7 @@ func (c *Catalog) finishDeletion(ctx context.Context, name string, bucket codec.
 		err = c.checkBucketEmpty(ctx, name, true)
 	}
 	if err == nil {
-		err = c.checkUploadTimes(ctx, name)
+		err = c.checkContentTimes(ctx, name)
 	}
 	if err == nil {
 		bucket.EncodedTags = nil

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"skerry/internal/format/recordname"
@@ -43,11 +44,20 @@ func (c *Catalog) NewGenerationCheck(bucket, key string, generation uint64) func
 	}
 }
 
-// checkUploadTimes returns record.ErrTooLate if the DeleteBucket of ctx would discard an upload or a part that is newer than itself.
-func (c *Catalog) checkUploadTimes(ctx context.Context, name string) error {
+// checkContentTimes returns record.ErrTooLate if the DeleteBucket of ctx would discard an upload, a part or a rule that is newer than itself.
+func (c *Catalog) checkContentTimes(ctx context.Context, name string) error {
 	key := c.locateBucket(name)
 	if c.records.IsRequestFresh(ctx, key) {
 		return nil
+	}
+	for _, kind := range []recordname.Kind{recordname.KindCORS, recordname.KindLifecycle} {
+		rules, err := c.records.Get(ctx, c.locateConfiguration(name, kind), false)
+		if err == nil {
+			err = c.records.CheckReplacement(ctx, key, rules.ModTime)
+		}
+		if err != nil && !errors.Is(err, record.ErrNotFound) {
+			return err
+		}
 	}
 	for _, kind := range []recordname.Kind{recordname.KindUpload, recordname.KindPart} {
 		scan := record.ScanRequest{Prefix: recordname.FormatEscapedPrefix(kind, name, ""), Limit: codec.MaxPageEntries}

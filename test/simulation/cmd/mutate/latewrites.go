@@ -89,7 +89,7 @@ var lateWriteMutations = []mutation{
 		original: "identity.Generation != generation", replacement: "identity.Generation == 0", test: "object/multipart:TestRunningCompletionDoesNotEnterARecreatedBucket",
 	},
 	{
-		name: "uploads-of-late-bucket-deletion", directory: "object/bucket", function: "checkUploadTimes",
+		name: "uploads-of-late-bucket-deletion", directory: "object/bucket", function: "checkContentTimes",
 		original: "c.records.IsRequestFresh(ctx, key)", replacement: "true", test: "object:TestDelayedBucketDeletionUndoesNoLaterRequest",
 	},
 	{
