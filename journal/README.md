@@ -1,6 +1,6 @@
 # Journal
 
-One entry per design decision: the problem, the options, their measurements, and what failed. An entry describes the code at the time
+One entry per bug, and one per design decision: the problem, the options, their measurements, and what failed. An entry describes the code at the time
 of its decision, and its figures often come from a busy machine. [docs/](../docs) describes the product as it is now.
 The first line of an entry says whether its decision is current, superseded or reverted.
 
@@ -135,3 +135,82 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Measurements of the first storage format](first-format-results.md)
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
 - [Latency and faults on separate machines](separate-machines.md)
+
+## Bugs
+
+- [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
+- [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
+- [A delayed abort discarded newer parts](delayed-abort.md)
+- [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
+- [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
+- [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
+- [A format erased another program's files](format-erased-foreign-files.md)
+- [A full disk spent the space that deletions need](full-disk-reserve.md)
+- [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)
+- [A growth reported missing disks in a healthy set](growth-reports-missing-disks.md)
+- [A host called `server2` selected another server](host-named-like-a-server.md)
+- [A host that was added again could not be named](readded-host.md)
+- [A hung certificate file blocked a start](bug-hung-certificate.md)
+- [A hung disk blocked its server's other disks and its own replacement](hung-disk-locks.md)
+- [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
+- [A part that got 404 was in the object](refused-part-in-object.md)
+- [A re-encoding truncated its extent](reencoding-truncates-extent.md)
+- [A rebuild never ended under steady writes](rebuild-under-writes.md)
+- [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
+- [A replaced or restored disk failed uploads](rejoining-disk-fails-uploads.md)
+- [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
+- [A restricted self-copy erased concurrent tags](bug-self-copy-tags.md)
+- [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
+- [A retried completion applied twice](completion-receipts.md)
+- [A rollback disabled an access key](bug-rollback-policy.md)
+- [A second access key made the first key's writes fail](bug-write-limit.md)
+- [A server took its own name for a bucket](bug-server-host-as-bucket.md)
+- [A set retired under running uploads](retirement-aborts-uploads.md)
+- [A store kept using its path after another disk was mounted there](mount-identity.md)
+- [A write that got 499 applied](bug-status-499.md)
+- [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
+- [An interrupted automatic format was never resumed](interrupted-format.md)
+- [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
+- [Declared and emptied disks together returned a set to service with stale data](declared-lost-beyond-parity.md)
+- [Garbage collection cut the download of a paused gateway](download-without-pin.md)
+- [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
+- [Idle disks stayed listed as slow](idle-disks-listed-as-slow.md)
+- [Late writes applied although the server had the evidence](late-writes-with-evidence.md)
+- [ListParts omitted parts](list-parts-during-abort.md)
+- [Listings and audit lines altered keys](bug-altered-keys.md)
+- [Log garbage reached five times its limit](log-garbage-limit.md)
+- [Malformed requests destroyed data](bug-malformed-requests.md)
+- [Moves and transcoding filled disks](moves-and-transcoding-fill-disks.md)
+- [Moves and transcoding waited for a rebuild that did not exist](moves-wait-for-absent-rebuild.md)
+- [No test used the previous release](tests-of-the-previous-release.md)
+- [Omissions of the audit log](bug-audit-omissions.md)
+- [One flipped bit made an idle disk rewrite its log indefinitely](endless-log-compaction.md)
+- [Only the leaf certificate was checked](bug-certificate-chain.md)
+- [Permissions that outlasted their key](bug-revoked-keys.md)
+- [Pragma was stored as Cache-Control](bug-pragma-stored.md)
+- [Requests crossed the deletion of their bucket](requests-across-bucket-deletion.md)
+- [Requests waited too long for a set without quorum](waits-without-quorum.md)
+- [Restarts and a timeout dropped the shards of slow uploads](restart-drops-open-shards.md)
+- [Revoked keys filled the key table](bug-revoked-ids.md)
+- [SIGTERM did not end a server with a full filesystem](shutdown-on-full-filesystem.md)
+- [Slow clients held shared capacity](bug-slow-clients.md)
+- [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
+- [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
+- [The body cache returned another set's record](body-cache-mixes-sets.md)
+- [The checkers accepted wrong histories](checker-exemptions.md)
+- [The installation failed in root's home directory](default-config-in-private-directory.md)
+- [The manual contradicted itself, and the packages lacked the changelog](manual-contradictions.md)
+- [The migration printed "All objects are equal." after losing objects](migration-lost-objects.md)
+- [The set of an absent disk was guessed from its path](set-guessed-from-path.md)
+- [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
+- [Two requests waited for one paused server](waits-for-a-paused-server.md)
+- [Two ways to delete against a policy](bug-ineffective-permissions.md)
+- [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)
+- [Writes and headers that the shipped HAProxy lost](bug-proxy-headers.md)
+- [Writes that were delayed outside the server](late-writes-without-evidence.md)
+- [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
+- [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)
+- [`disk replace` failed just after an added server's start](replace-before-layout.md)
+- [`secret retire` and `upgrade finalize` trusted the answering server](secret-commands-trusted-one-server.md)
+- [partNumber returned another part](bug-part-number.md)
+- [s3fs left objects after a successful rm](bug-bulk-deletion-errors.md)
