@@ -1,4 +1,4 @@
-"""Scenarios against the fixes of rows 5, 6, 16, 19, 23 and 29. Needs disks.py and swaps.py of the reproductions."""
+"""Scenarios for hung, reordered and unmounted disks, and for the loss or change of flash."""
 
 import json
 import os
