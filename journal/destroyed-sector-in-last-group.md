@@ -25,3 +25,6 @@ Skipping without a list lets a later rebuild restore the interrupted version.
 
 **Cost.** An optional field at the end of the catalog, which earlier releases ignore. A shard that rots in the last group of a crashed disk costs
 a comparison instead of one repair.
+
+**Open.** The independent model-run check `space` showed that a second power loss during the recovery still stops the set, if it also damages most
+indexes (`power-loss-during-recovery-stops-set`). By reading, the catalog stores `lossDetected` but not `isLossInLastGroup`.
