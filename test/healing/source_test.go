@@ -62,18 +62,34 @@ func TestRebuildWithBadLogSectorOnEverySource(t *testing.T) {
 		f.putObject("large", loggedExtentSize)
 		f.putInlineObjects(200, inlineSize)
 		time.Sleep(30 * time.Second)
-		// Each source loses a different segment's sector, so every object stays decodable.
-		for index := range f.cluster.Nodes {
-			if index != damagedServer {
-				f.addBadLogSector(index, index+2)
-			}
+		large := f.readLayout("large")[0]
+		verifyShard := func(index int) error {
+			set := f.cluster.Nodes[index].Replicas.Sets().Get(0)
+			_, err := localshard.Disk{Store: f.getStore(index), Set: set}.VerifyShard(f.Context(), large, nil)
+			return err
 		}
-		layout := f.readLayout("large")
+		// Each source loses a different segment's sector. Compaction has reordered the logs, so these
+		// sectors can all be in shards of large, which is decodable only while DataShards of them are intact.
+		intactShardCount := 0
+		for index, node := range f.cluster.Nodes {
+			if index == damagedServer {
+				continue
+			}
+			f.addBadLogSector(index, index+2)
+			if intactShardCount < large.DataShards && large.HasShardAt(node.Replicas.Sets().Get(0).Position) {
+				intactShardCount++
+				if verifyShard(index) != nil {
+					f.faults[index].BadSectors.Clear(f.faults[index].BadSectors.List()[0].Path)
+					f.addBadLogSector(index, index+3)
+				}
+			}
+			require.Len(f, f.faults[index].BadSectors.List(), 1, "server=%d", index)
+		}
 		f.cluster.ReplaceDisk(damagedServer, 0)
 		f.waitUntil(time.Minute, "the rebuild ends", func() bool {
-			for _, node := range f.cluster.Nodes {
+			for index := range f.cluster.Nodes {
 				// Successful reads, as under client load, keep the sources in service.
-				_, _ = localshard.Disk{Store: node.Replicas.Store(0), Set: node.Replicas.Sets().Get(0)}.VerifyShard(f.Context(), layout[0], nil)
+				_ = verifyShard(index)
 			}
 			return f.getHealStatus(damagedServer).Phase == heal.PhaseIdle
 		})
