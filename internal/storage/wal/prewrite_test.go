@@ -14,6 +14,7 @@ import (
 
 	"skerry/internal/format"
 	"skerry/internal/format/versioned"
+	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
@@ -23,6 +24,9 @@ import (
 )
 
 func TestSlowCommitsOverwriteWholeBlocksOfDurableZeros(t *testing.T) {
+	// The log stays below the garbage limit of four segments. Compaction's copies could fill a segment
+	// before its successor is pre-written, and commits then append instead of waiting.
+	preventCompaction := func(options *disk.Options) { options.SegmentSize = 128 << 10 }
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		var isChecking atomic.Bool
 		var checkedCount atomic.Int64
@@ -42,10 +46,12 @@ func TestSlowCommitsOverwriteWholeBlocksOfDurableZeros(t *testing.T) {
 		f.Faults.Inject(testdisk.SlowCommits)
 		f.PutKeys(2*wal.PrewriteScore, 1)
 		isChecking.Store(true)
-		f.PutKeys(30, 2)
+		f.PutKeys(40, 2)
 		isChecking.Store(false)
-		require.GreaterOrEqual(t, checkedCount.Load(), int64(30))
-	})
+		require.GreaterOrEqual(t, checkedCount.Load(), int64(40))
+		require.Greater(t, f.Log.FindSegment(f.GetRecord(39).Location.Position).Start, f.GetRecord(0).Location.Position)
+		require.Zero(t, f.Stats().ReclaimedBytes)
+	}, preventCompaction)
 }
 
 func TestFastCommitsAndFormatVersion1AreNotPrewritten(t *testing.T) {
