@@ -24,6 +24,7 @@ const (
 )
 
 // faultReport is what a server sends to all others while it has a disk with a DiskCondition, or a peer that is silent or stutters.
+// One further report follows the last one with fullSets, even if it is empty.
 type faultReport struct {
 	slowSets          []int // those of the sender's slow disks
 	busySets          []int // those of its busy ones
@@ -76,8 +77,8 @@ type peerFaults struct {
 	isSilent  bool
 	tickCount int // since isSilent changed
 
-	silentServers []int // from its latest report
-	reportedAt    time.Time
+	fullSets, silentServers []int // from its latest report
+	reportedAt              time.Time
 }
 
 func (p *peerFaults) isSettled() bool { return p.tickCount >= settlingTickCount }
@@ -106,6 +107,8 @@ type FaultReporter struct {
 	transport        *transport.Transport
 	sets             *Sets
 	getDiskCondition func(set int) DiskCondition
+	// hasReportedFull is set if the latest sent report had fullSets. Only Run uses it.
+	hasReportedFull bool
 
 	mutex sync.Mutex
 	peers map[int]*peerFaults // by server
@@ -164,9 +167,10 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 			report.stutteringServers = append(report.stutteringServers, server)
 		}
 	}
-	if report.isEmpty() {
+	if report.isEmpty() && !r.hasReportedFull {
 		return
 	}
+	r.hasReportedFull = len(report.fullSets) > 0
 	message := report.append(nil)
 	for _, server := range servers {
 		r.transport.NotifyLazy(server, transport.Control, rpc.ReportFaults, message)
@@ -246,6 +250,12 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer := r.getPeerLocked(request.From)
+	// The lifetime of a report starts at its arrival, which a partition can delay until the disk has space again.
+	withdrawnSets := slices.DeleteFunc(peer.fullSets, func(index int) bool { return slices.Contains(report.fullSets, index) })
+	for _, health := range r.listDisks(request.From, withdrawnSets) {
+		health.reportedFull.clear()
+	}
+	peer.fullSets = report.fullSets
 	peer.silentServers = report.silentServers
 	peer.reportedAt = time.Now()
 }

@@ -34,6 +34,9 @@ type scriptedDisk struct {
 	epochs diskset.DiskEpochs
 
 	canceledCount atomic.Int32
+
+	reporter  *FaultReporter
+	condition DiskCondition
 }
 
 func (d *scriptedDisk) handleRequest(request *transport.Request) {
@@ -81,6 +84,7 @@ func runScriptedSet(t *testing.T, test func(*testing.T, *scriptedSet)) {
 			s.disks[server].sets = NewSets(endpoint, topology.NewTracker(layout))
 			s.disks[server].set = s.disks[server].sets.Get(0)
 			endpoint.Handle(scriptedMethod, s.disks[server].handleRequest)
+			s.disks[server].reporter = NewFaultReporter(endpoint, s.disks[server].sets, func(int) DiskCondition { return s.disks[server].condition })
 			endpoint.Start()
 		}
 		s.Set = s.disks[0].set
