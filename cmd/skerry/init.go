@@ -36,7 +36,7 @@ type clusterFlags struct {
 	Servers  *int   `placeholder:"8" help:"Number of local servers."`
 	Disks    *int   `placeholder:"4" help:"Number of disks per local server."`
 	BasePort *int   `placeholder:"9000" help:"S3 port of server0. Each server also uses the next port for its peers."`
-	Parity   *int   `placeholder:"M" help:"Disks that each set can lose (default: a quarter of the set)."`
+	Parity   *int   `placeholder:"M" help:"Disks that each set can lose (default and maximum: a quarter of the set)."`
 	racksFlag
 
 	Encryption bool `default:"true" negatable:"" env:"SKERRY_ENCRYPTION" help:"Encrypt the disks of a new cluster (default: yes)."`
@@ -57,7 +57,6 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 		return nil, fmt.Errorf("--parity %d is invalid: the nearest valid parity is 1", *f.Parity)
 	}
 	file.RequireEncryption = f.Encryption && format.Newest >= format.Version2
-	file.Layout.Parity = getOrDefault(f.Parity, 0)
 	if getOrDefault(f.BasePort, config.DefaultS3Port) == 0 {
 		return nil, errZeroPort
 	}
@@ -68,7 +67,7 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 	if file.Servers == nil {
 		options.FormatDisks = true
 		serverCount, diskCount := getOrDefault(f.Servers, defaultServerCount), getOrDefault(f.Disks, defaultDisksPerServer)
-		if _, err := topology.ChooseGeometry(serverCount, diskCount, file.Layout.Parity); err != nil {
+		if _, err := topology.ChooseGeometry(serverCount, diskCount, 0); err != nil {
 			return nil, err
 		}
 		file.Servers = config.ListLocalGroups(serverCount, diskCount, getOrDefault(f.BasePort, config.DefaultS3Port))
@@ -76,7 +75,27 @@ func (f clusterFlags) createCluster(file config.File, options launch.CreateOptio
 			return nil, err
 		}
 	}
+	if f.Parity != nil {
+		if err := f.checkParity(file); err != nil {
+			return nil, err
+		}
+		file.Layout.Parity = *f.Parity
+	}
 	return launch.CreateCluster(f.getConfigPath(), file, options)
+}
+
+// checkParity refuses a parity above the default of file's servers. Only clusters of earlier releases
+// have one: no protocol gives it all guarantees, as docs/protocol.md shows.
+func (f clusterFlags) checkParity(file config.File) error {
+	cluster, err := file.Generate(f.Dir)
+	if err != nil {
+		return err
+	}
+	if geometry := cluster.Topology.Geometry; *f.Parity > geometry.ParityCount {
+		return fmt.Errorf("--parity %d exceeds a quarter of a set of %d disks, so the set could not restart safely with %d disks missing; "+
+			"the nearest valid parity is %d", *f.Parity, geometry.DiskCount, *f.Parity, geometry.ParityCount)
+	}
+	return nil
 }
 
 const hostStartSteps = "Copy the file to every new host with mode 0600, and run there:\n" +

@@ -55,6 +55,9 @@ func TestInitRefusals(t *testing.T) {
 	}
 	requireRefusal("init --servers 20 --disks 3", "20 servers x 4 disks")
 	requireRefusal("init --parity 0", "nearest valid parity is 1")
+	requireRefusal("init --servers 7 --parity 2", "nearest valid parity is 1")
+	requireRefusal("dev --servers 8 --parity 4", "nearest valid parity is 2")
+	requireRefusal("init --hosts node{1...48}.invalid --mounts /mnt/disk --allow-http --parity 5", "nearest valid parity is 4")
 	requireRefusal("init --hosts node{1...4}.invalid --mounts /mnt/disk", "needs TLS")
 	requireRefusal("status", "pass --config")
 	require.NoDirExists(t, filepath.Join(directory, "skerry-data"))

@@ -32,6 +32,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"skerry/internal/cluster/topology"
 )
 
 const (
@@ -45,7 +47,7 @@ type Options struct {
 	Binary         string
 	ServerCount    int
 	DisksPerServer int
-	// ParityCount is 0 for the default of `skerry init`.
+	// ParityCount is 0 for the default of `skerry init`. It may exceed that, as in clusters of earlier releases.
 	ParityCount int
 	// HTTPS serves S3 with the self-signed Cluster.CertificateFile.
 	HTTPS bool
@@ -112,7 +114,8 @@ func Initialize(t testing.TB, options Options) *Cluster {
 		"init", "--dir", c.Directory, "--servers", strconv.Itoa(serverCount),
 		"--disks", strconv.Itoa(cmp.Or(options.DisksPerServer, 1)), "--base-port", strconv.Itoa(basePort),
 	}
-	if options.ParityCount != 0 {
+	hasHighParity := options.ParityCount > min(serverCount, topology.MaxSetSize)/4
+	if options.ParityCount != 0 && !hasHighParity {
 		arguments = append(arguments, "--parity", strconv.Itoa(options.ParityCount))
 	}
 	scheme := "http://"
@@ -130,6 +133,9 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	}
 	_, err := c.RunCommand(arguments...)
 	require.NoError(t, err)
+	if hasHighParity {
+		c.recreateWithParity(options.ParityCount)
+	}
 	generated, err := os.ReadFile(c.ConfigFile)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(c.ConfigFile, append(generated, options.ExtraConfig...), 0o600))

@@ -156,3 +156,15 @@ def install_system_call_filter(allowed_calls: set[str]) -> None:
             library.seccomp_rule_add(context, SCMP_ACT_ALLOW, number, 0)
     result = library.seccomp_load(context)
     check_setup(result == 0, "seccomp_load to return 0", result)
+
+
+def start_released_cluster(cluster: Cluster, server_count: int, parity: int) -> None:
+    """Starts an upgraded cluster of the previous release, whose `init` accepts a parity above a quarter of the set."""
+    binary, released_binary = cluster.binary, cluster.directory.parent / "071869f" / "skerry"
+    cluster.binary = released_binary if released_binary.exists() else build_commit(cluster, "071869f")
+    cluster.initialize_cluster(server_count, parity=parity)
+    cluster.binary = binary
+    cluster.start_servers(range(server_count))
+    cluster.require_healthy()
+    cluster.require_command("upgrade", "finalize", "--yes", "--json")
+    cluster.create_bucket()

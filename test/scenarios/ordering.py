@@ -16,7 +16,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, count_responses, map_concurrently, wait_until
-from host import enter_network_namespace, limit_cores, run_ip
+from host import enter_network_namespace, limit_cores, run_ip, start_released_cluster
 from s3 import (
     BUCKET,
     KIB,
@@ -361,7 +361,7 @@ def count_resurfaced_writes(cluster: Cluster, server_count: int) -> int:
     """Cuts 2 servers of a set with parity 2 off during conditional PUTs, and restarts them after the outcomes have been read."""
     minority, majority = [0, 1], range(2, server_count)
     enter_network_namespace()
-    cluster.start_cluster(server_count, parity=2)
+    start_released_cluster(cluster, server_count, parity=2)
     keys = [f"manifest{index}" for index in range(400)]
     writes = [Request("PUT", key, b"failed", headers={"if-match": cluster.put_object(key, b"acknowledged").headers["etag"]}) for key in keys]
     drop_packets(cluster, minority, majority)
@@ -393,7 +393,7 @@ def test_high_parity_failed_write_resurfaces(cluster: Cluster) -> None:
 def test_high_parity_restart_without_parity_servers(cluster: Cluster) -> None:
     """With 6 servers and parity 2, any 4 servers must serve reads after a restart of the cluster. The control has 8 servers."""
     for server_count, check in (8, check_setup), (6, check_result):
-        cluster.start_cluster(server_count, parity=2)
+        start_released_cluster(cluster, server_count, parity=2)
         cluster.put_object("manifest", b"acknowledged")
         cluster.stop_servers(range(server_count), signal.SIGTERM)
         cluster.start_servers(range(server_count - 2))
@@ -405,7 +405,7 @@ def test_high_parity_restart_without_parity_servers(cluster: Cluster) -> None:
 def test_high_parity_bucket_deletion(cluster: Cluster) -> None:
     """With 6 servers and parity 2, DeleteBucket must succeed while 2 servers are down, as PUT does. The control has 8 servers."""
     for server_count, check in (8, check_setup), (6, check_result):
-        cluster.start_cluster(server_count, parity=2)
+        start_released_cluster(cluster, server_count, parity=2)
         cluster.stop_servers([2, 3])
         cluster.put_object("manifest", b"acknowledged")
         cluster.require_success(Request("DELETE", "manifest"))

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, count_responses, map_concurrently, parse_credentials, wait_until
 from copyscript import define_copy_script
-from host import build_commit, find_source_file, require_programs
+from host import build_commit, find_source_file, require_programs, start_released_cluster
 from s3 import ACCESS_KEY, KIB, MIB, SECRET_KEY, Credentials, Request, Response, build_bucket_request, open_connection, read_response, send_request
 
 COMPOSED_NAME, DECOMPOSED_NAME = "Jos\u00e9", "Jose\u0301"  # Unicode NFC, and NFD as in file names from macOS
@@ -529,7 +529,7 @@ def test_conversion_leaves_plaintext_on_flash(cluster: Cluster) -> None:
 def test_declare_lost_serves_stale_version(cluster: Cluster) -> None:
     """After the loss of more than `parity` disks, no command may make a set serve an overwritten version. The control loses 2 of 5 disks."""
     for lost_servers, check in ([0, 1], check_setup), ([0, 1, 2], check_result):
-        cluster.start_cluster(5, parity=2)
+        start_released_cluster(cluster, 5, parity=2)
         cluster.put_object("manifest", b"version 1")
         cluster.require_healthy()
         cluster.stop_servers([3, 4])
