@@ -18,7 +18,4 @@ have followed it than the buffers on the path hold, so only the last 32 MiB coun
 **Cost.** The time of a tag change takes 10 bytes and format version 4. An upload that the gateway holds up for 4 s in its last 32 MiB gets 503 if another
 client wrote the key meanwhile, or if the key is new and a move into its set has just ended. A copy or completion gets 503 after a stall of 10 s.
 
-**Open.** The independent model-run check `retries` showed that this cost can repeat: of 48 concurrent uploads of 24 MiB to one key through a saturated gateway,
-41 got 503 in three attempts. The comparison uses the other write's commit time, whereas the guarantee needs only its start. A fix would store the latest start
-time of a key's writes, and carry it into each later version. I kept the change, because the earlier bug lost data. That check also found that a late completion discards
-a newer part that it does not list, and that a late tag change can undo one that preceded `upgrade finalize`.
+That cost could repeat, which [start times](start-time-of-a-write.md) fixed. They also replace the stored time of a tag change.

@@ -50,7 +50,8 @@ func NewStore(options Options) *Store {
 	refusals := sendtime.NewRefusals(options.Transport, stalls)
 	return &Store{
 		Client: client.New(client.Options{
-			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, CacheBytes: clientCacheBytes, TombstoneAge: options.TombstoneAge,
+			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, Gate: options.Gate,
+			CacheBytes: clientCacheBytes, TombstoneAge: options.TombstoneAge,
 		}),
 		Refusals: refusals,
 		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, options.Gate, cacheBytes-clientCacheBytes),

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
@@ -17,6 +18,7 @@ import (
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
 	"skerry/internal/object/s3error"
+	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/testobject"
 )
 
@@ -130,5 +132,65 @@ func TestAbandonedWriteThatLooksFreshErasesNoTags(t *testing.T) {
 		ctx = sendtime.WithRequest(ctx, sendtime.NewRequest(stalls.BeginArrival(connectedAt), sendtime.Signature{}))
 		require.Error(f, f.Writer.Objects.DeleteObject(ctx, testobject.Bucket, "key", object.Condition{}))
 		f.RequireContent("key", []byte("current"))
+	})
+}
+
+// Each upload is late when it commits, and each but the first follows a commit that is newer than its own last byte.
+func TestUploadsThatWaitedTogetherAllApply(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		first, second := *f, *f
+		first.Ctx, second.Ctx = f.Writer.Records.BeginRequest(f.Ctx), f.Writer.Records.BeginRequest(f.Ctx)
+		content := make([]byte, object.MaxInlineBytes+1)
+		require.NoError(f, delayRequest(f).TryPut("key", content))
+		require.NoError(f, first.TryPut("key", content))
+		content[0]++
+		require.NoError(f, second.TryPut("key", content))
+		f.RequireContent("key", content)
+	})
+}
+
+func TestSlowUploadHidesNoNewerWriteFromALateOne(t *testing.T) {
+	for name, change := range map[string]func(*testobject.Fixture) error{
+		"upload": func(f *testobject.Fixture) error { return f.TryPut("key", nil) },
+		"deletion": func(f *testobject.Fixture) error {
+			return f.Writer.Objects.DeleteObject(f.Ctx, testobject.Bucket, "key", object.Condition{})
+		},
+		"tags": func(f *testobject.Fixture) error {
+			return f.Writer.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testobject.Run(t, func(f *testobject.Fixture) {
+				f.PutObject("key", nil)
+				stalls := f.Writer.Transport.Clock().Stalls()
+				arrival, slow := stalls.BeginArrival(stalls.Now()), *f
+				request := sendtime.NewRequest(arrival, sendtime.Signature{})
+				slow.Ctx = sendtime.WithRequest(f.Ctx, request)
+				delayed := delayRequest(f)
+				require.NoError(f, change(f))
+				// The client has sent these bytes after the change.
+				for range 3 {
+					request.RecordBodyWait(0, sendtime.MaxBufferedBytes)
+				}
+				arrival.Complete(0)
+				content := make([]byte, object.MaxInlineBytes+1)
+				slow.PutObject("key", content)
+				require.ErrorIs(f, delayed.TryPut("key", nil), record.ErrTooLate)
+				f.RequireContent("key", content)
+			})
+		})
+	}
+}
+
+func TestDelayedTagChangeUndoesNoChangeFromBeforeFormatVersion4(t *testing.T) {
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3}, func(f *testobject.Fixture) {
+		tags := []codec.Pair{{Name: "retain", Value: "yes"}}
+		f.PutObject("key", nil)
+		delayed := delayRequest(f)
+		require.NoError(f, f.Reader.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", tags))
+		f.Writer.Gate.Raise(format.Version4)
+		require.ErrorIs(f, f.Writer.Objects.SetObjectTags(delayed.Ctx, testobject.Bucket, "key", nil), record.ErrTooLate)
+		require.Equal(f, tags, f.RequireContent("key", nil).Tags)
+		require.NoError(f, f.Writer.Objects.SetObjectTags(delayRequest(f).Ctx, testobject.Bucket, "key", nil))
 	})
 }

@@ -120,9 +120,12 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 // updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
 // the result counts as a new upload, whose data must have full redundancy.
 func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*codec.Info) error) (info codec.Info, err error) {
-	hasTagTimes := s.gate.Version() >= format.Version4
 	write := s.buckets.NewObjectWrite(bucket, key)
-	write.MustBeFresh = keepModTime && !hasTagTimes
+	// An earlier change of tags has left its time only if it met format.Version4.
+	write.MustBeFresh = keepModTime && s.gate.Version() < format.Version4
+	if raiseAge, isRaised := s.gate.GetRaiseAge(); keepModTime && isRaised {
+		write.ChangedAt = s.records.GetSetTime(write.Key.Set).Add(-raiseAge)
+	}
 	ctx = s.records.BeginClientWrite(ctx, write)
 	recommit := s.writer.BeginRecommit()
 	defer recommit.End()
@@ -136,9 +139,6 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		}
 		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
 		target.Condition.IfVersion = stored.Version
-		if keepModTime && hasTagTimes {
-			stored.TagTime = s.records.GetSetTime(target.Key.Set)
-		}
 		if keepModTime {
 			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
 		} else {

@@ -12,6 +12,7 @@ import (
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/format"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
@@ -29,6 +30,7 @@ type Client struct {
 	sets         *quorum.Sets
 	clock        *stall.Monitor
 	refusals     *sendtime.Refusals
+	gate         *format.Gate
 	tombstoneAge time.Duration
 
 	reads      *combine.Group[readKey, readResult]
@@ -54,6 +56,7 @@ type Options struct {
 	Sets     *quorum.Sets
 	Clock    *stall.Monitor
 	Refusals *sendtime.Refusals
+	Gate     *format.Gate
 	// CacheBytes bounds the cached values.
 	CacheBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.
@@ -66,6 +69,7 @@ func New(options Options) *Client {
 		sets:              options.Sets,
 		clock:             options.Clock,
 		refusals:          options.Refusals,
+		gate:              options.Gate,
 		tombstoneAge:      options.TombstoneAge,
 		reads:             combine.NewGroup[readKey, readResult](maxCallsPerKey, maxCombiningDelay),
 		overwrites:        combine.NewGroup[record.Key, writeResult](maxCallsPerKey, maxCombiningDelay),

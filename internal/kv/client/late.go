@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"skerry/internal/format"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -22,8 +23,10 @@ type ClientWrite struct {
 	MustBeFresh bool
 	// SentAfter is zero, or the creation time of something that the request names. It needs no client's clock.
 	SentAfter time.Time
+	// ChangedAt is zero, or a time until which the key may have changed without a record of that.
+	ChangedAt time.Time
 	// FindChangeTime, if set, returns the time of the latest change that the write must
-	// not undo and that the ModTime of current, the key's version, does not show.
+	// not undo and that the start time of current, the key's version, does not show.
 	FindChangeTime func(ctx context.Context, current record.Value) (time.Time, error)
 	// CheckScope, if set, is a part of each Confirm step of the write.
 	CheckScope func(context.Context) error
@@ -121,6 +124,10 @@ func (w *timedWrite) limitRequest(ctx context.Context, writeRoute *route, reques
 	if err := w.waitIfOvertaken(ctx); err != nil {
 		return err
 	}
+	// Any other write is small, and may be speculative or stand for others that began later. Its ModTime serves as its start.
+	if (request.Write.Confirm != nil || request.Write.KeepModTime) && w.client.gate.Version() >= format.Version4 {
+		request.MinAge = new(min(w.request.GetHeaderAge(), w.client.tombstoneAge))
+	}
 	return w.checkAllowingRetry(ctx, request.Write.ETag, func() (err error) {
 		now := w.client.clock.Now()
 		if remaining := w.getRemainingFreshness(); remaining > 0 {
@@ -151,7 +158,7 @@ func (w *timedWrite) waitIfOvertaken(ctx context.Context) error {
 	route := w.client.newRoute(w.Key)
 	reply := route.call(readContext, &forward.Request{Kind: forward.Read})
 	isKnown := reply.Err == nil || errors.Is(reply.Err, record.ErrNotFound)
-	changeTime, err := w.includeChangeTime(readContext, reply.Value, reply.Value.ModTime)
+	changeTime, err := w.includeChangeTime(readContext, reply.Value, reply.Value.GetStartTime())
 	if isKnown && err == nil && changeTime.Before(now.Add(-age)) {
 		return nil
 	}
@@ -184,7 +191,7 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 	if reply.Err != nil && !errors.Is(reply.Err, record.ErrNotFound) {
 		return nil, reply.Err
 	}
-	modTime := reply.Value.ModTime
+	modTime := reply.Value.GetStartTime()
 	if reply.Value.Version.IsZero() {
 		modTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), w.client.tombstoneAge, time.UnixMilli(reply.ImportedAt))
 	} else if importedAt, isAbsence := reply.Value.ParseAbsence(); isAbsence && reply.Err != nil {
@@ -197,8 +204,11 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 	return &protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token}, w.checkModTime(modTime)
 }
 
-// includeChangeTime returns the later of modTime and the FindChangeTime of current.
+// includeChangeTime returns the latest of modTime, ChangedAt and the FindChangeTime of current.
 func (w *timedWrite) includeChangeTime(ctx context.Context, current record.Value, modTime time.Time) (time.Time, error) {
+	if w.ChangedAt.After(modTime) {
+		modTime = w.ChangedAt
+	}
 	if w.FindChangeTime == nil {
 		return modTime, nil
 	}

@@ -73,7 +73,15 @@ type Request struct {
 	ExpiresAt time.Duration
 	// Predecessor, if set, is the only version that the write may replace.
 	Predecessor *protocol.Predecessor
+	// MinAge, if set, is a lower bound of the time since the client began the write. It needs format.Version4.
+	MinAge *time.Duration
 }
+
+// These flags announce the optional fields of a Write request.
+const (
+	predecessorFlag = 1 << iota
+	minAgeFlag
+)
 
 // encode appends the request to b, except for the Data of a write, which follows it.
 func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
@@ -100,10 +108,16 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 		return b, nil
 	}
 	b = expiry.Append(b)
-	b = wire.AppendBool(b, r.Predecessor != nil)
+	flagsIndex := len(b)
+	b = append(b, 0)
 	if r.Predecessor != nil {
+		b[flagsIndex] |= predecessorFlag
 		b = message.AppendVersion(b, r.Predecessor.Version)
 		b = wire.AppendUvarint(b, r.Predecessor.Token)
+	}
+	if r.MinAge != nil {
+		b[flagsIndex] |= minAgeFlag
+		b = wire.AppendUvarint(b, uint64(*r.MinAge))
 	}
 	return appendWriteHead(b, r.Write), r.Write.Data
 }
@@ -173,8 +187,12 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 		return r, expiry
 	}
 	expiry = clock.ReadPeerTime(d)
-	if d.Bool() {
+	flags := d.Byte()
+	if flags&predecessorFlag != 0 {
 		r.Predecessor = &protocol.Predecessor{Version: message.ReadVersion(d), Token: d.Uvarint()}
+	}
+	if flags&minAgeFlag != 0 {
+		r.MinAge = new(time.Duration(d.Uvarint()))
 	}
 	r.Write = readWrite(d)
 	return r, expiry
@@ -195,7 +213,7 @@ type Reply struct {
 	// ImportedAt is set only for a key without a record. It is the topology.Set.ImportedAt of the holder's layout.
 	ImportedAt int64
 
-	// Value has no Data unless it was requested. It is a tombstone together with record.ErrNotFound.
+	// Value has no Data unless it was requested, and then no StartTime. It is a tombstone together with record.ErrNotFound.
 	Value record.Value
 }
 
@@ -223,7 +241,11 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 	b = message.AppendVersion(b, state.Version)
 	b = append(b, byte(state.Flags()))
 	b = append(b, state.EncodedValue...)
-	return wire.AppendInt(b, len(data))
+	b = wire.AppendInt(b, len(data))
+	if len(data) == 0 && !state.StartTime.IsZero() {
+		b = record.AppendStartTime(b, state.StartTime)
+	}
+	return b
 }
 
 func decodeReply(payload []byte) Reply {
@@ -243,6 +265,7 @@ func decodeReply(payload []byte) Reply {
 		r.Value = record.ReadValue(d, version, versioned.Flags(d.Byte()))
 		r.Value.Meta = bytes.Clone(r.Value.Meta)
 		r.Value.Data = append([]byte(nil), d.Bytes()...)
+		r.Value.StartTime = record.ReadStartTime(d)
 	} else if d.Len() > 0 {
 		r.ImportedAt = int64(d.Uvarint())
 	}

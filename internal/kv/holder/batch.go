@@ -12,6 +12,9 @@ import (
 	"skerry/internal/kv/record"
 )
 
+// maxClockSkew is the lead from which a stored time is attributed to a wrong clock.
+const maxClockSkew = time.Minute
+
 var errUndecidable = wrapUnavailable(errors.New("a version may be committed, but too few disks have its shards"))
 
 // runBatch has every operation in batch answered, with at most one lock acquisition and one commit.
@@ -143,7 +146,9 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken}
 			next.Requests = k.holder.ended.listPending(base, batch, held.token)
 		}
+		startTime := k.chooseStartTime(held, next, op)
 		k.applyWrite(next, op)
+		next.StartTime = startTime
 		appliedCount++
 	}
 	return next, appliedCount
@@ -170,10 +175,29 @@ func (k *keyState) applyWrite(state *record.State, op *operation) {
 	}
 }
 
+// chooseStartTime returns the record.Value.StartTime after op has replaced previous.
+func (k *keyState) chooseStartTime(held *heldLock, previous *record.State, op *operation) time.Time {
+	if op.MinAge == nil || held.isUndecided() {
+		if op.Write.KeepModTime {
+			return previous.StartTime
+		}
+		return time.Time{}
+	}
+	previousTime := previous.GetStartTime()
+	if previousTime.IsZero() {
+		// A move may have dropped a tombstone. A purged one is older than any MinAge.
+		previousTime = time.UnixMilli(held.importedAt)
+	}
+	now := k.set.Now()
+	if startTime := now.Add(-*op.MinAge); startTime.After(previousTime) || previousTime.Sub(now) >= maxClockSkew {
+		return startTime
+	}
+	return previousTime
+}
+
 // chooseModTime keeps a key's times from going backwards when its holder changes, which would make
-// If-Modified-Since hide a write. A previous time that is far ahead came from a wrong clock.
+// If-Modified-Since hide a write.
 func chooseModTime(previous, now time.Time) time.Time {
-	const maxClockSkew = time.Minute
 	if previous.After(now) && previous.Sub(now) < maxClockSkew {
 		return previous
 	}

@@ -37,7 +37,7 @@ func (k *keyState) trySpeculativeWrite(op *operation) bool {
 
 // maySpeculate admits only a write that is right after any version. Recovery may choose it even if its base was outdated.
 func (k *keyState) maySpeculate(op *operation) bool {
-	isIndependent := op.isBlindWrite() && !op.Write.KeepModTime
+	isIndependent := op.isBlindWrite() && !op.Write.KeepModTime && op.MinAge == nil
 	return isIndependent && k.isInOwnPartition() && !k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
 }
 

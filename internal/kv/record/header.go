@@ -58,9 +58,12 @@ func (s *State) Encode(name string, dataShards int) versioned.Record {
 		header = AppendRequestID(header, id)
 	}
 	// Every release ignores the bytes after the fields that it knows.
-	if s.ScopeMinToken != 0 || len(s.unknownTail) > 0 {
+	hasStartTime := !s.StartTime.IsZero() || len(s.unknownTail) > 0
+	if s.ScopeMinToken != 0 || hasStartTime {
 		header = wire.AppendUvarint(header, s.ScopeMinToken)
-		header = append(header, s.unknownTail...)
+	}
+	if hasStartTime {
+		header = append(AppendStartTime(header, s.StartTime), s.unknownTail...)
 	}
 	return versioned.Record{Version: s.Version, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
 }
@@ -89,6 +92,7 @@ func DecodeState(stored versioned.Record) (*State, error) {
 	if d.Len() > 0 {
 		s.ScopeMinToken = d.Uvarint()
 	}
+	s.StartTime = ReadStartTime(d)
 	if d.Len() > 0 {
 		s.unknownTail = d.Rest()
 	}
@@ -122,6 +126,22 @@ func ReadValue(d *wire.Decoder, version versioned.Version, flags versioned.Flags
 	value.ETag = d.Text()
 	value.Meta = d.Bytes()
 	return value
+}
+
+// AppendStartTime appends the encoding of a Value.StartTime to b.
+func AppendStartTime(b []byte, startTime time.Time) []byte {
+	return wire.AppendUvarint(b, uint64(max(startTime.UnixMilli(), 0)))
+}
+
+// ReadStartTime decodes a value written by AppendStartTime, or returns the zero Time at the end of d.
+func ReadStartTime(d *wire.Decoder) (startTime time.Time) {
+	if d.Len() == 0 {
+		return startTime
+	}
+	if milliseconds := d.Uvarint(); milliseconds != 0 {
+		startTime = time.UnixMilli(int64(milliseconds))
+	}
+	return startTime
 }
 
 // AppendRequestID appends the encoding of id to b.

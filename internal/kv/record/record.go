@@ -2,6 +2,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -50,12 +51,17 @@ func (k Key) Scope() string { return recordname.FindScope(k.Name) }
 type Value struct {
 	Version    versioned.Version
 	ModTime    time.Time // by the time of the set; orders only late writes
+	StartTime  time.Time // see GetStartTime
 	ETag       string
 	Meta       []byte // replicated on every disk
 	Data       []byte // erasure-coded; nil unless requested
 	DataSize   int
 	HasExtents bool
 }
+
+// GetStartTime returns a time after which no client's write began that v contains or has replaced.
+// Before format.Version4, that omits the writes with KeepModTime.
+func (v *Value) GetStartTime() time.Time { return cmp.Or(v.StartTime, v.ModTime) }
 
 // Condition guards a Write. An empty field is not checked, and "*" matches any ETag.
 type Condition struct {

@@ -69,6 +69,9 @@ func (r *Request) RecordBodyWait(wait time.Duration, byteCount int) {
 	r.body.recordRead(r.arrival.GetMonitor().Now(), wait, byteCount)
 }
 
+// GetHeaderAge returns a lower bound of the time since the client began the request.
+func (r *Request) GetHeaderAge() time.Duration { return r.arrival.GetHeaderAge() }
+
 // HasWaitedTooLong reports whether the request is no longer fresh by this server's own measurement.
 func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.FreshnessLimit }
 

@@ -13,14 +13,14 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-// NewObjectWrite describes a client's change of the object key. If it is late, it undoes no
-// change of the object's tags, and does not enter a later bucket of the same name.
+// NewObjectWrite describes a client's change of the object key. If it is late,
+// it does not enter a later bucket of the same name.
 func (c *Catalog) NewObjectWrite(bucket, key string) client.ClientWrite {
 	return client.ClientWrite{
 		Key: codec.LocateObject(c.layout.Current(), bucket, key),
 		FindChangeTime: func(ctx context.Context, current record.Value) (time.Time, error) {
-			if stored, err := codec.DecodeObject(current); err == nil {
-				return stored.TagTime, nil // An object is newer than its bucket.
+			if _, err := codec.DecodeObject(current); err == nil && !current.GetStartTime().Before(current.ModTime) {
+				return time.Time{}, nil // An object's commit, unlike its start, is newer than its bucket.
 			}
 			return c.findRecreationTime(ctx, bucket, key)
 		},

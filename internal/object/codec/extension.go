@@ -13,8 +13,6 @@ const (
 	uploadIfMatchField     protowire.Number = 2
 	uploadIfNoneMatchField protowire.Number = 4
 	uploadReceiptField     protowire.Number = 5
-
-	objectTagTimeField protowire.Number = 2
 )
 
 // appendTextField omits an empty text.

@@ -2,9 +2,6 @@ package codec
 
 import (
 	"fmt"
-	"time"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
@@ -25,9 +22,7 @@ type ObjectRecord struct {
 	HasExtentMap bool
 	// Content is the extent map if HasExtentMap, otherwise the body. It is empty if it
 	// is stored in Data and the record was read without Data.
-	Content []byte
-	// TagTime is the time of the latest change of only the tags, or zero. It needs format.Version4.
-	TagTime       time.Time
+	Content       []byte
 	unknownFields []byte
 }
 
@@ -48,11 +43,7 @@ func (o *ObjectRecord) Encode(kind recordname.Kind) record.Write {
 		}
 		meta = wire.AppendBytes(meta, metaExtentMap)
 	}
-	meta = appendMetadata(meta, o.Metadata)
-	if !o.TagTime.IsZero() {
-		meta = appendTextField(meta, objectTagTimeField, string(appendTime(nil, o.TagTime)))
-	}
-	write.Meta = append(meta, o.unknownFields...)
+	write.Meta = append(appendMetadata(meta, o.Metadata), o.unknownFields...)
 	return write
 }
 
@@ -79,18 +70,8 @@ func DecodeObject(value record.Value) (ObjectRecord, error) {
 		d.Fail()
 	}
 	o.Metadata = readMetadata(d)
-	if d.Len() > 0 {
-		o.readOptionalFields(d)
-	}
+	o.unknownFields = readTaggedFields(d, nil)
 	return o, checkDecoded(d, recordname.KindObject)
-}
-
-func (o *ObjectRecord) readOptionalFields(d *wire.Decoder) {
-	var tagTime string
-	o.unknownFields = readTaggedFields(d, map[protowire.Number]*string{objectTagTimeField: &tagTime})
-	if tagTime != "" {
-		o.TagTime = readTime(wire.NewDecoder([]byte(tagTime)))
-	}
 }
 
 // ParseExtentMap returns a view of Content. It requires HasExtentMap.

@@ -103,6 +103,9 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 ) (info codec.Info, mayBeApplied bool, err error) {
 	parts, err := c.readParts(ctx, upload.UploadRef, 0, codec.MaxPartCount)
 	if err == nil {
+		err = c.checkUnlistedPartTimes(ctx, upload, request, parts)
+	}
+	if err == nil {
 		parts, err = request.selectParts(parts)
 	}
 	if err != nil {
@@ -131,6 +134,20 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 		return err
 	})
 	return stored.Info, !reference.IsRefused(err) && !errors.Is(err, recordio.ErrConflict), err
+}
+
+// checkUnlistedPartTimes returns record.ErrTooLate if the completion of ctx would discard a part that is newer than itself.
+func (c *Coordinator) checkUnlistedPartTimes(ctx context.Context, upload *codec.UploadRecord, request *CompleteRequest, parts []codec.PartRecord) error {
+	for _, part := range parts {
+		_, isListed := slices.BinarySearchFunc(request.Parts, part.Name.PartNumber, func(listed CompletedPart, number int) int { return listed.Number - number })
+		if isListed {
+			continue
+		}
+		if err := c.records.CheckReplacement(ctx, upload.RecordKey, part.ModTime); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // confirmMovingParts lets an object inherit extents that its parts still have in a former owner of

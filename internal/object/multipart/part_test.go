@@ -88,3 +88,16 @@ func TestDelayedAbortDiscardsNoLaterPart(t *testing.T) {
 		require.NoError(f, f.Writer.Uploads.AbortUpload(afterPart, ref))
 	})
 }
+
+func TestDelayedCompletionDiscardsNoLaterPart(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		request := f.UploadText("key", "part")
+		beforePart := f.Writer.Records.BeginRequest(f.Ctx)
+		time.Sleep(record.ReorderingLimit)
+		require.NoError(f, testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, request.UploadRef, 2, testobject.NewBody(nil))))
+		afterPart := f.Writer.Records.BeginRequest(f.Ctx)
+		time.Sleep(record.ReorderingLimit)
+		require.ErrorIs(f, testobject.GetError(f.Writer.Uploads.CompleteUpload(beforePart, request)), record.ErrTooLate)
+		require.NoError(f, testobject.GetError(f.Writer.Uploads.CompleteUpload(afterPart, request)))
+	})
+}

@@ -77,8 +77,12 @@ var lateWriteMutations = []mutation{
 		original: "max(0, now-wait-b.lastReadAt)", replacement: "time.Duration(0)", test: "kv:TestTimeInWhichAGatewayDoesNotReadAgesABufferedBody",
 	},
 	{
-		name: "time-of-tag-change", directory: "object/bucket", function: "NewObjectWrite",
-		original: "stored.TagTime", replacement: "stored.ModTime", test: "object:TestDelayedRequestUndoesNoLaterTagChange",
+		name: "time-of-tag-change", directory: "kv/client", function: "limitRequest",
+		original: "request.Write.KeepModTime", replacement: "false", test: "object:TestDelayedRequestUndoesNoLaterTagChange",
+	},
+	{
+		name: "inherited-start-time", directory: "kv/holder", function: "chooseStartTime",
+		original: "startTime.After(previousTime)", replacement: "true", test: "object:TestSlowUploadHidesNoNewerWriteFromALateOne",
 	},
 	{
 		name: "time-of-bucket-recreation", directory: "object/codec", function: "GetRecreationTime",
