@@ -129,10 +129,20 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 	ctx = s.records.BeginClientWrite(ctx, write)
 	recommit := s.writer.BeginRecommit()
 	defer recommit.End()
+	var overwriteCount int
 	err = recordio.RetryOnConflict(ctx, func() error {
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {
 			return err
+		}
+		if hasNewContent(info, stored.Info) {
+			overwriteCount++
+		}
+		// The change is ordered immediately before an overwrite that erases it, where no read can observe it. The first
+		// overwrite may instead have followed a lifecycle rule's deletion, which the change could have prevented.
+		if overwriteCount > 1 {
+			info.ModTime = stored.ModTime
+			return nil
 		}
 		if err := modify(&stored.Info); err != nil {
 			return err
@@ -160,4 +170,11 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 		return nil
 	})
 	return err
+}
+
+// hasNewContent reports whether an upload has replaced previous, which may be zero. A copy
+// onto itself keeps the ETag, unless it merges the parts to change the checksum algorithm.
+func hasNewContent(previous, current codec.Info) bool {
+	mayBeCopy := previous.PartCount > 0 && current.PartCount == 0 && previous.Size == current.Size
+	return previous.ETag != "" && previous.ETag != current.ETag && !mayBeCopy
 }

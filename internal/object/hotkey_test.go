@@ -1,0 +1,64 @@
+package object_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/object"
+	"skerry/internal/object/codec"
+	"skerry/internal/testutil/knownbug"
+	"skerry/internal/testutil/testobject"
+)
+
+// startOverwrites overwrites an object from several clients until stop is called.
+func startOverwrites(f *testobject.Fixture, getContent func(writer, index int) []byte) (stop func()) {
+	f.PutObject("key", nil)
+	ctx, cancel := context.WithCancel(f.Ctx)
+	var writers sync.WaitGroup
+	for writer := range 8 {
+		writers.Go(func() {
+			for index := 0; ctx.Err() == nil; index++ {
+				_ = f.TryPut("key", getContent(writer, index))
+				time.Sleep(100 * time.Microsecond)
+			}
+		})
+	}
+	time.Sleep(20 * time.Millisecond)
+	return func() {
+		cancel()
+		writers.Wait()
+	}
+}
+
+func TestTagChangeOfAHotKeyWithConstantContentSucceeds(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		defer startOverwrites(f, func(int, int) []byte { return nil })()
+		ctx, cancel := context.WithTimeout(f.Ctx, 500*time.Millisecond)
+		defer cancel()
+		var err error
+		for index := 0; index < 5 && err == nil; index++ {
+			err = f.Reader.Objects.SetObjectTags(ctx, testobject.Bucket, "key", []codec.Pair{{Name: "qc"}})
+		}
+		knownbug.Expect(f.T, "overwrites with the same content starve a change of tags", err)
+	})
+}
+
+func TestMetadataChangesOfAHotKeySucceed(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		defer startOverwrites(f, func(writer, index int) []byte { return fmt.Append(nil, writer, index) })()
+		startTime := time.Now()
+		for range 5 {
+			require.NoError(f, f.Reader.Objects.SetObjectTags(f.Ctx, testobject.Bucket, "key", []codec.Pair{{Name: "qc"}}))
+			_, err := f.Reader.Objects.CopyObject(f.Ctx, object.CopyRequest{
+				Bucket: testobject.Bucket, Key: "key", Source: object.CopySource{Bucket: testobject.Bucket, Key: "key"}, ReplaceMetadata: true,
+			})
+			require.NoError(f, err)
+		}
+		require.Less(f, time.Since(startTime), time.Second)
+	})
+}
