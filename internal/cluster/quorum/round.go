@@ -63,6 +63,10 @@ type Plan struct {
 	// pays for other disks, the round then fails if one refuses with errcode.Overloaded.
 	ReadsShards bool
 
+	// FailsOnSilence ends the round before its Timeout once it depends on servers that are silent.
+	// It is for a caller whose work another server, with other links, can take over.
+	FailsOnSilence bool
+
 	// AcceptsMissedPurge counts the replies of disks that precede a completed purge. The
 	// caller must not use their records.
 	AcceptsMissedPurge bool
@@ -167,6 +171,8 @@ func (r *Round) begin(preferred diskset.Mask) step {
 			r.hedgeDelay = overdueAge
 		}
 		r.timer = time.AfterFunc(min(r.hedgeDelay, maxCheckInterval), func() { r.performStep(r.checkDelay()) })
+	} else if r.plan.FailsOnSilence {
+		r.timer = time.AfterFunc(maxCheckInterval, func() { r.performStep(r.checkDelay()) })
 	}
 	r.asked = preferred
 	r.selectTargetsLocked(r.plan.Initial - preferred.Count())
@@ -202,6 +208,9 @@ func (r *Round) checkDelay() step {
 	if !r.isRunning {
 		return step{}
 	}
+	if r.plan.FailsOnSilence && r.dependsOnSilentServersLocked() {
+		return r.finishLocked(r.newErrorLocked())
+	}
 	if r.plan.Latency == nil {
 		r.timer.Reset(maxCheckInterval)
 		return r.advanceLocked(0)
@@ -222,6 +231,16 @@ func (r *Round) checkDelay() step {
 	}
 	r.timer.Reset(min(r.hedgeDelay-age, maxCheckInterval))
 	return r.advanceLocked(askCount)
+}
+
+func (r *Round) dependsOnSilentServersLocked() bool {
+	possibleCount := r.tally.Accepted.Count()
+	for position := range (r.set.AllPositions() &^ r.plan.Excluded &^ r.replied).Positions() {
+		if position == r.set.Position || !r.set.Transport.Health().IsSilent(r.set.Servers[position]) {
+			possibleCount++
+		}
+	}
+	return possibleCount < r.plan.Minimum
 }
 
 func (r *Round) handleReply(position int, payload transport.Payload, err error) {

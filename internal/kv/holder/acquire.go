@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -33,6 +34,7 @@ type acquisition struct {
 	round             quorum.Round
 	key               *keyState
 	priority          lock.Priority
+	isForced          bool
 	token             uint64
 	partitionGrantors diskset.Mask // empty unless this is a read under the partition lock
 	layout            *topology.Topology
@@ -79,7 +81,7 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	k.set.View.ObserveToken(minToken)
 	// Data that is cached under the previous lock is usually still current.
 	previous := k.findCachedData()
-	held, err := k.acquireLock(mode)
+	held, err := k.acquireLock(mode, isForced)
 	if errors.Is(err, errcode.SlotMoved) || errors.Is(err, record.ErrScopeClosed) {
 		return nil, err
 	}
@@ -101,13 +103,13 @@ func (k *keyState) findCachedData() *record.State {
 	return k.lock.current
 }
 
-func (k *keyState) acquireLock(mode lock.Mode) (held *heldLock, err error) {
+func (k *keyState) acquireLock(mode lock.Mode, isForced bool) (held *heldLock, err error) {
 	k.releaseLock()
 	startTime := time.Now()
 	priority := lock.Priority{StartTime: uint64(startTime.UnixNano()), Position: k.set.Position}
 	isRecovery := false
 	for attempt := 1; ; attempt++ {
-		a := &acquisition{versionReports: versionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority}
+		a := &acquisition{versionReports: versionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority, isForced: isForced}
 		if a.layout, a.importing, err = k.prepareLayout(); err != nil {
 			break
 		}
@@ -145,7 +147,7 @@ func isConflict(err error) bool {
 func (a *acquisition) planRound() quorum.Plan {
 	k := a.key
 	grantCount := a.countRequiredGrants()
-	plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: grantCount, Minimum: grantCount}
+	plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: grantCount, Minimum: grantCount, FailsOnSilence: !a.isForced}
 	if a.isRecovery {
 		plan.Initial = k.set.DiskCount
 		return plan
@@ -194,7 +196,7 @@ func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
 	case err != nil:
 		return err
 	case found.action == protocol.Undecided && !a.isRecovery:
-		return errNeedsRecovery
+		return cmp.Or(a.checkWriteQuorum(), errNeedsRecovery)
 	case found.action == protocol.Rewrite:
 		held.latest = found.state
 		held.needsRewrite = true

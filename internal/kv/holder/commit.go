@@ -102,7 +102,7 @@ func (c *commit) sendWrites() {
 	}
 	c.round.Start(k.set, quorum.Plan{
 		Class: transport.Small, Method: rpc.WriteRecord, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
-		Fatal: errcode.NewerVersion,
+		Fatal: errcode.NewerVersion, FailsOnSilence: !slices.ContainsFunc(c.batch, (*operation).isForced),
 	}, c, c.finish)
 	c.request, c.shards, c.localBody = nil, nil, nil
 }
@@ -200,7 +200,7 @@ func (c *commit) fail(cause error) {
 		isCause := len(c.batch) == 1 || isApplied && !op.isDeletion()
 		switch {
 		case isCause && isApplied && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
-			reply.Err = record.ErrFull // The outcome is unknown, so the client does not get this error.
+			reply.Err = record.ErrFull // The client gets this error only if a resolution shows that the write did not apply.
 		case isCause && quorum.CountCauses(cause, errcode.ScopeClosed) > 0:
 			reply.Err = record.ErrScopeClosed // The caller reads the bucket, and opens the scope again if it exists.
 		}

@@ -44,6 +44,8 @@ func (op *operation) needsData(state *record.State) bool {
 	return op.WithData && op.CachedVersion != state.Version
 }
 
+func (op *operation) isForced() bool { return op.IsForced }
+
 func (op *operation) isDeletion() bool { return op.Kind == forward.Write && op.Write.Delete }
 
 func (op *operation) needsFreeSpace() bool {
