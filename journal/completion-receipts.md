@@ -10,7 +10,7 @@ and before it had marked the upload. A PUT then replaced the object, and the cli
 
 **Fix.** The record protocol already answers that question, from the request list that each version inherits. A completion now stores its
 request ID and token in the upload before it sends the write, and a takeover resolves them. A gateway that cannot record the outcome
-takes a new origin, as after a restart, so that its request stays listed. The expiry pass resolves abandoned receipts before a purge can
+takes a new origin, as after a restart, so that its request stays listed. Abandoned receipts are [resolved before a purge](undecidable-completion.md) can
 discard the list. If the list is gone all the same, the upload refuses further completions.
 
 The independent model-run check `histories` broke the first version: a list of over 8 requests was emptied once its key had been idle for a minute,

@@ -239,7 +239,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.createObjectLayer(logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
-		References: n.References, ExpireUploads: n.expireUploads,
+		References: n.References, ExpireUploads: n.expireUploads, ResolveReceipts: n.Uploads.ResolveReceipts,
 		Pacer: n.Pacer, Logger: logger,
 	}
 	n.Mover = rebalance.NewSupervisor(services, n.Transport, n.LayoutRecord)

@@ -22,13 +22,13 @@ func (n *Node) createObjectLayer(logger *slog.Logger) {
 	})
 	n.LifecycleRules = rulecache.New(n.Transport, n.Buckets)
 	writer := reference.NewWriter(reference.Options{Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets})
-	n.References = reference.NewTracker(writer)
 	n.Objects = object.NewStore(object.Options{
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Gate: n.Gate, AdmitWrite: n.Quotas.AdmitWrite,
 	})
 	n.Uploads = multipart.NewCoordinator(multipart.Options{
 		Layout: n.Layout, Records: n.Records, Extents: n.Extents, Buckets: n.Buckets, Writer: writer, Objects: n.Objects, Gate: n.Gate, Logger: logger,
 	})
+	n.References = reference.NewTracker(writer, n.Uploads.RecoverCompletion)
 }
 
 func (n *Node) listLifecycleRevisions(ctx context.Context) (map[string]string, error) {

@@ -76,11 +76,11 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 		return info, err
 	}
 	if mayBeApplied {
-		isReceiptNeeded = c.recoverCompletion(cleanupContext, &upload) != nil
+		isReceiptNeeded = c.RecoverCompletion(cleanupContext, &upload) != nil
 		return codec.Info{}, err
 	}
 	upload.Receipt = record.Receipt{}
-	_ = c.changeUploadState(cleanupContext, &upload, codec.UploadOpen) // If this fails, recoverCompletion reopens the upload.
+	_ = c.changeUploadState(cleanupContext, &upload, codec.UploadOpen) // If this fails, RecoverCompletion reopens the upload.
 	if errors.Is(err, extent.ErrNotDurable) {
 		// A disk has left, or garbage collection has fenced a part that was replaced after the scan.
 		return codec.Info{}, cmp.Or(c.reencodeParts(ctx, &upload), recordio.ErrConflict)
@@ -224,10 +224,10 @@ func (c *Coordinator) markCompleted(ctx context.Context, key record.Key, info co
 	})
 }
 
-// recoverCompletion determines the outcome of a stalled completion. Its Confirm
+// RecoverCompletion determines the outcome of a stalled completion. Its Confirm
 // step either follows the change of revision and fails, or precedes the rewrite of
 // the object record, which fences its write.
-func (c *Coordinator) recoverCompletion(ctx context.Context, upload *codec.UploadRecord) error {
+func (c *Coordinator) RecoverCompletion(ctx context.Context, upload *codec.UploadRecord) error {
 	upload.TakeoverCount = min(upload.TakeoverCount+1, codec.MaxTakeoverCount)
 	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
 		return err

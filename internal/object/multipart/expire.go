@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
@@ -26,21 +27,46 @@ type UploadStats struct {
 // ExpireUploads aborts the uploads of set that have received no part for maxIdle, by the clocks of a majority.
 // It also deletes the uploads of deleted buckets, old completed uploads, and
 // orphaned parts. It continues after a failed upload and returns the first error.
-func (c *Coordinator) ExpireUploads(ctx context.Context, set int, maxIdle time.Duration) (stats UploadStats, firstErr error) {
+func (c *Coordinator) ExpireUploads(ctx context.Context, set int, maxIdle time.Duration) (UploadStats, error) {
+	var stats UploadStats
+	err := c.visitUploads(ctx, set, func(upload *codec.UploadRecord, now time.Time) error {
+		return c.expireUpload(ctx, upload, now, maxIdle, &stats)
+	})
+	return stats, cmp.Or(err, c.deleteOrphanedParts(ctx, set))
+}
+
+// ResolveReceipts takes over the completions of set that may have sent their write at least minAge ago.
+func (c *Coordinator) ResolveReceipts(ctx context.Context, set int, minAge time.Duration) error {
+	startTime := time.Now()
+	return c.visitUploads(ctx, set, func(upload *codec.UploadRecord, now time.Time) error {
+		if upload.State != codec.UploadCompleting || upload.Receipt.IsZero() || max(now.Sub(upload.ModTime), 0) < minAge {
+			return nil
+		}
+		// A running completion changes the revision meanwhile, and is left alone.
+		clock.Sleep(ctx, recordio.TakeoverTimeout-max(now.Sub(upload.ModTime), 0)-time.Since(startTime))
+		if err := c.RecoverCompletion(ctx, upload); !errors.Is(err, s3error.ErrNoSuchBucket) {
+			return err
+		}
+		return nil
+	})
+}
+
+// visitUploads passes each upload of set, and the time of a majority, to visit. It continues after an error and returns the first.
+func (c *Coordinator) visitUploads(ctx context.Context, set int, visit func(*codec.UploadRecord, time.Time) error) (firstErr error) {
 	now, err := c.records.MajorityTime(set)
 	if err != nil {
-		return stats, err
+		return err
 	}
 	for upload, err := range c.scanUploads(ctx, record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindUpload), Limit: codec.MaxPageEntries}) {
 		if err == nil {
-			err = c.expireUpload(ctx, &upload, now, maxIdle, &stats)
+			err = visit(&upload, now)
 		}
 		// These two errors mean that the upload has changed since the scan.
 		if !errors.Is(err, recordio.ErrConflict) && !errors.Is(err, s3error.ErrNoSuchUpload) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	return stats, cmp.Or(firstErr, c.deleteOrphanedParts(ctx, set))
+	return firstErr
 }
 
 func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadRecord, now time.Time, maxIdle time.Duration, stats *UploadStats) error {
@@ -57,13 +83,6 @@ func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadReco
 	if err != nil {
 		return err
 	}
-	// A receipt must be resolved before the tombstone of a deleted object is purged.
-	isStalled := now.Sub(upload.ModTime) > recordio.TakeoverTimeout<<codec.MaxTakeoverCount
-	if upload.State == codec.UploadCompleting && !upload.Receipt.IsZero() && isStalled {
-		if err := c.recoverCompletion(ctx, upload); err != nil || upload.State == codec.UploadCompleted {
-			return err
-		}
-	}
 	size, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
 	if err != nil {
 		return err
@@ -75,7 +94,7 @@ func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadReco
 		return nil
 	}
 	if upload.State == codec.UploadCompleting {
-		if err := c.recoverCompletion(ctx, upload); err != nil || upload.State == codec.UploadCompleted {
+		if err := c.RecoverCompletion(ctx, upload); err != nil || upload.State == codec.UploadCompleted {
 			return err
 		}
 	}

@@ -1,11 +1,13 @@
 package multipart_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
@@ -66,11 +68,12 @@ func TestRetryOfInterruptedCompletionUndoesNoPurgedDeletion(t *testing.T) {
 			deleteObject(f, key)
 			return request
 		}
-		resolved := completeAndDelete("resolved by an expiry pass")
-		time.Sleep(tombstoneAge * 2 / 3)
-		f.ExpireUploads(time.Hour)
-		unresolved := completeAndDelete("unresolved")
+		resolved := completeAndDelete("resolved before a periodic purge")
 		time.Sleep(3 * tombstoneAge)
+		unresolved := completeAndDelete("unresolved")
+		time.Sleep(2 * time.Second)
+		_, err := f.Writer.Replicas.Purge(f.Ctx, 0, func(versioned.Record) bool { return true })
+		require.NoError(f, err)
 
 		require.NoError(f, f.BindCompletion(f.Reader, resolved)())
 		require.ErrorContains(f, f.BindCompletion(f.Reader, unresolved)(), "abort the upload")
@@ -95,5 +98,43 @@ func TestReceiptOfAKeyWithManyWritersSurvivesAnIdlePeriod(t *testing.T) {
 		f.PutObject("key", []byte("newer"))
 		require.NoError(f, f.BindCompletion(f.Reader, request)())
 		f.RequireContent("key", []byte("newer"))
+	})
+}
+
+// interruptUploads leaves count uploads of partCount parts with a completion whose write has not applied.
+func interruptUploads(f *testobject.Fixture, count, partCount int) (requests []multipart.CompleteRequest) {
+	for index := range count {
+		request := f.UploadText(fmt.Sprint("key", index), "upload")
+		for number := 2; number <= partCount; number++ {
+			require.NoError(f, testobject.GetError(f.Writer.Uploads.PutPart(f.Ctx, request.UploadRef, number, testobject.NewBody([]byte("part")))))
+		}
+		requests = append(requests, request)
+		request.Condition.IfMatch = "*"
+		require.ErrorIs(f, interruptCompletion(f, request), record.ErrNotFound)
+	}
+	return requests
+}
+
+func TestInterruptedCompletionOfANewKeyCanBeRetriedAfterAGrowth(t *testing.T) {
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4}, func(f *testobject.Fixture) {
+		requests := interruptUploads(f, 16, 1)
+		f.Cluster.AddServers(4, 1)
+		f.Cluster.WaitUntilSettled()
+		for _, request := range requests {
+			require.NoError(f, f.BindCompletion(f.Reader, request)())
+			f.RequireContent(request.Key, []byte("upload"))
+		}
+	})
+}
+
+func TestRelocationWaitsOnceForAnInterruptedCompletion(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		const partCount = 4
+		upload := interruptUploads(f, 1, partCount)[0].UploadRef
+		startTime := time.Now()
+		for number := 1; number <= partCount; number++ {
+			require.NoError(f, f.Reader.References.RelocateRecord(f.Ctx, upload.FormatPartName(number), nil, nil))
+		}
+		require.Less(f, time.Since(startTime), 10*time.Second)
 	})
 }

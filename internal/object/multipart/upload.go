@@ -127,7 +127,7 @@ func (c *Coordinator) getSettledUpload(ctx context.Context, ref recordname.Uploa
 	case hasChanged:
 		err = recordio.ErrConflict // A newer attempt is entitled to its own timeout.
 	default:
-		err = c.recoverCompletion(ctx, &upload)
+		err = c.RecoverCompletion(ctx, &upload)
 	}
 	return upload, err
 }

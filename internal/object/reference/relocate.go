@@ -173,18 +173,22 @@ func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCo
 	})
 }
 
-// yieldToCompletion waits while the upload of a part is being completed. Each relocated part makes
-// that completion start again, so an upload with thousands of parts could otherwise never finish.
+// yieldToCompletion waits while the upload of a part is being completed, and takes over a completion that has stalled. Each
+// relocated part makes that completion start again, so an upload with thousands of parts could otherwise never finish.
 func (t *Tracker) yieldToCompletion(ctx context.Context, recordName string) error {
 	name, _ := recordname.Parse(recordName)
 	if name.Kind != recordname.KindPart {
 		return nil
 	}
-	_, err := recordio.WaitUntil(ctx, maxCompletionWait, func() (bool, error) {
-		upload, err := recordio.ReadUpload(ctx, t.records, codec.LocateUpload(t.layout.Current(), name.UploadRef))
+	var upload codec.UploadRecord
+	isSettled, err := recordio.WaitUntil(ctx, maxCompletionWait, func() (_ bool, err error) {
+		upload, err = recordio.ReadUpload(ctx, t.records, codec.LocateUpload(t.layout.Current(), name.UploadRef))
 		return upload.State != codec.UploadCompleting, err
 	})
-	if errors.Is(err, s3error.ErrNoSuchUpload) {
+	if err == nil && !isSettled {
+		err = t.recoverCompletion(ctx, &upload)
+	}
+	if errors.Is(err, s3error.ErrNoSuchUpload) || errors.Is(err, s3error.ErrNoSuchBucket) || errors.Is(err, recordio.ErrConflict) {
 		return nil
 	}
 	return err

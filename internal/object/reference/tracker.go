@@ -28,11 +28,13 @@ type Tracker struct {
 	layout  *topology.Tracker
 	records *kv.Store
 	writer  *Writer
+	// recoverCompletion decides the outcome of a stalled completion.
+	recoverCompletion func(context.Context, *codec.UploadRecord) error
 }
 
 // NewTracker returns a Tracker that commits through writer and is safe for concurrent use.
-func NewTracker(writer *Writer) *Tracker {
-	return &Tracker{layout: writer.layout, records: writer.records, writer: writer}
+func NewTracker(writer *Writer, recoverCompletion func(context.Context, *codec.UploadRecord) error) *Tracker {
+	return &Tracker{layout: writer.layout, records: writer.records, writer: writer, recoverCompletion: recoverCompletion}
 }
 
 // LocateObject returns the key of an object's record in the current layout.

@@ -97,7 +97,7 @@ var lateWriteMutations = []mutation{
 		original: "c.records.IsRequestFresh(ctx, key)", replacement: "true", test: "object:TestDelayedBucketDeletionUndoesNoLaterRequest",
 	},
 	{
-		name: "receipt-of-completion", directory: "object/multipart", function: "recoverCompletion",
+		name: "receipt-of-completion", directory: "object/multipart", function: "RecoverCompletion",
 		original: "upload.Receipt.IsZero()", replacement: "true", test: "object/multipart:TestRetryOfInterruptedCompletionUndoesNoLaterWrite",
 	},
 	{
@@ -114,7 +114,7 @@ var lateWriteMutations = []mutation{
 	},
 	{
 		name: "unknown-outcome-of-full-sets", directory: "kv/client", function: "resolveWrite",
-		original: "newUnknownOutcome(failure.Err)", replacement: "failure", violations: "linearizability", schedule: "fullSet",
+		original: "r.client.resolutions.Add(1)", replacement: "if errors.Is(failure.Err, record.ErrFull) { return failure }", violations: "linearizability", schedule: "fullSet",
 	},
 	{
 		name: "recovery-of-uncommitted-versions", directory: "kv/protocol", function: "RecoverVersion",
