@@ -10,12 +10,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/extent"
 	"skerry/internal/extent/localshard"
 	"skerry/internal/format/versioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/media"
+	"skerry/internal/storage/tablestore"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
@@ -28,11 +31,32 @@ func (f *fixture) putInlineObjects(objectCount, size int) {
 	}
 }
 
-// addBadLogSector makes the middle of a log segment of a server unreadable.
-func (f *fixture) addBadLogSector(index, segmentIndex int) {
+// findMiddleSector returns the middle sector of a log segment of a server.
+func (f *fixture) findMiddleSector(index, segmentIndex int) faultfs.Sector {
 	segments := slices.DeleteFunc(f.listFiles(index, "log"), func(file storedFile) bool { return !strings.HasSuffix(file.path, ".log") })
 	segment := segments[segmentIndex]
-	f.faults[index].BadSectors.Add(segment.path, segment.size/2)
+	return faultfs.Sector{Path: segment.path, Offset: segment.size / 2 / faultfs.SectorSize * faultfs.SectorSize}
+}
+
+// addBadLogSector makes the middle of a log segment of a server unreadable.
+func (f *fixture) addBadLogSector(index, segmentIndex int) {
+	sector := f.findMiddleSector(index, segmentIndex)
+	f.faults[index].BadSectors.Add(sector.Path, sector.Offset)
+}
+
+// overlapsLoggedShard reports whether sector holds a part of a server's log entry for the shard of e.
+// It reads only the index, because a failed read of the log would start the repair of the segment.
+func (f *fixture) overlapsLoggedShard(index int, sector faultfs.Sector, e extent.Extent) bool {
+	store := f.getStore(index)
+	records, err := tablestore.NewTables(store.Tables).Get(log.ExtentTable, string(e.ID[:]))
+	require.NoError(f, err)
+	require.Len(f, records, 1)
+	location := records[0].Location
+	segment := store.Log.FindSegment(location.Position)
+	storedPath, err := store.Volume.FindStoredPath(segment.Path)
+	require.NoError(f, err)
+	sectorStart := segment.Start + uint64(sector.Offset)
+	return storedPath == sector.Path && max(sectorStart, location.Position) < min(sectorStart+faultfs.SectorSize, location.GetEnd())
 }
 
 func (f *fixture) waitUntilIdle(timeout time.Duration) {
@@ -63,33 +87,35 @@ func TestRebuildWithBadLogSectorOnEverySource(t *testing.T) {
 		f.putInlineObjects(200, inlineSize)
 		time.Sleep(30 * time.Second)
 		large := f.readLayout("large")[0]
-		verifyShard := func(index int) error {
-			set := f.cluster.Nodes[index].Replicas.Sets().Get(0)
-			_, err := localshard.Disk{Store: f.getStore(index), Set: set}.VerifyShard(f.Context(), large, nil)
-			return err
+		var holders []int
+		for index := range f.cluster.Nodes {
+			if index != damagedServer && large.HasShardAt(index) {
+				holders = append(holders, index)
+			}
 		}
 		// Each source loses a different segment's sector. Compaction has reordered the logs, so these
 		// sectors can all be in shards of large, which is decodable only while DataShards of them are intact.
-		intactShardCount := 0
-		for index, node := range f.cluster.Nodes {
+		intactShardCount := len(holders)
+		for index := range f.cluster.Nodes {
 			if index == damagedServer {
 				continue
 			}
-			f.addBadLogSector(index, index+2)
-			if intactShardCount < large.DataShards && large.HasShardAt(node.Replicas.Sets().Get(0).Position) {
-				intactShardCount++
-				if verifyShard(index) != nil {
-					f.faults[index].BadSectors.Clear(f.faults[index].BadSectors.List()[0].Path)
-					f.addBadLogSector(index, index+3)
+			segmentIndex := index + 2
+			if slices.Contains(holders, index) && f.overlapsLoggedShard(index, f.findMiddleSector(index, segmentIndex), large) {
+				if intactShardCount > large.DataShards {
+					intactShardCount--
+				} else {
+					segmentIndex++
 				}
+				f.Logf("server=%d segmentIndex=%d intactShardCount=%d", index, segmentIndex, intactShardCount)
 			}
-			require.Len(f, f.faults[index].BadSectors.List(), 1, "server=%d", index)
+			f.addBadLogSector(index, segmentIndex)
 		}
 		f.cluster.ReplaceDisk(damagedServer, 0)
 		f.waitUntil(time.Minute, "the rebuild ends", func() bool {
-			for index := range f.cluster.Nodes {
+			for _, node := range f.cluster.Nodes {
 				// Successful reads, as under client load, keep the sources in service.
-				_ = verifyShard(index)
+				_, _ = localshard.Disk{Store: node.Replicas.Store(0), Set: node.Replicas.Sets().Get(0)}.VerifyShard(f.Context(), large, nil)
 			}
 			return f.getHealStatus(damagedServer).Phase == heal.PhaseIdle
 		})
