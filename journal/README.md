@@ -124,6 +124,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Simulating the production code](simulation.md)
 - [Flaky in-process tests](flaky-tests.md)
 - [Flaky tests of real processes](flaky-process-tests.md)
+- [Flaky test of pre-written segments](flaky-prewrite-test.md)
+- [The earlier forms of loosened tests](loosened-tests.md)
 
 ## Measurements
 

@@ -1,6 +1,9 @@
 package load
 
 import (
+	"errors"
+	"flag"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -9,6 +12,7 @@ import (
 
 	"skerry/internal/api/admission"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -54,24 +58,51 @@ func TestAbandonedReadsDoNotDelayTheRecovery(t *testing.T) {
 	})
 }
 
+// maxLatencyBesideWrites is above the limit beside a burst of reads, because every commit carries the job's bytes.
+const maxLatencyBesideWrites = 400 * time.Millisecond
+
+// runWriteBurst sends the PUTs of a second access key beside the pipeline for duration.
+func runWriteBurst(t *testing.T, duration time.Duration) (p pipeline, writes *generator, burst interval) {
+	// That is over twice the bytes that the disks can commit.
+	const writeBurstRate, bodySize = 4000, 64 << 10
+	c := startCluster(t, heal.Settings{})
+	p = c.startPipeline(c.createClient("pipeline"), c.createObjects("cold", busySet, 1000))
+	job, body := c.createClient("job"), make([]byte, bodySize)
+	job.maxAttempts = 1
+
+	writes = c.startGenerator(writeBurstRate, c.generateKeys("job", busySet, 10_000), func(key string) bool {
+		return job.sendRequest(request{method: http.MethodPut, target: "/" + key, body: body}).Code == http.StatusOK
+	})
+	burst = measureInterval("burst", func() {
+		time.Sleep(duration)
+		writes.stop()
+	})
+	return p, writes, burst
+}
+
 func TestWritesOfAnotherAccessKeyWaitAtTheGateways(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
-		// That is over twice the bytes that the disks can commit.
-		const writeBurstRate, bodySize = 4000, 64 << 10
-		c := startCluster(t, heal.Settings{})
-		p := c.startPipeline(c.createClient("pipeline"), c.createObjects("cold", busySet, 1000))
-		job, body := c.createClient("job"), make([]byte, bodySize)
-		job.maxAttempts = 1
-
-		writes := c.startGenerator(writeBurstRate, c.generateKeys("job", busySet, 10_000), func(key string) bool {
-			return job.sendRequest(request{method: http.MethodPut, target: "/" + key, body: body}).Code == http.StatusOK
-		})
-		burst := measureInterval("burst", func() {
-			time.Sleep(time.Second / 2)
-			writes.stop()
-		})
-		// Every commit carries the job's bytes, so this is above the limit beside a burst of reads.
-		p.assertLatency(burst, 400*time.Millisecond)
+		p, writes, burst := runWriteBurst(t, time.Second/2)
+		p.assertLatency(burst, maxLatencyBesideWrites)
 		assert.GreaterOrEqual(t, writes.summarizeInterval(burst).successRate, 700.0, "the job must get the spare capacity")
+	})
+}
+
+var runsSustainedBurst = flag.Bool("load.sustained", false, "run the burst of writes that needs 8 GB of memory")
+
+func TestSustainedWritesOfAnotherAccessKeyLeaveThePipelineFast(t *testing.T) {
+	if !*runsSustainedBurst {
+		t.Skip("needs -load.sustained")
+	}
+	virtualtime.Test(t, func(t *testing.T) {
+		p, _, burst := runWriteBurst(t, 5*time.Second)
+		var violations []error
+		for operation, g := range map[string]*generator{"GET": p.reads, "PUT": p.writes} {
+			g.stop()
+			if result := g.summarizeInterval(burst); result.failureCount > 0 || result.p99 > maxLatencyBesideWrites {
+				violations = append(violations, fmt.Errorf("operation=%s has p99=%v and failureCount=%d", operation, result.p99, result.failureCount))
+			}
+		}
+		knownbug.Expect(t, "sustained writes of one access key delay another's requests", errors.Join(violations...))
 	})
 }
