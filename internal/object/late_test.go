@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -193,4 +194,70 @@ func TestDelayedTagChangeUndoesNoChangeFromBeforeFormatVersion4(t *testing.T) {
 		require.Equal(f, tags, f.RequireContent("key", nil).Tags)
 		require.NoError(f, f.Writer.Objects.SetObjectTags(delayRequest(f).Ctx, testobject.Bucket, "key", nil))
 	})
+}
+
+// pausingContext runs pause at one call of Err, which precedes each write of a request.
+type pausingContext struct {
+	context.Context
+	remainingCalls atomic.Int64
+	pause          func()
+}
+
+func (c *pausingContext) Err() error {
+	if c.remainingCalls.Add(-1) == 0 {
+		c.pause()
+	}
+	return c.Context.Err()
+}
+
+// requireNoLossAtAnyPause pauses discard at each of its steps in turn, and requires that it does not undo a write that begins meanwhile.
+func requireNoLossAtAnyPause(t *testing.T, discard func(context.Context, *testobject.Fixture, recordname.UploadRef) error,
+	write func(*testobject.Fixture, recordname.UploadRef) error,
+) {
+	acknowledgedCount := 0
+	for callCount, wasPaused := int64(1), true; wasPaused; callCount++ {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			ref := f.UploadText("key", "part").UploadRef
+			var writeErr error
+			ctx := &pausingContext{Context: f.Writer.Records.BeginRequest(f.Ctx), pause: func() {
+				time.Sleep(record.ReorderingLimit + time.Second)
+				writeErr = write(f, ref)
+			}}
+			ctx.remainingCalls.Store(callCount)
+			err := discard(ctx, f, ref)
+			if wasPaused = ctx.remainingCalls.Swap(-1) <= 0; wasPaused && writeErr == nil {
+				acknowledgedCount++
+				require.ErrorIs(f, err, record.ErrTooLate, "callCount=%d", callCount)
+			}
+		})
+	}
+	require.Positive(t, acknowledgedCount)
+}
+
+func putSecondPart(f *testobject.Fixture, ref recordname.UploadRef) error {
+	return testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, ref, 2, testobject.NewBody(nil)))
+}
+
+func TestPausedAbortDiscardsNoLaterPart(t *testing.T) {
+	requireNoLossAtAnyPause(t, func(ctx context.Context, f *testobject.Fixture, ref recordname.UploadRef) error {
+		return f.Writer.Uploads.AbortUpload(ctx, ref)
+	}, putSecondPart)
+}
+
+func TestPausedBucketDeletionDiscardsNoLaterContent(t *testing.T) {
+	for name, write := range map[string]func(*testobject.Fixture, recordname.UploadRef) error{
+		"part": putSecondPart,
+		"upload": func(f *testobject.Fixture, _ recordname.UploadRef) error {
+			return testobject.GetError(f.Reader.Uploads.CreateUpload(f.Ctx, multipart.CreateUploadRequest{Bucket: testobject.Bucket, Key: "key"}))
+		},
+		"rule": func(f *testobject.Fixture, _ recordname.UploadRef) error {
+			return f.Reader.Buckets.SetBucketConfiguration(f.Ctx, testobject.Bucket, recordname.KindCORS, []byte("rules"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNoLossAtAnyPause(t, func(ctx context.Context, f *testobject.Fixture, _ recordname.UploadRef) error {
+				return f.Writer.Buckets.DeleteBucket(ctx, testobject.Bucket)
+			}, write)
+		})
+	}
 }

@@ -64,8 +64,10 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 			return err
 		case document != nil:
 			meta := codec.EncodeConfigurationMeta(generation)
-			_, err = recordio.Swap(ctx, c.records, key, stored.Revision, meta, document)
-			return err
+			if _, err := recordio.Swap(ctx, c.records, key, stored.Revision, meta, document); err != nil {
+				return err
+			}
+			return c.ConfirmContent(ctx, bucket, key.Set, generation)
 		case stored.Revision != "", c.gate.Version() >= format.Version2:
 			// An absent document gets a tombstone too, which supersedes any unanswered write.
 			return recordio.WriteIfRevision(ctx, c.records, key, stored.Revision, record.Write{Delete: true})

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"skerry/internal/format/recordname"
@@ -42,6 +43,22 @@ func (c *Catalog) NewGenerationCheck(bucket, key string, generation uint64) func
 		}
 		return err
 	}
+}
+
+// ConfirmContent follows the write of an upload, a part or a rule for generation. Afterwards, a deletion
+// of the bucket can succeed only if its checkContentTimes has seen that write, however long it is paused.
+func (c *Catalog) ConfirmContent(ctx context.Context, name string, set int, generation uint64) error {
+	return recordio.RetryOnConflict(ctx, func() error {
+		bucket, err := c.readBucketRecord(ctx, locateScope(name, set))
+		if err == nil && bucket.State != codec.BucketActive {
+			bucket, err = c.readActiveBucket(ctx, name)
+		}
+		if errors.Is(err, s3error.ErrNoSuchBucket) || err == nil && bucket.Generation != generation {
+			// Another request may have seen the write, so the error must not be a refusal.
+			return fmt.Errorf("%w: the bucket was deleted during the request", record.ErrUnavailable)
+		}
+		return err
+	})
 }
 
 // checkContentTimes returns record.ErrTooLate if the DeleteBucket of ctx would discard an upload, a part or a rule that is newer than itself.

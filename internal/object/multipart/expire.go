@@ -106,21 +106,15 @@ func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadReco
 	return nil
 }
 
-// deleteIdleUpload deletes an open upload, or returns ErrConflict if it has a part newer than
-// cutoff. A new part does not change the upload's revision, so the compare-and-swap alone would
-// overlook it. No part is acknowledged in UploadCompleting, which makes a scan in that state final.
+// deleteIdleUpload deletes an open upload, or returns ErrConflict if it has a part newer than cutoff.
 func (c *Coordinator) deleteIdleUpload(ctx context.Context, upload *codec.UploadRecord, cutoff time.Time) error {
-	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
+	return c.deleteUploadAfterCheck(ctx, upload, func() error {
+		_, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
+		if err == nil && lastPartTime.After(cutoff) {
+			return recordio.ErrConflict
+		}
 		return err
-	}
-	_, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
-	if err != nil {
-		return err
-	}
-	if lastPartTime.After(cutoff) {
-		return cmp.Or(c.changeUploadState(ctx, upload, codec.UploadOpen), recordio.ErrConflict)
-	}
-	return c.deleteUploadRecord(ctx, upload)
+	})
 }
 
 func (c *Coordinator) summarizeParts(ctx context.Context, ref recordname.UploadRef) (size int64, lastPartTime time.Time, err error) {

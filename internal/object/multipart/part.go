@@ -42,7 +42,10 @@ func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, par
 // confirmPart follows the write of the part at key. A completion scans the parts after it leaves
 // the open state. So if the upload is still open now, every completion sees this part.
 func (c *Coordinator) confirmPart(ctx context.Context, ref recordname.UploadRef, key record.Key) error {
-	_, err := c.getOpenUpload(ctx, ref)
+	upload, err := c.getOpenUpload(ctx, ref)
+	if err == nil {
+		return c.buckets.ConfirmContent(ctx, ref.Bucket, upload.RecordKey.Set, upload.Generation)
+	}
 	if !errors.Is(err, s3error.ErrNoSuchUpload) && !errors.Is(err, s3error.ErrNoSuchBucket) {
 		return err
 	}

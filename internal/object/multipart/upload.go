@@ -45,8 +45,10 @@ func (c *Coordinator) CreateUpload(ctx context.Context, request CreateUploadRequ
 	upload.Object.Metadata = request.Metadata
 	upload.IfMatch = request.Condition.IfMatch
 	upload.IfNoneMatch = request.Condition.IfNoneMatch
-	err = c.changeUploadState(ctx, &upload, codec.UploadOpen)
-	return upload.Upload, err
+	if err := c.changeUploadState(ctx, &upload, codec.UploadOpen); err != nil {
+		return codec.Upload{}, err
+	}
+	return upload.Upload, c.buckets.ConfirmContent(ctx, request.Bucket, upload.RecordKey.Set, upload.Generation)
 }
 
 // AbortUpload deletes an upload that has not been completed, and its parts.
@@ -56,15 +58,28 @@ func (c *Coordinator) AbortUpload(ctx context.Context, ref recordname.UploadRef)
 		if err != nil {
 			return err
 		}
-		if err := c.checkPartTimes(ctx, &upload); err != nil {
-			return err
-		}
-		if err := c.deleteUploadRecord(ctx, &upload); err != nil {
+		if err := c.deleteUploadAfterCheck(ctx, &upload, func() error { return c.checkPartTimes(ctx, &upload) }); err != nil {
 			return err
 		}
 		c.startCleanup(ctx, upload.UploadRef)
 		return nil
 	})
+}
+
+// deleteUploadAfterCheck deletes an open upload unless checkParts fails. A new part does not change the upload's revision, so the
+// compare-and-swap alone would overlook it. No part is acknowledged in UploadCompleting, which makes a check in that state final.
+func (c *Coordinator) deleteUploadAfterCheck(ctx context.Context, upload *codec.UploadRecord, checkParts func() error) error {
+	if err := c.changeUploadState(ctx, upload, codec.UploadCompleting); err != nil {
+		return err
+	}
+	err := checkParts()
+	if err == nil {
+		return c.deleteUploadRecord(ctx, upload)
+	}
+	ctx, cancel := recordio.NewCleanupContext(ctx)
+	defer cancel()
+	_ = c.changeUploadState(ctx, upload, codec.UploadOpen) // If this fails, RecoverCompletion reopens the upload.
+	return err
 }
 
 // checkPartTimes returns record.ErrTooLate if the abort of ctx would discard a part that is newer than itself.
