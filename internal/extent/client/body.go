@@ -38,6 +38,9 @@ func newBodySource(body io.Reader, size int64) (*bodySource, error) {
 	return source, err
 }
 
+// getReceivedSize returns the number of bytes that have been read from the client.
+func (b *bodySource) getReceivedSize() int64 { return b.readSize + int64(len(b.unreadBytes)) }
+
 // limitSize returns size, or the size of the rest of the body if that is known and smaller.
 func (b *bodySource) limitSize(size int) int {
 	if b.expectedSize < 0 {

@@ -14,6 +14,8 @@ const (
 	bodyPollInterval = 100 * time.Millisecond
 	// maxIdleDuration commits an extent well before its disks drop the uncommitted shards.
 	maxIdleDuration = message.UploadIdleTimeout / 2
+	// droppedDiskDelay keeps a disk that lags in every extent from making all of them short.
+	droppedDiskDelay = time.Second
 )
 
 // errCommitExtent reports that an extent must be committed without a further stripe.
@@ -49,7 +51,14 @@ func (w *stripeWriter) mustCommit() bool {
 		}
 	}
 	hasReturnedDisks := w.omitted&responsive != 0
-	return hasReturnedDisks || time.Since(w.lastStripeAt) > maxIdleDuration
+	// A short pause ends no session. The next extent does not expect a shard from a disk that really fails or lags.
+	hasDroppedDisks := w.findDroppedDisks()&responsive != 0 && time.Since(w.droppedAt) > droppedDiskDelay
+	return hasReturnedDisks || hasDroppedDisks || time.Since(w.lastStripeAt) > maxIdleDuration
+}
+
+// findDroppedDisks returns the disks that were expected to store a shard, and have failed or lagged.
+func (w *stripeWriter) findDroppedDisks() diskset.Mask {
+	return w.extent.GetMembers(w.client.geometry.DiskCount) & w.writable &^ w.active
 }
 
 // awaitBody runs read, which reads from source for as long as the client takes. Meanwhile it releases the

@@ -37,6 +37,7 @@ type stripeWriter struct {
 	inFlight      []*stripeWrite // oldest first
 	openedAt      time.Time      // of the streams
 	lastStripeAt  time.Time
+	droppedAt     time.Time    // of the latest disk that left active
 	omitted       diskset.Mask // disks that seemed unresponsive when the extent began
 	diskErrors    []error
 	isConfirmed   bool // by tryPutConfirmed
@@ -81,15 +82,23 @@ type writeResult struct {
 // it also returns an extent, which is readable but has too few shards.
 // The caller must call source.finishRead before it uses source again or returns.
 func (c *Client) writeExtent(ctx context.Context, target destination, source *bodySource) (extent.Extent, error) {
-	for attemptCount := 1; ; attemptCount++ {
+	for attemptCount, receivedSize := 0, int64(0); ; {
 		w := c.newStripeWriter(target)
 		e, err := w.storeExtent(ctx, source)
 		if !errors.Is(err, errRestartExtent) {
 			return e, err
 		}
-		// Each attempt excludes at least one more disk.
-		if attemptCount > c.geometry.ParityCount {
+		// Each attempt avoids at least one more disk. One that has waited for the client starts the count again, because
+		// other disks may be away by then. An extent restarts only within its first stripes, which bounds those attempts.
+		if size := source.getReceivedSize(); size > receivedSize {
+			attemptCount, receivedSize = 0, size
+		}
+		if attemptCount++; attemptCount > c.geometry.ParityCount {
 			return extent.Extent{}, w.describeUnavailability()
+		}
+		failed := w.findDroppedDisks()
+		if target.failed |= failed; target.failed.Count() > c.geometry.ParityCount {
+			target.failed = failed
 		}
 		c.reencoded.Add(1)
 		target.confirmEarly = nil // It may be called only once.
@@ -146,6 +155,9 @@ func (w *stripeWriter) canTryOtherDisks() bool {
 
 func (c *Client) newStripeWriter(target destination) *stripeWriter {
 	targets, writable := c.selectTargets(target.set, target.excluded)
+	if remaining := writable &^ target.failed; remaining.Count() >= c.geometry.WriteQuorum() {
+		writable = remaining
+	}
 	maxDataShards := computeMaxDataShards(c.geometry, writable.Count())
 	if target.omitsSpare {
 		maxDataShards = c.geometry.WriteQuorum()
@@ -373,6 +385,7 @@ func (w *stripeWriter) deactivate(position int, cause error) {
 		return
 	}
 	w.active &^= diskset.MaskOf(position)
+	w.droppedAt = time.Now()
 	w.diskErrors = append(w.diskErrors, message.DescribeDiskError(position, cause))
 	w.streams[position].cancel()
 	w.client.notifyDisks(w.set, diskset.MaskOf(position), message.ActionAbort, []disk.ExtentID{w.extent.ID})

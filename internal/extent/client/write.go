@@ -79,6 +79,8 @@ type destination struct {
 	confirmEarly EarlyConfirmer
 	// excluded has the disks whose shards a confirmation would not count.
 	excluded diskset.Mask
+	// failed has the disks that earlier attempts of the extent have lost. Their health may no longer show that.
+	failed diskset.Mask
 }
 
 // reencodeExtent copies original to new extents whose data shard count suits
