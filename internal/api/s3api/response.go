@@ -73,7 +73,9 @@ func (r *request) Write(p []byte) (n int, err error) {
 		r.writeHeader(r.bodyStatus)
 	}
 	n, err = r.transfer.TrackClientIO(r.writeAndFlush, p)
-	r.observation.BytesSent += int64(n)
+	if r.http.Method != http.MethodHead { // net/http discards its body.
+		r.observation.BytesSent += int64(n)
+	}
 	if err != nil {
 		return n, fmt.Errorf("%w: %v", errClientDisconnected, err)
 	}

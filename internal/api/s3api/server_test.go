@@ -65,6 +65,8 @@ func TestObservations(t *testing.T) {
 	expectObservation(s3api.Observation{Operation: "PutObject", Status: 200, Bulk: true, BytesReceived: 1 << 20})
 	f.sendRequest("GET /bucket/key", "", "Range: bytes=0-9")
 	expectObservation(s3api.Observation{Operation: "GetObject", Status: 206, BytesSent: 10})
+	f.sendRequest("HEAD /bucket/absent", "")
+	expectObservation(s3api.Observation{Operation: "HeadObject", Status: 404})
 }
 
 func TestAbandonedRangeStopsReading(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // Values of the x-amz-content-sha256 header.
@@ -66,6 +67,20 @@ type canonicalRequest struct {
 	signedHeaders string     // lowercase names, separated by semicolons
 	payloadHash   string
 	useRawPath    bool // sign the path as it was sent instead of re-encoding it
+	blanks        blankSet
+}
+
+// blankSet selects the characters of a header value whose runs a client signs as one space.
+type blankSet uint8
+
+const (
+	spacesAndTabs blankSet = iota
+	onlySpaces             // the Go SDKs
+	unicodeSpaces          // botocore and minio-go
+)
+
+func (s blankSet) contains(c rune) bool {
+	return c == ' ' || c == '\t' && s != onlySpaces || s == unicodeSpaces && unicode.IsSpace(c)
 }
 
 func (c *canonicalRequest) computeDigest() [sha256.Size]byte {
@@ -79,7 +94,7 @@ func (c *canonicalRequest) computeDigest() [sha256.Size]byte {
 	b = append(appendCanonicalQuery(append(b, '\n'), c.query), '\n')
 	for name := range strings.SplitSeq(c.signedHeaders, ";") {
 		b = append(append(b, name...), ':')
-		b = append(appendHeaderValue(b, c.request, name), '\n')
+		b = append(appendHeaderValue(b, c.request, name, c.blanks), '\n')
 	}
 	b = append(append(b, '\n'), c.signedHeaders...)
 	b = append(append(b, '\n'), c.payloadHash...)
@@ -110,7 +125,7 @@ func appendCanonicalQuery(b []byte, query url.Values) []byte {
 
 // appendHeaderValue appends the canonical value of the header with the given
 // lowercase name, including the headers that net/http moves out of r.Header.
-func appendHeaderValue(b []byte, r *http.Request, name string) []byte {
+func appendHeaderValue(b []byte, r *http.Request, name string, blanks blankSet) []byte {
 	values := getHeaderValues(r.Header, name)
 	switch {
 	case name == "host":
@@ -124,7 +139,7 @@ func appendHeaderValue(b []byte, r *http.Request, name string) []byte {
 		if i > 0 {
 			b = append(b, ',')
 		}
-		b = appendCollapsed(b, value)
+		b = appendCollapsed(b, value, blanks)
 	}
 	return b
 }
@@ -141,14 +156,13 @@ func getHeaderValues(header http.Header, name string) []string {
 }
 
 // appendCollapsed appends the trimmed value with each run of blanks reduced to one space.
-func appendCollapsed(b []byte, value string) []byte {
-	value = strings.Trim(value, " \t")
-	for i := range len(value) {
-		if c := value[i]; c != ' ' && c != '\t' {
-			b = append(b, c)
-		} else if b[len(b)-1] != ' ' {
+func appendCollapsed(b []byte, value string, blanks blankSet) []byte {
+	start := len(b)
+	for field := range strings.FieldsFuncSeq(value, blanks.contains) {
+		if len(b) > start {
 			b = append(b, ' ')
 		}
+		b = append(b, field...)
 	}
 	return b
 }

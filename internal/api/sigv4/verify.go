@@ -107,7 +107,9 @@ func (v *Verifier) Verify(r *http.Request, hostBucket string, getSecret func(acc
 	key := v.keys.getKey(keyID{secret, claimed.scope})
 	canonical := canonicalRequest{request: r, query: query, signedHeaders: claimed.signedHeaders, payloadHash: claimed.payloadHash}
 	// Clients such as curl sign the path as they send it, which need not be its canonical encoding.
-	for _, canonical.useRawPath = range [...]bool{false, true} {
+	// Clients also differ in the blanks that they collapse.
+	for form := range 2 * (unicodeSpaces + 1) {
+		canonical.useRawPath, canonical.blanks = form%2 == 1, form/2
 		digest := canonical.computeDigest()
 		if expected := key.signDigest(algorithm, claimed.timestamp, digest[:]); expected.matches(claimed.signature) {
 			if err := copyParametersToHeader(query, r.Header); err != nil {

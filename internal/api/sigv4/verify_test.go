@@ -55,10 +55,18 @@ func TestVerifyAcceptsSDKSignatures(t *testing.T) {
 		"/bucket?prefix=a%20b%2B&delimiter=&list-type=2", "/bucket/key?uploads", "/bucket?a-b=1&a=2&a=1",
 	} {
 		r := httptest.NewRequest(http.MethodPut, target, strings.NewReader("body"))
-		r.Header["X-Amz-Meta-Sample"] = []string{"a   b", "c"}
+		r.Header["X-Amz-Meta-Sample"] = []string{"a   b", "c\td"}
 		require.NoError(t, signer.SignHTTP(t.Context(), credentials, r, EmptyPayloadHash, "s3", "eu-west-2", time.Now()))
 		assert.NoError(t, verifyRequest(r), target)
 	}
+}
+
+func TestVerifyAcceptsCollapsedUnicodeSpaces(t *testing.T) {
+	r := httptest.NewRequest(http.MethodPut, "/bucket/key", nil)
+	r.Header.Set("X-Amz-Meta-Sample", "a b c")
+	newExampleSigner().Sign(r, EmptyPayloadHash)
+	r.Header.Set("X-Amz-Meta-Sample", "a\u00a0b\u3000\tc")
+	assert.NoError(t, verifyRequest(r))
 }
 
 func TestVerifyRejectsModifiedRequests(t *testing.T) {
