@@ -18,14 +18,16 @@ import (
 // hiddenDelay is a delay of a request that leaves it fresh.
 type hiddenDelay struct {
 	beforeHeader, duringBody, clockLead time.Duration
-	isPresigned                         bool
+	isPresigned, isProxied              bool
 }
 
 var hiddenDelays = map[string]hiddenDelay{
-	"presigned URL":  {beforeHeader: 8 * time.Second, isPresigned: true},
-	"congested link": {duringBody: 8 * time.Second},
-	"clock is ahead": {beforeHeader: 8 * time.Second, clockLead: 8 * time.Second},
-	"short timeout":  {beforeHeader: 2 * time.Second},
+	"presigned URL":                 {beforeHeader: 8 * time.Second, isPresigned: true},
+	"presigned URL behind a proxy":  {beforeHeader: 8 * time.Second, isPresigned: true, isProxied: true},
+	"clock is ahead behind a proxy": {beforeHeader: 8 * time.Second, clockLead: 8 * time.Second, isProxied: true},
+	"congested link":                {duringBody: 8 * time.Second},
+	"clock is ahead":                {beforeHeader: 8 * time.Second, clockLead: 8 * time.Second},
+	"short timeout":                 {beforeHeader: 2 * time.Second},
 }
 
 // sendOvertakenWrite delivers a write just after a newer one. If disconnects, its connection ends 100 ms later.
@@ -35,11 +37,14 @@ func (d hiddenDelay) sendOvertakenWrite(t *testing.T, c *testnode.Cluster, disco
 	require.NoError(t, newSignedWrite(record.Key{Name: "Earlier"}, "prompt", -d.clockLead).send(t.Context(), gateway))
 	stalls := gateway.Transport.Clock().Stalls()
 	connectedAt := stalls.Now()
-	var signature sendtime.Signature
+	signature := sendtime.Signature{IsProxied: d.isProxied}
 	if !d.isPresigned {
 		signature.Time = time.Now().Add(d.clockLead).Truncate(time.Second)
 	}
 	time.Sleep(d.beforeHeader)
+	if d.isProxied {
+		connectedAt = stalls.Now()
+	}
 	arrival := stalls.BeginArrival(connectedAt)
 	request := sendtime.NewRequest(arrival, signature)
 	for range d.duringBody / readInterval {

@@ -23,6 +23,7 @@ func (r *request) trackArrival() {
 	r.body.sendTime = sendtime.NewRequest(r.body.arrival, sendtime.Signature{
 		Time: r.authorization.SignedAt, Fingerprint: r.computeFingerprint(),
 		Client: client, Sender: xxh3.HashStringSeed(r.header.Get("X-Forwarded-For"), xxh3.HashString(client)),
+		IsProxied: r.header.Get("X-Forwarded-For") != "",
 	})
 	r.ctx = sendtime.WithRequest(r.ctx, r.body.sendTime)
 	r.body.expectedBytes = r.http.ContentLength

@@ -21,11 +21,15 @@ type clockLead struct{ lead, observedAt time.Duration }
 // FindPossibleAge returns an upper bound of the time since request was sent, if its client may have given up and
 // the end of its connection may still be on its way. Unlike Request.EstimateAge, it needs no sign of a delay.
 func (r *Refusals) FindPossibleAge(request *Request, now time.Time) (age time.Duration, mayBeAbandoned bool) {
+	maxAge := request.arrival.GetMaxAge()
+	if request.signature.IsProxied {
+		maxAge = max(maxAge, maxLag)
+	}
 	// The clock may have been corrected since, or belong to another client at that address.
-	concealedDelay := min(r.updateClockLead(request, now), request.arrival.GetMaxAge())
+	concealedDelay := min(r.updateClockLead(request, now), maxAge)
 	age = request.estimateTransitTime(now) + request.arrival.GetHeaderAge() + concealedDelay
 	if request.signature.Time.IsZero() {
-		age = request.arrival.GetMaxAge()
+		age = maxAge
 	}
 	return age, age >= lagTolerance && r.clock.Now()-request.body.getSummary().lastReadAt < DisconnectDelay
 }

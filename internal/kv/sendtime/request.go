@@ -38,6 +38,8 @@ type Signature struct {
 	Client string
 	// Sender is a hash that also tells the clients of one proxy apart.
 	Sender uint64
+	// IsProxied means that the request is older than its connection to this server.
+	IsProxied bool
 }
 
 // Request is the evidence for the send time of one client request. It is safe for concurrent use.
