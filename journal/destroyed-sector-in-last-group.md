@@ -23,7 +23,7 @@ Skipping without a list lets a later rebuild restore the interrupted version.
 **Tests.** `TestDestroyedSectorDiscardsInterruptedWrite`, `TestCorruptShardInAcknowledgedLastGroupIsReportedAsLoss` and
 `TestLogReproducesIndexAgainAfterOlderSegmentsAreCompacted`. The earlier power-loss test wrote entries smaller than a sector, so it always destroyed their headers.
 
-**Cost.** An optional field at the end of the catalog, which earlier releases ignore. A shard that rots in the last group of a crashed disk costs
+**Cost.** A field at the end of the catalog, from format version 4. A shard that rots in the last group of a crashed disk costs
 a comparison instead of one repair.
 
 **Open.** The independent model-run check `space` showed that a second power loss during the recovery still stops the set, if it also damages most

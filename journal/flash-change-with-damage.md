@@ -16,4 +16,4 @@ Their first form closed the disk cleanly, which can move the last segment off fl
 knew of no damage, and a GET failed under `healthy` without one more server. The catalog now lists a damaged segment from before its copy is renamed until
 compaction deletes it (`TestRetriedChangeOfFlashReportsTheKeysInABadSector`).
 
-**Cost.** An optional last field in the catalog. An earlier release ignores it, and leaves those shards to the sweep.
+**Cost.** A last field in the catalog, from format version 4. Before that, a retried start leaves those shards to the sweep.

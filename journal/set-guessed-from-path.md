@@ -22,5 +22,5 @@ cleared. The wait for the peers also came between the check of a mount and its a
 **Tests.** `TestDeclarationIgnoresAPathThatAnotherDiskHasTaken`, `TestMountPointIsNotFormattedAfterAnUnmountDuringTheWaitForPeers`,
 `TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk`, `TestDeclarationForStoppedServerSelectsTheLastSetOfThePath`.
 
-**Cost.** A new admin method, called on each peer about every 30 s. Older releases refuse it, and ignore the state values.
+**Cost.** A new admin method, called on each peer about every 30 s. It needs format version 4.
 The configuration's order still decides if no other disk of the set is in service, and for `disk format`, which runs without the cluster.

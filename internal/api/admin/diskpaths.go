@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/disk"
@@ -17,6 +18,7 @@ import (
 
 // Disks may be mounted in any order, and only a readable one tells its set. So each disk stores the path at which
 // every other disk of its set was last open. It stores nothing for one that has always had the layout's path.
+// The exchange needs format.Version4.
 
 const (
 	pathPollInterval = 500 * time.Millisecond
@@ -114,12 +116,28 @@ func (s *CommandServer) exchangeDiskPaths(ctx context.Context, openPaths diskPat
 			s.options.Disks.SetLastPath(set, path)
 		}
 	}
+	return s.hasReachedMajority(failures)
+}
+
+func (s *CommandServer) hasReachedMajority(failures []error) bool {
 	return 2*len(s.listFailures(failures)) < len(s.options.Layout.Current().ListMembers())
+}
+
+// tryFetchDiskPaths reports whether a majority has sent its paths, or has shown that the format version stores none.
+func (s *CommandServer) tryFetchDiskPaths(ctx context.Context) bool {
+	if s.options.Gate.Version() < format.Version4 {
+		// A server without an open disk learns the cluster's version only from the handshakes of its peers.
+		_, failures := callAllServers[ServerFormats](ctx, s, rpc.DescribeFormats, noArguments{})
+		if s.options.Gate.Version() < format.Version4 {
+			return s.hasReachedMajority(failures)
+		}
+	}
+	return s.exchangeDiskPaths(ctx, nil)
 }
 
 // FetchDiskPaths is localdisk.Options.FetchLastPaths. A server that has just started first has to connect to its peers.
 func (s *CommandServer) FetchDiskPaths(ctx context.Context) {
-	for !s.exchangeDiskPaths(ctx, nil) && time.Since(s.started) < connectTimeout {
+	for !s.tryFetchDiskPaths(ctx) && time.Since(s.started) < connectTimeout {
 		if !clock.Sleep(ctx, connectRetryInterval) {
 			return
 		}
@@ -133,6 +151,9 @@ func (s *CommandServer) StartPathExchange() {
 		var nextExchange time.Time
 		backoff := clock.Backoff{Min: pathPollInterval, Max: maxPathExchangeInterval}
 		for clock.Sleep(s.ctx, pathPollInterval) {
+			if s.options.Gate.Version() < format.Version4 {
+				continue
+			}
 			if current := s.listOpenPaths(); !maps.Equal(current, announced) {
 				announced = current
 				backoff.Reset()

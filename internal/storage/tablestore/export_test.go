@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/volume"
 )
 
 const (
@@ -38,3 +39,12 @@ func (s *Store) EncodeAccounts() []byte { return appendAccounts(nil, s.getSummar
 func (s *Store) GetFirstUncountedKey() string { return s.getSummary().accounts.nextKey }
 
 func (s *Store) GetOptions() Options { return s.options }
+
+func (s *Store) CountVersion4CatalogItems() (int, error) {
+	body, err := volume.ReadMetafile(s.device.FS, s.volume.ResolvePath(volume.CatalogFile))
+	if err != nil {
+		return 0, err
+	}
+	stored, err := decodeCatalog(body)
+	return len(stored.skippedEntries) + len(stored.damagedSegmentNames), err
+}
