@@ -6,7 +6,7 @@ Status: current.
 
 **Cause.** The check skipped removed servers, and only a new handshake refuses an old release.
 
-**Fix.** `finalize` refuses while such a server is connected. A removed server of the new release has no disk on which to record the version, and keeps the older, valid encodings until it reconnects.
+**Fix.** `finalize` refuses while such a server is connected. For one of the new release, see [removed-server-kept-format-version.md](removed-server-kept-format-version.md).
 The first fix took a paused server for one that is switched off, as the independent model-run check `backups` showed. `finalize` now also refuses if a connected server does not answer.
 It still cannot see a removed server that is connected only to other members than the answering one.
 

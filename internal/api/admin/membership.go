@@ -6,16 +6,13 @@ import (
 	"net/http"
 	"slices"
 
-	"skerry/internal/cluster/topology"
 	"skerry/internal/format/rpc"
 )
 
 // requireMembership guards the commands that depend on this server's disks or configuration.
 // Its error has the HTTP status 421, upon which the command line tries another server.
 func (s *CommandServer) requireMembership() error {
-	// An added server with empty disks starts with a layout that lacks it.
-	servers, self := s.options.Layout.Current().Servers, s.options.Transport.Self()
-	if self < len(servers) && servers[self].State == topology.Retired {
+	if s.options.Layout.Current().IsServerRetired(s.options.Transport.Self()) {
 		return fmt.Errorf("%s: %w; send the command to another server", s.getLocalName(), errRetired)
 	}
 	return nil

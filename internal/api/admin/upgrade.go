@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"skerry/internal/cluster/transport"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
+	"skerry/internal/maintenance/upgrade"
 )
 
 // UpgradeStatus describes the format versions of a cluster.
@@ -151,7 +154,10 @@ func (s *CommandServer) raiseFormatVersion(ctx context.Context, current, target 
 		return fmt.Errorf("%s: %w", s.getLocalName(), err)
 	}
 	for _, step := range []format.Versions{prepared, active} {
-		_, failures := callAllServers[noArguments](ctx, s, rpc.RecordFormats, step)
+		// A removed server still serves clients, and would otherwise write the previous encodings until it reconnects.
+		_, failures := runOnServers(ctx, s, s.isConnected, func(ctx context.Context, server int) (noArguments, error) {
+			return callServer[noArguments](ctx, s, server, rpc.RecordFormats, step)
+		})
 		if err := joinFailures(s.listFailures(failures)); err != nil {
 			return err
 		}
@@ -159,8 +165,16 @@ func (s *CommandServer) raiseFormatVersion(ctx context.Context, current, target 
 	return nil
 }
 
+func (s *CommandServer) isConnected(server int) bool {
+	return slices.ContainsFunc(s.options.Transport.PeerStats(), func(stats transport.PeerStats) bool { return stats.Peer == server && stats.Connected })
+}
+
 func (s *CommandServer) recordFormats(_ context.Context, versions format.Versions) (noArguments, error) {
-	return noArguments{}, s.options.Upgrade.RecordVersions(versions)
+	err := s.options.Upgrade.RecordVersions(versions)
+	if errors.Is(err, upgrade.ErrNoDisk) && s.options.Layout.Current().IsServerRetired(s.options.Transport.Self()) {
+		return noArguments{}, nil // After a restart, a removed server learns the versions from its handshakes.
+	}
+	return noArguments{}, err
 }
 
 func joinFailures(failures []ServerFailure) error {

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -112,6 +113,21 @@ func TestDisksThatMissedFinalizingAreRaised(t *testing.T) {
 			c.SetFS(1, fs)
 			c.Restart(1)
 			requireVersions(t, c, finalizedVersions)
+		}
+	})
+}
+
+func TestFinalizeRaisesARemovedServer(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3})
+		members := c.AddServers(4, 1)
+		require.NoError(t, c.RemoveServers(0, 1, 2, 3))
+		c.WaitUntilSettled()
+		time.Sleep(10 * time.Second)
+		_, err := c.Nodes[members[0]].Admin.FinalizeUpgrade(t.Context(), admin.FinalizeRequest{FormatVersion: format.Newest})
+		require.NoError(t, err)
+		for index, node := range c.Nodes {
+			require.Equal(t, format.Newest, node.Gate.Version(), "server=%d", index)
 		}
 	})
 }

@@ -67,6 +67,11 @@ type Machine struct {
 // Equal reports whether all fields of m and other are equal.
 func (m Machine) Equal(other Machine) bool { return reflect.DeepEqual(m, other) }
 
+// IsServerRetired reports whether the server with the given ID was removed. An added server may start with a layout that lacks it.
+func (t *Topology) IsServerRetired(id int) bool {
+	return id < len(t.Servers) && t.Servers[id].State == Retired
+}
+
 // FormatServerName returns the name of the server with the given ID.
 func FormatServerName(id int) string { return "server" + strconv.Itoa(id) }
 
