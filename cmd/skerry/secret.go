@@ -84,7 +84,7 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("format version %d cannot rotate the %s: %w", status.FormatVersion, c.Secret, format.ErrNotFinalized)
 	}
 	if c.Secret == "encryption-key" {
-		return c.rotateEncryptionKey()
+		return c.rotateEncryptionKey(status.FormatVersion)
 	}
 	if err := config.EditSecrets(c.Config, (*config.Secrets).RotateClusterSecret); err != nil {
 		return err
@@ -92,11 +92,14 @@ func (c *secretRotateCommand) Run(ctx context.Context) error {
 	return c.printEdit("Then run `skerry secret retire`.")
 }
 
-func (c *secretRotateCommand) rotateEncryptionKey() error {
+func (c *secretRotateCommand) rotateEncryptionKey(version format.Version) error {
 	lastStep := "Then run `skerry secret retire`."
 	err := config.EditSecrets(c.Config, func(secrets *config.Secrets) error {
 		if secrets.EncryptionKey == "" {
 			lastStep = "Disks that are replaced from then on are encrypted."
+		} else if version < format.Version3 {
+			return fmt.Errorf("at format version %d the disks would keep their data keys, which the previous encryption key may have revealed: %w",
+				version, format.ErrNotFinalized)
 		}
 		return secrets.RotateEncryptionKey()
 	})
@@ -126,7 +129,7 @@ func (c *secretRetireCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.printEdit("Any previous root key is revoked. Each server rejects the other previous secrets after its restart.")
+	return c.printEdit("Any previous root key is revoked: store its lifecycle rules again. Each server rejects the other previous secrets after its restart.")
 }
 
 func (c *secretRetireCommand) prepareRetirement(ctx context.Context, s *session) (admin.RetirementReport, error) {
