@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -28,6 +29,7 @@ const (
 // invalid, as they are between the replacement of the first and the second.
 type certificateLoader struct {
 	certificateFile, keyFile string
+	host                     string
 	logger                   *slog.Logger
 
 	mutex       sync.Mutex // protects the fields below
@@ -43,8 +45,8 @@ type keyPairResult struct {
 }
 
 // newCertificateLoader accepts an expired certificate, because the server's peers still need its disks.
-func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) (*certificateLoader, error) {
-	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
+func newCertificateLoader(certificateFile, keyFile, host string, logger *slog.Logger) (*certificateLoader, error) {
+	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, host: host, logger: logger}
 	certificate, err := clock.CallWithTimeout(certificateStartTimeout, func() (tls.Certificate, error) { return tls.LoadX509KeyPair(certificateFile, keyFile) })
 	if err := loader.installKeyPair(keyPairResult{certificate: certificate, err: err}); err != nil {
 		return nil, err
@@ -68,12 +70,22 @@ func describeCertificate(certificate *tls.Certificate) health.Certificate {
 	return description
 }
 
+// parseChain returns the leaf, followed by the other certificates that can be parsed.
+func parseChain(certificate *tls.Certificate) []*x509.Certificate {
+	chain := []*x509.Certificate{certificate.Leaf}
+	for _, encoded := range certificate.Certificate[1:] {
+		if parsed, err := x509.ParseCertificate(encoded); err == nil {
+			chain = append(chain, parsed)
+		}
+	}
+	return chain
+}
+
 // findIntermediateIssuer returns the chain's longest valid issuer of the leaf, or nil. It ignores a root and
 // all higher certificates, which may be cross-signed roots: clients use their own copies of those.
 func findIntermediateIssuer(certificate *tls.Certificate) (issuer *x509.Certificate) {
-	for _, encoded := range certificate.Certificate[1:] {
-		candidate, err := x509.ParseCertificate(encoded)
-		if err != nil || !bytes.Equal(candidate.RawSubject, certificate.Leaf.RawIssuer) || bytes.Equal(candidate.RawSubject, candidate.RawIssuer) {
+	for _, candidate := range parseChain(certificate)[1:] {
+		if !bytes.Equal(candidate.RawSubject, certificate.Leaf.RawIssuer) || bytes.Equal(candidate.RawSubject, candidate.RawIssuer) {
 			continue
 		}
 		if issuer == nil || candidate.NotAfter.After(issuer.NotAfter) {
@@ -117,19 +129,54 @@ func (l *certificateLoader) installKeyPair(result keyPairResult) error {
 	}
 	certificate := result.certificate
 	if l.certificate != nil && !slices.EqualFunc(l.certificate.Certificate, certificate.Certificate, bytes.Equal) {
-		if err := describeCertificate(&certificate).CheckValidity(l.checkedAt); err != nil {
+		if err := l.checkRenewal(&certificate); err != nil {
 			return fmt.Errorf("load TLS certificate %q: %w", l.certificateFile, err)
-		}
-		current, renewed := l.certificate.Leaf, certificate.Leaf
-		if hasNames := coversAnyName(current, current); hasNames && !coversAnyName(renewed, current) && !coversAnyName(current, renewed) {
-			return fmt.Errorf("load TLS certificate %q: it has none of the current certificate's names; restart the server to use it", l.certificateFile)
-		}
-		if bytes.Equal(current.RawIssuer, renewed.RawIssuer) && findIntermediateIssuer(l.certificate) != nil && findIntermediateIssuer(&certificate) == nil {
-			return fmt.Errorf("load TLS certificate %q: it lacks the intermediate certificate %q; append that, or restart the server", l.certificateFile, renewed.Issuer)
 		}
 		l.logger.Info("reloaded the TLS certificate", "not_after", certificate.Leaf.NotAfter)
 	}
 	l.certificate = &certificate
+	return nil
+}
+
+// checkRenewal returns the reason why a client that accepts the current certificate may reject certificate.
+func (l *certificateLoader) checkRenewal(certificate *tls.Certificate) error {
+	if err := describeCertificate(certificate).CheckValidity(l.checkedAt); err != nil {
+		return err
+	}
+	current, renewed := l.certificate.Leaf, certificate.Leaf
+	if hasNames := coversAnyName(current, current); hasNames && !coversAnyName(renewed, current) && !coversAnyName(current, renewed) {
+		return errors.New("it has none of the current certificate's names; restart the server to use it")
+	}
+	if current.VerifyHostname(l.host) == nil && renewed.VerifyHostname(l.host) != nil {
+		return fmt.Errorf("it lacks this server's name %q; restart the server to use it", l.host)
+	}
+	if bytes.Equal(current.RawIssuer, renewed.RawIssuer) && findIntermediateIssuer(l.certificate) != nil && findIntermediateIssuer(certificate) == nil {
+		return fmt.Errorf("it lacks the intermediate certificate %q; append that, or restart the server", renewed.Issuer)
+	}
+	return checkUpperIntermediates(parseChain(l.certificate), parseChain(certificate), l.checkedAt)
+}
+
+// checkUpperIntermediates refuses an intermediate of renewed that has no valid version at now. It accepts one for an
+// authority that clients already accept without a valid version in current, which is therefore a cross-signed root.
+func checkUpperIntermediates(current, renewed []*x509.Certificate, now time.Time) error {
+	hasValidVersion := func(chain []*x509.Certificate, subject []byte) bool {
+		return slices.ContainsFunc(chain, func(candidate *x509.Certificate) bool {
+			return bytes.Equal(candidate.RawSubject, subject) && !now.Before(candidate.NotBefore) && !now.After(candidate.NotAfter)
+		})
+	}
+	for _, authority := range renewed[1:] {
+		subject := authority.RawSubject
+		if bytes.Equal(subject, authority.RawIssuer) || hasValidVersion(renewed, subject) {
+			continue
+		}
+		isCurrentIssuer := slices.ContainsFunc(current, func(issued *x509.Certificate) bool { return bytes.Equal(issued.RawIssuer, subject) })
+		isRoot := slices.ContainsFunc(current, func(root *x509.Certificate) bool {
+			return bytes.Equal(root.RawSubject, subject) && bytes.Equal(root.RawIssuer, subject)
+		})
+		if !isRoot && (!isCurrentIssuer || hasValidVersion(current, subject)) {
+			return fmt.Errorf("its intermediate certificate %q is expired or not yet valid; replace that, or remove it if it is a cross-signed root", authority.Subject)
+		}
+	}
 	return nil
 }
 

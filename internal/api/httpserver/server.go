@@ -38,6 +38,8 @@ type Options struct {
 	Handler http.Handler
 	// CertificateFile and KeyFile enable HTTPS. Changes to them apply without a restart.
 	CertificateFile, KeyFile string
+	// Host is the server's own name or address. A changed certificate must cover it if the current one does.
+	Host string
 	// MaxConnections bounds open connections. At the limit, a new one replaces the longest idle one.
 	MaxConnections int
 	// Stalls dates the requests. It is required.
@@ -71,7 +73,7 @@ func New(options Options) (*Server, error) {
 		},
 	}
 	if options.CertificateFile != "" || options.KeyFile != "" {
-		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, logger)
+		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, options.Host, logger)
 		if err != nil {
 			return nil, err
 		}
