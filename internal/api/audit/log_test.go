@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -222,5 +223,23 @@ func TestDeniedBulkDeletionsDisplaceFewLines(t *testing.T) {
 		})
 		assert.InEpsilon(t, unprivilegedBurstBytes, len(lines), 0.01)
 		assert.Equal(t, 1, strings.Count(lines, `"deleted"`))
+	})
+}
+
+func TestEachLineReachesItsOutputWithinTheFlushInterval(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		output := &faultyOutput{freeBytes: 1 << 30}
+		l := NewLog(Options{Outputs: &Outputs{Authenticated: output, Unauthenticated: &faultyOutput{}, Unprivileged: &faultyOutput{}}, Logger: slog.New(slog.DiscardHandler)})
+		defer l.Close()
+		const step, stepsPerInterval = 10 * time.Millisecond, 10
+		for sentCount := 1; sentCount <= 5*stepsPerInterval; sentCount++ {
+			recordRequests(l, 1)
+			time.Sleep(step)
+			synctest.Wait()
+			output.mutex.Lock()
+			writtenCount, _, _ := output.countLines()
+			output.mutex.Unlock()
+			assert.Less(t, sentCount-writtenCount, stepsPerInterval)
+		}
 	})
 }
