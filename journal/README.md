@@ -164,6 +164,14 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
 - [A restricted self-copy erased concurrent tags](bug-self-copy-tags.md)
 - [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
+- [AES256 was reported for plaintext](aes256-for-plaintext.md)
+- [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
+- [A deleted small object stays in the log](deleted-small-object-stays.md)
+- [A retired root key kept its lifecycle rules, and worked on a removed server](retired-root-key-leftovers.md)
+- [A removed server kept the previous format version](removed-server-kept-format-version.md)
+- [Four additions did not wait for format version 4](ungated-format-additions.md)
+- [A crash and the last audit lines](audit-lines-in-a-crash.md)
+- [A replaced machine with its successor's address keeps running](replaced-machine-same-address.md)
 - [A retried completion applied twice](completion-receipts.md)
 - [A rollback disabled an access key](bug-rollback-policy.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)

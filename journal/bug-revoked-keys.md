@@ -20,4 +20,8 @@ Any effective limit must also refuse or delay the correct secret, and no other a
 That check also found `x-amz-expiration` for stopped rules. The headers now check the author too (`TestRulesOfARevokedKeyAreNotAnnounced`). `key revoke` does not name the affected buckets.
 
 Costs: a transfer ends when its key expires. An upload that ends while the key table is unreadable gets 503. Replacing a key requires storing its lifecycle rules again.
-Rules of earlier releases have no author, and continue.
+
+Open: rules from before format version 4 have no author, and continue (`TestRulesNameTheirAuthorFromFormatVersion4`). Nothing stored names their key. We rejected
+stopping all of them at the next revocation of any key: an unrelated revocation would then end the retention rules of every bucket.
+
+We examined the failed logins again. A delay of only the failures limits nothing, because a guesser takes a missing prompt answer as the failure. Refusing a weak secret would stop existing clusters.

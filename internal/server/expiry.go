@@ -28,10 +28,10 @@ func (n *Node) beginLifecyclePass(ctx context.Context, set int, bucketName strin
 	return observedPass{LifecyclePass: pass, node: n}, nil
 }
 
-func (n *Node) checkRuleAuthor(ctx context.Context, accessKeyID string) error {
-	_, err := n.Keys.LookupKey(ctx, accessKeyID)
+func (n *Node) checkRuleAuthor(ctx context.Context, authorID string) error {
+	err := n.Keys.CheckAuthor(ctx, authorID)
 	if errors.Is(err, access.ErrUnknownKey) {
-		return fmt.Errorf("access key %s, which stored the rules, is revoked or has expired; review them and store them again", accessKeyID)
+		return fmt.Errorf("access key %s, which stored the rules, is revoked or has expired; review them and store them again", authorID)
 	}
 	return err
 }

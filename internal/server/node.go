@@ -180,6 +180,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Locks.Start()
 	n.Disks.Start()
 	n.Admin.StartPathExchange()
+	n.Admin.StartEncryptionCheck()
 	n.controller = membership.StartController(membership.ControllerOptions{
 		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, ListDisks: n.Disks.ListDisks,
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
@@ -229,8 +230,9 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	n.Keys, err = access.NewKeyStore(access.Options{
 		Layout: n.Layout, Records: n.Records, Gate: n.Gate, Stalls: n.Transport.Clock().Stalls(),
 		RootKeys: rootKeys, CurrentRootID: cluster.AccessKey,
-		GetTime:        func() time.Time { return n.Replicas.Sets().Get(n.Layout.Current().KeyTableSets[0]).Now() },
-		ClusterSecrets: cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
+		IsServerRemoved: func() bool { return n.Layout.Current().IsServerRetired(n.Transport.Self()) },
+		GetTime:         func() time.Time { return n.Replicas.Sets().Get(n.Layout.Current().KeyTableSets[0]).Now() },
+		ClusterSecrets:  cluster.ListClusterSecrets(), IDKey: cluster.DeriveStableKey("access key IDs"), Logger: logger,
 	})
 	if err != nil {
 		return err

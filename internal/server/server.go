@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,7 +84,10 @@ func Run(ctx context.Context, options Options) error {
 	node.Admin.SetCertificateSource(httpServer.DescribeCertificate)
 	// Early clients wait in the listen backlog. Without peers, a transfer would fail with 503.
 	node.Admin.WaitForQuorum(ctx)
+	var loads sync.WaitGroup
+	loads.Go(func() { node.Keys.WaitUntilLoaded(ctx) })
 	node.Quotas.WaitUntilLoaded(ctx)
+	loads.Wait()
 	served := make(chan error, 1)
 	go func() { served <- httpServer.Serve(s3Listener) }()
 	options.Logger.Info("server started", "version", options.Version, "s3", self.S3URL, "peer", self.PeerAddress)
@@ -125,7 +129,7 @@ func newHTTPServer(node *Node, options Options, maxConnections int) (*httpserver
 	settings := options.Config.S3
 	return httpserver.New(httpserver.Options{
 		Handler:         node.NewHTTPHandler(options.Config, options.Logger),
-		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey,
+		CertificateFile: settings.TLSCertificate, KeyFile: settings.TLSKey, Host: options.Config.Servers[options.Self].Host,
 		MaxConnections: maxConnections, Stalls: node.Transport.Clock().Stalls(), Logger: options.Logger,
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"skerry/internal/maintenance/health"
 )
 
-// listObservedProblems returns the problems of clients and buckets that this server has seen.
+// listObservedProblems returns the problems of clients, buckets and flash that this server has seen.
 func (s *CommandServer) listObservedProblems() (problems []health.Problem) {
 	for _, client := range s.options.Records.ListSkewedClients() {
 		direction := "ahead"
@@ -31,5 +31,5 @@ func (s *CommandServer) listObservedProblems() (problems []health.Problem) {
 		}
 		problems = append(problems, health.Problem{Kind: health.ProblemLifecycleFailing, Subject: subject, Detail: cause.Error()})
 	}
-	return problems
+	return append(problems, s.listPlaintextProblems()...)
 }

@@ -69,7 +69,7 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// CommandServer answers for the whole cluster. Between requests it only exchanges the paths of disks.
+// CommandServer answers for the whole cluster. Between requests it only exchanges the paths of disks and the state of their encryption.
 type CommandServer struct {
 	options Options
 	started time.Time
@@ -90,6 +90,9 @@ type CommandServer struct {
 	readiness         sharedResult[error]
 	availableSetCount sharedResult[int]
 	hasBeenReady      bool // belongs to evaluateReadiness
+
+	encryptionCheck       sharedResult[error]
+	isEncryptionConfirmed atomic.Bool
 }
 
 // NewCommandServer registers the admin methods; call it before the transport starts.
@@ -104,6 +107,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.DescribeFormats, s.describeFormats)
 	handleMethod(s, rpc.RecordFormats, s.recordFormats)
 	handleMethod(s, rpc.DescribeSecrets, s.describeSecrets)
+	handleMethod(s, rpc.DescribeEncryption, s.describeEncryption)
 	handleMethod(s, rpc.GetLoad, func(context.Context, noArguments) ([]ResourceLoad, error) { return s.GetLocalLoad(), nil })
 	handleMethod(s, rpc.ListPeers, s.listLocalPeers)
 	handleMethod(s, rpc.ListLocks, s.listLocalLocks)

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -134,6 +135,12 @@ func TestLifecycleRuleCannotOverrideADeny(t *testing.T) {
 	f.sendRequest("PUT /bucket/tmp/sample?tagging", tagging).expectStatus("200")
 }
 
+type encryptedCluster struct{}
+
+func (encryptedCluster) IsEncrypted() bool { return true }
+
+func (encryptedCluster) CheckEncryption(context.Context) (bool, error) { return true, nil }
+
 func TestBucketEncryptionAcceptsOnlyTheActualOne(t *testing.T) {
 	const target = " /bucket?encryption"
 	const document = `<ServerSideEncryptionConfiguration><Rule>
@@ -142,7 +149,7 @@ func TestBucketEncryptionAcceptsOnlyTheActualOne(t *testing.T) {
 	</Rule></ServerSideEncryptionConfiguration>`
 	newFixture(t, s3api.Options{}).sendRequest("PUT"+target, document).expectStatus("501 NotImplemented")
 
-	f := newFixture(t, s3api.Options{IsEncrypted: true})
+	f := newFixture(t, s3api.Options{Encryption: encryptedCluster{}})
 	f.sendRequest("PUT"+target, document).expectStatus("200")
 	f.sendRequest("PUT /absent?encryption", document).expectStatus("404 NoSuchBucket")
 	f.sendRequest("PUT"+target, "<ServerSideEncryptionConfiguration/>").expectStatus("400 MalformedXML")

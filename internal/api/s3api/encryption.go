@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -18,6 +19,14 @@ const (
 	maxEncryptionDocumentBytes = 16 << 10
 )
 
+// EncryptionState tells whether every disk of the cluster is encrypted.
+type EncryptionState interface {
+	// IsEncrypted does no I/O, and returns false while that is unknown.
+	IsEncrypted() bool
+	// CheckEncryption may query other servers, and fails while that is unknown.
+	CheckEncryption(ctx context.Context) (isEncrypted bool, err error)
+}
+
 type encryptionDocument struct {
 	XMLName xml.Name         `xml:"ServerSideEncryptionConfiguration"`
 	Rules   []encryptionRule `xml:"Rule"`
@@ -30,25 +39,37 @@ type encryptionRule struct {
 	BucketKeyEnabled bool
 }
 
+func (r *request) checkClusterEncryption() (isEncrypted bool, err error) {
+	if r.options.Encryption == nil {
+		return false, nil
+	}
+	if isEncrypted, err = r.options.Encryption.CheckEncryption(r.ctx); err != nil {
+		return false, apierror.New(http.StatusServiceUnavailable, "ServiceUnavailable", "not every server has confirmed require_encryption yet")
+	}
+	return isEncrypted, nil
+}
+
 // checkEncryptionAlgorithm accepts SSE-S3 only if no disk can store an object in plaintext.
 func (r *request) checkEncryptionAlgorithm(algorithm string) error {
-	switch {
-	case algorithm != encryptionAlgorithm:
+	if algorithm != encryptionAlgorithm {
 		return apierror.NewUnsupported("server-side encryption with %q", algorithm)
-	case !r.options.IsEncrypted:
-		return apierror.NewUnsupported("server-side encryption in a cluster without require_encryption")
-	default:
-		return nil
 	}
+	if isEncrypted, err := r.checkClusterEncryption(); isEncrypted || err != nil {
+		return err
+	}
+	return apierror.NewUnsupported("server-side encryption while a server lacks require_encryption or holds plaintext")
 }
 
 // confirmEncryption checks the requested encryption of an object, and reports the actual one.
 func (r *request) confirmEncryption() error {
-	if r.options.IsEncrypted && r.key != "" {
-		r.setHeader(encryptionHeader, encryptionAlgorithm)
+	requested := r.header.Get(encryptionHeader)
+	if requested != "" {
+		if err := r.checkEncryptionAlgorithm(requested); err != nil {
+			return err
+		}
 	}
-	if requested := r.header.Get(encryptionHeader); requested != "" {
-		return r.checkEncryptionAlgorithm(requested)
+	if r.key != "" && (requested != "" || r.options.Encryption != nil && r.options.Encryption.IsEncrypted()) {
+		r.setHeader(encryptionHeader, encryptionAlgorithm)
 	}
 	return nil
 }
@@ -83,8 +104,8 @@ func (r *request) deleteBucketEncryption() error {
 }
 
 func (r *request) getBucketEncryption() error {
-	if !r.options.IsEncrypted {
-		return cmp.Or(r.checkResourceExists(),
+	if isEncrypted, err := r.checkClusterEncryption(); !isEncrypted {
+		return cmp.Or(r.checkResourceExists(), err,
 			apierror.New(http.StatusNotFound, "ServerSideEncryptionConfigurationNotFoundError", "the bucket has no encryption configuration"))
 	}
 	return writeFixedXML(r, "ServerSideEncryptionConfiguration", encryptionDocument{Rules: []encryptionRule{{Algorithm: encryptionAlgorithm}}})

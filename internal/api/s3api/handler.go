@@ -42,8 +42,8 @@ type Options struct {
 	Internal http.Handler
 	// Observe, if set, is called after every S3 request and must not block.
 	Observe func(Observation)
-	// IsEncrypted states that every disk is encrypted.
-	IsEncrypted bool
+	// Encryption may be nil, for a cluster that may store plaintext.
+	Encryption EncryptionState
 	// Audit may be nil.
 	Audit  *audit.Log
 	Logger *slog.Logger

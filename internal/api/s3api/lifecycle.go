@@ -48,8 +48,8 @@ func (r *request) putLifecycleRules() error {
 	if err := r.authorizeLifecycleRules(rules); err != nil {
 		return err
 	}
-	if !r.accessKey.IsRoot {
-		data = lifecycle.AppendAuthor(data, r.accessKey.ID)
+	if authorID := r.options.Keys.GetAuthorID(r.accessKey); authorID != "" {
+		data = lifecycle.AppendAuthor(data, authorID)
 	}
 	switch minimumSize := r.header.Get(minimumSizeHeader); minimumSize {
 	case "", defaultMinimumSize:
@@ -93,13 +93,12 @@ func (r *request) setAbortHeaders(initiated time.Time) {
 	}
 }
 
-// isAuthorRevoked reports whether the revocation or expiry of accessKeyID has stopped its rules.
-func (r *request) isAuthorRevoked(accessKeyID string) bool {
-	if accessKeyID == "" {
+// isAuthorRevoked reports whether the revocation or expiry of the key with authorID has stopped its rules.
+func (r *request) isAuthorRevoked(authorID string) bool {
+	if authorID == "" {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, authorLookupTimeout)
 	defer cancel()
-	_, err := r.options.Keys.LookupKey(ctx, accessKeyID)
-	return errors.Is(err, access.ErrUnknownKey)
+	return errors.Is(r.options.Keys.CheckAuthor(ctx, authorID), access.ErrUnknownKey)
 }

@@ -23,7 +23,7 @@ func (r *request) checkAccessKey() error {
 // watchAccessKey cancels the request once its key is revoked or has expired. It must
 // precede Connection.WatchDisconnection, whose Err a derived cancelable context would hide.
 func (r *request) watchAccessKey() (stop func()) {
-	if r.accessKey.IsRoot {
+	if !r.options.Keys.IsRevocable(r.accessKey) {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancelCause(r.ctx) // The end of the HTTP request cancels the parent.

@@ -86,9 +86,10 @@ const (
 
 // Upgrades and secrets, in package api/admin.
 const (
-	DescribeFormats Method = 130
-	RecordFormats   Method = 131
-	DescribeSecrets Method = 132
+	DescribeFormats    Method = 130
+	RecordFormats      Method = 131
+	DescribeSecrets    Method = 132
+	DescribeEncryption Method = 133
 )
 
 // Layouts, in package maintenance/membership.

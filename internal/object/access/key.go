@@ -91,7 +91,7 @@ type Key struct {
 	Created     time.Time      // zero for the root key
 	Expires     time.Time      // zero for never
 	Policy      *policy.Policy // if not nil, further limits Role and Buckets
-	IsRoot      bool           // defined in the configuration; cannot be revoked
+	IsRoot      bool           // defined in the configuration; only a rotation revokes it
 
 	// unknownFields are the optional fields of a newer release, which a rewrite preserves.
 	unknownFields []byte

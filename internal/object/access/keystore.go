@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,8 +37,10 @@ type Options struct {
 	GetTime func() time.Time
 	// RootKeys maps the ID of each root key to its secret. A rotation has two.
 	RootKeys map[string]Secret
-	// CurrentRootID selects the one that cannot be revoked, and so works without quorum.
+	// CurrentRootID selects the one that works without quorum.
 	CurrentRootID string
+	// IsServerRemoved, if set, reports whether this server has left the cluster.
+	IsServerRemoved func() bool
 	// ClusterSecrets has the cluster secret, followed during a rotation by the previous one.
 	ClusterSecrets [][]byte
 	// IDKey signs key IDs. It never changes.
@@ -57,7 +58,10 @@ type KeyStore struct {
 	cancel  context.CancelFunc
 
 	// previousRoot is the one of roots that a rotation is replacing, or nil.
-	previousRoot *Key
+	previousRoot    *Key
+	isServerRemoved func() bool
+	// isLoadRequired repeats the reads of the table until the first one succeeds.
+	isLoadRequired atomic.Bool
 
 	snapshot        atomic.Pointer[snapshot]
 	attemptCount    atomic.Uint64 // refresh attempts started
@@ -83,6 +87,7 @@ func NewKeyStore(options Options) (*KeyStore, error) {
 		store: &store{
 			records: options.Records, layout: options.Layout, keyring: derivedKeys, lifetime: lifetime,
 		},
+		isServerRemoved: options.IsServerRemoved,
 		stalls:          options.Stalls,
 		getTime:         options.GetTime,
 		logger:          options.Logger,
@@ -173,8 +178,7 @@ func (s *KeyStore) ListKeys(ctx context.Context) ([]*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(keys, s.roots)
-	s.addPreviousRoot(keys)
+	s.addRootKeys(keys)
 	var listed []*Key
 	for _, key := range keys {
 		if key != nil {

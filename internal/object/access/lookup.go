@@ -49,7 +49,10 @@ func (s *snapshot) getAge(now clockReading) time.Duration {
 // LookupKey returns the key with the given ID, ErrUnknownKey, or ErrUnavailable.
 // It takes no lock and performs no I/O while the cached table is fresh.
 func (s *KeyStore) LookupKey(ctx context.Context, id string) (*Key, error) {
-	if root, isRoot := s.roots[id]; isRoot && root != s.previousRoot {
+	if root, isRoot := s.roots[id]; isRoot && !s.IsRevocable(root) {
+		if key, found := s.snapshot.Load().keys[id]; found && key == nil {
+			return nil, ErrUnknownKey
+		}
 		return root, nil
 	}
 	key, err := s.lookUpStoredKey(ctx, id)
@@ -127,7 +130,7 @@ func (s *KeyStore) serveRefreshRequests(ctx context.Context) {
 	for {
 		// An outage makes lookups trust the cached Monitor keys, so those must be current when it begins.
 		var periodicRefresh <-chan time.Time
-		if s.snapshot.Load().keys.hasMonitorKey() {
+		if current := s.snapshot.Load(); current.keys.hasMonitorKey() || current.keys == nil && s.isLoadRequired.Load() {
 			periodicRefresh = time.After(refreshAge)
 		}
 		select {
@@ -160,7 +163,7 @@ func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapsh
 	}
 	// A revocation that has reached only a minority of the copies must not be forgotten.
 	next.keys.merge(previous.keys)
-	s.addPreviousRoot(next.keys)
+	s.addRootKeys(next.keys)
 	if previous.err != nil {
 		s.logger.Info("stored access keys are readable again")
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"time"
 )
+
+const loadTimeout = 1500 * time.Millisecond
 
 // getRevocationID returns the entry of the key table that revokes root. It covers the
 // secret, because an operator may use the ID of a root key again.
@@ -12,15 +15,33 @@ func getRevocationID(root *Key) string {
 	return fmt.Sprintf("root:%x", sha256.Sum256([]byte(root.ID+":"+string(root.Secret))))
 }
 
-// addPreviousRoot adds the previous root key, or its revocation, to a table that will not be stored.
-// Lookups thus treat it like a stored key.
-func (s *KeyStore) addPreviousRoot(keys table) {
-	if s.previousRoot == nil {
-		return
+// addRootKeys adds each root key, or its revocation, to a table that will not be stored. The
+// current one is revoked if this server has missed a rotation.
+func (s *KeyStore) addRootKeys(keys table) {
+	for id, root := range s.roots {
+		keys[id] = root
+		if _, isRevoked := keys[getRevocationID(root)]; isRevoked {
+			keys[id] = nil
+		}
 	}
-	keys[s.previousRoot.ID] = s.previousRoot
-	if _, isRevoked := keys[getRevocationID(s.previousRoot)]; isRevoked {
-		keys[s.previousRoot.ID] = nil
+}
+
+// IsRevocable reports whether key can be revoked while this server runs, so that its lookup needs a recent key table.
+// A rotation does not wait for a removed server that is unreachable.
+func (s *KeyStore) IsRevocable(key *Key) bool {
+	return !key.IsRoot || key == s.previousRoot || s.isServerRemoved != nil && s.isServerRemoved()
+}
+
+// WaitUntilLoaded waits for one read of the key table, which shows whether the root key was revoked
+// before this server started. After a failure or loadTimeout, the reads continue in the background.
+func (s *KeyStore) WaitUntilLoaded(ctx context.Context) {
+	s.isLoadRequired.Store(true)
+	current := s.snapshot.Load()
+	s.requestRefresh()
+	select {
+	case <-current.superseded:
+	case <-time.After(loadTimeout):
+	case <-ctx.Done():
 	}
 }
 

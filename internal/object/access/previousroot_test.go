@@ -47,3 +47,64 @@ func TestRetirementRevokesThePreviousRootKey(t *testing.T) {
 		requireLookupResult(t, cluster, previous, access.ErrUnknownKey)
 	})
 }
+
+// retireRootKey rotates the root key on servers, which keep the previous one in their configuration.
+func retireRootKey(t *testing.T, cluster *testnode.Cluster, servers ...int) {
+	rotating := *cluster.Config
+	rotating.PreviousRootKey = &config.Credentials{AccessKey: testnode.AccessKey, SecretKey: testnode.SecretKey}
+	rotating.AccessKey, rotating.SecretKey = "next", "next secret"
+	cluster.Config = &rotating
+	for _, index := range servers {
+		cluster.Restart(index)
+	}
+	time.Sleep(10 * time.Second)
+	require.NoError(t, cluster.Nodes[servers[0]].Keys.RevokePreviousRootKey(t.Context()))
+	time.Sleep(access.MaxRevocationDelay)
+}
+
+func TestServerThatMissedARotationRejectsItsRootKey(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
+		outdated := cluster.Config
+		cluster.Stop(3)
+		retireRootKey(t, cluster, 0, 1, 2)
+		cluster.Config = outdated
+		cluster.Restart(3)
+		attachSets := cluster.DetachSet(0, 1)
+		cluster.Nodes[3].Keys.WaitUntilLoaded(t.Context())
+		time.Sleep(30 * time.Second)
+		attachSets()
+		time.Sleep(30 * time.Second)
+		_, err := cluster.Nodes[3].Keys.LookupKey(t.Context(), testnode.AccessKey)
+		require.ErrorIs(t, err, access.ErrUnknownKey)
+	})
+}
+
+func TestRemovedServerRejectsARetiredRootKey(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
+		members := cluster.AddServers(4, 1)
+		require.NoError(t, cluster.RemoveServers(0, 1, 2, 3))
+		cluster.WaitUntilSettled()
+		_, err := cluster.Nodes[0].Keys.LookupKey(t.Context(), testnode.AccessKey)
+		require.NoError(t, err)
+		retireRootKey(t, cluster, members...)
+		_, err = cluster.Nodes[0].Keys.LookupKey(t.Context(), testnode.AccessKey)
+		require.ErrorIs(t, err, access.ErrUnknownKey)
+	})
+}
+
+func TestRootKeyIsNoAuthorAfterItsRetirement(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
+		root, err := cluster.Nodes[0].Keys.LookupKey(t.Context(), testnode.AccessKey)
+		require.NoError(t, err)
+		authorID := cluster.Nodes[0].Keys.GetAuthorID(root)
+		require.NoError(t, cluster.Nodes[1].Keys.CheckAuthor(t.Context(), authorID))
+		retireRootKey(t, cluster, 0, 1, 2, 3)
+		require.ErrorIs(t, cluster.Nodes[1].Keys.CheckAuthor(t.Context(), authorID), access.ErrUnknownKey)
+
+		reused := *cluster.Config
+		reused.AccessKey, reused.PreviousRootKey = testnode.AccessKey, nil
+		cluster.Config = &reused
+		cluster.Restart(1)
+		require.ErrorIs(t, cluster.Nodes[1].Keys.CheckAuthor(t.Context(), authorID), access.ErrUnknownKey)
+	})
+}

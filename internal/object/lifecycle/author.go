@@ -8,13 +8,13 @@ import (
 // A processing instruction after the root element names the author. XML parsers, and so all releases, skip it.
 const authorPrefix, authorSuffix = "<?access-key ", "?>"
 
-// AppendAuthor records in document that the stored access key accessKeyID has sent it.
-func AppendAuthor(document []byte, accessKeyID string) []byte {
-	return slices.Concat(document, []byte(authorPrefix+accessKeyID+authorSuffix))
+// AppendAuthor records in document that the access key with authorID has sent it. It needs format version 4.
+func AppendAuthor(document []byte, authorID string) []byte {
+	return slices.Concat(document, []byte(authorPrefix+authorID+authorSuffix))
 }
 
-// FindAuthor returns the key of the last AppendAuthor, or "" for a document of the root key or of an earlier release.
-func FindAuthor(document []byte) (accessKeyID string) {
+// FindAuthor returns the ID of the last AppendAuthor, or "" for a document of an earlier format version.
+func FindAuthor(document []byte) (authorID string) {
 	index := bytes.LastIndex(document, []byte(authorPrefix))
 	if index < 0 {
 		return ""

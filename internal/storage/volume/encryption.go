@@ -3,16 +3,19 @@ package volume
 import (
 	"errors"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/format"
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
 )
 
-var errNotEncrypted = errors.New("the disk is not encrypted, and the configuration has require_encryption")
+// ErrNotEncrypted is the refusal of a disk by Options.RequireEncryption.
+var ErrNotEncrypted = errors.New("the disk is not encrypted, and the configuration has require_encryption")
 
 // isPlaintextFile selects the files that hold neither names nor content of objects, and are replaced
 // by a rename or opened by their exact name.
@@ -29,6 +32,21 @@ func isPlaintextFile(filePath string) bool {
 // IsEncrypted reports whether the disk was formatted with a master key.
 func (v *Volume) IsEncrypted() bool { return v.identity.current.Load().wrappedKeys != "" }
 
+// ListPlaintextFlashDirectories returns the directories that unencrypted predecessors of an encrypted
+// disk had left on flash when it opened.
+func (v *Volume) ListPlaintextFlashDirectories() []string { return v.plaintextFlashDirectories }
+
+// holdsPlaintext reports whether the flash directory of another disk has a segment or an index file without a nonce.
+func (v *Volume) holdsPlaintext(directory string) bool {
+	return slices.ContainsFunc([]string{LogDirectory, IndexDirectory}, func(subdirectory string) bool {
+		names, err := v.Device.StoredFS.List(path.Join(directory, subdirectory))
+		return device.IgnoreNotExist(err) != nil || slices.ContainsFunc(names, func(name string) bool {
+			_, nonce := encryption.SplitNonce(name)
+			return nonce == "" && !isPlaintextFile(name)
+		})
+	})
+}
+
 // enableEncryption updates the keys in content, which repairIdentity stores before any file uses them.
 //
 // Whoever has a previous master key, or the disk from which this one was copied, may know all existing
@@ -36,7 +54,7 @@ func (v *Volume) IsEncrypted() bool { return v.identity.current.Load().wrappedKe
 func (v *Volume) enableEncryption(content *identityContent) error {
 	if content.wrappedKeys == "" {
 		if v.options.RequireEncryption {
-			return errNotEncrypted
+			return ErrNotEncrypted
 		}
 		return nil
 	}

@@ -250,6 +250,9 @@ func (v *Volume) removeUnboundFlashDirectories(bound string) error {
 			err = errors.Join(err, v.Device.StoredFS.RemoveAll(directory))
 		case strings.HasPrefix(name, fmt.Sprintf("set%d-", v.label.Set)):
 			v.Logger.Warn("flash holds the directory of another disk of this set; delete it if that disk is gone", "path", directory)
+			if v.IsEncrypted() && v.holdsPlaintext(directory) {
+				v.plaintextFlashDirectories = append(v.plaintextFlashDirectories, directory)
+			}
 		}
 	}
 	return err

@@ -50,6 +50,8 @@ type Volume struct {
 	pinned     *pinnedfs.FS
 	label      label
 	identity   identityState
+	// plaintextFlashDirectories does not change after BindFlash.
+	plaintextFlashDirectories []string
 	// flashCharges has the charges to FlashSpace since this disk measured it.
 	flashCharges spaceCharges
 	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.

@@ -1,0 +1,46 @@
+package access
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"skerry/internal/format"
+)
+
+const rootAuthorPrefix = "root:"
+
+// GetAuthorID returns the ID under which a stored document names key as its author, or "" before format.Version4.
+func (s *KeyStore) GetAuthorID(key *Key) string {
+	switch {
+	case s.store.keyring.gate.Version() < format.Version4:
+		return ""
+	case key.IsRoot:
+		return s.computeRootAuthorID(key)
+	default:
+		return key.ID
+	}
+}
+
+// computeRootAuthorID covers the secret, because an operator may use the ID of a root key again.
+func (s *KeyStore) computeRootAuthorID(root *Key) string {
+	mac := hmac.New(sha256.New, s.store.keyring.idSigner)
+	mac.Write([]byte(getRevocationID(root)))
+	return fmt.Sprintf("%s%x", rootAuthorPrefix, mac.Sum(nil)[:8])
+}
+
+// CheckAuthor returns the error of LookupKey for the key that has authorID. A root key that the configuration lacks is unknown.
+func (s *KeyStore) CheckAuthor(ctx context.Context, authorID string) error {
+	id := authorID
+	if strings.HasPrefix(authorID, rootAuthorPrefix) {
+		for _, root := range s.roots {
+			if s.computeRootAuthorID(root) == authorID {
+				id = root.ID
+			}
+		}
+	}
+	_, err := s.LookupKey(ctx, id)
+	return err
+}
