@@ -67,6 +67,7 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 		return codec.Info{}, err
 	}
 	defer endWrite()
+	defer s.records.WatchKey(ctx, target.Key)()
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
 		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/format"
@@ -37,8 +38,9 @@ type ClientWrite struct {
 // timedWrite applies the rules for late writes in package protocol to a ClientWrite.
 type timedWrite struct {
 	ClientWrite
-	client  *Client
-	request *sendtime.Request
+	client            *Client
+	request           *sendtime.Request
+	latestObservation atomic.Pointer[observation]
 }
 
 type timedWriteKey struct{}
@@ -187,17 +189,10 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
 		return nil, record.ErrTooLate
 	}
-	reply := route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor})
-	if reply.Err != nil && !errors.Is(reply.Err, record.ErrNotFound) {
-		return nil, reply.Err
+	reply, modTime, err := w.observeKey(ctx, &route)
+	if err == nil {
+		modTime, err = w.includeChangeTime(ctx, reply.Value, modTime)
 	}
-	modTime := reply.Value.GetStartTime()
-	if reply.Value.Version.IsZero() {
-		modTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), w.client.tombstoneAge, time.UnixMilli(reply.ImportedAt))
-	} else if importedAt, isAbsence := reply.Value.ParseAbsence(); isAbsence && reply.Err != nil {
-		modTime = protocol.EstimateAbsenceTime(reply.Value.Version.Token, modTime, w.client.tombstoneAge, importedAt)
-	}
-	modTime, err := w.includeChangeTime(ctx, reply.Value, modTime)
 	if err != nil {
 		return nil, err
 	}

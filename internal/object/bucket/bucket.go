@@ -45,11 +45,12 @@ func (c *Catalog) readBucket(ctx context.Context, name string) (codec.BucketReco
 // readActiveBucket is readBucket that waits for a deletion in progress, and
 // aborts it after TakeoverTimeout, because its server may have failed.
 func (c *Catalog) readActiveBucket(ctx context.Context, name string) (bucket codec.BucketRecord, err error) {
-	isSettled, err := recordio.WaitUntil(ctx, recordio.TakeoverTimeout, func() (_ bool, err error) {
+	_, err = recordio.WaitUntil(ctx, recordio.TakeoverTimeout, func() (_ bool, err error) {
 		bucket, err = c.readBucket(ctx, name)
-		return bucket.State != codec.BucketDeleting, err
+		isStalled := c.records.GetSetTime(c.locateBucket(name).Set).Sub(bucket.ModTime) > recordio.TakeoverTimeout
+		return bucket.State != codec.BucketDeleting || isStalled, err
 	})
-	if err == nil && !isSettled {
+	if err == nil && bucket.State == codec.BucketDeleting {
 		if err = c.changeBucketState(ctx, name, &bucket, codec.BucketActive); err == nil {
 			c.logger.Warn("aborted a stalled bucket deletion", "bucket", name, "epoch", bucket.Epoch)
 		}

@@ -1,0 +1,72 @@
+package kv_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"skerry/internal/kv/client"
+	"skerry/internal/kv/record"
+	"skerry/internal/kv/sendtime"
+	"skerry/internal/maintenance/heal"
+	"skerry/internal/server"
+	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
+)
+
+// writeAfterPause writes key with a body that pauses while duringPause runs.
+func writeAfterPause(t *testing.T, gateway *server.Node, key record.Key, duringPause func()) error {
+	stalls := gateway.Transport.Clock().Stalls()
+	startTime := time.Now()
+	arrival := stalls.BeginArrival(stalls.Now())
+	request := sendtime.NewRequest(arrival, sendtime.Signature{})
+	ctx := gateway.Records.BeginClientWrite(sendtime.WithRequest(t.Context(), request), client.ClientWrite{Key: key})
+	defer gateway.Records.WatchKey(ctx, key)()
+	time.Sleep(record.ReorderingLimit + time.Second)
+	duringPause()
+	request.RecordBodyWait(time.Since(startTime), 1)
+	arrival.Complete(0)
+	_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
+	return err
+}
+
+func deleteKey(t *testing.T, c *testnode.Cluster, key record.Key) {
+	_, err := c.Nodes[1].Records.Write(t.Context(), key, record.Write{Delete: true})
+	require.NoError(t, err)
+}
+
+func TestPausedUploadIsLateAfterAPurgeOnlyIfItsKeyWasDeleted(t *testing.T) {
+	const tombstoneAge = 10 * time.Second
+	for deletedName, expected := range map[string]error{"Other": nil, "Key": record.ErrTooLate} {
+		virtualtime.Test(t, func(t *testing.T) {
+			c := testnode.Start(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{TombstoneAge: tombstoneAge}})
+			require.ErrorIs(t, writeAfterPause(t, c.Nodes[0], record.Key{Name: "Key"}, func() {
+				deleteKey(t, c, record.Key{Name: deletedName})
+				time.Sleep(3 * tombstoneAge)
+				require.Zero(t, purgeTombstones(t, c), "the servers have purged the tombstone")
+			}), expected, deletedName)
+		})
+	}
+}
+
+func TestPausedUploadIsLateAfterAMoveOnlyIfItsKeyWasDeleted(t *testing.T) {
+	for _, test := range []struct {
+		isDeleted, isInstant bool
+		expected             error
+	}{{}, {isDeleted: true, expected: record.ErrTooLate}, {isDeleted: true, isInstant: true, expected: record.ErrTooLate}} {
+		runSlotMove(t, func(t *testing.T, m *slotMove) {
+			require.ErrorIs(t, writeAfterPause(t, m.Nodes[0], m.key, func() {
+				if test.isDeleted {
+					deleteKey(t, m.Cluster, m.key)
+				}
+				m.startMove(0, 1)
+				if !test.isInstant {
+					time.Sleep(2 * time.Second)
+				}
+				m.finishMove()
+				time.Sleep(time.Second)
+			}), test.expected, "%+v", test)
+		})
+	}
+}
