@@ -1,15 +1,14 @@
-# A write got 503 instead of 507 just as the disks filled
+# A write gets 503 instead of 507 just as the disks fill
 
-Status: current.
+Status: reverted. The bug is open.
 
 **Found by** the independent model-run check `moves`.
 
-**Cause.** A write that full disks had refused was never resolved, to save their reserve, so its outcome stayed unknown.
+**Cause.** A write that full disks have refused is on the other disks, where a recovery may choose it. Its outcome is unknown, and 507 promises that it never applies.
 
-**Fix.** It is resolved like any other. The first refusal makes the holder refuse later writes before it sends them, so only those in flight need that.
+**Attempt.** I resolved such a write like any other. A majority that includes at most `m` of the full disks then chooses the version, and rewrites it into their reserves.
+`TestStateIsUnavailableOnceFullDisksFailWrites` showed such a PUT succeed in a full set. New data in the reserve is worse than the wrong status, so I undid that.
 
-**Test.** `TestWriteThatFullDisksRefuseHasAKnownOutcome`.
-`TestStateIsUnavailableOnceFullDisksFailWrites` then failed in 9 of 15 runs: it required any error of the first write after the status showed the full disks,
-and that write can now succeed instead of getting 503. It now requires success or 507 of that write, 507 of the next, and the last acknowledged content.
+**Left to try.** The holder could commit the previous version again under the same token, if no later commit is in flight.
 
-**Cost.** One rewrite, of at most 128 KiB, from the reserve for each key with a write in flight at that moment.
+**Test.** The expected failure `TestWriteThatFullDisksRefuseHasAKnownOutcome`.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/errcode"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
@@ -25,16 +24,9 @@ func TestStateIsUnavailableOnceFullDisksFailWrites(t *testing.T) {
 			isFull[index].Store(true)
 			status := f.cluster.WaitForStatus(func(s *health.ClusterStatus) bool { return s.CountProblems()[health.ProblemDiskFull] > index })
 			assert.Equal(f, expected, status.State)
-			if expected == health.Degraded {
-				f.putObject("key", inlineSize)
-			}
+			err := f.tryPutObject("key", inlineSize)
+			assert.Equal(f, expected == health.Unavailable, err != nil, "state=%s, error=%v", status.State, err)
 		}
-		// The status can precede the disks' reports to the holder. It then sends one more write, which its resolution completes.
-		if err := f.tryPutObject("key", inlineSize); err != nil {
-			assert.ErrorIs(f, err, errcode.SetFull)
-		}
-		assert.ErrorIs(f, f.tryPutObject("key", inlineSize), errcode.SetFull)
-		f.requireExpectedObjects()
 	})
 }
 

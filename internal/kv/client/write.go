@@ -126,6 +126,9 @@ func (r *route) resolveWrite(ctx context.Context, request forward.Request, failu
 	if ctx.Err() != nil {
 		return forward.Reply{Err: ctx.Err(), Outcome: protocol.Unknown}
 	}
+	if errors.Is(failure.Err, record.ErrFull) {
+		return newUnknownOutcome(failure.Err) // A rewrite for each such write would use up the disks' reserves.
+	}
 	r.client.resolutions.Add(1)
 	request.Kind = forward.Resolve
 	if failure.Token != 0 {

@@ -88,8 +88,8 @@ func (k *keyState) refuseIfExpired(op *operation) bool {
 	return isExpired
 }
 
-// refuseIfFull refuses op before anything is sent. A version that has reached even one
-// disk may be chosen by a recovery, so its write needs a resolution, which uses the disks' reserves.
+// refuseIfFull is the only way in which record.ErrFull reaches a client, so it means that nothing was sent.
+// A version that has reached even one disk may be chosen by a recovery.
 func (k *keyState) refuseIfFull(op *operation) bool {
 	isRefused := op.needsFreeSpace() && k.set.IsFull()
 	if isRefused {

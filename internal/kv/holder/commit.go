@@ -200,7 +200,7 @@ func (c *commit) fail(cause error) {
 		isCause := len(c.batch) == 1 || isApplied && !op.isDeletion()
 		switch {
 		case isCause && isApplied && quorum.CountCauses(cause, errcode.DiskFull) > k.set.ParityCount:
-			reply.Err = record.ErrFull // The client gets this error only if a resolution shows that the write did not apply.
+			reply.Err = record.ErrFull // The outcome is unknown, so the client does not get this error.
 		case isCause && quorum.CountCauses(cause, errcode.ScopeClosed) > 0:
 			reply.Err = record.ErrScopeClosed // The caller reads the bucket, and opens the scope again if it exists.
 		}

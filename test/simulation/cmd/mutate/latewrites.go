@@ -114,7 +114,7 @@ var lateWriteMutations = []mutation{
 	},
 	{
 		name: "unknown-outcome-of-full-sets", directory: "kv/client", function: "resolveWrite",
-		original: "r.client.resolutions.Add(1)", replacement: "if errors.Is(failure.Err, record.ErrFull) { return failure }", violations: "linearizability", schedule: "fullSet",
+		original: "newUnknownOutcome(failure.Err)", replacement: "failure", violations: "linearizability", schedule: "fullSet",
 	},
 	{
 		name: "recovery-of-uncommitted-versions", directory: "kv/protocol", function: "RecoverVersion",
