@@ -17,7 +17,7 @@ const (
 	Version2 Version = 2
 	// Version3 adds several data keys per disk, and the replaced addresses and the size of a resize to the layout.
 	Version3 Version = 3
-	// Version4 adds completion receipts, the times of tag changes, tombstones that stand for an absent key,
+	// Version4 adds completion receipts, the start times of writes, tombstones that stand for an absent key,
 	// the catalog's skipped entries and damaged segments, the authors of lifecycle rules, the paths of peers' disks,
 	// and the confirmation that all servers require encryption.
 	Version4 Version = 4
