@@ -51,6 +51,8 @@ type Options struct {
 	ParityCount int
 	// HTTPS serves S3 with the self-signed Cluster.CertificateFile.
 	HTTPS bool
+	// Media, if set, is the field media of every server.
+	Media string
 	// ExtraConfig is YAML that is appended to cluster.yaml.
 	ExtraConfig string
 	// Environment holds NAME=value entries for every process.
@@ -138,6 +140,10 @@ func Initialize(t testing.TB, options Options) *Cluster {
 	}
 	generated, err := os.ReadFile(c.ConfigFile)
 	require.NoError(t, err)
+	if options.Media != "" {
+		require.Contains(t, string(generated), "- {hosts:")
+		generated = bytes.ReplaceAll(generated, []byte("- {hosts:"), []byte("- {media: "+options.Media+", hosts:"))
+	}
 	require.NoError(t, os.WriteFile(c.ConfigFile, append(generated, options.ExtraConfig...), 0o600))
 	t.Cleanup(c.shutDown)
 	return c
