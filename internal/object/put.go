@@ -62,7 +62,7 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	if body.Size > codec.MaxPutBytes {
 		return codec.Info{}, fmt.Errorf("%w: size=%d, maximum %d", s3error.ErrEntityTooLarge, body.Size, codec.MaxPutBytes)
 	}
-	endWrite, err := s.applyQuota(ctx, target.Bucket, &body)
+	confirmQuota, endWrite, err := s.applyQuota(ctx, target.Bucket, &body)
 	if err != nil {
 		return codec.Info{}, err
 	}
@@ -70,7 +70,7 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	defer s.records.WatchKey(ctx, target.Key)()
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
-		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata)
+		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata, confirmQuota)
 	}
 	headSize := MaxInlineBytes
 	if body.Size >= 0 && body.Size < MaxInlineBytes {
@@ -85,7 +85,7 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	}
 	head = head[:reader.readBytes]
 	if len(head) > MaxInlineBytes || target.GetKind() == recordname.KindPart {
-		return s.storeExtents(ctx, target, newHashingReader(reader, head, isComplete), metadata)
+		return s.storeExtents(ctx, target, newHashingReader(reader, head, isComplete), metadata, confirmQuota)
 	}
 	stored := codec.ObjectRecord{Content: head}
 	if stored.Info, err = reader.verifyInline(head); err != nil {
@@ -96,7 +96,9 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 	return stored.Info, err
 }
 
-func (s *Store) storeExtents(ctx context.Context, target reference.Target, reader *hashingReader, metadata codec.Metadata) (codec.Info, error) {
+func (s *Store) storeExtents(ctx context.Context, target reference.Target, reader *hashingReader, metadata codec.Metadata,
+	confirmQuota func(context.Context) error,
+) (codec.Info, error) {
 	release := s.extents.Protect(target.Key.Set, target.DataID)
 	defer release()
 	extents, err := s.extents.Write(ctx, extentclient.WriteRequest{
@@ -108,6 +110,10 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 		},
 	})
 	if err != nil {
+		return codec.Info{}, err
+	}
+	if err := confirmQuota(ctx); err != nil {
+		s.extents.Discard(target.Key.Set, extents)
 		return codec.Info{}, err
 	}
 	stored := codec.ObjectRecord{Info: reader.info, HasExtentMap: true}

@@ -6,22 +6,22 @@ import (
 )
 
 // applyQuota admits body into bucket until endWrite. A body of unknown size is admitted again at its end.
-func (s *Store) applyQuota(ctx context.Context, bucket string, body *Body) (endWrite func(), err error) {
-	endWrite, err = s.admitWrite(ctx, bucket, max(body.Size, 0))
+func (s *Store) applyQuota(ctx context.Context, bucket string, body *Body) (confirmWrite func(context.Context) error, endWrite func(), err error) {
+	confirmWrite, endWrite, err = s.admitWrite(ctx, bucket, max(body.Size, 0))
 	if err != nil || body.Size >= 0 {
-		return endWrite, err
+		return confirmWrite, endWrite, err
 	}
 	endWrite()
 	// Another goroutine may read the body, even after the write has failed.
 	ctx, cancel := context.WithCancel(ctx)
 	body.Reader = &measuredReader{source: body.Reader, checkSize: func(size int64) error {
-		endWrite, err := s.admitWrite(ctx, bucket, size)
+		_, endWrite, err := s.admitWrite(ctx, bucket, size)
 		if err == nil {
 			context.AfterFunc(ctx, endWrite)
 		}
 		return err
 	}}
-	return cancel, nil
+	return confirmWrite, cancel, nil
 }
 
 // measuredReader replaces io.EOF with the error of checkSize, if any.

@@ -26,8 +26,9 @@ type Options struct {
 	Buckets *bucket.Catalog
 	Writer  *reference.Writer
 	Gate    *format.Gate
-	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite.
-	AdmitWrite func(ctx context.Context, bucket string, size int64) (endWrite func(), err error)
+	// AdmitWrite returns an error if the quota of bucket has no room for size more bytes. They stay reserved until endWrite,
+	// unless confirmWrite fails.
+	AdmitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 }
 
 // Store executes the S3 operations on objects. It has no state and no background goroutines.
@@ -38,7 +39,7 @@ type Store struct {
 	buckets    *bucket.Catalog
 	writer     *reference.Writer
 	gate       *format.Gate
-	admitWrite func(ctx context.Context, bucket string, size int64) (endWrite func(), err error)
+	admitWrite func(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error)
 }
 
 // NewStore returns a Store that is safe for concurrent use.

@@ -185,7 +185,9 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, ListDisks: n.Disks.ListDisks,
 		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
 	})
-	n.Quotas.Start(quota.Options{ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, Logger: options.Logger})
+	n.Quotas.Start(quota.Options{
+		ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket, Logger: options.Logger,
+	})
 	n.Expiry.Start()
 	return n, nil
 }

@@ -23,15 +23,15 @@ import (
 )
 
 const (
-	// A slow client moves slowChunkSize bytes in each slowChunkInterval, which is 160 KiB/s.
-	slowChunkSize     = 16 << 10
+	// A slow client moves slowChunkSize bytes in each slowChunkInterval, which is 80 KiB/s.
+	slowChunkSize     = 8 << 10
 	slowChunkInterval = 100 * time.Millisecond
 	// slowObjectSize is over three of the short stripes that a slow upload sends.
 	slowObjectSize = 640 << 10
-	// largeObjectSize exceeds the memory for stripes and the socket buffers. Its slow transfer lasts 77 s.
+	// largeObjectSize exceeds the memory for stripes and the socket buffers. Its slow transfer would last 150 s.
 	largeObjectSize = 12 << 20
-	// slowClientCount uploads through one gateway exceed the memory for full stripes many times.
-	slowClientCount = 96
+	// slowClientCount uploads through one gateway exhaust its memory for short stripes, if each holds two.
+	slowClientCount = 320
 	// longTransferCount uploads and downloads of largeObjectSize run throughout the rebuild.
 	longTransferCount = 8
 	scarceBuffers     = "memory: {stream_buffers: 8MiB, request_buffers: 128MiB}\n"
@@ -149,7 +149,7 @@ func (f *fixture) createSlowRecorder(isSlow *atomic.Bool, prefix, accessKey, sec
 			if err != nil {
 				return nil, err
 			}
-			return slowConnection{Conn: connection, isSlow: isSlow}, connection.(*net.TCPConn).SetReadBuffer(16 * slowChunkSize)
+			return slowConnection{Conn: connection, isSlow: isSlow}, connection.(*net.TCPConn).SetReadBuffer(32 * slowChunkSize)
 		},
 	})
 	f.Cleanup(func() {

@@ -77,7 +77,10 @@ func (s *CommandServer) SetQuota(ctx context.Context, request QuotaRequest) (Buc
 		return BucketUsage{}, err
 	}
 	// A server that misses this call reads the quota at its next measurement.
-	callAllServers[noArguments](ctx, s, rpc.RefreshQuotas, noArguments{})
+	// A retired server that still runs admits writes too.
+	runOnServers(ctx, s, func(int) bool { return true }, func(ctx context.Context, server int) (noArguments, error) {
+		return callServer[noArguments](ctx, s, server, rpc.RefreshQuotas, noArguments{})
+	})
 	return BucketUsage{Bucket: request.Bucket, Usage: usage[request.Bucket], QuotaBytes: request.QuotaBytes}, nil
 }
 

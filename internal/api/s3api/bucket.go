@@ -98,6 +98,7 @@ func (r *request) deleteBucket() error {
 		return err
 	}
 	r.options.LifecycleRules.AnnounceChange(r.ctx, r.bucket)
+	r.uploads.CleanUpBucket(r.ctx, r.bucket)
 	return r.writeEmpty(http.StatusNoContent, nil)
 }
 

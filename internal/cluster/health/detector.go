@@ -31,6 +31,8 @@ type Detector struct {
 	lastUnavailableAt atomic.Int64 // by stalls; when at most half of the servers were last connected, or RestartSlowStart
 	typicalRoundTrip  atomic.Int64
 	overload          overloadDetector
+	lastTickAt        atomic.Int64 // by stalls
+	lateTickCount     atomic.Uint64
 }
 
 // NewDetector returns the Detector of the server with index self. SetLayout must be called next.
@@ -75,7 +77,11 @@ func (d *Detector) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		d.stalls.Now() // The absence of these readings is a stall.
+		now := d.stalls.Now() // The absence of these readings is a stall.
+		if d.isTickLate(now) {
+			d.lateTickCount.Add(1)
+		}
+		d.lastTickAt.Store(int64(now))
 		d.updateOverload()
 		d.updateIsolation()
 		for _, g := range *d.groups.Load() {
@@ -100,6 +106,22 @@ func (d *Detector) IsResponsive(peer int) bool { return d.getPeer(peer).getState
 // CountUnresponsive returns how often peer has stopped being responsive.
 func (d *Detector) CountUnresponsive(peer int) uint64 {
 	return d.getPeer(peer).unresponsiveCount.Load()
+}
+
+// CountInterruptions returns a number that changes whenever the servers may have disagreed
+// about who is responsive: when a peer stops being responsive, or this process has paused.
+func (d *Detector) CountInterruptions() (interruptionCount uint64) {
+	if d.isTickLate(d.stalls.Now()) {
+		interruptionCount++ // Run has not noticed the pause yet.
+	}
+	for _, peer := range d.listPeers() {
+		interruptionCount += peer.unresponsiveCount.Load()
+	}
+	return interruptionCount + d.lateTickCount.Load()
+}
+
+func (d *Detector) isTickLate(now time.Duration) bool {
+	return now-time.Duration(d.lastTickAt.Load()) > stallTimeout
 }
 
 // CountDisconnections returns how often a connection to peer has ended.

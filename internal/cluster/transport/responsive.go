@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
@@ -23,10 +24,15 @@ func (t *Transport) ListResponsiveServers(minProtocol format.Protocol) (servers 
 	return servers
 }
 
-// SelectResponsiveServer returns the element of ListResponsiveServers with the highest rendezvous
-// score for keyHash. Servers that agree on the health of their peers select the same one.
+// SelectResponsiveServer returns the element of ListResponsiveServers with the highest rendezvous score for keyHash.
+// Servers that agree on the health of their peers select the same one. Retired servers rank last, since not all connect to them.
 func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Protocol) int {
-	computeScore := func(server int) uint64 { return xxh3.HashSeed(wire.AppendInt(nil, server), keyHash) }
+	computeScore := func(server int) uint64 {
+		if t.getPeer(server).server.Load().State == topology.Retired {
+			return 0
+		}
+		return xxh3.HashSeed(wire.AppendInt(nil, server), keyHash)
+	}
 	return slices.MaxFunc(t.ListResponsiveServers(minProtocol), func(a, b int) int { return cmp.Compare(computeScore(a), computeScore(b)) })
 }
 

@@ -105,8 +105,9 @@ const (
 
 // Quotas, in package maintenance/quota.
 const (
-	ReserveQuota    Method = 160
-	ListActiveBytes Method = 161
+	ReserveQuota     Method = 160
+	ListActiveBytes  Method = 161
+	ListQuotaLedgers Method = 162
 )
 
 // Lifecycle rules, in package object/rulecache.

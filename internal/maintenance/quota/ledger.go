@@ -12,6 +12,8 @@ const (
 	localShareDivisor = 100
 	// coordinationTimeout is the time without a request after which a coordinator measures before it decides again.
 	coordinationTimeout = 2 * baseInterval
+	// cleanupInterval limits the scans of a full bucket's uploads.
+	cleanupInterval = 30 * time.Second
 )
 
 // outcome is the result of a reservation. The values are part of the wire format.
@@ -34,6 +36,7 @@ type decision struct {
 type usage struct {
 	maxBytes       int64
 	storedBytes    int64 // of objects and parts
+	hasParts       bool
 	uploadingBytes int64 // of the writes in progress on all gateways
 }
 
@@ -57,8 +60,11 @@ type ledger struct {
 	usage
 	admissions
 	lastDecision time.Time
-	lastRefusal  refusal        // as a gateway
-	queue        []*reservation // the unanswered ones, oldest first
+	// interruptionCount is the result of health.Detector.CountInterruptions before lastDecision.
+	interruptionCount uint64
+	lastCleanup       time.Time
+	lastRefusal       refusal        // as a gateway
+	queue             []*reservation // the unanswered ones, oldest first
 }
 
 // admitLocally reports whether size fits into this gateway's share, and then deducts it.
@@ -73,10 +79,11 @@ func (l *ledger) admitLocally(size int64, gatewayCount int) bool {
 	return true
 }
 
-func (l *ledger) addReservation(size int64) *reservation {
+func (l *ledger) addReservation(size int64, interruptionCount uint64) *reservation {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastDecision = time.Now()
+	l.interruptionCount = interruptionCount
 	write := &reservation{size: size}
 	l.queue = append(l.queue, write)
 	return write
@@ -121,6 +128,24 @@ func (l *ledger) isCoordinating() bool {
 	return time.Since(l.lastDecision) < coordinationTimeout
 }
 
+// hasCoordinatedSince reports whether this server is coordinating, and has decided since the latest of interruptionCount interruptions.
+func (l *ledger) hasCoordinatedSince(interruptionCount uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.lastDecision) < coordinationTimeout && l.interruptionCount == interruptionCount
+}
+
+// takeCleanupTurn reports, at most once in cleanupInterval, that the bucket has parts.
+func (l *ledger) takeCleanupTurn() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isDue := l.hasParts && time.Since(l.lastCleanup) >= cleanupInterval
+	if isDue {
+		l.lastCleanup = time.Now()
+	}
+	return isDue
+}
+
 // beginMeasurement returns the admissions that a measurement which starts now will include.
 func (l *ledger) beginMeasurement() admissions {
 	l.mutex.Lock()
@@ -139,4 +164,27 @@ func (l *ledger) applyMeasurement(measured usage, included admissions) {
 	for _, write := range l.queue {
 		l.decideReservationLocked(write)
 	}
+}
+
+// summary is what a peer learns of a ledger.
+type summary struct {
+	maxBytes, storedBytes int64
+	// claimedBytes adds the writes in progress and the reservations to storedBytes.
+	claimedBytes int64
+}
+
+func (l *ledger) getSummary() summary {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return summary{maxBytes: l.maxBytes, storedBytes: l.storedBytes, claimedBytes: l.storedBytes + l.uploadingBytes + l.reservedBytes}
+}
+
+// inheritSummary reserves what a peer has claimed beyond this ledger, until the next measurement.
+func (l *ledger) inheritSummary(peer summary) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.maxBytes == 0 {
+		l.usage = usage{maxBytes: peer.maxBytes, storedBytes: peer.storedBytes}
+	}
+	l.reservedBytes = max(l.reservedBytes, peer.claimedBytes-l.storedBytes-l.uploadingBytes)
 }

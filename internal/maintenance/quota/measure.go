@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,6 +27,8 @@ type measurement struct {
 	number   uint64
 	ledgers  map[string]*ledger // by bucket; the map is read-only, and its ledgers pass to the next measurement
 	replaced chan struct{}
+	// overdueTime is when its successor should have been published. It is zero before the first measurement.
+	overdueTime time.Time
 }
 
 func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
@@ -40,7 +41,7 @@ func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err
 	mustBeExact := e.awaitedNumber.Load() > previous.number
 	included := map[string]admissions{}
 	for bucket := range limits {
-		next.ledgers[bucket] = cmp.Or(previous.ledgers[bucket], &ledger{})
+		next.ledgers[bucket] = e.obtainLedger(bucket)
 		included[bucket] = next.ledgers[bucket].beginMeasurement()
 		mustBeExact = mustBeExact || next.ledgers[bucket].isCoordinating()
 	}
@@ -51,13 +52,34 @@ func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err
 	for bucket, measured := range usages {
 		next.ledgers[bucket].applyMeasurement(measured, included[bucket])
 	}
-	e.current.Store(next)
-	close(previous.replaced)
-
 	interval := baseInterval + time.Duration(len(limits))*intervalPerQuota
+	next.overdueTime = time.Now().Add(interval + refreshTimeout)
+	e.publishMeasurement(next)
+
 	minInterval := min(restFactor*diskTime, interval)
 	clock.Sleep(ctx, minInterval)
 	return interval - minInterval, nil
+}
+
+// obtainLedger returns the only ledger of bucket, and creates it if necessary.
+func (e *Enforcer) obtainLedger(bucket string) *ledger {
+	e.publishMutex.Lock()
+	defer e.publishMutex.Unlock()
+	return e.obtainLedgerLocked(bucket)
+}
+
+func (e *Enforcer) obtainLedgerLocked(bucket string) *ledger {
+	if e.ledgers[bucket] == nil {
+		e.ledgers[bucket] = &ledger{}
+	}
+	return e.ledgers[bucket]
+}
+
+func (e *Enforcer) publishMeasurement(next *measurement) {
+	e.publishMutex.Lock()
+	defer e.publishMutex.Unlock()
+	e.ledgers = maps.Clone(next.ledgers)
+	close(e.current.Swap(next).replaced)
 }
 
 // readUsages measures the buckets of limits. An exact result includes every write that was admitted
@@ -76,7 +98,10 @@ func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, must
 	stored, err := e.options.MeasureUsage(ctx, slices.Sorted(maps.Keys(limits)), mustBeExact)
 	usages = map[string]usage{}
 	for bucket, maxBytes := range limits {
-		usages[bucket] = usage{maxBytes: maxBytes, storedBytes: stored[bucket].ObjectBytes + stored[bucket].UploadBytes, uploadingBytes: uploadingBytes[bucket]}
+		usages[bucket] = usage{
+			maxBytes: maxBytes, storedBytes: stored[bucket].ObjectBytes + stored[bucket].UploadBytes,
+			hasParts: stored[bucket].UploadBytes > 0, uploadingBytes: uploadingBytes[bucket],
+		}
 	}
 	return usages, time.Since(started), err
 }
@@ -94,8 +119,13 @@ func (e *Enforcer) requestExactMeasurement() (number uint64) {
 	return number
 }
 
-// WaitUntilLoaded waits up to refreshTimeout for the first measurement.
-func (e *Enforcer) WaitUntilLoaded(ctx context.Context) { e.waitForMeasurement(ctx, 1) }
+// WaitUntilLoaded asks the peers for their ledgers, and waits up to refreshTimeout for the first measurement.
+func (e *Enforcer) WaitUntilLoaded(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	e.inheritLedgers(ctx)
+	e.waitForMeasurement(ctx, 1)
+}
 
 func (e *Enforcer) waitForMeasurement(ctx context.Context, minNumber uint64) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)

@@ -3,7 +3,8 @@
 // Every gateway measures the usage periodically. Between two measurements it may admit a small share of
 // a bucket's free space by itself, so a write far below the quota costs no message. Any other write
 // reserves its size at the bucket's coordinator, a server that all gateways choose alike. The coordinator
-// stores nothing: its successor learns the usage, and the writes in progress, by measuring.
+// stores nothing: its successor learns the usage, and the writes in progress, by measuring. A server
+// that cannot measure takes over its peers' ledgers instead.
 package quota
 
 import (
@@ -38,17 +39,22 @@ type Options struct {
 	ListQuotas func(context.Context) (map[string]int64, error)
 	// MeasureUsage may return the disks' cached counters unless mustBeCurrent.
 	MeasureUsage func(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error)
-	Logger       *slog.Logger
+	// CleanUpUploads starts to delete the parts of bucket that belong to no open upload.
+	CleanUpUploads func(ctx context.Context, bucket string)
+	Logger         *slog.Logger
 }
 
 // Enforcer applies the quotas on one server. It is safe for concurrent use.
 type Enforcer struct {
-	options   Options
+	options   Options // valid once current has a ledger
 	transport *transport.Transport
 	current   atomic.Pointer[measurement]
-	wakeup    worker.Wakeup
-	cancel    context.CancelFunc
-	running   sync.WaitGroup
+	// publishMutex serializes the replacements of current, and guards ledgers.
+	publishMutex sync.Mutex
+	ledgers      map[string]*ledger // those of current, and those that a running measurement will add
+	wakeup       worker.Wakeup
+	cancel       context.CancelFunc
+	running      sync.WaitGroup
 	// startedCount numbers the measurements, and awaitedNumber is the latest one that a caller waits for.
 	startedCount, awaitedNumber atomic.Uint64
 	waiterCount                 atomic.Int64
@@ -56,10 +62,11 @@ type Enforcer struct {
 
 // NewEnforcer registers its methods on t. It knows no quota until Start.
 func NewEnforcer(t *transport.Transport) *Enforcer {
-	e := &Enforcer{transport: t, wakeup: worker.NewWakeup()}
+	e := &Enforcer{transport: t, wakeup: worker.NewWakeup(), ledgers: map[string]*ledger{}}
 	e.current.Store(&measurement{replaced: make(chan struct{})})
 	t.Handle(rpc.ReserveQuota, e.handleReservation)
 	t.Handle(rpc.ListActiveBytes, e.handleActiveBytes)
+	t.Handle(rpc.ListQuotaLedgers, e.handleLedgers)
 	return e
 }
 
@@ -73,6 +80,11 @@ func (e *Enforcer) Start(options Options) {
 		Backoff: clock.Backoff{Min: 100 * time.Millisecond, Max: baseInterval},
 	}
 	e.running.Go(func() { task.Run(ctx) })
+	e.running.Go(func() {
+		for clock.Sleep(ctx, inheritanceInterval) {
+			e.inheritLedgers(ctx)
+		}
+	})
 }
 
 // Close stops a started Enforcer and waits for it.
@@ -82,23 +94,35 @@ func (e *Enforcer) Close() {
 }
 
 // AdmitWrite counts size bytes against the quota of bucket, or returns ErrExceeded or record.ErrOverloaded.
+// A write that may take long must call confirmWrite before its commit, which returns the same errors.
 // The caller must call endWrite once the write has succeeded or failed.
-func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (endWrite func(), err error) {
+func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func(), err error) {
+	confirmWrite = skipConfirmation
 	limited := e.current.Load().ledgers[bucket]
 	if limited == nil {
-		return func() {}, nil
+		return confirmWrite, func() {}, nil
 	}
 	if !limited.admitLocally(size, e.transport.CountServers()) {
+		interruptionCount := e.transport.Health().CountInterruptions()
 		if err := e.requestReservation(ctx, bucket, size); err != nil {
 			if errors.Is(err, ErrExceeded) {
 				limited.recordRefusal(size)
 			}
-			return nil, err
+			return nil, nil, err
+		}
+		confirmWrite = func(ctx context.Context) error {
+			if e.transport.Health().CountInterruptions() == interruptionCount {
+				return nil
+			}
+			// A measurement may have missed this gateway, and the coordinator may then have granted the space again.
+			return e.requestReservation(ctx, bucket, 0)
 		}
 	}
 	limited.activeBytes.Add(size)
-	return func() { limited.activeBytes.Add(-size) }, nil
+	return confirmWrite, func() { limited.activeBytes.Add(-size) }, nil
 }
+
+func skipConfirmation(context.Context) error { return nil }
 
 func (e *Enforcer) requestReservation(ctx context.Context, bucket string, size int64) error {
 	defer e.waiterCount.Add(-1)
@@ -106,13 +130,11 @@ func (e *Enforcer) requestReservation(ctx context.Context, bucket string, size i
 		return errUndecided
 	}
 	result, err := e.callCoordinator(ctx, bucket, size)
-	if err != nil && ctx.Err() == nil {
-		// A quota must not make its bucket depend on one server.
-		result = e.reserveBytes(ctx, bucket, size)
-	}
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case err != nil:
+		return fmt.Errorf("%w: the coordinator of the bucket's quota did not answer: %s", record.ErrOverloaded, err.Error())
 	case result.outcome == reserved:
 		return nil
 	case result.outcome == blockedByReservations:
@@ -124,18 +146,25 @@ func (e *Enforcer) requestReservation(ctx context.Context, bucket string, size i
 
 // reserveBytes is the coordinator's decision. Its ledger overlooks the deletions, overwrites and
 // failures since the last measurement, so a write that does not fit waits for further ones.
+// A size of 0 confirms writes in progress, and so always waits for a measurement.
 func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) decision {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
+	firstLaterNumber := e.startedCount.Load() + 1
+	interruptionCount := e.transport.Health().CountInterruptions()
 	limited := e.current.Load().ledgers[bucket]
-	if limited == nil {
+	// The quota may be new, or another server may have been the coordinator meanwhile.
+	if limited == nil || size == 0 || !limited.hasCoordinatedSince(interruptionCount) {
+		e.Refresh(ctx)
+		limited = e.current.Load().ledgers[bucket]
+	}
+	switch {
+	case limited == nil && e.current.Load().number < firstLaterNumber:
+		return decision{outcome: blockedByReservations}
+	case limited == nil:
 		return decision{outcome: reserved}
 	}
-	firstLaterNumber := e.startedCount.Load() + 1
-	if !limited.isCoordinating() {
-		e.Refresh(ctx) // Another server may have been the coordinator until now.
-	}
-	write := limited.addReservation(size)
+	write := limited.addReservation(size, interruptionCount)
 	defer limited.removeReservation(write)
 	for {
 		current := e.current.Load()
@@ -143,8 +172,15 @@ func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) 
 			return decision{outcome: reserved} // The quota was removed.
 		}
 		result := limited.decideReservation(write)
-		isFull := result.outcome == blockedByStoredBytes && current.number >= firstLaterNumber
-		if result.outcome == reserved || isFull || ctx.Err() != nil {
+		if result.outcome == reserved || ctx.Err() != nil {
+			return result
+		}
+		if limited.takeCleanupTurn() {
+			// A lifecycle rule, or a gateway that stopped, leaves parts to the next expiry pass.
+			e.options.CleanUpUploads(ctx, bucket)
+			firstLaterNumber = e.startedCount.Load() + 1
+		}
+		if result.outcome == blockedByStoredBytes && current.number >= firstLaterNumber {
 			return result
 		}
 		e.requestExactMeasurement()

@@ -2,6 +2,7 @@ package quota_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -12,9 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/admin"
+	"skerry/internal/format/recordname"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
+	"skerry/internal/object/multipart"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -145,5 +149,144 @@ func TestBucketAboveALoweredQuotaIsAProblem(t *testing.T) {
 			Kind: health.ProblemQuotaExceeded, Severity: health.Warning, Count: 1,
 			Subject: "bucket scratch", Detail: "it refuses writes: 2.0 KiB used, and the quota is 1.0 KiB",
 		}}, f.GetStatus().Problems)
+	})
+}
+
+func TestPausedCoordinatorDelaysAWriteByLessThanASecond(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		coordinator := f.Nodes[0].Quotas.SelectCoordinator(bucket)
+		f.Network.Pause(f.Address(coordinator))
+		defer f.Network.ClearFaults()
+		startTime := time.Now()
+		require.NoError(t, f.putObject(coordinator+1, "during", quotaBytes/4))
+		assert.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
+func (f fixture) setQuota(maxBytes int64) {
+	_, err := f.GetRunningNode().Admin.SetQuota(f.t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: &maxBytes})
+	require.NoError(f.t, err)
+}
+
+func TestUploadOfPausedGatewayFailsOnlyIfItsSpaceIsTaken(t *testing.T) {
+	const size = 2 * object.MaxInlineBytes
+	for _, coordinatorDistance := range []int{0, 1} {
+		for _, otherSize := range []int{size / 8, size} {
+			runQuotaTest(t, func(t *testing.T, f fixture) {
+				f.setQuota(size + size/4)
+				gateway := (f.Nodes[0].Quotas.SelectCoordinator(bucket) + coordinatorDistance) % serverCount
+				body, client := io.Pipe()
+				result := make(chan error, 1)
+				go func() { result <- f.putBody(gateway, "first", object.Body{Reader: body, Size: size}) }()
+				time.Sleep(time.Second)
+				f.Network.Pause(f.Address(gateway))
+				time.Sleep(time.Second)
+				assert.NoError(t, f.putObject(gateway+1, "second", otherSize))
+				f.Network.ClearFaults()
+				time.Sleep(time.Second)
+				_, err := client.Write(make([]byte, size))
+				assert.NoError(t, errors.Join(err, client.Close()))
+				if otherSize == size {
+					assert.ErrorIs(t, <-result, quota.ErrExceeded)
+				} else {
+					assert.NoError(t, <-result)
+				}
+			})
+		}
+	}
+}
+
+func TestQuotaHoldsWhileServersRestartDuringAnOutage(t *testing.T) {
+	const size = quotaBytes / 10
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		keys := f.stopSecondSet()
+		storedBytes := 0
+		for server := range serverCount {
+			f.Stop(server)
+			f.Restart(server)
+			time.Sleep(10 * time.Second)
+			for range 4 {
+				if f.putObject(server, keys[storedBytes/size], size) == nil {
+					storedBytes += size
+				}
+			}
+			time.Sleep(2 * time.Second)
+		}
+		assert.Equal(t, quotaBytes, storedBytes)
+	})
+}
+
+// stopSecondSet adds a set and stops its servers. It returns keys of the first set.
+func (f fixture) stopSecondSet() (keys []string) {
+	added := f.AddServers(serverCount, 1)
+	f.WaitUntilSettled()
+	for index := 0; len(keys) < 20; index++ {
+		if key := fmt.Sprint(index); f.Nodes[0].Objects.LocateObject(bucket, key).Set == 0 {
+			keys = append(keys, key)
+		}
+	}
+	require.NoError(f.t, f.putObject(0, keys[0], 0))
+	for _, server := range added {
+		f.Crash(server)
+	}
+	time.Sleep(20 * time.Second)
+	return keys
+}
+
+func TestQuotaHoldsAfterAllServersStartDuringAnOutage(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		keys := f.stopSecondSet()
+		for server := range serverCount {
+			f.Stop(server)
+		}
+		for server := range serverCount {
+			f.Restart(server)
+		}
+		time.Sleep(20 * time.Second)
+		var violation error
+		if f.putObject(0, keys[0], 2*quotaBytes) == nil {
+			violation = errors.New("a write of twice the quota succeeded")
+		}
+		knownbug.Expect(t, "no quota is enforced after all servers start during an outage", violation)
+	})
+}
+
+func TestRetiredServersNeitherCoordinateNorMissAQuota(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		added := f.AddServers(serverCount, 1)
+		f.WaitUntilSettled()
+		require.NoError(t, f.RemoveServers(0, 1, 2, 3))
+		f.WaitUntilSettled()
+		for index := range 20 {
+			assert.Contains(t, added, f.Nodes[index%len(f.Nodes)].Quotas.SelectCoordinator(fmt.Sprint(index)))
+		}
+		require.NoError(t, f.Nodes[added[0]].Buckets.CreateBucket(t.Context(), "other"))
+		_, err := f.Nodes[added[0]].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: "other", QuotaBytes: new(int64(1))})
+		require.NoError(t, err)
+		for _, node := range f.Nodes {
+			_, _, err := node.Quotas.AdmitWrite(t.Context(), "other", 2)
+			assert.ErrorIs(t, err, quota.ErrExceeded)
+		}
+	})
+}
+
+func TestPartsOfADeletedBucketUseNoQuota(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		node := f.Nodes[0]
+		uploadPart := func(size int) recordname.UploadRef {
+			upload, err := node.Uploads.CreateUpload(t.Context(), multipart.CreateUploadRequest{Bucket: bucket, Key: "upload"})
+			require.NoError(t, err)
+			body := object.Body{Reader: bytes.NewReader(make([]byte, size)), Size: int64(size)}
+			_, err = node.Uploads.PutPart(t.Context(), upload.UploadRef, 1, body)
+			require.NoError(t, err)
+			return upload.UploadRef
+		}
+		uploadPart(quotaBytes / 2)
+		require.NoError(t, node.Buckets.DeleteBucket(t.Context(), bucket))
+		require.NoError(t, node.Buckets.CreateBucket(t.Context(), bucket))
+		openUpload := uploadPart(quotaBytes / 4)
+		require.NoError(t, f.putObject(1, "new", quotaBytes*3/4))
+		assert.ErrorIs(t, f.putObject(1, "excess", quotaBytes/4), quota.ErrExceeded)
+		assert.NoError(t, node.Uploads.AbortUpload(t.Context(), openUpload))
 	})
 }

@@ -3,28 +3,57 @@ package quota
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
-// callTimeout bounds the wait for a server that stalls, beyond the time that its answer may take.
-const callTimeout = 300 * time.Millisecond
+const (
+	// callTimeout bounds the wait for a server that stalls, beyond the time that its answer may take.
+	callTimeout = 300 * time.Millisecond
+	// retryDelay precedes the repetition of a failed reservation.
+	retryDelay = 20 * time.Millisecond
+)
 
 func (e *Enforcer) selectCoordinator(bucket string) int {
 	return e.transport.SelectResponsiveServer(xxh3.HashString(bucket), format.Protocol5)
 }
 
+// callCoordinator asks the next coordinator as soon as one stops being responsive. The last candidate is this server.
 func (e *Enforcer) callCoordinator(ctx context.Context, bucket string, size int64) (decision, error) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout+callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout+2*callTimeout)
 	defer cancel()
+	for {
+		result, err := e.callServer(ctx, e.selectCoordinator(bucket), bucket, size)
+		if err == nil || !clock.Sleep(ctx, retryDelay) {
+			return result, err
+		}
+	}
+}
+
+func (e *Enforcer) callServer(ctx context.Context, coordinator int, bucket string, size int64) (decision, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unresponsive := e.transport.Health().WatchUnresponsive(coordinator)
+	if !e.transport.Health().IsResponsive(coordinator) {
+		cancel()
+	}
+	go func() {
+		select {
+		case <-unresponsive:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	request := wire.AppendInt(wire.AppendString(nil, bucket), int(size))
-	reply, err := e.transport.Call(ctx, e.selectCoordinator(bucket), transport.Small, rpc.ReserveQuota, request)
+	reply, err := e.transport.Call(ctx, coordinator, transport.Small, rpc.ReserveQuota, request)
 	if err != nil {
 		return decision{}, err
 	}
@@ -51,12 +80,27 @@ func (e *Enforcer) handleReservation(caller *transport.Request) {
 }
 
 // sumActiveBytes returns, by bucket, the size of the writes in progress on the gateways that answer.
+// Any other gateway confirms its writes before it commits them.
 func (e *Enforcer) sumActiveBytes(ctx context.Context) map[string]int64 {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	replies := make([][]byte, e.transport.CountServers())
+	var calls sync.WaitGroup
+	for server := range replies {
+		if server != e.transport.Self() && e.transport.Protocol(server) < format.Protocol5 {
+			continue
+		}
+		timeout := callTimeout
+		if e.transport.Health().IsSilent(server) {
+			timeout = propagationDelay // A gateway that has just resumed, and confirms a write, still counts as silent.
+		}
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			replies[server], _ = e.transport.Call(ctx, server, transport.Small, rpc.ListActiveBytes, nil)
+		})
+	}
+	calls.Wait()
 	totals := map[string]int64{}
-	// The writes of a gateway that does not answer are unlikely to finish.
-	for _, reply := range e.transport.CallResponsiveServers(ctx, format.Protocol5, rpc.ListActiveBytes, nil) {
+	for _, reply := range replies {
 		d := wire.NewDecoder(reply)
 		for d.Bool() {
 			bucket := d.Text()

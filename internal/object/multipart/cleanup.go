@@ -1,11 +1,13 @@
 package multipart
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"skerry/internal/base/fair"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 )
 
@@ -21,6 +23,31 @@ const (
 
 // startCleanup runs cleanUpParts, and waits for it up to cleanupResponseTimeout.
 func (c *Coordinator) startCleanup(ctx context.Context, ref recordname.UploadRef) {
+	c.startDeletion(ctx, func(ctx context.Context) { c.cleanUpParts(ctx, ref) })
+}
+
+// CleanUpBucket starts to delete the uploads of earlier buckets with this name, and the parts
+// that belong to no open upload. It waits for that up to cleanupResponseTimeout.
+func (c *Coordinator) CleanUpBucket(ctx context.Context, bucket string) {
+	c.startDeletion(ctx, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+		defer cancel()
+		var firstErr error
+		scan := record.ScanRequest{Prefix: recordname.FormatEscapedPrefix(recordname.KindUpload, bucket, ""), Limit: codec.MaxPageEntries}
+		for upload, err := range c.scanUploads(ctx, scan) {
+			if err == nil && upload.State != codec.UploadCompleted {
+				_, err = c.deleteUploadOfDeletedBucket(ctx, &upload)
+			}
+			firstErr = cmp.Or(firstErr, err)
+		}
+		err := c.deleteOrphanedParts(ctx, nil, recordname.FormatEscapedPrefix(recordname.KindPart, bucket, ""))
+		if err = cmp.Or(firstErr, err); err != nil {
+			c.logger.Debug("uploads remain until the next expiry pass", "bucket", bucket, "error", err)
+		}
+	})
+}
+
+func (c *Coordinator) startDeletion(ctx context.Context, deleteRecords func(context.Context)) {
 	if c.cleanupSlots.Acquire(c.lifetime, 1) != nil {
 		return
 	}
@@ -29,7 +56,7 @@ func (c *Coordinator) startCleanup(ctx context.Context, ref recordname.UploadRef
 	go func() {
 		defer c.cleanupSlots.Release(1)
 		defer close(done)
-		c.cleanUpParts(cleanupContext, ref)
+		deleteRecords(cleanupContext)
 	}()
 	select {
 	case <-done:

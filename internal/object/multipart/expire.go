@@ -32,7 +32,7 @@ func (c *Coordinator) ExpireUploads(ctx context.Context, set int, maxIdle time.D
 	err := c.visitUploads(ctx, set, func(upload *codec.UploadRecord, now time.Time) error {
 		return c.expireUpload(ctx, upload, now, maxIdle, &stats)
 	})
-	return stats, cmp.Or(err, c.deleteOrphanedParts(ctx, set))
+	return stats, cmp.Or(err, c.deleteOrphanedParts(ctx, []int{set}, string(recordname.KindPart)))
 }
 
 // ResolveReceipts takes over the completions of set that may have sent their write at least minAge ago.
@@ -76,11 +76,7 @@ func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadReco
 		}
 		return c.deleteUploadRecord(ctx, upload)
 	}
-	identity, err := c.buckets.FindBucket(ctx, upload.Bucket, upload.RecordKey.Set)
-	if errors.Is(err, s3error.ErrNoSuchBucket) || err == nil && identity.Generation != upload.Generation {
-		return c.deleteUploadRecord(ctx, upload)
-	}
-	if err != nil {
+	if isDeleted, err := c.deleteUploadOfDeletedBucket(ctx, upload); isDeleted || err != nil {
 		return err
 	}
 	size, lastPartTime, err := c.summarizeParts(ctx, upload.UploadRef)
@@ -104,6 +100,16 @@ func (c *Coordinator) expireUpload(ctx context.Context, upload *codec.UploadReco
 	stats.ExpiredCount++
 	c.logger.Info("multipart upload expired", "bucket", upload.Bucket, "key", upload.Key, "uploadID", upload.UploadID, "bytes", size)
 	return nil
+}
+
+// deleteUploadOfDeletedBucket deletes upload if the bucket in which it was created no longer exists.
+func (c *Coordinator) deleteUploadOfDeletedBucket(ctx context.Context, upload *codec.UploadRecord) (isDeleted bool, err error) {
+	identity, err := c.buckets.FindBucket(ctx, upload.Bucket, upload.RecordKey.Set)
+	if errors.Is(err, s3error.ErrNoSuchBucket) || err == nil && identity.Generation != upload.Generation {
+		err = c.deleteUploadRecord(ctx, upload)
+		return err == nil, err
+	}
+	return false, err
 }
 
 // deleteIdleUpload deletes an open upload, or returns ErrConflict if it has a part newer than cutoff.
@@ -130,8 +136,8 @@ func (c *Coordinator) summarizeParts(ctx context.Context, ref recordname.UploadR
 
 // deleteOrphanedParts deletes the parts of uploads that are completed or absent.
 // Both states are final, because upload IDs are never reused.
-func (c *Coordinator) deleteOrphanedParts(ctx context.Context, set int) (firstErr error) {
-	scan := record.ScanRequest{Sets: []int{set}, Prefix: string(recordname.KindPart), Limit: 1}
+func (c *Coordinator) deleteOrphanedParts(ctx context.Context, sets []int, namePrefix string) (firstErr error) {
+	scan := record.ScanRequest{Sets: sets, Prefix: namePrefix, Limit: 1}
 	for {
 		entries, _, err := c.records.Scan(ctx, scan)
 		if err != nil || len(entries) == 0 {
