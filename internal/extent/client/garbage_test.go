@@ -12,6 +12,7 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/container"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
 )
@@ -57,4 +58,27 @@ func TestDownloadSurvivesCollectionIfItsGatewayPausesAtTheFirstByte(t *testing.T
 			})
 		})
 	}
+}
+
+func TestDownloadSurvivesCollectionIfItsFirstPinFails(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := testbytes.Generate(0, maxEagerSize+1)
+		extents := c.writeData(data)
+		// The collector pins every new extent while it checks the references.
+		release, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(extents[0].ID))
+		require.NoError(c, err)
+		time.AfterFunc(pinDelay/2, release)
+		hasPaused := false
+		err = c.gateway.Read(c.Context(), 0, extents, 0, int64(len(data)), streamFunc(func(b []byte) (int, error) {
+			if !hasPaused {
+				hasPaused = true
+				c.Network.Pause(c.Nodes[0].Address)
+				time.Sleep(4 * maxBufferingTime)
+				c.removeUnlessPinned(extents)
+				c.Network.Resume(c.Nodes[0].Address)
+			}
+			return len(b), nil
+		}))
+		knownbug.Expect(c, "a download whose first pin fails is not protected during a pause of its gateway", err)
+	})
 }

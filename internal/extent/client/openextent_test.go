@@ -160,3 +160,26 @@ func TestExtentIsCommittedOnceAnOmittedServerReturns(t *testing.T) {
 		c.requireSurvivesLoss(extents, data)
 	})
 }
+
+func TestUploadSurvivesAStallInWhichItsGatewayIsDisconnected(t *testing.T) {
+	data := testbytes.Generate(0, 8*testextent.StripeSize)
+	// With a delay, the disks apply writes whose replies are lost.
+	for _, resetDelay := range []time.Duration{0, 1500 * time.Microsecond} {
+		runCluster(t, 0, func(c *testCluster) {
+			extents, err := c.writeBody(newInterruptedReader(data, len(data)/2, func() {
+				time.Sleep(time.Second)
+				time.AfterFunc(resetDelay, func() {
+					stalls := c.Nodes[0].Transport.Clock().Stalls()
+					stalls.AdvanceTo(stalls.Now() + 7*time.Second)
+					for _, node := range c.Nodes[1:] {
+						c.Network.ResetConnections(c.Nodes[0].Address, node.Address)
+					}
+				})
+			}), len(data))
+			require.NoError(c, err)
+			time.Sleep(time.Second)
+			require.NoError(c, c.gateway.Confirm(c.Context(), 0, extents))
+			c.requireSurvivesLoss(extents, data)
+		})
+	}
+}

@@ -306,9 +306,12 @@ func (w *stripeWriter) sendUnit(stripe *stripeWrite, id disk.ExtentID, position,
 	if stripe.shardOffset == 0 && stripe.data.size <= maxSmallSize {
 		class = transport.Small
 	}
-	ctx, cancel := context.WithTimeout(stream.ctx, message.QuorumTimeout)
-	defer cancel()
-	_, err := c.caller.CallDisk(ctx, w.set, position, class, rpc.WriteShard, parts...)
+	err := c.retryAfterStall(stream.ctx, func() error {
+		ctx, cancel := context.WithTimeout(stream.ctx, message.QuorumTimeout)
+		defer cancel()
+		_, err := c.caller.CallDisk(ctx, w.set, position, class, rpc.WriteShard, parts...)
+		return err
+	})
 	if err == nil {
 		c.progress.At(w.set).recordAcknowledgment(position)
 	}

@@ -13,11 +13,13 @@ type Writer struct {
 	priority    disk.Priority
 	writer      *disk.ExtentWriter // nil before the first write
 	writtenSize int
+	// writtenOffsets has the start of each write. A gateway repeats one whose reply it has lost.
+	writtenOffsets map[int]bool
 }
 
 // NewWriter returns a Writer of one shard.
 func (d Disk) NewWriter(priority disk.Priority) *Writer {
-	return &Writer{store: d.Store, priority: priority}
+	return &Writer{store: d.Store, priority: priority, writtenOffsets: map[int]bool{}}
 }
 
 // ApplyWrite stores blocks with their checksums. A commit makes the shard durable, unless it lacks earlier bytes.
@@ -29,6 +31,9 @@ func (w *Writer) ApplyWrite(header message.WriteHeader, stored []byte) (err erro
 	if header.IsWholeShard() {
 		return w.store.PutExtents(w.priority, disk.WholeShard{NewShard: header.NewShard, Data: stored})
 	}
+	if !header.Commit && w.writtenOffsets[header.StoredOffset] {
+		return nil
+	}
 	if w.writer == nil {
 		if w.writer, err = w.store.CreateExtent(header.NewShard, int64(header.MaxStoredSize), w.priority); err != nil {
 			return err
@@ -38,6 +43,7 @@ func (w *Writer) ApplyWrite(header message.WriteHeader, stored []byte) (err erro
 		return err
 	}
 	w.writtenSize += len(stored)
+	w.writtenOffsets[header.StoredOffset] = true
 	if header.Commit {
 		return w.writer.Commit()
 	}

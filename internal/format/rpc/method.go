@@ -13,6 +13,7 @@ const (
 	Pin           Method = 2
 	Unpin         Method = 3
 	CheckPin      Method = 4
+	RetainPin     Method = 5
 )
 
 // Records on one disk, in package kv/replica.

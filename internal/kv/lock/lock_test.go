@@ -89,3 +89,24 @@ func TestOnlyReadPinOutlivesItsLease(t *testing.T) {
 		require.Greater(t, c.Nodes[0].Locks.Stats().LossCount, uint64(3))
 	})
 }
+
+func TestReadPinOfPausedHolderSurvivesARollingRestart(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		_, err := c.Nodes[0].Locks.Pin(t.Context(), 0, "data", lock.Read)
+		require.NoError(t, err)
+		c.Network.Pause(c.Address(0))
+		defer c.Network.ClearFaults()
+		for server := 1; server < 4; server++ {
+			time.Sleep(2 * time.Second)
+			c.Restart(server)
+		}
+		time.Sleep(time.Minute)
+		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
+		require.ErrorIs(t, err, lock.ErrConflict)
+
+		time.Sleep(lock.ReadPinRetention - time.Minute)
+		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
+		require.NoError(t, err, "a restart must not extend the retention")
+	})
+}

@@ -95,6 +95,7 @@ func NewManager(t *transport.Transport, layout *topology.Tracker, logger *slog.L
 	t.Handle(rpc.Pin, m.handlePin)
 	t.Handle(rpc.Unpin, m.handleUnpin)
 	t.Handle(rpc.CheckPin, m.handleCheckPin)
+	t.Handle(rpc.RetainPin, m.handleRetainPin)
 	return m
 }
 
@@ -143,6 +144,7 @@ func (m *Manager) recordRefresh(server int, generation uint64, roundTrip time.Du
 	if previous := m.held.At(server).generation.Swap(generation); previous != 0 && previous != generation {
 		m.held.At(server).lastLoss.Store(m.lossCount.Add(1))
 		m.restorePins(server)
+		m.shareRetainedPins(server)
 	}
 }
 

@@ -42,8 +42,8 @@ type pinState struct {
 	mutex   sync.Mutex
 	granted map[string][]pinGrant // by this lock server
 	held    map[uint64]heldPin    // by this holder
-	// retained holds the timers that remove the granted read pins whose lease has expired.
-	retained map[pinGrant]*time.Timer
+	// retained holds the granted read pins whose lease has expired.
+	retained map[pinGrant]*retention
 }
 
 // removeGrant requires the mutex.
@@ -58,26 +58,27 @@ func (p *pinState) removeGrant(name string, pin pinGrant) {
 }
 
 // startRetention requires the mutex.
-func (p *pinState) startRetention(name string, pin pinGrant) {
+func (p *pinState) startRetention(name string, pin pinGrant, duration time.Duration) {
 	if p.retained[pin] != nil {
 		return
 	}
 	if p.retained == nil {
-		p.retained = map[pinGrant]*time.Timer{}
+		p.retained = map[pinGrant]*retention{}
 	}
-	p.retained[pin] = time.AfterFunc(ReadPinRetention, func() {
+	timer := time.AfterFunc(duration, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.retained[pin] != nil {
 			p.removeGrant(name, pin)
 		}
 	})
+	p.retained[pin] = &retention{name: name, endTime: time.Now().Add(duration), timer: timer}
 }
 
 // cancelRetention requires the mutex.
 func (p *pinState) cancelRetention(pin pinGrant) {
-	if timer := p.retained[pin]; timer != nil {
-		timer.Stop()
+	if retained := p.retained[pin]; retained != nil {
+		retained.timer.Stop()
 		delete(p.retained, pin)
 	}
 }
@@ -195,7 +196,7 @@ func (m *Manager) dropPins(server int) {
 			case pin.mode == Write:
 				m.pins.removeGrant(name, pin)
 			default:
-				m.pins.startRetention(name, pin)
+				m.pins.startRetention(name, pin, ReadPinRetention)
 			}
 		}
 	}
