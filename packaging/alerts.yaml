@@ -160,6 +160,13 @@ groups:
         annotations:
           summary: 'Messages to {{ $labels.peer }} are queued for {{ $value | humanizeDuration }}.'
           description: 'Run `skerry peers --links`.'
+      - alert: SkerryLinkDown
+        expr: max by (job) (skerry_cluster_problems{kind="link_down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} pairs of running servers have no connection.'
+          description: 'Run `skerry peers --links`.'
       - alert: SkerryQuotaExceeded
         expr: max by (job) (skerry_cluster_problems{kind="quota_exceeded"}) > 0
         for: 5m

@@ -9,6 +9,18 @@ import (
 	"skerry/internal/maintenance/health"
 )
 
+// minDisconnectedDuration exceeds the time in which two running servers connect.
+const minDisconnectedDuration = 5 * time.Second
+
+func (s *CommandServer) listDisconnectedPeers() (names []string) {
+	for _, server := range s.options.Layout.Current().ListMembers() {
+		if server < s.options.Transport.CountServers() && s.options.Transport.Health().GetDisconnectedDuration(server) >= minDisconnectedDuration {
+			names = append(names, s.getServerName(server))
+		}
+	}
+	return names
+}
+
 // listObservedProblems returns the problems of clients, buckets and flash that this server has seen.
 func (s *CommandServer) listObservedProblems() (problems []health.Problem) {
 	for _, client := range s.options.Records.ListSkewedClients() {

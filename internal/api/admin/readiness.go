@@ -93,7 +93,7 @@ func (s *CommandServer) countAvailableSets(ctx context.Context) (availableCount,
 	var mutex sync.Mutex
 	var votingSets [][]int
 	runOnAllServers(ctx, s, func(ctx context.Context, server int) (noArguments, error) {
-		sets, err := callServer[[]int](ctx, s, server, rpc.ListVotingSets, noArguments{})
+		sets, err := pollServer[[]int](ctx, s, server, rpc.ListVotingSets)
 		mutex.Lock()
 		defer mutex.Unlock()
 		votingSets = append(votingSets, sets)
@@ -128,7 +128,9 @@ func (s *CommandServer) isCutOff(ownCount int) bool {
 	if !clock.Sleep(s.ctx, readinessMaxAge) {
 		return false
 	}
-	peerCounts, failures := callAllServers[int](s.ctx, s, rpc.CountAvailableSets, noArguments{})
+	peerCounts, failures := runOnAllServers(s.ctx, s, func(ctx context.Context, server int) (int, error) {
+		return pollServer[int](ctx, s, server, rpc.CountAvailableSets)
+	})
 	var answerCount, higherCount int
 	for server, peerCount := range peerCounts {
 		if failures[server] != nil {

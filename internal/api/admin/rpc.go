@@ -17,10 +17,12 @@ import (
 // The payloads of this package's methods are JSON, so fields can be added between releases.
 
 const (
-	// queryTimeout bounds the wait for a server that answers pings, and
-	// silentTimeout the wait for one that does not.
+	// queryTimeout bounds the wait for a server that answers pings, and silentTimeout the wait for one that does not.
+	// A pause that costs a server no lease should not exclude it from a command, and a status should take under a second.
 	queryTimeout  = 2 * time.Second
-	silentTimeout = 300 * time.Millisecond
+	silentTimeout = 950 * time.Millisecond
+	// pollTimeout replaces silentTimeout for the health checks, which a load balancer repeats and times out.
+	pollTimeout = 300 * time.Millisecond
 	// reconnectTimeout is how long a server may need after a stall to reach its peers again.
 	reconnectTimeout      = 2 * time.Second
 	reconnectPollInterval = 100 * time.Millisecond
@@ -107,7 +109,7 @@ func runOnServers[Reply any](ctx context.Context, s *CommandServer, includesReti
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		calls.Go(func() {
 			defer cancel()
-			s.waitUntilSilent(ctx, server)
+			s.waitUntilSilent(ctx, server, silentTimeout)
 		})
 		calls.Go(func() {
 			defer cancel()
@@ -121,8 +123,21 @@ func runOnServers[Reply any](ctx context.Context, s *CommandServer, includesReti
 	return replies, failures
 }
 
-func (s *CommandServer) waitUntilSilent(ctx context.Context, server int) {
-	for clock.Sleep(ctx, silentTimeout+2*s.options.Transport.Health().RoundTrip(server)) {
+// pollServer is callServer that waits only pollTimeout for a silent server.
+func pollServer[Reply any](ctx context.Context, s *CommandServer, server int, method rpc.Method) (Reply, error) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		defer cancel()
+		s.waitUntilSilent(ctx, server, pollTimeout)
+	})
+	return callServer[Reply](ctx, s, server, method, noArguments{})
+}
+
+func (s *CommandServer) waitUntilSilent(ctx context.Context, server int, timeout time.Duration) {
+	for clock.Sleep(ctx, timeout+2*s.options.Transport.Health().RoundTrip(server)) {
 		if s.options.Transport.Health().IsSilent(server) {
 			return
 		}

@@ -126,6 +126,7 @@ func (s *CommandServer) describeServer(ctx context.Context, _ noArguments) (heal
 	s.options.Healer.AwaitInspection(ctx)
 	status := s.GetLocalStatus()
 	status.ObservedProblems = s.listObservedProblems()
+	status.DisconnectedPeers = s.listDisconnectedPeers()
 	return status, nil
 }
 

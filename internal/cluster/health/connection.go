@@ -12,6 +12,8 @@ type Link interface {
 	HasPendingCalls() bool
 	// TakeReceived reports whether any bytes have arrived since the previous call.
 	TakeReceived() bool
+	// CountRetransmittedBytes returns the bytes that TCP has sent again. It is called only after a late pong.
+	CountRetransmittedBytes() uint64
 	// RequestWrite causes a write soon, and with it a call of Connection.TakePing.
 	RequestWrite()
 	// AnnounceLoad sends Detector.GetLoad to the peer at once.
@@ -26,8 +28,9 @@ type Connection struct {
 	peer     *peerState
 	link     Link
 
-	mutex sync.Mutex // guards probe
-	probe probe
+	mutex              sync.Mutex // guards probe and retransmittedBytes
+	probe              probe
+	retransmittedBytes uint64 // at the latest late pong
 }
 
 // NewConnection returns the Connection of link, which counts for peer from Attach to Detach.
@@ -39,7 +42,7 @@ func (d *Detector) NewConnection(peer int, link Link) *Connection {
 func (c *Connection) Attach(processID uint64) { c.peer.attachConnection(c, processID) }
 
 // Detach makes the peer silent.
-func (c *Connection) Detach() { c.peer.detachConnection() }
+func (c *Connection) Detach() { c.peer.detachConnection(c.detector.stalls.Now()) }
 
 // TakePing reports whether the write that starts at now, by the connection's own clock, must include a ping.
 func (c *Connection) TakePing(now time.Duration, hasPendingCalls bool) bool {
@@ -50,10 +53,26 @@ func (c *Connection) TakePing(now time.Duration, hasPendingCalls bool) bool {
 
 // RecordPong accounts for the answer to the ping of TakePing(sentAt).
 func (c *Connection) RecordPong(sentAt, now time.Duration) {
+	if c.updateRoundTrip(sentAt, now) && c.updateRetransmissions(c.link.CountRetransmittedBytes()) {
+		c.peer.recordLoss(c.detector.stalls.Now())
+	}
+}
+
+func (c *Connection) updateRoundTrip(sentAt, now time.Duration) (isLate bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	isLate = c.probe.stateAge > stallTimeout
 	c.probe.recordPong(now-sentAt, now)
 	c.peer.roundTrip.Store(int64(c.probe.roundTrip))
+	return isLate
+}
+
+func (c *Connection) updateRetransmissions(byteCount uint64) (hasGrown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasGrown = byteCount > c.retransmittedBytes
+	c.retransmittedBytes = byteCount
+	return hasGrown
 }
 
 // RecordLoad accounts for an announcement of the peer.
@@ -72,7 +91,7 @@ func (c *Connection) advanceTick(medianRoundTrip time.Duration) {
 		c.link.Close(fmt.Errorf("ping unanswered for %v", disconnectTimeout))
 	}
 	if c.peer.setState(c, health) {
-		c.detector.logger.Info("peer health changed", "peer", c.peer.index, "health", health, "round_trip", c.detector.RoundTrip(c.peer.index))
+		c.detector.logger.Info("peer health changed", "peer", c.peer.index, "health", c.peer.getState(), "round_trip", c.detector.RoundTrip(c.peer.index))
 	}
 }
 

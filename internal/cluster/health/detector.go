@@ -46,7 +46,7 @@ func NewDetector(self int, stalls *stall.Monitor, logger *slog.Logger) *Detector
 func (d *Detector) SetLayout(layout *topology.Topology) {
 	peers := slices.Clone(d.listPeers())
 	for index := len(peers); index < len(layout.Servers); index++ {
-		peers = append(peers, &peerState{index: index})
+		peers = append(peers, &peerState{index: index, detachedAt: d.stalls.Now()})
 		if index != d.self {
 			peers[index].state.Store(int32(Disconnected))
 		}
@@ -86,6 +86,7 @@ func (d *Detector) Run(ctx context.Context) {
 		d.updateIsolation()
 		for _, g := range *d.groups.Load() {
 			d.updateSlowStart(g)
+			g.updateHoldDown(now)
 			g.advanceProbes()
 		}
 	}
@@ -126,6 +127,17 @@ func (d *Detector) isTickLate(now time.Duration) bool {
 
 // CountDisconnections returns how often a connection to peer has ended.
 func (d *Detector) CountDisconnections(peer int) uint64 { return d.getPeer(peer).detachCount.Load() }
+
+// GetDisconnectedDuration returns how long peer has had no connection, or 0 if it has one.
+func (d *Detector) GetDisconnectedDuration(peer int) time.Duration {
+	state := d.getPeer(peer)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if d.isReachable(state) {
+		return 0
+	}
+	return d.stalls.Now() - state.detachedAt
+}
 
 // WatchUnresponsive returns a channel that is closed when IsResponsive(peer) next becomes false.
 func (d *Detector) WatchUnresponsive(peer int) <-chan struct{} {

@@ -154,3 +154,28 @@ func TestPeerThatSendsDataIsNotStalledHoweverLateItsPongs(t *testing.T) {
 		require.EqualValues(t, 1, c.Servers[0].PeerStats()[1].UnresponsiveCount)
 	})
 }
+
+func TestPeerWhoseConnectionsKeepHangingIsNotReadmitted(t *testing.T) {
+	testmesh.Run(t, 4, func(t *testing.T, c *testmesh.Mesh) {
+		detector := c.Servers[0].Health()
+		hangConnection := func() {
+			c.Network.SetBlackhole(c.Addresses[0], c.Addresses[1], true)
+			time.Sleep(6 * time.Second)
+			c.Network.ClearFaults()
+			time.Sleep(4 * time.Second)
+		}
+		hangConnection()
+		require.True(t, detector.IsResponsive(1), "after one outage")
+		hangConnection()
+		require.Equal(t, health.Stuttering, detector.GetState(1))
+
+		c.Network.Pause(c.Addresses[2])
+		time.Sleep(time.Second)
+		require.True(t, detector.IsResponsive(1), "beside a second fault")
+		c.Network.ClearFaults()
+		time.Sleep(15 * time.Second)
+		require.False(t, detector.IsResponsive(1))
+		time.Sleep(10 * time.Second)
+		require.True(t, detector.IsResponsive(1))
+	})
+}

@@ -14,6 +14,7 @@ type peerState struct {
 	groupUptime   atomic.Int64 // median of the group, at the latest tick
 	isInSlowStart atomic.Bool
 	roundTrip     atomic.Int64
+	isHeldDown    atomic.Bool
 
 	// mutex guards the following fields. The atomic ones may be read without it.
 	mutex             sync.Mutex
@@ -25,6 +26,8 @@ type peerState struct {
 	processID         uint64        // of the process that announced load
 	load              Load
 	loadReceivedAt    time.Duration // by Detector.stalls
+	detachedAt        time.Duration // by Detector.stalls
+	faults            faultHistory
 }
 
 func (p *peerState) isConnected() bool { return p.connection.Load() != nil }
@@ -35,14 +38,20 @@ func (p *peerState) attachConnection(connection *Connection, processID uint64) {
 	if p.processID != processID {
 		p.processID = processID
 		p.load = Load{}
+		p.faults = faultHistory{}
+		p.isHeldDown.Store(false)
 	}
 	p.connection.Store(connection)
 	p.setStateLocked(Healthy)
 }
 
-func (p *peerState) detachConnection() {
+func (p *peerState) detachConnection(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.getState() >= Silent {
+		p.faults.addFault(disconnectionScore, now)
+	}
+	p.detachedAt = now
 	p.setStateLocked(Disconnected)
 	p.connection.Store(nil)
 	p.detachCount.Add(1)
@@ -61,6 +70,9 @@ func (p *peerState) setState(connection *Connection, state State) (hasChanged bo
 }
 
 func (p *peerState) setStateLocked(state State) (hasChanged bool) {
+	if p.isHeldDown.Load() {
+		state = max(state, Stuttering)
+	}
 	wasResponsive := p.getState().IsResponsive()
 	p.state.Store(int32(state))
 	if wasResponsive && !state.IsResponsive() {

@@ -247,6 +247,7 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	for _, health := range r.listDisks(request.From, report.rebuildingSets) {
 		health.RecordRebuilding()
 	}
+	r.recordCutOffDisks(request.From, report.silentServers)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer := r.getPeerLocked(request.From)
@@ -258,6 +259,21 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	peer.fullSets = report.fullSets
 	peer.silentServers = report.silentServers
 	peer.reportedAt = time.Now()
+}
+
+// recordCutOffDisks marks the disks of reporter in the sets whose quorum it misses without silentServers.
+func (r *FaultReporter) recordCutOffDisks(reporter int, silentServers []int) {
+	for _, set := range r.sets.ListServing() {
+		var silent diskset.Mask
+		for _, server := range silentServers {
+			silent |= set.FindPositions(server)
+		}
+		if silent.Count() > set.ParityCount {
+			for position := range set.FindPositions(reporter).Positions() {
+				set.Health[position].reportedCutOff.impose(faultReportLifetime)
+			}
+		}
+	}
 }
 
 // listDisks returns the health of the disks that server has in the sets with setIndexes.

@@ -55,6 +55,7 @@ type DiskHealth struct {
 	reportedBusy       penalty
 	reportedFull       penalty
 	reportedRebuilding penalty
+	reportedCutOff     penalty
 	relays             atomic.Uint32 // a Mask
 }
 
@@ -85,6 +86,9 @@ func (s *Set) RebuildingPositions() (rebuilding diskset.Mask) {
 	}
 	return rebuilding
 }
+
+// IsCutOff reports whether the disk's server has announced that it does not reach a write quorum of the set.
+func (h *DiskHealth) IsCutOff() bool { return h.reportedCutOff.isActive() }
 
 // IsFull reports whether too many disks are full for a write quorum, even if all others work.
 func (s *Set) IsFull() bool {

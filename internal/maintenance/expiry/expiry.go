@@ -165,12 +165,16 @@ func (s *Scheduler) refreshJobs(ctx context.Context) error {
 	return nil
 }
 
-// isAssigned reports whether this server is the first responsive one of set. The
+// isAssigned reports whether this server is the first responsive one of set that reaches its quorum. The
 // order starts at the set's index, which spreads the sets of one server group.
 func isAssigned(set *quorum.Set) bool {
 	responsive := set.ResponsivePositions()
+	// Only a server that reaches the quorum itself takes over. An outage thus leaves the jobs where they are.
+	isCutOff := func(position int) bool {
+		return responsive.Count() >= set.WriteQuorum() && set.Health[position].IsCutOff()
+	}
 	for offset := range set.DiskCount {
-		if position := (set.Index + offset) % set.DiskCount; responsive.Has(position) {
+		if position := (set.Index + offset) % set.DiskCount; responsive.Has(position) && !isCutOff(position) {
 			return position == set.Position
 		}
 	}

@@ -149,3 +149,29 @@ func TestUnreadableRulesAreAProblem(t *testing.T) {
 		assert.Equal(t, 1, c.GetStatus().CountProblems()[health.ProblemLifecycleFailing])
 	})
 }
+
+func TestServerThatReachesOnlyItsSuccessorIsReplaced(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 8})
+		node := c.Nodes[1]
+		var passCount atomic.Int64
+		scheduler := expiry.NewScheduler(expiry.Options{
+			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": "revision"}, nil },
+			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
+				passCount.Add(1)
+				return emptyPass{}, nil
+			},
+		})
+		scheduler.Start()
+		defer scheduler.Close()
+		time.Sleep(30 * time.Second)
+		assert.Zero(t, passCount.Load())
+		for server := 2; server < len(c.Nodes); server++ {
+			c.Network.SetBlackhole(c.Address(0), c.Address(server), true)
+		}
+		defer c.Network.ClearFaults()
+		time.Sleep(20 * time.Second)
+		assert.EqualValues(t, 1, passCount.Load())
+	})
+}

@@ -25,6 +25,7 @@ const (
 	ProblemCertificateInvalid ProblemKind = "certificate_invalid"
 	ProblemServerUnreachable  ProblemKind = "server_unreachable"
 	ProblemDiskOutOfService   ProblemKind = "disk_out_of_service"
+	ProblemLinkDown           ProblemKind = "link_down"
 	ProblemHealingStalled     ProblemKind = "healing_stalled"
 	ProblemDiskFull           ProblemKind = "disk_full"
 	ProblemDiskAlmostFull     ProblemKind = "disk_almost_full"
@@ -82,6 +83,7 @@ var problemClasses = []problemClass{
 	{kind: ProblemServerUnreachable, severity: Critical, listLimit: 12},
 	{kind: ProblemDiskOutOfService, severity: Critical, listLimit: 24},
 	{kind: ProblemDiskFull, severity: Critical, listLimit: 3},
+	{kind: ProblemLinkDown, severity: Warning, listLimit: 12},
 	{kind: ProblemHealingStalled, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskAlmostFull, severity: Warning, listLimit: 3},
 	{kind: ProblemDiskSlow, severity: Warning, listLimit: 12},

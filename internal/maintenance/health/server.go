@@ -62,6 +62,7 @@ func (d diagnosis) examineServers(servers []ServerStatus, joiningNames []string)
 		d.add(ProblemMinorityView, "this report", fmt.Sprintf(
 			"it covers only %d of %d servers; if they are cut off, the others may still be serving", len(reachable), expectedCount))
 	}
+	d.examineLinks(reachable)
 	for _, name := range slices.Sorted(maps.Keys(duplicates)) {
 		d.add(ProblemDuplicateServer, name, duplicates[name])
 	}
@@ -81,6 +82,17 @@ func (d diagnosis) examineServer(server *ServerStatus) {
 	}
 	if server.Certificate != nil {
 		d.examineCertificate(server.Name, *server.Certificate, server.Time)
+	}
+}
+
+// examineLinks needs both ends of a link. One alone also reports a peer that has just started or resumed.
+func (d diagnosis) examineLinks(reachable []*ServerStatus) {
+	for index, server := range reachable {
+		for _, peer := range reachable[index+1:] {
+			if slices.Contains(server.DisconnectedPeers, peer.Name) && slices.Contains(peer.DisconnectedPeers, server.Name) {
+				d.add(ProblemLinkDown, server.Name+" and "+peer.Name, "both run, but have no connection; requests through them tolerate one failure fewer")
+			}
+		}
 	}
 }
 

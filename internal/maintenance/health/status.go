@@ -135,6 +135,8 @@ type ServerStatus struct {
 	RootKeyFingerprints []string `json:"root_key_fingerprints,omitempty"`
 	// ObservedProblems are those of clients and buckets. They have only Kind, Subject and Detail.
 	ObservedProblems []Problem `json:"observed_problems,omitempty"`
+	// DisconnectedPeers names the servers to which this one has had no connection for some seconds.
+	DisconnectedPeers []string `json:"disconnected_peers,omitempty"`
 	// DuplicatePeers has a diagnosis for each server name under which two processes have connected.
 	DuplicatePeers map[string]string `json:"duplicate_peers,omitempty"`
 	Disks          []DiskStatus      `json:"disks"`
