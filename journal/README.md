@@ -219,6 +219,19 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)
 - [Writes and headers that the shipped HAProxy lost](bug-proxy-headers.md)
 - [Writes that were delayed outside the server](late-writes-without-evidence.md)
+- [A server that started during an outage enforced no quota](quota-after-restart.md)
+- [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)
+- [A paused quota coordinator delayed writes by 1.9 s](quota-paused-coordinator.md)
+- [A retired server granted writes beyond a new quota](quota-retired-servers.md)
+- [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
+- [An object that is deleted in a running move keeps counting](quota-during-move.md)
+- [A resumed gateway failed its running uploads](resumed-gateway-uploads.md)
+- [Restarts cut the download of a paused gateway](restarts-drop-retained-pins.md)
+- [The shipped HAProxy cuts downloads after a pause of 1.5 s](proxy-cuts-paused-downloads.md)
+- [A peer with a lossy link was readmitted every few seconds](lossy-peer-readmitted.md)
+- [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)
+- [`status` omitted a cut link between two other servers](status-cut-link.md)
+- [Commands gave up on a server after 300 ms](status-brief-pause.md)
 - [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
 - [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)
 - [`disk replace` failed just after an added server's start](replace-before-layout.md)

@@ -16,6 +16,7 @@ Counting smaller responses let 80 unread pages fill the pool of a server with 2 
 A slow response now loses its connection while others wait and its key holds more than an equal share (`TestSlowResponsesAreAbortedOnlyIfTheirKeyBlocksThePool`).
 
 We rejected making long transfers yield their reservations: a paused transfer still holds its memory and its stripe buffers.
+`TestSecondAccessKeyGetsHalfOfAFullPool` asks for 28 and then 14 of 32 reservations, so it needs either that overcommitment or the abort of running transfers.
 
 Costs: a lone key has an eighth fewer concurrent transfers, and a server runs at most 128 deletions at once instead of 256.
 

@@ -20,5 +20,7 @@ meanwhile, and the [early commit](restart-drops-open-shards.md) needs the same g
 
 **Tests.** `TestSlowUploadsThatExhaustShortStripeMemoryComplete`, `TestIdleUploadReleasesTheStripesThatItHasSent` and `TestExtentRestartsWhileItsClientIsIdle`.
 
+`TestRebuildOfHardDiskEndsBesideSlowClientsOfTwoKeys` combines 320 slow clients, two keys, `media: hdd`, purges and a rebuild on real processes. 071869f hangs in it, but passed with 96 clients.
+
 **Cost.** Two goroutines and tickers for each stripe after the first. An upload below about 100 MB/s that loses a required disk in its second or
 third stripe is read back from the disks instead of from memory.

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv/record"
+	"skerry/internal/object"
 	"skerry/internal/object/codec"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/memnet"
 )
 
@@ -74,5 +76,21 @@ func TestImportedUploadCountsOnce(t *testing.T) {
 		require.NoError(f, err)
 		require.Equal(f, 1, uploads[bucket].UploadCount)
 		require.EqualValues(f, len("part"), uploads[bucket].Bytes)
+	})
+}
+
+func TestObjectDeletedInARunningMoveDoesNotCount(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		keys := f.putKeysOfFirstSet(1, 1000)
+		f.startMove(keys...)
+		require.NoError(f, f.getObjects().DeleteObject(f.ctx, bucket, keys[0], object.Condition{}))
+		time.Sleep(10 * time.Second)
+		usage, err := f.Nodes[0].Admin.MeasureUsage(f.ctx, nil, true)
+		require.NoError(f, err)
+		var violation error
+		if usage[bucket].ObjectBytes != 0 {
+			violation = fmt.Errorf("the empty bucket has usage=%+v", usage[bucket])
+		}
+		knownbug.Expect(f, "an object that is deleted in a running move counts until the move reaches it", violation)
 	})
 }
