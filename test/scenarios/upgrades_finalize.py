@@ -127,7 +127,7 @@ def test_interrupted_finalization_fails_uploads(cluster: Cluster) -> None:
             if is_finalizing:
                 inode = identity_path.stat().st_ino
                 environment = {name: value for name, value in cluster.environment.items() if name != "SKERRY_CONFIG"}
-                arguments = [cluster.binary, "upgrade", "finalize", "--yes", "--endpoint", f"http://127.0.0.1:{cluster.get_port(0)}"]
+                arguments = [str(cluster.binary), "upgrade", "finalize", "--yes", "--endpoint", f"http://127.0.0.1:{cluster.get_port(0)}"]
                 command = subprocess.Popen(arguments, env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                 while identity_path.stat().st_ino == inode and command.poll() is None:
                     pass
