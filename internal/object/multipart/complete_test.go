@@ -64,7 +64,10 @@ func TestCompletionAndPartOverwriteNeverBothSucceed(t *testing.T) {
 				return testobject.GetError(f.Reader.Uploads.PutPart(f.Ctx, request.UploadRef, 1, testobject.NewBody([]byte("new"))))
 			})
 			if results[0] == nil {
-				require.True(f, errors.Is(results[1], s3error.ErrNoSuchUpload) || errors.Is(results[1], record.ErrUnavailable), "PutPart: %v", results[1])
+				if !errors.Is(results[1], s3error.ErrNoSuchUpload) {
+					require.ErrorIs(f, results[1], record.ErrUnavailable)
+					require.ErrorContains(f, results[1], "the upload ended while its part was written")
+				}
 				f.RequireContent(request.Key, []byte("old"))
 			} else {
 				require.ErrorIs(f, results[0], s3error.ErrInvalidPart)
