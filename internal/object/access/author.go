@@ -10,8 +10,6 @@ import (
 	"skerry/internal/format"
 )
 
-const rootAuthorPrefix = "root:"
-
 // GetAuthorID returns the ID under which a stored document names key as its author, or "" before format.Version4.
 func (s *KeyStore) GetAuthorID(key *Key) string {
 	switch {
@@ -28,13 +26,13 @@ func (s *KeyStore) GetAuthorID(key *Key) string {
 func (s *KeyStore) computeRootAuthorID(root *Key) string {
 	mac := hmac.New(sha256.New, s.store.keyring.idSigner)
 	mac.Write([]byte(getRevocationID(root)))
-	return fmt.Sprintf("%s%x", rootAuthorPrefix, mac.Sum(nil)[:8])
+	return fmt.Sprintf("%s%x", rootIDPrefix, mac.Sum(nil)[:8])
 }
 
 // CheckAuthor returns the error of LookupKey for the key that has authorID. A root key that the configuration lacks is unknown.
 func (s *KeyStore) CheckAuthor(ctx context.Context, authorID string) error {
 	id := authorID
-	if strings.HasPrefix(authorID, rootAuthorPrefix) {
+	if strings.HasPrefix(authorID, rootIDPrefix) {
 		for _, root := range s.roots {
 			if s.computeRootAuthorID(root) == authorID {
 				id = root.ID

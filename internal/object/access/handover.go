@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"skerry/internal/cluster/topology"
 )
@@ -15,18 +16,29 @@ import (
 
 // CopyTableToNextSets makes layout.NextKeyTableSets hold every acknowledged update, present and future.
 func (s *KeyStore) CopyTableToNextSets(ctx context.Context, layout *topology.Topology) error {
+	readFencedCopies := func(ctx context.Context) (table, error) { return s.store.readFencedCopies(ctx, layout) }
+	if _, err := readFencedCopies(ctx); err != nil {
+		return err
+	}
+	return s.store.mergeIntoCopies(ctx, readFencedCopies)
+}
+
+// readFencedCopies merges a majority of the old copies of a handover, each of which has the epoch of layout.
+func (s *store) readFencedCopies(ctx context.Context, layout *topology.Topology) (table, error) {
+	if !s.layout.Current().HasSameKeyTableSets(layout) {
+		// The old copies miss later revocations, which the new ones may have purged.
+		return nil, fmt.Errorf("the handover of layout epoch=%d has ended", layout.Epoch)
+	}
 	sets := layout.KeyTableSets
-	keys, err := s.store.gatherCopies(ctx, ctx, sets, computeWriteQuorum(len(sets)), func(ctx context.Context, set int) (fenced table, err error) {
-		err = s.store.updateCopy(ctx, set, layout.Epoch, func(current tableCopy, err error) (table, error) {
-			fenced = current.cloneKeys()
+	return s.gatherCopies(ctx, ctx, sets, computeWriteQuorum(len(sets)), func(ctx context.Context, set int) (fenced table, err error) {
+		err = s.updateCopy(ctx, set, layout.Epoch, func(current tableCopy, err error) (table, error) {
+			if fenced = current.cloneKeys(); current.layoutEpoch >= layout.Epoch {
+				return nil, err
+			}
 			return fenced, err
 		})
 		return fenced, err
 	})
-	if err != nil {
-		return err
-	}
-	return s.store.writeTable(ctx, keys)
 }
 
 // gatherFromLayout is gatherCopies for each list of sets in the current layout.

@@ -15,8 +15,12 @@ import (
 
 // startOutdatedKeyStore returns a KeyStore that gets the layout of server 0 only after delay.
 func startOutdatedKeyStore(t *testing.T, cluster *testnode.Cluster, delay time.Duration) *access.KeyStore {
+	return startKeyStoreAtLayout(t, cluster, cluster.Topology, delay)
+}
+
+func startKeyStoreAtLayout(t *testing.T, cluster *testnode.Cluster, initial *topology.Topology, delay time.Duration) *access.KeyStore {
 	node := cluster.Nodes[0]
-	layout := topology.NewTracker(cluster.Topology)
+	layout := topology.NewTracker(initial)
 	time.AfterFunc(delay, func() { layout.Install(node.Layout.Current()) })
 	service, err := access.NewKeyStore(access.Options{
 		Layout: layout, Records: node.Records, Gate: node.Gate, Stalls: node.Transport.Clock().Stalls(), GetTime: time.Now,

@@ -139,10 +139,14 @@ func (s *KeyStore) CreateKey(ctx context.Context, request CreateRequest) (*Key, 
 		_, isUsed = keys[key.ID]
 	}
 	keys[key.ID] = key
-	if err := keys.checkSize(); err != nil {
+	err = keys.checkSize()
+	if errors.Is(err, errTooManyRevokedIDs) {
+		err = s.store.purgeRevokedIDs(ctx, keys)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := s.store.writeTable(ctx, keys); err != nil {
+	if err := s.store.writeTable(ctx, table{key.ID: key}); err != nil {
 		return nil, err
 	}
 	s.logger.Info("access key created", "id", key.ID, "role", key.Role.String(), "buckets", key.Buckets)
@@ -163,8 +167,7 @@ func (s *KeyStore) RevokeKey(ctx context.Context, id string) error {
 	if !found {
 		return ErrUnknownKey
 	}
-	keys[id] = nil
-	if err := s.store.writeTable(ctx, keys); err != nil {
+	if err := s.store.writeTable(ctx, table{id: nil}); err != nil {
 		return err
 	}
 	s.logger.Info("access key revoked", "id", id, "description", cmp.Or(key, &Key{}).Description)

@@ -162,7 +162,7 @@ func (s *KeyStore) readSnapshot(ctx context.Context, previous *snapshot) *snapsh
 		return next
 	}
 	// A revocation that has reached only a minority of the copies must not be forgotten.
-	next.keys.merge(previous.keys)
+	next.keys.keepRevocations(previous.keys)
 	s.addRootKeys(next.keys)
 	if previous.err != nil {
 		s.logger.Info("stored access keys are readable again")

@@ -7,12 +7,16 @@ import (
 	"time"
 )
 
-const loadTimeout = 1500 * time.Millisecond
+const (
+	// rootIDPrefix starts the revocation ID and the author ID of a root key.
+	rootIDPrefix = "root:"
+	loadTimeout  = 1500 * time.Millisecond
+)
 
 // getRevocationID returns the entry of the key table that revokes root. It covers the
 // secret, because an operator may use the ID of a root key again.
 func getRevocationID(root *Key) string {
-	return fmt.Sprintf("root:%x", sha256.Sum256([]byte(root.ID+":"+string(root.Secret))))
+	return fmt.Sprintf("%s%x", rootIDPrefix, sha256.Sum256([]byte(root.ID+":"+string(root.Secret))))
 }
 
 // addRootKeys adds each root key, or its revocation, to a table that will not be stored. The

@@ -10,6 +10,7 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/object/access"
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
 )
 
 func TestRetirementRevokesThePreviousRootKey(t *testing.T) {
@@ -80,7 +81,8 @@ func TestServerThatMissedARotationRejectsItsRootKey(t *testing.T) {
 }
 
 func TestRemovedServerRejectsARetiredRootKey(t *testing.T) {
-	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
+	virtualtime.Test(t, func(t *testing.T) {
+		cluster := testnode.Start(t, testnode.Options{ServerCount: 4})
 		members := cluster.AddServers(4, 1)
 		require.NoError(t, cluster.RemoveServers(0, 1, 2, 3))
 		cluster.WaitUntilSettled()

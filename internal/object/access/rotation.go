@@ -17,7 +17,7 @@ func (s *KeyStore) ReencryptTable(ctx context.Context) error {
 		return err
 	}
 	// A majority is not enough: the remaining copy would become unreadable for good.
-	return s.store.updateAllCopies(ctx, func(current tableCopy, err error) (table, error) {
+	return s.store.updateAllCopies(ctx, 0, func(current tableCopy, err error) (table, error) {
 		return current.cloneKeys(), err
 	})
 }
@@ -26,7 +26,7 @@ func (s *KeyStore) ReencryptTable(ctx context.Context) error {
 // this server lacks. It must be repeated after an error.
 func (s *KeyStore) DiscardUnreadableTable(ctx context.Context) error {
 	var unreadableCount atomic.Int32
-	err := s.store.updateAllCopies(ctx, func(_ tableCopy, err error) (table, error) {
+	err := s.store.updateAllCopies(ctx, 0, func(_ tableCopy, err error) (table, error) {
 		if !errors.Is(err, ErrWrongSecret) {
 			return nil, err
 		}
@@ -43,10 +43,10 @@ func (s *KeyStore) DiscardUnreadableTable(ctx context.Context) error {
 	return nil
 }
 
-func (s *store) updateAllCopies(ctx context.Context, update copyUpdate) error {
+func (s *store) updateAllCopies(ctx context.Context, minLayoutEpoch uint64, update copyUpdate) error {
 	requireAll := func(copyCount int) int { return copyCount }
 	_, err := s.gatherFromLayout(ctx, ctx, requireAll, func(ctx context.Context, set int) (table, error) {
-		return nil, s.updateCopy(ctx, set, 0, update)
+		return nil, s.updateCopy(ctx, set, minLayoutEpoch, update)
 	})
 	return err
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"skerry/internal/testutil/knownbug"
 )
 
 func TestRevokedIDsDoNotTakeTheSpaceOfValidKeys(t *testing.T) {
@@ -24,5 +22,5 @@ func TestRevokedIDsDoNotTakeTheSpaceOfValidKeys(t *testing.T) {
 
 	clear(keys)
 	addRevokedIDs(100_000)
-	knownbug.Expect(t, "the IDs of about 83,000 revoked keys fill the key table", keys.checkSize())
+	require.ErrorIs(t, keys.checkSize(), errTooManyRevokedIDs)
 }

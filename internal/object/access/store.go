@@ -46,6 +46,14 @@ func (c tableCopy) cloneKeys() table {
 	return clone
 }
 
+// computeMerge returns the copy's keys merged with update, or nil if that changes nothing.
+func (c tableCopy) computeMerge(update table) table {
+	if merged := c.cloneKeys(); merged.merge(update) {
+		return merged
+	}
+	return nil
+}
+
 func computeWriteQuorum(copyCount int) int { return copyCount/2 + 1 }
 
 func computeReadQuorum(copyCount int) int { return copyCount - computeWriteQuorum(copyCount) + 1 }
@@ -60,10 +68,32 @@ func (s *store) readTable(ctx context.Context) (table, error) {
 	})
 }
 
-// writeTable merges update, which must not change afterwards, into all copies, and waits for a majority.
+// writeTable merges update, which must not change afterwards, and the other copies into each copy, and waits for a majority.
 func (s *store) writeTable(ctx context.Context, update table) error {
+	// Once writeTable has returned, a key of update may be revoked and purged. The last copy then gets it only from the others.
+	var hasReturned atomic.Bool
+	defer hasReturned.Store(true)
+	return s.mergeIntoCopies(ctx, func(ctx context.Context) (table, error) {
+		isPending := !hasReturned.Load()
+		keys, err := s.readTable(ctx)
+		if err == nil && isPending {
+			keys.merge(update)
+		}
+		return keys, err
+	})
+}
+
+// mergeIntoCopies merges the result of readSource into all copies, and waits for a majority. It calls readSource
+// between the read of a copy and its compare-and-swap, so the result is newer than any purge of that copy.
+func (s *store) mergeIntoCopies(ctx context.Context, readSource func(context.Context) (table, error)) error {
 	_, err := s.gatherFromLayout(ctx, s.lifetime, computeWriteQuorum, func(ctx context.Context, set int) (table, error) {
-		return nil, s.mergeIntoCopy(ctx, set, update)
+		return nil, s.updateCopy(ctx, set, 0, func(current tableCopy, err error) (table, error) {
+			if err != nil {
+				return nil, err
+			}
+			source, err := readSource(ctx)
+			return current.computeMerge(source), err
+		})
 	})
 	return err
 }
@@ -131,16 +161,6 @@ func (s *store) readCopy(ctx context.Context, set int) (tableCopy, error) {
 	}
 	s.decoded.At(set).Store(&current)
 	return current, nil
-}
-
-func (s *store) mergeIntoCopy(ctx context.Context, set int, update table) error {
-	return s.updateCopy(ctx, set, 0, func(current tableCopy, err error) (table, error) {
-		merged := current.cloneKeys()
-		if err != nil || !merged.merge(update) {
-			return nil, err
-		}
-		return merged, nil
-	})
 }
 
 // copyUpdate maps the result of readCopy to the copy's new content, or to nil to leave it unchanged.

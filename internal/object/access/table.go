@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +15,7 @@ import (
 	"skerry/internal/object/access/policy"
 )
 
-// table maps the ID of each stored key to the key, or to nil once it is revoked.
+// table maps the ID of each stored key to the key, or to nil from its revocation until its purge.
 // Keys are immutable and IDs are never reused, so copies merge in any order.
 type table map[string]*Key
 
@@ -38,7 +39,18 @@ func (t table) hasMonitorKey() bool {
 	return false
 }
 
-// checkSize returns ErrInvalidKey if t exceeds maxValidKeyBytes or maxTableBytes.
+// keepRevocations applies the revocations of previous to t. It omits those of stored keys that t lacks, which were purged.
+func (t table) keepRevocations(previous table) {
+	for id, key := range previous {
+		if key == nil && (t[id] != nil || strings.HasPrefix(id, rootIDPrefix)) {
+			t[id] = nil
+		}
+	}
+}
+
+var errTooManyRevokedIDs = fmt.Errorf("%w: with the IDs of revoked keys, the key table would exceed %d bytes", ErrInvalidKey, maxTableBytes)
+
+// checkSize returns ErrInvalidKey if t exceeds maxValidKeyBytes, and errTooManyRevokedIDs if it exceeds maxTableBytes.
 func (t table) checkSize() error {
 	validKeys := maps.Clone(t)
 	maps.DeleteFunc(validKeys, func(_ string, key *Key) bool { return key == nil })
@@ -48,7 +60,7 @@ func (t table) checkSize() error {
 	case len(encodedKeys) > maxValidKeyBytes:
 		return fmt.Errorf("%w: the key table would exceed %d bytes; revoke unused keys", ErrInvalidKey, maxValidKeyBytes)
 	case len(encodedTable) > maxTableBytes:
-		return fmt.Errorf("%w: with the IDs of %d revoked keys, the key table would exceed %d bytes", ErrInvalidKey, len(t)-len(validKeys), maxTableBytes)
+		return errTooManyRevokedIDs
 	default:
 		return errors.Join(keysErr, tableErr)
 	}

@@ -218,13 +218,13 @@ var moveMutations = []mutation{
 		test: "maintenance/membership:TestOutdatedServerFollowsTheForwardingPointer",
 	},
 	{
-		name: "key-table-fence", directory: "object/access", function: "CopyTableToNextSets",
+		name: "key-table-fence", directory: "object/access", function: "readFencedCopies",
 		original: "set, layout.Epoch,", replacement: "set, 0,",
 		test: "object/access:TestServerThatMissedAHandoverDoesNotUseTheOldCopies",
 	},
 	{
 		name: "key-table-copy", directory: "object/access", function: "CopyTableToNextSets",
-		original: "return s.store.writeTable(ctx, keys)", replacement: "_ = keys; return nil",
+		original: "return s.store.mergeIntoCopies(ctx, readFencedCopies)", replacement: "return nil",
 		test: "object/access:TestServerThatMissedAHandoverDoesNotUseTheOldCopies",
 	},
 	{
