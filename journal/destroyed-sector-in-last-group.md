@@ -26,5 +26,4 @@ Skipping without a list lets a later rebuild restore the interrupted version.
 **Cost.** A field at the end of the catalog, from format version 4. A shard that rots in the last group of a crashed disk costs
 a comparison instead of one repair.
 
-**Open.** The independent model-run check `space` showed that a second power loss during the recovery still stops the set, if it also damages most
-indexes (`power-loss-during-recovery-stops-set`). By reading, the catalog stores `lossDetected` but not `isLossInLastGroup`.
+A [power loss during the recovery](power-loss-during-recovery.md) needed a further fix.

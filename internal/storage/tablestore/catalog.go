@@ -65,6 +65,8 @@ type catalog struct {
 	spans []log.Span
 	// lossDetected and rebuildingIndex carry decisions across a crash during Open.
 	lossDetected, rebuildingIndex bool
+	// intactLogEnd, if not 0, limits lossDetected: the log reproduces the index up to this position.
+	intactLogEnd uint64
 	// damagedSegmentNames are the file names of the segments that compaction must replace.
 	damagedSegmentNames []string
 }
@@ -86,16 +88,15 @@ func (c *catalog) encode() []byte {
 	// The field is optional: a release that drops it only deletes more values.
 	b = wire.AppendUvarint(b, c.retainedStateFloor)
 	// The remaining fields need format.Version4.
-	if len(c.skippedEntries) > 0 || len(c.damagedSegmentNames) > 0 {
-		b = appendSpans(b, c.skippedEntries)
+	if len(c.skippedEntries) == 0 && len(c.damagedSegmentNames) == 0 && c.intactLogEnd == 0 {
+		return b
 	}
-	if len(c.damagedSegmentNames) > 0 {
-		b = wire.AppendInt(b, len(c.damagedSegmentNames))
-		for _, name := range c.damagedSegmentNames {
-			b = wire.AppendString(b, name)
-		}
+	b = appendSpans(b, c.skippedEntries)
+	b = wire.AppendInt(b, len(c.damagedSegmentNames))
+	for _, name := range c.damagedSegmentNames {
+		b = wire.AppendString(b, name)
 	}
-	return b
+	return wire.AppendUvarint(b, c.intactLogEnd)
 }
 
 func decodeCatalog(body []byte) (catalog, error) {
@@ -119,6 +120,9 @@ func decodeCatalog(body []byte) (catalog, error) {
 			c.damagedSegmentNames = append(c.damagedSegmentNames, decoder.Text())
 		}
 	}
+	if decoder.Len() > 0 {
+		c.intactLogEnd = decoder.Uvarint()
+	}
 	if decoder.Err() != nil || len(c.spans) == 0 {
 		return catalog{}, fmt.Errorf("decode catalog: %w", device.ErrDamaged)
 	}
@@ -135,7 +139,7 @@ func CreateCatalog(fs vfs.FS, directory string) error {
 func (c *catalog) limitToVersion(version format.Version) *catalog {
 	limited := *c
 	if version < format.Version4 {
-		limited.skippedEntries, limited.damagedSegmentNames = nil, nil
+		limited.skippedEntries, limited.damagedSegmentNames, limited.intactLogEnd = nil, nil, 0
 	}
 	return &limited
 }

@@ -3,6 +3,7 @@ package tablestore_test
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,65 @@ func TestDestroyedSectorDiscardsInterruptedWrite(t *testing.T) {
 			})
 		}
 	}
+}
+
+// recordRecoveryImages opens image, and returns the durable files before each sync of that recovery.
+func recordRecoveryImages(f *testdisk.Fixture, image *vfs.MemFS) (images []*vfs.MemFS) {
+	var mutex sync.Mutex
+	require.NoError(f.T, f.Close())
+	f.SetFilesystem(image)
+	f.Options.FS = hookfs.Wrap(f.Options.FS, func(call hookfs.Call) (int, error) {
+		if call.Operation == hookfs.Sync {
+			mutex.Lock()
+			images = append(images, image.CrashClone(vfs.CrashCloneCfg{}))
+			mutex.Unlock()
+		}
+		return call.Run()
+	})
+	f.Open()
+	require.NoError(f.T, f.Close())
+	return images
+}
+
+func TestPowerLossDuringRecoveryKeepsRetainedState(t *testing.T) {
+	for _, sectorIndex := range []int64{0, lastGroupSectorCount - 2} {
+		testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+			require.NoError(t, errors.Join(f.PutKey(1, 1), f.Checkpoint()))
+			image, sector := writeLastGroup(f, sectorIndex)
+			_, err := faultfs.DestroySector(image, sector)
+			require.NoError(t, err)
+			images := recordRecoveryImages(f, image)
+			require.Greater(t, len(images), 4)
+			for index, interrupted := range images {
+				require.NoError(t, interrupted.RemoveAll(f.Volume.ResolvePath(volume.IndexDirectory)))
+				f.OpenImage(interrupted)
+				f.RequireKey(0, 1)
+				require.Nil(t, f.State("cursor"), "image index=%d", index)
+				require.Equal(t, "old", string(f.State("epoch")), "image index=%d", index)
+			}
+		})
+	}
+}
+
+func TestOlderDamageAfterInterruptedRecoveryDeletesRetainedState(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		require.NoError(t, errors.Join(f.PutKey(1, 1), f.Checkpoint()))
+		image, sector := writeLastGroup(f, 0)
+		damagedOffset := int64(f.GetRecord(1).Location.Position) + log.PrefixSize
+		_, err := faultfs.DestroySector(image, sector)
+		require.NoError(t, err)
+		checkedCount := 0
+		for index, interrupted := range recordRecoveryImages(f, image) {
+			if faultfs.FlipByte(interrupted, sector.Path, damagedOffset) != nil {
+				continue // Compaction has replaced the segment.
+			}
+			checkedCount++
+			require.NoError(t, interrupted.RemoveAll(f.Volume.ResolvePath(volume.IndexDirectory)))
+			f.OpenImage(interrupted)
+			require.Nil(t, f.State("epoch"), "image index=%d", index)
+		}
+		require.Greater(t, checkedCount, 4)
+	})
 }
 
 func TestCorruptShardInAcknowledgedLastGroupIsReportedAsLoss(t *testing.T) {

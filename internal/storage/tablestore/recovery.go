@@ -30,8 +30,6 @@ type recovery struct {
 	verifyExtents ExtentVerifier
 	// lastGroup is the only part of the log whose write a power loss may have interrupted.
 	lastGroup log.Span
-	// isLossInLastGroup is set if the first lost entry is in lastGroup.
-	isLossInLastGroup bool
 }
 
 // ExtentVerifier returns a removal for each extent whose bytes the disk lacks although the log lists it.
@@ -107,7 +105,7 @@ func (r *recovery) dropLostExtents() error {
 	if err != nil || len(removals) == 0 {
 		return err
 	}
-	if err := r.reportLoss(fmt.Errorf("the containers lack shardCount=%d that the log lists", len(removals))); err != nil {
+	if err := r.reportLossAfter(r.log.GetEnd(), fmt.Errorf("the containers lack shardCount=%d that the log lists", len(removals))); err != nil {
 		return err
 	}
 	// The log cannot be written yet. There, the entries of the repairs supersede those of these shards.
@@ -119,11 +117,18 @@ func (r *recovery) dropLostExtents() error {
 }
 
 // reportLoss durably notes that a record may have been lost, before a repair removes the evidence.
-func (r *recovery) reportLoss(cause error) error {
-	if !r.catalog.lossDetected {
+func (r *recovery) reportLoss(cause error) error { return r.reportLossAfter(0, cause) }
+
+// reportLossAfter is reportLoss for a loss that leaves the log intact up to intactLogEnd, and includes
+// no removal that a checkpoint has covered.
+func (r *recovery) reportLossAfter(intactLogEnd uint64, cause error) error {
+	if r.catalog.lossDetected {
+		intactLogEnd = min(intactLogEnd, r.catalog.intactLogEnd)
+	} else {
 		r.volume.Logger.Error("disk may have lost records and must be compared with its peers", "cause", cause)
 	}
 	r.catalog.lossDetected = true
+	r.catalog.intactLogEnd = intactLogEnd
 	return r.writeCatalog(&r.catalog)
 }
 
@@ -271,16 +276,17 @@ func (r *recovery) indexReplayedEntries(end uint64) error {
 // cannot be told from later damage to an acknowledged entry.
 func (r *recovery) skipDamagedEntry(e *log.Entry) error {
 	r.reportDamagedSegment(e.Location.Position)
-	isInLastGroup := r.lastGroup.Contains(e.Location.Position)
-	if isInLastGroup {
+	var intactLogEnd uint64
+	if r.lastGroup.Contains(e.Location.Position) {
 		r.device.CorruptCount.Add(1)
 		r.history.addSkippedEntry(e)
+		// No checkpoint covers the last group, so the sources of its copied removals still exist.
+		intactLogEnd = e.Location.Position
 	}
-	if r.catalog.lossDetected {
+	if r.catalog.lossDetected && r.catalog.intactLogEnd <= intactLogEnd {
 		return nil
 	}
-	r.isLossInLastGroup = isInLastGroup
-	return r.reportLoss(fmt.Errorf("invalid log entry at position=%d, size=%d", e.Location.Position, e.Location.Size))
+	return r.reportLossAfter(intactLogEnd, fmt.Errorf("invalid log entry at position=%d, size=%d", e.Location.Position, e.Location.Size))
 }
 
 func (r *recovery) replayEntry(e *log.Entry) error {
@@ -294,7 +300,7 @@ func (r *recovery) replayEntry(e *log.Entry) error {
 		return r.skipDamagedEntry(e)
 	}
 	// A state value after a lost entry may assert that the disk holds that entry.
-	followsLoss := r.catalog.lossDetected && e.Table == log.StateTable
+	followsLoss := r.catalog.lossDetected && e.Table == log.StateTable && e.Location.Position >= r.catalog.intactLogEnd
 	if followsLoss && isInLastGroup {
 		r.history.addSkippedEntry(e)
 	}

@@ -57,8 +57,7 @@ func (s *Store) State(name string) []byte {
 
 // recoverState loads the values that neither this recovery nor an earlier one has invalidated.
 func (r *recovery) recoverState() error {
-	// No checkpoint covers the last group, so the sources of its copied removals still exist.
-	if r.catalog.lossDetected && r.catalog.rebuildingIndex && !r.isLossInLastGroup {
+	if r.catalog.lossDetected && r.catalog.rebuildingIndex && r.catalog.intactLogEnd == 0 {
 		r.history.retainedStateFloor = r.log.GetEnd()
 	}
 	retained := map[string][]byte{}
@@ -76,7 +75,7 @@ func (r *recovery) recoverState() error {
 		return "", true
 	})
 	if errors.Is(readErr, errcode.ShardCorrupt) {
-		readErr = r.reportLoss(readErr)
+		readErr = r.reportLossAfter(r.log.GetEnd(), readErr)
 	}
 	if r.catalog.lossDetected {
 		r.state = retained
