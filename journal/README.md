@@ -148,6 +148,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
 - [A format erased another program's files](format-erased-foreign-files.md)
 - [A full disk spent the space that deletions need](full-disk-reserve.md)
+- [Corrupt shards consumed the reserve of a full disk](corrupt-shards-on-full-disk.md)
+- [A reserve below one segment could not be regained](reserve-below-one-segment.md)
 - [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
 - [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
 - [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)

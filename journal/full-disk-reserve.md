@@ -36,6 +36,6 @@ Earlier tests only made a filesystem report little space, so the reserve was nev
 **Cost.** The index reserve: 0.01% of a 20 TB disk with 50 million records, and up to a third of a disk below 3 GiB that holds only tiny objects. A plain directory
 takes 4 MiB more. A full disk regains the shards of missed small objects only when space returns, and its peers may have to compare indexes.
 
-**Open.** The independent model-run check `space` exhausted the reserve in two more ways. The causes come from reading the code.
-Damaged segments are compacted without a budget and then kept, because their repair is refused (`corrupt-shards-prevent-deletions`).
-A reserve that has shrunk below one segment cannot compact any (`scattered-deletions-exhaust-reserve`).
+**Later fixes.** The independent model-run check `space` exhausted the reserve in two more ways: with [corrupt shards](corrupt-shards-on-full-disk.md), and with
+[less space than one segment](reserve-below-one-segment.md). The rebuild of the index also counted as a failure of the disk, so a filled disk showed `disk_errors` after
+the upgrade. It no longer counts (`TestRebuildThatFreesSpaceIsNoFailure`).

@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
@@ -97,5 +98,32 @@ func TestDiskWithoutSpaceForCatchUpCopiesDeletions(t *testing.T) {
 		f.cluster.Stop(7)
 		f.waitForVotingDisks(6)
 		f.requireExpectedObjects()
+	})
+}
+
+func TestSweepOfFullDiskRepairsCorruptShardsAndEnds(t *testing.T) {
+	runWithFillableDisk(t, func(f *fixture, freeBytes *atomic.Uint64) {
+		for index := range 4 {
+			f.putObject(strconv.Itoa(index), object.MaxInlineBytes)
+		}
+		store := f.getStore(damagedServer)
+		require.NoError(f, store.Checkpoint())
+		freeBytes.Store(20 << 20)
+		time.Sleep(3 * time.Second)
+		records, err := store.Get(f.getGateway().LocateObject(bucket, "0").Name)
+		require.NoError(f, err)
+		location := records[0].Location
+		segment := store.Log.FindSegment(location.Position)
+		path, err := store.Volume.FindStoredPath(segment.Path)
+		require.NoError(f, err)
+		require.NoError(f, faultfs.FlipByte(f.cluster.FS(damagedServer), path, int64(location.GetEnd()-segment.Start)-1))
+		f.putObject("missed", object.MaxInlineBytes)
+
+		f.runSweep(damagedServer, heal.SweepRequest{})
+		f.waitUntil(time.Minute, "only the missed object lacks a shard", func() bool { return len(f.listDamagedShards()) == 1 })
+		require.Contains(f, f.listDamagedShards()[0], "missed")
+
+		freeBytes.Store(1 << 30)
+		f.requireFullRedundancy()
 	})
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/message"
+	"skerry/internal/storage/disk"
 )
 
 // comparePageSize keeps one page's burst of work on the peers to a few milliseconds.
@@ -104,6 +106,9 @@ func (c *Copier) scanPage(ctx context.Context, startAt string, keyLimit int) (ke
 // Compare repairs the disk for one page of keys from start.
 // It returns the start of the next page, or "" after the last.
 func (c *Copier) Compare(ctx context.Context, start string) (next string, err error) {
-	next, _, err = c.comparePage(ctx, start, comparePageSize)
+	next, keyCount, err := c.comparePage(ctx, start, comparePageSize)
+	if errors.Is(err, disk.ErrFull) && keyCount > 0 {
+		return next, nil // The Follower copies missed versions when space returns.
+	}
 	return next, err
 }

@@ -147,7 +147,7 @@ func (c *Copier) repairScanned(ctx context.Context, keys []*message.ScannedKey, 
 	var group errgroup.Group
 	group.SetLimit(fetchConcurrency)
 	for _, batch := range splitJobs(jobs) {
-		group.Go(func() error { return c.copyBatch(ctx, batch, &found) })
+		group.Go(func() error { return c.copyBatch(ctx, batch, &found, mode) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -247,13 +247,17 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 	return records, nil
 }
 
-func (c *Copier) copyBatch(ctx context.Context, jobs []*repairJob, found *sources) error {
+func (c *Copier) copyBatch(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
 	if err := c.fetchShards(ctx, jobs); err != nil {
 		return err
 	}
 	for _, job := range jobs {
 		for _, version := range slices.Backward(job.missing) {
-			if err := c.installVersion(ctx, job, version, found); err != nil {
+			err := c.installVersion(ctx, job, version, found)
+			if errors.Is(err, disk.ErrFull) && mode == verifyAndCopy {
+				// The key waits in the queue. A later one may be a repair that frees space, which the disk accepts.
+				job.failure = repairqueue.Failure{Err: disk.ErrFull, Version: version.Version}
+			} else if err != nil {
 				return err
 			}
 		}

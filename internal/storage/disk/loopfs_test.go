@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
 )
@@ -95,11 +99,22 @@ func TestExt4WithoutInodesIsFullAndAcceptsDeletions(t *testing.T) {
 func TestExt4FilledByAnotherProgramStartsInSubdirectory(t *testing.T) {
 	root, _ := testdisk.NewOnExt4(t)
 	require.NoError(t, root.Close())
+	// A measurement during a fill would release the ballast, which the same fill would then take.
+	var fillMutex sync.Mutex
+	fs := faultfs.WithDiskUsage(root.Options.FS, func() vfs.DiskUsage {
+		fillMutex.Lock()
+		defer fillMutex.Unlock()
+		usage, err := root.Options.FS.GetDiskUsage(root.Options.Directory)
+		assert.NoError(t, err)
+		return usage
+	})
 	f := testdisk.New(t, func(options *disk.Options) {
-		*options = disk.Options{FS: root.Options.FS, Directory: root.Volume.ResolvePath("subdirectory")}
+		*options = disk.Options{FS: fs, Directory: root.Volume.ResolvePath("subdirectory")}
 	})
 	f.PutKeys(10, 1)
 	fillFilesystem := func(name string) {
+		fillMutex.Lock()
+		defer fillMutex.Unlock()
 		require.ErrorIs(t, os.WriteFile(root.Volume.ResolvePath(name), make([]byte, testdisk.LoopImageSize), 0o600), syscall.ENOSPC)
 	}
 	fillFilesystem("first")

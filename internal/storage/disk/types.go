@@ -37,6 +37,8 @@ var (
 	ErrFull error = errcode.DiskFull
 	// ErrNotFound reports an extent or shard that the Store does not hold.
 	ErrNotFound error = errcode.ShardNotFound
+	// ErrIndexLacksSpace reports a stop for a rebuild of the index that frees space. It is no fault of the disk.
+	ErrIndexLacksSpace = tablestore.ErrIndexLacksSpace
 	// ErrTrimmed reports a change log position that is no longer retained.
 	ErrTrimmed = tablestore.ErrTrimmed
 )

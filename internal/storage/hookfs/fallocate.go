@@ -65,7 +65,7 @@ func Truncate(file vfs.File, size int64) error {
 		return Truncate(wrapper.UnwrapFile(), size)
 	}
 	if hooked, isHooked := file.(*hookedFile); isHooked {
-		call := Call{Operation: Modify, Path: hooked.path}
+		call := Call{Operation: Modify, Path: hooked.path, Offset: size, TruncatesFile: true}
 		return hooked.hook.intercept(call, func() error { return Truncate(hooked.File, size) })
 	}
 	if file.Fd() == vfs.InvalidFd {

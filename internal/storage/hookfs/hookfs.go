@@ -41,6 +41,8 @@ type Call struct {
 	SourcePath string
 	// ReplacesFile is set if the call discards a file that exists at Path.
 	ReplacesFile bool
+	// TruncatesFile is set if the call makes Offset the size of the file.
+	TruncatesFile bool
 	// OpensDescriptor is set if the call needs a new file descriptor.
 	OpensDescriptor bool
 

@@ -1,6 +1,7 @@
 package localdisk
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -212,6 +213,16 @@ func TestFailedDiskIsReopenedWhileOthersServe(t *testing.T) {
 			assert.EqualValues(t, 1, f.ListDisks()[1].FailureCount)
 		})
 	}
+}
+
+func TestRebuildThatFreesSpaceIsNoFailure(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.startManager(false)
+		_ = f.ListDisks()[1].Store.Volume.Device.Stop(errors.Join(disk.ErrDamaged, disk.ErrIndexLacksSpace))
+		time.Sleep(maxReopenDelay)
+		f.requireStates(Open, Open, Open)
+		assert.Zero(t, f.ListDisks()[1].FailureCount)
+	})
 }
 
 func TestDiskThatHangsAtStartDelaysNeitherOthersNorClose(t *testing.T) {

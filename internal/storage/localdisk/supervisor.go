@@ -348,7 +348,7 @@ func (s *supervisor) publishStatus(state State, store *disk.Store, cause error) 
 	if isFault && !staysUnformatted && (status.Cause == nil || status.Cause.Error() != cause.Error()) {
 		s.logger.Error("disk is out of service", "state", state, "cause", cause)
 	}
-	if status.State == Open && isFault {
+	if status.State == Open && isFault && !errors.Is(cause, disk.ErrIndexLacksSpace) {
 		s.failureCount++
 	}
 	status.FailureCount = s.failureCount

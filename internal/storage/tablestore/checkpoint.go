@@ -19,7 +19,7 @@ const (
 
 type checkpointRequest struct {
 	discardsRecords bool
-	// obsolete lists compacted segments, which are deleted after the checkpoint.
+	// obsolete lists compacted segments and tails of segments, which are deleted after the checkpoint.
 	obsolete []log.Span
 	result   chan error
 }

@@ -66,14 +66,15 @@ func (c *compactor) runRound() error {
 	// The index comes first, because each copied entry adds a row to it.
 	isIndexCompacted, indexErr := s.compactIndex()
 	// Reclaiming space precedes repairs, because a damaged segment may have no garbage.
-	reclaimErr := c.compactSegments(c.selectSegments())
-	replaceErr := c.compactSegments(s.listDamagedSegments())
+	selected, oversized := c.selectSegments()
+	reclaimErr := errors.Join(c.compactSegments(selected), c.compactTail(oversized))
+	replaceErr := c.replaceDamagedSegments()
 	moveErr := s.moveSegmentsToDisk()
 	if s.volume.IsLogSpaceLow() {
 		s.measureSpace()
 		if !isIndexCompacted && s.device.ReclaimedBytes.Load() == previousReclaimedBytes && !s.hasUnexaminedLog() {
 			if s.needsIndexRebuild() {
-				s.index.ReportDamage(errors.New("the index has no space for a compaction, and is rebuilt from the log instead"))
+				s.index.ReportDamage(ErrIndexLacksSpace)
 			}
 			s.volume.Space.ShrinkReserve()
 			s.volume.FlashSpace.ShrinkReserve()
@@ -111,16 +112,26 @@ func (c *compactor) computeGarbageLimit(retainedBytes int64) int64 {
 	}
 }
 
-// selectSegments returns the segments with the highest share of garbage.
-func (c *compactor) selectSegments() []log.Span {
-	s := c.store
-	s.mutex.Lock()
-	candidates := slices.DeleteFunc(slices.Clone(s.summary.usage), func(usage segmentUsage) bool {
+// listCandidatesLocked returns the usage of the segments that compaction can free.
+func (s *Store) listCandidatesLocked() (candidates []segmentUsage) {
+	for _, usage := range s.summary.usage {
 		// The usage of a segment that has grown significantly since the checkpoint is unknown.
 		current := s.log.FindSegment(usage.Start)
 		isUsageKnown := current.Start == usage.Start && current.Size() <= usage.Size()+usage.Size()/8
-		return usage.Size() == 0 || !isUsageKnown || s.damage.findSegment(usage.Start) != nil
-	})
+		damaged := s.damage.findSegment(usage.Start)
+		if usage.Size() > 0 && isUsageKnown && (damaged == nil || damaged.waitsForSpace) {
+			usage.setEnd(min(usage.End, current.End))
+			candidates = append(candidates, usage)
+		}
+	}
+	return candidates
+}
+
+// selectSegments returns the segments with the highest share of garbage, and apart from them those whose copies would not fit.
+func (c *compactor) selectSegments() (selected []log.Span, oversized []segmentUsage) {
+	s := c.store
+	s.mutex.Lock()
+	candidates := s.listCandidatesLocked()
 	firstDamagedStart := s.damage.findFirstStart()
 	indexBytes := s.indexTableBytes
 	s.mutex.Unlock()
@@ -152,14 +163,13 @@ func (c *compactor) selectSegments() []log.Span {
 	// Only the oldest segment can drop its removals, so an excess of them selects in log order.
 	inLogOrder := garbageBytes <= limit
 	if inLogOrder && removalBytes <= removalLimit {
-		return nil
+		return nil, nil
 	}
 	if !inLogOrder {
 		slices.SortStableFunc(candidates, func(a, b segmentUsage) int {
 			return cmp.Compare(b.getGarbageBytes()*a.Size(), a.getGarbageBytes()*b.Size())
 		})
 	}
-	var selected []log.Span
 	availableBytes := s.volume.GetAvailableLogSpace(volume.Compaction)
 	// The copies of a round must not take the space of deletions.
 	budget := min(availableBytes, max(s.volume.GetLogReserve()/8, s.volume.GetAvailableLogSpace(volume.NewData)/2))
@@ -173,6 +183,12 @@ func (c *compactor) selectSegments() []log.Span {
 		if !inLogOrder && usage.getGarbageBytes() < rowBytes && s.index.LacksCompactionSpace() {
 			break // The index would grow by more than the log shrinks.
 		}
+		if !inLogOrder && usage.getRetainedBytes() > 0 && usage.getRetainedBytes()+rowBytes > availableBytes {
+			if len(oversized) < maxCompactedSegments {
+				oversized = append(oversized, usage)
+			}
+			continue
+		}
 		requiredBytes += usage.getRetainedBytes() + rowBytes
 		hasSpace := requiredBytes <= budget || len(selected) == 0 && requiredBytes <= availableBytes
 		if !hasSpace && usage.getRetainedBytes() > 0 {
@@ -184,9 +200,44 @@ func (c *compactor) selectSegments() []log.Span {
 			break
 		}
 	}
-	return selected
+	return selected, oversized
 }
 
+// replaceDamagedSegments compacts the damaged segments that are due. With little space it lists their lost shards, and
+// copies only what leaves the reserve of rewrites.
+func (c *compactor) replaceDamagedSegments() error {
+	s := c.store
+	var selected []log.Span
+	availableBytes := s.volume.GetAvailableLogSpace(volume.Rewrite)
+	for _, due := range s.listDamagedSegments() {
+		if requiredBytes := 2 * s.estimateRetainedBytes(due); requiredBytes <= max(0, availableBytes) {
+			availableBytes -= requiredBytes // The index rows of the copies are at most as large again.
+			selected = append(selected, due)
+			continue
+		}
+		switch err := s.reportLostShards(due); {
+		case errors.Is(err, errcode.ShardCorrupt):
+			s.keepDamagedSegment(due, err)
+		case err != nil:
+			return err
+		default:
+			s.postponeCompaction(due.Start, true)
+		}
+	}
+	return c.compactSegments(selected)
+}
+
+// estimateRetainedBytes returns the bytes that compaction would copy from bounds, a whole segment.
+func (s *Store) estimateRetainedBytes(bounds log.Span) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if usage := s.summary.findUsage(bounds.Start); usage != nil {
+		return usage.getRetainedBytes() + max(0, bounds.Size()-usage.Size())
+	}
+	return bounds.Size()
+}
+
+// compactSegments frees selected, each of which is a segment or the tail of a sealed one.
 func (c *compactor) compactSegments(selected []log.Span) error {
 	s := c.store
 	var obsolete []log.Span
@@ -195,8 +246,7 @@ func (c *compactor) compactSegments(selected []log.Span) error {
 		job := c.beginCompaction(bounds.Start, obsolete)
 		err = job.copyEntries()
 		if errors.Is(err, errcode.ShardCorrupt) {
-			s.volume.Logger.Warn("a damaged log segment is kept until its shards are repaired", "position", bounds.Start, "cause", err)
-			s.postponeCompaction(bounds.Start)
+			s.keepDamagedSegment(bounds, err)
 			err = nil
 			continue
 		}
@@ -211,9 +261,16 @@ func (c *compactor) compactSegments(selected []log.Span) error {
 	return errors.Join(err, s.requestCheckpoint(checkpointRequest{obsolete: obsolete}))
 }
 
-// beginCompaction seals the segment at start, unless it is sealed already.
+// keepDamagedSegment postpones the compaction of the segment that contains bounds.
+func (s *Store) keepDamagedSegment(bounds log.Span, cause error) {
+	start := s.log.FindSegment(bounds.Start).Start
+	s.volume.Logger.Warn("a damaged log segment is kept until its shards are repaired", "position", start, "cause", cause)
+	s.postponeCompaction(start, false)
+}
+
+// beginCompaction has the segment that contains start as its source, from start on. It seals that segment if necessary.
 func (c *compactor) beginCompaction(start uint64, obsolete []log.Span) segmentCompaction {
-	source := c.store.log.SealForCompaction(start)
+	source := log.Span{Start: start, End: c.store.log.SealForCompaction(start).End}
 	hasOlderSegment := slices.ContainsFunc(c.store.log.ListSegments(), func(other wal.Segment) bool {
 		return other.Start < start && !slices.Contains(obsolete, other.Span)
 	})

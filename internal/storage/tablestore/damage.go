@@ -15,6 +15,7 @@ import (
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
+	"skerry/internal/storage/volume"
 )
 
 const (
@@ -35,6 +36,16 @@ type damagedSegment struct {
 	backoff   clock.Backoff
 	// lostExtentEntries locates the extent shards that compaction could not copy.
 	lostExtentEntries map[log.Span]bool
+	// lostKeyCount counts its keys in logDamage.segmentsByKey, and repairedBytes the entries that have replaced them.
+	lostKeyCount  int
+	repairedBytes int64
+	// waitsForSpace is set if no shard is lost, but the disk has space only for copies that free garbage.
+	waitsForSpace bool
+}
+
+type tableKey struct {
+	table log.Table
+	key   string
 }
 
 // logDamage is the known damage that has not been repaired. Store.mutex protects it. The catalog
@@ -44,6 +55,8 @@ type logDamage struct {
 	lostKeys map[string]bool
 	// lostExtents have their shards in the log.
 	lostExtents []ExtentID
+	// segmentsByKey has the start of the segment that each of up to maxLostKeys lost shards keeps.
+	segmentsByKey map[tableKey]uint64
 }
 
 func (d *logDamage) findSegment(start uint64) *damagedSegment {
@@ -74,6 +87,39 @@ func (d *logDamage) addSegment(start uint64) *damagedSegment {
 
 func (d *logDamage) removeSegment(start uint64) {
 	d.segments = slices.DeleteFunc(d.segments, func(damaged damagedSegment) bool { return damaged.start == start })
+	maps.DeleteFunc(d.segmentsByKey, func(_ tableKey, keptStart uint64) bool { return keptStart == start })
+}
+
+// findKeptSegment returns the segment with a lost shard that e may repair or supersede, or nil.
+func (d *logDamage) findKeptSegment(e *log.Entry) *damagedSegment {
+	start, isLost := d.segmentsByKey[tableKey{table: e.Table, key: e.Key}]
+	if !isLost || e.Flags&versioned.NoShard != 0 || e.Kind == log.KindRelocate {
+		return nil
+	}
+	return d.findSegment(start)
+}
+
+// classifyRepair returns the class of an entry that replaces a lost shard. Such an entry is a part of the compaction
+// of its segment. Only one segment's worth of them may use that class, because other shards may be unrepairable.
+func (d *logDamage) classifyRepair(reserve int64) volume.SpaceClass {
+	var repairedBytes int64
+	for _, damaged := range d.segments {
+		repairedBytes += damaged.repairedBytes
+	}
+	if repairedBytes < reserve/8 {
+		return volume.Compaction
+	}
+	return volume.CatchUp
+}
+
+// recordReplacementLocked notes that e was appended, and has kept compacted once none of its lost shards is left.
+func (s *Store) recordReplacementLocked(kept *damagedSegment, e *log.Entry) {
+	delete(s.damage.segmentsByKey, tableKey{table: e.Table, key: e.Key})
+	kept.repairedBytes += int64(e.Location.Size)
+	kept.lostKeyCount--
+	if kept.lostKeyCount == 0 && !kept.retryTime.IsZero() {
+		kept.retryTime = time.Now()
+	}
 }
 
 // hasUnreportedKeys reports whether TakeLostKeys or TakeLostExtents will, or may, have a result for the known damage.
@@ -120,20 +166,22 @@ func (s *Store) reportDamagedSegment(position uint64) {
 	}
 }
 
-// postponeCompaction gives the healer time to repair the lost shards of the segment at start.
-func (s *Store) postponeCompaction(start uint64) {
+// postponeCompaction gives the healer time to repair the lost shards of the segment at start, or waits for space.
+func (s *Store) postponeCompaction(start uint64, waitsForSpace bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	damaged := s.damage.addSegment(start)
 	damaged.retryTime = time.Now().Add(damaged.backoff.NextDelay())
+	damaged.waitsForSpace = waitsForSpace
 }
 
 // listDamagedSegments returns those whose compaction is due.
 func (s *Store) listDamagedSegments() (due []log.Span) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	hasSpace := !s.volume.IsLogSpaceLow()
 	for _, damaged := range s.damage.segments {
-		if !time.Now().Before(damaged.retryTime) {
+		if !time.Now().Before(damaged.retryTime) || damaged.waitsForSpace && hasSpace {
 			due = append(due, s.log.FindSegment(damaged.start).Span)
 		}
 	}
@@ -147,20 +195,32 @@ func (s *Store) listDamagedSegmentNamesLocked() (names []string) {
 	return names
 }
 
-// reportLostShard notes that compaction cannot copy the shard of key at location, in the segment at start.
-func (s *Store) reportLostShard(start uint64, t log.Table, key string, location versioned.Location) {
+// reportLostShard notes that compaction cannot copy the shard of key at location.
+func (s *Store) reportLostShard(t log.Table, key string, location versioned.Location) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	kept := s.damage.addSegment(s.log.FindSegment(location.Position).Start)
+	s.damage.linkLostKey(tableKey{table: t, key: key}, kept)
 	if t == log.RecordTable {
 		s.damage.addLostKey(key)
 		return
 	}
 	// An unreferenced extent is not repaired. Reporting it again would interrupt the state healthy at each retry.
-	lostEntries, entry := s.damage.addSegment(start).lostExtentEntries, log.Span{Start: location.Position, End: location.GetEnd()}
+	lostEntries, entry := kept.lostExtentEntries, log.Span{Start: location.Position, End: location.GetEnd()}
 	isRetry := lostEntries[entry]
 	lostEntries[entry] = true
 	if !isRetry && len(s.damage.lostExtents) < maxLostKeys {
 		s.damage.lostExtents = append(s.damage.lostExtents, ExtentID([]byte(key)))
+	}
+}
+
+func (d *logDamage) linkLostKey(lost tableKey, kept *damagedSegment) {
+	if d.segmentsByKey == nil {
+		d.segmentsByKey = map[tableKey]uint64{}
+	}
+	if _, isLinked := d.segmentsByKey[lost]; !isLinked && len(d.segmentsByKey) < maxLostKeys {
+		d.segmentsByKey[lost] = kept.start
+		kept.lostKeyCount++
 	}
 }
 

@@ -16,10 +16,19 @@ const (
 
 func (s *Store) ReportDamagedSegment(position uint64) { s.reportDamagedSegment(position) }
 
-func (s *Store) PostponeCompaction(start uint64) { s.postponeCompaction(start) }
+func (s *Store) PostponeCompaction(start uint64) { s.postponeCompaction(start, false) }
 
 func (s *Store) CompactSegment(bounds log.Span) error {
 	return (&compactor{store: s}).compactSegments([]log.Span{bounds})
+}
+
+// CompactTail compacts the entries in the last size bytes of bounds, a whole segment.
+func (s *Store) CompactTail(bounds log.Span, size uint64) error {
+	tail, _, err := (&compactor{store: s}).measureTail(log.Span{Start: bounds.End - size, End: bounds.End})
+	if err != nil {
+		return err
+	}
+	return s.CompactSegment(tail)
 }
 
 func (s *Store) CompactIndex(ctx context.Context) error {

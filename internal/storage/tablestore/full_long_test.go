@@ -5,11 +5,13 @@
 package tablestore_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/versioned"
+	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -51,5 +53,24 @@ func TestDiskWithoutSpaceForIndexCompactionRegainsItsSpace(t *testing.T) {
 		f.Open()
 		sizes.deleteRecords(keyCount, f)
 		require.NoError(t, sizes.putRecord(f, 0, 0))
+	})
+}
+
+func TestScatteredDeletionsRegainSpaceOfLessThanOneSegment(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const keyCount = 4000
+		sizes := recordSizes{keySize: 100, headerSize: 60, shardSize: 8000}
+		f, fs := openDiskWithCapacity(t, 64<<20) // Its segments have 2 MiB.
+		for index := range keyCount {
+			require.NoError(t, retryMutation(f, func() error { return sizes.putRecord(f, index, 0) }))
+		}
+		testdisk.WaitForMaintenance()
+		require.NoError(t, f.Close())
+		fs.SetFreeBytes(3 << 19)
+		f.Open()
+		order := rand.New(rand.NewPCG(1, 2)).Perm(keyCount)
+		sizes.deleteRecordsAt(order[:keyCount/2], f)
+		require.Less(t, f.Log.GetSize(), int64(keyCount*sizes.shardSize*2/3))
+		sizes.requireRecords(f, order[keyCount/2:])
 	})
 }

@@ -63,17 +63,25 @@ func (r recordSizes) fillDisks(start int, flags versioned.Flags, disks ...*testd
 
 // deleteRecords commits a tombstone for each of keyCount records, and only then purges them.
 func (r recordSizes) deleteRecords(keyCount int, disks ...*testdisk.Fixture) {
+	indexes := make([]int, keyCount)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	r.deleteRecordsAt(indexes, disks...)
+}
+
+func (r recordSizes) deleteRecordsAt(indexes []int, disks ...*testdisk.Fixture) {
 	tombstone := versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Tombstone}
-	for index := range keyCount {
+	for deletedCount, index := range indexes {
 		for _, f := range disks {
 			require.NoError(f.T, retryMutation(f, func() error {
 				_, err := f.Put(r.formatKey(index), tombstone, nil, func(error) {})
 				return err
-			}), "index=%d, keyCount=%d", index, keyCount)
+			}), "deletedCount=%d, keyCount=%d", deletedCount, len(indexes))
 			require.NoError(f.T, retryMutation(f, func() error { return f.Mark(r.formatKey(index), tombstone.Version) }))
 		}
 	}
-	for index := range keyCount {
+	for _, index := range indexes {
 		for _, f := range disks {
 			require.NoError(f.T, retryMutation(f, func() error { return f.Remove(r.formatKey(index), tombstone.Version) }))
 		}
@@ -82,8 +90,12 @@ func (r recordSizes) deleteRecords(keyCount int, disks ...*testdisk.Fixture) {
 }
 
 func openLimitedDisk(t *testing.T) (f *testdisk.Fixture, fs *faultfs.LimitedFS) {
+	return openDiskWithCapacity(t, limitedCapacity)
+}
+
+func openDiskWithCapacity(t *testing.T, capacity int64) (f *testdisk.Fixture, fs *faultfs.LimitedFS) {
 	f = testdisk.New(t, func(options *disk.Options) {
-		fs = faultfs.NewLimited(options.FS, options.Directory, limitedCapacity)
+		fs = faultfs.NewLimited(options.FS, options.Directory, capacity)
 		*options = disk.Options{FS: fs, Directory: options.Directory}
 	})
 	return f, fs

@@ -49,6 +49,7 @@ func (s *Store) applyOverlay(changes *overlay, previous summary, spans []log.Spa
 	for index, bounds := range spans {
 		if usage := previous.findUsage(bounds.Start); usage != nil {
 			w.summary.usage[index] = *usage
+			w.summary.usage[index].setEnd(bounds.End)
 		}
 		w.summary.usage[index].Span = bounds
 	}

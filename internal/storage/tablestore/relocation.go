@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +19,7 @@ import (
 	"skerry/internal/storage/volume"
 )
 
-// segmentCompaction makes one sealed segment obsolete.
+// segmentCompaction makes one sealed segment obsolete, or its tail.
 type segmentCompaction struct {
 	*compactor
 	source log.Span
@@ -39,6 +38,11 @@ type segmentCompaction struct {
 
 // copyEntries returns errcode.ShardCorrupt if the source has live shards that could not be copied.
 func (c *segmentCompaction) copyEntries() error {
+	if c.store.volume.IsLogSpaceLow() {
+		if err := c.store.reportLostShards(c.source); err != nil {
+			return err
+		}
+	}
 	var copyErr error
 	scanErr := c.store.log.NewReader(context.Background(), scheduler.Maintenance).Scan(c.source, func(e *log.Entry) bool {
 		switch e.Kind {
@@ -64,7 +68,7 @@ func (c *segmentCompaction) copyEntries() error {
 		}
 	}
 	if c.lostShardCount > 0 {
-		return c.store.device.ReportCorruption(fmt.Errorf("lostShardCount=%d", c.lostShardCount))
+		return c.store.countLostShards(c.lostShardCount)
 	}
 	if c.damageEnd > 0 {
 		c.reportDroppedEntries()
@@ -133,13 +137,14 @@ func (c *segmentCompaction) restoreRecords(t log.Table) error {
 // its shard as lost.
 func (c *segmentCompaction) restoreRecord(t log.Table, key string, record versioned.Record) error {
 	s := c.store
+	if needsLogEntry(t, record) {
+		c.lostShardCount++
+		s.reportLostShard(t, key, record.Location)
+		return nil
+	}
 	var shard []byte
 	if t == log.StateTable {
 		shard = s.State(key)
-	} else if record.ShardSize > 0 && record.Flags&versioned.NoShard == 0 {
-		c.lostShardCount++
-		s.reportLostShard(c.source.Start, t, key, record.Location)
-		return nil
 	}
 	_, err := c.appendCopy(log.Entry{Table: t, Key: key, Shard: shard, ShardChecksum: xxh3.Hash(shard)}, record)
 	return err

@@ -70,6 +70,14 @@ func (u *segmentUsage) getRetainedBytes() int64 {
 
 func (u *segmentUsage) getGarbageBytes() int64 { return u.Size() - u.getRetainedBytes() }
 
+// setEnd follows the growth of the segment or the compaction of its tail, which has copied an unknown share of the removals.
+func (u *segmentUsage) setEnd(end uint64) {
+	if end < u.End {
+		u.removalBytes = u.removalBytes * int64(end-u.Start) / u.Size()
+	}
+	u.End = end
+}
+
 // summary is the index's description of itself, written atomically with each checkpoint.
 type summary struct {
 	// position is the end of the log entries that the index reflects.

@@ -83,6 +83,9 @@ func (s *Store) followRelocation(t log.Table, key string, record versioned.Recor
 func (s *Store) verifyShard(data []byte, position uint64, key string, version versioned.Version) ([]byte, error) {
 	decoded, valid := log.DecodeEntry(data, position, s.volume.Salt())
 	if !valid || decoded.Key != key || decoded.Version != version || !decoded.IsShardValid() {
+		if s.volume.IsLogSpaceLow() {
+			s.reportDamagedSegment(position) // A full disk accepts only the repairs for which a segment waits.
+		}
 		return nil, s.device.ReportCorruption(fmt.Errorf("checksum mismatch for key=%q at position=%d", key, position))
 	}
 	return decoded.Shard, nil

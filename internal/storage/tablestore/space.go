@@ -6,11 +6,35 @@ import (
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/volume"
 )
 
 // minObsoleteIndexBytes keeps a full disk with a tiny index from compacting it after every checkpoint.
 const minObsoleteIndexBytes = 128 << 10
+
+// startAllowance is what each run may write beyond the classes of the reserve, so that it can vote.
+const startAllowance = 256 << 10
+
+// ErrIndexLacksSpace is the cause of a stop that is no fault of the disk.
+var ErrIndexLacksSpace = errors.New("the index has no space for a compaction, and is rebuilt from the log instead")
+
+// takeStartAllowanceLocked reports whether e, which its class has refused, may use the space of compaction. A disk
+// votes only after it has stored its membership, its cursors and the deletions that it has missed.
+func (s *Store) takeStartAllowanceLocked(e *log.Entry) bool {
+	size := int64(e.GetMaxSize())
+	switch {
+	case e.Table == log.StateTable:
+		size += pagecache.BlockSize // It may be alone in its group.
+	case e.Kind != log.KindMark && e.Flags&versioned.Tombstone == 0:
+		return false
+	}
+	if s.usedStartAllowance+size > startAllowance || s.volume.GetAvailableLogSpace(volume.Compaction) < size {
+		return false
+	}
+	s.usedStartAllowance += size
+	return true
+}
 
 // classifyEntry returns the part of the reserve that e may use, unless compaction writes it.
 func classifyEntry(e *log.Entry) volume.SpaceClass {

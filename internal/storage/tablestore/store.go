@@ -86,6 +86,8 @@ type Store struct {
 	maxLogSize int64
 	// history.logIncomplete concerns only the segments that start before incompleteLogEnd.
 	incompleteLogEnd uint64
+	// usedStartAllowance is at most startAllowance.
+	usedStartAllowance int64
 }
 
 // New does no I/O.

@@ -79,7 +79,19 @@ func (s *Store) appendLazily(e log.Entry) error {
 
 // appendLocked adds e to the log and the overlay, which retains e.Header.
 func (s *Store) appendLocked(e *log.Entry, done func(error)) error {
-	return s.appendInClassLocked(e, classifyEntry(e), done)
+	class, kept := classifyEntry(e), s.damage.findKeptSegment(e)
+	if kept != nil {
+		class = min(class, s.damage.classifyRepair(s.volume.GetLogReserve()))
+	}
+	err := s.appendInClassLocked(e, class, done)
+	// A client's write, which has a callback, is not needed to vote.
+	if errors.Is(err, errcode.DiskFull) && done == nil && s.takeStartAllowanceLocked(e) {
+		err = s.appendInClassLocked(e, volume.Compaction, done)
+	}
+	if err == nil && kept != nil {
+		s.recordReplacementLocked(kept, e)
+	}
+	return err
 }
 
 func (s *Store) appendInClassLocked(e *log.Entry, class volume.SpaceClass, done func(error)) error {

@@ -37,6 +37,8 @@ func TestEachClassLeavesSpaceForTheLaterOnes(t *testing.T) {
 			}
 			require.True(t, space.IsCritical())
 			require.GreaterOrEqual(t, space.GetAvailable(Compaction), 2*segmentSize, "a segment and its rows of the index")
+			// Tombstones and marks cannot take the space for repairs of one segment's size, or for the copies that follow.
+			require.GreaterOrEqual(t, space.GetAvailable(Compaction)-space.GetReserve()/8, segmentSize)
 			obsoleteBytes := int64(test.diskCount) * test.indexBytes / 8
 			require.GreaterOrEqual(t, space.GetTemporaryRoom(), obsoleteBytes+min(test.indexBytes, MaxIndexCompactionBytes))
 

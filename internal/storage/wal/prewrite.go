@@ -186,19 +186,22 @@ func (l *Log) RemoveSpare() error { return l.device.RemoveFile(l.volume.ResolveP
 // TrimSegments frees the unused ends of segments that were sealed early. No segment may be dropped meanwhile.
 func (l *Log) TrimSegments() error {
 	for _, oversized := range l.takeOversizedSegments() {
-		err := l.device.RunCritical("trim segment", func() error {
-			file, err := l.device.FS.OpenReadWrite(oversized.Path, vfs.WriteCategoryUnspecified)
-			if err != nil {
-				return err
-			}
-			// A truncation within a block would rewrite that block.
-			return errors.Join(hookfs.Truncate(file, pagecache.RoundUp(oversized.Size())), file.Close())
-		})
-		if err != nil {
+		if err := l.trimSegment(oversized); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *Log) trimSegment(oversized Segment) error {
+	return l.device.RunCritical("trim segment", func() error {
+		file, err := l.device.FS.OpenReadWrite(oversized.Path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		// A truncation within a block would rewrite that block.
+		return errors.Join(hookfs.Truncate(file, pagecache.RoundUp(oversized.Size())), file.Close())
+	})
 }
 
 func (l *Log) takeOversizedSegments() (oversized []Segment) {

@@ -35,6 +35,7 @@ func (l *Log) NewReader(ctx context.Context, priority scheduler.Class) log.Reade
 func (l *Log) readWith(b []byte, position uint64, readFile func(path string, b []byte, offset int64) error) error {
 	end := position + uint64(len(b))
 	l.mutex.Lock()
+	droppedTailCount := l.droppedTailCount.Load()
 	source := l.state.findSegment(position)
 	durableEnd := min(end, l.state.durableEnd)
 	for index := range l.state.groups {
@@ -51,6 +52,9 @@ func (l *Log) readWith(b []byte, position uint64, readFile func(path string, b [
 		return l.device.GetError()
 	}
 	err := readFile(source.Path, b[:durableEnd-position], int64(position-source.Start))
+	if l.droppedTailCount.Load() != droppedTailCount && !l.FindSegment(position).Contains(end-1) {
+		return errcode.ShardNotFound
+	}
 	if errors.Is(err, errcode.ShardNotFound) && l.FindSegment(position).Contains(position) {
 		return l.device.Stop(fmt.Errorf("segment path=%q is missing: %w", source.Path, device.ErrDamaged))
 	}

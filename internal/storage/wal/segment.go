@@ -51,6 +51,8 @@ type logState struct {
 	groups     []group
 	durableEnd uint64
 	spare      spare
+	// shortenedSegments has, by their dropped tails, the segments whose files are not truncated yet.
+	shortenedSegments map[log.Span]Segment
 }
 
 func (s *logState) getActiveSegment() *Segment { return &s.segments[len(s.segments)-1] }
@@ -113,23 +115,45 @@ func (l *Log) ListSpans(end uint64) (spans []log.Span) {
 	return spans
 }
 
-// DropSegments removes sealed segments from the log. Their files remain until RemoveSegmentFiles.
+// DropSegments removes sealed segments from the log, or their tails from the start of an entry on. Their bytes
+// remain in the files until RemoveSegmentFiles.
 func (l *Log) DropSegments(obsolete []log.Span) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.state.segments = slices.DeleteFunc(l.state.segments, func(candidate Segment) bool { return slices.Contains(obsolete, candidate.Span) })
 	for _, dropped := range obsolete {
 		l.state.size -= dropped.Size()
+		if index := slices.IndexFunc(l.state.segments, func(kept Segment) bool { return kept.Contains(dropped.Start) }); index >= 0 {
+			l.state.segments[index].End = dropped.Start
+			l.state.segments[index].fileSize = 0
+			l.state.shortenedSegments[dropped] = l.state.segments[index]
+			l.droppedTailCount.Add(1)
+		}
 	}
 }
 
-// RemoveSegmentFiles deletes the files of dropped segments. An error has taken the disk offline.
+// RemoveSegmentFiles deletes the files of dropped segments, and truncates those of dropped tails. An error has taken the disk offline.
 func (l *Log) RemoveSegmentFiles(obsolete []log.Span) error {
 	for _, dropped := range obsolete {
-		if err := l.device.RemoveFile(l.newSegment(dropped).Path); err != nil {
+		var err error
+		if shortened, isTail := l.takeShortenedSegment(dropped); isTail {
+			err = l.trimSegment(shortened)
+		} else {
+			err = l.device.RemoveFile(l.newSegment(dropped).Path)
+		}
+		if err != nil {
 			return err
 		}
 		l.device.ReclaimedBytes.Add(uint64(dropped.Size()))
 	}
 	return nil
+}
+
+// takeShortenedSegment returns the segment whose tail was dropped, unless dropped was a whole segment.
+func (l *Log) takeShortenedSegment(dropped log.Span) (shortened Segment, isTail bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	shortened, isTail = l.state.shortenedSegments[dropped]
+	delete(l.state.shortenedSegments, dropped)
+	return shortened, isTail
 }

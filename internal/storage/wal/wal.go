@@ -5,12 +5,14 @@ package wal
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/base/worker"
 	"skerry/internal/storage/device"
+	"skerry/internal/storage/log"
 	"skerry/internal/storage/volume"
 )
 
@@ -29,6 +31,8 @@ type Log struct {
 	probes  singleflight.Group
 
 	commitSignal, prewriteSignal worker.Wakeup
+	// droppedTailCount tells a reader that a file may have been truncated during its read.
+	droppedTailCount atomic.Uint64
 
 	// mutex protects the following fields. It is never held during I/O or a callback.
 	mutex     sync.Mutex
@@ -39,7 +43,10 @@ type Log struct {
 
 // New does no I/O.
 func New(v *volume.Volume, options Options) *Log {
-	return &Log{options: options, volume: v, device: v.Device, commitSignal: worker.NewWakeup(), prewriteSignal: worker.NewWakeup()}
+	return &Log{
+		options: options, volume: v, device: v.Device, commitSignal: worker.NewWakeup(), prewriteSignal: worker.NewWakeup(),
+		state: logState{shortenedSegments: map[log.Span]Segment{}},
+	}
 }
 
 // Run commits groups and pre-writes segments until the device stops. It then fails the pending callbacks.

@@ -54,6 +54,10 @@ func (fs *LimitedFS) admitCall(call hookfs.Call) bool {
 				delete(fs.fileSizes, path)
 			}
 		}
+	case call.TruncatesFile:
+		freedBytes := max(0, fs.fileSizes[call.Path]-call.Offset)
+		fs.usedBytes -= freedBytes
+		fs.fileSizes[call.Path] -= freedBytes
 	case call.ReplacesFile:
 		fs.usedBytes -= fs.fileSizes[call.Path]
 		fs.fileSizes[call.Path] = fs.fileSizes[call.SourcePath]
