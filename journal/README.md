@@ -181,6 +181,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)
 - [A store kept using its path after another disk was mounted there](mount-identity.md)
+- [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [A write that got 499 applied](bug-status-499.md)
 - [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)

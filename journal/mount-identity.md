@@ -18,4 +18,4 @@ It needs another implementation of Pebble's filesystem, below the fault injectio
 **Tests.** `TestStoreDoesNotUseCloneAtItsPath`, `TestEmptiedDiskWithFlashAcknowledgesNoWrite`, `TestIdleStoreNoticesRemovedDrive`.
 
 **Cost.** One or two cached `stat` calls for each open, rename or deletion. Reads and writes of open files need none.
-If a kernel does not shut down the filesystem of a removed drive, an idle hard disk still goes offline only at its next I/O, within 10 minutes.
+A drive whose filesystem the kernel does not shut down needed a [further fix](idle-removed-drive.md).

@@ -13,8 +13,9 @@ import (
 	"skerry/internal/storage/device"
 )
 
-// identityReadInterval bounds how long damage to the identity file of a rotating disk goes unnoticed.
-const identityReadInterval = 10 * time.Minute
+// identityReadInterval bounds how long a drive that no longer answers goes unnoticed while it is idle, and
+// damage to the identity file of a rotating disk. One seek in that time is under 0.1% of such a disk.
+const identityReadInterval = 10 * time.Second
 
 // verifiedFile describes a file at the time when its content was last found correct.
 type verifiedFile struct {
@@ -65,6 +66,11 @@ func (v *Volume) checkIdentity() error {
 		return nil
 	}
 	stored, err := v.verifyIdentity()
+	// The page cache answers that read also without the drive.
+	if err == nil && time.Since(v.lastProbeTime) >= identityReadInterval {
+		err = v.Device.Probe()
+		v.lastProbeTime = time.Now()
+	}
 	if errors.Is(err, syscall.EIO) || err == nil && stored.needsRewrite {
 		return v.replaceDamagedIdentity()
 	}

@@ -3,6 +3,7 @@ package volume_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/media"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
@@ -75,5 +79,34 @@ func TestIdleStoreNoticesRemovedDrive(t *testing.T) {
 			time.Sleep(2 * disk.HealthCheckInterval)
 			require.ErrorIs(t, f.Err(), disk.ErrOffline, "removedPath=%s", removedPath)
 		}, testdisk.UseFlash, testdisk.UseHardDisk)
+	}
+}
+
+// cachedFS models a drive that is gone below a mounted filesystem: only what the page cache answers succeeds.
+type cachedFS struct {
+	vfs.FS
+	removed vfs.FS
+}
+
+func (fs cachedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if slices.Contains(options, pagecache.Direct) {
+		return fs.removed.Open(path, options...)
+	}
+	return fs.FS.Open(path, options...)
+}
+
+func TestIdleStoreNoticesRemovedDriveBelowMountedFilesystem(t *testing.T) {
+	for _, medium := range []media.Type{media.SSD, media.HDD} {
+		testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+			removed := faultfs.New(f.Faults)
+			f.Options.FS = cachedFS{FS: f.Faults, removed: removed}
+			f.Options.Media = medium
+			f.Reopen()
+			testdisk.WaitForMaintenance()
+			removed.Inject(faultfs.NewIOError(hookfs.Read))
+			f.Faults.Inject(faultfs.NewIOError(hookfs.Sync))
+			time.Sleep(15 * time.Second)
+			require.ErrorIs(t, f.Err(), disk.ErrOffline, "medium=%v", medium)
+		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,8 +57,9 @@ type Volume struct {
 	flashCharges spaceCharges
 	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.
 	isBallastAllocated bool
-	// verifiedIdentity is used only by CheckDirectory.
+	// verifiedIdentity and lastProbeTime are used only by CheckDirectory.
 	verifiedIdentity verifiedFile
+	lastProbeTime    time.Time
 }
 
 // New does no I/O.
