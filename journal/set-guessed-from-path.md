@@ -19,8 +19,12 @@ for an unreachable server, and a server asks for them before it formats a disk b
 The independent model-run check `mounts` broke the first version twice. A dead disk's path stayed stored after another disk had taken it, and is now
 cleared. The wait for the peers also came between the check of a mount and its automatic format, which now checks again.
 
-**Tests.** `TestDeclarationIgnoresAPathThatAnotherDiskHasTaken`, `TestMountPointIsNotFormattedAfterAnUnmountDuringTheWaitForPeers`,
+Reading then showed that a server without peers, as after a power failure, still guessed after 5 s. It now refuses such a format until most servers answer, and
+a server whose disks are all still opening does not answer. An automatic format is repeated every second.
+
+**Tests.** `TestServerWithoutPeersDoesNotGuessTheSetOfANewDisk`, `TestDeclarationIgnoresAPathThatAnotherDiskHasTaken`, `TestMountPointIsNotFormattedAfterAnUnmountDuringTheWaitForPeers`,
 `TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk`, `TestDeclarationForStoppedServerSelectsTheLastSetOfThePath`.
 
 **Cost.** A new admin method, called on each peer about every 30 s. It needs format version 4.
+A new server with several empty disks formats them only once most servers run.
 The configuration's order still decides if no other disk of the set is in service, and for `disk format`, which runs without the cluster.

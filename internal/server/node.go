@@ -288,7 +288,7 @@ func (n *Node) createDiskManager(options NodeOptions) {
 			n.Healer.Attach(store)
 			n.Mover.Attach(store)
 		},
-		FetchLastPaths: func(ctx context.Context) { n.Admin.FetchDiskPaths(ctx) },
+		FetchLastPaths: func(ctx context.Context) error { return n.Admin.FetchDiskPaths(ctx) },
 		OnInitialIndexLoad: func() {
 			n.Admin.ExtendStartup()
 			n.Transport.Health().RestartSlowStart()

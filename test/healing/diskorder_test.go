@@ -53,6 +53,32 @@ func TestReplacementDoesNotTakeTheSetOfAnUnmountedDisk(t *testing.T) {
 	})
 }
 
+func TestServerWithoutPeersDoesNotGuessTheSetOfANewDisk(t *testing.T) {
+	runWithExchangedDisks(t, func(f *fixture, request admin.DiskRequest) {
+		fs := f.cluster.FS(damagedServer)
+		require.NoError(f, fs.RemoveAll(request.Path))
+		require.NoError(f, fs.Rename(testnode.DiskPath(1), "/unmounted"))
+		for index := range damagedServer {
+			f.cluster.Stop(index)
+		}
+		f.cluster.Restart(damagedServer)
+		commands := f.cluster.Nodes[damagedServer].Admin
+		_, err := commands.ReplaceDisk(f.Context(), request)
+		require.ErrorContains(f, err, "most servers are unreachable")
+
+		for index := range damagedServer {
+			f.cluster.Restart(index)
+		}
+		f.waitForVotingDisks(6)
+		time.Sleep(5 * time.Second) // The server reconnects to its peers.
+		replaced, err := commands.ReplaceDisk(f.Context(), request)
+		require.NoError(f, err)
+		require.Equal(f, 1, replaced.Set)
+		require.NoError(f, fs.Rename("/unmounted", testnode.DiskPath(1)))
+		f.cluster.WaitUntilHealthy()
+	})
+}
+
 func TestDeclarationIgnoresAPathThatAnotherDiskHasTaken(t *testing.T) {
 	runWithExchangedDisks(t, func(f *fixture, request admin.DiskRequest) {
 		fs := f.cluster.FS(damagedServer)

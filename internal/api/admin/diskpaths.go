@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func formatPathStateName(position int) string { return fmt.Sprint("path/", posit
 // recordDiskPaths returns the stored path, or "", for each set of the announcing server whose local disk is open.
 func (s *CommandServer) recordDiskPaths(_ context.Context, announced pathAnnouncement) (diskPaths, error) {
 	layout := s.options.Layout.Current()
-	stored := diskPaths{}
+	stored, isOpening := diskPaths{}, s.options.Disks.IsOpeningFormattedDisk()
 	for _, local := range s.options.Disks.ListDisks() {
 		if local.Store == nil || local.Set >= len(layout.Sets) {
 			continue
@@ -57,6 +58,9 @@ func (s *CommandServer) recordDiskPaths(_ context.Context, announced pathAnnounc
 			_ = local.Store.SetState(name, []byte(path)) // The announcement is repeated.
 		}
 		stored[local.Set] = string(local.Store.State(name))
+	}
+	if isOpening && len(stored) == 0 {
+		return nil, errors.New("no disk of the server is open yet")
 	}
 	return stored, nil
 }
@@ -136,12 +140,13 @@ func (s *CommandServer) tryFetchDiskPaths(ctx context.Context) bool {
 }
 
 // FetchDiskPaths is localdisk.Options.FetchLastPaths. A server that has just started first has to connect to its peers.
-func (s *CommandServer) FetchDiskPaths(ctx context.Context) {
-	for !s.tryFetchDiskPaths(ctx) && time.Since(s.started) < connectTimeout {
-		if !clock.Sleep(ctx, connectRetryInterval) {
-			return
+func (s *CommandServer) FetchDiskPaths(ctx context.Context) error {
+	for !s.tryFetchDiskPaths(ctx) {
+		if time.Since(s.started) >= connectTimeout || !clock.Sleep(ctx, connectRetryInterval) {
+			return errors.New("most servers are unreachable or still opening their disks")
 		}
 	}
+	return nil
 }
 
 // StartPathExchange announces the paths of the open disks after each change, and then ever less often, until Close.

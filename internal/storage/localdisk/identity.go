@@ -161,6 +161,13 @@ func (m *Manager) SetLastPath(set int, path string) {
 	m.lastPaths[set] = path
 }
 
+// IsOpeningFormattedDisk reports whether a disk of a known set is about to enter service.
+func (m *Manager) IsOpeningFormattedDisk() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.ContainsFunc(m.supervisors, func(s *supervisor) bool { return s.hasClaim && s.status.State == Opening })
+}
+
 // isSetAmbiguous reports whether a new disk of s could take the set of one that is merely unmounted or unreadable.
 func (m *Manager) isSetAmbiguous(s *supervisor) bool {
 	m.mutex.Lock()

@@ -74,8 +74,9 @@ type Options struct {
 	Store disk.Options
 	// IsMountRoot selects the empty directories that are formatted automatically. It may be nil.
 	IsMountRoot func(path string) bool
-	// FetchLastPaths, if not nil, calls SetLastPath with what the peers know. It precedes a format whose set is ambiguous.
-	FetchLastPaths func(context.Context)
+	// FetchLastPaths, if not nil, calls SetLastPath with what the peers know. It precedes a format whose set is ambiguous,
+	// and its error prevents that format.
+	FetchLastPaths func(context.Context) error
 	// Attach follows each successful open, and Detach precedes each close.
 	Attach func(*disk.Store)
 	Detach func(set int)

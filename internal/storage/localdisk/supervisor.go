@@ -202,7 +202,9 @@ func (s *supervisor) formatDisk(ctx context.Context, isAutomatic bool) error {
 	m := s.manager
 	m.waitForAll(ctx, firstProbeTimeout, func(other *supervisor) <-chan struct{} { return other.probed })
 	if m.options.FetchLastPaths != nil && m.isSetAmbiguous(s) {
-		m.options.FetchLastPaths(ctx)
+		if err := m.options.FetchLastPaths(ctx); err != nil {
+			return fmt.Errorf("%w, and its set is unknown while another disk of the server is absent: %w", disk.ErrUnformatted, err)
+		}
 	}
 	if err := ctx.Err(); err != nil {
 		return err

@@ -13,7 +13,10 @@ func TestMountPointIsNotFormattedAfterAnUnmountDuringTheWaitForPeers(t *testing.
 		var isUnmounted atomic.Bool
 		f.configure = func(options *Options) {
 			options.IsMountRoot = func(path string) bool { return path == "/a0" && !isUnmounted.Load() }
-			options.FetchLastPaths = func(context.Context) { isUnmounted.Store(true) }
+			options.FetchLastPaths = func(context.Context) error {
+				isUnmounted.Store(true)
+				return nil
+			}
 		}
 		f.startManager(true)
 		f.requireStates(Unformatted, Unformatted, Open)
