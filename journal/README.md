@@ -151,6 +151,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Corrupt shards consumed the reserve of a full disk](corrupt-shards-on-full-disk.md)
 - [A reserve below one segment could not be regained](reserve-below-one-segment.md)
 - [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
+- [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
 - [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
 - [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)
 - [A growth reported missing disks in a healthy set](growth-reports-missing-disks.md)

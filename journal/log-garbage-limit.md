@@ -14,3 +14,7 @@ Status: current.
 
 The first version also checkpointed a small log that had grown only by live entries. The additional index table failed
 `TestRebootedServerTakesNoLoadUntilItsIndexIsInMemory`, so the limit now counts the live entries since the last checkpoint.
+
+**Open.** Nothing slows writes down to the rate of compaction, so they can exceed the limit while they last (`TestWritesDoNotOutrunCompaction`). On a full disk,
+deletions get 503 instead, until compaction has caught up. Two fixes were considered and not built. Refusing writes at the limit would turn a kept damaged segment or a busy
+hard disk into failed PUTs, although the disk has space. Delaying their commits gives no bound, because concurrent writes share one commit.

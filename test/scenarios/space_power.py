@@ -1,9 +1,11 @@
-"""Scenarios for a power loss during the recovery from another."""
+"""Scenarios for the recovery from a power loss that destroys a sector."""
 
+import os
 import time
 
 from cluster import Cluster, check_result, check_setup, wait_until
-from disks import describe_status, destroy_last_sector, is_readable_within, list_segment_paths, put_batch
+from disks import SECTOR_SIZE, describe_status, destroy_last_sector, interrupt_overwrite, is_readable_within, list_segment_paths, put_batch
+from host import build_commit
 
 
 def kill_during_recovery(cluster: Cluster, server: int) -> None:
@@ -50,3 +52,14 @@ def test_power_loss_during_recovery_stops_set(cluster: Cluster) -> None:
             f"{cluster.get_object('kept')}; phases: {[disk['heal']['phase'] for disk in cluster.list_disks()]}; {describe_status(cluster)}",
         )
         cluster.destroy_cluster()
+
+
+def test_upgrade_leaves_set_stopped(cluster: Cluster) -> None:
+    """The upgrade restarts a set that the previous release stopped after a power loss destroyed the sector that half of its disks were writing."""
+    current_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
+    interrupt_overwrite(cluster, 8, os.urandom(SECTOR_SIZE))
+    check_setup(not is_readable_within(cluster, "other", 5), "a set that the previous release has stopped", describe_status(cluster))
+    cluster.stop_servers(range(16))
+    cluster.binary = current_binary
+    cluster.start_servers(range(16))
+    check_result(is_readable_within(cluster, "other", 30), "an unrelated key to be readable within 30 s of the upgrade", describe_status(cluster))
