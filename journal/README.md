@@ -201,6 +201,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [No test used the previous release](tests-of-the-previous-release.md)
 - [Omissions of the audit log](bug-audit-omissions.md)
 - [One flipped bit made an idle disk rewrite its log indefinitely](endless-log-compaction.md)
+- [One key's listings delay another key's requests](listings-delay-other-key.md)
 - [Only the leaf certificate was checked](bug-certificate-chain.md)
 - [Permissions that outlasted their key](bug-revoked-keys.md)
 - [Pragma was stored as Cache-Control](bug-pragma-stored.md)
