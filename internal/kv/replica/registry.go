@@ -121,8 +121,15 @@ func (g *Registry) runIncarnation(ctx context.Context, set *quorum.Set, a *attac
 
 // Detach stops the replica of set, if any.
 func (g *Registry) Detach(set int) {
-	if a := g.attachments.At(set).Swap(nil); a != nil {
-		a.cancel()
+	a := g.attachments.At(set).Swap(nil)
+	if a == nil {
+		return
+	}
+	a.cancel()
+	a.store.WaitForUsers(func() { <-a.stopped })
+	if r := a.replica.Load(); r != nil {
+		r.voter.Close() // Its catch-up is in a hung system call.
+	} else {
 		<-a.stopped
 	}
 }

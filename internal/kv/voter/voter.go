@@ -153,9 +153,12 @@ func (v *Voter) Close() {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.isClosed = true
 	v.isVoting.Store(false)
-	v.set.View.SetLocalEpochs(diskset.DiskEpochs{})
+	// A repeated call must not clear the epochs of a successor.
+	if !v.isClosed {
+		v.isClosed = true
+		v.set.View.SetLocalEpochs(diskset.DiskEpochs{})
+	}
 }
 
 // storeRecord is the only path by which a version reaches the disk. The caller

@@ -59,7 +59,7 @@ func (s *Supervisor) Attach(store *disk.Store) {
 	}
 	m.stop = func() {
 		cancel()
-		tasks.Wait()
+		store.WaitForUsers(tasks.Wait)
 	}
 	for _, task := range []worker.Task{
 		{Name: "slot move", Step: m.repeatOnNewLayout(m.runMoveStep)},
@@ -73,7 +73,7 @@ func (s *Supervisor) Attach(store *disk.Store) {
 	s.movers.At(m.Set.Index).Store(m)
 }
 
-// Detach stops the tasks of this server's disk of set, if any, and waits for them.
+// Detach stops the tasks of this server's disk of set, if any, and waits for them unless the disk hangs.
 func (s *Supervisor) Detach(set int) {
 	if m := s.movers.At(set).Swap(nil); m != nil {
 		m.stop()

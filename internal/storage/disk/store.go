@@ -28,7 +28,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/format/versioned"
@@ -61,6 +63,11 @@ type Store struct {
 	device  *device.Device
 	// released is closed when all files are closed and the directory is unlocked.
 	released chan struct{}
+	// unlock is idempotent, and nil until the directory is locked.
+	unlock atomic.Pointer[func() error]
+	// abandonedUsers has a channel for each call of WaitForUsers that has returned early. It is closed once those users have.
+	abandonedUsers []<-chan struct{}
+	userMutex      sync.Mutex // guards abandonedUsers
 }
 
 // Open recovers the formatted directory and starts a new run. It rebuilds a damaged index from
@@ -124,6 +131,8 @@ func (s *Store) run(ready chan<- struct{}) error {
 	if err != nil {
 		return err
 	}
+	unlock := sync.OnceValue(lock.Close)
+	s.unlock.Store(&unlock)
 	var workers sync.WaitGroup
 	if s.device.RunCritical("recover", s.recoverDirectory) == nil {
 		s.device.IsServing.Store(true)
@@ -139,7 +148,7 @@ func (s *Store) run(ready chan<- struct{}) error {
 	workers.Wait()
 	s.CloseIndex()
 	s.device.Handles.Close()
-	return errors.Join(s.Err(), lock.Close())
+	return errors.Join(s.Err(), unlock())
 }
 
 func (s *Store) recoverDirectory() (err error) {
@@ -176,23 +185,73 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) waitUntilReleased() error {
+	released := s.released
+	s.userMutex.Lock()
+	users := s.abandonedUsers
+	s.userMutex.Unlock()
+	if len(users) > 0 {
+		released = make(chan struct{})
+		go func() {
+			defer close(released)
+			for _, done := range append(slices.Clip(users), s.released) {
+				<-done
+			}
+		}()
+	}
 	select {
-	case <-s.released:
+	case <-released:
 	case <-s.device.Hung:
 	case <-time.After(s.options.IOTimeout):
 	}
 	select {
-	case <-s.released:
+	case <-released:
 		return nil
 	default:
-		return &HungError{Directory: s.options.Directory, Done: s.released}
+		return &HungError{Directory: s.options.Directory, Done: released, store: s}
 	}
+}
+
+// WaitForUsers runs wait, which waits for canceled goroutines that use s. It abandons them if the disk
+// is offline and they do not return, because they are then in a system call that may never end.
+// Close then returns a HungError, since they may still write.
+func (s *Store) WaitForUsers(wait func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		wait()
+	}()
+	select {
+	case <-done:
+		return
+	case <-s.device.Stopped:
+	}
+	select {
+	case <-done:
+		return
+	case <-s.device.Hung:
+	case <-time.After(s.options.IOTimeout):
+	}
+	s.userMutex.Lock()
+	defer s.userMutex.Unlock()
+	s.abandonedUsers = append(s.abandonedUsers, done)
 }
 
 // HungError reports a system call in Directory that has not returned. Done is closed once it has.
 type HungError struct {
 	Directory string
 	Done      <-chan struct{}
+
+	store *Store // nil unless the call is one of a Store
+}
+
+// ReleaseDirectory unlocks Directory and returns true if only calls for the disk's flash are
+// unfinished. Those can then no longer reach Directory. It is idempotent.
+func (e *HungError) ReleaseDirectory() bool {
+	if e.store == nil || !e.store.Volume.FenceDisk() {
+		return false
+	}
+	unlock := e.store.unlock.Load()
+	return unlock != nil && (*unlock)() == nil
 }
 
 func (e *HungError) Error() string {

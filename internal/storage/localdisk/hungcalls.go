@@ -11,31 +11,45 @@ import (
 	"skerry/internal/storage/pinnedfs"
 )
 
-// identifyDirectory notes which directory is at the path. It returns an error while an earlier call for that
-// directory hangs, because each further attempt would occupy another thread.
-func (s *supervisor) identifyDirectory() error {
-	s.directoryID, _ = pinnedfs.ReadFileID(s.manager.options.Store.FS, s.path) // The next call reports the cause.
-	hung := s.hungCalls[s.directoryID]
-	if hung == nil {
-		return nil
+// directoryID identifies the directories at the path of a disk and at that of the server's flash.
+type directoryID struct{ disk, flash pinnedfs.FileID }
+
+// readDirectoryID has a zero for an inaccessible directory. The next call reports the cause.
+func (s *supervisor) readDirectoryID() (id directoryID) {
+	options := &s.manager.options.Store
+	id.disk, _ = pinnedfs.ReadFileID(options.FS, s.path)
+	if options.FlashDirectory != "" {
+		id.flash, _ = pinnedfs.ReadFileID(options.FS, options.FlashDirectory)
 	}
-	select {
-	case <-hung.Done:
-		delete(s.hungCalls, s.directoryID)
-		return nil
-	default:
-		return hung
-	}
+	return id
 }
 
-func (s *supervisor) recordHungCall(directoryID pinnedfs.FileID, err error) {
+// identifyDirectory notes which directory is at the path. It returns an error while an earlier call for that
+// directory hangs, because each further attempt would occupy another thread. A call that hangs on
+// flash counts only for as long as that flash is mounted.
+func (s *supervisor) identifyDirectory() error {
+	s.directoryID = s.readDirectoryID()
+	for id, hung := range s.hungCalls {
+		select {
+		case <-hung.Done:
+			delete(s.hungCalls, id)
+		default:
+			if id.disk == s.directoryID.disk && (id.flash == s.directoryID.flash || !hung.ReleaseDirectory()) {
+				return hung
+			}
+		}
+	}
+	return nil
+}
+
+func (s *supervisor) recordHungCall(id directoryID, err error) {
 	if hung, isHung := errors.AsType[*disk.HungError](err); isHung {
-		s.hungCalls[directoryID] = hung
+		s.hungCalls[id] = hung
 	}
 }
 
 // waitForCall waits for done, but not beyond the IOTimeout, so that a hung disk can be replaced.
-func (s *supervisor) waitForCall(directoryID pinnedfs.FileID, done <-chan struct{}) error {
+func (s *supervisor) waitForCall(id directoryID, done <-chan struct{}) error {
 	// Counting ticks keeps a pause of the process from being attributed to the disk.
 	const tickCount = 10
 	for range tickCount {
@@ -46,7 +60,7 @@ func (s *supervisor) waitForCall(directoryID pinnedfs.FileID, done <-chan struct
 		}
 	}
 	err := &disk.HungError{Directory: s.path, Done: done}
-	s.recordHungCall(directoryID, err)
+	s.recordHungCall(id, err)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,4 +53,41 @@ func TestHungDiskIsReplacedWithoutRestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHungFlashIsReplacedWithoutRestart(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.server.Paths = []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		flashPath := t.TempDir()
+		f.configure = func(options *Options) { options.Store.FlashDirectory = flashPath }
+		var isHung atomic.Bool
+		resumed := make(chan struct{})
+		resume := sync.OnceFunc(func() { close(resumed) })
+		defer resume()
+		f.fs = faultfs.New(hookfs.Wrap(vfs.Default, func(call hookfs.Call) (int, error) {
+			if isHung.Load() && call.Operation == hookfs.Sync && strings.HasPrefix(call.Path, flashPath+"/set1") {
+				<-resumed
+			}
+			return call.Run()
+		}))
+		_, err := f.server.FormatDisks(f.fs)
+		require.NoError(t, err)
+		f.startManager(true)
+		previous := f.ListDisks()[1].Store
+		isHung.Store(true)
+		f.putRecord(1)
+		time.Sleep(time.Minute)
+		_, err = f.Replace(t.Context(), f.server.Paths[1])
+		require.ErrorContains(t, err, "unfinished call", "the hung flash is still mounted")
+
+		isHung.Store(false)
+		require.NoError(t, os.Rename(flashPath, filepath.Join(t.TempDir(), "unmounted")))
+		require.NoError(t, os.Mkdir(flashPath, 0o700))
+		status, err := f.Replace(t.Context(), f.server.Paths[1])
+		require.NoError(t, err)
+		resume()
+		<-previous.Released()
+		time.Sleep(2 * probeInterval)
+		require.NoError(t, status.Store.Err())
+	})
 }

@@ -15,7 +15,6 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/storage/disk"
-	"skerry/internal/storage/pinnedfs"
 )
 
 // closeTimeout bounds how long a hung disk can delay the server's exit.
@@ -105,7 +104,7 @@ func NewManager(options Options) *Manager {
 		m.supervisors = append(m.supervisors, &supervisor{
 			manager: m, path: path, logger: options.Logger.With("disk", path),
 			replacements: make(chan chan error), probed: make(chan struct{}), stopped: make(chan struct{}),
-			suspensions: make(chan suspension), hungCalls: map[pinnedfs.FileID]*disk.HungError{},
+			suspensions: make(chan suspension), hungCalls: map[directoryID]*disk.HungError{},
 			status: Status{Path: path, State: Opening, Since: time.Now()}, lastSet: unknownSet,
 		})
 	}

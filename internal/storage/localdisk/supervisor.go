@@ -13,7 +13,6 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/storage/disk"
-	"skerry/internal/storage/pinnedfs"
 	"skerry/internal/storage/volume"
 )
 
@@ -60,8 +59,8 @@ type supervisor struct {
 	hasAttemptedOpen bool
 	acceptsFlashLoss bool
 	// directoryID identifies the directory of the latest access, and storeDirectoryID that of the open store.
-	directoryID, storeDirectoryID pinnedfs.FileID
-	hungCalls                     map[pinnedfs.FileID]*disk.HungError
+	directoryID, storeDirectoryID directoryID
+	hungCalls                     map[directoryID]*disk.HungError
 }
 
 func (s *supervisor) run(ctx context.Context) {
@@ -243,7 +242,8 @@ func (s *supervisor) openStore() error {
 		s.recordHungCall(s.directoryID, err)
 		return err
 	}
-	s.storeDirectoryID = s.directoryID
+	// The flash may have been mounted since the latest access.
+	s.storeDirectoryID = directoryID{disk: s.directoryID.disk, flash: s.readDirectoryID().flash}
 	s.manager.options.Attach(store)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopLayoutCopier = cancel

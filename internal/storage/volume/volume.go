@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,7 @@ import (
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/encryption"
 	"skerry/internal/storage/flash"
+	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/media"
 	"skerry/internal/storage/pinnedfs"
 )
@@ -49,6 +51,7 @@ type Volume struct {
 	encryption *encryption.FS
 	flash      *flash.FS
 	pinned     *pinnedfs.FS
+	fence      *fence // below pinned; nil without flash
 	label      label
 	identity   identityState
 	// plaintextFlashDirectories does not change after BindFlash.
@@ -65,7 +68,12 @@ type Volume struct {
 // New does no I/O.
 func New(options Options) *Volume {
 	v := &Volume{Logger: options.Logger, Space: NewSpace(), FlashSpace: cmp.Or(options.FlashSpace, NewSpace()), options: options}
-	v.pinned = pinnedfs.Wrap(options.FS, v.stopAfterUnmount)
+	fs := options.FS
+	if options.FlashDirectory != "" {
+		v.fence = &fence{pathPrefix: path.Clean(options.Directory) + "/"}
+		fs = hookfs.Wrap(fs, v.fence.guardCall)
+	}
+	v.pinned = pinnedfs.Wrap(fs, v.stopAfterUnmount)
 	v.flash = flash.NewFS(v.pinned, options.Directory)
 	v.encryption = encryption.NewFS(v.flash)
 	v.Device = device.New(v.encryption, v.flash, options.FS.PathJoin(options.Directory, identityFile), options.HandleCapacity)
