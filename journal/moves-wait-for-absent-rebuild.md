@@ -14,3 +14,12 @@ bytes counts as lost only while its server reports that, does not answer, or is 
 
 **Cost.** Reads of extents also avoid a flash disk with such a backlog. A server of commit 071869f has the field but sets it only for a busy
 hard disk, so until it is upgraded, its peers may overlook the extent phase of its rebuild.
+
+## A restart hid a rebuild
+
+**Found by** an independent model-run check of that fix: for about 7 s after a restart, a disk had not found its backlog again, and a move could start.
+
+**Fix.** A disk that starts with an unfinished rebuild reports it until its inspection has reached the end. Its peers trust the absence of a report
+only while the disk answers their polls. A move can still start in the 500 ms before the first report, and pauses at its next object.
+
+**Test.** `TestRestartedDiskReportsItsRebuildBeforeItKnowsTheBacklog`.

@@ -182,3 +182,20 @@ func TestDiskReportsALargeBacklogUntilItIsRebuilt(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedDiskReportsItsRebuildBeforeItKnowsTheBacklog(t *testing.T) {
+	runAtLowestRate(t, func(f *fixture) {
+		for index := range 10 {
+			f.putObject(fmt.Sprint(index), 16<<20)
+		}
+		f.cluster.ReplaceDisk(damagedServer, 0)
+		hasLargeBacklog := func() bool { return f.cluster.Nodes[damagedServer].Healer.HasLargeBacklog(0) }
+		f.waitUntil(time.Minute, "the disk has a backlog", hasLargeBacklog)
+		time.Sleep(2 * time.Second)
+		f.cluster.Restart(damagedServer)
+		f.waitUntil(time.Minute, "the disk is open", func() bool { return f.getHealStatus(damagedServer).Phase != heal.PhaseOffline })
+		require.True(f, hasLargeBacklog())
+		f.cluster.WaitUntilHealthy()
+		require.False(f, hasLargeBacklog())
+	})
+}

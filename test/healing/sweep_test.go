@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/versioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
+	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -188,6 +190,43 @@ func TestSweepResolvesAbandonedWrite(t *testing.T) {
 			versions, err := store.Get(name)
 			return err == nil && len(versions) == 1 && versions[0].Flags&versioned.Marked != 0
 		})
+		f.requireFullRedundancy()
+	})
+}
+
+func TestRequestedSweepsResumeAfterACrash(t *testing.T) {
+	// The rest of the test fits between two periodic sweeps.
+	const cycle, objectCount = 5 * time.Minute, 2000
+	runSimulation(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
+		f.waitUntil(cycle, "the empty disk is swept", func() bool { return !f.getHealStatus(damagedServer).Sweep.LastCompleted.IsZero() })
+		for index := range objectCount {
+			f.putObject(strconv.Itoa(index), 1)
+		}
+		f.putObject("sample.bam", fileExtentSize)
+		f.corruptFiles(damagedServer, f.listFiles(damagedServer, "extents"))
+		healer := f.cluster.Nodes[damagedServer].Healer
+		resumeReads := f.faults[damagedServer].Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: "extents", Hang: true})
+		for _, request := range []heal.SweepRequest{{}, {Bucket: bucket, Key: "sample"}} {
+			_, err := healer.StartSweep(request)
+			require.NoError(f, err)
+		}
+		time.Sleep(10 * time.Second) // The sweep has verified the records, and has stored its position.
+		require.GreaterOrEqual(f, healer.Status(0).Sweep.VerifiedObjects, uint64(objectCount))
+		image := f.cluster.FS(damagedServer).CrashClone(vfs.CrashCloneCfg{})
+		f.cluster.Nodes[damagedServer].Transport.Close()
+		resumeReads()
+		f.cluster.Stop(damagedServer)
+		f.cluster.SetFS(damagedServer, image)
+
+		f.cluster.Restart(damagedServer)
+		f.waitUntil(time.Minute, "the sweeps find the shard and end", func() bool {
+			status := f.getHealStatus(damagedServer).Sweep
+			return status.DamagedShards > 0 && status.PendingRequests == 0
+		})
+		assert.Less(f, f.getHealStatus(damagedServer).Sweep.VerifiedObjects, uint64(objectCount/2))
+		f.cluster.Restart(damagedServer)
+		f.cluster.WaitUntilHealthy()
+		assert.Zero(f, f.getHealStatus(damagedServer).Sweep.VerifiedObjects, "a finished sweep is not repeated")
 		f.requireFullRedundancy()
 	})
 }

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -35,6 +36,8 @@ type healer struct {
 	progress      progressTracker
 	lastIdle      facts
 	isRebuild     bool
+	// isResumingRebuild is set from the start of a disk with an unfinished rebuild until its backlog is known.
+	isResumingRebuild atomic.Bool
 
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
@@ -56,6 +59,7 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		isRebuild: stored.IsRebuild,
 		cancel:    cancel,
 	}
+	h.isResumingRebuild.Store(stored.IsRebuild)
 	transcodePolicy := transcode.DefaultPolicy()
 	transcodePolicy.GarbageGrace = settings.GarbageGrace
 	for _, task := range []worker.Task{
@@ -81,6 +85,13 @@ func startHealer(d *local.Disk, settings Settings, requests *sweep.Requests) *he
 		h.tasks.Go(func() { task.Run(ctx) })
 	}
 	return h
+}
+
+func (h *healer) hasLargeBacklog() bool {
+	if h.isResumingRebuild.Load() && !h.rebuilder.GetStatus().IsBehind {
+		h.isResumingRebuild.Store(false)
+	}
+	return h.isResumingRebuild.Load() || h.rebuilder.HasLargeBacklog()
 }
 
 func (h *healer) trackFailure() *worker.Failure {
@@ -111,8 +122,10 @@ func (h *healer) stopOnDiskFailure(step worker.Step) worker.Step {
 
 func (h *healer) stop() {
 	h.cancel()
-	h.tasks.Wait()
-	if err := h.Queue.Save(); err != nil {
-		h.Logger.Debug("the latest damage reports were not saved", "error", err)
-	}
+	h.Store.WaitForUsers(func() {
+		h.tasks.Wait()
+		if err := h.Queue.Save(); err != nil {
+			h.Logger.Debug("the latest damage reports were not saved", "error", err)
+		}
+	})
 }

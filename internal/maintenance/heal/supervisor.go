@@ -73,7 +73,7 @@ func (s *Supervisor) Attach(store *disk.Store) {
 	s.healers.At(set).Store(startHealer(local.NewDisk(s.services, store), s.settings, s.sweepRequests.At(set).Load()))
 }
 
-// Detach stops the healer of set, if any, and waits for its goroutines.
+// Detach stops the healer of set, if any, and waits for its goroutines unless the disk hangs.
 func (s *Supervisor) Detach(set int) {
 	if h := s.healers.At(set).Swap(nil); h != nil {
 		h.stop()
@@ -106,10 +106,10 @@ func (s *Supervisor) Status(set int) Status {
 	return Status{Set: set, Phase: PhaseOffline}
 }
 
-// HasLargeBacklog is repair.Repairer.HasLargeBacklog for this server's disk of set.
+// HasLargeBacklog reports whether this server's disk of set has, or may have, many extent shards to rebuild.
 func (s *Supervisor) HasLargeBacklog(set int) bool {
 	h := s.healers.At(set).Load()
-	return h != nil && h.rebuilder.HasLargeBacklog()
+	return h != nil && h.hasLargeBacklog()
 }
 
 // SweepRequest selects what an on-demand sweep verifies.
@@ -130,15 +130,28 @@ func (s *Supervisor) StartSweep(request SweepRequest) (startedCount int, err err
 			return 0, fmt.Errorf("sweep bucket=%q key=%q: %w", request.Bucket, request.Key, err)
 		}
 	}
+	var syncs sync.WaitGroup
+	defer syncs.Wait()
 	for set := range s.healers.List() {
-		if s.healers.At(set).Load() == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
+		h := s.healers.At(set).Load()
+		if h == nil || request.Sets != nil && !slices.Contains(request.Sets, set) {
 			continue
 		}
-		if addErr := s.sweepRequests.At(set).Load().Add(sweep.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
+		if addErr := h.sweeper.AddRequest(sweep.Request{Bucket: request.Bucket, KeyPrefix: request.Key}); addErr != nil {
 			err = fmt.Errorf("disk of set=%d: %w", set, addErr)
 		} else {
 			startedCount++
+			syncs.Go(h.sweeper.SyncRequests)
 		}
 	}
 	return startedCount, err
+}
+
+// ReportBadSectors makes the copy of the disk of set start with a sweep, which repairs the file at path.
+// The original, which is about to leave, is spared those reads.
+func (s *Supervisor) ReportBadSectors(set int, path string) {
+	s.services.Logger.Warn("copied a file without its unreadable blocks; a sweep will repair them", "set", set, "path", path)
+	if h := s.healers.At(set).Load(); h != nil {
+		h.sweeper.RequestSweepAfterRestart()
+	}
 }

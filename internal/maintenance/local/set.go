@@ -48,7 +48,7 @@ func (d *Disk) FindLostDisks() (lost diskset.Mask) {
 
 // findDisksWithoutBacklog returns the disks whose servers would report a large backlog, and do not.
 func (d *Disk) findDisksWithoutBacklog() (found diskset.Mask) {
-	for position := range (d.Set.ResponsivePositions() &^ d.Set.RebuildingPositions()).Positions() {
+	for position := range (d.FindServingDisks() &^ d.Set.RebuildingPositions()).Positions() {
 		if d.Set.Transport.Protocol(d.Set.Servers[position]) >= format.Protocol5 {
 			found |= diskset.MaskOf(position)
 		}

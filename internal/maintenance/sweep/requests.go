@@ -2,8 +2,11 @@ package sweep
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/worker"
@@ -11,7 +14,11 @@ import (
 	"skerry/internal/kv/message"
 )
 
-const maxRequestCount = 64
+const (
+	maxRequestCount = 64
+	// requestSyncTimeout keeps one slow disk from failing the command.
+	requestSyncTimeout = time.Second
+)
 
 // Request is an on-demand sweep. An empty Bucket selects the whole disk.
 type Request struct{ Bucket, KeyPrefix string }
@@ -21,20 +28,24 @@ type Requests struct {
 	// Wakeup belongs to the task that calls Sweeper.RunRequestedStep.
 	Wakeup  worker.Wakeup
 	mutex   sync.Mutex
-	pending []Request
+	pending []*Request
+	// isRestored is set once the first Sweeper of the process has added the requests that its disk stores.
+	isRestored bool
+	// hasDeferredSweep adds a sweep of the whole disk to the stored queue, but not to pending.
+	hasDeferredSweep atomic.Bool
 }
 
 // NewRequests returns an empty queue.
 func NewRequests() *Requests { return &Requests{Wakeup: worker.NewWakeup()} }
 
-// Add fails if the queue is full.
-func (r *Requests) Add(request Request) error {
+// add fails if the queue is full.
+func (r *Requests) add(request Request) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.pending) == maxRequestCount {
 		return fmt.Errorf("%d sweeps are already queued", maxRequestCount)
 	}
-	r.pending = append(r.pending, request)
+	r.pending = append(r.pending, &request)
 	r.Wakeup.Send()
 	return nil
 }
@@ -45,16 +56,28 @@ func (r *Requests) countPending() int {
 	return len(r.pending)
 }
 
-func (r *Requests) getFirst() Request {
+func (r *Requests) listPending() []*Request {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pending[0]
+	return slices.Clone(r.pending)
 }
 
-func (r *Requests) removeFirst() {
+// remove is idempotent, because the Sweeper of a hung disk may resume beside its successor.
+func (r *Requests) remove(request *Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.pending = r.pending[1:]
+	r.pending = slices.DeleteFunc(r.pending, func(pending *Request) bool { return pending == request })
+}
+
+// restore reports whether it has queued stored.
+func (r *Requests) restore(stored []*Request) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRestored {
+		return false
+	}
+	r.pending, r.isRestored = stored, true
+	return true
 }
 
 func planPasses(request Request) (passes []pass) {
@@ -69,26 +92,68 @@ func planPasses(request Request) (passes []pass) {
 
 // RunRequestedStep advances the oldest on-demand sweep.
 func (s *Sweeper) RunRequestedStep(ctx context.Context) (time.Duration, error) {
-	if s.requests.countPending() == 0 {
+	pending := s.requests.listPending()
+	if len(pending) == 0 {
 		return time.Hour, nil // Requests.Wakeup ends the delay.
 	}
 	if !s.IsVoting() {
 		return votingPollInterval, nil
 	}
-	request := s.requests.getFirst()
-	if len(s.requestedPasses) == 0 {
-		s.requestedPasses = planPasses(request)
+	request := pending[0]
+	passes := s.getRequestedPasses()
+	if len(passes) == 0 {
+		passes = planPasses(*request)
 	}
-	if err := s.advancePass(ctx, &s.requestedPasses[0]); err != nil || s.requestedPasses[0].stage != stageDone {
+	if err := s.advancePass(ctx, &passes[0]); err != nil {
 		return 0, err
 	}
-	s.requestedPasses = s.requestedPasses[1:]
-	if len(s.requestedPasses) > 0 {
-		return 0, nil
+	if passes[0].stage == stageDone {
+		passes = passes[1:]
 	}
-	defer s.requests.removeFirst()
-	if request.Bucket != "" {
-		return 0, nil
+	var err error
+	if len(passes) == 0 && request.Bucket == "" {
+		err = s.updateSchedule(func(next *schedule) { next.lastCompleted = time.Now() })
 	}
-	return 0, s.updateSchedule(func(next *schedule) { next.lastCompleted = time.Now() })
+	return 0, errors.Join(err, s.updateRequests(func() {
+		s.requestedPasses = passes
+		if len(passes) == 0 {
+			s.requests.remove(request)
+		}
+	}))
+}
+
+func (s *Sweeper) getRequestedPasses() []pass {
+	s.requestMutex.Lock()
+	defer s.requestMutex.Unlock()
+	return slices.Clone(s.requestedPasses)
+}
+
+// updateRequests calls update, and then stores the queue and the position of its first request.
+func (s *Sweeper) updateRequests(update func()) error {
+	s.requestMutex.Lock()
+	defer s.requestMutex.Unlock()
+	update()
+	stored := storedRequests{requests: s.requests.listPending(), passes: s.requestedPasses}
+	if s.requests.hasDeferredSweep.Load() && len(stored.requests) < maxRequestCount {
+		stored.requests = append(stored.requests, &Request{})
+	}
+	return s.SaveState(requestsStateName, stored.encode())
+}
+
+// RequestSweepAfterRestart has the next process that opens the disk, or its copy, sweep all of it.
+func (s *Sweeper) RequestSweepAfterRestart() {
+	s.requests.hasDeferredSweep.Store(true)
+	s.SyncRequests()
+}
+
+// AddRequest queues a sweep, and fails if the queue is full.
+func (s *Sweeper) AddRequest(request Request) error { return s.requests.add(request) }
+
+// SyncRequests makes the queue durable. After a failure, each step of the sweep stores it again.
+func (s *Sweeper) SyncRequests() {
+	ctx, cancel := context.WithTimeout(context.Background(), requestSyncTimeout)
+	defer cancel()
+	if err := errors.Join(s.updateRequests(func() {}), s.Store.Sync(ctx)); err != nil {
+		s.Logger.Warn("a requested sweep is not durable yet", "cause", err)
+	}
 }

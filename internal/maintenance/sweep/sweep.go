@@ -41,6 +41,9 @@ type Sweeper struct {
 	verifier
 	cycle    time.Duration
 	requests *Requests
+
+	// requestMutex guards requestedPasses, and orders the stored versions of the queue.
+	requestMutex sync.Mutex
 	// requestedPasses remain of the first of requests.
 	requestedPasses []pass
 
@@ -50,12 +53,16 @@ type Sweeper struct {
 
 // NewSweeper returns a Sweeper that starts a pass every cycle.
 func NewSweeper(repairer *repair.Repairer, cycle time.Duration, requests *Requests) *Sweeper {
-	return &Sweeper{
+	s := &Sweeper{
 		verifier: verifier{Disk: repairer.Disk, repairer: repairer},
 		cycle:    cycle,
 		requests: requests,
 		schedule: local.LoadState(repairer.Store, scheduleStateName, decodeSchedule),
 	}
+	if stored := local.LoadState(repairer.Store, requestsStateName, decodeStoredRequests); requests.restore(stored.requests) {
+		s.requestedPasses = stored.passes
+	}
+	return s
 }
 
 func (s *Sweeper) getSchedule() schedule {
