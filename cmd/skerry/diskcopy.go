@@ -17,6 +17,7 @@ import (
 	"skerry/internal/cli/report"
 	"skerry/internal/config"
 	"skerry/internal/maintenance/diskcopy"
+	"skerry/internal/maintenance/health"
 )
 
 const copyProgressInterval = 10 * time.Second
@@ -25,11 +26,13 @@ type diskCopyCommand struct {
 	localServerFlags
 }
 
-// machineReplacement is one run of `skerry disk copy`.
+// machineReplacement is one run of `skerry disk copy`. It implements diskcopy.Server.
 type machineReplacement struct {
 	client *adminclient.Client
 	id     int
 	server config.Server
+
+	waitProgress progressPrinter
 }
 
 func (c *diskCopyCommand) Run(ctx context.Context) error {
@@ -85,31 +88,40 @@ func (r *machineReplacement) copyDisks(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go printCopyProgress(ctx, target)
-	if err := target.CopyOpenDisks(ctx); err != nil {
-		return err
-	}
-	if err := r.waitUntilStoppable(ctx); err != nil {
-		return err
-	}
-	// That wait and the drain can be long, so further passes and another check follow them.
-	for _, step := range []func(context.Context) error{r.drainSource, target.CopyOpenDisks, r.waitUntilStoppable, target.ReplaceDisks} {
-		if err := step(ctx); err != nil {
-			return errors.Join(err, r.cancelDrain(ctx))
-		}
-	}
-	return nil
+	return target.MoveServer(ctx, r)
 }
 
 func (r *machineReplacement) newTarget(ctx context.Context) (*diskcopy.Target, error) {
-	status, err := r.client.GetStatus(ctx)
+	source, disks, err := r.inspectSource(ctx)
 	if err != nil {
 		return nil, err
 	}
-	source := status.FindServer(r.server.Name)
-	if source == nil || len(source.Disks) != len(r.server.Disks) {
-		return nil, fmt.Errorf("the cluster has no %s with %d disks", r.server.Name, len(r.server.Disks))
+	fmt.Fprintf(os.Stderr, "Copying %d of %d disks from %s.\n", len(disks), len(source.Disks), source.URL)
+	return diskcopy.NewTarget(r.client.NewCopySource(source.Name, source.URL), r.server.Machine, disks.ListIndexes())
+}
+
+func (r *machineReplacement) ListDisksInService(ctx context.Context) (diskcopy.DisksInService, error) {
+	_, disks, err := r.inspectSource(ctx)
+	if err == nil && len(disks) == 0 {
+		r.waitProgress.printIfChanged(fmt.Sprintf("Waiting. No disk of %s is in service.\n", r.server.Name))
 	}
-	var indexes []int
+	return disks, err
+}
+
+// inspectSource returns the disks in service, or an error if one does not fit on this machine.
+func (r *machineReplacement) inspectSource(ctx context.Context) (source *health.ServerStatus, disks diskcopy.DisksInService, err error) {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	source = status.FindServer(r.server.Name)
+	if source == nil || len(source.Disks) != len(r.server.Disks) {
+		return nil, nil, fmt.Errorf("the cluster has no %s with %d disks", r.server.Name, len(r.server.Disks))
+	}
+	if source.State == health.ServerUnreachable {
+		return nil, nil, fmt.Errorf("%s is unreachable; the copy needs it running on its previous machine", source.Name)
+	}
+	disks = diskcopy.DisksInService{}
 	for index, disk := range source.Disks {
 		if !disk.State.IsInService() {
 			continue
@@ -117,16 +129,12 @@ func (r *machineReplacement) newTarget(ctx context.Context) (*diskcopy.Target, e
 		// This also catches most mount points without their disk. A directory that does not exist yet has no size.
 		path := r.server.Disks[index]
 		if usage, err := vfs.Default.GetDiskUsage(path); err == nil && usage.TotalBytes < disk.UsedBytes {
-			return nil, fmt.Errorf("the filesystem at %s has %s, but the disk to copy holds %s",
+			return nil, nil, fmt.Errorf("the filesystem at %s has %s, but the disk to copy holds %s",
 				path, humanize.IBytes(usage.TotalBytes), humanize.IBytes(disk.UsedBytes))
 		}
-		indexes = append(indexes, index)
+		disks[index] = disk.FailureCount
 	}
-	if len(indexes) == 0 {
-		return nil, fmt.Errorf("no disk of %s is in service; the copy needs it running on its previous machine", source.Name)
-	}
-	fmt.Fprintf(os.Stderr, "Copying %d of %d disks from %s.\n", len(indexes), len(source.Disks), source.URL)
-	return diskcopy.NewTarget(r.client.NewCopySource(source.Name, source.URL), r.server.Machine, indexes)
+	return source, disks, nil
 }
 
 func printCopyProgress(ctx context.Context, target *diskcopy.Target) {
@@ -137,28 +145,22 @@ func printCopyProgress(ctx context.Context, target *diskcopy.Target) {
 	}
 }
 
-func (r *machineReplacement) waitUntilStoppable(ctx context.Context) error {
-	var progress progressPrinter
-	for {
-		status, err := r.client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		verdict, err := r.client.CheckStop(ctx, status, []string{r.server.Name})
-		if err != nil {
-			return err
-		}
-		if verdict.Safe {
-			return nil
-		}
-		progress.printIfChanged("Waiting. " + report.FormatStopVerdict(verdict))
-		if !clock.Sleep(ctx, statusPollInterval) {
-			return ctx.Err()
-		}
+func (r *machineReplacement) CanStop(ctx context.Context) (bool, error) {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return false, err
 	}
+	verdict, err := r.client.CheckStop(ctx, status, []string{r.server.Name})
+	if err != nil {
+		return false, err
+	}
+	if !verdict.Safe {
+		r.waitProgress.printIfChanged("Waiting. " + report.FormatStopVerdict(verdict))
+	}
+	return verdict.Safe, nil
 }
 
-func (r *machineReplacement) drainSource(ctx context.Context) error {
+func (r *machineReplacement) Drain(ctx context.Context) error {
 	var progress progressPrinter
 	for {
 		drain, err := r.client.DrainServer(ctx, admin.DrainRequest{Server: r.server.Name})
@@ -169,7 +171,7 @@ func (r *machineReplacement) drainSource(ctx context.Context) error {
 	}
 }
 
-func (r *machineReplacement) cancelDrain(ctx context.Context) error {
+func (r *machineReplacement) CancelDrain(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), admin.StatusTimeout)
 	defer cancel()
 	_, err := r.client.DrainServer(ctx, admin.DrainRequest{Server: r.server.Name, Cancel: true})

@@ -73,7 +73,10 @@ func (in *injector) startHardwareMove(h *host) {
 }
 
 func (m *hardwareMove) replaceDisks(ctx context.Context, p *process) error {
-	source := &diskcopy.Source{Self: m.host.index, FS: p.faults, Disks: p.Disks, LayoutRecord: p.LayoutRecord, Pacer: p.Pacer, Gate: p.Gate}
+	source := &diskcopy.Source{
+		Self: m.host.index, FS: p.faults, Disks: p.Disks, LayoutRecord: p.LayoutRecord, Pacer: p.Pacer, Gate: p.Gate,
+		ReportBadSectors: p.Healer.ReportBadSectors,
+	}
 	var request diskcopy.SuspendRequest
 	for index := range m.machine.Disks {
 		request.Disks = append(request.Disks, index)

@@ -1,6 +1,7 @@
 package diskcopy_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/storage/volume"
+	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -41,5 +43,36 @@ func TestBindingActivatesTheCopyAndStopsItsOriginal(t *testing.T) {
 		case <-time.After(time.Minute):
 			require.Fail(t, "the original has returned to service")
 		}
+	})
+}
+
+func TestActivationDeletesOnlyUnfinishedCopies(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		node := c.Nodes[0]
+		fs, paths := vfs.NewMem(), []string{"/bound", "/unfinished", "/unbound", "/foreign"}
+		for _, path := range paths {
+			require.NoError(t, volume.PrepareImage(fs, path))
+			testdisk.WriteTestFile(t, fs, path+"/log/0000000000000000.log", []byte("content"))
+		}
+		testdisk.WriteTestFile(t, fs, "/foreign/log/access.log", nil)
+		source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
+		suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
+		require.NoError(t, err)
+		require.NoError(t, volume.StageImageIdentity(fs, "/bound", suspension.Disks[0].Identity))
+		unboundIdentity, _, err := volume.NewImageIdentity(c.FS(0), testnode.DiskPath(0))
+		require.NoError(t, err)
+		require.NoError(t, volume.StageImageIdentity(fs, "/unbound", unboundIdentity))
+		listEmptyPaths := func() []string {
+			_, err := diskcopy.ActivateCopies(fs, node.Layout.Current(), 0, paths)
+			require.NoError(t, err)
+			return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return volume.CheckEmpty(fs, path) != nil })
+		}
+		require.Empty(t, listEmptyPaths(), "an interrupted copy must be able to resume")
+
+		require.NoError(t, source.Resume(t.Context(), diskcopy.ResumeRequest{
+			Token: suspension.Token, Machine: c.Topology.Servers[0].Machine, Replacements: []topology.DiskReplacement{suspension.Disks[0].DiskReplacement},
+		}))
+		require.Equal(t, []string{"/unfinished", "/unbound"}, listEmptyPaths())
 	})
 }

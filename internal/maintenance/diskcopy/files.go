@@ -8,10 +8,12 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/storage/device"
 	"skerry/internal/storage/flash"
 	"skerry/internal/storage/localdisk"
 	"skerry/internal/storage/pagecache"
@@ -142,14 +144,20 @@ func (s *Source) SendFile(ctx context.Context, index int, name string, output io
 	if err != nil {
 		return err
 	}
-	file, err := s.FS.Open(locateFile(s.FS, roots, name))
+	filePath := locateFile(s.FS, roots, name)
+	file, err := s.FS.Open(filePath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	buffer := make([]byte, readSize)
 	for offset := int64(0); ; offset += readSize {
-		size, err := s.readPaced(ctx, index, file, buffer, offset)
+		size, err := s.readPaced(ctx, index, func() (int, error) { return file.ReadAt(buffer, offset) })
+		if device.IsUnreadable(err) {
+			size, err = s.readPaced(ctx, index, func() (int, error) {
+				return s.salvageChunk(local, strings.TrimSuffix(filePath, name), name, buffer, offset)
+			})
+		}
 		if err != nil {
 			return fmt.Errorf("read %s of %s at offset=%d: %w", name, local.Path, offset, err)
 		}
@@ -162,7 +170,33 @@ func (s *Source) SendFile(ctx context.Context, index int, name string, output io
 	}
 }
 
-func (s *Source) readPaced(ctx context.Context, index int, file vfs.File, buffer []byte, offset int64) (int, error) {
+// salvageChunk reads around the bad sectors of the file name below root. The copy then has corrupt
+// shards where the disk has unreadable ones, and healing repairs either.
+func (s *Source) salvageChunk(local localdisk.Status, root, name string, buffer []byte, offset int64) (int, error) {
+	filePath := s.FS.PathJoin(root, name)
+	file, err := s.FS.Open(filePath, pagecache.Direct)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() <= offset {
+		return 0, err
+	}
+	reader := device.SalvagingReader{File: file, Probe: func() error {
+		return device.ProbeDirectories(s.FS, s.FS.PathJoin(root, flash.IndexDirectory), s.FS.PathJoin(root, flash.LogDirectory))
+	}}
+	chunk := buffer[:min(int64(len(buffer)), info.Size()-offset)]
+	if err := reader.ReadChunk(chunk, offset); err != nil {
+		return 0, err
+	}
+	if reader.HasBadSector {
+		s.ReportBadSectors(local.Set, filePath)
+	}
+	return len(chunk), nil
+}
+
+func (s *Source) readPaced(ctx context.Context, index int, readChunk func() (int, error)) (int, error) {
 	local, err := s.accessDisk(index)
 	if err != nil {
 		return 0, err
@@ -171,7 +205,7 @@ func (s *Source) readPaced(ctx context.Context, index int, file vfs.File, buffer
 	var duration time.Duration
 	read := func() (err error) {
 		start := time.Now()
-		size, err = file.ReadAt(buffer, offset)
+		size, err = readChunk()
 		duration = time.Since(start)
 		if errors.Is(err, io.EOF) {
 			return nil

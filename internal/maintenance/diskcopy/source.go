@@ -34,6 +34,8 @@ type Source struct {
 	LayoutRecord topology.Updater
 	Pacer        *pace.Pacer
 	Gate         *format.Gate
+	// ReportBadSectors is called for each chunk of the file at path that was sent without its unreadable blocks.
+	ReportBadSectors func(set int, path string)
 
 	// mutex guards suspension.
 	mutex      sync.Mutex

@@ -1,6 +1,9 @@
 package diskcopy_test
 
 import (
+	"bytes"
+	"io"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,6 +12,11 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/maintenance/health"
+	"skerry/internal/storage/hookfs"
+	"skerry/internal/storage/pagecache"
+	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testbytes"
+	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -31,5 +39,32 @@ func TestSuspendedDisksReturnToServiceWithoutTheTarget(t *testing.T) {
 		require.Zero(t, c.GetStatus().Servers[0].Disks[0].FailureCount)
 		request := diskcopy.ResumeRequest{Token: suspension.Token, Replacements: []topology.DiskReplacement{suspension.Disks[0].DiskReplacement}}
 		require.ErrorContains(t, source.Resume(t.Context(), request), "returned to service", "the files may have changed")
+	})
+}
+
+func TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const name, sectorSize = "extents/0/0000000000000000.container", pagecache.BlockSize
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		node, path := c.Nodes[0], testnode.DiskPath(0)+"/"+name
+		content := testbytes.Generate(1, 3*sectorSize+5)
+		testdisk.WriteTestFile(t, c.FS(0), path, bytes.Clone(content)) // With the race detector, MemFS modifies its argument.
+		sectors := &faultfs.BadSectors{}
+		sectors.Add(path, sectorSize)
+		fs := faultfs.NewWithBadSectors(c.FS(0), sectors)
+		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate, ReportBadSectors: node.Healer.ReportBadSectors}
+		time.Sleep(time.Minute) // The periodic sweep ends, or pauses for days.
+		previousSweep := node.Healer.Status(0).Sweep.LastCompleted
+
+		var sent bytes.Buffer
+		require.NoError(t, source.SendFile(t.Context(), 0, name, &sent))
+		copy(content[sectorSize:], bytes.Repeat([]byte{0xff}, sectorSize))
+		require.True(t, bytes.Equal(content, sent.Bytes()))
+		fs.Inject(faultfs.Fault{Operations: hookfs.Read, Err: syscall.EIO, SkipCount: 1})
+		require.ErrorContains(t, source.SendFile(t.Context(), 0, name, io.Discard), "no file in")
+
+		c.Restart(0)
+		time.Sleep(time.Minute)
+		require.True(t, c.Nodes[0].Healer.Status(0).Sweep.LastCompleted.After(previousSweep), "the disk's files request a sweep")
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,13 +51,24 @@ type Progress struct {
 // NewTarget prepares to copy the disks with the given indexes to their paths in machine, which must not hold a disk.
 func NewTarget(remote Remote, machine topology.Machine, indexes []int) (*Target, error) {
 	t := &Target{remote: remote, machine: machine}
-	for _, index := range indexes {
-		if err := t.addImage(index); err != nil {
-			t.Close()
-			return nil, fmt.Errorf("%s cannot receive a copy: %w", machine.Disks[index], err)
-		}
+	if err := t.addImages(indexes); err != nil {
+		t.Close()
+		return nil, err
 	}
 	return t, nil
+}
+
+// addImages skips the indexes that already have an image.
+func (t *Target) addImages(indexes []int) error {
+	for _, index := range indexes {
+		if slices.ContainsFunc(t.images, func(i *image) bool { return i.index == index }) {
+			continue
+		}
+		if err := t.addImage(index); err != nil {
+			return fmt.Errorf("%s cannot receive a copy: %w", t.machine.Disks[index], err)
+		}
+	}
+	return nil
 }
 
 func (t *Target) addImage(index int) error {
@@ -76,6 +89,7 @@ func (t *Target) Close() {
 	for _, image := range t.images {
 		_ = image.lock.Close() // The lock file has no content.
 	}
+	t.images = nil
 }
 
 // GetProgress may be called concurrently with the other methods.
@@ -123,6 +137,11 @@ func (t *Target) runPass(ctx context.Context, isSourceClosed bool) error {
 // ReplaceDisks closes the source's disks, completes the copies, and binds the positions to them.
 // Even after an error that may have happened, so ActivateCopies must follow in any case.
 func (t *Target) ReplaceDisks(ctx context.Context) error {
+	return t.replaceDisksAfterCheck(ctx, func() error { return nil })
+}
+
+// replaceDisksAfterCheck returns the disks to service instead if check, which follows the last pass, fails.
+func (t *Target) replaceDisksAfterCheck(ctx context.Context, check func() error) error {
 	var request SuspendRequest
 	for _, image := range t.images {
 		request.Disks = append(request.Disks, image.index)
@@ -132,6 +151,12 @@ func (t *Target) ReplaceDisks(ctx context.Context) error {
 		return err
 	}
 	replacements, err := t.completeImages(ctx, suspension)
+	if err == nil {
+		err = check()
+	}
+	if err != nil {
+		replacements = nil
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
 	defer cancel()
 	return errors.Join(err, t.remote.ResumeDisks(ctx, ResumeRequest{Token: suspension.Token, Machine: t.machine, Replacements: replacements}))
@@ -151,13 +176,21 @@ func (t *Target) completeImages(ctx context.Context, suspension Suspension) (rep
 }
 
 // ActivateCopies turns the copies at paths to which layout has bound a position of server into
-// disks. It returns the paths that hold such a disk, and is idempotent.
+// disks, and deletes the unfinished copies beside them. It returns the paths that hold such a disk, and is idempotent.
 func ActivateCopies(fs vfs.FS, layout *topology.Topology, server int, paths []string) (activePaths []string, err error) {
 	encoded, err := layout.Encode()
 	if err != nil {
 		return nil, err
 	}
 	isBound := func(diskID uint64, err error) bool { return err == nil && layout.Servers[server].IsCopyBound(diskID) }
+	if slices.ContainsFunc(paths, func(path string) bool { return isBound(volume.ReadStagedID(fs, path)) }) {
+		for _, path := range paths {
+			if diskID, err := volume.ReadStagedID(fs, path); errors.Is(err, os.ErrNotExist) || err == nil && !isBound(diskID, nil) {
+				// It refuses a disk. After any other error, the server reports the path as unformatted or failed.
+				_ = volume.DiscardImage(fs, path)
+			}
+		}
+	}
 	for _, path := range paths {
 		if isBound(volume.ReadStagedID(fs, path)) {
 			if err := volume.WriteLayout(fs, path, encoded); err != nil {

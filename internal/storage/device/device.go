@@ -17,7 +17,6 @@ import (
 
 	"skerry/internal/format/errcode"
 	"skerry/internal/storage/hookfs"
-	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 )
 
@@ -239,11 +238,7 @@ func (d *Device) ReportCorruption(cause error) error {
 
 // Probe returns nil if the device can read one block from its medium.
 func (d *Device) Probe() error {
-	file, err := d.FS.Open(d.probePath, pagecache.Direct)
-	if err == nil {
-		err = errors.Join(pagecache.ReadDirect(file, make([]byte, 1), 0), file.Close())
-	}
-	if err != nil {
+	if err := probeFile(d.FS, d.probePath); err != nil {
 		return fmt.Errorf("probe path=%q: %w", d.probePath, err)
 	}
 	return nil

@@ -52,7 +52,7 @@ func Detach(fs vfs.FS, diskDirectory, flashDirectory string, recordDamage func(s
 			return err
 		}
 		segmentPath := path.Join(diskDirectory, LogDirectory, name)
-		if copier.hasBadSector {
+		if copier.source.HasBadSector {
 			if err := recordDamage(segmentPath); err != nil {
 				return err
 			}

@@ -34,6 +34,15 @@ func listSubdirectories(fs vfs.FS, directory string) []string {
 	return paths
 }
 
+func removeSubdirectories(fs vfs.FS, directory string) error {
+	for _, path := range listSubdirectories(fs, directory) {
+		if err := fs.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CreateDirectories durably creates the missing paths and their missing ancestors.
 func CreateDirectories(fs vfs.FS, paths ...string) error {
 	modified := map[string]bool{}

@@ -43,13 +43,10 @@ func formatDirectory(fs vfs.FS, directory string, content identityContent, creat
 	if err := checkUnformatted(fs, directory); err != nil {
 		return err
 	}
-	subdirectories := listSubdirectories(fs, directory)
-	for _, path := range subdirectories {
-		if err := fs.RemoveAll(path); err != nil {
-			return err
-		}
+	if err := removeSubdirectories(fs, directory); err != nil {
+		return err
 	}
-	if err := CreateDirectories(fs, subdirectories...); err != nil {
+	if err := CreateDirectories(fs, listSubdirectories(fs, directory)...); err != nil {
 		return err
 	}
 	if err := createFiles(); err != nil {

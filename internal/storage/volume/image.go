@@ -55,6 +55,18 @@ func PrepareImage(fs vfs.FS, directory string) error {
 	return CreateDirectories(fs, listSubdirectories(fs, directory)...)
 }
 
+// DiscardImage deletes an unfinished image, so that CheckEmpty accepts directory. It refuses any other content.
+func DiscardImage(fs vfs.FS, directory string) error {
+	if err := checkUnformatted(fs, directory); err != nil {
+		return err
+	}
+	// A staged identity has the data keys.
+	if err := eraseFile(fs, fs.PathJoin(directory, identityFile+TemporarySuffix)); device.IgnoreNotExist(err) != nil {
+		return err
+	}
+	return removeSubdirectories(fs, directory)
+}
+
 // LockImage excludes other processes from a prepared image.
 func LockImage(fs vfs.FS, directory string) (io.Closer, error) {
 	return fs.Lock(fs.PathJoin(directory, lockFile))
