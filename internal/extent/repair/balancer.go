@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"skerry/internal/base/inflight"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/extent/message"
 	"skerry/internal/format/diskset"
@@ -17,6 +18,8 @@ const (
 	// maxDecodingBytes bounds the shards that are being decoded for one disk. It holds ten batches, so that every
 	// source has a read waiting. More would only lengthen their queues.
 	maxDecodingBytes = 96 << 20
+	// minDecodingWindow admits one batch.
+	minDecodingWindow = 1 << 20
 	// loadRetention makes a source's load reflect about the last ten batches, which are those in flight.
 	loadRetention = 0.9
 )
@@ -27,6 +30,8 @@ const (
 type balancer struct {
 	set           *quorum.Set
 	decodingBytes *semaphore.Weighted
+	// window keeps the batches that a slow link has yet to deliver from exceeding the timeout of callDecoder.
+	window *inflight.Window
 
 	mutex       sync.Mutex
 	lastDecoder int
@@ -40,7 +45,10 @@ func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
 	current := r.balancers.At(set.Index)
 	if current.Load() == nil {
 		// The sets of a server share their peers, so each starts with another decoder.
-		current.CompareAndSwap(nil, &balancer{set: set, decodingBytes: semaphore.NewWeighted(maxDecodingBytes), lastDecoder: set.Index})
+		current.CompareAndSwap(nil, &balancer{
+			set: set, decodingBytes: semaphore.NewWeighted(maxDecodingBytes), lastDecoder: set.Index,
+			window: inflight.NewWindow(minDecodingWindow, message.QuorumTimeout/4),
+		})
 	}
 	return current.Load()
 }

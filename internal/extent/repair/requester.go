@@ -54,6 +54,11 @@ func (r *Reconstructor) obtainRanges(ctx context.Context, set *quorum.Set, range
 		return newDecodeResult(ranges, err)
 	}
 	defer b.decodingBytes.Release(size)
+	finishRequest, err := b.window.Acquire(ctx, func(int) int { return int(size) })
+	if err != nil {
+		return newDecodeResult(ranges, err)
+	}
+	defer finishRequest()
 	batch := message.RepairBatch{Requester: set.Position, IsShared: isShared, SourceOrder: b.orderSources(sourceCount), Ranges: ranges}
 	result, isComplete := r.tryRemoteDecoder(ctx, b, batch)
 	if !isComplete {

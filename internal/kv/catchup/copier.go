@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/erasure"
+	"skerry/internal/base/inflight"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
@@ -27,7 +28,9 @@ const (
 	// fetchBatchBytes is what one source reads for one batch: about one seek's worth of transfer.
 	fetchBatchBytes  = 1 << 20
 	fetchConcurrency = 4
-	verifyBatchSize  = 64
+	// minFetchWindow is in bytes from all sources. It holds two of the largest inline objects.
+	minFetchWindow  = 256 << 10
+	verifyBatchSize = 64
 )
 
 var (
@@ -42,6 +45,8 @@ type Copier struct {
 	queue *repairqueue.Queue
 	codec *erasure.Codec
 	pacer Pacer
+	// window keeps the shards that a slow link has yet to deliver from exceeding slowSourceTimeout.
+	window *inflight.Window
 
 	mutex sync.Mutex // guards recordedBy
 	// recordedBy holds the incarnation of each peer that has recorded that of this disk.
@@ -53,7 +58,7 @@ type Copier struct {
 
 // NewCopier returns a Copier for the disk of v. It adds the keys that it cannot repair to queue.
 func NewCopier(v *voter.Voter, queue *repairqueue.Queue, codec *erasure.Codec, pacer Pacer) *Copier {
-	return &Copier{localDisk: newLocalDisk(v), queue: queue, codec: codec, pacer: pacer}
+	return &Copier{localDisk: newLocalDisk(v), queue: queue, codec: codec, pacer: pacer, window: inflight.NewWindow(minFetchWindow, slowSourceTimeout/2)}
 }
 
 // repairMode says how thorough a repair is.
@@ -144,34 +149,51 @@ func (c *Copier) repairScanned(ctx context.Context, keys []*message.ScannedKey, 
 	if err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(fetchConcurrency)
-	for _, batch := range splitJobs(jobs) {
-		group.Go(func() error { return c.copyBatch(ctx, batch, &found, mode) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := c.copyMissingVersions(ctx, jobs, &found, mode); err != nil {
 		return err
 	}
 	return c.queueFailures(jobs, mode)
 }
 
-// splitJobs returns the jobs with missing versions, in batches of about fetchBatchBytes.
-func splitJobs(jobs []*repairJob) (batches [][]*repairJob) {
-	batchBytes := fetchBatchBytes
-	for _, job := range jobs {
-		if len(job.missing) == 0 {
-			continue
+func (c *Copier) copyMissingVersions(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
+	remaining := slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return len(job.missing) == 0 })
+	var group errgroup.Group
+	slots := make(chan struct{}, fetchConcurrency)
+	for len(remaining) > 0 {
+		slots <- struct{}{} // before the window, whose latency must not include this wait
+		var batch []*repairJob
+		finishFetch, err := c.window.Acquire(ctx, func(windowSize int) (byteCount int) {
+			batch, byteCount = selectBatch(remaining, windowSize/fetchConcurrency)
+			return byteCount
+		})
+		if err != nil {
+			return errors.Join(err, group.Wait())
 		}
-		if batchBytes >= fetchBatchBytes {
-			batches = append(batches, nil)
-			batchBytes = 0
-		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], job)
-		for _, version := range job.missing {
-			batchBytes += int(version.ShardSize)
-		}
+		remaining = remaining[len(batch):]
+		group.Go(func() error {
+			defer func() { <-slots }()
+			err := c.fetchShards(ctx, batch)
+			finishFetch()
+			if err != nil {
+				return err
+			}
+			return c.installBatch(ctx, batch, found, mode)
+		})
 	}
-	return batches
+	return group.Wait()
+}
+
+// selectBatch returns the first jobs, up to about fetchBatchBytes from each source and maxBytes from all.
+func selectBatch(jobs []*repairJob, maxBytes int) (batch []*repairJob, totalBytes int) {
+	sourceBytes := 0
+	for len(batch) < len(jobs) && sourceBytes < fetchBatchBytes && totalBytes < maxBytes {
+		for _, version := range jobs[len(batch)].missing {
+			sourceBytes += int(version.ShardSize)
+			totalBytes += int(version.ShardSize) * int(version.DataShards)
+		}
+		batch = jobs[:len(batch)+1]
+	}
+	return batch, totalBytes
 }
 
 // queueFailures lets the caller move past the keys that are still unrepaired. A disk must not
@@ -247,10 +269,7 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 	return records, nil
 }
 
-func (c *Copier) copyBatch(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
-	if err := c.fetchShards(ctx, jobs); err != nil {
-		return err
-	}
+func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
 	for _, job := range jobs {
 		for _, version := range slices.Backward(job.missing) {
 			err := c.installVersion(ctx, job, version, found)
