@@ -227,3 +227,18 @@ func checkDiskUseAfterOverwritesAndDeletes(t *testing.T, duration time.Duration)
 		f.requireFullRedundancy()
 	})
 }
+
+func TestGarbageIsCollectedWithinAMinuteBesideAFailedDisk(t *testing.T) {
+	const objectCount = 40
+	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
+		for index := range objectCount {
+			f.putObject(fmt.Sprint(index), loggedExtentSize)
+		}
+		require.NoError(f, f.cluster.FS(damagedServer).Remove(testnode.DiskPath(0)+"/identity"))
+		time.Sleep(15 * time.Second)
+		for index := range objectCount {
+			f.deleteObject(fmt.Sprint(index))
+		}
+		f.waitUntil(time.Minute, "an intact disk has no extents", func() bool { return len(f.listExtents(0)) == 0 })
+	})
+}

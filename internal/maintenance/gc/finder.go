@@ -67,12 +67,12 @@ func (f *Finder) isCollector(objectName string, candidates diskset.Mask) bool {
 
 // ObserveChanges notes the changed records whose garbage this disk collects.
 func (f *Finder) ObserveChanges(changes []versioned.Change) {
-	responsive := f.Set.ResponsivePositions()
+	serving := f.FindServingDisks()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, change := range changes {
 		objectName, canOwnExtents := f.FindObjectName(change.Key)
-		if canOwnExtents && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, responsive) {
+		if canOwnExtents && len(f.changedNames) < maxChangedNames && f.isCollector(objectName, serving) {
 			f.changedNames[change.Key] = true
 		}
 	}
