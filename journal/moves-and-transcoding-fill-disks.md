@@ -16,4 +16,14 @@ set's copies would take half of the free space. It stores its position after the
 **Cost.** Each check of a move sends one request per disk, and waits up to 1 s for a stalled one. An almost full set transcodes more slowly,
 and an object needs twice the former free space.
 
-**Open.** A transcoder measures only its own disk, so the servers with larger disks can still fill a much smaller one.
+## Disks of different sizes, and large objects
+
+**Found by** an independent model-run check of that fix (`transcoding-fills-smaller-disks`): PUTs got 507. A transcoder measured only its own disk,
+so the servers with larger disks filled the smaller ones. By reading, a move checked its destination only between objects.
+
+**Fix.** The report in each poll of the catch-up has the disk's capacity and free space, and a transcoder needs its margin on all of them. A move cancels
+the copy of an object at the next MiB once the destination reports a full disk.
+
+**Tests.** `TestTranscodingLeavesTheSpaceOfSmallerDisksToClients`, `TestMoveStopsWithinAnObjectThatFillsItsDestination`.
+
+**Cost.** Two optional protobuf fields, which earlier releases ignore. Their disks are not protected until they are upgraded.

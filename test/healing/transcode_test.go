@@ -194,3 +194,26 @@ func TestTranscodingOnSmallDisksWaitsForTheCollectionOfOriginals(t *testing.T) {
 		require.Equal(f, len(keys), countTranscoded(), "a restart repeats the interrupted page")
 	})
 }
+
+func TestTranscodingLeavesTheSpaceOfSmallerDisksToClients(t *testing.T) {
+	configure := func(node *server.NodeOptions) {
+		if node.Self == damagedServer {
+			node.Store.FS = smallFS{node.Store.FS}
+		} else {
+			node.Store.FS = partlyFullFS{node.Store.FS, &atomic.Uint64{}}
+		}
+	}
+	runSimulation(t, testnode.Options{ServerCount: 8, Configure: configure}, func(f *fixture) {
+		d := f.newLocalDisk(f.cluster.Nodes[0])
+		for index := 0; len(f.expected) == 0; index++ {
+			if protocol.FindPartition(0, f.getGateway().LocateObject(bucket, fmt.Sprint(index)).Name, d.Set.AllPositions()) == d.Set.Position {
+				f.putObject(fmt.Sprint(index), 24<<20)
+			}
+		}
+		time.Sleep(15 * time.Second)
+		writtenBytes := f.cluster.Nodes[0].Extents.Stats().WrittenBytes
+		_, err := transcode.New(d, transcode.Policy{}).RunStep(f.Context())
+		require.NoError(f, err)
+		require.Equal(f, writtenBytes, f.cluster.Nodes[0].Extents.Stats().WrittenBytes)
+	})
+}

@@ -23,12 +23,14 @@ func (t *Topology) StartHandovers() (hasChanged bool) {
 }
 
 // selectKeyTableSets keeps the active ones, so a set never returns with an outdated copy, and adds
-// those that share the fewest servers with them.
+// those that share the fewest servers with them. Unless a copy must leave a retiring set, it omits
+// unused groups, whose addition can then be canceled without their servers.
 func (t *Topology) selectKeyTableSets() []int {
 	selected := slices.DeleteFunc(slices.Clone(t.KeyTableSets), func(set int) bool { return t.Sets[set].State != Active })
+	acceptsUnusedGroups := len(selected) < len(t.KeyTableSets)
 	for len(selected) < MaxKeyTableCopyCount {
 		candidates := slices.DeleteFunc(t.ListServingSets(), func(set int) bool {
-			return t.Sets[set].State != Active || slices.Contains(selected, set)
+			return t.Sets[set].State != Active || slices.Contains(selected, set) || !acceptsUnusedGroups && t.isGroupUnused(t.Sets[set].Disks[0].Server)
 		})
 		if len(candidates) == 0 {
 			break

@@ -55,25 +55,35 @@ func (t *Topology) checkAddition(machines []Machine) error {
 	return nil
 }
 
-// RemoveServers makes servers and their sets retire in the draft t. Those that never joined are retired at once.
+// RemoveServers makes servers and their sets retire in the draft t. Groups that have never stored anything are retired at once.
 func (t *Topology) RemoveServers(ids []int) error {
 	if err := t.checkRemoval(ids); err != nil {
 		return err
 	}
 	for _, id := range ids {
-		t.Servers[id].State = t.Servers[id].State.getStateAfterRemoval()
+		state := Retired
+		if t.Servers[id].State.IsServing() && !t.isGroupUnused(id) {
+			state = Retiring
+		}
+		t.Servers[id].State = state
 		for _, set := range t.ListServerSets(id) {
-			t.Sets[set].State = t.Sets[set].State.getStateAfterRemoval()
+			t.Sets[set].State = state
 		}
 	}
 	return nil
 }
 
-func (s State) getStateAfterRemoval() State {
-	if s.IsServing() {
-		return Retiring
-	}
-	return Retired
+// isGroupUnused reports whether no set in the group of server id has ever owned a slot, or stores metadata.
+func (t *Topology) isGroupUnused(id int) bool {
+	group, slotCounts := t.ListGroup(id), t.CountSlots()
+	return !slices.ContainsFunc(t.Sets, func(set Set) bool {
+		if !slices.Contains(group, set.Disks[0].Server) {
+			return false
+		}
+		// A slot can leave a set only after its import has raised the TokenFloor.
+		hasOwnedSlots := slotCounts[set.Index] > 0 || set.TokenFloor > 0 || slices.Contains(t.initialSlotSets, uint16(set.Index))
+		return hasOwnedSlots || slices.Contains(t.listMetadataSets(), set.Index)
+	})
 }
 
 func (t *Topology) checkRemoval(ids []int) error {

@@ -14,6 +14,8 @@ type DiskReport struct {
 	Time                     time.Time
 	IsBlank, IsRotating      bool
 	RecordCount, ExtentBytes uint64
+	// CapacityBytes is 0 if the space is unknown.
+	CapacityBytes, FreeBytes uint64
 }
 
 // DiskReports has one report per position of a set.
@@ -44,7 +46,10 @@ func (s *Source) ListReports() DiskReports {
 
 func (s *Source) buildReport() *catchuppb.DiskReport {
 	stats := s.store.Stats()
-	return &catchuppb.DiskReport{RecordCount: stats.RecordCount, ExtentBytes: stats.ExtentBytes, IsRotating: s.store.IsRotating()}
+	return &catchuppb.DiskReport{
+		RecordCount: stats.RecordCount, ExtentBytes: stats.ExtentBytes, IsRotating: s.store.IsRotating(),
+		CapacityBytes: stats.CapacityBytes, FreeBytes: stats.FreeBytes,
+	}
 }
 
 // publishReports replaces the reports of this disk and of the polled ones.
@@ -54,6 +59,7 @@ func (s *Source) publishReports(polled map[int]pollReply, blank diskset.Mask) {
 		reports[position] = DiskReport{
 			Time: time.Now(), IsBlank: blank.Has(position), IsRotating: report.GetIsRotating(),
 			RecordCount: report.GetRecordCount(), ExtentBytes: report.GetExtentBytes(),
+			CapacityBytes: report.GetCapacityBytes(), FreeBytes: report.GetFreeBytes(),
 		}
 	}
 	update(s.set.Position, s.buildReport())

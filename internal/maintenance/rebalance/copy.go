@@ -11,6 +11,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/kv/record"
+	"skerry/internal/object/reference"
 	"skerry/internal/storage/disk"
 )
 
@@ -96,13 +97,25 @@ func (p *importPass) relocateRecords(ctx context.Context, records []*movedRecord
 			if err := p.checkReport(p.Replicas.Sets().Layout.Current(), p.move.Destination, p.destinationReport.Load()); err != nil {
 				return err
 			}
-			throttleCopy := p.newCopyThrottle(limits)
-			moved.err = p.References.RelocateRecord(ctx, moved.name, throttleCopy, streamBytes)
-			if moved.err == nil {
-				throttleCopy(ctx, 0) // for the last piece
-			}
-			return nil
+			return p.relocateRecord(ctx, moved, p.newCopyThrottle(limits), streamBytes)
 		})
 	}
 	return relocations.Wait()
+}
+
+// relocateRecord fails only if the destination runs out of space, for which one object can suffice.
+func (p *importPass) relocateRecord(ctx context.Context, moved *movedRecord, throttleCopy reference.AdmitCopy, streamBytes *semaphore.Weighted) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	admitCopy := func(ctx context.Context, size int64) {
+		throttleCopy(ctx, size)
+		if err := checkSpace(p.move.Destination, p.destinationReport.Load()); err != nil {
+			cancel(err)
+		}
+	}
+	if moved.err = p.References.RelocateRecord(ctx, moved.name, admitCopy, streamBytes); moved.err != nil {
+		return context.Cause(ctx)
+	}
+	throttleCopy(ctx, 0) // for the last piece
+	return nil
 }

@@ -96,13 +96,20 @@ func (m *mover) filterCause(err error) error {
 
 // checkReport is checkSets with an earlier report of destination.
 func (m *mover) checkReport(layout *topology.Topology, destination int, report *rebalancepb.SetReport) error {
-	if report.GetIsAlmostFull() {
-		return fmt.Errorf("a disk of set %d has less than %.0f%% free space", destination, 100*minFreeFraction)
+	if err := checkSpace(destination, report); err != nil {
+		return err
 	}
 	if err := checkRedundancy(layout, destination, report); err != nil {
 		return err
 	}
 	return checkRedundancy(layout, m.Set.Index, m.buildReport())
+}
+
+func checkSpace(destination int, report *rebalancepb.SetReport) error {
+	if report.GetIsAlmostFull() {
+		return fmt.Errorf("a disk of set %d has less than %.0f%% free space", destination, 100*minFreeFraction)
+	}
+	return nil
 }
 
 func (m *mover) fetchDestinationReport(ctx context.Context, destination int) (*rebalancepb.SetReport, error) {

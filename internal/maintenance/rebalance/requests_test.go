@@ -206,3 +206,43 @@ func TestBucketDeletionByAnOutdatedServerCoversNewSets(t *testing.T) {
 		require.ErrorIs(f, err, s3error.ErrNoSuchBucket)
 	})
 }
+
+func TestInterruptedCompletionDoesNotDelayEachPartOfAMove(t *testing.T) {
+	const gateway, partCount = 3, 40
+	runWithoutMovers(t, func(f *fixture) {
+		request := f.uploadParts("key", slices.Repeat([][]byte{[]byte("part")}, partCount)...)
+		request.Parts = request.Parts[:1]
+		isCompleting := func() bool {
+			key := codec.LocateUpload(f.Nodes[0].Layout.Current(), request.UploadRef)
+			value, err := f.Nodes[0].Records.Get(f.ctx, key, false)
+			require.NoError(f, err)
+			upload, err := codec.DecodeUpload(key, value)
+			require.NoError(f, err)
+			return upload.State == codec.UploadCompleting
+		}
+		f.Network.SetDefaultLink(memnet.Link{Delay: 10 * time.Millisecond})
+		var completion errgroup.Group
+		completion.Go(func() error {
+			_, err := f.Nodes[gateway].Uploads.CompleteUpload(f.ctx, request)
+			return err
+		})
+		for !isCompleting() {
+			time.Sleep(time.Millisecond)
+		}
+		f.Crash(gateway)
+		require.Error(f, completion.Wait())
+		f.Network.SetDefaultLink(memnet.Link{})
+		f.Restart(gateway)
+		f.WaitUntilHealthy()
+		f.stopMovers()
+		require.True(f, isCompleting())
+
+		move := f.startMove("key")
+		startTime := time.Now()
+		f.startMovers()
+		f.waitForLayout(func(layout *topology.Topology) bool { return layout.FindMove(move.Slots[0]) == nil })
+		require.Less(f, time.Since(startTime), 30*time.Second)
+		f.completeUpload(request)
+		f.requireContent("key", []byte("part"))
+	})
+}

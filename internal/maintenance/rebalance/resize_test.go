@@ -17,6 +17,7 @@ import (
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
+	"skerry/internal/object/access"
 	"skerry/internal/object/codec"
 	"skerry/internal/server"
 	"skerry/internal/testutil/memnet"
@@ -202,5 +203,50 @@ func TestGrowthOfAHealthyClusterReportsNoMissingDisk(t *testing.T) {
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
+	})
+}
+
+func TestMoveStopsWithinAnObjectThatFillsItsDestination(t *testing.T) {
+	const objectSize = 16 << 20
+	var isFull atomic.Bool
+	configure := func(options *server.NodeOptions) {
+		options.Store.FS = sizedFS{FS: options.Store.FS, isFull: isFull.Load}
+	}
+	runWithCluster(t, testnode.Options{DisksPerServer: 2, Configure: configure}, func(f *fixture) {
+		f.stopMovers()
+		content := testbytes.Generate(1, objectSize)
+		f.putObject("key", content)
+		slot := f.startMove("key").Slots[0]
+		f.Network.SetDefaultLink(memnet.Link{BytesPerSecond: 256 << 10})
+		f.startMovers()
+		f.WaitForStatus(func(status *health.ClusterStatus) bool { return status.Layout.Moves[0].CopiedBytes > 0 })
+		isFull.Store(true)
+		time.Sleep(time.Minute)
+		move := f.GetStatus().Layout.Moves[0]
+		require.Contains(f, move.Cause, "free space")
+		require.Less(f, move.CopiedBytes, uint64(objectSize*3/4))
+		require.Zero(f, move.SkippedCount)
+
+		isFull.Store(false)
+		f.Network.SetDefaultLink(memnet.Link{})
+		f.waitForLayout(func(layout *topology.Topology) bool { return layout.FindMove(slot) == nil })
+		f.requireContent("key", content)
+	})
+}
+
+func TestAdditionWithoutDataIsCanceledAfterItsServersHaveStopped(t *testing.T) {
+	runWithCluster(t, testnode.Options{}, func(f *fixture) {
+		f.stopMovers()
+		added := f.AddServers(serverCount, 2)
+		time.Sleep(10 * time.Second)
+		key, err := f.Nodes[0].Keys.CreateKey(f.ctx, access.CreateRequest{Role: access.ReadOnly})
+		require.NoError(f, err)
+		for _, id := range added {
+			f.Stop(id)
+		}
+		require.NoError(f, f.RemoveServers(added...))
+		f.WaitUntilHealthy()
+		require.Len(f, f.GetStatus().Layout.RetiredServers, serverCount)
+		require.NoError(f, f.Nodes[1].Keys.RevokeKey(f.ctx, key.ID))
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
 	"skerry/internal/format/versioned"
+	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
@@ -155,7 +156,14 @@ func (t *Transcoder) reserveSpace(ctx context.Context, size int64) bool {
 func (t *Transcoder) hasSpaceFor(size int64) bool {
 	stats := t.Store.Stats()
 	requiredBytes := 2 * uint64(size) / uint64(t.Set.WriteQuorum()) * uint64(t.Set.DiskCount)
-	return requiredBytes+min(stats.CapacityBytes/marginDivisor, maxMarginBytes) < stats.FreeBytes
+	hasSpace := func(capacityBytes, freeBytes uint64) bool {
+		return requiredBytes+min(capacityBytes/marginDivisor, maxMarginBytes) < freeBytes
+	}
+	// The disks of a set may differ in size, and each gets a shard of every copy.
+	isShort := func(report catchup.DiskReport) bool {
+		return report.CapacityBytes > 0 && !hasSpace(report.CapacityBytes, report.FreeBytes)
+	}
+	return hasSpace(stats.CapacityBytes, stats.FreeBytes) && !slices.ContainsFunc(t.Replicas.ListDiskReports(t.Set.Index), isShort)
 }
 
 func (t *Transcoder) newCopyThrottle() reference.AdmitCopy {

@@ -309,10 +309,13 @@ func (x *PollReply) GetRemainingChangeCount() uint64 {
 
 // DiskReport lets peers pace their healing and estimate its size.
 type DiskReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RecordCount   uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	ExtentBytes   uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
-	IsRotating    bool                   `protobuf:"varint,4,opt,name=is_rotating,json=isRotating,proto3" json:"is_rotating,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	ExtentBytes uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	IsRotating  bool                   `protobuf:"varint,4,opt,name=is_rotating,json=isRotating,proto3" json:"is_rotating,omitempty"`
+	// Both are 0 if the sender does not report its space.
+	CapacityBytes uint64 `protobuf:"varint,5,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	FreeBytes     uint64 `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +369,20 @@ func (x *DiskReport) GetIsRotating() bool {
 		return x.IsRotating
 	}
 	return false
+}
+
+func (x *DiskReport) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
 }
 
 type ScanLogRequest struct {
@@ -502,13 +519,16 @@ const file_kv_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x18\n" +
 	"\achanges\x18\x06 \x01(\fR\achanges\x122\n" +
 	"\x06report\x18\a \x01(\v2\x1a.skerry.catchup.DiskReportR\x06report\x124\n" +
-	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\"y\n" +
+	"\x16remaining_change_count\x18\b \x01(\x04R\x14remainingChangeCount\"\xbf\x01\n" +
 	"\n" +
 	"DiskReport\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12!\n" +
 	"\fextent_bytes\x18\x02 \x01(\x04R\vextentBytes\x12\x1f\n" +
 	"\vis_rotating\x18\x04 \x01(\bR\n" +
-	"isRotatingJ\x04\b\x03\x10\x04\",\n" +
+	"isRotating\x12%\n" +
+	"\x0ecapacity_bytes\x18\x05 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x06 \x01(\x04R\tfreeBytesJ\x04\b\x03\x10\x04\",\n" +
 	"\x0eScanLogRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"`\n" +
 	"\fScanLogReply\x12\x12\n" +
