@@ -145,6 +145,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A delayed abort discarded newer parts](delayed-abort.md)
 - [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
 - [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
+- [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
 - [A format erased another program's files](format-erased-foreign-files.md)
 - [A full disk spent the space that deletions need](full-disk-reserve.md)
@@ -152,6 +153,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A reserve below one segment could not be regained](reserve-below-one-segment.md)
 - [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
 - [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
+- [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
+- [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
+- [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
 - [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
 - [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)
 - [A growth reported missing disks in a healthy set](growth-reports-missing-disks.md)
@@ -159,6 +163,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A host that was added again could not be named](readded-host.md)
 - [A hung certificate file blocked a start](bug-hung-certificate.md)
 - [A hung disk blocked its server's other disks and its own replacement](hung-disk-locks.md)
+- [A hung sweep or rebuild blocked the replacement of its disk](hung-healing-blocked-replacement.md)
 - [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
 - [A part that got 404 was in the object](refused-part-in-object.md)
 - [A re-encoding truncated its extent](reencoding-truncates-extent.md)
@@ -166,6 +171,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
 - [A replaced or restored disk failed uploads](rejoining-disk-fails-uploads.md)
 - [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
+- [A restart dropped a requested sweep](restart-dropped-requested-sweep.md)
 - [A restricted self-copy erased concurrent tags](bug-self-copy-tags.md)
 - [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
 - [AES256 was reported for plaintext](aes256-for-plaintext.md)
@@ -186,10 +192,14 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A write that got 499 applied](bug-status-499.md)
 - [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
+- [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
 - [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
+- [Concurrent `disk copy` commands deadlocked](concurrent-copies-deadlock.md)
 - [Declared and emptied disks together returned a set to service with stale data](declared-lost-beyond-parity.md)
+- [Downloads retain a transcoded original](downloads-retain-transcoded-original.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
+- [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
 - [Idle disks stayed listed as slow](idle-disks-listed-as-slow.md)
 - [Late writes applied although the server had the evidence](late-writes-with-evidence.md)
 - [ListParts omitted parts](list-parts-during-abort.md)
@@ -202,6 +212,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Omissions of the audit log](bug-audit-omissions.md)
 - [One flipped bit made an idle disk rewrite its log indefinitely](endless-log-compaction.md)
 - [One key's listings delay another key's requests](listings-delay-other-key.md)
+- [One read error failed `disk copy`](read-error-failed-copy.md)
 - [Only the leaf certificate was checked](bug-certificate-chain.md)
 - [Permissions that outlasted their key](bug-revoked-keys.md)
 - [Pragma was stored as Cache-Control](bug-pragma-stored.md)
@@ -240,6 +251,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Commands gave up on a server after 300 ms](status-brief-pause.md)
 - [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
 - [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)
+- [`disk copy` discarded a disk that opened late](copy-discarded-late-disk.md)
 - [`disk replace` failed just after an added server's start](replace-before-layout.md)
 - [`secret retire` and `upgrade finalize` trusted the answering server](secret-commands-trusted-one-server.md)
 - [partNumber returned another part](bug-part-number.md)
