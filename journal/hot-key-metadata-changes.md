@@ -7,12 +7,15 @@ Status: current. The bug remains if all overwrites have the same content.
 **Cause.** They read the record and swap it, and an overwrite always came between.
 
 **Fix.** An overwrite erases tags and metadata. So a change that loses to one is ordered immediately before it and succeeds, like a combined write.
-Only new content proves an overwrite, since a self-copy may keep the tags. The first one does not count: it may have followed a lifecycle rule's
-deletion, which the new tags could have prevented. No rule deletes an object that is seconds old.
+Only new content proves an overwrite, since a self-copy may keep the tags. The overwritten version must be recent. Otherwise a lifecycle rule may have deleted it,
+which the new tags could have prevented, or the overwrite may be a late one, which they would have stopped.
+
+The independent model-run check `overwrites` broke the first version, which only counted two overwrites: uploads that were 10 s late erased acknowledged tags (`TestLateUploadsEraseNoAcknowledgedTags`).
+It also showed that a self-copy which changes the checksum algorithm still starves, since it copies the data in each attempt.
 
 **Rejected.** Reserving the key for one round trip stalls the overwrites for every such client. A condition on the ETag and metadata instead of
 the version would cover equal content, but would trust MD5 to identify the body that the change writes back.
 
 **Tests.** `TestMetadataChangesOfAHotKeySucceed`, and the expected failure `TestTagChangeOfAHotKeyWithConstantContentSucceeds`.
 
-**Cost.** None.
+**Cost.** One more small read after a conflict.

@@ -15,6 +15,8 @@ A gap between those reads, such as a move that ends before the gateway hears of 
 **What remains.** If another client really wrote the key during the pauses, the server [cannot tell](late-writes-without-evidence.md) a slow producer from an abandoned
 request, and refuses. A client with a wrong clock whose retries are over 3 s apart likewise looks like one that times out.
 
+A small body is read before its write begins, so it has no watch yet, as the independent model-run check `overwrites` showed.
+
 **Tests.** `TestPausedUploadIsLateAfterAPurgeOnlyIfItsKeyWasDeleted` and `TestPausedUploadIsLateAfterAMoveOnlyIfItsKeyWasDeleted`.
 
 **Cost.** A timer for each PUT and part. One that takes over 1 s costs a lock and a small read, and another every 20 minutes and at each new layout.

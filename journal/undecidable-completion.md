@@ -12,6 +12,9 @@ Receipts were resolved by an unrelated timer. The mover waited for a completion 
 
 **Wrong guess.** I first resolved the receipts of the moved uploads, and the test passed without the fix. The mover already carries their lists along. The keys that stay were affected.
 
+The independent model-run check `overwrites` broke the version in which a purge skipped young receipts: a rewrite gives an old tombstone a new token
+(`TestInterruptedCompletionSurvivesThePurgeOfARewrittenTombstone`).
+
 **Tests.** `TestInterruptedCompletionOfANewKeyCanBeRetriedAfterAGrowth`, `TestRetryOfInterruptedCompletionUndoesNoPurgedDeletion` and `TestRelocationWaitsOnceForAnInterruptedCompletion`.
 
 **Cost.** One scan of a set's uploads for each such step, and up to 2 s if a completion is running. A crash between that scan and the step still costs the upload.

@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/testutil/knownbug"
@@ -60,5 +62,40 @@ func TestMetadataChangesOfAHotKeySucceed(t *testing.T) {
 			require.NoError(f, err)
 		}
 		require.Less(f, time.Since(startTime), time.Second)
+	})
+}
+
+// overwritingContext runs overwrite at each call of Err, which precedes each write of a request.
+type overwritingContext struct {
+	context.Context
+	overwrite func()
+}
+
+func (c overwritingContext) Err() error {
+	c.overwrite()
+	return c.Context.Err()
+}
+
+func TestLateUploadsEraseNoAcknowledgedTags(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		f.PutObject("key", nil)
+		uploads := make(chan testobject.Fixture, 24)
+		for range cap(uploads) {
+			upload := *f
+			upload.Ctx = f.Writer.Records.BeginRequest(f.Ctx)
+			uploads <- upload
+		}
+		close(uploads)
+		time.Sleep(2 * record.ReorderingLimit)
+		ctx := overwritingContext{Context: f.Ctx, overwrite: func() {
+			if upload, isLeft := <-uploads; isLeft {
+				_ = upload.TryPut("key", bytes.Repeat([]byte{byte(len(uploads))}, object.MaxInlineBytes+1))
+			}
+		}}
+		tags := []codec.Pair{{Name: "retain"}}
+		require.NoError(f, f.Reader.Objects.SetObjectTags(ctx, testobject.Bucket, "key", tags))
+		stored, err := f.Reader.Objects.StatObject(f.Ctx, testobject.Bucket, "key")
+		require.NoError(f, err)
+		require.Equal(f, tags, stored.Tags)
 	})
 }

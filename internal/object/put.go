@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
@@ -136,18 +137,20 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 	ctx = s.records.BeginClientWrite(ctx, write)
 	recommit := s.writer.BeginRecommit()
 	defer recommit.End()
-	var overwriteCount int
+	// A version from after recentTime is too new for a lifecycle rule to delete, and for a much older write to replace.
+	recentTime, isRecent := s.records.GetSetTime(write.Key.Set).Add(-time.Second), false
 	err = recordio.RetryOnConflict(ctx, func() error {
+		wasRecent := isRecent
+		if hasConflicted := info.ETag != ""; hasConflicted && !isRecent {
+			current, err := s.records.Get(ctx, write.Key, false)
+			isRecent = err == nil && current.ModTime.After(recentTime) && current.GetStartTime().After(recentTime)
+		}
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {
 			return err
 		}
-		if hasNewContent(info, stored.Info) {
-			overwriteCount++
-		}
-		// The change is ordered immediately before an overwrite that erases it, where no read can observe it. The first
-		// overwrite may instead have followed a lifecycle rule's deletion, which the change could have prevented.
-		if overwriteCount > 1 {
+		if wasRecent && hasNewContent(info, stored.Info) {
+			// The change is ordered immediately before the overwrite that erases it, where no read can observe it.
 			info.ModTime = stored.ModTime
 			return nil
 		}
@@ -179,9 +182,9 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 	return err
 }
 
-// hasNewContent reports whether an upload has replaced previous, which may be zero. A copy
+// hasNewContent reports whether an upload has replaced previous. A copy
 // onto itself keeps the ETag, unless it merges the parts to change the checksum algorithm.
 func hasNewContent(previous, current codec.Info) bool {
 	mayBeCopy := previous.PartCount > 0 && current.PartCount == 0 && previous.Size == current.Size
-	return previous.ETag != "" && previous.ETag != current.ETag && !mayBeCopy
+	return previous.ETag != current.ETag && !mayBeCopy
 }

@@ -24,6 +24,9 @@ func (newestFormat) GetVersions() format.Versions {
 
 func (newestFormat) RaiseVersions(format.Versions) {}
 
+// GetFormatVersion returns the cluster's active format version, as far as this server knows it.
+func (t *Transport) GetFormatVersion() format.Version { return t.options.Formats.GetVersions().Cluster }
+
 // RenewHandshakes closes each connection in whose handshake neither side knew versions, so that no
 // peer receives another message before it has learned them. This happens when two servers connect
 // before either has opened a disk. Calls must not be concurrent.

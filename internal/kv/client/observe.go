@@ -14,8 +14,8 @@ import (
 const (
 	// firstObservationDelay spares fast uploads the read. It is within the tolerance of protocol.MayReplaceLate.
 	firstObservationDelay = time.Second
-	// minReturnEpochCount layouts start, complete and remove a slot's move, and then start and complete its return.
-	minReturnEpochCount = 5
+	// minReturnEpochCount layouts start, complete and remove a slot's move, and then start its return.
+	minReturnEpochCount = 4
 )
 
 // observation is what one read has shown about the key of a timedWrite.

@@ -52,7 +52,7 @@ func (e *Expirer) RunPurgeStep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	e.ResolveCompletions(ctx, e.Set.Index, e.TombstoneAge)
+	e.ResolveCompletions(ctx, e.Set.Index)
 	purgedCount, err := e.Replicas.Purge(fair.WithOwner(ctx, fair.Purge), e.Set.Index, func(tombstone versioned.Record) bool {
 		value, err := record.ParseValue(tombstone)
 		return err == nil && majorityTime.Sub(value.ModTime) >= e.TombstoneAge

@@ -35,8 +35,8 @@ type Services struct {
 	References    *reference.Tracker
 	// ExpireUploads aborts the uploads of set that have received no part for maxIdle.
 	ExpireUploads func(ctx context.Context, set int, maxIdle time.Duration) (expiredCount int, err error)
-	// ResolveReceipts decides the interrupted completions of set that have at least minAge.
-	ResolveReceipts func(ctx context.Context, set int, minAge time.Duration) error
+	// ResolveReceipts decides the interrupted completions of set.
+	ResolveReceipts func(ctx context.Context, set int) error
 	Pacer           *pace.Pacer
 	Logger          *slog.Logger
 }
@@ -140,8 +140,8 @@ func RemoveDuplicates[T comparable](values []T) []T {
 
 // ResolveCompletions precedes each rise of the absence token of set, which makes the interrupted completions of its absent
 // keys undecidable. A failure costs a client one upload, so it does not stop the purge or move.
-func (s *Services) ResolveCompletions(ctx context.Context, set int, minAge time.Duration) {
-	if err := s.ResolveReceipts(ctx, set, minAge); err != nil && ctx.Err() == nil {
+func (s *Services) ResolveCompletions(ctx context.Context, set int) {
+	if err := s.ResolveReceipts(ctx, set); err != nil && ctx.Err() == nil {
 		s.Logger.Warn("an interrupted multipart completion was not resolved", "set", set, "error", err)
 	}
 }

@@ -18,7 +18,7 @@ const inheritanceInterval = time.Second
 // has no quorum thus learns the quotas, and a coordinator does not grant again what its predecessor has granted.
 func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	previous := e.current.Load()
-	if time.Now().Before(previous.overdueTime) || previous.number > 0 && len(previous.ledgers) == 0 {
+	if e.transport.GetFormatVersion() < format.Version4 || time.Now().Before(previous.overdueTime) || previous.number > 0 && len(previous.ledgers) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -216,7 +216,7 @@ func (m *mover) advanceImport(ctx context.Context, layout *topology.Topology, mo
 	if !pass.isDone() {
 		return pass.advancePass(ctx)
 	}
-	m.ResolveCompletions(ctx, move.Destination, 0)
+	m.ResolveCompletions(ctx, move.Destination)
 	_, err = m.layoutRecord.Update(ctx, func(draft *topology.Topology) error {
 		return draft.CompleteMove(move.Number, sourceToken+1, m.Replicas.Sets().Get(move.Destination).Now())
 	})
@@ -272,7 +272,7 @@ func (m *mover) confirmDrop(ctx context.Context, layout *topology.Topology, move
 			return fmt.Errorf("%s has not finished", topology.FormatServerName(server))
 		}
 	}
-	m.ResolveCompletions(ctx, move.Source, 0)
+	m.ResolveCompletions(ctx, move.Source)
 	return m.Replicas.ConfirmDrop(ctx, move.Source, layout.Epoch)
 }
 

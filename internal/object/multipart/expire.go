@@ -35,11 +35,11 @@ func (c *Coordinator) ExpireUploads(ctx context.Context, set int, maxIdle time.D
 	return stats, cmp.Or(err, c.deleteOrphanedParts(ctx, []int{set}, string(recordname.KindPart)))
 }
 
-// ResolveReceipts takes over the completions of set that may have sent their write at least minAge ago.
-func (c *Coordinator) ResolveReceipts(ctx context.Context, set int, minAge time.Duration) error {
+// ResolveReceipts takes over the completions of set that may have sent their write, and have stalled.
+func (c *Coordinator) ResolveReceipts(ctx context.Context, set int) error {
 	startTime := time.Now()
 	return c.visitUploads(ctx, set, func(upload *codec.UploadRecord, now time.Time) error {
-		if upload.State != codec.UploadCompleting || upload.Receipt.IsZero() || max(now.Sub(upload.ModTime), 0) < minAge {
+		if upload.State != codec.UploadCompleting || upload.Receipt.IsZero() {
 			return nil
 		}
 		// A running completion changes the revision meanwhile, and is left alone.

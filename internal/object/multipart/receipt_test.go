@@ -138,3 +138,19 @@ func TestRelocationWaitsOnceForAnInterruptedCompletion(t *testing.T) {
 		require.Less(f, time.Since(startTime), 10*time.Second)
 	})
 }
+
+// A rewrite gives an old tombstone a new token, so its purge also passes the tickets of young receipts.
+func TestInterruptedCompletionSurvivesThePurgeOfARewrittenTombstone(t *testing.T) {
+	const tombstoneAge = time.Minute
+	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{TombstoneAge: tombstoneAge}}, func(f *testobject.Fixture) {
+		time.Sleep(time.Until(time.Now().Truncate(tombstoneAge).Add(tombstoneAge * 3 / 2))) // between two purges
+		f.PutObject("deleted", nil)
+		deleteObject(f, "deleted")
+		time.Sleep(tombstoneAge)
+		request := interruptUploads(f, 1, 1)[0]
+		_, err := f.Writer.Records.Rewrite(f.Ctx, f.Writer.Objects.LocateObject(testobject.Bucket, "deleted"))
+		require.ErrorIs(f, err, record.ErrNotFound)
+		time.Sleep(tombstoneAge)
+		require.NoError(f, f.BindCompletion(f.Reader, request)())
+	})
+}
