@@ -90,9 +90,12 @@ func (s *Set) RebuildingPositions() (rebuilding diskset.Mask) {
 // IsCutOff reports whether the disk's server has announced that it does not reach a write quorum of the set.
 func (h *DiskHealth) IsCutOff() bool { return h.reportedCutOff.isActive() }
 
+// IsFull reports whether the disk's server has recently reported that it has no room for new data.
+func (h *DiskHealth) IsFull() bool { return h.reportedFull.isActive() }
+
 // IsFull reports whether too many disks are full for a write quorum, even if all others work.
 func (s *Set) IsFull() bool {
-	return s.exceedsParity(func(h *DiskHealth) bool { return h.reportedFull.isActive() })
+	return s.exceedsParity((*DiskHealth).IsFull)
 }
 
 // IsOverloaded reports whether more disks are busy than faults explain. A late read then waits in a

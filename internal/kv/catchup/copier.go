@@ -313,7 +313,7 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 		write.Record.Flags |= versioned.HasBody
 	}
 	err := c.voter.StoreCopy(ctx, &write, shard, version.Disks)
-	if errors.Is(err, disk.ErrFull) && !c.voter.IsVoting() && !c.voter.IsBlank() {
+	if errors.Is(err, disk.ErrFull) && !c.voter.IsVoting() {
 		return c.installInReserve(ctx, job, version, found, &write, shard)
 	}
 	if err == nil && decodeErr == nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // installInReserve stores a version that a full disk needs in order to vote. Without votes, no DELETE
-// could free space. The shard of a committed version is queued until space has returned.
+// could free space, and no move could finish. The shard of a committed version is queued until space has returned.
 func (c *Copier) installInReserve(ctx context.Context, job *repairJob, version *message.Candidate, found *sources, write *message.WriteRequest, shard []byte) error {
 	if version.IsMarked() && len(shard) > 0 {
 		job.failure = repairqueue.Failure{Err: disk.ErrFull, Version: version.Version}

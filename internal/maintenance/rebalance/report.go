@@ -54,6 +54,18 @@ func (m *mover) buildReport() *rebalancepb.SetReport {
 	}
 }
 
+// buildSourceReport does not count a full disk as lost, because its rebuild waits for the space that the move frees.
+func (m *mover) buildSourceReport() *rebalancepb.SetReport {
+	report := m.buildReport()
+	report.LostDiskCount = 0
+	for position := range m.FindLostDisks().Positions() {
+		if !m.Set.Health[position].IsFull() {
+			report.LostDiskCount++
+		}
+	}
+	return report
+}
+
 func fetchReport(ctx context.Context, set *quorum.Set, position int) (*rebalancepb.SetReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
@@ -102,7 +114,7 @@ func (m *mover) checkReport(layout *topology.Topology, destination int, report *
 	if err := checkRedundancy(layout, destination, report); err != nil {
 		return err
 	}
-	return checkRedundancy(layout, m.Set.Index, m.buildReport())
+	return checkRedundancy(layout, m.Set.Index, m.buildSourceReport())
 }
 
 func checkSpace(destination int, report *rebalancepb.SetReport) error {
