@@ -30,6 +30,8 @@ type Options struct {
 	Gate      *format.Gate
 	// CacheBytes bounds cached locks and data. The default is 512 MiB.
 	CacheBytes int64
+	// ScanBytes is client.Options.ScanBytes.
+	ScanBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.
 	TombstoneAge time.Duration
 }
@@ -51,7 +53,7 @@ func NewStore(options Options) *Store {
 	return &Store{
 		Client: client.New(client.Options{
 			Sets: options.Replicas.Sets(), Clock: stalls, Refusals: refusals, Gate: options.Gate,
-			CacheBytes: clientCacheBytes, TombstoneAge: options.TombstoneAge,
+			CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
 		}),
 		Refusals: refusals,
 		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, options.Gate, cacheBytes-clientCacheBytes),

@@ -223,6 +223,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	}.ApplyDefaults()
 	n.Records = kv.NewStore(kv.Options{
 		Gate: n.Gate, Transport: n.Transport, Locks: n.Locks, Replicas: n.Replicas, CacheBytes: int64(cluster.Memory.ObjectCache),
+		ScanBytes:    int64(cluster.Memory.RequestBuffers),
 		TombstoneAge: healSettings.TombstoneAge,
 	})
 	n.LayoutRecord = &membership.Record{Layout: n.Layout, Records: n.Records, Gate: n.Gate}

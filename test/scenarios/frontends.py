@@ -11,6 +11,7 @@ import re
 import socket
 import ssl
 import subprocess
+import threading
 import time
 from urllib.parse import urlsplit
 
@@ -154,3 +155,37 @@ def test_head_errors_count_as_sent_bytes(cluster: Cluster) -> None:
         time.sleep(0.5)
         byte_count = cluster.sum_metric("skerry_s3_sent_bytes_total")
         check(byte_count == 0, f"0 bytes after HEAD requests for key={key}", byte_count)
+
+
+def measure_memory_under_listings(cluster: Cluster, prefix: str, client_count: int, limit_mib: int) -> tuple[int, str]:
+    """Returns the largest RssAnon of a server in MiB, and a description. Ends after 20 s, or beyond limit_mib."""
+    stop_event, statuses = threading.Event(), []
+
+    def list_repeatedly(index: int) -> None:
+        request = Request("GET", query={"list-type": 2, "prefix": prefix, "start-after": f"{prefix}{index % 90:05}"})
+        while not stop_event.wait(0.5):
+            statuses.append(cluster.send_request(request, index % SERVER_COUNT, 60).status)
+
+    for index in range(client_count):
+        threading.Thread(target=list_repeatedly, args=(index,), daemon=True).start()
+    start_time, peak_mib = time.monotonic(), 0
+    while time.monotonic() < start_time + 20 and peak_mib <= limit_mib:
+        time.sleep(0.2)
+        peak_mib = max(peak_mib, *(cluster.read_process_counter(server, "status", "RssAnon") >> 10 for server in cluster.processes))
+    stop_event.set()
+    return peak_mib, f"{peak_mib} MiB after {time.monotonic() - start_time:.0f} s, statuses {dict(collections.Counter(statuses))}"
+
+
+def test_prompt_listings_exceed_memory(cluster: Cluster) -> None:
+    """A15: servers with 512 MiB stay near that memory while 600 clients list objects that have 1,900 bytes of metadata. They may refuse them."""
+    cluster.environment["GOMEMLIMIT"] = "512MiB"
+    cluster.start_cluster(SERVER_COUNT, disk_count=12)
+    cases = ("control/", 10, check_setup), ("trigger/", 1900, check_result)
+    for prefix, metadata_size, _ in cases:
+        headers = {"x-amz-meta-a": "m" * metadata_size}
+        map_concurrently(cluster.require_success, [Request("PUT", f"{prefix}{index:05}".ljust(100, "k"), b"x", headers=headers) for index in range(2000)], 16)
+    for prefix, metadata_size, check in cases:
+        peak_mib, description = measure_memory_under_listings(cluster, prefix, 600, 1024)
+        print(f"metadata_size={metadata_size}: {description}", flush=True)
+        check(peak_mib <= 1024, f"at most 1,024 MiB of anonymous memory with GOMEMLIMIT=512MiB and metadata_size={metadata_size}", description)
+        time.sleep(5)

@@ -240,14 +240,23 @@ func (p *Permit) Release() {
 
 type permitKey struct{}
 
+type stepPermitKey struct{}
+
 // WithPermit returns a context whose work holds permit until it calls ReleasePermit.
 func WithPermit(ctx context.Context, permit *Permit) context.Context {
 	return context.WithValue(ctx, permitKey{}, permit)
 }
 
-// ReleasePermit releases the permit of ctx, if it has one. Work calls it before it waits for the end of an
+// WithStepPermit is WithPermit for one step of the work. ReleasePermit releases both permits.
+func WithStepPermit(ctx context.Context, permit *Permit) context.Context {
+	return context.WithValue(ctx, stepPermitKey{}, permit)
+}
+
+// ReleasePermit releases the permits of ctx, if it has any. Work calls it before it waits for the end of an
 // outage, during which it would hold a slot that work outside the outage could use.
 func ReleasePermit(ctx context.Context) {
 	permit, _ := ctx.Value(permitKey{}).(*Permit)
 	permit.Release()
+	stepPermit, _ := ctx.Value(stepPermitKey{}).(*Permit)
+	stepPermit.Release()
 }

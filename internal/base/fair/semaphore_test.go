@@ -130,3 +130,13 @@ func TestSoftLimitAdmitsAnOwnerUpToItsShare(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestReleasePermitAlsoReleasesTheStepPermit(t *testing.T) {
+	semaphore := NewSemaphore(SemaphoreOptions{Limit: 2})
+	permit, err := semaphore.AcquireAdmitted(t.Context(), 1)
+	require.NoError(t, err)
+	stepPermit, err := semaphore.AcquireAdmitted(t.Context(), 1)
+	require.NoError(t, err)
+	ReleasePermit(WithStepPermit(WithPermit(t.Context(), permit), stepPermit))
+	require.Zero(t, semaphore.GetOccupancy().HeldWeight)
+}

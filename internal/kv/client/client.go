@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/combine"
+	"skerry/internal/base/fair"
 	"skerry/internal/base/growing"
 	"skerry/internal/base/lru"
 	"skerry/internal/base/stall"
@@ -47,6 +48,7 @@ type Client struct {
 	outages          growing.Array[setOutages] // by set
 	lastAnswerSecond atomic.Int64              // Unix time of the latest answer of any set
 
+	scanBudget             *fair.Semaphore
 	scanLatency            quorum.LatencyEstimator
 	resolutions, failovers atomic.Uint64
 }
@@ -59,6 +61,8 @@ type Options struct {
 	Gate     *format.Gate
 	// CacheBytes bounds the cached values.
 	CacheBytes int64
+	// ScanBytes bounds the replies to the scans in progress. The default is 2 GiB, and at least 128 MiB apply.
+	ScanBytes int64
 	// TombstoneAge is the minimum age of a purged tombstone.
 	TombstoneAge time.Duration
 }
@@ -75,6 +79,7 @@ func New(options Options) *Client {
 		overwrites:        combine.NewGroup[record.Key, writeResult](maxCallsPerKey, maxCombiningDelay),
 		values:            lru.New[record.Key, record.Value](options.CacheBytes, nil),
 		firstListedTokens: lru.New[record.Key, uint64](cachedTokenCount, nil),
+		scanBudget:        newScanBudget(options.ScanBytes),
 	}
 	c.pending.Store(newPendingWrites())
 	return c

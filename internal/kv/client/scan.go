@@ -35,6 +35,11 @@ type setScan struct {
 
 // scanSets is one attempt of ScanPage.
 func (c *Client) scanSets(ctx context.Context, layout *topology.Topology, sets []int, request record.ScanRequest) (page record.ScanPage, err error) {
+	ctx, permit, err := c.admitScan(ctx, request.Limit)
+	if err != nil {
+		return record.ScanPage{}, err
+	}
+	defer permit.Release()
 	scans := make([]*setScan, len(sets))
 	// ScanPage checks the epoch of a destination only if that set is scanned. A strict scan must rewrite exported keys.
 	readsImporters := len(layout.Moves) > 0 && request.Sets == nil && !request.Strict

@@ -64,7 +64,8 @@ func (c *Client) fetchPages(ctx context.Context, scans []*setScan, pageSize int,
 		}
 	}
 	if len(scans) > 1 && !isStrict {
-		scans = c.fetchPagesInBatch(ctx, scans, pageSize >= minPageSizeForSpare)
+		// No scan waits for the spare's reply, so under overload those of the slowest server would accumulate outside the budget.
+		scans = c.fetchPagesInBatch(ctx, scans, pageSize >= minPageSizeForSpare && !c.hasWaitingScans())
 	}
 	var group errgroup.Group
 	for _, scan := range scans {
