@@ -37,6 +37,7 @@ import boto3
 import botocore.session
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from botocore.parsers import ResponseParserError
 from botocore.utils import parse_timestamp
 from urllib3.exceptions import HTTPError
 
@@ -95,9 +96,20 @@ def request_tags(params: SerializedRequest, **_: object) -> None:
     params["headers"]["x-amz-tagging-directive"] = "ACCESS"
 
 
-def request_listed_metadata(params: SerializedRequest, **_: object) -> None:
+def extract_listing_option(params: dict[str, object], context: dict[str, object], **_: object) -> None:
+    context["omits_metadata"] = params.pop("OmitsMetadata", False)
+
+
+def request_listed_metadata(params: SerializedRequest, context: dict[str, object], **_: object) -> None:
     """Makes Skerry and MinIO list the metadata and tags, whose changes the ETag does not reveal."""
-    params["url"] += "&metadata=true"
+    if not context["omits_metadata"]:
+        params["url"] += "&metadata=true"
+
+
+def reject_malformed_listing(response_dict: dict[str, bytes] | None, parsed_response: dict[str, object], **_: object) -> None:
+    """Raises ParseError for a page that is not well-formed, which newer releases of botocore would retry as a status 500."""
+    if response_dict and "Error" in parsed_response and b"<UserMetadata>" in response_dict["body"]:
+        ElementTree.fromstring(response_dict["body"])
 
 
 def keep_listing_elements(http_response: AWSResponse, parsed: dict[str, list[dict[str, ElementTree.Element]]], **_: object) -> None:
@@ -131,6 +143,14 @@ def call_with_retries(function: Callable[Parameters, ReturnValue], *args: Parame
     return function(*args, **kwargs)
 
 
+def fetch_listing_page(list_page: Callable[..., ReturnValue], **arguments: object) -> ReturnValue:
+    """Omits the metadata if it makes the page malformed: MinIO uses each metadata name, such as `gc%`, as an XML name."""
+    try:
+        return list_page(**arguments)
+    except (ElementTree.ParseError, ResponseParserError):
+        return list_page(**arguments, OmitsMetadata=True)
+
+
 @functools.cache
 def get_client(profile: str) -> S3Client:
     # Content-MD5 protects each upload. Not every store supports boto3's default checksums.
@@ -149,10 +169,16 @@ def get_client(profile: str) -> S3Client:
         client.meta.events.register(f"provide-client-params.s3.{operation}", extract_headers)
         client.meta.events.register(f"before-call.s3.{operation}", insert_headers)
     client.meta.events.register("before-call.s3.GetObject", request_tags)
+    client.meta.events.register("provide-client-params.s3.ListObjectsV2", extract_listing_option)
     client.meta.events.register("before-call.s3.ListObjectsV2", request_listed_metadata)
+    client.meta.events.register("response-received.s3.ListObjectsV2", reject_malformed_listing)
     client.meta.events.register("after-call.s3.ListObjectsV2", keep_listing_elements)
-    for method in "list_objects_v2", "list_object_versions":  # The paginators call these for each page.
-        setattr(client, method, functools.partial(call_with_retries, getattr(client, method)))
+    page_methods: dict[str, Callable[..., object]] = {
+        "list_objects_v2": functools.partial(fetch_listing_page, client.list_objects_v2),
+        "list_object_versions": client.list_object_versions,
+    }
+    for name, method in page_methods.items():  # The paginators call these for each page.
+        setattr(client, name, functools.partial(call_with_retries, method))
     return client
 
 

@@ -299,6 +299,18 @@ func TestMigrationFollowsEveryChangeAfterTheVerification(t *testing.T) {
 	assert.Equal(t, expected, skerry.describeBucket("genomes"))
 }
 
+func TestMigrationOfAMetadataNameThatIsNoXMLName(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	minio.putDescribedObject("plain")
+	minio.putDescribedObject("annotated", func(input *s3.PutObjectInput) { input.Metadata["gc%"] = "41" })
+	skerry.runProcedure(migrationPage, "Copy")
+	assert.Contains(t, skerry.runProcedure(migrationPage, "Verify"), "Objects: 2 equal\n")
+	minio.replaceTags("plain")
+	skerry.runProcedure(migrationPage, "Switch")
+	require.Equal(t, minio.describeBucket("genomes"), skerry.describeBucket("genomes"))
+}
+
 func TestMigrationCopiesEveryPageAndNoticesWriters(t *testing.T) {
 	t.Parallel()
 	skerry, minio := startBothStores(t, "minio")
