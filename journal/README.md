@@ -254,5 +254,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [`disk copy` discarded a disk that opened late](copy-discarded-late-disk.md)
 - [`disk replace` failed just after an added server's start](replace-before-layout.md)
 - [`secret retire` and `upgrade finalize` trusted the answering server](secret-commands-trusted-one-server.md)
+- [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
+- [Concurrent listings exceeded the memory limit](concurrent-listings-exceeded-memory.md)
+- [One metadata name in MinIO stopped a migration](metadata-name-stopped-migration.md)
+- [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
 - [partNumber returned another part](bug-part-number.md)
 - [s3fs left objects after a successful rm](bug-bulk-deletion-errors.md)

@@ -84,6 +84,8 @@ type job struct {
 	dueAt  time.Time
 	pass   Pass          // nil between passes
 	worked time.Duration // in the current pass
+	// startTime is that of the current pass, by the clock of the set.
+	startTime time.Time
 	// failures ends with a pass that has no error. hasPassFailed describes the current pass.
 	failures      failureStreak
 	hasPassFailed bool
@@ -196,12 +198,13 @@ func (s *Scheduler) runDueJobs(ctx context.Context, deadline time.Time) {
 	}
 }
 
-// computePassDelay returns the time from a pass that worked until now to the next one. Each of
+// computePassDelay returns the time from a pass that ran from startTime until now to the next one. Each of
 // jobCount jobs gets an equal part of the server's share of time, so a small bucket is checked
 // often, and neither a large one nor many idle ones cost much.
-func computePassDelay(worked time.Duration, jobCount int, now time.Time) time.Duration {
+func computePassDelay(worked time.Duration, jobCount int, startTime, now time.Time) time.Duration {
 	// Ages and dates become due at midnight UTC. The margin lets the majority of the clocks reach it.
-	untilNextDay := now.Truncate(day).Add(day + minPassInterval).Sub(now)
+	// A pass that began before then has not applied the new day to its first pages.
+	untilNextDay := startTime.Add(-minPassInterval).Truncate(day).Add(day + minPassInterval).Sub(now)
 	delay := min(float64(worked)*idleFactor*float64(jobCount), float64(untilNextDay)) // An integer could overflow.
 	return max(time.Duration(delay), minPassInterval)
 }
@@ -222,7 +225,7 @@ func (s *Scheduler) advanceJob(ctx context.Context, j *job) {
 		delay = pollInterval
 	}
 	if j.pass != nil && j.pass.GetPosition() == "" {
-		delay = computePassDelay(j.worked, len(s.jobs), s.options.Sets.Get(j.set).Now())
+		delay = computePassDelay(j.worked, len(s.jobs), j.startTime, s.options.Sets.Get(j.set).Now())
 		if j.isResumed {
 			delay = 0
 		}
@@ -241,6 +244,7 @@ func (s *Scheduler) expirePage(ctx context.Context, j *job) error {
 		pass.Resume(position)
 		j.isResumed = position != ""
 		j.pass = pass
+		j.startTime = s.options.Sets.Get(j.set).Now()
 	}
 	err := j.pass.ExpirePage(ctx)
 	if position := j.pass.GetPosition(); position != s.loadPosition(j.jobKey) {

@@ -58,6 +58,37 @@ func TestManyIdleBucketsAreScannedOnceUntilMidnight(t *testing.T) {
 	})
 }
 
+// slowPass has one page that takes 2 minutes.
+type slowPass struct{ emptyPass }
+
+func (slowPass) ExpirePage(context.Context) error {
+	time.Sleep(2 * time.Minute)
+	return nil
+}
+
+func TestPassThatSpansMidnightIsRepeatedOnce(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		midnight := time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)
+		time.Sleep(time.Until(midnight) - time.Minute)
+		node := testnode.Start(t, testnode.Options{ServerCount: 4}).Nodes[0]
+		var passCount atomic.Int64
+		scheduler := expiry.NewScheduler(expiry.Options{
+			Sets: node.Sets, FindStore: node.Replicas.Store, Gate: node.Gate, Pacer: node.Pacer, Logger: slog.New(slog.DiscardHandler),
+			ListRuleRevisions: func(context.Context) (map[string]string, error) { return map[string]string{"bucket": "revision"}, nil },
+			BeginPass: func(context.Context, int, string) (expiry.Pass, error) {
+				passCount.Add(1)
+				return slowPass{}, nil
+			},
+		})
+		scheduler.Start()
+		defer scheduler.Close()
+		time.Sleep(time.Until(midnight))
+		assert.EqualValues(t, 1, passCount.Load())
+		time.Sleep(10 * time.Minute)
+		assert.EqualValues(t, 2, passCount.Load())
+	})
+}
+
 // longPass has pageCount pages of a second each, and records their numbers.
 type longPass struct {
 	nextPage     int
