@@ -137,26 +137,22 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Measurements of the first storage format](first-format-results.md)
 - [One host: against the baseline 80797c9, and attempts on large transfers](one-host-results.md)
 - [Latency and faults on separate machines](separate-machines.md)
+- [What the fixes since 071869f cost together](cost-of-the-fixes.md)
 
 ## Bugs
 
 - [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
+- [A crash and the last audit lines](audit-lines-in-a-crash.md)
 - [A delayed abort discarded newer parts](delayed-abort.md)
+- [A delayed completion or tag change undid a newer change](delayed-completion-and-tags.md)
+- [A deleted small object stays in the log](deleted-small-object-stays.md)
 - [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
 - [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
 - [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
 - [A format erased another program's files](format-erased-foreign-files.md)
 - [A full disk spent the space that deletions need](full-disk-reserve.md)
-- [Corrupt shards consumed the reserve of a full disk](corrupt-shards-on-full-disk.md)
-- [A reserve below one segment could not be regained](reserve-below-one-segment.md)
-- [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
-- [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
-- [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
-- [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
-- [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
-- [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
 - [A full repair queue dropped the reports of corrupt inline shards](queue-overflow-dropped-inline-shards.md)
 - [A growth reported missing disks in a healthy set](growth-reports-missing-disks.md)
 - [A host called `server2` selected another server](host-named-like-a-server.md)
@@ -164,39 +160,64 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A hung certificate file blocked a start](bug-hung-certificate.md)
 - [A hung disk blocked its server's other disks and its own replacement](hung-disk-locks.md)
 - [A hung sweep or rebuild blocked the replacement of its disk](hung-healing-blocked-replacement.md)
+- [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
 - [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
+- [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)
+- [A parity above a quarter of the set broke three promises](high-parity.md)
 - [A part that got 404 was in the object](refused-part-in-object.md)
+- [A partly disconnected holder delayed writes by 5 s](partly-disconnected-holder.md)
+- [A paused abort or DeleteBucket discarded newer parts and uploads](paused-abort-and-bucket-deletion.md)
+- [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)
+- [A paused quota coordinator delayed writes by 1.9 s](quota-paused-coordinator.md)
+- [A peer with a lossy link was readmitted every few seconds](lossy-peer-readmitted.md)
+- [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
 - [A re-encoding truncated its extent](reencoding-truncates-extent.md)
 - [A rebuild never ended under steady writes](rebuild-under-writes.md)
+- [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
+- [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
+- [A removed server kept the previous format version](removed-server-kept-format-version.md)
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
+- [A replaced machine with its successor's address keeps running](replaced-machine-same-address.md)
 - [A replaced or restored disk failed uploads](rejoining-disk-fails-uploads.md)
 - [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
+- [A reserve below one segment could not be regained](reserve-below-one-segment.md)
 - [A restart dropped a requested sweep](restart-dropped-requested-sweep.md)
 - [A restricted self-copy erased concurrent tags](bug-self-copy-tags.md)
-- [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
-- [AES256 was reported for plaintext](aes256-for-plaintext.md)
-- [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
-- [A deleted small object stays in the log](deleted-small-object-stays.md)
+- [A resumed gateway failed its running uploads](resumed-gateway-uploads.md)
 - [A retired root key kept its lifecycle rules, and worked on a removed server](retired-root-key-leftovers.md)
-- [A removed server kept the previous format version](removed-server-kept-format-version.md)
-- [Four additions did not wait for format version 4](ungated-format-additions.md)
-- [A crash and the last audit lines](audit-lines-in-a-crash.md)
-- [A replaced machine with its successor's address keeps running](replaced-machine-same-address.md)
+- [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
+- [A retired server granted writes beyond a new quota](quota-retired-servers.md)
 - [A retried completion applied twice](completion-receipts.md)
 - [A rollback disabled an access key](bug-rollback-policy.md)
+- [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
+- [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)
+- [A server that started during an outage enforced no quota](quota-after-restart.md)
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)
 - [A store kept using its path after another disk was mounted there](mount-identity.md)
-- [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
+- [A write gets 503 instead of 507 just as the disks fill](full-disk-status-code.md)
 - [A write that got 499 applied](bug-status-499.md)
+- [AES256 was reported for plaintext](aes256-for-plaintext.md)
 - [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
+- [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
+- [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
+- [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
+- [An interrupted finalization fails running uploads](interrupted-finalization.md)
+- [An object that is deleted in a running move keeps counting](quota-during-move.md)
 - [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
+- [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
 - [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
+- [Commands gave up on a server after 300 ms](status-brief-pause.md)
 - [Concurrent `disk copy` commands deadlocked](concurrent-copies-deadlock.md)
+- [Concurrent listings exceeded the memory limit](concurrent-listings-exceeded-memory.md)
+- [Corrupt shards consumed the reserve of a full disk](corrupt-shards-on-full-disk.md)
 - [Declared and emptied disks together returned a set to service with stale data](declared-lost-beyond-parity.md)
+- [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
 - [Downloads retain a transcoded original](downloads-retain-transcoded-original.md)
+- [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
+- [Four additions did not wait for format version 4](ungated-format-additions.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
 - [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
@@ -212,6 +233,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Omissions of the audit log](bug-audit-omissions.md)
 - [One flipped bit made an idle disk rewrite its log indefinitely](endless-log-compaction.md)
 - [One key's listings delay another key's requests](listings-delay-other-key.md)
+- [One metadata name in MinIO stopped a migration](metadata-name-stopped-migration.md)
 - [One read error failed `disk copy`](read-error-failed-copy.md)
 - [Only the leaf certificate was checked](bug-certificate-chain.md)
 - [Permissions that outlasted their key](bug-revoked-keys.md)
@@ -219,9 +241,12 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Requests crossed the deletion of their bucket](requests-across-bucket-deletion.md)
 - [Requests waited too long for a set without quorum](waits-without-quorum.md)
 - [Restarts and a timeout dropped the shards of slow uploads](restart-drops-open-shards.md)
+- [Restarts cut the download of a paused gateway](restarts-drop-retained-pins.md)
 - [Revoked keys filled the key table](bug-revoked-ids.md)
 - [SIGTERM did not end a server with a full filesystem](shutdown-on-full-filesystem.md)
 - [Slow clients held shared capacity](bug-slow-clients.md)
+- [Slow uploads of new keys were refused as late](slow-upload-of-new-key.md)
+- [Tag changes and self-copies of a hot key starved](hot-key-metadata-changes.md)
 - [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
 - [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
 - [The body cache returned another set's record](body-cache-mixes-sets.md)
@@ -230,33 +255,24 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The manual contradicted itself, and the packages lacked the changelog](manual-contradictions.md)
 - [The migration printed "All objects are equal." after losing objects](migration-lost-objects.md)
 - [The set of an absent disk was guessed from its path](set-guessed-from-path.md)
+- [The shipped HAProxy cuts downloads after a pause of 1.5 s](proxy-cuts-paused-downloads.md)
 - [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
+- [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
+- [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
+- [Three open bugs of long uploads and backups](open-upload-bugs.md)
+- [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
+- [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)
 - [Two ways to delete against a policy](bug-ineffective-permissions.md)
 - [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)
+- [Valid signatures were refused for a tab, and failed HEADs counted as traffic](blanks-in-signed-headers.md)
 - [Writes and headers that the shipped HAProxy lost](bug-proxy-headers.md)
 - [Writes that were delayed outside the server](late-writes-without-evidence.md)
-- [A server that started during an outage enforced no quota](quota-after-restart.md)
-- [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)
-- [A paused quota coordinator delayed writes by 1.9 s](quota-paused-coordinator.md)
-- [A retired server granted writes beyond a new quota](quota-retired-servers.md)
-- [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
-- [An object that is deleted in a running move keeps counting](quota-during-move.md)
-- [A resumed gateway failed its running uploads](resumed-gateway-uploads.md)
-- [Restarts cut the download of a paused gateway](restarts-drop-retained-pins.md)
-- [The shipped HAProxy cuts downloads after a pause of 1.5 s](proxy-cuts-paused-downloads.md)
-- [A peer with a lossy link was readmitted every few seconds](lossy-peer-readmitted.md)
-- [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)
-- [`status` omitted a cut link between two other servers](status-cut-link.md)
-- [Commands gave up on a server after 300 ms](status-brief-pause.md)
 - [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
 - [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)
 - [`disk copy` discarded a disk that opened late](copy-discarded-late-disk.md)
 - [`disk replace` failed just after an added server's start](replace-before-layout.md)
 - [`secret retire` and `upgrade finalize` trusted the answering server](secret-commands-trusted-one-server.md)
-- [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
-- [Concurrent listings exceeded the memory limit](concurrent-listings-exceeded-memory.md)
-- [One metadata name in MinIO stopped a migration](metadata-name-stopped-migration.md)
-- [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
+- [`status` omitted a cut link between two other servers](status-cut-link.md)
 - [partNumber returned another part](bug-part-number.md)
 - [s3fs left objects after a successful rm](bug-bulk-deletion-errors.md)

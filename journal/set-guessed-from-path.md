@@ -28,3 +28,6 @@ a server whose disks are all still opening does not answer. An automatic format 
 **Cost.** A new admin method, called on each peer about every 30 s. It needs format version 4.
 A new server with several empty disks formats them only once most servers run.
 The configuration's order still decides if no other disk of the set is in service, and for `disk format`, which runs without the cluster.
+
+The independent model-run check `tails` found that the required majority included added servers that had not started, which blocked every replacement of several disks.
+Only the server's own group counts now (`TestUnstartedServersDoNotBlockNewDisks`).

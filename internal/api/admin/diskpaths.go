@@ -123,8 +123,20 @@ func (s *CommandServer) exchangeDiskPaths(ctx context.Context, openPaths diskPat
 	return s.hasReachedMajority(failures)
 }
 
+// hasReachedMajority counts the servers of this one's group, because no others store its paths.
 func (s *CommandServer) hasReachedMajority(failures []error) bool {
-	return 2*len(s.listFailures(failures)) < len(s.options.Layout.Current().ListMembers())
+	layout, self := s.options.Layout.Current(), s.options.Transport.Self()
+	peers := layout.ListGroup(self)
+	if len(peers) == 1 {
+		peers = layout.ListMembers() // The layout has no sets for this server yet.
+	}
+	failedCount := 0
+	for _, server := range peers {
+		if server >= len(failures) || failures[server] != nil {
+			failedCount++
+		}
+	}
+	return 2*failedCount < len(peers)
 }
 
 // tryFetchDiskPaths reports whether a majority has sent its paths, or has shown that the format version stores none.

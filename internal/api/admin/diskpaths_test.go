@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/testutil/testnode"
+	"skerry/internal/testutil/virtualtime"
 )
 
 func TestDiskPathsAreExchangedFromFormatVersion4(t *testing.T) {
@@ -36,5 +37,22 @@ func TestDiskPathsAreExchangedFromFormatVersion4(t *testing.T) {
 		_, err := c.Nodes[3].Disks.Replace(t.Context(), testnode.DiskPath(0))
 		require.NoError(t, err)
 		require.NotNil(t, c.Nodes[3].Replicas.Store(1))
+	})
+}
+
+func TestUnstartedServersDoNotBlockNewDisks(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 2})
+		grown, request := testnode.GrowConfig(t, c.Config, 4, 2)
+		_, err := c.Nodes[0].Admin.AddServers(t.Context(), request)
+		require.NoError(t, err)
+		c.Config = grown
+		c.Stop(3)
+		for index := range 2 {
+			require.NoError(t, c.FS(3).RemoveAll(testnode.DiskPath(index)))
+		}
+		c.Restart(3)
+		_, err = c.Nodes[3].Disks.Replace(t.Context(), testnode.DiskPath(0))
+		require.NoError(t, err)
 	})
 }
