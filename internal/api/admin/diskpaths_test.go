@@ -52,6 +52,7 @@ func TestUnstartedServersDoNotBlockNewDisks(t *testing.T) {
 			require.NoError(t, c.FS(3).RemoveAll(testnode.DiskPath(index)))
 		}
 		c.Restart(3)
+		time.Sleep(time.Minute) // It learns the layout with the added servers.
 		_, err = c.Nodes[3].Disks.Replace(t.Context(), testnode.DiskPath(0))
 		require.NoError(t, err)
 	})
