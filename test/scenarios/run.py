@@ -25,7 +25,15 @@ from cluster import MAX_SERVER_COUNT, Cluster, Failure, Skip  # noqa: E402 (foll
 # These measure time or saturate the processors.
 EXCLUSIVE_MODULES = {"histories_outage", "load", "scale", "stress"}
 # These modules and scenarios use loop devices, and some of them FUSE or frozen filesystems, which can outlast a killed scenario.
-LOOP_DEVICE_USERS = {"mounts", "swaps", "retired-key-remains", "sweep-does-not-repair-cached-shard"}
+LOOP_DEVICE_USERS = {
+    "mounts",
+    "swaps",
+    "retired-key-remains",
+    "sweep-does-not-repair-cached-shard",
+    "resumed-copy-keeps-filled-sector",
+    "hung-disk-stalls-copy",
+    "dead-drive-ends-copy",
+}
 BLOCK_DEVICE_SCENARIOS = {"cold-index"}
 SCENARIO_TIMEOUT = 300
 MIN_FREE_BYTES = 20 << 30
