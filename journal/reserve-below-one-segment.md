@@ -35,4 +35,6 @@ index is of the log. A disk with millions of records on which another program le
 With flash, a start moves the active segment to the disk, which takes the released ballast, so no disk votes (`flash-backlog-consumes-start-ballast`, also from `tails`).
 The allowance could be charged to the flash, and the move postponed. That was not tried.
 
-The independent model-run check `tails` showed that the tails of an idle disk can take its last 2 MiB (`idle-tail-compaction-consumes-reserve`). Requiring a sixteenth of garbage in the segment did not help.
+**A regression, fixed.** The independent model-run check `tails` showed that the tails of an idle disk took its last 2 MiB (`idle-tail-compaction-consumes-reserve`). We first blamed tails without gain,
+but requiring garbage in the segment changed nothing. A trace showed the cause: to keep a mark, compaction copied its whole record from outside the source, which no budget covered.
+The copy then failed halfway and freed nothing. A disk that uses its reserve now copies only the mark (`TestExhaustedDiskCopiesAMarkWithoutItsShard`).

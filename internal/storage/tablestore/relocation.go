@@ -15,6 +15,7 @@ import (
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
+	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/storage/volume"
 )
@@ -241,6 +242,10 @@ func (c *segmentCompaction) relocateRecord(e *log.Entry, held versioned.Record) 
 	s := c.store
 	stored := *e
 	isValid := true
+	// No budget covers a shard outside the source, and a copy that fails halfway keeps the space that it has taken.
+	if !c.source.Contains(held.Location.Position) && held.Location.Size > pagecache.BlockSize && s.volume.Space.IsCritical() {
+		return versioned.Record{}, c.copyMark(e, held)
+	}
 	if held.Location != e.Location {
 		data := make([]byte, held.Location.Size)
 		err := s.readLog(context.Background(), data, held.Location.Position, scheduler.Maintenance)
@@ -256,9 +261,14 @@ func (c *segmentCompaction) relocateRecord(e *log.Entry, held versioned.Record) 
 		return versioned.Record{}, c.restoreRecord(e.Table, e.Key, held)
 	default:
 		s.reportDamagedSegment(held.Location.Position)
-		mark := log.NewVersionEntry(log.KindMark, e.Table, e.Key, held.Version)
-		return versioned.Record{}, s.updateKey(e.Table, e.Key, func([]versioned.Record) error { return s.appendInClassLocked(&mark, volume.Compaction, nil) })
+		return versioned.Record{}, c.copyMark(e, held)
 	}
+}
+
+// copyMark marks held again, and leaves its entry where it is.
+func (c *segmentCompaction) copyMark(e *log.Entry, held versioned.Record) error {
+	mark := log.NewVersionEntry(log.KindMark, e.Table, e.Key, held.Version)
+	return c.store.updateKey(e.Table, e.Key, func([]versioned.Record) error { return c.store.appendInClassLocked(&mark, volume.Compaction, nil) })
 }
 
 // appendCopy appends copied as the new entry of expected, unless that record has moved. It returns

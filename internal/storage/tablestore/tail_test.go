@@ -16,6 +16,7 @@ import (
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/testdisk"
+	"skerry/internal/testutil/virtualtime"
 )
 
 const (
@@ -114,5 +115,31 @@ func TestReadDuringTruncationFollowsTheCopy(t *testing.T) {
 		err := f.CompactTail(segment, tailSize)
 		close(compacted)
 		require.NoError(t, errors.Join(err, <-result))
+	})
+}
+
+func TestExhaustedDiskCopiesAMarkWithoutItsShard(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const keyCount, shardSize = 8, 128 << 10
+		version := versioned.Version{Token: 1}
+		f, fs := openDiskWithCapacity(t, 64<<20)
+		for index := range keyCount {
+			_, err := f.Put(testdisk.FormatKey(index), versioned.Record{Version: version}, make([]byte, shardSize), nil)
+			require.NoError(t, errors.Join(err, f.Sync(t.Context())))
+		}
+		shards := f.Log.SealForCompaction(f.Log.FindSegment(f.GetRecord(keyCount - 1).Location.Position).Start)
+		for index := range keyCount {
+			require.NoError(t, f.Mark(testdisk.FormatKey(index), version))
+		}
+		require.NoError(t, errors.Join(f.Sync(t.Context()), f.Close()))
+		fs.SetFreeBytes(4 * shardSize)
+		f.Open()
+		require.NoError(t, f.CompactSegment(f.Log.SealForCompaction(shards.End)))
+		require.NoError(t, f.Close())
+		require.NoError(t, fs.RemoveAll(f.Volume.ResolvePath(volume.IndexDirectory)))
+		f.Open()
+		for index := range keyCount {
+			require.NotZero(t, f.GetRecord(index).Flags&versioned.Marked)
+		}
 	})
 }
