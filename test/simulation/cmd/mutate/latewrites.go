@@ -106,7 +106,7 @@ var lateWriteMutations = []mutation{
 	},
 	{
 		name: "earliest-set-time", directory: "cluster/quorum", function: "EarliestNow",
-		replacement: "return s.Now()", violations: "reordering", schedule: "clientLinkOutage",
+		replacement: "return s.Now()", test: "kv:TestLateWriteIsRefusedIfItsHolderSeesAnEarlierMedian",
 	},
 	{
 		name: "early-refusal-of-full-sets", directory: "kv/holder", function: "refuseIfFull",
