@@ -46,6 +46,7 @@ disconnection canceled the writes in time.
 
 Each of the 21 mutations in `cmd/mutate/latewrites.go` is detected: 9 by the simulation and 12 by a Go test. `earliest-set-time`
 took 107 seeds, and the others at most 12. After later fixes it took over 2,300 of the 4,000 permitted, so a Go test now detects it.
+`stall-before-authentication` was once missed: whether the comparison of times refused its test's write anyway depended on the next clock sample. Its test now has an unchanged key.
 
 ## What failed
 

@@ -62,6 +62,21 @@ func requireRefusalAfterFreeze(t *testing.T, duration time.Duration) {
 	})
 }
 
+// The key is older than the request, so no comparison of times refuses it.
+func TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
+		writeText(t, c.Nodes[1].Records, key, "older")
+		time.Sleep(time.Minute)
+		ctx := gateway.Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		stalls := gateway.Transport.Clock().Stalls()
+		stalls.AdvanceTo(stalls.Now() + 6*time.Second)
+		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
+		require.ErrorIs(t, err, record.ErrTooLate)
+		requireText(t, c, key, "older")
+	})
+}
+
 // The write leaves its gateway in time and under a new ticket, and is delayed on its way to the holder.
 func TestHolderEnforcesTheAgeOfARequest(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {

@@ -66,7 +66,7 @@ var lateWriteMutations = []mutation{
 	},
 	{
 		name: "stall-before-authentication", directory: "kv/sendtime", function: "HasEarlyStall",
-		replacement: "return false", test: "kv:TestWriteFromBeforeAFreezeIsRefused",
+		replacement: "return false", test: "kv:TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds",
 	},
 	{
 		name: "stall-during-body", directory: "kv/sendtime", function: "HasLongStall",
