@@ -1,6 +1,6 @@
 # A resumed gateway failed its running uploads
 
-Status: current. Partly open.
+Status: current.
 
 **Found by** an independent model-run check (`resumed-gateway-fails-running-uploads`). After a pause of 7 s, all 8 uploads got 503 "too few extent shards are available".
 
@@ -9,9 +9,12 @@ Status: current. Partly open.
 **Fix.** For 3 s after its own stall, a gateway repeats a shard write that was not sent or not answered. A disk ignores a repeated write. It used to count those bytes twice,
 so an unanswered write is repeated only from format version 4.
 
-**Open.** The shards now survive, but the scenario still fails: 3 to 8 of its uploads are refused as late. By reading, its pause begins just within the 4 s in which `HasEarlyStall` takes
-a stall for a freeze before the authentication. `HasLongStall` refuses any upload after 10 s. We left both guards alone, since they protect revocation and finality.
+**Second cause.** The shards then survived, but 3 to 8 uploads were refused as late. `HasEarlyStall` took any stall in a request's first 4 s for a freeze before its
+authentication. A pause, unlike a freeze, is noticed at once, and the access key is checked again at the end of the body. So a pause before the body's last read no longer counts.
 
-**Test.** `TestUploadSurvivesAStallInWhichItsGatewayIsDisconnected`.
+**Kept.** A stall of 10 s in the last 32 MiB still gives 503. Behind a proxy those bytes may have been sent by a client that has left and, after 15 s, takes
+the write for discarded. [No server can tell](late-writes-without-evidence.md) it from a client that still waits, whose retry succeeds.
+
+**Tests.** `TestUploadSurvivesAStallInWhichItsGatewayIsDisconnected` and `TestPauseBeforeTheLastReadOfABodyIsNoEarlyStall`.
 
 **Cost.** Just after a stall, a stopped peer delays an upload by up to 3 s.

@@ -60,9 +60,10 @@ func (a *Arrival) GetMonitor() *Monitor { return a.monitor }
 
 // SumEarlyStalls returns the duration of the stalls that were noticed within period after the header was
 // read. A freeze is noticed only when a peer reveals it, so it may have preceded the request.
-func (a *Arrival) SumEarlyStalls(period time.Duration) (total time.Duration) {
+// Any other stall is noticed at once, and counts only if it ended after checkedAt, a value of Now.
+func (a *Arrival) SumEarlyStalls(period, checkedAt time.Duration) (total time.Duration) {
 	for _, stall := range *a.monitor.stalls.Load() {
-		if stall.end > a.startedAt && stall.start-total < a.startedAt+period {
+		if stall.end > a.startedAt && (stall.isFreeze || stall.end > checkedAt) && stall.start-total < a.startedAt+period {
 			total += stall.end - stall.start
 		}
 	}

@@ -79,8 +79,9 @@ func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.F
 
 // HasEarlyStall reports whether this server may have stalled for long before it authenticated
 // the request. Its copy of the access keys and its wall clock may then have been outdated.
+// The access key is checked again after the last read of a body, which covers each stall before that read except a freeze.
 func (r *Request) HasEarlyStall() bool {
-	return r.arrival.SumEarlyStalls(protocol.FreshnessLimit) >= minEarlyStall
+	return r.arrival.SumEarlyStalls(protocol.FreshnessLimit, r.body.getSummary().lastReadAt) >= minEarlyStall
 }
 
 // HasLongStall reports whether this server has stalled for so long, since the client
