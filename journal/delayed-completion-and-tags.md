@@ -10,3 +10,5 @@ Status: current.
 | A delayed tag change undid a newer one if `upgrade finalize` came between. | Version 3 refuses every late tag change, and version 4 compares it with a time that version 3 does not store. | It must also be newer than the moment at which its gateway learned of version 4. | `TestDelayedTagChangeUndoesNoChangeFromBeforeFormatVersion4` |
 
 **Cost.** A server of an upgraded cluster learns its version at each start, so it refuses the late tag changes that were sent before that.
+That is the expected failure `restart-of-upgraded-server-refuses-tag-changes`. A stored wall time of the upgrade would end it, but one wrong clock could then admit a late
+change. A stored uptime is safe, and was not built: version 3 refused all these requests, and their retries succeed.

@@ -15,7 +15,7 @@ A gap between those reads, such as a move that ends before the gateway hears of 
 **What remains.** If another client really wrote the key during the pauses, the server [cannot tell](late-writes-without-evidence.md) a slow producer from an abandoned
 request, and refuses. A client with a wrong clock whose retries are over 3 s apart likewise looks like one that times out.
 
-A small body is read before its write begins, so it has no watch yet, as the independent model-run check `overwrites` showed.
+[Small bodies](small-upload-across-a-move.md) needed a second fix.
 
 **Tests.** `TestPausedUploadIsLateAfterAPurgeOnlyIfItsKeyWasDeleted` and `TestPausedUploadIsLateAfterAMoveOnlyIfItsKeyWasDeleted`.
 

@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/sendtime"
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/object"
+	"skerry/internal/object/multipart"
 	"skerry/internal/server"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -67,6 +70,53 @@ func TestPausedUploadIsLateAfterAMoveOnlyIfItsKeyWasDeleted(t *testing.T) {
 				m.finishMove()
 				time.Sleep(time.Second)
 			}), test.expected, "%+v", test)
+		})
+	}
+}
+
+func TestBodyThatIsReadBeforeItsUploadBeginsIsLateAfterAMoveOnlyIfItsKeyWasDeleted(t *testing.T) {
+	for name, expected := range map[string]error{"object": nil, "part": nil, "deleted object": record.ErrTooLate} {
+		runSlotMove(t, func(t *testing.T, m *slotMove) {
+			gateway, key := m.Nodes[0], "key"
+			for gateway.Objects.LocateObject(moveBucket, key).Set != 1 {
+				key += "x"
+			}
+			upload, err := gateway.Uploads.CreateUpload(t.Context(), multipart.CreateUploadRequest{Bucket: moveBucket, Key: key})
+			require.NoError(t, err)
+			stalls := gateway.Transport.Clock().Stalls()
+			arrival := stalls.BeginArrival(stalls.Now())
+			request := sendtime.NewRequest(arrival, sendtime.Signature{})
+			ctx := sendtime.WithRequest(t.Context(), request)
+			var stopWatch func()
+			if name == "part" {
+				ctx, stopWatch = gateway.Uploads.WatchPart(ctx, upload.UploadRef, 1)
+			} else {
+				ctx, stopWatch = gateway.Objects.WatchObject(ctx, moveBucket, key)
+			}
+			time.Sleep(record.ReorderingLimit + time.Second)
+			if name == "deleted object" {
+				deleteKey(t, m.Cluster, gateway.Objects.LocateObject(moveBucket, key))
+			}
+			m.startMove(0, 1)
+			time.Sleep(2 * time.Second)
+			m.finishMove()
+			time.Sleep(time.Second)
+			request.RecordBodyWait(arrival.GetHeaderAge(), 1)
+			arrival.Complete(0)
+			stopWatch()
+			// A cached lock would still know when its key was absent.
+			for server := range m.Nodes {
+				m.Network.Pause(m.Address(server))
+				time.Sleep(2 * time.Second)
+				m.Network.Resume(m.Address(server))
+			}
+			time.Sleep(time.Second)
+			if body := (object.Body{Reader: strings.NewReader("x"), Size: 1}); name == "part" {
+				_, err = gateway.Uploads.PutPart(ctx, upload.UploadRef, 1, body)
+			} else {
+				_, err = gateway.Objects.PutObject(ctx, object.PutRequest{Bucket: moveBucket, Key: key, Body: body})
+			}
+			require.ErrorIs(t, err, expected, name)
 		})
 	}
 }

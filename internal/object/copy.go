@@ -25,33 +25,37 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 	if err != nil {
 		return codec.Info{}, err
 	}
-	if !request.isOntoSource() {
-		return s.copyData(ctx, request)
+	if request.isOntoSource() {
+		return s.updateObject(ctx, request.Bucket, request.Key, &request, request.applyToSource)
 	}
-	var info codec.Info
-	err = recordio.RetryOnConflict(ctx, func() (err error) {
-		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
-		if !errors.Is(err, errChecksumChanges) {
-			return err
-		}
-		info, err = s.copyData(ctx, request)
-		if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
-			return recordio.ErrConflict // The next attempt evaluates the request against the new version.
-		}
-		return err
-	})
-	return info, err
+	source, err := s.getCopySource(ctx, request.Source, nil)
+	if err != nil {
+		return codec.Info{}, err
+	}
+	return s.copyData(ctx, request, &source)
+}
+
+// changeChecksum copies the data of the current version onto its own key. After
+// recordio.ErrConflict, result is zero or what the request would have made of previous.
+func (s *Store) changeChecksum(ctx context.Context, request *CopyRequest) (previous, result codec.Info, err error) {
+	source, err := s.getCopySource(ctx, request.Source, nil)
+	if err == nil {
+		err = request.applyToSource(new(source.Info))
+	}
+	if err == nil || errors.Is(err, errChecksumChanges) {
+		result, err = s.copyData(ctx, *request, &source)
+	}
+	if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
+		err = recordio.ErrConflict // The next attempt evaluates the request against the new version.
+	}
+	return source.Info, result, err
 }
 
 func (r *CopyRequest) isOntoSource() bool {
 	return r.Bucket == r.Source.Bucket && r.Key == r.Source.Key
 }
 
-func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, error) {
-	source, err := s.getCopySource(ctx, request.Source, nil)
-	if err != nil {
-		return codec.Info{}, err
-	}
+func (s *Store) copyData(ctx context.Context, request CopyRequest, source *Object) (codec.Info, error) {
 	if err := request.checkCopiedTags(source.Tags); err != nil {
 		return codec.Info{}, err
 	}

@@ -99,3 +99,20 @@ func TestLateUploadsEraseNoAcknowledgedTags(t *testing.T) {
 		require.Equal(f, tags, stored.Tags)
 	})
 }
+
+func TestChecksumChangeOfAHotKeySucceeds(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		f.PutObject("key", nil)
+		overwriteCount := 0
+		ctx := overwritingContext{Context: f.Ctx, overwrite: func() {
+			overwriteCount++
+			f.PutObject("key", fmt.Append(nil, overwriteCount))
+		}}
+		info, err := f.Reader.Objects.CopyObject(ctx, object.CopyRequest{
+			Bucket: testobject.Bucket, Key: "key", Source: object.CopySource{Bucket: testobject.Bucket, Key: "key"}, Algorithm: codec.ChecksumSHA256,
+		})
+		require.NoError(f, err)
+		require.Equal(f, codec.ChecksumSHA256, info.Checksum.Algorithm)
+		f.RequireContent("key", fmt.Append(nil, overwriteCount))
+	})
+}

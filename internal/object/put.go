@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -46,6 +47,14 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateServingSet(target), err)
 	}
 	return info, nil
+}
+
+// WatchObject precedes the reading of a body that is complete before PutObject is called with the returned context.
+func (s *Store) WatchObject(ctx context.Context, bucket, key string) (_ context.Context, stop func()) {
+	if codec.ValidateObjectName(bucket, key) != nil {
+		return ctx, func() {}
+	}
+	return s.records.WatchKeyBeforeWrite(ctx, s.LocateObject(bucket, key))
 }
 
 // Convert returns the condition of the record write that c guards.
@@ -125,9 +134,10 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 	return stored.Info, err
 }
 
-// updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
-// the result counts as a new upload, whose data must have full redundancy.
-func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*codec.Info) error) (info codec.Info, err error) {
+// updateObject applies modify to an object's record by compare-and-swap. selfCopy is nil for a change
+// of tags. Otherwise the result counts as a new upload, whose data must have full redundancy.
+func (s *Store) updateObject(ctx context.Context, bucket, key string, selfCopy *CopyRequest, modify func(*codec.Info) error) (info codec.Info, err error) {
+	keepModTime := selfCopy == nil
 	write := s.buckets.NewObjectWrite(bucket, key)
 	// An earlier change of tags has left its time only if it met format.Version4.
 	write.MustBeFresh = keepModTime && s.gate.Version() < format.Version4
@@ -139,6 +149,7 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 	defer recommit.End()
 	// A version from after recentTime is too new for a lifecycle rule to delete, and for a much older write to replace.
 	recentTime, isRecent := s.records.GetSetTime(write.Key.Set).Add(-time.Second), false
+	var previous codec.Info // the version from which the latest attempt made info
 	err = recordio.RetryOnConflict(ctx, func() error {
 		wasRecent := isRecent
 		if hasConflicted := info.ETag != ""; hasConflicted && !isRecent {
@@ -149,12 +160,17 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		if err != nil {
 			return err
 		}
-		if wasRecent && hasNewContent(info, stored.Info) {
+		// The overwrite may have been conditional on the ETag, which a copy of several parts changes.
+		if wasRecent && info.ETag != "" && info.ETag == previous.ETag && hasNewContent(previous, stored.Info) {
 			// The change is ordered immediately before the overwrite that erases it, where no read can observe it.
 			info.ModTime = stored.ModTime
 			return nil
 		}
-		if err := modify(&stored.Info); err != nil {
+		previous = stored.Info
+		if err = modify(&stored.Info); errors.Is(err, errChecksumChanges) {
+			previous, info, err = s.changeChecksum(ctx, selfCopy)
+			return err
+		} else if err != nil {
 			return err
 		}
 		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
@@ -175,7 +191,7 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 	if err := codec.ValidateTags(tags, codec.MaxObjectTagCount); err != nil {
 		return err
 	}
-	_, err := s.updateObject(ctx, bucket, key, true, func(info *codec.Info) error {
+	_, err := s.updateObject(ctx, bucket, key, nil, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil
 	})

@@ -38,8 +38,23 @@ func (r *request) admit() (err error) {
 func (r *request) prefetchBody(size int) error {
 	if size > 0 && r.connection != nil {
 		defer r.connection.BeginClientWait()()
+		defer r.watchUploadedKey()()
 	}
 	return r.body.prefetch(size)
+}
+
+// watchUploadedKey keeps a move that ends during a small body from making its upload late.
+func (r *request) watchUploadedKey() (stop func()) {
+	stop = func() {}
+	switch r.observation.Operation {
+	case "PutObject":
+		r.ctx, stop = r.objects.WatchObject(r.ctx, r.bucket, r.key)
+	case "UploadPart":
+		if partNumber, err := r.parsePartNumber(); err == nil {
+			r.ctx, stop = r.uploads.WatchPart(r.ctx, r.getUploadRef(), partNumber)
+		}
+	}
+	return stop
 }
 
 // reserveBuffers replaces what the request holds with byteCount bytes of pool.

@@ -58,7 +58,11 @@ func (c *Client) BeginRequest(ctx context.Context) context.Context {
 // BeginClientWrite subjects every Write of write.Key under the returned context to record.ReorderingLimit.
 func (c *Client) BeginClientWrite(ctx context.Context, write ClientWrite) context.Context {
 	ctx = c.BeginRequest(ctx)
-	return context.WithValue(ctx, timedWriteKey{}, &timedWrite{ClientWrite: write, client: c, request: sendtime.FindRequest(ctx)})
+	timed := &timedWrite{ClientWrite: write, client: c, request: sendtime.FindRequest(ctx)}
+	if earlier := findTimedWrite(ctx, write.Key); earlier != nil {
+		timed.latestObservation.Store(earlier.latestObservation.Load())
+	}
+	return context.WithValue(ctx, timedWriteKey{}, timed)
 }
 
 func findTimedWrite(ctx context.Context, key record.Key) *timedWrite {

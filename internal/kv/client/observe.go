@@ -58,6 +58,13 @@ func (c *Client) WatchKey(ctx context.Context, key record.Key) (stop func()) {
 	}
 }
 
+// WatchKeyBeforeWrite is WatchKey for a body that is read before its write begins.
+// A client write of key that begins under the returned context keeps what the reads have shown.
+func (c *Client) WatchKeyBeforeWrite(ctx context.Context, key record.Key) (_ context.Context, stop func()) {
+	ctx = c.BeginClientWrite(ctx, ClientWrite{Key: key})
+	return ctx, c.WatchKey(ctx, key)
+}
+
 // observeKey reads the key under its write lock, and returns the latest time at which a write of it may have begun.
 func (w *timedWrite) observeKey(ctx context.Context, route *route) (reply forward.Reply, changeTime time.Time, err error) {
 	c, previous := w.client, w.latestObservation.Load()

@@ -39,6 +39,14 @@ func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, par
 	return codec.NewPart(partNumber, &info), c.confirmPart(ctx, ref, key)
 }
 
+// WatchPart precedes the reading of a body that is complete before PutPart is called with the returned context.
+func (c *Coordinator) WatchPart(ctx context.Context, ref recordname.UploadRef, partNumber int) (_ context.Context, stop func()) {
+	if _, _, err := codec.ParseUploadID(ref.UploadID); cmp.Or(err, codec.ValidateObjectName(ref.Bucket, ref.Key), codec.ValidatePartNumber(partNumber)) != nil {
+		return ctx, func() {}
+	}
+	return c.records.WatchKeyBeforeWrite(ctx, record.Key{Set: codec.LocateUpload(c.layout.Current(), ref).Set, Name: ref.FormatPartName(partNumber)})
+}
+
 // confirmPart follows the write of the part at key. A completion scans the parts after it leaves
 // the open state. So if the upload is still open now, every completion sees this part.
 func (c *Coordinator) confirmPart(ctx context.Context, ref recordname.UploadRef, key record.Key) error {
