@@ -4,11 +4,13 @@ Status: current. The bug remains beside constant multipart uploads of the key.
 
 **Found by** the independent model-run check `overwrites` (`checksum-change-of-hot-key-starves`). Beside 8 writers, such copies got 503.
 
-**Cause.** They copy the data in a retry loop of their own, outside the one that [orders a change before the overwrite](hot-key-metadata-changes.md) that erases it.
+**Cause.** They copy the data in a retry loop of their own, which did not [order a change before the overwrite](hot-key-metadata-changes.md) that erases it.
 
-**Fix.** They use that loop. The request's conditions are evaluated on the version that the attempt has copied. The rule applies only if the copy keeps the ETag,
-because the overwrite may have had an `If-Match`. A copy of several parts does not keep it.
+**Fix.** It does now, if the request's conditions hold for the version that it has copied.
 
-**Test.** `TestChecksumChangeOfAHotKeySucceeds`.
+**Open.** A copy of several parts changes the ETag. The overwrite may have had an `If-Match` of the old one, so the copy cannot precede it, and tries again.
+A second error code for unconditional overwrites would narrow that further. It was not built.
 
-**Cost.** One more small read after a conflict.
+**Tests.** `TestChecksumChangeOfAHotKeySucceeds`, and the expected failure `TestChecksumChangeBesideConstantMultipartUploadsSucceeds`.
+
+**Cost.** None beyond that of the rule.

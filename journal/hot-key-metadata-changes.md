@@ -1,22 +1,23 @@
 # Tag changes and self-copies of a hot key starved
 
-Status: current. The bug remains if all overwrites have the same content.
+Status: current.
 
 **Found by** the independent model-run check `ordering`. Beside 64 clients that overwrote a key, both got 503.
 
 **Cause.** They read the record and swap it, and an overwrite always came between.
 
 **Fix.** An overwrite erases tags and metadata. So a change that loses to one is ordered immediately before it and succeeds, like a combined write.
-Only new content proves an overwrite, since a self-copy may keep the tags. The overwritten version must be recent. Otherwise a lifecycle rule may have deleted it,
-which the new tags could have prevented, or the overwrite may be a late one, which they would have stopped.
+The key's holder knows which versions were followed by such an overwrite, and says so when it refuses the swap. It excludes self-copies, which may keep the tags,
+and the writes that the new tags would have stopped: late ones, and deletions by a lifecycle rule.
 
-The independent model-run check `overwrites` broke the first version, which only counted two overwrites: uploads that were 10 s late erased acknowledged tags (`TestLateUploadsEraseNoAcknowledgedTags`).
-It also showed that [a change of the checksum algorithm](hot-key-checksum-change.md) still starved.
+**Two earlier versions** inferred the overwrite at the gateway, from a new ETag. The independent model-run check `overwrites` broke the first: uploads that were 10 s late
+erased acknowledged tags (`TestLateUploadsEraseNoAcknowledgedTags`). The second also required a recent version. It still starved if all overwrites had the same content,
+and [if the copy changed the checksum algorithm](hot-key-checksum-change.md).
 
 **Rejected.** Reserving the key for one round trip stalls the overwrites for every such client. A condition on the ETag and metadata instead of
-the version would cover equal content, but would trust MD5 to identify the body that the change writes back.
-With equal content, a gateway cannot tell an overwrite from a self-copy that kept the tags. The holder could, but would need a new reply for it.
+the version would trust MD5 to identify the body that the change writes back.
 
-**Tests.** `TestMetadataChangesOfAHotKeySucceed`, and the expected failure `TestTagChangeOfAHotKeyWithConstantContentSucceeds`.
+**Tests.** `TestMetadataChangesOfAHotKeySucceed`, `TestTagChangeOfAHotKeyWithConstantContentSucceeds`, `TestOnlyAnUploadAbsorbsAConcurrentTagChange` and
+`TestOnlyAVersionWhoseSuccessorIsAnOverwriteIsReportedAsOverwritten`.
 
-**Cost.** One more small read after a conflict.
+**Cost.** An error code, which needs format version 4, and 32 bytes for each version in a holder's memory.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"sync"
 
+	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
 	"skerry/internal/object/s3error"
@@ -25,37 +26,33 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 	if err != nil {
 		return codec.Info{}, err
 	}
-	if request.isOntoSource() {
-		return s.updateObject(ctx, request.Bucket, request.Key, &request, request.applyToSource)
+	if !request.isOntoSource() {
+		return s.copyData(ctx, request)
 	}
-	source, err := s.getCopySource(ctx, request.Source, nil)
-	if err != nil {
-		return codec.Info{}, err
-	}
-	return s.copyData(ctx, request, &source)
-}
-
-// changeChecksum copies the data of the current version onto its own key. After
-// recordio.ErrConflict, result is zero or what the request would have made of previous.
-func (s *Store) changeChecksum(ctx context.Context, request *CopyRequest) (previous, result codec.Info, err error) {
-	source, err := s.getCopySource(ctx, request.Source, nil)
-	if err == nil {
-		err = request.applyToSource(new(source.Info))
-	}
-	if err == nil || errors.Is(err, errChecksumChanges) {
-		result, err = s.copyData(ctx, *request, &source)
-	}
-	if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
-		err = recordio.ErrConflict // The next attempt evaluates the request against the new version.
-	}
-	return source.Info, result, err
+	var info codec.Info
+	err = recordio.RetryOnConflict(ctx, func() (err error) {
+		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
+		if !errors.Is(err, errChecksumChanges) {
+			return err
+		}
+		info, err = s.copyData(ctx, request)
+		if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
+			return recordio.ErrConflict // The next attempt evaluates the request against the new version.
+		}
+		return err
+	})
+	return info, err
 }
 
 func (r *CopyRequest) isOntoSource() bool {
 	return r.Bucket == r.Source.Bucket && r.Key == r.Source.Key
 }
 
-func (s *Store) copyData(ctx context.Context, request CopyRequest, source *Object) (codec.Info, error) {
+func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, error) {
+	source, err := s.getCopySource(ctx, request.Source, nil)
+	if err != nil {
+		return codec.Info{}, err
+	}
 	if err := request.checkCopiedTags(source.Tags); err != nil {
 		return codec.Info{}, err
 	}
@@ -70,7 +67,12 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest, source *Objec
 		// Reading and writing one key must be atomic, or the copy would undo a concurrent write.
 		put.Condition.ifVersion = source.version
 	}
-	return s.PutObject(ctx, put)
+	info, err := s.PutObject(ctx, put)
+	// A copy of several parts changes the ETag, on which the overwrite may have depended.
+	if errors.Is(err, record.ErrOverwritten) && info.ETag == source.ETag && request.checkConditions(&source.Info) == nil {
+		return info, nil
+	}
+	return info, err
 }
 
 // OpenCopySource returns the bytes of source in sourceRange, or all of them if it is nil, as the
@@ -144,15 +146,24 @@ func (r *CopyRequest) mergeMetadata(source codec.Metadata) codec.Metadata {
 	return merged
 }
 
+// checkConditions evaluates the conditions of a copy whose source and destination are both info.
+func (r *CopyRequest) checkConditions(info *codec.Info) error {
+	writeCondition := ReadCondition{IfMatch: r.Condition.IfMatch, IfNoneMatch: r.Condition.IfNoneMatch}
+	if r.Source.Condition.evaluate(info) != nil || writeCondition.evaluate(info) != nil {
+		return s3error.ErrPreconditionFailed
+	}
+	return nil
+}
+
 // applyToSource executes a copy whose source and destination are both info.
 func (r *CopyRequest) applyToSource(info *codec.Info) error {
 	if err := r.checkCopiedTags(info.Tags); err != nil {
 		return err
 	}
-	writeCondition := ReadCondition{IfMatch: r.Condition.IfMatch, IfNoneMatch: r.Condition.IfNoneMatch}
+	if err := r.checkConditions(info); err != nil {
+		return err
+	}
 	switch {
-	case r.Source.Condition.evaluate(info) != nil || writeCondition.evaluate(info) != nil:
-		return s3error.ErrPreconditionFailed
 	case !r.ReplaceMetadata && !r.ReplaceTags && r.Algorithm == codec.ChecksumNone:
 		return fmt.Errorf("%w: a copy onto its source must replace the metadata, tags or checksum algorithm", s3error.ErrInvalidRequest)
 	case r.Algorithm != codec.ChecksumNone && r.Algorithm != info.Checksum.Algorithm:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func TestTagChangeOfAHotKeyWithConstantContentSucceeds(t *testing.T) {
 		for index := 0; index < 5 && err == nil; index++ {
 			err = f.Reader.Objects.SetObjectTags(ctx, testobject.Bucket, "key", []codec.Pair{{Name: "qc"}})
 		}
-		knownbug.Expect(f.T, "overwrites with the same content starve a change of tags", err)
+		require.NoError(f, err)
 	})
 }
 
@@ -100,6 +101,10 @@ func TestLateUploadsEraseNoAcknowledgedTags(t *testing.T) {
 	})
 }
 
+var checksumChange = object.CopyRequest{
+	Bucket: testobject.Bucket, Key: "key", Source: object.CopySource{Bucket: testobject.Bucket, Key: "key"}, Algorithm: codec.ChecksumSHA256,
+}
+
 func TestChecksumChangeOfAHotKeySucceeds(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		f.PutObject("key", nil)
@@ -108,11 +113,46 @@ func TestChecksumChangeOfAHotKeySucceeds(t *testing.T) {
 			overwriteCount++
 			f.PutObject("key", fmt.Append(nil, overwriteCount))
 		}}
-		info, err := f.Reader.Objects.CopyObject(ctx, object.CopyRequest{
-			Bucket: testobject.Bucket, Key: "key", Source: object.CopySource{Bucket: testobject.Bucket, Key: "key"}, Algorithm: codec.ChecksumSHA256,
-		})
+		info, err := f.Reader.Objects.CopyObject(ctx, checksumChange)
 		require.NoError(f, err)
 		require.Equal(f, codec.ChecksumSHA256, info.Checksum.Algorithm)
 		f.RequireContent("key", fmt.Append(nil, overwriteCount))
 	})
+}
+
+func TestChecksumChangeBesideConstantMultipartUploadsSucceeds(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		overwrite := func() { require.NoError(f, f.BindCompletion(f.Writer, f.UploadText("key", "part"))()) }
+		overwrite()
+		ctx, cancel := context.WithTimeout(f.Ctx, time.Second)
+		defer cancel()
+		_, err := f.Reader.Objects.CopyObject(overwritingContext{Context: ctx, overwrite: overwrite}, checksumChange)
+		knownbug.Expect(f.T, "multipart uploads starve a self-copy that changes the checksum algorithm", err)
+	})
+}
+
+func TestOnlyAnUploadAbsorbsAConcurrentTagChange(t *testing.T) {
+	tags := []codec.Pair{{Name: "retain"}}
+	for name, expected := range map[string][]codec.Pair{"upload": nil, "self-copy": tags, "upload and self-copy": tags} {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			f.PutObject("key", nil)
+			remainingCount := 12
+			ctx := overwritingContext{Context: f.Ctx, overwrite: func() {
+				if remainingCount--; remainingCount < 0 {
+					return
+				}
+				if strings.Contains(name, "upload") {
+					f.PutObject("key", nil)
+				}
+				if strings.Contains(name, "self-copy") {
+					_, err := f.Writer.Objects.CopyObject(f.Ctx, object.CopyRequest{
+						Bucket: testobject.Bucket, Key: "key", Source: checksumChange.Source, ReplaceMetadata: true,
+					})
+					require.NoError(f, err)
+				}
+			}}
+			require.NoError(f, f.Reader.Objects.SetObjectTags(ctx, testobject.Bucket, "key", tags))
+			require.ElementsMatch(f, expected, f.RequireContent("key", nil).Tags, name)
+		})
+	}
 }

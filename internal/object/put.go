@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/extent"
@@ -134,10 +133,9 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 	return stored.Info, err
 }
 
-// updateObject applies modify to an object's record by compare-and-swap. selfCopy is nil for a change
-// of tags. Otherwise the result counts as a new upload, whose data must have full redundancy.
-func (s *Store) updateObject(ctx context.Context, bucket, key string, selfCopy *CopyRequest, modify func(*codec.Info) error) (info codec.Info, err error) {
-	keepModTime := selfCopy == nil
+// updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
+// the result counts as a new upload, whose data must have full redundancy.
+func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool, modify func(*codec.Info) error) (info codec.Info, err error) {
 	write := s.buckets.NewObjectWrite(bucket, key)
 	// An earlier change of tags has left its time only if it met format.Version4.
 	write.MustBeFresh = keepModTime && s.gate.Version() < format.Version4
@@ -147,30 +145,12 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, selfCopy *
 	ctx = s.records.BeginClientWrite(ctx, write)
 	recommit := s.writer.BeginRecommit()
 	defer recommit.End()
-	// A version from after recentTime is too new for a lifecycle rule to delete, and for a much older write to replace.
-	recentTime, isRecent := s.records.GetSetTime(write.Key.Set).Add(-time.Second), false
-	var previous codec.Info // the version from which the latest attempt made info
 	err = recordio.RetryOnConflict(ctx, func() error {
-		wasRecent := isRecent
-		if hasConflicted := info.ETag != ""; hasConflicted && !isRecent {
-			current, err := s.records.Get(ctx, write.Key, false)
-			isRecent = err == nil && current.ModTime.After(recentTime) && current.GetStartTime().After(recentTime)
-		}
 		stored, err := s.getObject(ctx, bucket, key, true)
 		if err != nil {
 			return err
 		}
-		// The overwrite may have been conditional on the ETag, which a copy of several parts changes.
-		if wasRecent && info.ETag != "" && info.ETag == previous.ETag && hasNewContent(previous, stored.Info) {
-			// The change is ordered immediately before the overwrite that erases it, where no read can observe it.
-			info.ModTime = stored.ModTime
-			return nil
-		}
-		previous = stored.Info
-		if err = modify(&stored.Info); errors.Is(err, errChecksumChanges) {
-			previous, info, err = s.changeChecksum(ctx, selfCopy)
-			return err
-		} else if err != nil {
+		if err := modify(&stored.Info); err != nil {
 			return err
 		}
 		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
@@ -180,7 +160,9 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, selfCopy *
 		} else {
 			err = recommit.WriteObject(ctx, target, &stored)
 		}
-		info = stored.Info
+		if info = stored.Info; errors.Is(err, record.ErrOverwritten) {
+			return nil
+		}
 		return recordio.ConvertToConflict(err)
 	})
 	return info, err
@@ -191,16 +173,9 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 	if err := codec.ValidateTags(tags, codec.MaxObjectTagCount); err != nil {
 		return err
 	}
-	_, err := s.updateObject(ctx, bucket, key, nil, func(info *codec.Info) error {
+	_, err := s.updateObject(ctx, bucket, key, true, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil
 	})
 	return err
-}
-
-// hasNewContent reports whether an upload has replaced previous. A copy
-// onto itself keeps the ETag, unless it merges the parts to change the checksum algorithm.
-func hasNewContent(previous, current codec.Info) bool {
-	mayBeCopy := previous.PartCount > 0 && current.PartCount == 0 && previous.Size == current.Size
-	return previous.ETag != current.ETag && !mayBeCopy
 }

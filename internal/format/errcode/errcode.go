@@ -51,6 +51,8 @@ const (
 	HolderDeclined      Code = 75
 	TicketExpired       Code = 76
 	PredecessorReplaced Code = 77
+	// VersionOverwritten replaces PreconditionFailed for record.ErrOverwritten, from format version 4.
+	VersionOverwritten Code = 78
 )
 
 var descriptions = map[Code]string{
@@ -81,6 +83,7 @@ var descriptions = map[Code]string{
 	HolderDeclined:      "holder is draining or reaches too few disks",
 	TicketExpired:       "write was not applied because its ticket is no longer valid",
 	PredecessorReplaced: "write was not applied because its key was written since",
+	VersionOverwritten:  "write was not applied because its version was overwritten",
 }
 
 func (c Code) Error() string {

@@ -48,6 +48,8 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 		switch {
 		case reply.Outcome != protocol.NotApplied:
 			return reply.Value.ModTime, reply.Err
+		case errors.Is(reply.Err, errcode.VersionOverwritten):
+			return reply.Value.ModTime, record.ErrOverwritten
 		case errors.Is(reply.Err, errcode.PredecessorReplaced):
 			continue // A recovery may only have renumbered the predecessor.
 		case errors.Is(reply.Err, errcode.TicketExpired):

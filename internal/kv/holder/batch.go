@@ -143,7 +143,7 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 			continue
 		}
 		if appliedCount == 0 {
-			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken}
+			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken, Overwritten: base.Overwritten}
 			next.Requests = k.holder.ended.listPending(base, batch, held.token)
 		}
 		startTime := k.chooseStartTime(held, next, op)
@@ -159,6 +159,11 @@ func (k *keyState) applyWrite(state *record.State, op *operation) {
 	modTime := state.ModTime
 	if !write.KeepModTime || !state.Exists {
 		modTime = chooseModTime(state.ModTime, k.set.Now())
+	}
+	if op.isOverwrite() {
+		state.Overwritten = state.Overwritten.Extend(state.Version)
+	} else {
+		state.Overwritten = record.OverwrittenVersions{}
 	}
 	state.Requests.IDs = append(state.Requests.IDs, op.Identity.RequestID)
 	state.Exists = !write.Delete

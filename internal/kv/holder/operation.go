@@ -1,10 +1,13 @@
 package holder
 
 import (
+	"errors"
 	"fmt"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
+	"skerry/internal/format/errcode"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -55,6 +58,11 @@ func (op *operation) needsFreeSpace() bool {
 // isBlindWrite reports whether op replaces whatever version its key has.
 func (op *operation) isBlindWrite() bool {
 	return op.Kind == forward.Write && op.Write.Condition == record.Condition{} && op.Predecessor == nil
+}
+
+// isOverwrite reports whether a change of the previous version's metadata would affect neither the decision nor the result of op.
+func (op *operation) isOverwrite() bool {
+	return op.Write.Condition.IfVersion.IsZero() && op.Predecessor == nil && !op.Write.KeepModTime
 }
 
 // evaluateAsRead reports whether current, once validated, answers op.
@@ -121,6 +129,10 @@ func (k *keyState) answerOperation(held *heldLock, state *record.State, op *oper
 		reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Version, state.Requests)
 	case op.Kind == forward.Write && op.conditionErr != nil:
 		reply.Err = op.conditionErr
+		isOverwritten := errors.Is(reply.Err, record.ErrPreconditionFailed) && state.Overwritten.Contains(op.Write.Condition.IfVersion)
+		if isOverwritten && k.holder.gate.Version() >= format.Version4 {
+			reply.Err = errcode.VersionOverwritten
+		}
 	case op.Kind == forward.Write:
 		reply.Outcome = protocol.Applied
 	case !state.Exists:

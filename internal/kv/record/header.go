@@ -26,6 +26,8 @@ type State struct {
 	ScopeMinToken uint64
 	// EncodedValue is the part of the stored header that gateways need.
 	EncodedValue []byte
+	// Overwritten is known only to the holder that wrote this version.
+	Overwritten OverwrittenVersions
 	// unknownTail holds the fields of a later release, so that a rewrite preserves them.
 	unknownTail []byte
 }

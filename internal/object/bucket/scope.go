@@ -138,6 +138,8 @@ func (c *Catalog) FindBucketInAnySet(ctx context.Context, name string) (codec.Bu
 // TranslateObjectError turns the error of an object record's read or write into an S3 error.
 func (c *Catalog) TranslateObjectError(ctx context.Context, bucket string, set int, err error) error {
 	switch {
+	case errors.Is(err, record.ErrOverwritten):
+		return fmt.Errorf("%w: %w", s3error.ErrPreconditionFailed, err)
 	case errors.Is(err, record.ErrPreconditionFailed):
 		return s3error.ErrPreconditionFailed
 	case errors.Is(err, record.ErrNotFound):
