@@ -39,6 +39,8 @@ type setUsageRequest struct {
 	Buckets []string `json:"buckets"`
 	// MustBeCurrent forbids a cached result.
 	MustBeCurrent bool `json:"must_be_current,omitempty"`
+	// MustBeCaughtUp excludes a disk that votes although it has missed writes. It needs format.Version4.
+	MustBeCaughtUp bool `json:"must_be_caught_up,omitempty"`
 }
 
 // ReportUsage returns the usage and quota of every bucket.
@@ -116,11 +118,30 @@ func (s *CommandServer) MeasureUsage(ctx context.Context, buckets []string, must
 	return total, nil
 }
 
-// measureSet asks the disks in an order that all servers share, so that they share one disk's cached result.
+// measureSet prefers a disk that has missed no write. Without one, it accepts any that votes.
 func (s *CommandServer) measureSet(ctx context.Context, set *quorum.Set, request setUsageRequest) (map[string]codec.Usage, error) {
-	lastErr := errors.New("no server is responsive")
+	if s.options.Gate.Version() >= format.Version4 {
+		strictRequest := request
+		strictRequest.MustBeCaughtUp = true
+		if usage, err := s.readFirstUsage(ctx, set, strictRequest); err == nil {
+			return usage, nil
+		}
+	}
+	return s.readFirstUsage(ctx, set, request)
+}
+
+// readFirstUsage asks the disks in an order that all servers share, so that they share one disk's cached result. Full disks come last.
+func (s *CommandServer) readFirstUsage(ctx context.Context, set *quorum.Set, request setUsageRequest) (map[string]codec.Usage, error) {
+	var positions, fullPositions []int
 	for offset := range set.DiskCount {
-		position := (set.Index + offset) % set.DiskCount
+		if position := (set.Index + offset) % set.DiskCount; set.Health[position].IsFull() {
+			fullPositions = append(fullPositions, position)
+		} else {
+			positions = append(positions, position)
+		}
+	}
+	lastErr := errors.New("no server is responsive")
+	for _, position := range append(positions, fullPositions...) {
 		if !set.ResponsivePositions().Has(position) {
 			continue
 		}
@@ -140,8 +161,8 @@ func (s *CommandServer) readLocalUsage(ctx context.Context, request setUsageRequ
 	if request.Set < 0 || request.Set >= len(replicas.Sets().ListAll()) {
 		return nil, fmt.Errorf("%w: unknown set %d", ErrInvalidRequest, request.Set)
 	}
-	store := replicas.Store(request.Set)
-	if store == nil || !replicas.Status(request.Set).Voting {
+	store, status := replicas.Store(request.Set), replicas.Status(request.Set)
+	if store == nil || !status.Voting || request.MustBeCaughtUp && !status.IsCaughtUp {
 		return nil, errors.New("the disk is offline or catching up")
 	}
 	if request.MustBeCurrent {

@@ -27,13 +27,27 @@ func (t *Transport) ListResponsiveServers(minProtocol format.Protocol) (servers 
 // SelectResponsiveServer returns the element of ListResponsiveServers with the highest rendezvous score for keyHash.
 // Servers that agree on the health of their peers select the same one. Retired servers rank last, since not all connect to them.
 func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Protocol) int {
-	computeScore := func(server int) uint64 {
-		if t.getPeer(server).server.Load().State == topology.Retired {
-			return 0
+	return slices.MaxFunc(t.ListResponsiveServers(minProtocol), func(a, b int) int {
+		return cmp.Compare(t.computeScore(a, keyHash), t.computeScore(b, keyHash))
+	})
+}
+
+// HasHighestScore reports whether SelectResponsiveServer would select server if all servers were responsive.
+func (t *Transport) HasHighestScore(server int, keyHash uint64) bool {
+	score := t.computeScore(server, keyHash)
+	for other := range t.CountServers() {
+		if t.computeScore(other, keyHash) > score {
+			return false
 		}
-		return xxh3.HashSeed(wire.AppendInt(nil, server), keyHash)
 	}
-	return slices.MaxFunc(t.ListResponsiveServers(minProtocol), func(a, b int) int { return cmp.Compare(computeScore(a), computeScore(b)) })
+	return true
+}
+
+func (t *Transport) computeScore(server int, keyHash uint64) uint64 {
+	if t.getPeer(server).server.Load().State == topology.Retired {
+		return 0
+	}
+	return xxh3.HashSeed(wire.AppendInt(nil, server), keyHash)
 }
 
 // CallResponsiveServers calls all of ListResponsiveServers at once, and returns the replies of those that succeed.

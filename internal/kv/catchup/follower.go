@@ -156,7 +156,7 @@ func (f *Follower) buildPollRequest(position int) *catchuppb.PollRequest {
 
 // pollPeers runs one poll and acts on it. It reports whether the next poll should follow at once.
 func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
-	hasJoined := f.voter.HasJoined()
+	hasJoined, startedAt := f.voter.HasJoined(), f.set.Transport.Clock().Stalls().Now()
 	replies, found, err := f.copier.gatherSources(ctx, rpc.PollChanges, func(position int) []byte {
 		return wire.AppendMessage(nil, f.buildPollRequest(position))
 	})
@@ -192,7 +192,11 @@ func (f *Follower) pollPeers(ctx context.Context) (hasMore bool, err error) {
 	f.startLatePolls(ctx, f.peers&f.set.ResponsivePositions()&^replies.Accepted)
 	defer f.publishBacklog(0)
 	if f.voter.IsVoting() {
-		return hasMore, f.compareIfIncomplete(found)
+		err = f.compareIfIncomplete(found)
+		if !hasMore && !f.comparison.isActive {
+			f.counters.caughtUpAt.Store(int64(startedAt))
+		}
+		return hasMore, err
 	}
 	err = f.advanceCatchUp(ctx, found, &replies.Epochs, polled)
 	return hasMore || f.voter.IsVoting(), err

@@ -88,12 +88,14 @@ func (e *Enforcer) readUsages(ctx context.Context, limits map[string]int64, must
 	if len(limits) == 0 {
 		return nil, 0, nil
 	}
-	var uploadingBytes map[string]int64
+	var delay time.Duration
 	if mustBeExact {
-		clock.Sleep(ctx, propagationDelay)
-		uploadingBytes = e.sumActiveBytes(ctx)
-		clock.Sleep(ctx, propagationDelay)
+		delay = propagationDelay
 	}
+	clock.Sleep(ctx, delay)
+	// A gateway's own share must leave out the space of the writes in progress too.
+	uploadingBytes := e.sumActiveBytes(ctx)
+	clock.Sleep(ctx, delay)
 	started := time.Now()
 	stored, err := e.options.MeasureUsage(ctx, slices.Sorted(maps.Keys(limits)), mustBeExact)
 	usages = map[string]usage{}

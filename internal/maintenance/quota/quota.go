@@ -100,10 +100,11 @@ func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (c
 	confirmWrite = skipConfirmation
 	limited := e.current.Load().ledgers[bucket]
 	if limited == nil {
-		return confirmWrite, func() {}, nil
+		confirmWrite, endWrite = e.admitBeforeQuota(bucket, size)
+		return confirmWrite, endWrite, nil
 	}
 	if !limited.admitLocally(size, e.transport.CountServers()) {
-		interruptionCount := e.transport.Health().CountInterruptions()
+		interruptionCount, hasSubstitute := e.transport.Health().CountInterruptions(), e.hasSubstituteCoordinator(bucket)
 		if err := e.requestReservation(ctx, bucket, size); err != nil {
 			if errors.Is(err, ErrExceeded) {
 				limited.recordRefusal(size)
@@ -111,7 +112,7 @@ func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (c
 			return nil, nil, err
 		}
 		confirmWrite = func(ctx context.Context) error {
-			if e.transport.Health().CountInterruptions() == interruptionCount {
+			if !hasSubstitute && e.transport.Health().CountInterruptions() == interruptionCount {
 				return nil
 			}
 			// A measurement may have missed this gateway, and the coordinator may then have granted the space again.
@@ -120,6 +121,22 @@ func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (c
 	}
 	limited.activeBytes.Add(size)
 	return confirmWrite, func() { limited.activeBytes.Add(-size) }, nil
+}
+
+// admitBeforeQuota is AdmitWrite for a bucket without a quota. If it has one by the confirmation, the write is admitted then.
+func (e *Enforcer) admitBeforeQuota(bucket string, size int64) (confirmWrite func(context.Context) error, endWrite func()) {
+	var endLateWrite func()
+	confirmWrite = func(ctx context.Context) (err error) {
+		if endLateWrite == nil && e.current.Load().ledgers[bucket] != nil {
+			_, endLateWrite, err = e.AdmitWrite(ctx, bucket, size)
+		}
+		return err
+	}
+	return confirmWrite, func() {
+		if endLateWrite != nil {
+			endLateWrite()
+		}
+	}
 }
 
 func skipConfirmation(context.Context) error { return nil }

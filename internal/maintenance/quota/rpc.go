@@ -26,6 +26,11 @@ func (e *Enforcer) selectCoordinator(bucket string) int {
 	return e.transport.SelectResponsiveServer(xxh3.HashString(bucket), format.Protocol5)
 }
 
+// hasSubstituteCoordinator reports whether this server has skipped a coordinator of bucket, which others may still reach.
+func (e *Enforcer) hasSubstituteCoordinator(bucket string) bool {
+	return !e.transport.HasHighestScore(e.selectCoordinator(bucket), xxh3.HashString(bucket))
+}
+
 // callCoordinator asks the next coordinator as soon as one stops being responsive. The last candidate is this server.
 func (e *Enforcer) callCoordinator(ctx context.Context, bucket string, size int64) (decision, error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout+2*callTimeout)

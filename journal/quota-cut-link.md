@@ -1,0 +1,16 @@
+# One cut link doubled a quota
+
+Status: current.
+
+**Found by** the independent model-run check `accounts` (`cut-link-doubles-quota`). Two uploads of 90% were both stored.
+
+**Cause.** A gateway that cannot reach the coordinator reserves at its successor, and the coordinator counts that gateway as idle. The upload was confirmed
+only if the link failed after its reservation.
+
+**Fix.** An upload is also confirmed if its gateway had skipped a coordinator.
+
+**Rejected.** Confirming every upload would refuse one without any fault, whenever the gateways' own shares have taken the bucket slightly over its quota.
+
+**Test.** `TestUploadThatItsCoordinatorCannotReachFailsOnlyIfItsSpaceIsTaken`.
+
+**Cost.** While a bucket's coordinator is down, each reserved upload waits for one more measurement, at least 100 ms.
