@@ -91,3 +91,12 @@ On 82ecfe0 `ticket-lifetime` took 2,936. Only one seed in 16 runs `stalledHolder
 The purge floor and the check for a disconnected client, from the table above, are not in the script.
 
 The 8 seeds of plain `go test` would miss most rows. Run at least 1,000 after a change of the protocol.
+
+## Directed tests for the rarest detections
+
+Every change of the product reshuffles the seeds, and `ticket-lifetime` needed 1,791 of the 4,000, `catch-up-before-voting` up to 1,127,
+`fencing` 360 and `closed-scope` 256. A miss would have failed CI without a bug. Each now names a test in `internal/kv/formerholder_test.go` that
+shows its harm: an overwritten newer version, a stale read, two successful replacements of one version, and a PUT into a deleted bucket.
+Each test failed in 50 of 50 runs with its mutation. The schedules still run in the ordinary seeds.
+
+The first test of `catch-up-before-voting` passed with the mutation. It blocked the holder's output, so the revocation of its lock still arrived.

@@ -20,7 +20,7 @@ type mutation struct {
 var mutations = []mutation{
 	{
 		name: "fencing", directory: "kv/lock", function: "AcceptWrite",
-		original: "version.Token < e.Token", replacement: "false", violations: "linearizability",
+		original: "version.Token < e.Token", replacement: "false", test: "kv:TestWriteOfAFormerHolderIsFenced",
 	},
 	{
 		name: "read-validation", directory: "kv/protocol", function: "IsCachedVersionValid",
@@ -45,7 +45,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "catch-up-before-voting", directory: "kv/voter", function: "getTableForAnySender",
-		original: "mustVote &&", replacement: "false &&", violations: "linearizability", schedule: "readDuringCatchUp",
+		original: "mustVote &&", replacement: "false &&", test: "kv:TestDiskThatHasNotCaughtUpValidatesNoStaleRead",
 	},
 	{
 		name: "inline-checksum", directory: "storage/log", function: "IsShardValid",
@@ -74,7 +74,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "ticket-lifetime", directory: "kv/protocol", function: "IsTicketExpired",
-		replacement: "return false", violations: "reordering", schedule: "stalledHolder",
+		replacement: "return false", test: "kv:TestWriteThatReachesItsHolderAfterItsTicketExpiredUndoesNoNewerOne",
 	},
 	{
 		name: "partition-fence", directory: "kv/protocol", function: "Admits",
@@ -102,7 +102,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "closed-scope", directory: "kv/protocol", function: "CheckScope",
-		original: "case !scope.IsOpen:", replacement: "case !scope.IsKnown:", violations: "linearizability",
+		original: "case !scope.IsOpen:", replacement: "case !scope.IsKnown:", test: "kv:TestDelayedWriteOfAHolderDoesNotEnterADeletedBucket",
 	},
 	{
 		name: "listing-of-unmarked-versions", directory: "kv/client", function: "needsHolder",
