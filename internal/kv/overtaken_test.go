@@ -97,3 +97,24 @@ func TestCorrectedClockDoesNotDelayOverwrites(t *testing.T) {
 		require.Less(t, time.Since(startTime), sendtime.DisconnectDelay)
 	})
 }
+
+func TestFreezeIsNotTakenForTheLeadOfAClientsClock(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
+		stalls := gateway.Transport.Clock().Stalls()
+		overwrite := func(freezeDuration time.Duration) error {
+			arrival := stalls.BeginArrival(stalls.Now())
+			ctx := sendtime.WithRequest(t.Context(), sendtime.NewRequest(arrival, sendtime.Signature{Time: time.Now(), IsProxied: true}))
+			stalls.AdvanceTo(stalls.Now() + freezeDuration)
+			arrival.Complete(0)
+			_, err := gateway.Records.Write(gateway.Records.BeginClientWrite(ctx, client.ClientWrite{Key: key}), key, record.Write{})
+			return err
+		}
+		require.ErrorIs(t, overwrite(5*time.Second), record.ErrTooLate)
+		time.Sleep(time.Minute)
+		require.NoError(t, overwrite(0))
+		startTime := time.Now()
+		require.NoError(t, overwrite(0))
+		require.Less(t, time.Since(startTime), sendtime.DisconnectDelay)
+	})
+}

@@ -16,6 +16,8 @@ type Arrival struct {
 	monitor *Monitor
 	// The request was sent after sentAfter, and its first bytes were read at startedAt.
 	sentAfter, startedAt time.Duration
+	// frozenAtStart is the monitor's frozenTotal before startedAt was read.
+	frozenAtStart int64
 	// completedAt is the earliest time at which the last byte may have been sent, or notReceived.
 	completedAt atomic.Int64
 }
@@ -23,7 +25,7 @@ type Arrival struct {
 // BeginArrival starts to track a request whose header has just been read, and which is
 // known to have been sent after sentAfter, a value of Now.
 func (m *Monitor) BeginArrival(sentAfter time.Duration) *Arrival {
-	a := &Arrival{monitor: m, sentAfter: sentAfter, startedAt: m.Now()}
+	a := &Arrival{monitor: m, sentAfter: sentAfter, frozenAtStart: m.frozenTotal.Load(), startedAt: m.Now()}
 	a.completedAt.Store(notReceived)
 	return a
 }
@@ -48,6 +50,11 @@ func (a *Arrival) Age() time.Duration {
 
 // GetHeaderAge returns the time since the header was read.
 func (a *Arrival) GetHeaderAge() time.Duration { return a.monitor.Now() - a.startedAt }
+
+// GetFrozenTime returns the part of GetHeaderAge that consists of freezes. They may have preceded the header, or be only assumed.
+func (a *Arrival) GetFrozenTime() time.Duration {
+	return time.Duration(a.monitor.frozenTotal.Load() - a.frozenAtStart)
+}
 
 // GetMaxAge returns the time since the request could first have been sent on its connection.
 func (a *Arrival) GetMaxAge() time.Duration { return a.monitor.Now() - a.sentAfter }

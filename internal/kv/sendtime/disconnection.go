@@ -40,7 +40,7 @@ func (r *Refusals) updateClockLead(request *Request, now time.Time) time.Duratio
 	if r.clock.Now()-known.observedAt > maxLag {
 		known = clockLead{}
 	}
-	if lead := -request.computeLag(now); lead > lagTolerance {
+	if lead := -request.computeLag(now) - request.arrival.GetFrozenTime(); lead > lagTolerance {
 		known = clockLead{lead: lead, observedAt: r.clock.Now()}
 		r.clockLeads.Set(request.signature.Sender, known, 1)
 	}
