@@ -34,6 +34,8 @@ type LifecycleDeletion struct {
 type LifecyclePass struct {
 	// CheckAuthor, if set, must accept the access key that has stored the rules before each batch of deletions.
 	CheckAuthor func(ctx context.Context, accessKeyID string) error
+	// ObserveDeletion, if set, receives each deletion as soon as its write has ended. Calls may be concurrent.
+	ObserveDeletion func(LifecycleDeletion)
 
 	store    *Store
 	set      int
@@ -196,17 +198,22 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 			return nil, err
 		}
 	}
+	deletions := make([]LifecycleDeletion, len(entries))
 	results := recordio.RunConcurrently(len(entries), func(index int) error {
 		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
 		// ExpireUploads deletes the parts of a deleted upload.
 		write := record.Write{Delete: true, Condition: record.Condition{IfVersion: entries[index].Value.Version}}
 		_, err := p.store.records.Write(contexts[index], entries[index].Key, write)
+		name, _ := recordname.Parse(entries[index].Key.Name)
+		deletions[index] = LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: err != nil}
+		if p.ObserveDeletion != nil && !recordio.IsConditionFailure(err) {
+			p.ObserveDeletion(deletions[index])
+		}
 		return err
 	})
 	for index, result := range results {
 		if !recordio.IsConditionFailure(result) {
-			name, _ := recordname.Parse(entries[index].Key.Name)
-			deleted = append(deleted, LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: result != nil})
+			deleted = append(deleted, deletions[index])
 			err = cmp.Or(err, result)
 		}
 	}

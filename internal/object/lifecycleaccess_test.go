@@ -2,11 +2,15 @@ package object_test
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
+	"skerry/internal/object"
 	"skerry/internal/object/access"
 	"skerry/internal/object/lifecycle"
 	"skerry/internal/testutil/testnode"
@@ -50,5 +54,26 @@ func TestCanceledPassReportsEachDeletionThatApplies(t *testing.T) {
 			}
 		}
 		require.Positive(f, uncertainCount, "a timeout must fall within the commit")
+	})
+}
+
+func TestPassReportsADeletionBeforeItsPageEnds(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		const objectCount = 300
+		for index := range objectCount {
+			f.PutObject(fmt.Sprint("key", index), nil)
+		}
+		setRules(f, formatRules("", expireAtOnce))
+		pass := beginPass(f, "key0")
+		var observedCount, deletedCountAtFirstReport atomic.Int64
+		pass.ObserveDeletion = func(object.LifecycleDeletion) {
+			if observedCount.Add(1) == 1 {
+				deletedCountAtFirstReport.Store(int64(objectCount - len(f.ScanRecords(recordname.KindObject))))
+			}
+		}
+		deletions, err := pass.ExpirePage(f.Ctx)
+		require.NoError(f, err)
+		require.EqualValues(f, len(deletions), observedCount.Load())
+		require.Less(f, deletedCountAtFirstReport.Load(), int64(len(deletions)))
 	})
 }

@@ -14,18 +14,15 @@ import (
 )
 
 // observedPass is an expiry.Pass whose deletions appear in the metrics and the audit log.
-type observedPass struct {
-	*object.LifecyclePass
-	node *Node
-}
+type observedPass struct{ *object.LifecyclePass }
 
 func (n *Node) beginLifecyclePass(ctx context.Context, set int, bucketName string) (expiry.Pass, error) {
 	pass, err := n.Objects.BeginLifecyclePass(ctx, set, bucketName)
 	if err != nil {
 		return nil, err
 	}
-	pass.CheckAuthor = n.checkRuleAuthor
-	return observedPass{LifecyclePass: pass, node: n}, nil
+	pass.CheckAuthor, pass.ObserveDeletion = n.checkRuleAuthor, n.observeExpiry
+	return observedPass{LifecyclePass: pass}, nil
 }
 
 func (n *Node) checkRuleAuthor(ctx context.Context, authorID string) error {
@@ -37,10 +34,7 @@ func (n *Node) checkRuleAuthor(ctx context.Context, authorID string) error {
 }
 
 func (p observedPass) ExpirePage(ctx context.Context) error {
-	deletions, err := p.LifecyclePass.ExpirePage(ctx)
-	for _, deletion := range deletions {
-		p.node.observeExpiry(deletion)
-	}
+	_, err := p.LifecyclePass.ExpirePage(ctx)
 	return err
 }
 

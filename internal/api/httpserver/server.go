@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"skerry/internal/base/stall"
@@ -31,6 +32,9 @@ const (
 	// client's kernel accepts more only after a slow program has read up to 2 MiB.
 	downloadTimeout = 15 * time.Minute
 )
+
+// abortTimeout keeps a handler that hangs from blocking the end of the process.
+const abortTimeout = 2 * time.Second
 
 // Options configures New.
 type Options struct {
@@ -53,6 +57,8 @@ type Server struct {
 	certificates   *certificateLoader // nil without HTTPS
 	tlsConfig      *tls.Config
 	maxConnections int
+	// connections counts the goroutines that serve one.
+	connections sync.WaitGroup
 }
 
 // New returns a Server, or an error if the certificate cannot be loaded.
@@ -72,6 +78,7 @@ func New(options Options) (*Server, error) {
 			ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		},
 	}
+	s.server.ConnState = s.countConnection
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, options.Host, logger)
 		if err != nil {
@@ -104,5 +111,27 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown stops accepting connections and waits for active requests until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error { return s.server.Shutdown(ctx) }
 
-// Close closes the listener and all connections immediately.
-func (s *Server) Close() error { return s.server.Close() }
+// Close closes the listener and all connections immediately. It waits up to abortTimeout for their handlers, which write the audit lines.
+func (s *Server) Close() error {
+	err := s.server.Close()
+	ended := make(chan struct{})
+	go func() {
+		s.connections.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(abortTimeout):
+	}
+	return err
+}
+
+func (s *Server) countConnection(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		s.connections.Add(1)
+	case http.StateClosed, http.StateHijacked:
+		s.connections.Done()
+	default:
+	}
+}

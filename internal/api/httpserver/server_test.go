@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/api/httpserver"
+	"skerry/internal/base/stall"
+	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testhttp"
+	"skerry/internal/testutil/virtualtime"
 	"skerry/test/cluster"
 )
 
@@ -54,4 +58,28 @@ func TestHeaderLimit(t *testing.T) {
 	statusLine, err := bufio.NewReader(conn).ReadString('\n')
 	require.NoError(t, err)
 	assert.Contains(t, statusLine, " 431 ")
+}
+
+func TestCloseWaitsForAbortedHandlers(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		var hasEnded atomic.Bool
+		server, err := httpserver.New(httpserver.Options{Stalls: stall.NewMonitor(), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			time.Sleep(100 * time.Millisecond)
+			hasEnded.Store(true)
+		})})
+		require.NoError(t, err)
+		network := memnet.New(1)
+		listener, err := network.Listen("server")
+		require.NoError(t, err)
+		go func() { assert.NoError(t, server.Serve(listener)) }()
+		conn, err := network.Dialer("client")(t.Context(), "server")
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, "PUT / HTTP/1.1\r\nHost: server\r\nContent-Length: 1\r\n\r\n")
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.NoError(t, server.Close())
+		assert.True(t, hasEnded.Load())
+	})
 }
