@@ -16,7 +16,7 @@ import (
 
 // createObjectLayer builds the S3 semantics on n.Records and n.Extents.
 func (n *Node) createObjectLayer(logger *slog.Logger) {
-	n.Quotas = quota.NewEnforcer(n.Transport)
+	n.Quotas = quota.NewEnforcer(n.Transport, n.Sets)
 	n.Buckets = bucket.NewCatalog(bucket.Options{
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, Records: n.Records, Gate: n.Gate, Logger: logger,
 	})

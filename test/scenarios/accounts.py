@@ -5,12 +5,14 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 from clients import start_partial_upload
 from cluster import Cluster, JsonObject, check_result, check_setup, count_responses, map_concurrently, wait_until
 from disks import destroy_on_filesystems, fill_filesystem, start_on_filesystems
-from host import enter_network_namespace, require_programs, run_ip
-from s3 import BUCKET, KIB, MIB, Request, read_response
+from host import build_commit, enter_network_namespace, require_programs, run_ip
+from procedures import REMOVED_SERVERS, replace_first_group
+from s3 import BUCKET, KIB, MIB, Request, build_lifecycle_rule, read_response, send_unsigned_get
 
 FIRST_USER_ID = 61300
 
@@ -164,3 +166,116 @@ def test_resumed_server_exceeds_quota(cluster: Cluster) -> None:
         percentage = 100 * sum_listed_bytes(cluster, 1) / quota_bytes
         check(percentage <= 101, "at most 101% of the quota", f"{percentage:.0f}%; PUTs into the full bucket: {count_responses(outcomes)}")
         cluster.destroy_cluster()
+
+
+def test_cut_off_coordinator_refuses_empty_bucket(cluster: Cluster) -> None:
+    """Space that a deletion has freed must be usable through server7 while another server reaches only server7.
+
+    That server is the coordinator of the quota of BUCKET. In the control, it is not."""
+    coordinator, gateway, body = 1, 7, bytes(100 * KIB)
+    start_with_separate_users(cluster, 8)
+    cluster.require_command("bucket", "quota", BUCKET, "1MiB")
+    for cut_server, check in (2, check_setup), (coordinator, check_result):
+        peers = [peer for peer in range(8) if peer not in (cut_server, gateway)]
+        keys = [f"key{index}" for index in range(10)]
+        for key in keys:
+            cluster.put_object(key, body, gateway)
+        time.sleep(6)
+        for peer in peers:
+            set_link_rules(cluster, "add", cut_server, peer)
+        time.sleep(5)
+        cluster.delete_keys(keys)
+        time.sleep(10)
+        start_time = time.monotonic()
+        response = cluster.send_request(Request("PUT", "new", body), gateway)
+        check(
+            response.is_success(),
+            "a PUT into the empty bucket to succeed",
+            f"{response} after {time.monotonic() - start_time:.1f} s, {response.find_all('Message')}; stored bytes: {sum_listed_bytes(cluster, gateway)}",
+        )
+        cluster.delete_keys(["new"])
+        for peer in peers:
+            set_link_rules(cluster, "del", cut_server, peer)
+        cluster.require_healthy()
+
+
+def test_drain_timeout_loses_audit_lines(cluster: Cluster) -> None:
+    """Each upload that s3.drain_timeout aborts must have an audit line. In the control, the clients disconnect before SIGTERM."""
+    upload_count = 30
+    cluster.start_cluster(4, extra_config=cluster.audit_config + "s3:\n  drain_timeout: 1s\n")
+    for is_running, check in (False, check_setup), (True, check_result):
+        line_counts = []
+        for attempt in range(12 if is_running else 6):
+            prefix = f"{is_running}/{attempt}/"
+            connections = [start_partial_upload(cluster, f"{prefix}{index}", bytes(MIB), 1) for index in range(upload_count)]
+            time.sleep(0.5)
+            for connection in [] if is_running else connections:
+                connection.close()
+            cluster.stop_servers([1], signal.SIGTERM)
+            for connection in connections:
+                connection.close()
+            line_counts.append(sum(entry.get("key", "").startswith(prefix) for entry in cluster.read_audit_entries()))
+            cluster.start_server(1)
+            cluster.require_healthy()
+        drop_count = sum(entry["operation"] == "LinesDropped" for entry in cluster.read_audit_entries())
+        check(set(line_counts) == {upload_count}, f"{upload_count} lines after each restart", f"{line_counts}, and {drop_count} lines LinesDropped")
+
+
+def test_crash_loses_lines_of_finished_deletions(cluster: Cluster) -> None:
+    """A lifecycle deletion that has applied 2 s before a crash of its scanner must have an audit line. In the control, the scanner does not crash.
+
+    A pause of two other servers keeps the scan within its first page."""
+    for is_killed, check in (False, check_setup), (True, check_result):
+        cluster.start_cluster(4, extra_config=cluster.audit_config)
+        cluster.load_objects(3000, 100)
+        keys = cluster.list_keys()
+        cluster.require_success(build_lifecycle_rule())
+        check_setup(wait_until(lambda: cluster.get_object(keys[300], 1).status == 404, 40, 0.002), "a scan within 40 s", "none")
+        cluster.signal_servers([2, 3], signal.SIGSTOP)
+        time.sleep(2)
+        if is_killed:
+            cluster.stop_servers([0])
+        cluster.signal_servers([2, 3], signal.SIGCONT)
+        time.sleep(6)
+        missing_keys = set(keys[:200]) - {entry["key"] for entry in cluster.read_audit_entries() if entry["operation"] == "LifecycleDeleteObject"}
+        check(not missing_keys, "a line for each of the first 200 deletions", f"{len(missing_keys)} without a line")
+        cluster.destroy_cluster()
+
+
+def test_restart_suspends_quota_of_upgraded_cluster(cluster: Cluster) -> None:
+    """A server must enforce the quotas as soon as it has restarted, also in a cluster that began at format version 1.
+
+    In the control, the current release has created the cluster. FIRST_BINARY may name a binary of commit 586ee3e."""
+    current_binary, body = cluster.binary, bytes(MIB)
+    first_binary = Path(os.environ.get("FIRST_BINARY") or build_commit(cluster, "586ee3e"))
+    for initial_binary, check in (current_binary, check_setup), (first_binary, check_result):
+        cluster.binary = initial_binary
+        cluster.start_cluster(4)
+        cluster.binary = current_binary
+        cluster.restart_cluster()
+        cluster.require_command("upgrade", "finalize", "--yes", "--json")
+        check_setup(wait_until(lambda: cluster.run_command("bucket", "quota", BUCKET, "1MiB").returncode == 0, 60), "a quota", "errors for 60 s")
+        cluster.put_object("first", body)
+        cluster.stop_servers([2], signal.SIGTERM)
+        cluster.start_server(2)
+        check_setup(wait_until(lambda: send_unsigned_get(cluster.get_port(2), "/-/health/ready").status == 200, 30, 0.05), "server2 to be ready", "a timeout")
+        outcomes: list[str] = []
+        start_time = time.monotonic()
+        while len(outcomes) < 100 and "403 QuotaExceeded" not in outcomes:
+            outcomes.append(str(cluster.send_request(Request("PUT", f"key{len(outcomes)}", body), 2)))
+            time.sleep(0.05)
+        check("200" not in outcomes, "403 for each PUT into the full bucket", f"{count_responses(outcomes)} in {time.monotonic() - start_time:.1f} s")
+        cluster.destroy_cluster()
+
+
+def test_removed_server_breaks_status_in_outage(cluster: Cluster) -> None:
+    """`skerry status` with the root key must work without quorum, also while removed servers run. In the control, they are switched off."""
+    cluster.start_cluster(4)
+    replace_first_group(cluster)
+    cluster.stop_servers([6, 7])
+    time.sleep(5)
+    results = [cluster.run_command("status") for _ in range(3)]
+    cluster.stop_servers(REMOVED_SERVERS)
+    control = cluster.run_command("status")
+    check_setup(control.returncode == 0 and "unavailable" in control.stdout, "the state unavailable", control.stdout + control.stderr)
+    check_result(all(result.returncode == 0 for result in results), "exit code 0", [(result.returncode, result.stderr[-300:]) for result in results])

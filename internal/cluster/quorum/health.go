@@ -87,8 +87,22 @@ func (s *Set) RebuildingPositions() (rebuilding diskset.Mask) {
 	return rebuilding
 }
 
-// IsCutOff reports whether the disk's server has announced that it does not reach a write quorum of the set.
-func (h *DiskHealth) IsCutOff() bool { return h.reportedCutOff.isActive() }
+// IsCutOff reports whether the server at position has announced that it does not reach a write quorum of s, although this server does.
+func (s *Set) IsCutOff(position int) bool {
+	return s.Health[position].reportedCutOff.isActive() && s.ResponsivePositions().Count() >= s.WriteQuorum()
+}
+
+// IsServerCutOff reports whether Set.IsCutOff holds for a disk of server in a serving set.
+func (s *Sets) IsServerCutOff(server int) bool {
+	for _, set := range s.ListServing() {
+		for position := range set.FindPositions(server).Positions() {
+			if set.IsCutOff(position) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // IsFull reports whether the disk's server has recently reported that it has no room for new data.
 func (h *DiskHealth) IsFull() bool { return h.reportedFull.isActive() }

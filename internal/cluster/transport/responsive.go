@@ -27,7 +27,12 @@ func (t *Transport) ListResponsiveServers(minProtocol format.Protocol) (servers 
 // SelectResponsiveServer returns the element of ListResponsiveServers with the highest rendezvous score for keyHash.
 // Servers that agree on the health of their peers select the same one. Retired servers rank last, since not all connect to them.
 func (t *Transport) SelectResponsiveServer(keyHash uint64, minProtocol format.Protocol) int {
-	return slices.MaxFunc(t.ListResponsiveServers(minProtocol), func(a, b int) int {
+	return t.SelectServer(t.ListResponsiveServers(minProtocol), keyHash)
+}
+
+// SelectServer is SelectResponsiveServer among candidates, which must not be empty.
+func (t *Transport) SelectServer(candidates []int, keyHash uint64) int {
+	return slices.MaxFunc(candidates, func(a, b int) int {
 		return cmp.Compare(t.computeScore(a, keyHash), t.computeScore(b, keyHash))
 	})
 }

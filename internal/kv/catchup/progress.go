@@ -14,7 +14,7 @@ const maxCaughtUpAge = 5 * pollInterval / 2
 type Progress struct {
 	StartedBlank bool // the incarnation began or continued a rebuild
 	Comparing    bool // is comparing all keys with its peers
-	// IsCaughtUp means that the disk held every committed write at a recent poll, since which this server has not stalled.
+	// IsCaughtUp means that the disk held every committed write at a recent poll. This server has not stalled since, and reaches a quorum.
 	IsCaughtUp bool
 
 	RepairedCount, RepairedBytes uint64
@@ -44,7 +44,8 @@ func (f *Follower) GetProgress() Progress {
 
 func (f *Follower) isCaughtUp() bool {
 	stalls, caughtUpAt := f.set.Transport.Clock().Stalls(), time.Duration(f.counters.caughtUpAt.Load())
-	return stalls.Now()-caughtUpAt < maxCaughtUpAge && stalls.FindLatestStallEnd(stall.MinDuration) < caughtUpAt
+	reachesQuorum := f.set.ResponsivePositions().Count() >= f.set.WriteQuorum()
+	return reachesQuorum && stalls.Now()-caughtUpAt < maxCaughtUpAge && stalls.FindLatestStallEnd(stall.MinDuration) < caughtUpAt
 }
 
 // getBacklog subtracts the counters from the goal, so that it is also current in the middle of a step.

@@ -172,11 +172,8 @@ func (s *Scheduler) refreshJobs(ctx context.Context) error {
 func isAssigned(set *quorum.Set) bool {
 	responsive := set.ResponsivePositions()
 	// Only a server that reaches the quorum itself takes over. An outage thus leaves the jobs where they are.
-	isCutOff := func(position int) bool {
-		return responsive.Count() >= set.WriteQuorum() && set.Health[position].IsCutOff()
-	}
 	for offset := range set.DiskCount {
-		if position := (set.Index + offset) % set.DiskCount; responsive.Has(position) && !isCutOff(position) {
+		if position := (set.Index + offset) % set.DiskCount; responsive.Has(position) && !set.IsCutOff(position) {
 			return position == set.Position
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
 	"skerry/internal/server"
@@ -114,5 +115,31 @@ func TestUsageIncludesTheWritesThatAResumedServerMissed(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			require.EqualValues(t, 20_000, f.measureBytes(1))
 		}
+	})
+}
+
+func TestCoordinatorWithoutAQuorumRefusesNoWriteIntoAnEmptiedBucket(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		coordinator := f.Nodes[0].Quotas.SelectCoordinator(bucket)
+		gateway := (coordinator + 1) % serverCount
+		require.NoError(t, f.putObject(gateway, "first", quotaBytes))
+		time.Sleep(10 * time.Second)
+		for _, distance := range []int{2, 3} {
+			f.Network.SetBlackhole(f.Address(coordinator), f.Address((coordinator+distance)%serverCount), true)
+		}
+		defer f.Network.ClearFaults()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, f.Nodes[gateway].Objects.DeleteObject(t.Context(), bucket, "first", object.Condition{}))
+		assert.NotEqual(t, coordinator, f.Nodes[gateway].Quotas.SelectCoordinator(bucket))
+		assert.NoError(t, f.putObject(gateway, "second", quotaBytes))
+	})
+}
+
+func TestOutdatedMeasurementDoesNotReportAnExceededQuota(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		require.NoError(t, f.putObject(0, "first", quotaBytes/2))
+		keys := f.stopSecondSet()
+		assert.ErrorIs(t, f.putObject(0, keys[1], quotaBytes), record.ErrOverloaded)
+		assert.ErrorIs(t, f.putObject(0, keys[1], quotaBytes+1), quota.ErrExceeded)
 	})
 }

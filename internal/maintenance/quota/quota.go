@@ -18,6 +18,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/worker"
+	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
@@ -48,6 +49,7 @@ type Options struct {
 type Enforcer struct {
 	options   Options // valid once current has a ledger
 	transport *transport.Transport
+	sets      *quorum.Sets
 	current   atomic.Pointer[measurement]
 	// publishMutex serializes the replacements of current, and guards ledgers.
 	publishMutex sync.Mutex
@@ -61,8 +63,8 @@ type Enforcer struct {
 }
 
 // NewEnforcer registers its methods on t. It knows no quota until Start.
-func NewEnforcer(t *transport.Transport) *Enforcer {
-	e := &Enforcer{transport: t, wakeup: worker.NewWakeup(), ledgers: map[string]*ledger{}}
+func NewEnforcer(t *transport.Transport, sets *quorum.Sets) *Enforcer {
+	e := &Enforcer{transport: t, sets: sets, wakeup: worker.NewWakeup(), ledgers: map[string]*ledger{}}
 	e.current.Store(&measurement{replaced: make(chan struct{})})
 	t.Handle(rpc.ReserveQuota, e.handleReservation)
 	t.Handle(rpc.ListActiveBytes, e.handleActiveBytes)
@@ -189,6 +191,9 @@ func (e *Enforcer) reserveBytes(ctx context.Context, bucket string, size int64) 
 			return decision{outcome: reserved} // The quota was removed.
 		}
 		result := limited.decideReservation(write)
+		if result.outcome != reserved && ctx.Err() != nil && size <= result.maxBytes && time.Now().After(current.overdueTime) {
+			result.outcome = blockedByReservations // Space may have been freed since the last measurement.
+		}
 		if result.outcome == reserved || ctx.Err() != nil {
 			return result
 		}

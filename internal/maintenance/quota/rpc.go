@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,16 @@ const (
 	retryDelay = 20 * time.Millisecond
 )
 
+// selectCoordinator skips the peers that cannot measure.
 func (e *Enforcer) selectCoordinator(bucket string) int {
-	return e.transport.SelectResponsiveServer(xxh3.HashString(bucket), format.Protocol5)
+	candidates := e.transport.ListResponsiveServers(format.Protocol5)
+	for {
+		server := e.transport.SelectServer(candidates, xxh3.HashString(bucket))
+		if server == e.transport.Self() || !e.sets.IsServerCutOff(server) {
+			return server
+		}
+		candidates = slices.DeleteFunc(candidates, func(candidate int) bool { return candidate == server })
+	}
 }
 
 // hasSubstituteCoordinator reports whether this server has skipped a coordinator of bucket, which others may still reach.
