@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -33,14 +32,15 @@ type encryptionReport struct {
 	IsConfirmed bool `json:"confirmed"`
 	// MayHoldPlaintext means that the server lacks require_encryption, or has an unencrypted disk or a plaintext directory on flash.
 	MayHoldPlaintext bool `json:"may_hold_plaintext"`
-	// IsOpening means that a disk has not examined its flash yet.
+	// IsOpening means that a disk is opening, or cannot examine its flash because it is not open.
 	IsOpening bool `json:"opening"`
 }
 
 func (s *CommandServer) describeEncryption(context.Context, noArguments) (encryptionReport, error) {
 	report := encryptionReport{IsConfirmed: s.isEncryptionConfirmed.Load(), MayHoldPlaintext: !s.options.Config.RequireEncryption}
+	hasFlash := s.options.Config.Servers[s.options.Transport.Self()].FlashDirectory != ""
 	for _, local := range s.options.Disks.ListDisks() {
-		report.IsOpening = report.IsOpening || local.State == localdisk.Opening
+		report.IsOpening = report.IsOpening || local.State == localdisk.Opening || hasFlash && local.Store == nil
 		// The operator may remove require_encryption again to get a refused disk back.
 		report.MayHoldPlaintext = report.MayHoldPlaintext || errors.Is(local.Cause, volume.ErrNotEncrypted)
 		if local.Store != nil {
@@ -87,7 +87,7 @@ func (s *CommandServer) confirmEncryption() error {
 		}
 		mayHoldPlaintext = mayHoldPlaintext || report.MayHoldPlaintext
 		if report.IsOpening {
-			failures[server] = fmt.Errorf("a disk is %s", localdisk.Opening)
+			failures[server] = errors.New("a disk is not open, so it has not examined its flash")
 		}
 	}
 	if mayHoldPlaintext {

@@ -120,3 +120,24 @@ func TestEncryptionIsReportedThroughoutAnUpgrade(t *testing.T) {
 		requireEncryptionResult(t, c, true)
 	})
 }
+
+func TestOfflineDiskDoesNotHideThePlaintextOnItsFlash(t *testing.T) {
+	runConversionTest(t, true, func(t *testing.T, c *testnode.Cluster) {
+		for index := range 3 {
+			directory := c.Nodes[index].Replicas.Store(0).Volume.GetFlashDirectory()
+			convertDisks(c, index)
+			require.NoError(t, c.FS(index).RemoveAll(directory))
+		}
+		convertDisks(c, 3)
+		addRequireEncryption(c)
+		restartServers(c, 3, 0, 1, 2)
+		requireEncryptionResult(t, c, false)
+
+		require.NoError(t, c.FS(3).RemoveAll(c.Config.Servers[3].Disks[0]))
+		time.Sleep(10 * time.Second)
+		require.Nil(t, c.Nodes[3].Replicas.Store(0))
+		_, err := c.Nodes[0].Admin.CheckEncryption(t.Context())
+		require.ErrorContains(t, err, "server3")
+		require.False(t, c.Nodes[0].Admin.IsEncrypted())
+	})
+}
