@@ -103,12 +103,10 @@ def crash_during_completions(cluster: Cluster, completions: list[Request]) -> No
 
 
 def select_interrupted(cluster: Cluster, completions: list[Request]) -> list[Request]:
-    """Returns the completions whose uploads are open after a ListParts that had to take them over."""
+    """Returns the completions whose uploads are open after a ListParts, which takes over those that had begun."""
 
     def is_interrupted(completion: Request) -> bool:
-        start_time = time.monotonic()
-        response = cluster.send_request(Request("GET", completion.key, query=completion.query), 1)
-        return response.is_success() and time.monotonic() - start_time > 1.9
+        return cluster.send_request(Request("GET", completion.key, query=completion.query), 1).is_success()
 
     return [completion for completion, flag in zip(completions, map_concurrently(is_interrupted, completions, len(completions)), strict=True) if flag]
 

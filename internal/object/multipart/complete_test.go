@@ -189,3 +189,22 @@ func TestRunningCompletionDoesNotEnterARecreatedBucket(t *testing.T) {
 		f.RequireAbsent("key")
 	})
 }
+
+func TestRetriesWithAShortTimeoutTakeOverAnOftenInterruptedCompletion(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		request := f.UploadText("key", "upload")
+		for range codec.MaxTakeoverCount {
+			require.NoError(f, testobject.GetError(f.Writer.Uploads.BeginCompletion(f.Ctx, request)))
+			require.NoError(f, testobject.GetError(f.Reader.Uploads.ListParts(f.Ctx, request.UploadRef, 0, 1)))
+		}
+		err := testobject.GetError(f.Writer.Uploads.BeginCompletion(f.Ctx, request))
+		require.NoError(f, err)
+		for range 8 {
+			ctx, cancel := context.WithTimeout(f.Ctx, record.ReorderingLimit)
+			_, err = f.Reader.Uploads.CompleteUpload(ctx, request)
+			cancel()
+		}
+		require.NoError(f, err)
+		f.RequireContent("key", []byte("upload"))
+	})
+}

@@ -133,7 +133,9 @@ func (c *Coordinator) getSettledUpload(ctx context.Context, ref recordname.Uploa
 		return upload, err
 	}
 	revision := upload.Revision
-	hasChanged, err := recordio.WaitUntil(ctx, recordio.TakeoverTimeout<<upload.TakeoverCount, func() (_ bool, err error) {
+	// The timeout is the completion's, and not this request's, whose client may give up sooner.
+	age := max(c.records.GetSetTime(upload.RecordKey.Set).Sub(upload.ModTime), 0)
+	hasChanged, err := recordio.WaitUntil(ctx, recordio.TakeoverTimeout<<upload.TakeoverCount-age, func() (_ bool, err error) {
 		upload, err = c.getUpload(ctx, ref)
 		return upload.Revision != revision, err
 	})
