@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admin"
+	"skerry/internal/format"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
@@ -141,5 +143,23 @@ func TestOutdatedMeasurementDoesNotReportAnExceededQuota(t *testing.T) {
 		keys := f.stopSecondSet()
 		assert.ErrorIs(t, f.putObject(0, keys[1], quotaBytes), record.ErrOverloaded)
 		assert.ErrorIs(t, f.putObject(0, keys[1], quotaBytes+1), quota.ErrExceeded)
+	})
+}
+
+func TestQuotaHoldsAtTheStartOfAServerWhoseClusterBeganWithoutQuotas(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := fixture{t: t, Cluster: testnode.Start(t, testnode.Options{ServerCount: serverCount, FormatVersion: format.Version1, Configure: func(node *server.NodeOptions) {
+			slowFS := faultfs.New(node.Store.FS)
+			slowFS.Inject(faultfs.Fault{PathContains: "identity", Delay: time.Millisecond})
+			node.Store.FS = slowFS
+		}})}
+		_, err := f.Nodes[0].Admin.FinalizeUpgrade(t.Context(), admin.FinalizeRequest{FormatVersion: format.Newest})
+		require.NoError(t, err)
+		require.NoError(t, f.Nodes[0].Buckets.CreateBucket(t.Context(), bucket))
+		f.setQuota(quotaBytes)
+		f.Restart(1)
+		f.Nodes[1].Admin.WaitForQuorum(t.Context())
+		f.Nodes[1].Quotas.WaitUntilLoaded(t.Context())
+		assert.ErrorIs(t, f.putObject(1, "key", 2*quotaBytes), quota.ErrExceeded)
 	})
 }
