@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import threading
 import time
@@ -9,9 +10,9 @@ from pathlib import Path
 
 from clients import start_partial_upload
 from cluster import Cluster, JsonObject, check_result, check_setup, count_responses, map_concurrently, wait_until
-from disks import destroy_on_filesystems, fill_filesystem, start_on_filesystems
+from disks import add_server_field, destroy_on_filesystems, fill_filesystem, start_on_filesystems
 from host import build_commit, enter_network_namespace, require_programs, run_ip
-from procedures import REMOVED_SERVERS, replace_first_group
+from procedures import REMOVED_SERVERS, replace_first_group, restart_servers_in_turn
 from s3 import BUCKET, KIB, MIB, Request, build_lifecycle_rule, read_response, send_unsigned_get
 
 FIRST_USER_ID = 61300
@@ -279,3 +280,43 @@ def test_removed_server_breaks_status_in_outage(cluster: Cluster) -> None:
     control = cluster.run_command("status")
     check_setup(control.returncode == 0 and "unavailable" in control.stdout, "the state unavailable", control.stdout + control.stderr)
     check_result(all(result.returncode == 0 for result in results), "exit code 0", [(result.returncode, result.stderr[-300:]) for result in results])
+
+
+def test_disk_outage_confirms_encryption(cluster: Cluster) -> None:
+    """AES256 must not be reported while flash holds an object's name in plaintext, also after a brief outage of the disk that uses that flash."""
+    key, disk_path = "confidential-name", cluster.get_disk_path(3)
+    cluster.require_command("init", "--dir", cluster.directory, "--servers", 4, "--disks", 1, "--base-port", cluster.base_port, "--no-encryption")
+    add_server_field(cluster, r"flash: '\1/flash'")
+    flash_paths = [cluster.directory / f"server{server}" / "flash" for server in range(4)]
+    for path in flash_paths:
+        path.mkdir()
+    cluster.start_servers(range(4))
+    cluster.create_bucket()
+    cluster.put_object(key, b"data")
+    cluster.require_command("secret", "rotate", "encryption-key")
+    restart_servers_in_turn(cluster, range(4))
+    plaintext_directories = [list(path.glob("set*")) for path in flash_paths]
+    for server in range(4):
+        cluster.stop_servers([server], signal.SIGTERM)
+        cluster.erase_disk(server)
+        for directory in plaintext_directories[server] if server != 3 else []:
+            shutil.rmtree(directory)
+        cluster.start_server(server)
+        check_setup(wait_until(lambda: send_unsigned_get(cluster.get_port(server), "/-/health/ready").status == 200, 30), "a ready server", "a timeout")
+        time.sleep(2)
+        cluster.require_command("disk", "replace", f"server{server}", cluster.get_disk_path(server))
+        cluster.require_healthy()
+    with cluster.config_path.open("a") as config:
+        config.write("require_encryption: true\n")
+    restart_servers_in_turn(cluster, range(4))
+    for has_outage, check in (False, check_setup), (True, check_result):
+        if has_outage:
+            absent_path = disk_path.rename(disk_path.with_suffix(".absent"))
+            time.sleep(4)
+            absent_path.rename(disk_path)
+            cluster.require_healthy()
+        time.sleep(3)
+        file_paths = [path for path in flash_paths[3].rglob("*") if path.is_file()]
+        check_setup(any(key.encode() in path.read_bytes() for path in file_paths), "the object's name in plaintext on flash", file_paths)
+        algorithm = cluster.get_object(key).headers.get("x-amz-server-side-encryption")
+        check(algorithm is None, "no x-amz-server-side-encryption", algorithm)

@@ -40,6 +40,9 @@ var monitorQueries = []string{"config", "status", "load", "peers", "locks", "upl
 func (s *CommandServer) RegisterRoutes(routes *http.ServeMux) {
 	routes.HandleFunc("GET "+LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") })
 	routes.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
+		if s.requireMembership() != nil {
+			w.Header().Set(RemovedHeader, "true")
+		}
 		if err := s.CheckReadiness(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
@@ -160,3 +163,6 @@ func writeJSON[Body any](w http.ResponseWriter, status int, body Body) {
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(body) // Fails only if the client has disconnected.
 }
+
+// RemovedHeader marks the response of a removed server at ReadyPath.
+const RemovedHeader = "X-Skerry-Removed"

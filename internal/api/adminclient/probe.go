@@ -27,7 +27,10 @@ const (
 	readyServerWait = 300 * time.Millisecond
 )
 
-var errNotReady = errors.New("the server is not ready")
+var (
+	errNotReady           = errors.New("the server is not ready")
+	errRemovedAndNotReady = errors.New("the server was removed, and is not ready")
+)
 
 // NoServerError reports that no server answered on its S3 port.
 type NoServerError struct {
@@ -79,13 +82,17 @@ func (c *Client) probeEndpoint(ctx context.Context, endpoint string) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errNotReady
+	switch {
+	case response.StatusCode == http.StatusOK:
+		return nil
+	case response.Header.Get(admin.RemovedHeader) != "":
+		return errRemovedAndNotReady
 	}
-	return nil
+	return errNotReady
 }
 
 // selectEndpoint prefers a ready server, which is on the majority side of any partition.
+// Without one it prefers a member, because a removed server needs a quorum to check the root key.
 func (c *Client) selectEndpoint(ctx context.Context, endpoints []string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -119,8 +126,10 @@ probing:
 	if err := ctx.Err(); err != nil {
 		return "", err
 	}
-	if index := slices.Index(causes, errNotReady); index >= 0 {
-		return endpoints[index], nil
+	for _, cause := range []error{errNotReady, errRemovedAndNotReady} {
+		if index := slices.Index(causes, cause); index >= 0 {
+			return endpoints[index], nil
+		}
 	}
 	return "", &NoServerError{Causes: causes}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
 	"skerry/internal/config"
 	"skerry/internal/testutil/virtualtime"
@@ -33,5 +34,29 @@ func TestOverloadedServerIsSelectedWithoutWaitingForAPausedOne(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "http://127.0.0.1:2", endpoint)
 		require.Equal(t, probeStagger+overloadDelay, time.Since(start))
+	})
+}
+
+// unreadyHosts answers each request with 503, and says whether its host was removed.
+type unreadyHosts map[string]bool
+
+func (isRemoved unreadyHosts) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{}, Body: http.NoBody}
+	if isRemoved[request.URL.Host] {
+		response.Header.Set(admin.RemovedHeader, "true")
+	}
+	return response, nil
+}
+
+func TestMemberIsSelectedBeforeARemovedServerInAnOutage(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := newClient(&http.Transport{}, []config.Credentials{{}}, config.DefaultRegion)
+		c.http.Transport = unreadyHosts{"127.0.0.1:1": true}
+		endpoints := []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}
+		for index, expected := range endpoints {
+			endpoint, err := c.selectEndpoint(t.Context(), endpoints[:index+1])
+			require.NoError(t, err)
+			require.Equal(t, expected, endpoint)
+		}
 	})
 }
