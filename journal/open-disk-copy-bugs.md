@@ -1,4 +1,4 @@
-# Three open bugs of `disk copy` on a failing disk
+# Two open bugs of `disk copy` on a failing disk
 
 Status: current. The bugs are open, and no fix was built.
 
@@ -6,6 +6,5 @@ Status: current. The bugs are open, and no fix was built.
 
 | Symptom | Cause | Left to try | Expected failure |
 |---|---|---|---|
-| A repeated copy keeps a corrupt shard and runs no sweep. | The only record of the filled sector is a sweep request on the source, which runs it itself after a restart. | Keep that request until a start with another disk ID, or have the target read such a file again. | `resumed-copy-keeps-filled-sector` |
 | The copy waits for a hung disk without end. | The disks in service are compared only between passes. | Cancel a pass when they change. | `hung-disk-stalls-copy` |
 | It ends with "s2: corrupt input" at a dead drive. | The failed probe does not take the disk offline. | Stop the device then, and send the cause. | `dead-drive-ends-copy` |

@@ -7,7 +7,7 @@ Status: current.
 **Causes.** Any read error ended the command, and so did a disk that went offline for a moment.
 
 **Fix.** The source reads around bad sectors with the code that moves a log off flash, and sends bytes that fail their checksums. It first proves that the
-device still reads other files. It stores a request for a sweep, which the copy runs. If a pass fails and the server's disks have changed their state, the
+device still reads other files. The copy [starts with a sweep](resumed-copy-kept-filled-sector.md). If a pass fails and the server's disks have changed their state, the
 command selects them again and continues, up to five times.
 
 **Failed attempts.** Salvaging alone did not pass the scenario, whose trigger also fails a write and so takes the disk offline briefly. The first guess
@@ -15,4 +15,4 @@ was that a sweep of the source caused that write. It did not, but the sweep stay
 
 **Tests.** `TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable`, `TestCopyOutlastsTheFailureOfADiskButNotEndlessFailures`.
 
-**Cost.** A copy with bad sectors is swept once. The command now waits if its server runs without any disk in service. An unreadable inode or directory still fails it.
+**Cost.** The command now waits if its server runs without any disk in service. An unreadable inode or directory still fails it.

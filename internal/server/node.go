@@ -163,7 +163,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Admission: n.Admission,
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
-			ReportBadSectors: n.Healer.ReportBadSectors,
+			Logger: options.Logger,
 		},
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,

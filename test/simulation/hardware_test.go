@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func (in *injector) startHardwareMove(h *host) {
 func (m *hardwareMove) replaceDisks(ctx context.Context, p *process) error {
 	source := &diskcopy.Source{
 		Self: m.host.index, FS: p.faults, Disks: p.Disks, LayoutRecord: p.LayoutRecord, Pacer: p.Pacer, Gate: p.Gate,
-		ReportBadSectors: p.Healer.ReportBadSectors,
+		Logger: slog.New(slog.DiscardHandler),
 	}
 	var request diskcopy.SuspendRequest
 	for index := range m.machine.Disks {

@@ -76,3 +76,35 @@ func TestActivationDeletesOnlyUnfinishedCopies(t *testing.T) {
 		require.Equal(t, []string{"/unfinished", "/unbound"}, listEmptyPaths())
 	})
 }
+
+func TestEachCopyIsSweptOnce(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 1})
+		isSweptAfter := func(restartServer func()) bool {
+			time.Sleep(time.Minute) // The periodic sweep ends, or pauses for days.
+			previousSweep := c.Nodes[0].Healer.Status(0).Sweep.LastCompleted
+			restartServer()
+			time.Sleep(time.Minute)
+			return c.Nodes[0].Healer.Status(0).Sweep.LastCompleted.After(previousSweep)
+		}
+		// The files stay, and get the identity of an image.
+		switchToCopy := func() {
+			node := c.Nodes[0]
+			source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
+			suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
+			require.NoError(t, err)
+			closed := suspension.Disks[0]
+			require.NoError(t, source.Resume(t.Context(), diskcopy.ResumeRequest{
+				Token: suspension.Token, Machine: c.Topology.Servers[0].Machine, Replacements: []topology.DiskReplacement{closed.DiskReplacement},
+			}))
+			<-node.Disks.Replaced()
+			require.NoError(t, volume.StageImageIdentity(c.FS(0), testnode.DiskPath(0), closed.Identity))
+			require.NoError(t, volume.ActivateImage(c.FS(0), testnode.DiskPath(0)))
+			c.Restart(0)
+		}
+		for copyCount := range 2 {
+			require.False(t, isSweptAfter(func() { c.Restart(0) }), "copyCount=%d", copyCount)
+			require.True(t, isSweptAfter(switchToCopy), "copyCount=%d", copyCount)
+		}
+	})
+}

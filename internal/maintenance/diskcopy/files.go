@@ -171,7 +171,7 @@ func (s *Source) SendFile(ctx context.Context, index int, name string, output io
 }
 
 // salvageChunk reads around the bad sectors of the file name below root. The copy then has corrupt
-// shards where the disk has unreadable ones, and healing repairs either.
+// shards where the disk has unreadable ones, which the sweep after its first start repairs.
 func (s *Source) salvageChunk(local localdisk.Status, root, name string, buffer []byte, offset int64) (int, error) {
 	filePath := s.FS.PathJoin(root, name)
 	file, err := s.FS.Open(filePath, pagecache.Direct)
@@ -191,7 +191,7 @@ func (s *Source) salvageChunk(local localdisk.Status, root, name string, buffer 
 		return 0, err
 	}
 	if reader.HasBadSector {
-		s.ReportBadSectors(local.Set, filePath)
+		s.Logger.Warn("copied a file without its unreadable blocks; a sweep will repair them", "set", local.Set, "path", filePath)
 	}
 	return len(chunk), nil
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -34,8 +35,7 @@ type Source struct {
 	LayoutRecord topology.Updater
 	Pacer        *pace.Pacer
 	Gate         *format.Gate
-	// ReportBadSectors is called for each chunk of the file at path that was sent without its unreadable blocks.
-	ReportBadSectors func(set int, path string)
+	Logger       *slog.Logger
 
 	// mutex guards suspension.
 	mutex      sync.Mutex

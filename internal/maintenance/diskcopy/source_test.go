@@ -3,6 +3,7 @@ package diskcopy_test
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"syscall"
 	"testing"
 	"time"
@@ -52,9 +53,7 @@ func TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable(t *testing.T) {
 		sectors := &faultfs.BadSectors{}
 		sectors.Add(path, sectorSize)
 		fs := faultfs.NewWithBadSectors(c.FS(0), sectors)
-		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate, ReportBadSectors: node.Healer.ReportBadSectors}
-		time.Sleep(time.Minute) // The periodic sweep ends, or pauses for days.
-		previousSweep := node.Healer.Status(0).Sweep.LastCompleted
+		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate, Logger: slog.New(slog.DiscardHandler)}
 
 		var sent bytes.Buffer
 		require.NoError(t, source.SendFile(t.Context(), 0, name, &sent))
@@ -62,9 +61,5 @@ func TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable(t *testing.T) {
 		require.True(t, bytes.Equal(content, sent.Bytes()))
 		fs.Inject(faultfs.Fault{Operations: hookfs.Read, Err: syscall.EIO, SkipCount: 1})
 		require.ErrorContains(t, source.SendFile(t.Context(), 0, name, io.Discard), "no file in")
-
-		c.Restart(0)
-		time.Sleep(time.Minute)
-		require.True(t, c.Nodes[0].Healer.Status(0).Sweep.LastCompleted.After(previousSweep), "the disk's files request a sweep")
 	})
 }

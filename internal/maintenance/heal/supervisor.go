@@ -146,12 +146,3 @@ func (s *Supervisor) StartSweep(request SweepRequest) (startedCount int, err err
 	}
 	return startedCount, err
 }
-
-// ReportBadSectors makes the copy of the disk of set start with a sweep, which repairs the file at path.
-// The original, which is about to leave, is spared those reads.
-func (s *Supervisor) ReportBadSectors(set int, path string) {
-	s.services.Logger.Warn("copied a file without its unreadable blocks; a sweep will repair them", "set", set, "path", path)
-	if h := s.healers.At(set).Load(); h != nil {
-		h.sweeper.RequestSweepAfterRestart()
-	}
-}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/worker"
@@ -31,8 +30,6 @@ type Requests struct {
 	pending []*Request
 	// isRestored is set once the first Sweeper of the process has added the requests that its disk stores.
 	isRestored bool
-	// hasDeferredSweep adds a sweep of the whole disk to the stored queue, but not to pending.
-	hasDeferredSweep atomic.Bool
 }
 
 // NewRequests returns an empty queue.
@@ -92,6 +89,9 @@ func planPasses(request Request) (passes []pass) {
 
 // RunRequestedStep advances the oldest on-demand sweep.
 func (s *Sweeper) RunRequestedStep(ctx context.Context) (time.Duration, error) {
+	if err := s.requestSweepOfCopy(); err != nil {
+		return 0, err
+	}
 	pending := s.requests.listPending()
 	if len(pending) == 0 {
 		return time.Hour, nil // Requests.Wakeup ends the delay.
@@ -134,16 +134,7 @@ func (s *Sweeper) updateRequests(update func()) error {
 	defer s.requestMutex.Unlock()
 	update()
 	stored := storedRequests{requests: s.requests.listPending(), passes: s.requestedPasses}
-	if s.requests.hasDeferredSweep.Load() && len(stored.requests) < maxRequestCount {
-		stored.requests = append(stored.requests, &Request{})
-	}
 	return s.SaveState(requestsStateName, stored.encode())
-}
-
-// RequestSweepAfterRestart has the next process that opens the disk, or its copy, sweep all of it.
-func (s *Sweeper) RequestSweepAfterRestart() {
-	s.requests.hasDeferredSweep.Store(true)
-	s.SyncRequests()
 }
 
 // AddRequest queues a sweep, and fails if the queue is full.

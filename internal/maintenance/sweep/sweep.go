@@ -46,6 +46,8 @@ type Sweeper struct {
 	requestMutex sync.Mutex
 	// requestedPasses remain of the first of requests.
 	requestedPasses []pass
+	// needsCopySweep belongs to the task that calls RunRequestedStep.
+	needsCopySweep bool
 
 	mutex    sync.Mutex
 	schedule schedule
@@ -58,6 +60,8 @@ func NewSweeper(repairer *repair.Repairer, cycle time.Duration, requests *Reques
 		cycle:    cycle,
 		requests: requests,
 		schedule: local.LoadState(repairer.Store, scheduleStateName, decodeSchedule),
+
+		needsCopySweep: isUnsweptCopy(repairer.Store),
 	}
 	if stored := local.LoadState(repairer.Store, requestsStateName, decodeStoredRequests); requests.restore(stored.requests) {
 		s.requestedPasses = stored.passes

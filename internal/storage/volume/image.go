@@ -29,6 +29,9 @@ func (l label) getDiskID() uint64 {
 // ID distinguishes the disk from every other that has held its position, and from its images.
 func (v *Volume) ID() uint64 { return v.label.getDiskID() }
 
+// IsCopy reports whether the disk was activated from an image.
+func (v *Volume) IsCopy() bool { return v.label.imageID != 0 }
+
 // ReadID returns the Volume.ID of the disk in directory.
 func ReadID(fs vfs.FS, directory string) (uint64, error) {
 	content, err := readIdentityContent(fs, directory)
