@@ -249,6 +249,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Tag changes and self-copies of a hot key starved](hot-key-metadata-changes.md)
 - [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
 - [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
+- [The migration omitted keys that MinIO does not list](migration-omitted-unlisted-keys.md)
 - [The body cache returned another set's record](body-cache-mixes-sets.md)
 - [The checkers accepted wrong histories](checker-exemptions.md)
 - [The installation failed in root's home directory](default-config-in-private-directory.md)

@@ -14,8 +14,7 @@ A marker for "finished", the first design, would have stayed among the users' ob
 The independent model-run check `backups` found two faults in that script. The final listing ignored a key that only the destination had, which MinIO reveals after the deletion of its parent; the switch now fails for it.
 Headers that Skerry normalizes (`aws-chunked`, empty values) failed every switch, and are now normalized for the comparison.
 
-**Not fixable over S3.** MinIO RELEASE.2025-01-20 hides `p/q` beside an object `p`. We tried ListObjectsV2 and ListObjectVersions with the prefixes `p`, `p/` and `p/q`, with and without a delimiter, and none returns it.
-The manual therefore finds such keys on MinIO's disks. MinIO also stores `/a` as `a`, so the original spelling no longer exists.
+**Not fixable.** MinIO stores `/a` as `a`, so the original spelling no longer exists. [Keys that it does not list](migration-omitted-unlisted-keys.md) were a bug of their own.
 
 **Tests.** `TestMigration*` and `TestSwitch*` in `test/clients`.
 

@@ -549,6 +549,7 @@ class Job:
     restore_time: datetime | None
     may_overwrite: bool
     worker_count: int
+    inventory_paths: list[Path]
     outcome_counts: Counter[str] = field(default_factory=Counter)
 
     def stream_records(self, tasks: Iterable[Task | Result]) -> Iterator[Record]:
@@ -757,8 +758,48 @@ def get_verification_path(job: Job) -> Path:
     return Path(f"{job.source.name}.{hash_text(f'{job.source} {job.destination} {job.prefix}')[:8]}.verified")
 
 
-def join_buckets(job: Job, records: Iterable[Record] = ()) -> Iterator[tuple[str, ListedObject | None, ListedObject | None, Record | None]]:
-    return join_by_key(list_migrated_objects(job.source, job.prefix), list_migrated_objects(job.destination, job.prefix), iter(records))
+def is_minio(bucket: Bucket) -> bool:
+    """Also checks the owner in a listing, because a proxy may replace the Server header."""
+    page = bucket.client.list_objects_v2(Bucket=bucket.name, FetchOwner=True, MaxKeys=1)
+    owners = [entry.get("Owner", {}).get("DisplayName") for entry in page.get("Contents", [])]
+    return "minio" in owners or page["ResponseMetadata"]["HTTPHeaders"].get("server", "").startswith("MinIO")
+
+
+def read_inventory(path: Path, bucket: Bucket) -> Iterator[str]:
+    """Yields the keys of a file that has BUCKET/KEY and a zero byte for each object on one of MinIO's disks."""
+    remainder = b""
+    with path.open("rb") as file:
+        while chunk := file.read(1 << 16):
+            *entries, remainder = (remainder + chunk).split(b"\0")
+            for entry in entries:
+                bucket_name, _, key = entry.decode(errors="replace").partition("/")
+                if bucket_name != bucket.name or not key:
+                    raise CopyError(f"the inventory {path} has the entry {entry[:100]!r}, expected {bucket.name}/KEY")
+                yield key
+            if len(remainder) > len(chunk):  # No key is that long.
+                break
+    if remainder:
+        raise CopyError(f"the inventory {path} is truncated or has another format: no zero byte follows {remainder[:100]!r}")
+
+
+@dataclass(frozen=True)
+class KeyEvidence:
+    """What the switch knows about a key without a listing."""
+
+    key: str
+    verification: Record | None
+    is_in_inventory: bool
+
+
+def list_key_evidence(job: Job, verifications: Iterator[Record]) -> Iterator[KeyEvidence]:
+    keys = heapq.merge(*(read_inventory(path, job.source) for path in job.inventory_paths))
+    inventory = (Record(key) for key, _ in itertools.groupby(keys) if key.startswith(job.prefix) and not is_marker(key))
+    for key, verification, inventory_entry, _ in join_by_key(verifications, inventory, iter(())):
+        yield KeyEvidence(key, verification, inventory_entry is not None)
+
+
+def join_buckets(job: Job, evidence: Iterable[KeyEvidence] = ()) -> Iterator[tuple[str, ListedObject | None, ListedObject | None, KeyEvidence | None]]:
+    return join_by_key(list_migrated_objects(job.source, job.prefix), list_migrated_objects(job.destination, job.prefix), iter(evidence))
 
 
 def copy_object(source: Bucket, destination: Bucket, key: str) -> Result:
@@ -825,11 +866,16 @@ def run_switch(job: Job) -> None:
     """End a migration: make the destination equal to the source, whose writers must be stopped."""
     if job.prefix not in list_migrating_prefixes(job.destination):
         raise CopyError(f"{job.destination} has no migration of prefix={job.prefix!r} in progress: it has ended, or `copy` has not started it")
+    if not job.inventory_paths and is_minio(job.source):
+        raise CopyError(f"{job.source} is MinIO, whose listings omit p/q beside an object p; pass --inventory as described in docs/migration.md")
     initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
 
     def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
-        for key, original, copy, record in join_buckets(job, records):
+        for key, original, copy, evidence in join_buckets(job, list_key_evidence(job, records)):
+            record = evidence and evidence.verification
             if original:
+                if job.inventory_paths and not (evidence and evidence.is_in_inventory):
+                    raise CopyError(f"the inventory lacks {key!r}, which {job.source} lists; make it after the writers have stopped, for every erasure set")
                 initial_digest.update(repr(original).encode())
             if original and copy and original.fingerprint and copy.fingerprint and record == Record(key, original.fingerprint, copy.fingerprint):
                 yield Result("unchanged since the verification")
@@ -901,9 +947,11 @@ def main() -> None:
             command.add_argument("--time", type=parse_time, help="use the last backup that had ended at TIME (default: latest)")
         if name == "copy":
             command.add_argument("--overwrite", action="store_true", help="let the migration replace or delete the destination's existing objects")
-        command.set_defaults(run=run, prefix=None, time=None, overwrite=False)
+        if name == "switch":
+            command.add_argument("--inventory", type=Path, nargs="+", action="extend", metavar="FILE", help="the keys on the source's disks, if it is MinIO")
+        command.set_defaults(run=run, prefix=None, time=None, overwrite=False, inventory=[])
     arguments = parser.parse_args()
-    job = Job(arguments.source, arguments.destination, arguments.prefix or "", arguments.time, arguments.overwrite, arguments.workers)
+    job = Job(arguments.source, arguments.destination, arguments.prefix or "", arguments.time, arguments.overwrite, arguments.workers, arguments.inventory)
     try:
         if (job.source.client.meta.endpoint_url, job.source.name) == (job.destination.client.meta.endpoint_url, job.destination.name):
             raise CopyError(f"{job.source} and {job.destination} are the same bucket")

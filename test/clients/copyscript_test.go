@@ -21,9 +21,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"skerry/internal/testutil/knownbug"
-	"skerry/test/cluster"
 )
 
 // portableKeys are valid in MinIO too. Two differ only in their Unicode normalization.
@@ -286,6 +283,7 @@ func TestMigrationFollowsEveryChangeAfterTheVerification(t *testing.T) {
 	require.NoError(t, err)
 	skerry.deleteObject("dir/file")
 	skerry.replaceTags("dir.txt")
+	skerry.listMinIODisks()
 	assert.Contains(t, skerry.runProcedure(migrationPage, "Switch"), fmt.Sprintf("4 copied, 1 deleted, %d unchanged", len(portableKeys)-4))
 	require.Equal(t, minio.describeBucket("genomes"), skerry.describeBucket("genomes"))
 
@@ -307,6 +305,7 @@ func TestMigrationOfAMetadataNameThatIsNoXMLName(t *testing.T) {
 	skerry.runProcedure(migrationPage, "Copy")
 	assert.Contains(t, skerry.runProcedure(migrationPage, "Verify"), "Objects: 2 equal\n")
 	minio.replaceTags("plain")
+	skerry.listMinIODisks()
 	skerry.runProcedure(migrationPage, "Switch")
 	require.Equal(t, minio.describeBucket("genomes"), skerry.describeBucket("genomes"))
 }
@@ -328,6 +327,7 @@ func TestMigrationCopiesEveryPageAndNoticesWriters(t *testing.T) {
 		"skerry": skerry.endpoint,
 		"minio":  minio.interceptOnce(matchDownload("a\x1b+999"), func(*http.Response) { minio.replaceTags("a\x1b+0") }),
 	})
+	skerry.listMinIODisks()
 	_, err := skerry.tryProcedure(migrationPage, "Switch")
 	require.ErrorContains(t, err, "changed during the switch")
 	assert.Equal(t, minio.listKeys(), skerry.listKeys()[1:], "the first key is the migration's marker")
@@ -351,19 +351,48 @@ func TestSwitchFailsForKeysThatTheDestinationChanges(t *testing.T) {
 func TestMigrationOfKeysThatMinIODoesNotList(t *testing.T) {
 	t.Parallel()
 	skerry, minio := startBothStores(t, "minio")
-	for _, key := range []string{"p", "p.txt", "p/q", "pq/r"} {
-		minio.putInParts(key, "old")
+	skerry.runClient("mc", "version", "enable", "minio/genomes")
+	expected := map[string]string{"p": "old", "p.txt": "old", "p/q": "old", "p/r/s": "old", "pq/r": "old", "deleted/child": "old"}
+	for key, content := range expected {
+		minio.putInParts(key, content)
 	}
-	unlisted, err := skerry.runShell("cd minio-data\n" + cluster.ReadProcedures(t, migrationPage)["Keys that MinIO does not list"])
-	require.NoError(t, err)
-	require.Equal(t, "genomes/p/q\n", unlisted)
+	minio.putInParts("deleted", "old")
+	minio.deleteObject("deleted") // The delete marker still hides its child.
 	skerry.runProcedure(migrationPage, "Copy")
-	_, err = skerry.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &skerry.bucket, Key: new("p/q")})
-	knownbug.Expect(t, "the migration does not discover an object that MinIO omits from its listings", err)
-	skerry.runClient("mc", "cp", "-a", "minio/genomes/p/q", "skerry/genomes/p/q")
-	minio.putInParts("p/q", "new")
+	skerry.runProcedure(migrationPage, "Verify")
+	skerry.listMinIODisks()
 	skerry.runProcedure(migrationPage, "Switch")
-	assert.Equal(t, map[string]string{"p": "old", "p.txt": "old", "p/q": "new", "pq/r": "old"}, skerry.readBucket())
+	assert.Equal(t, expected, skerry.readBucket())
+}
+
+func TestSwitchFromMinIORequiresACompleteInventory(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	for _, key := range []string{"a", "b", "b/c"} {
+		minio.putInParts(key, "content")
+	}
+	skerry.runProcedure(migrationPage, "Copy")
+	const command = "skerry-copy switch minio:genomes skerry:genomes --workers 1"
+	for inventory, message := range map[string]string{
+		`genomes/a\0`:             "lacks 'b'",
+		`genomes/a\0genomes/b\0g`: "is truncated",
+		`other/a\0`:               "expected genomes/KEY",
+	} {
+		_, err := skerry.runShell("printf '" + inventory + "' > first; " + command + " --inventory first")
+		require.ErrorContains(t, err, message, "inventory=%s", inventory)
+	}
+	_, err := skerry.runShell(command)
+	require.ErrorContains(t, err, "pass --inventory")
+
+	isBucketListing := func(r *http.Request) bool { return r.URL.Query().Has("fetch-owner") }
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{
+		"skerry": skerry.endpoint, "minio": minio.interceptOnce(isBucketListing, func(response *http.Response) { response.Header.Set("Server", "nginx") }),
+	})
+	_, err = skerry.runShell(command)
+	require.ErrorContains(t, err, "pass --inventory", "behind a proxy")
+	_, err = skerry.runShell(`printf 'genomes/a\0genomes/b/c\0' > first; printf 'genomes/a\0genomes/b\0' > second; ` + command + " --inventory first second")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"a", "b", "b/c"}, skerry.listKeys())
 }
 
 func TestBackupKeepsTheManifestOfAnOverlappingRun(t *testing.T) {
@@ -419,5 +448,6 @@ func TestSwitchAcceptsNormalizedHeaders(t *testing.T) {
 		input.ContentEncoding, input.CacheControl = new("gzip, aws-chunked"), new("")
 	})
 	skerry.runProcedure(migrationPage, "Copy")
+	skerry.listMinIODisks()
 	assert.Contains(t, skerry.runProcedure(migrationPage, "Switch"), "All objects are equal.")
 }

@@ -41,6 +41,12 @@ func (s *copySession) runShell(script string, variables ...string) (string, erro
 	return s.captureOutput("env", append(variables, "bash", "-ec", s.prelude+script)...)
 }
 
+// listMinIODisks replaces the inventory that the step Switch reads.
+func (s *copySession) listMinIODisks() {
+	_, err := s.runShell("rm -f genomes.*.keys; export HOME=$PWD; cd minio-data\n" + cluster.ReadProcedures(s.t, migrationPage)["List MinIO's disks"])
+	require.NoError(s.t, err)
+}
+
 // tryProcedure runs the commands under a heading of the manual, unchanged.
 func (s *copySession) tryProcedure(page, heading string, variables ...string) (string, error) {
 	s.t.Helper()
@@ -107,6 +113,7 @@ func TestDocumentedMigrationLeavesNoStaleObject(t *testing.T) {
 	minio.deleteObject("deleted")
 	minio.putInParts("added", "new")
 
+	skerry.listMinIODisks()
 	output := skerry.runProcedure(migrationPage, "Switch")
 	assert.Equal(t, map[string]string{"unchanged": "old", "late": "new", unusualKey: "new", "added": "new"}, skerry.readBucket())
 	assert.Contains(t, output, "3 copied, 1 deleted, 1 unchanged since the verification")

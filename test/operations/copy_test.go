@@ -3,6 +3,7 @@ package operations_test
 import (
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -19,7 +20,7 @@ var sizesByKey = map[string]int{"empty": 0, "run 1/é+manifest.json": 3000, "run
 // startMinIO starts a MinIO server that has the fixture's root key and bucket.
 func (f *fixture) startMinIO() *s3.Client {
 	address := fmt.Sprintf("127.0.0.1:%d", cluster.ReservePorts(f.t, 1))
-	command := exec.CommandContext(f.t.Context(), "minio", "server", "--quiet", "--address", address, f.t.TempDir())
+	command := exec.CommandContext(f.t.Context(), "minio", "server", "--quiet", "--address", address, filepath.Join(f.Directory, "minio-data"))
 	command.Env = []string{
 		"HOME=" + f.t.TempDir(), "MINIO_ROOT_USER=" + f.AccessKey, "MINIO_ROOT_PASSWORD=" + f.SecretKey,
 		"MINIO_CI_CD=1", "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
@@ -82,6 +83,7 @@ func TestMigrationPage(t *testing.T) {
 
 	f.deleteObject(minio, "deleted")
 	f.putObjects(minio)
+	f.RunProcedure(cluster.Procedure{Page: "docs/migration.md", Heading: "List MinIO's disks", Prelude: "cd minio-data"})
 	f.RunProcedure(cluster.Procedure{Page: "docs/migration.md", Heading: "Switch", Prelude: remotes})
 	f.requireObjects()
 }

@@ -7,6 +7,7 @@ import sys
 
 from cluster import AUXILIARY_SERVER, Cluster, Skip, check_result, check_setup, map_concurrently, wait_until
 from host import find_source_file
+from manual import write_inventory
 from operator_backup import start_stores
 from s3 import Request
 
@@ -100,7 +101,8 @@ def test_switch_fails_on_normalized_header(cluster: Cluster) -> None:
         for name, value in ("content-encoding", encoding), ("cache-control", cache_control):
             cluster.require_success(Request("PUT", name, b"data", headers={name: value}), AUXILIARY_SERVER)
         require_step(cluster, "copy", "--overwrite", "minio:genomes", "skerry:genomes")
-        results = [run_step(cluster, "switch", "minio:genomes", "skerry:genomes") for _ in range(2)]
+        inventory = write_inventory(cluster, "minio")
+        results = [run_step(cluster, "switch", "minio:genomes", "skerry:genomes", "--inventory", *inventory) for _ in range(2)]
         check(any(exit_code == 0 for exit_code, _ in results), "one of two runs to succeed", results[-1])
 
 

@@ -24,6 +24,13 @@ def extract_commands(cluster: Cluster, page: str, heading: str) -> str:
     return blocks[0]
 
 
+def write_inventory(cluster: Cluster, minio_directory: str = "minio-data") -> list[str]:
+    """Runs the step of migration.md that precedes Switch, and returns the paths of its files."""
+    commands = extract_commands(cluster, "migration.md", "List MinIO's disks")
+    subprocess.run(["bash", "-ec", commands], cwd=cluster.directory / minio_directory, env=os.environ | {"HOME": str(cluster.directory)}, check=True)
+    return [str(path) for path in cluster.directory.glob("genomes.*.keys")]
+
+
 def run_commands(cluster: Cluster, commands: str, **variables: str) -> subprocess.CompletedProcess[str]:
     """Runs commands with the `skerry` command, the mc aliases and the rclone remotes that the manual names."""
     environment = {"PATH": os.environ["PATH"], "HOME": str(cluster.directory), "AWS_EC2_METADATA_DISABLED": "true"} | variables
@@ -82,6 +89,7 @@ def test_migration_keeps_stale_object(cluster: Cluster) -> None:
         response = send_request(minio_port, Request("PUT", "manifest", new_body))
         check_setup(response.is_success() and not copy.done(), "an overwrite during the copy", response)
     check_setup(copy.result().returncode == 0, "the step Copy to succeed", copy.result().stderr[-300:])
+    write_inventory(cluster)
     switch = run_commands(cluster, switch_commands)
     stored = cluster.get_object("manifest")
     check_result(

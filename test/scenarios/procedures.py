@@ -17,6 +17,7 @@ from pathlib import Path
 from cluster import AUXILIARY_SERVER, Cluster, check_result, check_setup, count_responses, map_concurrently, parse_credentials, wait_until
 from copyscript import define_copy_script
 from host import build_commit, find_source_file, require_programs, start_released_cluster
+from manual import write_inventory
 from s3 import ACCESS_KEY, KIB, MIB, SECRET_KEY, Credentials, Request, Response, build_bucket_request, open_connection, read_response, send_request
 
 COMPOSED_NAME, DECOMPOSED_NAME = "Jos\u00e9", "Jose\u0301"  # Unicode NFC, and NFD as in file names from macOS
@@ -128,6 +129,7 @@ def test_migration_deletes_verified_objects(cluster: Cluster) -> None:
     def switch_after_deletion(key: str) -> tuple[subprocess.CompletedProcess[str], list[str]]:
         require_manual_step(cluster, "migration.md", "Verify")
         cluster.require_success(Request("DELETE", key), AUXILIARY_SERVER)
+        write_inventory(cluster)
         return run_manual_step(cluster, "migration.md", "Switch"), list_missing_keys(cluster, kept_keys)
 
     switch, missing_keys = switch_after_deletion(control_key)
@@ -158,6 +160,7 @@ def test_migration_misses_reverted_version(cluster: Cluster) -> None:
     require_manual_step(cluster, "migration.md", "Verify")
     cluster.put_object("overwritten", b"version 1", AUXILIARY_SERVER)
     cluster.require_success(Request("DELETE", "reverted", query={"versionId": version_ids["reverted"]}), AUXILIARY_SERVER)  # as `mc undo` does
+    write_inventory(cluster)
     switch = run_manual_step(cluster, "migration.md", "Switch")
     control, stored = cluster.get_object("overwritten"), cluster.get_object("reverted")
     check_setup(control.body == b"version 1", "the script to copy an overwritten object", control)
