@@ -261,7 +261,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
 - [A resumed disk copy kept a corrupt shard](resumed-copy-kept-filled-sector.md)
-- [Two open bugs of `disk copy` on a failing disk](open-disk-copy-bugs.md)
+- [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
+- [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
 - [Three open bugs of long uploads and backups](open-upload-bugs.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)

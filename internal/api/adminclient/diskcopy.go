@@ -2,6 +2,8 @@ package adminclient
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -43,6 +45,15 @@ func (s *CopySource) OpenDiskFile(ctx context.Context, index int, name string) (
 type decompressedBody struct {
 	io.Reader
 	io.Closer
+}
+
+// Read explains the error that the decoder returns for a response that the source has aborted.
+func (b decompressedBody) Read(data []byte) (int, error) {
+	size, err := b.Reader.Read(data)
+	if errors.Is(err, s2.ErrCorrupt) {
+		err = fmt.Errorf("the transfer was cut off; the log of the previous machine may have the cause: %w", err)
+	}
+	return size, err
 }
 
 // SuspendDisks calls diskcopy.Source.Suspend.

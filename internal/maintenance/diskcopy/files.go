@@ -107,16 +107,24 @@ func (s *Source) listRoots(local localdisk.Status) ([]string, error) {
 }
 
 // ListFiles returns the files of the disk with the given index.
-func (s *Source) ListFiles(index int) ([]File, error) {
+func (s *Source) ListFiles(index int) (files []File, err error) {
 	local, err := s.accessDisk(index)
 	if err != nil {
 		return nil, err
 	}
+	defer func() { probeAfterError(local, err) }()
 	roots, err := s.listRoots(local)
 	if err != nil {
 		return nil, err
 	}
 	return listImageFiles(s.FS, roots...)
+}
+
+// probeAfterError takes a dead drive offline, so that the copy continues without it. Its Store does not see the copy's errors.
+func probeAfterError(local localdisk.Status, err error) {
+	if local.Store != nil && device.IsUnreadable(err) && !errors.Is(err, os.ErrNotExist) {
+		local.Store.StopIfUnreadable(err)
+	}
 }
 
 // accessDisk is findDisk for a copy in progress.
@@ -132,7 +140,7 @@ func (s *Source) accessDisk(index int) (localdisk.Status, error) {
 }
 
 // SendFile writes the stored bytes of a file, without decrypting them. It is paced like healing while the disk serves.
-func (s *Source) SendFile(ctx context.Context, index int, name string, output io.Writer) error {
+func (s *Source) SendFile(ctx context.Context, index int, name string, output io.Writer) (err error) {
 	if err := checkFileName(name); err != nil {
 		return err
 	}
@@ -140,6 +148,7 @@ func (s *Source) SendFile(ctx context.Context, index int, name string, output io
 	if err != nil {
 		return err
 	}
+	defer func() { probeAfterError(local, err) }()
 	roots, err := s.listRoots(local)
 	if err != nil {
 		return err

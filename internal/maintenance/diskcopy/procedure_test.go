@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,7 @@ type fakeServer struct {
 	// returningStep is the step at which the disk with index 1 returns to service.
 	returningStep string
 	replacedCount int
+	isSuspended   bool
 }
 
 func (s *fakeServer) observeStep(step string) {
@@ -68,6 +70,7 @@ func (s *fakeServer) CancelDrain(context.Context) error {
 
 func (s *fakeServer) SuspendDisks(_ context.Context, request SuspendRequest) (suspension Suspension, _ error) {
 	s.observeStep("suspension")
+	s.isSuspended = true
 	for _, index := range request.Disks {
 		suspension.Disks = append(suspension.Disks, ClosedDisk{Index: index})
 	}
@@ -76,6 +79,7 @@ func (s *fakeServer) SuspendDisks(_ context.Context, request SuspendRequest) (su
 
 func (s *fakeServer) ResumeDisks(_ context.Context, request ResumeRequest) error {
 	s.replacedCount += len(request.Replacements)
+	s.isSuspended = false
 	return nil
 }
 
@@ -149,5 +153,57 @@ func TestCopyOutlastsTheFailureOfADiskButNotEndlessFailures(t *testing.T) {
 			require.ErrorIs(t, moveFakeServer(t, server), test.expectedErr, name)
 			require.Equal(t, test.expectedErr == nil, server.replacedCount == 1, name)
 		})
+	}
+}
+
+// failingServer has two disks. The one with index 1 fails in the first listing for which isFaultDue holds.
+type failingServer struct {
+	fakeServer
+	isFaultDue func(*fakeServer) bool
+	isHung     bool
+	hasFailed  atomic.Bool
+}
+
+func (s *failingServer) ListDisksInService(context.Context) (DisksInService, error) {
+	switch {
+	case s.isSuspended:
+		return nil, nil
+	case s.hasFailed.Load():
+		return DisksInService{0: 0}, nil
+	default:
+		return DisksInService{0: 0, 1: 0}, nil
+	}
+}
+
+func (s *failingServer) ListDiskFiles(ctx context.Context, index int) ([]File, error) {
+	if index == 0 || !s.isFaultDue(&s.fakeServer) {
+		return nil, nil
+	}
+	s.hasFailed.Store(true)
+	if !s.isHung {
+		return nil, syscall.EIO
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestCopyContinuesWithoutADiskThatHangsOrFailsInAnyPass(t *testing.T) {
+	for pass, isFaultDue := range map[string]func(*fakeServer) bool{
+		"first":   func(*fakeServer) bool { return true },
+		"drained": func(s *fakeServer) bool { return s.isDraining },
+		"closed":  func(s *fakeServer) bool { return s.isSuspended },
+	} {
+		for _, isHung := range []bool{false, true} {
+			virtualtime.Test(t, func(t *testing.T) {
+				server := &failingServer{fakeServer: fakeServer{drainingCount: &atomic.Int32{}}, isFaultDue: isFaultDue, isHung: isHung}
+				target, err := NewTarget(server, topology.Machine{Disks: []string{t.TempDir(), t.TempDir()}}, nil)
+				require.NoError(t, err)
+				defer target.Close()
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+				defer cancel()
+				assert.NoError(t, target.MoveServer(ctx, server), "pass=%s isHung=%t", pass, isHung)
+				assert.Equal(t, 1, server.replacedCount, "pass=%s isHung=%t", pass, isHung)
+			})
+		}
 	}
 }

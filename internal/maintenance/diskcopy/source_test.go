@@ -13,6 +13,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/maintenance/health"
+	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/testutil/faultfs"
@@ -61,5 +62,31 @@ func TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable(t *testing.T) {
 		require.True(t, bytes.Equal(content, sent.Bytes()))
 		fs.Inject(faultfs.Fault{Operations: hookfs.Read, Err: syscall.EIO, SkipCount: 1})
 		require.ErrorContains(t, source.SendFile(t.Context(), 0, name, io.Discard), "no file in")
+	})
+}
+
+func TestErrorOfACopyTakesOnlyADeadDriveOffline(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const name = "extents/0/0000000000000000.container"
+		var fs *faultfs.FS
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, Configure: func(options *server.NodeOptions) {
+			if options.Self == 0 {
+				fs = faultfs.New(options.Store.FS)
+				options.Store.FS = fs
+			}
+		}})
+		node := c.Nodes[0]
+		testdisk.WriteTestFile(t, c.FS(0), testnode.DiskPath(0)+"/"+name, []byte("content"))
+		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate, Logger: slog.New(slog.DiscardHandler)}
+		store := node.Disks.ListDisks()[0].Store
+
+		clearFault := fs.Inject(faultfs.Fault{PathContains: name, OpensDescriptor: true, Err: syscall.EIO})
+		require.ErrorIs(t, source.SendFile(t.Context(), 0, name, io.Discard), syscall.EIO)
+		require.NoError(t, store.Err())
+		clearFault()
+
+		defer fs.Inject(faultfs.NewIOError(hookfs.Read))()
+		require.Error(t, source.SendFile(t.Context(), 0, name, io.Discard))
+		require.ErrorIs(t, store.Err(), syscall.EIO)
 	})
 }

@@ -23,6 +23,8 @@ const (
 	minPassSpeedup    = 1.5
 	// resumeTimeout bounds the request that ends a suspension, which is sent after a cancellation too.
 	resumeTimeout = 30 * time.Second
+	// stallTimeout detects a disk that hangs while it is closed, which no status shows. The suspension has expired by then.
+	stallTimeout = 2 * suspensionTimeout
 )
 
 // Remote reaches the Source.
@@ -146,8 +148,11 @@ func (t *Target) replaceDisksAfterCheck(ctx context.Context, check func() error)
 	for _, image := range t.images {
 		request.Disks = append(request.Disks, image.index)
 	}
-	suspension, err := t.remote.SuspendDisks(ctx, request)
-	if err != nil {
+	var suspension Suspension
+	if err := t.runUnlessStalled(ctx, func(ctx context.Context) (err error) {
+		suspension, err = t.remote.SuspendDisks(ctx, request)
+		return err
+	}); err != nil {
 		return err
 	}
 	replacements, err := t.completeImages(ctx, suspension)
@@ -162,8 +167,26 @@ func (t *Target) replaceDisksAfterCheck(ctx context.Context, check func() error)
 	return errors.Join(err, t.remote.ResumeDisks(ctx, ResumeRequest{Token: suspension.Token, Machine: t.machine, Replacements: replacements}))
 }
 
+// runUnlessStalled cancels run after a period of stallTimeout in which no byte was copied.
+func (t *Target) runUnlessStalled(ctx context.Context, run func(context.Context) error) error {
+	previousBytes := int64(0)
+	return runWithChecks(ctx, stallTimeout, func(context.Context) error {
+		copiedBytes := t.copiedBytes.Load()
+		if copiedBytes == previousBytes {
+			return fmt.Errorf("%w: the closed disks have sent nothing for %v", errPassInterrupted, stallTimeout)
+		}
+		previousBytes = copiedBytes
+		return nil
+	}, run)
+}
+
 func (t *Target) completeImages(ctx context.Context, suspension Suspension) (replacements []topology.DiskReplacement, err error) {
-	if err := t.runPass(ctx, true); err != nil {
+	if err := t.runUnlessStalled(ctx, func(ctx context.Context) error {
+		if err := t.runPass(ctx, true); err != nil {
+			return fmt.Errorf("%w: %w", errPassInterrupted, err) // The next attempt omits a disk that does not open again.
+		}
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	for _, closed := range suspension.Disks {

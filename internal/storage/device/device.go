@@ -223,11 +223,19 @@ func (d *Device) ClassifyReadError(path string, err error) error {
 		return fmt.Errorf("%w: %w", errcode.DiskBusy, err)
 	}
 	if !errors.Is(err, io.EOF) && d.consecutiveReadErrors.Add(1)%MaxConsecutiveReadErrors == 0 {
-		if probeErr := d.Probe(); probeErr != nil && !IsResourceExhausted(probeErr) {
-			return d.Stop(fmt.Errorf("read path=%q: %w; %w", path, err, probeErr))
+		if stopErr := d.StopIfUnreadable(fmt.Errorf("read path=%q: %w", path, err)); stopErr != nil {
+			return stopErr
 		}
 	}
 	return d.ReportCorruption(fmt.Errorf("read path=%q: %w", path, err))
+}
+
+// StopIfUnreadable calls Stop, and returns its result, if a probe fails after readErr.
+func (d *Device) StopIfUnreadable(readErr error) error {
+	if probeErr := d.Probe(); probeErr != nil && !IsResourceExhausted(probeErr) {
+		return d.Stop(fmt.Errorf("%w; %w", readErr, probeErr))
+	}
+	return nil
 }
 
 // ReportCorruption counts cause, and wraps it in errcode.ShardCorrupt.
