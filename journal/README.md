@@ -204,7 +204,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
 - [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
-- [An interrupted finalization fails running uploads](interrupted-finalization.md)
+- [An interrupted finalization failed running uploads](interrupted-finalization.md)
 - [An object that is deleted in a running move keeps counting](quota-during-move.md)
 - [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
 - [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)

@@ -145,7 +145,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 		return nil, err
 	}
 	n.Layout.AddPreparer(n.Transport.SetLayout)
-	n.Upgrade.InformPeers = n.Transport.RenewHandshakes
+	n.Upgrade.InformPeers = n.Transport.InformPeers
 	if err := n.createServices(cluster, options.Logger); err != nil {
 		n.Transport.Close()
 		return nil, err

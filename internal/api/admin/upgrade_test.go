@@ -131,3 +131,35 @@ func TestFinalizeRaisesARemovedServer(t *testing.T) {
 		}
 	})
 }
+
+func TestReturnOfAServerThatCrashedWhileFinalizingClosesNoOtherConnection(t *testing.T) {
+	for _, steps := range [][2]format.Versions{{initialVersions, preparedVersions}, {preparedVersions, finalizedVersions}} {
+		runUpgradeTest(t, func(t *testing.T, c *testnode.Cluster) {
+			listConnectCounts := func() (counts []uint64) {
+				for _, node := range c.Nodes[1:] {
+					for _, stats := range node.Transport.PeerStats() {
+						if stats.Peer != 0 {
+							counts = append(counts, stats.ConnectCount)
+						}
+					}
+				}
+				return counts
+			}
+			c.WaitUntilHealthy()
+			expectedCounts := listConnectCounts()
+			for _, node := range c.Nodes {
+				require.NoError(t, node.Upgrade.RecordVersions(steps[0]))
+			}
+			require.NoError(t, c.Nodes[0].Upgrade.RecordVersions(steps[1]))
+			c.Crash(0)
+			c.Restart(0)
+			time.Sleep(10 * time.Second)
+			requireVersions(t, c, steps[1])
+
+			require.NoError(t, finalizeUpgrade(t, c))
+			time.Sleep(10 * time.Second)
+			requireVersions(t, c, finalizedVersions)
+			require.Equal(t, expectedCounts, listConnectCounts(), "steps=%v", steps)
+		})
+	}
+}

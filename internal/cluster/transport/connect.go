@@ -110,7 +110,7 @@ func (t *Transport) serveConnection(conn *securedConn) {
 	})
 
 	peer.attachSession(s)
-	s.closeIfOutdated()
+	s.informIfOutdated()
 	if peer.connectCount.Load() > 1 {
 		t.options.Logger.Info("peer reconnected", "peer", peer.index)
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/buffer"
@@ -23,6 +24,8 @@ type session struct {
 	conn      *securedConn
 	protocol  format.Protocol
 	health    *health.Connection
+	// knownVersions is nil until an announcement supersedes conn.versions.
+	knownVersions atomic.Pointer[format.Versions]
 
 	ctx   context.Context
 	close context.CancelCauseFunc

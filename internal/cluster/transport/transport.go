@@ -19,7 +19,6 @@ import (
 	"skerry/internal/base/resolver"
 	"skerry/internal/cluster/clock"
 	"skerry/internal/cluster/health"
-	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -102,8 +101,7 @@ type Transport struct {
 
 	clusterClock *clock.Clock
 	health       *health.Detector
-	// requiredVersions is the latest argument of RenewHandshakes.
-	requiredVersions atomic.Pointer[format.Versions]
+	versionNews  atomic.Pointer[versionNews]
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -153,6 +151,7 @@ func New(options Options) (*Transport, error) {
 	t.waiters.New = func() any { return newCallWaiter() }
 	t.peers.Store(new([]*peerState))
 	t.SetLayout(newConfiguredLayout(options.Addresses))
+	t.Handle(rpc.AnnounceFormats, t.handleVersionAnnouncement)
 	self := t.getPeer(options.Self)
 	self.session.Store(newSession(t, self))
 	return t, nil

@@ -93,6 +93,11 @@ const (
 	DescribeEncryption Method = 133
 )
 
+// Format versions, in package cluster/transport.
+const (
+	AnnounceFormats Method = 138
+)
+
 // Layouts, in package maintenance/membership.
 const (
 	AnnounceEpoch Method = 140

@@ -18,9 +18,9 @@ var ErrNoDisk = errors.New("no disk is in service")
 
 // VersionTracker tracks the format versions of one server. It is safe for concurrent use.
 type VersionTracker struct {
-	// InformPeers must be set before any other use. It receives the versions that a disk or a
-	// peer has revealed, which the other peers may not know. It must not block or call the VersionTracker.
-	InformPeers func(format.Versions)
+	// InformPeers must be set before any other use. It receives the versions that a disk or a peer has revealed, which the other peers
+	// may not know, and the disk version that a peer must know before its next message. It must not block or call the VersionTracker.
+	InformPeers func(announced format.Versions, requiredDisk format.Version)
 
 	gate   *format.Gate
 	logger *slog.Logger
@@ -29,7 +29,10 @@ type VersionTracker struct {
 	mutex sync.Mutex
 	// target is the highest that this server has seen. Every disk in stores is raised to it.
 	target format.Versions
-	stores map[int]*disk.Store // by set
+	// announced is target after its latest rise that was no step of finalizing, and revealedDisk the same for target.Disk.
+	announced    format.Versions
+	revealedDisk format.Version
+	stores       map[int]*disk.Store // by set
 }
 
 // NewVersionTracker returns a VersionTracker that raises gate.
@@ -71,8 +74,7 @@ func (t *VersionTracker) RecordVersions(versions format.Versions) error {
 	if err := versions.Validate(); err != nil {
 		return err
 	}
-	// The finalizing server informs the peers.
-	t.raiseTarget(versions, func(format.Versions) {})
+	t.raiseTarget(versions, true)
 	for _, store := range t.applyTarget() {
 		if store.Volume.Versions().Includes(versions) {
 			return nil
@@ -83,18 +85,27 @@ func (t *VersionTracker) RecordVersions(versions format.Versions) error {
 
 // RaiseVersions returns once every attached disk has durably reached minimum or is offline.
 func (t *VersionTracker) RaiseVersions(minimum format.Versions) {
-	t.raiseTarget(minimum, t.InformPeers)
+	t.raiseTarget(minimum, false)
 	t.applyTarget()
 }
 
-// raiseTarget calls onChange under the mutex, and so before any goroutine can raise the gate.
-func (t *VersionTracker) raiseTarget(minimum format.Versions, onChange func(format.Versions)) {
+// raiseTarget calls InformPeers under the mutex, and so before any goroutine can raise the gate.
+// The finalizing server itself informs all peers of a step.
+func (t *VersionTracker) raiseTarget(minimum format.Versions, isFinalizingStep bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.target.Includes(minimum) {
-		t.target = t.target.Merge(minimum)
-		onChange(t.target)
+	if t.target.Includes(minimum) {
+		return
 	}
+	if !isFinalizingStep {
+		t.announced = t.target.Merge(minimum)
+		if minimum.Disk > t.target.Disk {
+			t.revealedDisk = minimum.Disk
+		}
+	}
+	t.target = t.target.Merge(minimum)
+	// Only the gate permits encodings that a peer must not store at a lower disk version.
+	t.InformPeers(t.announced, min(t.revealedDisk, t.target.Cluster))
 }
 
 // applyTarget raises the attached stores and then the gate, and returns the stores.
