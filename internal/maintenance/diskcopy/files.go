@@ -192,9 +192,7 @@ func (s *Source) salvageChunk(local localdisk.Status, root, name string, buffer 
 	if err != nil || info.Size() <= offset {
 		return 0, err
 	}
-	reader := device.SalvagingReader{File: file, Probe: func() error {
-		return device.ProbeDirectories(s.FS, s.FS.PathJoin(root, flash.IndexDirectory), s.FS.PathJoin(root, flash.LogDirectory))
-	}}
+	reader := device.SalvagingReader{File: file, Probe: func() error { return s.probeDrive(local, root) }}
 	chunk := buffer[:min(int64(len(buffer)), info.Size()-offset)]
 	if err := reader.ReadChunk(chunk, offset); err != nil {
 		return 0, err
@@ -203,6 +201,21 @@ func (s *Source) salvageChunk(local localdisk.Status, root, name string, buffer 
 		s.Logger.Warn("copied a file without its unreadable blocks; a sweep will repair them", "set", local.Set, "path", filePath)
 	}
 	return len(chunk), nil
+}
+
+// probeDrive takes the disk offline if it has index or log files below root, and none is readable. Its Store probes only one
+// block, which a failing drive can still return.
+func (s *Source) probeDrive(local localdisk.Status, root string) error {
+	directories := []string{s.FS.PathJoin(root, flash.IndexDirectory), s.FS.PathJoin(root, flash.LogDirectory)}
+	err := device.ProbeDirectories(s.FS, directories...)
+	hasFiles := func(directory string) bool {
+		names, _ := s.FS.List(directory) // probeAfterError handles an unreadable directory.
+		return len(names) > 0
+	}
+	if err != nil && local.Store != nil && slices.ContainsFunc(directories, hasFiles) {
+		local.Store.Stop(err)
+	}
+	return err
 }
 
 func (s *Source) readPaced(ctx context.Context, index int, readChunk func() (int, error)) (int, error) {

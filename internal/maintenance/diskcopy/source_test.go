@@ -66,27 +66,37 @@ func TestFileIsSentWithoutItsBadSectorUnlessTheDiskIsUnreadable(t *testing.T) {
 }
 
 func TestErrorOfACopyTakesOnlyADeadDriveOffline(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		const name = "extents/0/0000000000000000.container"
-		var fs *faultfs.FS
-		c := testnode.Start(t, testnode.Options{ServerCount: 4, Configure: func(options *server.NodeOptions) {
-			if options.Self == 0 {
-				fs = faultfs.New(options.Store.FS)
-				options.Store.FS = fs
+	const name = "extents/0/0000000000000000.container"
+	failReads := func(path string) faultfs.Fault {
+		return faultfs.Fault{Operations: hookfs.Read, PathContains: path, Err: syscall.EIO}
+	}
+	failOpen := faultfs.Fault{PathContains: name, OpensDescriptor: true, Err: syscall.EIO}
+	for description, test := range map[string]struct {
+		faults []faultfs.Fault
+		isDead bool
+	}{
+		"one inode":                {faults: []faultfs.Fault{failOpen}},
+		"one inode and all blocks": {faults: []faultfs.Fault{failOpen, failReads("")}, isDead: true},
+		"all but the identity":     {faults: []faultfs.Fault{failReads(name), failReads("/index/"), failReads("/log/")}, isDead: true},
+	} {
+		virtualtime.Test(t, func(t *testing.T) {
+			var fs *faultfs.FS
+			c := testnode.Start(t, testnode.Options{ServerCount: 4, Configure: func(options *server.NodeOptions) {
+				if options.Self == 0 {
+					fs = faultfs.New(options.Store.FS)
+					options.Store.FS = fs
+				}
+			}})
+			time.Sleep(time.Minute) // The periodic sweep ends, or pauses for days.
+			node := c.Nodes[0]
+			testdisk.WriteTestFile(t, c.FS(0), testnode.DiskPath(0)+"/"+name, []byte("content"))
+			source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate}
+			store := node.Disks.ListDisks()[0].Store
+			for _, fault := range test.faults {
+				defer fs.Inject(fault)()
 			}
-		}})
-		node := c.Nodes[0]
-		testdisk.WriteTestFile(t, c.FS(0), testnode.DiskPath(0)+"/"+name, []byte("content"))
-		source := &diskcopy.Source{FS: fs, Disks: node.Disks, Pacer: node.Pacer, Gate: node.Gate, Logger: slog.New(slog.DiscardHandler)}
-		store := node.Disks.ListDisks()[0].Store
-
-		clearFault := fs.Inject(faultfs.Fault{PathContains: name, OpensDescriptor: true, Err: syscall.EIO})
-		require.ErrorIs(t, source.SendFile(t.Context(), 0, name, io.Discard), syscall.EIO)
-		require.NoError(t, store.Err())
-		clearFault()
-
-		defer fs.Inject(faultfs.NewIOError(hookfs.Read))()
-		require.Error(t, source.SendFile(t.Context(), 0, name, io.Discard))
-		require.ErrorIs(t, store.Err(), syscall.EIO)
-	})
+			require.ErrorIs(t, source.SendFile(t.Context(), 0, name, io.Discard), syscall.EIO, description)
+			require.Equal(t, test.isDead, store.Err() != nil, description)
+		})
+	}
 }

@@ -278,6 +278,9 @@ func (s *Store) RunImageRead(ctx context.Context, read func() error) error {
 	return s.device.RunQueued(ctx, Maintenance, read)
 }
 
+// Stop takes the disk offline for a failure that RunImageRead has found.
+func (s *Store) Stop(cause error) { _ = s.device.Stop(cause) }
+
 // StopIfUnreadable takes the disk offline if a probe fails after readErr, which RunImageRead has returned.
 func (s *Store) StopIfUnreadable(readErr error) { _ = s.device.StopIfUnreadable(readErr) }
 
