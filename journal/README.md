@@ -177,7 +177,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
 - [A removed server kept the previous format version](removed-server-kept-format-version.md)
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
-- [A replaced machine with its successor's address keeps running](replaced-machine-same-address.md)
+- [A replaced machine with its successor's address kept running](replaced-machine-same-address.md)
 - [A replaced or restored disk failed uploads](rejoining-disk-fails-uploads.md)
 - [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
 - [A reserve below one segment could not be regained](reserve-below-one-segment.md)

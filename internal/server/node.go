@@ -62,6 +62,9 @@ type NodeOptions struct {
 	Version string
 	Logger  *slog.Logger
 
+	// MachineID is the argument of topology.Machine.ComputeFingerprint.
+	MachineID string
+
 	// Listener, Dial and ReadWallClock are as in transport.Options.
 	Listener      net.Listener
 	Dial          func(ctx context.Context, address string) (net.Conn, error)
@@ -159,11 +162,12 @@ func NewNode(options NodeOptions) (*Node, error) {
 		Sets: n.Sets, FindStore: n.Replicas.Store, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
 		Gate: n.Gate, Pacer: n.Pacer, Logger: options.Logger,
 	})
+	fingerprint := cluster.Servers[options.Self].ComputeFingerprint(options.MachineID)
 	n.Admin = admin.NewCommandServer(admin.Options{
 		Admission: n.Admission,
 		CopySource: &diskcopy.Source{
 			Self: options.Self, FS: cmp.Or(options.Store.FS, vfs.Default), Disks: n.Disks, LayoutRecord: n.LayoutRecord, Pacer: n.Pacer, Gate: n.Gate,
-			Logger: options.Logger,
+			Fingerprint: fingerprint, Logger: options.Logger,
 		},
 		Layout: n.Layout, LayoutRecord: n.LayoutRecord, ListMoves: n.Mover.ListProgress, ReadAccounts: n.Mover.ReadAccounts,
 		Config: cluster, Version: options.Version, Transport: n.Transport, Disks: n.Disks, Replicas: n.Replicas,
@@ -184,7 +188,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.Admin.StartEncryptionCheck()
 	n.controller = membership.StartController(membership.ControllerOptions{
 		Record: n.LayoutRecord, Transport: n.Transport, Keys: n.Keys, GetStatus: n.Admin.GetStatus, ListDisks: n.Disks.ListDisks,
-		Machine: cluster.Servers[options.Self].Machine, Logger: options.Logger,
+		Machine: cluster.Servers[options.Self].Machine, Fingerprint: fingerprint, Logger: options.Logger,
 	})
 	n.Quotas.Start(quota.Options{
 		ListQuotas: n.Buckets.ListQuotas, MeasureUsage: n.Admin.MeasureUsage, CleanUpUploads: n.Uploads.CleanUpBucket, Logger: options.Logger,
@@ -311,6 +315,9 @@ func DescribeDisks(cluster *config.Config, index int) localdisk.Server {
 		Gate: format.NewGate(cluster.InitialFormatVersion), MasterKey: cluster.EncryptionKey,
 	}
 }
+
+// Replaced is membership.Controller.Replaced.
+func (n *Node) Replaced() <-chan struct{} { return n.controller.Replaced() }
 
 // Close stops the services and closes the disks. To hand over locks without
 // waiting for their leases to expire, call Records.Drain first.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,7 +57,7 @@ func Run(ctx context.Context, options Options) error {
 
 	nodeOptions := NodeOptions{
 		Config: options.Config, Self: options.Self, Version: options.Version, Logger: options.Logger,
-		Listener: peerListener, IsMountRoot: localdisk.IsMountRoot,
+		Listener: peerListener, IsMountRoot: localdisk.IsMountRoot, MachineID: readMachineID(),
 	}
 	resources, err := readHostResources()
 	if err != nil {
@@ -100,13 +102,19 @@ func Run(ctx context.Context, options Options) error {
 		// The new machine cannot connect to the peers until this process has ended.
 		stopHTTPServer(httpServer, replacedStopTimeout, options.Logger)
 		return replacedErr
-	case <-node.controller.Replaced():
+	case <-node.Replaced():
 		stopHTTPServer(httpServer, replacedStopTimeout, options.Logger) // The copy may still await its last response.
 		return fmt.Errorf("%w, or give it another peer address than %s to rebuild the server here", replacedErr, self.PeerAddress)
 	case <-ctx.Done():
 		drainServer(node, httpServer, options)
 		return <-served
 	}
+}
+
+// readMachineID returns "" on a system without machine-id(5).
+func readMachineID() string {
+	content, _ := os.ReadFile("/etc/machine-id")
+	return strings.TrimSpace(string(content))
 }
 
 // chooseConnectionLimit lowers s3.max_connections to the descriptors that are left for clients.

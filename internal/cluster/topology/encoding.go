@@ -43,7 +43,7 @@ func (t *Topology) toMessage() *topologypb.Layout {
 	for _, server := range t.Servers {
 		stored := &topologypb.Server{
 			State: uint32(server.State), Host: server.Host, S3Url: server.S3URL, PeerAddress: server.PeerAddress,
-			Rack: server.Rack, Disks: server.Disks, ReplacedAddresses: server.ReplacedAddresses,
+			Rack: server.Rack, Disks: server.Disks, ReplacedAddresses: server.ReplacedAddresses, ReplacedMachines: server.ReplacedMachines,
 		}
 		for _, replacement := range server.Replacements {
 			stored.Replacements = append(stored.Replacements, &topologypb.DiskReplacement{Previous: replacement.Previous, Next: replacement.Next})
@@ -120,7 +120,10 @@ func convertMessage(message *topologypb.Layout, base *Topology) *Topology {
 	}
 	for id, server := range message.Servers {
 		machine := Machine{Host: server.Host, S3URL: server.S3Url, PeerAddress: server.PeerAddress, Rack: server.Rack, Disks: server.Disks}
-		t.Servers = append(t.Servers, Server{Name: FormatServerName(id), Machine: machine, State: State(server.State), ReplacedAddresses: server.ReplacedAddresses})
+		t.Servers = append(t.Servers, Server{
+			Name: FormatServerName(id), Machine: machine, State: State(server.State),
+			ReplacedAddresses: server.ReplacedAddresses, ReplacedMachines: server.ReplacedMachines,
+		})
 		for _, replacement := range server.Replacements {
 			t.Servers[id].Replacements = append(t.Servers[id].Replacements, DiskReplacement{Previous: replacement.Previous, Next: replacement.Next})
 		}

@@ -1,8 +1,11 @@
 package topology
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // DiskReplacement passes a position from one disk to its copy. Both are named by their disk IDs.
@@ -31,6 +34,26 @@ func (s *Server) IsAddressReplaced(peerAddress string) bool {
 // RecordReplacedAddress adds the current address of a server in a draft to ReplacedAddresses.
 func (s *Server) RecordReplacedAddress() {
 	s.ReplacedAddresses = append(slices.Clip(s.ReplacedAddresses), s.PeerAddress)
+}
+
+// ComputeFingerprint distinguishes a machine from a successor with its address, unless both have the same
+// paths and the same machineID, which is the operating system's identifier of its installation.
+func (m Machine) ComputeFingerprint(machineID string) uint64 {
+	digest := sha256.Sum256([]byte(strings.Join(slices.Concat([]string{"skerry machine", machineID, m.PeerAddress}, m.Disks), "\x00")))
+	return binary.LittleEndian.Uint64(digest[:])
+}
+
+// RecordReplacedMachine adds fingerprint to ReplacedMachines of a server in a draft.
+func (s *Server) RecordReplacedMachine(fingerprint uint64) {
+	s.ReplacedMachines = append(slices.Clip(s.ReplacedMachines), fingerprint)
+}
+
+// ForgetReplacedMachine reverses RecordReplacedMachine.
+func (s *Server) ForgetReplacedMachine(fingerprint uint64) (hasChanged bool) {
+	if hasChanged = slices.Contains(s.ReplacedMachines, fingerprint); hasChanged {
+		s.ReplacedMachines = slices.DeleteFunc(slices.Clone(s.ReplacedMachines), func(replaced uint64) bool { return replaced == fingerprint })
+	}
+	return hasChanged
 }
 
 // ReplaceMachine moves a server of the draft t to other hardware. Of two copies of one disk, only the first is accepted.

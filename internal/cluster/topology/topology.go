@@ -51,6 +51,8 @@ type Server struct {
 	Replacements []DiskReplacement
 	// ReplacedAddresses has the peer address of each machine that those disks were copied from. It needs format version 3.
 	ReplacedAddresses []string
+	// ReplacedMachines has the Machine.ComputeFingerprint of those machines. It needs format version 4.
+	ReplacedMachines []uint64
 }
 
 // Machine is what an operator may change about a server by editing its configuration.

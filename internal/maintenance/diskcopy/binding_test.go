@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/maintenance/diskcopy"
+	"skerry/internal/server"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/testnode"
@@ -77,6 +79,59 @@ func TestActivationDeletesOnlyUnfinishedCopies(t *testing.T) {
 	})
 }
 
+// convertToCopy replaces the disk of server 0 by an image with the same files, and stops the server.
+func convertToCopy(t *testing.T, c *testnode.Cluster, machineID string) {
+	node, machine := c.Nodes[0], c.Topology.Servers[0].Machine
+	source := &diskcopy.Source{
+		FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate, Fingerprint: machine.ComputeFingerprint(machineID),
+	}
+	suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
+	require.NoError(t, err)
+	closed := suspension.Disks[0]
+	request := diskcopy.ResumeRequest{Token: suspension.Token, Machine: machine, Replacements: []topology.DiskReplacement{closed.DiskReplacement}}
+	require.NoError(t, source.Resume(t.Context(), request))
+	<-node.Disks.Replaced()
+	c.Stop(0)
+	require.NoError(t, volume.StageImageIdentity(c.FS(0), testnode.DiskPath(0), closed.Identity))
+	require.NoError(t, volume.ActivateImage(c.FS(0), testnode.DiskPath(0)))
+}
+
+func TestReplacedMachineIsRecognizedByItsMachineID(t *testing.T) {
+	for _, test := range []struct {
+		version              format.Version
+		successorID, emptyID string
+		isRefused            bool
+	}{
+		{format.Version4, "new", "old", true},
+		{format.Version4, "new", "new", false},
+		{format.Version4, "new", "third", false},
+		{format.Version4, "old", "old", false},
+		{format.Version3, "new", "old", false},
+	} {
+		virtualtime.Test(t, func(t *testing.T) {
+			machineID := "old"
+			c := testnode.Start(t, testnode.Options{
+				ServerCount: 4, FormatVersion: test.version, Configure: func(options *server.NodeOptions) { options.MachineID = machineID },
+			})
+			isRefused := func(id string) bool {
+				machineID = id
+				c.Restart(0)
+				select {
+				case <-c.Nodes[0].Replaced():
+					return true
+				case <-time.After(10 * time.Second):
+					return false
+				}
+			}
+			convertToCopy(t, c, machineID)
+			require.False(t, isRefused(test.successorID), "test=%v", test)
+			c.Stop(0)
+			c.SetFS(0, vfs.NewCrashableMem())
+			require.Equal(t, test.isRefused, isRefused(test.emptyID), "test=%v", test)
+		})
+	}
+}
+
 func TestEachCopyIsSweptOnce(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 1})
@@ -87,24 +142,12 @@ func TestEachCopyIsSweptOnce(t *testing.T) {
 			time.Sleep(time.Minute)
 			return c.Nodes[0].Healer.Status(0).Sweep.LastCompleted.After(previousSweep)
 		}
-		// The files stay, and get the identity of an image.
-		switchToCopy := func() {
-			node := c.Nodes[0]
-			source := &diskcopy.Source{FS: c.FS(0), Disks: node.Disks, LayoutRecord: node.LayoutRecord, Pacer: node.Pacer, Gate: node.Gate}
-			suspension, err := source.Suspend(t.Context(), diskcopy.SuspendRequest{Disks: []int{0}})
-			require.NoError(t, err)
-			closed := suspension.Disks[0]
-			require.NoError(t, source.Resume(t.Context(), diskcopy.ResumeRequest{
-				Token: suspension.Token, Machine: c.Topology.Servers[0].Machine, Replacements: []topology.DiskReplacement{closed.DiskReplacement},
-			}))
-			<-node.Disks.Replaced()
-			require.NoError(t, volume.StageImageIdentity(c.FS(0), testnode.DiskPath(0), closed.Identity))
-			require.NoError(t, volume.ActivateImage(c.FS(0), testnode.DiskPath(0)))
-			c.Restart(0)
-		}
 		for copyCount := range 2 {
 			require.False(t, isSweptAfter(func() { c.Restart(0) }), "copyCount=%d", copyCount)
-			require.True(t, isSweptAfter(switchToCopy), "copyCount=%d", copyCount)
+			require.True(t, isSweptAfter(func() {
+				convertToCopy(t, c, "")
+				c.Restart(0)
+			}), "copyCount=%d", copyCount)
 		}
 	})
 }

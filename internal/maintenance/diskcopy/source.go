@@ -29,7 +29,9 @@ var errResumed = errors.New("the disks have returned to service since they were 
 
 // Source serves the files of one server's disks. It is safe for concurrent use.
 type Source struct {
-	Self         int
+	Self int
+	// Fingerprint is the topology.Machine.ComputeFingerprint of this machine.
+	Fingerprint  uint64
 	FS           vfs.FS
 	Disks        *localdisk.Manager
 	LayoutRecord topology.Updater
@@ -157,6 +159,9 @@ func (s *Source) Resume(ctx context.Context, request ResumeRequest) error {
 	_, err := s.LayoutRecord.Update(ctx, func(draft *topology.Topology) error {
 		if s.Gate.Version() >= format.Version3 {
 			draft.Servers[s.Self].RecordReplacedAddress()
+		}
+		if s.Gate.Version() >= format.Version4 {
+			draft.Servers[s.Self].RecordReplacedMachine(s.Fingerprint)
 		}
 		return draft.ReplaceMachine(s.Self, request.Machine, request.Replacements)
 	})

@@ -39,7 +39,9 @@ type ControllerOptions struct {
 	ListDisks func() []localdisk.Status
 	// Machine is this server's entry in its own configuration.
 	Machine topology.Machine
-	Logger  *slog.Logger
+	// Fingerprint is the result of Machine.ComputeFingerprint.
+	Fingerprint uint64
+	Logger      *slog.Logger
 }
 
 // Controller publishes its server's address and rack. On one server it also activates joining sets, hands
@@ -90,7 +92,7 @@ func (c *Controller) runStep(ctx context.Context) (time.Duration, error) {
 	if err := c.refreshLayout(ctx); err != nil || c.getLayout().Epoch == topology.InitialEpoch {
 		return stepInterval, err
 	}
-	if err := c.applyEdit(ctx, c.publishMachine); err != nil || !c.isCoordinator() {
+	if err := errors.Join(c.applyEdit(ctx, c.publishMachine), c.applyEdit(ctx, c.claimFingerprint)); err != nil || !c.isCoordinator() {
 		return stepInterval, err
 	}
 	return stepInterval, errors.Join(

@@ -143,8 +143,10 @@ type Server struct {
 	Replacements []*DiskReplacement     `protobuf:"bytes,7,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	// From format version 3.
 	ReplacedAddresses []string `protobuf:"bytes,8,rep,name=replaced_addresses,json=replacedAddresses,proto3" json:"replaced_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format version 4.
+	ReplacedMachines []uint64 `protobuf:"fixed64,9,rep,packed,name=replaced_machines,json=replacedMachines,proto3" json:"replaced_machines,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -229,6 +231,13 @@ func (x *Server) GetReplacements() []*DiskReplacement {
 func (x *Server) GetReplacedAddresses() []string {
 	if x != nil {
 		return x.ReplacedAddresses
+	}
+	return nil
+}
+
+func (x *Server) GetReplacedMachines() []uint64 {
+	if x != nil {
+		return x.ReplacedMachines
 	}
 	return nil
 }
@@ -514,7 +523,7 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"record_set\x18\x06 \x01(\rR\trecordSet\x12$\n" +
 	"\x0ekey_table_sets\x18\a \x03(\rR\fkeyTableSets\x12-\n" +
 	"\x13next_key_table_sets\x18\b \x03(\rR\x10nextKeyTableSets\x12*\n" +
-	"\x11resize_slot_count\x18\t \x01(\rR\x0fresizeSlotCount\"\x8b\x02\n" +
+	"\x11resize_slot_count\x18\t \x01(\rR\x0fresizeSlotCount\"\xb8\x02\n" +
 	"\x06Server\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x15\n" +
@@ -523,7 +532,8 @@ const file_cluster_topology_topologypb_layout_proto_rawDesc = "" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05disks\x18\x06 \x03(\tR\x05disks\x12D\n" +
 	"\freplacements\x18\a \x03(\v2 .skerry.topology.DiskReplacementR\freplacements\x12-\n" +
-	"\x12replaced_addresses\x18\b \x03(\tR\x11replacedAddresses\"A\n" +
+	"\x12replaced_addresses\x18\b \x03(\tR\x11replacedAddresses\x12+\n" +
+	"\x11replaced_machines\x18\t \x03(\x06R\x10replacedMachines\"A\n" +
 	"\x0fDiskReplacement\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\x06R\bprevious\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x06R\x04next\"\xfb\x01\n" +
