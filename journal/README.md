@@ -249,6 +249,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Tag changes and self-copies of a hot key starved](hot-key-metadata-changes.md)
 - [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
 - [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
+- [An interrupted backup started again](interrupted-backup.md)
 - [The migration omitted keys that MinIO does not list](migration-omitted-unlisted-keys.md)
 - [The body cache returned another set's record](body-cache-mixes-sets.md)
 - [The checkers accepted wrong histories](checker-exemptions.md)
@@ -263,7 +264,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A resumed disk copy kept a corrupt shard](resumed-copy-kept-filled-sector.md)
 - [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
 - [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
-- [Three open bugs of long uploads and backups](open-upload-bugs.md)
+- [Two open bugs of long uploads](open-upload-bugs.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)

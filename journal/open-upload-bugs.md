@@ -1,4 +1,4 @@
-# Three open bugs of long uploads and backups
+# Two open bugs of long uploads
 
 Status: current. The bugs are open, and no fix was built.
 
@@ -6,4 +6,3 @@ Status: current. The bugs are open, and no fix was built.
 |---|---|---|---|---|
 | A PUT gets 503 if more than `m` disks are replaced in turn while it runs. | `transfers` | No record references its finished extents yet, so no rebuild restores their shards. | The gateway would have to confirm and re-encode them whenever a disk changes. Real rebuilds take days, and a PUT is at most 5 GiB. | `healed-replacements-fail-running-upload` |
 | A completion rewrites its whole upload if two servers have stopped. | `extents` | It needs `k + m` reachable shards of each part, and a part has one spare. | More spare shards, which cost space, or an acknowledgment without full redundancy, which is not safe. | `completion-reencodes-whole-upload` |
-| A repeated backup copies everything again after an interruption. | `backups` | Its progress is stored only at the end. | A checkpoint that is safe beside a concurrent restore. | `interrupted-backup-starts-again` |

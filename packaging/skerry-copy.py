@@ -14,15 +14,18 @@ import gzip
 import hashlib
 import heapq
 import http.client
+import io
 import itertools
 import json
 import multiprocessing
 import os
 import re
+import sqlite3
 import sys
 import tempfile
 import threading
 import time
+import uuid
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
@@ -52,11 +55,14 @@ MAX_PART_COUNT = 10_000
 ATTEMPT_COUNT = 8
 # Results are consumed in key order, so this many can wait behind the transfer of one large object.
 MAX_PENDING_RESULTS = 50_000
+# Between these limits, the interval between the checkpoints of a backup is a quarter of the run's age.
+MIN_CHECKPOINT_SECONDS, MAX_CHECKPOINT_SECONDS = 0.5, 60
 
 BACKUP_PREFIX = ".skerry-backup/"
 MANIFEST_KEY = BACKUP_PREFIX + "manifest.jsonl.gz"
 # This object is written once, so it outlasts the expiry of old manifests.
 FIRST_RUN_KEY = BACKUP_PREFIX + "first-run"
+CHECKPOINT_PREFIX = BACKUP_PREFIX + "checkpoints/"
 MIGRATION_MARKER_PREFIX = ".skerry-migration/"
 
 METADATA_PREFIX = "x-amz-meta-"
@@ -552,13 +558,18 @@ class Job:
     inventory_paths: list[Path]
     outcome_counts: Counter[str] = field(default_factory=Counter)
 
-    def stream_records(self, tasks: Iterable[Task | Result]) -> Iterator[Record]:
-        """Runs tasks in worker processes, and yields their records in order. A Result stands for a task without requests."""
+    def stream_records(self, tasks: Iterable[Task | Result], on_completion: Callable[[Future[Result]], None] = lambda _: None) -> Iterator[Record]:
+        """Runs tasks in worker processes, and yields their records in order. A Result stands for a task without requests.
+
+        on_completion is called in another thread as soon as a Task has ended, in any order.
+        """
         pending: deque[Future[Result] | Result] = deque()
         pool = ProcessPoolExecutor(self.worker_count, multiprocessing.get_context("spawn"), start_parent_monitor)
         try:
             for task in tasks:
                 pending.append(pool.submit(run_task, task) if isinstance(task, Task) else task)
+                if isinstance(pending[-1], Future):
+                    pending[-1].add_done_callback(on_completion)
                 if len(pending) == MAX_PENDING_RESULTS:
                     yield from self.collect_result(pending.popleft())
             for result in pending:
@@ -655,11 +666,72 @@ def back_up_unless_stored(source: Bucket, backup: Bucket, listed: ListedObject, 
     return Result("unchanged", record) if is_stored(backup, record) else back_up_object(source, backup, listed.key, listed)
 
 
-def plan_backup(source: Bucket, backup: Bucket) -> Iterator[Task | Result]:
+class Checkpoints:
+    """The records of the objects that were copied since the last manifest. No restore reads them.
+
+    An outdated record is harmless: like one of the manifest, it is used only if it has the current fingerprint and the current version.
+    """
+
+    def __init__(self, backup: Bucket) -> None:
+        self.backup = backup
+        self.keys: list[str] = []
+        self.unsaved_records: deque[Record] = deque()
+        self.database = sqlite3.connect("")  # in a temporary file
+        self.database.execute("CREATE TABLE records (key BLOB, fingerprint TEXT, fields TEXT, PRIMARY KEY (key, fingerprint))")
+        for version in list_current_versions(backup, CHECKPOINT_PREFIX):
+            self.keys.append(version.key)
+            with open_object(backup, version.key) as checkpoint:
+                records = read_records(io.BytesIO(b"".join(checkpoint.read_parts()) if checkpoint else b""))
+                rows = ((record.key.encode(), record.source_fingerprint, json.dumps(vars(record))) for record in records)
+                self.database.executemany("REPLACE INTO records VALUES (?, ?, ?)", rows)
+
+    def find_record(self, listed: ListedObject) -> Record | None:
+        row = self.database.execute("SELECT fields FROM records WHERE key = ? AND fingerprint = ?", (listed.key.encode(), listed.fingerprint)).fetchone()
+        return Record(**json.loads(row[0])) if row else None
+
+    def add_result(self, future: Future[Result]) -> None:
+        if not future.cancelled() and not future.exception() and (result := future.result()).outcome == "copied" and result.record:
+            self.unsaved_records.append(result.record)
+
+    def save_records(self) -> None:
+        """A failure only makes a later run copy these objects again."""
+        if not (records := [self.unsaved_records.popleft() for _ in range(len(self.unsaved_records))]):
+            return
+        content = io.BytesIO()
+        write_records(content, records)
+        self.keys.append(f"{CHECKPOINT_PREFIX}{time.time_ns()}-{uuid.uuid4().hex}.jsonl.gz")
+        try:
+            upload_object(self.backup, self.keys[-1], iter([content.getvalue()]), {}, {})
+        except EXPECTED_ERRORS as error:
+            print(f"{self.backup} did not store a checkpoint: {error}", file=sys.stderr)
+
+    @contextlib.contextmanager
+    def save_periodically(self) -> Iterator[None]:
+        has_ended, start_time = threading.Event(), time.monotonic()
+
+        def save_until_end() -> None:
+            while not has_ended.wait(min(max((time.monotonic() - start_time) / 4, MIN_CHECKPOINT_SECONDS), MAX_CHECKPOINT_SECONDS)):
+                self.save_records()
+
+        thread = threading.Thread(target=save_until_end, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+            thread.join()
+
+    def delete_objects(self) -> None:
+        for key in self.keys:
+            call_with_retries(self.backup.client.delete_object, Bucket=self.backup.name, Key=key)
+
+
+def plan_backup(source: Bucket, backup: Bucket, checkpoints: Checkpoints) -> Iterator[Task | Result]:
     stored_versions = (version for version in list_current_versions(backup) if get_stored_key(version.key) == version.key)
     key_errors: list[str] = []
     for key, listed, stored, record in join_by_key(list_objects(source, key_errors=key_errors), stored_versions, read_manifest(backup)):
         failure_record = replace(record or Record(key, version_id=(stored.version_id or "") if stored else ""), has_failed=True)
+        record = (listed and checkpoints.find_record(listed)) or record
         if not (listed and listed.fingerprint and record and not record.has_failed and record.source_fingerprint == listed.fingerprint):
             yield Task(key, functools.partial(back_up_object, source, backup, key, listed), failure_record)
         elif stored and stored.version_id == record.version_id:
@@ -692,9 +764,11 @@ def run_backup(job: Job) -> None:
         yield from iter(lambda: file.read(part_size), b"")
         require_initial_manifest()  # before a multipart upload is completed
 
-    with tempfile.TemporaryFile() as file:
-        write_records(file, job.stream_records(plan_backup(job.source, backup)))
+    checkpoints = Checkpoints(backup)
+    with checkpoints.save_periodically(), tempfile.TemporaryFile() as file:
+        write_records(file, job.stream_records(plan_backup(job.source, backup, checkpoints), checkpoints.add_result))
         upload_object(backup, MANIFEST_KEY, read_manifest_parts(file), {}, {})
+    checkpoints.delete_objects()
     job.report_outcomes()
 
 

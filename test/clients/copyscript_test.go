@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -412,6 +413,39 @@ func TestBackupKeepsTheManifestOfAnOverlappingRun(t *testing.T) {
 	skerry.deleteObject("sample")
 	skerry.runProcedure(backupPage, "Restore")
 	assert.Equal(t, map[string]string{"sample": "new"}, skerry.readBucket())
+}
+
+func TestKilledBackupContinuesFromItsCheckpoint(t *testing.T) {
+	for content, expectedOutput := range map[string]string{"old": "Objects: 1 copied, 1 unchanged\n", "new": "Objects: 2 copied\n"} {
+		t.Run(content, func(t *testing.T) {
+			t.Parallel()
+			skerry, backup := startBothStores(t, "backup")
+			skerry.putInParts("first", "old")
+			skerry.putInParts("second", "old")
+			hasCheckpoint := func() bool {
+				return slices.ContainsFunc(backup.listKeys(), func(key string) bool { return strings.HasPrefix(key, ".skerry-backup/checkpoints/") })
+			}
+			killAfterCheckpoint := func(*http.Response) {
+				assert.Eventually(t, hasCheckpoint, 2*time.Minute, 100*time.Millisecond)
+				_, err := skerry.runShell(`kill -KILL -- "-$(cat process-group)"`)
+				assert.NoError(t, err)
+			}
+			skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{
+				"skerry": skerry.interceptOnce(matchDownload("second"), killAfterCheckpoint), "backup": backup.endpoint,
+			})
+			_, err := skerry.runShell("set -m; (echo $BASHPID > process-group; skerry-copy backup skerry:genomes backup:genomes --workers 1) & wait $!")
+			require.Error(t, err)
+			if content == "new" {
+				skerry.putInParts("first", content)
+			}
+
+			assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), expectedOutput)
+			assert.False(t, hasCheckpoint())
+			skerry.deleteObject("first")
+			skerry.runProcedure(backupPage, "Restore")
+			assert.Equal(t, map[string]string{"first": content, "second": "old"}, skerry.readBucket())
+		})
+	}
 }
 
 func TestBackupRetriesAListing(t *testing.T) {
