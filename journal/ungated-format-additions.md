@@ -12,4 +12,8 @@ waits for a majority of its peers, whose handshakes raise its gate, before it co
 
 **Tests.** `TestCatalogListsDamageFromFormatVersion4`, `TestRulesNameTheirAuthorFromFormatVersion4`, `TestDiskPathsAreExchangedFromFormatVersion4`.
 
+**Not gated.** The state values `heal/sweep-requests` and `heal/swept-copy`, and the space in a `DiskReport`, are written at every format version. Commit 071869f reads state values only by name,
+and keeps the others through compaction and recovery. It skips unknown protobuf fields, whose numbers no release has used, and does not forward reports. A gate would only bring the bugs back until the cluster is finalized.
+`TestRollbackToTheVersion3Release` covers the reports and the queue with the real binary. In a separate run, that binary served every object from a copied disk and from disks with pending sweeps, which resumed after the next upgrade.
+
 **Cost.** The bugs that these additions fix remain until the cluster is finalized.

@@ -66,6 +66,7 @@ func testRollingUpgradeAndRollback(t *testing.T, older string, initial format.Ve
 	key := createKey(t, c, "read-only")
 	c.ReplaceDisk(3, 1)
 	runCommand(t, c, "status", "--wait-healthy", "50s")
+	runCommand(t, c, "heal", "sweep") // Each disk stores its queue of sweeps at every format version.
 
 	c.Binary = older
 	l.restartServers(c.ListServers()...)
