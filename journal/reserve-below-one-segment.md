@@ -32,8 +32,7 @@ index is of the log. A disk with millions of records on which another program le
 `TestExt4FilledByAnotherProgramStartsInSubdirectory` failed once under load, when its fill also took the ballast that a measurement had just released. Its measurements now wait for the fill.
 `scattered-deletions-exhaust-reserve` covers a program that takes the ballast.
 
-With flash, a start moves the active segment to the disk, which takes the released ballast, so no disk votes (`flash-backlog-consumes-start-ballast`, also from `tails`).
-The allowance could be charged to the flash, and the move postponed. That was not tried.
+A disk with flash needed [a further fix](flash-backlog-took-ballast.md).
 
 **A regression, fixed.** The independent model-run check `tails` showed that the tails of an idle disk took its last 2 MiB (`idle-tail-compaction-consumes-reserve`). We first blamed tails without gain,
 but requiring garbage in the segment changed nothing. A trace showed the cause: to keep a mark, compaction copied its whole record from outside the source, which no budget covered.

@@ -31,6 +31,9 @@ func (s *Store) moveSegmentsToDisk() error {
 }
 
 func (s *Store) moveSegmentToDisk(movable wal.Segment) error {
+	if !s.volume.HasSpaceForMove(movable.Size()) {
+		return nil
+	}
 	err := s.volume.MoveSegmentToDisk(movable.Path, movable.Size())
 	switch {
 	case errors.Is(err, errcode.ShardCorrupt):

@@ -200,9 +200,20 @@ func (v *Volume) GetIndexSpace() *Space {
 	return v.Space
 }
 
-// GetAvailableLogSpace is Space.GetAvailable for the fuller device.
+// GetAvailableLogSpace is Space.GetAvailable for the fuller device. With flash, the classes from Rewrite on also have
+// their share of the reserve that the disk lacks. Those bytes stay on flash until HasSpaceForMove holds.
 func (v *Volume) GetAvailableLogSpace(class SpaceClass) int64 {
-	return min(v.Space.GetAvailable(class), v.FlashSpace.GetAvailable(class))
+	diskBytes := v.Space.GetAvailable(class)
+	if v.options.FlashDirectory != "" && class <= Rewrite {
+		diskBytes += (v.Space.GetReserve() - v.Space.GetHeldReserve()) * int64(NewData-class) / int64(NewData)
+	}
+	return min(diskBytes, v.FlashSpace.GetAvailable(class))
+}
+
+// HasSpaceForMove reports whether size bytes from flash leave the disk enough space for its catalog.
+func (v *Volume) HasSpaceForMove(size int64) bool {
+	usage, err := v.Device.FS.GetDiskUsage(v.options.Directory)
+	return err != nil || usage.TotalBytes == 0 || int64(usage.AvailBytes)-size >= minHeldBytes
 }
 
 // GetLogReserve returns the smaller Space.GetHeldReserve of the devices.
