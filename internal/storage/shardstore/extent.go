@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"skerry/internal/base/wire"
@@ -24,9 +23,6 @@ const (
 	// maxBusyRetries makes a change of an extent fail after about 5 s of errcode.DiskBusy. Checkpoints can be
 	// impossible for longer, such as without descriptors, and a request must not wait for ever.
 	maxBusyRetries = 1000
-	// An extent is a marked record in ExtentTable. Its quarantine is a second version with this token,
-	// which is never marked and therefore outlives a replacement of the shard.
-	quarantineToken = math.MaxUint64
 )
 
 // placement states where the bytes of a shard are. The values are stored.
@@ -69,7 +65,7 @@ func (x *storedExtent) encodeHeader() []byte {
 
 // decodeExtent decodes the records of one key, except for the ID. Parent aliases their header.
 func decodeExtent(records []versioned.Record) (storedExtent, error) {
-	if len(records) == 0 || records[0].Version.Token == quarantineToken {
+	if len(records) == 0 || records[0].Version.Token == tablestore.QuarantineToken {
 		return storedExtent{}, errcode.ShardNotFound
 	}
 	x := storedExtent{record: records[0]}
@@ -195,9 +191,7 @@ func (s *Store) SetQuarantine(quarantined bool, ids ...ExtentID) error {
 		if current.Quarantined == quarantined {
 			return nil
 		}
-		// Tombstone permits the use of the reserve: a quarantine precedes every collection.
-		quarantine := versioned.Record{Version: versioned.Version{Token: quarantineToken}, Flags: versioned.Tombstone, Header: wire.AppendBool(nil, quarantined)}
-		return mutation.Append(new(log.NewPutEntry(log.ExtentTable, string(current.ID[:]), quarantine, nil)))
+		return mutation.Append(new(tablestore.NewQuarantineEntry(string(current.ID[:]), quarantined)))
 	})
 }
 
@@ -223,7 +217,7 @@ func (b *extentBatch) remove(mutation tablestore.Mutation, current *storedExtent
 
 // newRemoval returns the entry that drops the shard of id and its quarantine.
 func newRemoval(id ExtentID) log.Entry {
-	return log.NewVersionEntry(log.KindRemove, log.ExtentTable, string(id[:]), versioned.Version{Token: quarantineToken})
+	return log.NewVersionEntry(log.KindRemove, log.ExtentTable, string(id[:]), versioned.Version{Token: tablestore.QuarantineToken})
 }
 
 // StatExtent describes the durable shard of id, or returns errcode.ShardNotFound. Unlike ScanExtents, it

@@ -26,6 +26,8 @@ const (
 	// These bound the entries that compaction holds in memory to sort them.
 	maxRelocationBatchSize  = 16 << 20
 	maxRelocationBatchCount = 64 << 10
+	// incompleteLogDelay lets the repairs or the catch-up of a disk precede the rewrite of its incomplete log.
+	incompleteLogDelay = time.Minute
 )
 
 // compactor reclaims log space. It copies to the end of the log whatever a replay of the remaining
@@ -69,6 +71,7 @@ func (c *compactor) runRound() error {
 	selected, oversized := c.selectSegments()
 	reclaimErr := errors.Join(c.compactSegments(selected), c.compactTail(oversized))
 	replaceErr := c.replaceDamagedSegments()
+	rewriteErr := c.compactSegments(s.selectIncompleteSegment())
 	moveErr := s.moveSegmentsToDisk()
 	if s.volume.IsLogSpaceLow() {
 		s.measureSpace()
@@ -80,7 +83,7 @@ func (c *compactor) runRound() error {
 			s.volume.FlashSpace.ShrinkReserve()
 		}
 	}
-	return errors.Join(indexErr, reclaimErr, replaceErr, moveErr)
+	return errors.Join(indexErr, reclaimErr, replaceErr, rewriteErr, moveErr)
 }
 
 // hasUnexaminedLog reports whether the next checkpoint may reveal a significant part of the reserve as garbage.
@@ -225,6 +228,19 @@ func (c *compactor) replaceDamagedSegments() error {
 		}
 	}
 	return c.compactSegments(selected)
+}
+
+// selectIncompleteSegment returns the oldest segment while the log does not reproduce the index. Until all
+// segments of that time are rewritten, a rebuild of the index would delete the values of SetRetainedState.
+func (s *Store) selectIncompleteSegment() []log.Span {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	oldest := s.log.FindSegment(0)
+	isDue := s.history.logIncomplete && oldest.Start < s.incompleteLogEnd && time.Since(s.incompleteLogTime) >= incompleteLogDelay
+	if !isDue || s.damage.findSegment(oldest.Start) != nil || s.volume.GetAvailableLogSpace(volume.NewData) < 2*oldest.Size() {
+		return nil
+	}
+	return []log.Span{oldest.Span}
 }
 
 // estimateRetainedBytes returns the bytes that compaction would copy from bounds, a whole segment.

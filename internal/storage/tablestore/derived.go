@@ -1,12 +1,26 @@
 package tablestore
 
 import (
+	"math"
+
+	"skerry/internal/base/wire"
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/log"
 )
 
 // ExtentID names an extent. It is the key of log.ExtentTable.
 type ExtentID [16]byte
+
+// QuarantineToken is the version of an extent's quarantine. The extent itself is a marked record with a lower one.
+// The quarantine is never marked, and therefore outlives a replacement of the shard.
+const QuarantineToken = math.MaxUint64
+
+// NewQuarantineEntry returns the entry that sets or clears the quarantine of the extent at key.
+func NewQuarantineEntry(key string, isQuarantined bool) log.Entry {
+	// Tombstone permits the use of the reserve: a quarantine precedes every collection.
+	quarantine := versioned.Record{Version: versioned.Version{Token: QuarantineToken}, Flags: versioned.Tombstone, Header: wire.AppendBool(nil, isQuarantined)}
+	return log.NewPutEntry(log.ExtentTable, key, quarantine, nil)
+}
 
 // DerivedKeys holds the keys of an extent's rows in log.ParentTable, or "" for an absent row. That table holds
 // secondary indexes of log.ExtentTable, and is never logged. Each of its values is one empty record.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/index"
@@ -322,7 +323,7 @@ func (r *recovery) replayEntry(e *log.Entry) error {
 // startRun commits all decisions of the recovery with one catalog.
 func (r *recovery) startRun() error {
 	end := r.log.GetEnd()
-	r.incompleteLogEnd = end
+	r.incompleteLogEnd, r.incompleteLogTime = end, time.Now()
 	if r.catalog.rebuildingIndex {
 		r.history.changeFloor = end
 		r.history.logIncomplete = false

@@ -165,7 +165,7 @@ func (c *segmentCompaction) reportDroppedEntries() {
 
 func (s *Store) markLogIncompleteLocked() {
 	s.history.logIncomplete = true
-	s.incompleteLogEnd = s.log.GetEnd()
+	s.incompleteLogEnd, s.incompleteLogTime = s.log.GetEnd(), time.Now()
 }
 
 func (s *Store) isSkipped(e *log.Entry) bool {
@@ -185,14 +185,32 @@ func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
 		case s.history.isDiscarded(e):
 			return nil
 		case len(records) > 0 && records[0].Version.Compare(e.Version) <= 0:
-			// A removed version was put again, and a copy of the removal would drop it.
-			s.markLogIncompleteLocked()
-			return nil
+			// The key was put again, and a copy of the removal would drop it.
+			return s.replaceRemovalLocked(e, records)
 		default:
 			return s.appendInClassLocked(&removal, volume.Compaction, nil)
 		}
 	})
 	return errors.Join(err, c.limitUnsyncedSize(removal.Location))
+}
+
+// replaceRemovalLocked makes a replay yield records, which were put after removal, without that entry. A marked
+// version with its shard replaces all earlier entries up to its own version, so only higher ones could reappear.
+func (s *Store) replaceRemovalLocked(removal *log.Entry, records []versioned.Record) error {
+	replacesOlderEntries := records[0].Flags&(versioned.Marked|versioned.NoShard) == versioned.Marked
+	switch {
+	case replacesOlderEntries && records[0].Version == removal.Version:
+		return nil
+	case replacesOlderEntries && removal.Table == log.ExtentTable:
+		// The shards of an extent have increasing versions, so only its quarantine is higher.
+		if _, hasQuarantine := findVersion(records, removal.Version); hasQuarantine {
+			return nil
+		}
+		return s.appendInClassLocked(new(NewQuarantineEntry(removal.Key, false)), volume.Compaction, nil)
+	default:
+		s.markLogIncompleteLocked()
+		return nil
+	}
 }
 
 // copyVersion handles a put or a mark of a version that the Store may still hold.

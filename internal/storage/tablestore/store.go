@@ -84,8 +84,9 @@ type Store struct {
 	indexTableBytes int64
 	// maxLogSize is the size at which the log may exceed its garbage limit.
 	maxLogSize int64
-	// history.logIncomplete concerns only the segments that start before incompleteLogEnd.
-	incompleteLogEnd uint64
+	// history.logIncomplete concerns only the segments that start before incompleteLogEnd, the end of the log at incompleteLogTime.
+	incompleteLogEnd  uint64
+	incompleteLogTime time.Time
 	// usedStartAllowance is at most startAllowance.
 	usedStartAllowance int64
 }
