@@ -11,4 +11,8 @@ Earlier releases ignore that value. The queue in memory remains, because the dam
 
 **Test.** `TestRequestedSweepsResumeAfterACrash`.
 
+**A remainder**, found by reading: a start that found damage in the log deleted that value, and with it the request. The retained value
+`heal/sweep-pending` now survives, and requests a sweep of the whole disk (`TestRequestedSweepSurvivesTheLossOfStateValues`). Retaining the queue itself would be wrong:
+its position lies behind failures that only the deleted repair queue held.
+
 **Cost.** One flush per disk for each command, and one small log entry for each step of the sweep.

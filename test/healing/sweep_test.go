@@ -2,6 +2,7 @@ package healing
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -228,5 +229,36 @@ func TestRequestedSweepsResumeAfterACrash(t *testing.T) {
 		f.cluster.WaitUntilHealthy()
 		assert.Zero(f, f.getHealStatus(damagedServer).Sweep.VerifiedObjects, "a finished sweep is not repeated")
 		f.requireFullRedundancy()
+	})
+}
+
+func TestRequestedSweepSurvivesTheLossOfStateValues(t *testing.T) {
+	const cycle = 5 * time.Minute
+	runSimulation(t, testnode.Options{ServerCount: 4, Heal: heal.Settings{SweepCycle: cycle}}, func(f *fixture) {
+		f.putObject("sample.bam", fileExtentSize)
+		node := f.cluster.Nodes[damagedServer]
+		resumeReads := f.faults[damagedServer].Inject(faultfs.Fault{Operations: hookfs.Read, PathContains: "extents", Hang: true})
+		_, err := node.Healer.StartSweep(heal.SweepRequest{})
+		require.NoError(f, err)
+		node.Transport.Close()
+		store := node.Replicas.Store(0)
+		require.NoError(f, store.Checkpoint())
+		end := store.Log.SealGroup()
+		require.NoError(f, errors.Join(store.SetState("interrupted", []byte("value")), store.Sync(f.Context())))
+		segment, image := store.Log.FindSegment(end), f.cluster.FS(damagedServer).CrashClone(vfs.CrashCloneCfg{})
+		path, err := store.Volume.FindStoredPath(segment.Path)
+		require.NoError(f, errors.Join(err, faultfs.FlipByte(image, path, int64(end-segment.Start))))
+		resumeReads()
+		f.cluster.Stop(damagedServer)
+		f.cluster.SetFS(damagedServer, image)
+
+		// The disk cannot vote without its peers, so the sweep stays pending.
+		for index := range f.cluster.Nodes {
+			f.cluster.Stop(index)
+		}
+		f.cluster.Restart(damagedServer)
+		time.Sleep(5 * time.Second)
+		require.NotZero(f, f.cluster.Nodes[damagedServer].Replicas.Store(0).Stats().CorruptCount)
+		require.EqualValues(f, 1, f.getHealStatus(damagedServer).Sweep.PendingRequests)
 	})
 }

@@ -134,7 +134,7 @@ func (s *Sweeper) updateRequests(update func()) error {
 	defer s.requestMutex.Unlock()
 	update()
 	stored := storedRequests{requests: s.requests.listPending(), passes: s.requestedPasses}
-	return s.SaveState(requestsStateName, stored.encode())
+	return errors.Join(savePendingFlag(s.Store, len(stored.requests) > 0), s.SaveState(requestsStateName, stored.encode()))
 }
 
 // AddRequest queues a sweep, and fails if the queue is full.

@@ -1,8 +1,16 @@
 package sweep
 
-import "skerry/internal/base/wire"
+import (
+	"skerry/internal/base/wire"
+	"skerry/internal/maintenance/local"
+	"skerry/internal/storage/disk"
+)
 
-const requestsStateName = "heal/sweep-requests"
+const (
+	requestsStateName = "heal/sweep-requests"
+	// pendingStateName is true while requests are stored. Unlike them, it survives damage to the log.
+	pendingStateName = "heal/sweep-pending"
+)
 
 // storedRequests is the state from which the on-demand sweeps resume after a restart.
 type storedRequests struct {
@@ -30,4 +38,23 @@ func decodeStoredRequests(d *wire.Decoder) (s storedRequests) {
 		s.passes = append(s.passes, decodeSchedule(wire.NewDecoder([]byte(d.Text()))).pass)
 	}
 	return s
+}
+
+// loadStoredRequests replaces requests that a recovery has deleted by a sweep of the whole disk.
+func loadStoredRequests(store *disk.Store) storedRequests {
+	if store.State(requestsStateName) == nil && loadPendingFlag(store) {
+		return storedRequests{requests: []*Request{{}}}
+	}
+	return local.LoadState(store, requestsStateName, decodeStoredRequests)
+}
+
+func loadPendingFlag(store *disk.Store) bool {
+	return wire.NewDecoder(store.State(pendingStateName)).Bool()
+}
+
+func savePendingFlag(store *disk.Store, isPending bool) error {
+	if isPending == loadPendingFlag(store) {
+		return nil
+	}
+	return store.SetRetainedState(pendingStateName, wire.AppendBool(nil, isPending))
 }

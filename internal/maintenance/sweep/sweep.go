@@ -63,7 +63,7 @@ func NewSweeper(repairer *repair.Repairer, cycle time.Duration, requests *Reques
 
 		needsCopySweep: isUnsweptCopy(repairer.Store),
 	}
-	if stored := local.LoadState(repairer.Store, requestsStateName, decodeStoredRequests); requests.restore(stored.requests) {
+	if stored := loadStoredRequests(repairer.Store); requests.restore(stored.requests) {
 		s.requestedPasses = stored.passes
 	}
 	return s
