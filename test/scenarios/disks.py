@@ -501,29 +501,34 @@ def destroy_last_sector(path: Path) -> None:
         file.write(os.urandom(SECTOR_SIZE))
 
 
+def destroy_manifests_after_purge(cluster: Cluster, has_earlier_power_loss: bool) -> None:
+    """Starts 8 servers with the key "kept", and restarts them after a power loss has destroyed 5 manifests."""
+    cluster.start_cluster(8, parity=2, extra_config="heal:\n  tombstone_age: 3s\n")
+    for key in "kept", "deleted":
+        cluster.put_object(key, b"acknowledged")
+    if has_earlier_power_loss:
+        cluster.stop_servers(range(8))
+        for server in range(8):
+            destroy_last_sector(list_segment_paths(cluster, server)[-1])
+        cluster.start_servers(range(8))
+        cluster.require_healthy()
+    cluster.delete_keys(["deleted"])
+    is_purged = wait_until(lambda: any(disk["heal"]["space"]["purged_tombstones"] for disk in cluster.list_disks()), 40)
+    check_setup(is_purged, "a purge within 40 s", describe_status(cluster))
+    run_sweep(cluster)
+    cluster.stop_servers(range(8))
+    for server in range(5):
+        destroy_last_sector(max((cluster.get_disk_path(server) / "index").glob("MANIFEST-*")))
+    cluster.start_servers(range(8))
+
+
 def test_second_power_loss_stops_set(cluster: Cluster) -> None:
     """A set returns to service after a power loss that destroys the sector of Pebble's manifest that 5 of 8 disks are writing.
 
     An earlier power loss has destroyed an unacknowledged sector at the end of each log, and the cluster was healthy again. The control omits it.
     """
     for check, has_earlier_power_loss in (check_setup, False), (check_result, True):
-        cluster.start_cluster(8, parity=2, extra_config="heal:\n  tombstone_age: 3s\n")
-        for key in "kept", "deleted":
-            cluster.put_object(key, b"acknowledged")
-        if has_earlier_power_loss:
-            cluster.stop_servers(range(8))
-            for server in range(8):
-                destroy_last_sector(list_segment_paths(cluster, server)[-1])
-            cluster.start_servers(range(8))
-            cluster.require_healthy()
-        cluster.delete_keys(["deleted"])
-        is_purged = wait_until(lambda: any(disk["heal"]["space"]["purged_tombstones"] for disk in cluster.list_disks()), 40)
-        check_setup(is_purged, "a purge within 40 s", describe_status(cluster))
-        run_sweep(cluster)
-        cluster.stop_servers(range(8))
-        for server in range(5):
-            destroy_last_sector(max((cluster.get_disk_path(server) / "index").glob("MANIFEST-*")))
-        cluster.start_servers(range(8))
+        destroy_manifests_after_purge(cluster, has_earlier_power_loss)
         check(
             is_readable_within(cluster, "kept", 60),
             "an acknowledged object to be readable within 60 s of the restart",

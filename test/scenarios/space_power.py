@@ -4,7 +4,16 @@ import os
 import time
 
 from cluster import Cluster, check_result, check_setup, wait_until
-from disks import SECTOR_SIZE, describe_status, destroy_last_sector, interrupt_overwrite, is_readable_within, list_segment_paths, put_batch
+from disks import (
+    SECTOR_SIZE,
+    describe_status,
+    destroy_last_sector,
+    destroy_manifests_after_purge,
+    interrupt_overwrite,
+    is_readable_within,
+    list_segment_paths,
+    put_batch,
+)
 from host import build_commit
 
 
@@ -63,3 +72,14 @@ def test_upgrade_leaves_set_stopped(cluster: Cluster) -> None:
     cluster.binary = current_binary
     cluster.start_servers(range(16))
     check_result(is_readable_within(cluster, "other", 30), "an unrelated key to be readable within 30 s of the upgrade", describe_status(cluster))
+
+
+def test_upgrade_leaves_set_without_purge_epoch_stopped(cluster: Cluster) -> None:
+    """The upgrade restarts a set in which the previous release has deleted the purge epoch of 5 of 8 disks."""
+    current_binary, cluster.binary = cluster.binary, build_commit(cluster, "071869f")
+    destroy_manifests_after_purge(cluster, has_earlier_power_loss=True)
+    check_setup(not is_readable_within(cluster, "kept", 5), "a set that the previous release has stopped", describe_status(cluster))
+    cluster.stop_servers(range(8))
+    cluster.binary = current_binary
+    cluster.start_servers(range(8))
+    check_result(is_readable_within(cluster, "kept", 20), "an acknowledged object to be readable within 20 s of the upgrade", describe_status(cluster))

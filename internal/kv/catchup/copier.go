@@ -127,6 +127,8 @@ type repairJob struct {
 	*message.ScannedKey
 	missing message.Candidates // versions that the local disk should hold and lacks, newest first
 	failure repairqueue.Failure
+	// omitsVersion is set if the local disk has no record of a version that may be committed.
+	omitsVersion bool
 }
 
 // addMissing plans the copy of a version that the local disk lacks. One that must not be copied is
@@ -205,7 +207,7 @@ func (c *Copier) queueFailures(jobs []*repairJob, mode repairMode) (err error) {
 			continue
 		}
 		isQueued := c.queue.AddFailure(repairqueue.Item{Kind: repairqueue.Record, Key: job.Key}, job.failure)
-		preventsVoting := job.failure.MayBeCommitted && !c.voter.IsVoting()
+		preventsVoting := job.omitsVersion && !c.voter.IsVoting()
 		if preventsVoting && (mode == copyBeforeVoting || !isQueued) {
 			err = fmt.Errorf("key=%q version=%v may be committed, but too few disks have its shards", job.Key, job.failure.Version)
 		}
@@ -287,7 +289,7 @@ func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sou
 
 // installVersion stores this disk's shard of version. If the version cannot be
 // decoded, a committed one is stored without a shard, so that the disk never
-// reports it absent, and an uncommitted one is left out. Both are retried.
+// reports it absent. An uncommitted one is left out, unless the disk could then never vote. Both are retried.
 func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
 	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
 	storesBody := version.ShardSize > 0 && c.voter.KeepsBody(job.Key)
@@ -302,12 +304,17 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 		}
 		job.failure.Err = decodeErr
 		job.failure.Version = version.Version
-		if !version.IsMarked() {
-			job.failure.IsUnmarked = true
+		job.failure.IsUnmarked = !version.IsMarked()
+		if job.failure.IsUnmarked {
 			job.failure.MayBeCommitted = true
-			return nil
+			if version.Disks.Has(c.set.Position) {
+				return nil
+			}
+			if c.voter.IsVoting() || !c.isUndecidable(version, found) {
+				job.omitsVersion = true
+				return nil
+			}
 		}
-		job.failure.IsUnmarked = false
 		write.Record.Flags |= versioned.NoShard
 	} else if storesBody {
 		write.Record.Flags |= versioned.HasBody
@@ -321,6 +328,11 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 		c.repairedBytes.Add(uint64(len(shard)))
 	}
 	return err
+}
+
+// isUndecidable reports whether no disk can still supply the shards of an unmarked version, or the proof that it is not committed.
+func (c *Copier) isUndecidable(version *message.Candidate, found *sources) bool {
+	return found.present|found.lost == c.set.AllPositions() && (version.Disks&^version.NoShardDisks).Count() < int(version.DataShards)
 }
 
 // reconstructShard returns this disk's shard of version, or its body, or nil if it has no data.

@@ -20,6 +20,8 @@ type Candidate struct {
 	BodyDisks  diskset.Mask // those that store the whole body
 	Shards     [][]byte     // received shards by position; nil if none
 	ShardCount int
+	// NoShardDisks have reported that they lack their shard or cannot read it.
+	NoShardDisks diskset.Mask
 }
 
 // IsMarked reports whether the version is known to be committed.
@@ -115,6 +117,8 @@ func (cs *Candidates) Add(position int, record versioned.Record) *Candidate {
 	c.Disks |= diskset.MaskOf(position)
 	if record.Flags&versioned.NoShard == 0 {
 		c.ShardDisks |= diskset.MaskOf(position)
+	} else {
+		c.NoShardDisks |= diskset.MaskOf(position)
 	}
 	if record.Flags&(versioned.NoShard|versioned.HasBody) == versioned.HasBody {
 		c.BodyDisks |= diskset.MaskOf(position)
