@@ -17,3 +17,7 @@ being full. The missing shards are repaired when a deletion or a move has freed 
 **Cost.** Until space is freed, the last objects of such a set lack one shard, which commit 071869f would have stored. Letting the rebuild use the index reserve
 was rejected without a trial: that space keeps deletions possible. A replacement that lacks space even for the records without shards does not vote, so the
 first move waits for its drop, as the status says. It needs a larger disk, or the retirement of the set.
+
+**Open.** Both remainders have tests that are expected to fail: `upgraded-full-set-replacement-lacks-shards` and `TestGrowthFinishesWhileAReplacementLacksSpaceForRecords`.
+For the second we examined a drop by a disk that does not vote. Its confirmation takes the purge lock on all disks, which only a voting disk grants. Leaving that disk out would make it miss the purge
+and discard its records, and would let a move end while the disk may hold moved keys. That changes the protocol, and was not built.

@@ -26,7 +26,8 @@ def is_set_complete(cluster: Cluster) -> bool:
     return "4/4     4/4" in cluster.require_command("status")
 
 
-def check_rebuild_of_full_set(cluster: Cluster, check: Check, filling_binary: Path, rebuilding_binary: Path) -> None:
+def replace_disk_of_full_set(cluster: Cluster, filling_binary: Path, rebuilding_binary: Path) -> list[str]:
+    """Fills 4 disks, restarts their servers, and replaces the disk of server2 by one of the same size. Returns the keys."""
     cluster.binary = filling_binary
     start_on_filesystems(cluster, [DISK_SIZE_MIB] * 4, parity=1)
     keys = fill_cluster(cluster, 8000, metadata_size=400, key_size=200)
@@ -36,6 +37,11 @@ def check_rebuild_of_full_set(cluster: Cluster, check: Check, filling_binary: Pa
         cluster.start_server(server)
         time.sleep(3)
     replace_filesystem(cluster, 2, DISK_SIZE_MIB)
+    return keys
+
+
+def check_rebuild_of_full_set(cluster: Cluster, check: Check, filling_binary: Path, rebuilding_binary: Path) -> None:
+    keys = replace_disk_of_full_set(cluster, filling_binary, rebuilding_binary)
     if wait_until(lambda: is_set_complete(cluster), 40, 1):
         destroy_on_filesystems(cluster)
         return
@@ -54,6 +60,16 @@ def test_upgraded_full_set_cannot_rebuild(cluster: Cluster) -> None:
     current_binary, previous_binary = cluster.binary, find_previous_binary(cluster)
     check_rebuild_of_full_set(cluster, check_setup, current_binary, current_binary)
     check_rebuild_of_full_set(cluster, check_result, previous_binary, current_binary)
+
+
+def test_upgraded_full_set_replacement_lacks_shards(cluster: Cluster) -> None:
+    """A replacement of the same size receives every shard of a set that the previous release has filled. The control fills it after the upgrade."""
+    current_binary, previous_binary = cluster.binary, find_previous_binary(cluster)
+    for check, filling_binary in (check_setup, current_binary), (check_result, previous_binary):
+        replace_disk_of_full_set(cluster, filling_binary, current_binary)
+        is_complete = wait_until(lambda: is_set_complete(cluster), 30, 1)
+        check(is_complete, "4 complete disks within 30 s of the replacement", f"{describe_status(cluster)}; {cluster.list_disks()[2]['heal']}")
+        destroy_on_filesystems(cluster)
 
 
 def test_growth_waits_for_rebuild_without_space(cluster: Cluster) -> None:

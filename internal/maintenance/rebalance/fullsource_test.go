@@ -12,6 +12,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testnode"
 )
@@ -68,5 +69,16 @@ func TestMoveDoesNotWaitForARebuildThatLacksSpace(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		require.True(f, f.Nodes[replacedServer].Replicas.Status(0).Rebuilding)
 		require.Less(f, f.GetStatus().Layout.RemainingSlots, topology.SlotCount/2)
+	})
+}
+
+func TestGrowthFinishesWhileAReplacementLacksSpaceForRecords(t *testing.T) {
+	runWithFullReplacement(t, 8<<20, func(f *fixture) {
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if moves := f.GetRunningNode().Layout.Current().Moves; len(moves) > 0 {
+			violation = fmt.Errorf("moveCount=%d, expected 0", len(moves))
+		}
+		knownbug.Expect(f, "a replacement that is too small for its records blocks a move", violation)
 	})
 }
