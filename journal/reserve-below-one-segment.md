@@ -27,7 +27,8 @@ The first tails had half the free space, and were copied without a gain until a 
 
 **Open.** Each copy adds an index row. If the index has no space for a compaction, the tombstones that fit must therefore make a larger share of the log garbage than the
 index is of the log. A disk with millions of records on which another program leaves a few MiB cannot reach that share by scattered deletions, until that program frees space
-(`TestScatteredDeletionsRegainSpaceOfLessThanTheIndex`). A rebuild of the index would help a little, but takes all such disks of a set offline for up to an hour.
+(`TestScatteredDeletionsRegainSpaceOfLessThanTheIndex`). A rebuild of the index takes all such disks of a set offline for up to an hour. We allowed it for any log up to 4 GiB, and the test still failed:
+the tombstones that fit make about 7% of its log garbage, and the rows of the copies take 15%. A fix needs copies that add no index row, which is another format.
 
 `TestExt4FilledByAnotherProgramStartsInSubdirectory` failed once under load, when its fill also took the ballast that a measurement had just released. Its measurements now wait for the fill.
 `scattered-deletions-exhaust-reserve` covers a program that takes the ballast.

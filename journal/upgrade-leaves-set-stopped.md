@@ -14,6 +14,7 @@ It thus never denies a version that it may have acknowledged. Waiting could not 
 **Tests.** `TestUndecidableVersionMakesOnlyItsKeyUnavailable`, `TestCorruptVersionIsNotCopiedWhileADiskIsAbsent`.
 
 **Cost.** That one key gets 503 until it is overwritten, as it does when all disks hold the corrupt version.
+A replacement still does not vote before then. Our first version let it, which `TestRebuildContinuesPastUndecidedKey` forbids.
 
 **Open** (`upgrade-leaves-set-without-purge-epoch-stopped`). A set whose disks have lost their purge epoch stays stopped. Restore its objects from a backup. The acknowledged shards are still on its disks.
 

@@ -289,7 +289,7 @@ func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sou
 
 // installVersion stores this disk's shard of version. If the version cannot be
 // decoded, a committed one is stored without a shard, so that the disk never
-// reports it absent. An uncommitted one is left out, unless the disk could then never vote. Both are retried.
+// reports it absent. An uncommitted one is left out, unless a restarted disk could then never vote. Both are retried.
 func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
 	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
 	storesBody := version.ShardSize > 0 && c.voter.KeepsBody(job.Key)
@@ -310,7 +310,7 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 			if version.Disks.Has(c.set.Position) {
 				return nil
 			}
-			if c.voter.IsVoting() || !c.isUndecidable(version, found) {
+			if c.voter.IsVoting() || c.voter.IsBlank() || !c.isUndecidable(version, found) {
 				job.omitsVersion = true
 				return nil
 			}

@@ -74,7 +74,7 @@ func TestMoveDoesNotWaitForARebuildThatLacksSpace(t *testing.T) {
 
 func TestGrowthFinishesWhileAReplacementLacksSpaceForRecords(t *testing.T) {
 	runWithFullReplacement(t, 8<<20, func(f *fixture) {
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Minute)
 		var violation error
 		if moves := f.GetRunningNode().Layout.Current().Moves; len(moves) > 0 {
 			violation = fmt.Errorf("moveCount=%d, expected 0", len(moves))
