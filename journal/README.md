@@ -219,6 +219,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
+- [A download whose first pin failed was unprotected](download-with-refused-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
 - [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
 - [Idle disks stayed listed as slow](idle-disks-listed-as-slow.md)

@@ -1,6 +1,6 @@
 # Garbage collection cut the download of a paused gateway
 
-Status: current. Partly open.
+Status: current.
 
 **Found by** a model's review of this journal, where it was an [accepted limit](extent-slow-clients.md#a-paused-gateway), and shown by the independent
 model-run check `extents`.
@@ -12,9 +12,7 @@ model-run check `extents`.
 **Fix.** Before its first byte, a download has either fetched its whole range or asked a majority for the pin. In the first case it keeps its buffers
 for an idle client unless the pin was granted within 3 s, because a later pin may follow the collection.
 
-If the first request for the pin fails, the download proceeds and retries each second. A conflict with the collector would otherwise fail reads of live objects.
-A pause before that retry still cuts the download, and `TestDownloadSurvivesCollectionIfItsFirstPinFails` is expected to fail. Waiting for the pin was rejected: the collector pins every new
-extent for a whole batch, so one slow disk would block reads. It would first have to check references without the pin.
+A download whose first request failed still proceeded; see [its own entry](download-with-refused-pin.md).
 
 **Test.** `TestDownloadSurvivesCollectionIfItsGatewayPausesAtTheFirstByte`.
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"skerry/internal/base/buffer"
-	"skerry/internal/extent"
 	"skerry/internal/format/versioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
@@ -126,10 +125,16 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 			return err
 		}
 		if offset == o.Offset && next.Length < o.Length {
-			// Read pins the data only for its own duration. All extents of an object share one DataID.
-			for _, set := range codec.ListKeySets(o.store.layout.Current(), o.bucket, o.key) {
-				defer extents.ProtectDownload(ctx, set, extent.GetDataID(next.Extents[0].ID))()
+			// Read pins the data only for its own duration.
+			all, err := o.extentMap.ListExtents()
+			if err != nil {
+				return err
 			}
+			release, err := extents.ProtectDownload(ctx, initialSet, all, o.Offset, o.Length)
+			if err != nil {
+				return err
+			}
+			defer release()
 		}
 		if err := extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w); err != nil {
 			return err

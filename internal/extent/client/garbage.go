@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync"
@@ -26,6 +27,9 @@ import (
 // from failing a request: quarantines and Confirm protect committed data, and the
 // collector's grace period covers the delay.
 const pinDelay = time.Second
+
+// maxPinAttempts bounds the failed requests for a pin that a download waits for.
+const maxPinAttempts = 3
 
 func formatPinName(dataID extent.DataID) string { return "data/" + dataID.String() }
 
@@ -84,12 +88,16 @@ func (c *Client) delayRetirement(ctx context.Context, set int) {
 	}
 }
 
-// ProtectDownload keeps garbage collection away from the extents of dataID between several calls of Read.
-// It waits for the first attempt to take the pin.
-func (c *Client) ProtectDownload(ctx context.Context, set int, dataID extent.DataID) (release func()) {
-	pins := c.schedulePins([]pinnedData{{set: set, dataID: dataID}})
-	pins.takeNow(ctx)
-	return pins.release
+// ProtectDownload keeps garbage collection away from a range of extents between several calls of Read, whose
+// parameters it shares. It waits for the pins.
+func (c *Client) ProtectDownload(ctx context.Context, set int, extents []extent.Extent, offset, length int64) (release func(), err error) {
+	cursor := rangeCursor{extents: extents, offset: offset, remaining: length}
+	pins := c.schedulePins(cursor.listPins(set))
+	if err := pins.takeNow(ctx); err != nil {
+		pins.release()
+		return nil, err
+	}
+	return pins.release, nil
 }
 
 // scheduledPins are read pins that are taken in the background after pinDelay.
@@ -100,7 +108,7 @@ type scheduledPins struct {
 	timer       *time.Timer
 	ctx         context.Context
 	cancel      context.CancelFunc
-	attempts    chan struct{} // receives the end of each pin's first attempt
+	results     chan error // receives the first result of holdPin for each pin
 	// timelyCount counts the pins that were granted within maxBufferingTime. A later one may follow a collection.
 	timelyCount atomic.Int32
 }
@@ -111,7 +119,7 @@ type pinnedData struct {
 }
 
 func (c *Client) schedulePins(pins []pinnedData) *scheduledPins {
-	p := &scheduledPins{client: c, pins: pins, scheduledAt: time.Now(), attempts: make(chan struct{}, len(pins))}
+	p := &scheduledPins{client: c, pins: pins, scheduledAt: time.Now(), results: make(chan error, len(pins))}
 	p.ctx, p.cancel = context.WithCancel(c.lifetime)
 	p.timer = time.AfterFunc(pinDelay, p.requestPins)
 	return p
@@ -119,32 +127,38 @@ func (c *Client) schedulePins(pins []pinnedData) *scheduledPins {
 
 func (p *scheduledPins) requestPins() {
 	for _, data := range p.pins {
-		p.client.workers.Go(func() { p.client.holdPin(p.ctx, data.set, formatPinName(data.dataID), lock.Read, p.recordAttempt) })
+		p.client.workers.Go(func() { p.client.holdPin(p.ctx, data.set, formatPinName(data.dataID), lock.Read, p.recordResult) })
 	}
 }
 
-func (p *scheduledPins) recordAttempt(err error) {
+func (p *scheduledPins) recordResult(err error) {
 	if err == nil && time.Since(p.scheduledAt) < maxBufferingTime {
 		p.timelyCount.Add(1)
 	}
-	p.attempts <- struct{}{}
+	p.results <- err
 }
 
 func (p *scheduledPins) areTimely() bool { return int(p.timelyCount.Load()) == len(p.pins) }
 
-// takeNow skips the rest of pinDelay, and waits for the first attempts. It does nothing after pinDelay or a previous call.
-func (p *scheduledPins) takeNow(ctx context.Context) {
-	if !p.timer.Stop() {
-		return
+// takeNow skips the rest of pinDelay, and waits for the pins. It may be called once.
+func (p *scheduledPins) takeNow(ctx context.Context) error {
+	if p.timer.Stop() {
+		p.requestPins()
 	}
-	p.requestPins()
 	for range p.pins {
 		select {
-		case <-p.attempts:
+		case err := <-p.results:
+			// Only the lock servers of earlier releases refuse a read pin, for as long as a collector's batch takes.
+			if err != nil && !errors.Is(err, lock.ErrConflict) {
+				return fmt.Errorf("protect a download: %w: %w", extent.ErrUnavailable, err)
+			}
 		case <-p.ctx.Done():
+			return p.ctx.Err()
 		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
+	return nil
 }
 
 func (p *scheduledPins) release() {
@@ -152,12 +166,14 @@ func (p *scheduledPins) release() {
 	p.cancel()
 }
 
-// holdPin holds a pin until ctx ends, with retries. It passes the result of its first attempt to onFirstAttempt.
-func (c *Client) holdPin(ctx context.Context, set int, name string, mode lock.Mode, onFirstAttempt func(error)) {
-	for isFirst := true; ctx.Err() == nil; isFirst = false {
+// holdPin holds a pin until ctx ends, with retries. It calls onResult once: for a grant, a conflict, or the last of maxPinAttempts failures.
+func (c *Client) holdPin(ctx context.Context, set int, name string, mode lock.Mode, onResult func(error)) {
+	hasResult := false
+	for attemptCount := 1; ctx.Err() == nil; attemptCount++ {
 		release, err := c.locks.Pin(ctx, set, name, mode)
-		if isFirst {
-			onFirstAttempt(err)
+		if !hasResult && (err == nil || errors.Is(err, lock.ErrConflict) || attemptCount == maxPinAttempts) {
+			hasResult = true
+			onResult(err)
 		}
 		if err == nil {
 			<-ctx.Done()

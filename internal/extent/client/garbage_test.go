@@ -12,7 +12,6 @@ import (
 	"skerry/internal/extent"
 	"skerry/internal/kv/lock"
 	"skerry/internal/storage/container"
-	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testextent"
 )
@@ -60,25 +59,53 @@ func TestDownloadSurvivesCollectionIfItsGatewayPausesAtTheFirstByte(t *testing.T
 	}
 }
 
+// readAcrossCollection pauses the gateway at the first byte of a download, and collects its extents meanwhile.
+func (c *testCluster) readAcrossCollection(extents []extent.Extent) error {
+	hasPaused := false
+	return c.gateway.Read(c.Context(), 0, extents, 0, extent.SumSizes(extents), streamFunc(func(b []byte) (int, error) {
+		if !hasPaused {
+			hasPaused = true
+			c.Network.Pause(c.Nodes[0].Address)
+			time.Sleep(4 * maxBufferingTime)
+			c.removeUnlessPinned(extents)
+			c.Network.Resume(c.Nodes[0].Address)
+		}
+		return len(b), nil
+	}))
+}
+
 func TestDownloadSurvivesCollectionIfItsFirstPinFails(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
-		data := testbytes.Generate(0, maxEagerSize+1)
-		extents := c.writeData(data)
+		extents := c.writeData(testbytes.Generate(0, maxEagerSize+1))
 		// The collector pins every new extent while it checks the references.
 		release, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(extents[0].ID))
 		require.NoError(c, err)
 		time.AfterFunc(pinDelay/2, release)
-		hasPaused := false
-		err = c.gateway.Read(c.Context(), 0, extents, 0, int64(len(data)), streamFunc(func(b []byte) (int, error) {
-			if !hasPaused {
-				hasPaused = true
-				c.Network.Pause(c.Nodes[0].Address)
-				time.Sleep(4 * maxBufferingTime)
-				c.removeUnlessPinned(extents)
-				c.Network.Resume(c.Nodes[0].Address)
+		require.NoError(c, c.readAcrossCollection(extents))
+	})
+}
+
+func TestDownloadSurvivesCollectionIfItsFirstPinLosesItsConnections(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		extents := c.writeData(testbytes.Generate(0, maxEagerSize+1))
+		c.Network.Pause(c.Nodes[0].Address)
+		time.AfterFunc(pinDelay/10, func() {
+			for _, node := range c.Nodes[1:] {
+				c.Network.ResetConnections(c.Nodes[0].Address, node.Address)
 			}
-			return len(b), nil
-		}))
-		knownbug.Expect(c, "a download whose first pin fails is not protected during a pause of its gateway", err)
+			c.Network.Resume(c.Nodes[0].Address)
+		})
+		require.NoError(c, c.readAcrossCollection(extents))
+	})
+}
+
+func TestDownloadWithoutAPinFailsBeforeItsFirstByte(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		data := testbytes.Generate(0, maxEagerSize+1)
+		extents := c.writeData(data)
+		c.Network.Pause(c.Nodes[0].Address)
+		defer c.Network.ClearFaults()
+		_, err := c.gateway.ProtectDownload(c.Context(), 0, extents, 0, int64(len(data)))
+		require.ErrorIs(c, err, extent.ErrUnavailable)
 	})
 }

@@ -198,7 +198,9 @@ func (r *rangeReader) waitForFirstPrefetch(ctx context.Context) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	r.requestPrefetches(ctx)
+	if err := r.requestPrefetches(ctx); err != nil {
+		return err
+	}
 	<-r.queue[0].fetched
 	r.pieces, err = r.queue[0].listPieces()
 	return err
@@ -249,14 +251,17 @@ func (r *rangeReader) adaptReadAhead(delivered *prefetch, duration time.Duration
 }
 
 // requestPrefetches fills the read-ahead, and leaves at least one prefetch queued.
-func (r *rangeReader) requestPrefetches(ctx context.Context) {
+func (r *rangeReader) requestPrefetches(ctx context.Context) error {
 	for r.unrequested.remaining > 0 && r.queuedBytes < r.readAhead {
 		next := r.reservePrefetch()
 		if next == nil {
-			return
+			return nil
 		}
-		if !r.hasDelivered && r.unrequested.remaining > 0 {
-			r.pins.takeNow(ctx)
+		if !r.hasDelivered && !r.hasSeveralPrefetches && r.unrequested.remaining > 0 {
+			if err := r.pins.takeNow(ctx); err != nil {
+				r.client.readMemory.Release(next.reservedBytes)
+				return err
+			}
 			r.hasSeveralPrefetches = true
 		}
 		next.fetched = make(chan struct{})
@@ -272,6 +277,7 @@ func (r *rangeReader) requestPrefetches(ctx context.Context) {
 			r.client.workers.Go(fetch)
 		}
 	}
+	return nil
 }
 
 // reservePrefetch returns the next prefetch, or nil if that should wait for the delivery of a queued one.

@@ -95,7 +95,8 @@ func decodePin(request *transport.Request) (name string, pin pinGrant) {
 
 // Pin wins a lock on name from a majority of the servers of a set. Unlike a key
 // lock, a pin is not revoked while its holder's lease lives, and a conflicting
-// request fails with ErrConflict instead of waiting.
+// request fails with ErrConflict instead of waiting. A write pin conflicts with every granted pin.
+// A read pin is granted even beside a write pin, and excludes only later ones.
 func (m *Manager) Pin(ctx context.Context, setIndex int, name string, mode Mode) (release func(), err error) {
 	id, set := rand.Uint64(), &m.layout.Current().Sets[setIndex]
 	message := encodePin(name, pinGrant{id: id, mode: mode})
@@ -152,7 +153,7 @@ func (m *Manager) handlePin(request *transport.Request) {
 	m.pins.cancelRetention(pin)
 	grants := m.pins.granted[name]
 	for _, other := range grants {
-		if other != pin && (other.mode == Write || pin.mode == Write) {
+		if other != pin && pin.mode == Write {
 			conflicts = append(conflicts, other)
 		}
 	}
