@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,6 +38,8 @@ type sender struct {
 	clock   monotonicClock
 	// writerWakeup passes the write role to the writer goroutine.
 	writerWakeup chan struct{}
+	// isLinkSlow is set while the window has a slowLinkLimit.
+	isLinkSlow atomic.Bool
 
 	mutex sync.Mutex // guards the following group
 	scheduler
@@ -110,7 +113,10 @@ func (s *sender) withdrawMessage(message *outboundMessage) {
 func (s *sender) handleCredit(byteCount int, requestedAt time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.window.release(byteCount, requestedAt, s.clock.now(), time.Now())
+	now := s.clock.now()
+	s.window.release(byteCount, requestedAt, now, time.Now())
+	s.window.observeSlowLink(requestedAt, now, s.socket.readCounters)
+	s.isLinkSlow.Store(s.window.slowLink.size > 0)
 	if s.window.needsLossSample() {
 		s.window.observeLoss(s.socket.readCounters())
 	}
