@@ -173,11 +173,13 @@ func (c *Client) repairDeficits(ctx context.Context, set int, deficits []deficit
 	for _, d := range deficits {
 		for position := range d.missing.Positions() {
 			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, message.QuorumTimeout)
+				callContext, cancel := context.WithTimeout(ctx, message.QuorumTimeout)
 				defer cancel()
-				_, err := c.caller.CallDisk(ctx, set, position, transport.Small, rpc.RepairShard, c.caller.NewExtentRequest(set, d.extent))
+				_, err := c.caller.CallDisk(callContext, set, position, transport.Small, rpc.RepairShard, c.caller.NewExtentRequest(set, d.extent))
 				if err != nil {
-					c.sets.Get(set).Health[position].RecordFailure()
+					if !errors.Is(ctx.Err(), context.Canceled) {
+						c.sets.Get(set).Health[position].RecordFailure()
+					}
 					return message.DescribeDiskError(position, err)
 				}
 				return nil

@@ -47,6 +47,8 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 		omitsSpare: request.OmitsSpare, isWide: request.PartNumber > 0 || request.OmitsSpare,
 		partNumber: request.PartNumber, confirmEarly: request.ConfirmEarly,
 	}
+	repair := c.newUploadRepair(request.Set)
+	defer repair.stop()
 	var extents []extent.Extent
 	for !source.atEnd {
 		e, err := c.writeExtent(ctx, target, source)
@@ -58,6 +60,9 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) ([]extent.Exte
 		}
 		if err == nil {
 			extents = append(extents, written...)
+			if source.pendingRead != nil || !source.atEnd {
+				repair.setExtents(ctx, extents)
+			}
 		}
 		if err = cmp.Or(source.finishRead(), err); err != nil {
 			c.Discard(request.Set, extents)
