@@ -216,7 +216,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Corrupt shards consumed the reserve of a full disk](corrupt-shards-on-full-disk.md)
 - [Declared and emptied disks together returned a set to service with stale data](declared-lost-beyond-parity.md)
 - [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
-- [Downloads retain a transcoded original](downloads-retain-transcoded-original.md)
+- [Downloads retained a transcoded original](downloads-retain-transcoded-original.md)
 - [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)

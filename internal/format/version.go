@@ -19,7 +19,7 @@ const (
 	Version3 Version = 3
 	// Version4 adds completion receipts, the start times of writes, tombstones that stand for an absent key,
 	// the catalog's skipped entries and damaged segments, the authors of lifecycle rules, the paths of peers' disks,
-	// and the confirmation that all servers require encryption.
+	// objects with several data IDs, and the confirmation that all servers require encryption.
 	Version4 Version = 4
 
 	// Oldest is the lowest version that this binary supports.

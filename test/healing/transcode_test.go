@@ -1,8 +1,10 @@
 package healing
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -154,6 +156,37 @@ func TestCrashDuringTranscodingLosesNoDataAndLeavesNoGarbage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startDownload returns after the first byte of key. finish reads the rest, and checks the content.
+func (f *fixture) startDownload(key string) (finish func()) {
+	found, err := f.getGateway().GetObject(f.Context(), object.GetRequest{Bucket: bucket, Key: key})
+	require.NoError(f, err)
+	reader, writer := io.Pipe()
+	f.Cleanup(func() { reader.Close() })
+	go func() { writer.CloseWithError(found.WriteBody(f.Context(), writer)) }()
+	var actual bytes.Buffer
+	_, err = io.CopyN(&actual, reader, 1)
+	require.NoError(f, err)
+	return func() {
+		_, err := io.Copy(&actual, reader)
+		require.NoError(f, err)
+		require.True(f, bytes.Equal(f.expected[key], actual.Bytes()))
+	}
+}
+
+func TestOnlyEarlierDownloadsRetainATranscodedOriginal(t *testing.T) {
+	runSimulation(t, testnode.Options{ServerCount: 8}, func(f *fixture) {
+		const partCount = 3 // The last part is too small to shrink.
+		f.completeUpload(f.uploadParts("key", partCount))
+		finishEarlier := f.startDownload("key")
+		f.removeSpareParity("key")
+		finishLater := f.startDownload("key")
+		time.Sleep(2 * time.Minute)
+		finishEarlier()
+		f.waitForExtentCount(2*time.Minute, partCount)
+		finishLater()
+	})
 }
 
 // smallFS reports 60 MiB of free space.

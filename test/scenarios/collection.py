@@ -240,7 +240,8 @@ def test_downloads_retain_transcoded_original(cluster: Cluster) -> None:
     def run_case(cluster: Cluster, has_downloads: bool) -> float:
         """Returns the space of the object after transcoding, relative to its initial space."""
         with run_on_previous_day(cluster, "heal: {garbage_grace: 1s}\n") as put_objects:
-            put_objects(["reference.fa"], os.urandom(96 * MIB))
+            # Transcoding needs 2.7 times the object's size, and 14 MiB more, of the 159 MiB that each disk has free.
+            put_objects(["reference.fa"], os.urandom(32 * MIB))
         restart_with_used_ratio(cluster, 0.72, filler_mib=380)
         connections: collections.deque[socket.socket]
         initial_bytes, connections = measure_container_bytes(cluster, 0), collections.deque()
@@ -258,7 +259,7 @@ def test_downloads_retain_transcoded_original(cluster: Cluster) -> None:
 
             return wait_until(poll_condition, timeout, 2)
 
-        is_transcoded = wait_with_downloads(lambda: count_transcoded_objects(cluster, ["reference.fa"]), 90)
+        is_transcoded = wait_with_downloads(lambda: count_transcoded_objects(cluster, ["reference.fa"]), 150)
         check_setup(is_transcoded, "a transcoded object", f"used_ratio={measure_used_ratio(cluster)}")
         wait_with_downloads(lambda: measure_container_bytes(cluster, 0) <= initial_bytes, 80)
         return round(measure_container_bytes(cluster, 0) / initial_bytes, 2)

@@ -109,3 +109,19 @@ func TestDownloadWithoutAPinFailsBeforeItsFirstByte(t *testing.T) {
 		require.ErrorIs(c, err, extent.ErrUnavailable)
 	})
 }
+
+func TestProtectDownloadPinsEachDataIDOfItsRange(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		var extents []extent.Extent
+		for range 3 {
+			extents = append(extents, extent.Extent{ID: extent.NewExtentID(extent.NewDataID()), Size: 100})
+		}
+		release, err := c.gateway.ProtectDownload(c.Context(), 0, extents, 100, 101)
+		require.NoError(c, err)
+		defer release()
+		for index, e := range extents {
+			_, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(e.ID))
+			require.Equal(c, index > 0, errors.Is(err, lock.ErrConflict), "index=%d, err=%v", index, err)
+		}
+	})
+}

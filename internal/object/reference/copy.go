@@ -80,9 +80,8 @@ func (r *relocation) copyExtents(ctx context.Context, batch []numberedExtent) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for _, s := range r.planStreams(batch) {
-		if r.releasePin == nil {
-			// The copy keeps the DataID, which all extents of a record share.
-			r.releasePin = r.writer.extents.Protect(r.target.Key.Set, extent.GetDataID(s.extents[0].ID))
+		for _, e := range s.extents {
+			r.pins.protect(r.writer.extents, r.target.Key.Set, r.selectDataID(e))
 		}
 		size := min(extent.SumSizes(s.extents), MaxStreamBytes)
 		// The semaphore fails only once ctx has ended, and then so does the copy.
@@ -108,8 +107,8 @@ func (r *relocation) copyStream(ctx context.Context, s *stream) {
 	reading.Go(func() { writer.CloseWithError(client.Read(ctx, r.initialSet, s.extents, 0, totalSize, writer)) })
 	for index, e := range s.extents {
 		copies, err := client.Write(ctx, extentclient.WriteRequest{
-			Set: r.target.Key.Set, DataID: extent.GetDataID(e.ID), Parent: []byte(r.target.Key.Name), PartNumber: s.partNumbers[index],
-			Body: io.LimitReader(body, e.Size), Size: e.Size, OmitsSpare: r.transcodedSize > 0,
+			Set: r.target.Key.Set, DataID: r.selectDataID(e), Parent: []byte(r.target.Key.Name), PartNumber: s.partNumbers[index],
+			Body: io.LimitReader(body, e.Size), Size: e.Size, OmitsSpare: r.transcoding != nil,
 		})
 		r.recordCopy(e, copies, err)
 		if err != nil {

@@ -15,18 +15,14 @@ type Recommit struct {
 	writer *Writer
 	// replacements have the bytes of originals. Garbage collection removes those that are never committed.
 	originals, replacements []extent.Extent
-	pinReleases             []func()
+	pins                    uploadPins
 }
 
 // BeginRecommit returns a Recommit for all attempts of one request. The caller must call End.
-func (w *Writer) BeginRecommit() *Recommit { return &Recommit{writer: w} }
+func (w *Writer) BeginRecommit() *Recommit { return &Recommit{writer: w, pins: uploadPins{}} }
 
 // End releases the pins of the re-encoded extents.
-func (r *Recommit) End() {
-	for _, release := range r.pinReleases {
-		release()
-	}
-}
+func (r *Recommit) End() { r.pins.release() }
 
 // WriteObject writes stored, which has the content of the version in target.Condition, and sets
 // its ModTime. It confirms the extents, and replaces those that have lost too many disks.
@@ -47,7 +43,9 @@ func (r *Recommit) WriteObject(ctx context.Context, target Target, stored *codec
 			return err
 		}
 		r.originals, r.replacements = extents, extents
-		r.pinReleases = append(r.pinReleases, w.extents.Protect(target.Key.Set, extent.GetDataID(extents[0].ID)))
+		for _, e := range extents {
+			r.pins.protect(w.extents, target.Key.Set, extent.GetDataID(e.ID))
+		}
 	}
 	commitErr := w.CommitExtents(ctx, target, stored, r.replacements)
 	if r.replacements, err = stored.ListExtents(); err != nil {

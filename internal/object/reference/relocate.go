@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -8,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/extent"
-	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
@@ -30,8 +30,8 @@ type relocation struct {
 	target     Target
 	initialSet int
 	admitCopy  AdmitCopy
-	// transcodedSize is the size of the object whose extents are to shrink within their set, or 0 for a move.
-	transcodedSize int64
+	// transcoding is nil for a move.
+	transcoding *transcoding
 	// copies maps an extent to its replacement. Garbage collection removes those that are never committed.
 	copies map[disk.ExtentID][]extent.Extent
 	// failures has the extents whose copies have failed. The others are still replaced, so that a retry repeats only these.
@@ -39,7 +39,7 @@ type relocation struct {
 	mutex    sync.Mutex // guards copies and failures during copyExtents
 	// streamBytes, unless it is nil, lets copies run concurrently and bounds their size.
 	streamBytes *semaphore.Weighted
-	releasePin  func() // nil before the first copy
+	pins        uploadPins // of the copies
 }
 
 func (w *Writer) beginRelocation(target Target, admitCopy AdmitCopy) *relocation {
@@ -47,23 +47,27 @@ func (w *Writer) beginRelocation(target Target, admitCopy AdmitCopy) *relocation
 	target.ConfirmedToken = 0
 	return &relocation{
 		writer: w, target: target, admitCopy: admitCopy, copies: map[disk.ExtentID][]extent.Extent{}, failures: map[disk.ExtentID]error{},
-		initialSet: w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey()),
+		initialSet: w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey()), pins: uploadPins{},
 	}
 }
 
-func (r *relocation) end() {
-	if r.releasePin != nil {
-		r.releasePin()
-	}
-}
+func (r *relocation) end() { r.pins.release() }
 
 // isObsolete reports whether the relocation replaces e.
 func (r *relocation) isObsolete(e extent.Extent) bool {
 	isForeign := e.ResolveSet(r.initialSet) != r.target.Key.Set
-	if r.transcodedSize > 0 {
-		return !isForeign && extentclient.CanShrink(r.writer.layout.Current().Geometry, e, r.transcodedSize)
+	if r.transcoding != nil {
+		return !isForeign && r.transcoding.originals[e.ID]
 	}
 	return isForeign
+}
+
+// selectDataID returns the DataID of the copy of e.
+func (r *relocation) selectDataID(e extent.Extent) extent.DataID {
+	if r.transcoding != nil {
+		return cmp.Or(r.transcoding.newDataID, extent.GetDataID(e.ID))
+	}
+	return extent.GetDataID(e.ID)
 }
 
 func (r *relocation) substituteCopies(extents []extent.Extent) (substituted []extent.Extent) {

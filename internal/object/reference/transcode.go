@@ -5,10 +5,40 @@ import (
 	"slices"
 
 	"skerry/internal/extent"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/object/internal/recordio"
+	"skerry/internal/storage/disk"
 )
 
-// TranscodeObject replaces each extent of an object that extentclient.CanShrink by a copy in the same
+// transcoding describes the copies of one call of TranscodeObject.
+type transcoding struct {
+	originals map[disk.ExtentID]bool
+	// newDataID is zero if each copy keeps the DataID of its original.
+	newDataID extent.DataID
+}
+
+// planTranscoding selects the extents that extentclient.CanShrink. Where the copies get a new DataID, it adds those
+// that share the DataID of one, so that later downloads do not pin the originals.
+func (w *Writer) planTranscoding(extents []extent.Extent) *transcoding {
+	plan := &transcoding{originals: map[disk.ExtentID]bool{}}
+	geometry, objectSize := w.layout.Current().Geometry, extent.SumSizes(extents)
+	replacedDataIDs := map[extent.DataID]bool{}
+	for _, e := range extents {
+		if extentclient.CanShrink(geometry, e, objectSize) {
+			plan.originals[e.ID] = true
+			replacedDataIDs[extent.GetDataID(e.ID)] = true
+		}
+	}
+	if w.extents.AllowsSeveralDataIDs() {
+		plan.newDataID = extent.NewDataID()
+		for _, e := range extents {
+			plan.originals[e.ID] = replacedDataIDs[extent.GetDataID(e.ID)]
+		}
+	}
+	return plan
+}
+
+// TranscodeObject replaces the extents of an object that can shrink by copies in the same
 // set. Clients see no change. It calls admitCopy before each piece of a copy.
 //
 // Each batch is one conditional write of the record, so after a crash the record lists either the
@@ -16,19 +46,17 @@ import (
 func (t *Tracker) TranscodeObject(ctx context.Context, recordName string, admitCopy AdmitCopy) error {
 	r := t.writer.beginRelocation(t.describeRecord(recordName), admitCopy)
 	defer r.end()
-	var dataID extent.DataID
 	return recordio.RetryOnConflict(ctx, func() error {
 		for {
 			stored, extents, err := decodeExtents(t.records.Get(ctx, r.target.Key, true))
 			if err != nil || len(extents) == 0 {
 				return err
 			}
-			if r.transcodedSize == 0 {
-				r.transcodedSize = stored.Size
-				dataID = extent.GetDataID(extents[0].ID)
+			if r.transcoding == nil {
+				r.transcoding = t.writer.planTranscoding(extents)
 			}
-			wasOverwritten := extent.GetDataID(extents[0].ID) != dataID
-			if wasOverwritten || !slices.ContainsFunc(extents, r.isObsolete) {
+			// After an overwrite, no extent is among the originals.
+			if !slices.ContainsFunc(extents, r.isObsolete) {
 				return nil
 			}
 			if err := r.swapBatch(ctx, stored, extents); err != nil {
