@@ -260,6 +260,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The migration printed "All objects are equal." after losing objects](migration-lost-objects.md)
 - [The set of an absent disk was guessed from its path](set-guessed-from-path.md)
 - [The shipped HAProxy cuts downloads after a pause of 1.5 s](proxy-cuts-paused-downloads.md)
+- [HAProxy held the requests of a server that stalled after a 503](proxy-held-requests-after-503.md)
 - [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
 - [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
@@ -275,6 +276,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)
 - [Valid signatures were refused for a tab, and failed HEADs counted as traffic](blanks-in-signed-headers.md)
 - [Writes and headers that the shipped HAProxy lost](bug-proxy-headers.md)
+- [A long metadata name made an object unreadable through HAProxy](long-metadata-name-through-proxy.md)
 - [Writes that were delayed outside the server](late-writes-without-evidence.md)
 - [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
 - [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)

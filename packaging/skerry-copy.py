@@ -355,6 +355,8 @@ class Download:
     @staticmethod
     def select_headers(response: GetObjectOutputTypeDef | HeadObjectOutputTypeDef) -> dict[str, str]:
         headers = dict(response["ResponseMetadata"]["HTTPHeaders"])
+        if missing_count := headers.get("x-amz-missing-meta"):
+            raise CopyError(f"the response omits {missing_count} metadata entries; use an endpoint without a proxy")
         # botocore removes an Expires header that is no date.
         if expires := response.get("ExpiresString"):
             headers["expires"] = str(expires)

@@ -1,11 +1,16 @@
 package clients_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +38,82 @@ func TestProxyPassesTheLargestHeaders(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, metadata, head.Metadata)
 	require.Equal(t, disposition, *head.ContentDisposition)
+}
+
+func TestProxyServesAnObjectWithALongMetadataName(t *testing.T) {
+	c := cluster.New(t, cluster.Options{})
+	s := newSession(t, c, "names")
+	key, longestName := "key", strings.Repeat("a", 244)
+	metadata := map[string]string{longestName: "1", longestName + "a": "2"}
+	_, err := s.sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Metadata: metadata})
+	require.NoError(t, err)
+	request := &s3.HeadObjectInput{Bucket: &s.bucket, Key: &key}
+	head, err := s.sdk.HeadObject(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, metadata, head.Metadata)
+	require.Nil(t, head.MissingMeta)
+
+	s.useProxy(c.StartHAProxy(withoutStallDetection...))
+	head, err = s.sdk.HeadObject(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{longestName: "1"}, head.Metadata)
+	require.Equal(t, new(int32(1)), head.MissingMeta)
+}
+
+func TestCopyFailsForMetadataThatTheProxyOmits(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	metadata := map[string]string{strings.Repeat("a", 245): "1"}
+	_, err := skerry.sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &skerry.bucket, Key: new("key"), Metadata: metadata})
+	require.NoError(t, err)
+	endpoints := map[string]string{"skerry": skerry.cluster.StartHAProxy(withoutStallDetection...), "minio": minio.endpoint}
+	skerry.prelude = skerry.cluster.DefineCopyScript(endpoints)
+	_, err = skerry.runShell("skerry-copy copy skerry:genomes minio:genomes")
+	require.ErrorContains(t, err, "omits 1 metadata entries")
+}
+
+// newStallingServer returns the URL of a server that never answers a PUT. While it has one, it answers
+// a health check with 503 and sets hasStalled, and then answers no further check.
+func newStallingServer(t *testing.T, hasStalled *atomic.Bool) string {
+	var hasUpload atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			hasUpload.Store(true)
+			defer hasUpload.Store(false)
+		} else if !hasUpload.Load() {
+			return
+		} else if !hasStalled.Swap(true) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		select {
+		case <-r.Context().Done():
+		case <-t.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestProxyEndsTheRequestsOfAServerThatStallsAfterA503(t *testing.T) {
+	t.Parallel()
+	c := cluster.Initialize(t, cluster.Options{})
+	var hasStalled atomic.Bool
+	for server := range c.Endpoints {
+		c.Endpoints[server] = newStallingServer(t, &hasStalled)
+	}
+	endpoint := c.StartHAProxy()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	for !hasStalled.Load() { // A lack of CPU time can end a request earlier.
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, endpoint+"/bucket/key", nil)
+		require.NoError(t, err)
+		if response, err := c.HTTPClient.Do(request); err == nil {
+			require.NoError(t, response.Body.Close())
+		} else {
+			require.False(t, os.IsTimeout(err), "the proxy still holds the request: %v", err)
+		}
+	}
 }
 
 // A 4xx promises that a write does not apply, which HAProxy cannot know while it awaits the server's response.

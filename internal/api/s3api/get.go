@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -135,11 +136,33 @@ func (r *request) setMetadataHeaders(metadata codec.Metadata) error {
 		}
 		r.setHeader(stored.Name, cmp.Or(override, *stored.Value))
 	}
-	for _, pair := range metadata.User {
-		// boto3 reports names as the header spells them, and an empty value is significant.
-		r.writer.Header()["x-amz-meta-"+pair.Name] = []string{s3header.EncodeMetadataValue(pair.Value)}
-	}
+	r.setUserMetadataHeaders(metadata.User)
 	return r.setTagHeaders(metadata.Tags)
+}
+
+// maxNameLengthHeader is the length of the longest header name that a proxy can pass.
+const maxNameLengthHeader = "X-Max-Header-Name-Length"
+
+// setUserMetadataHeaders reports the entries that exceed maxNameLengthHeader as S3 reports those that no header can carry.
+func (r *request) setUserMetadataHeaders(pairs []codec.Pair) {
+	maxNameLength := math.MaxInt
+	if value := r.header.Get(maxNameLengthHeader); value != "" {
+		if parsed, err := strconv.Atoi(value); err == nil {
+			maxNameLength = parsed
+		}
+	}
+	missingCount := 0
+	for _, pair := range pairs {
+		// boto3 reports names as the header spells them, and an empty value is significant.
+		if name := "x-amz-meta-" + pair.Name; len(name) <= maxNameLength {
+			r.writer.Header()[name] = []string{s3header.EncodeMetadataValue(pair.Value)}
+		} else {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		r.setHeader("X-Amz-Missing-Meta", strconv.Itoa(missingCount))
+	}
 }
 
 // setTagHeaders includes the tags themselves for x-amz-tagging-directive: ACCESS, MinIO's extension by which mc copies them.
