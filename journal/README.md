@@ -267,7 +267,6 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A resumed disk copy kept a corrupt shard](resumed-copy-kept-filled-sector.md)
 - [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
 - [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
-- [Two open bugs of long uploads](open-upload-bugs.md)
 - [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
 - [Successive disk replacements failed a running upload](replacements-failed-running-upload.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
