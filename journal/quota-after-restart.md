@@ -1,6 +1,6 @@
 # A server that started during an outage enforced no quota
 
-Status: current. Partly open.
+Status: current.
 
 **Found by** a model's review of the manual, and shown by the independent model-run check `clients` (`restart-during-outage-disables-quota`).
 
@@ -12,8 +12,12 @@ A coordinator that is asked about an unknown bucket measures first, and answers 
 **Rejected, not built.** Refusing all writes until the first measurement would let one set's outage stop buckets without a quota. Measuring only the available sets would
 forget reservations for a set that only the coordinator cannot reach.
 
-**Open.** If all servers start during the outage, no peer knows the quotas. That needs a copy of them in every set. `TestQuotaHoldsAfterAllServersStartDuringAnOutage` is expected to fail.
+**If all servers start during the outage**, no peer knows the quotas, and a write of twice the quota succeeded. Each server now copies its ledgers to a state value of its disks
+once a second, if they have changed, and at its stop. It reads that copy only while no responsive server has measured, so a server that was absent cannot revive a removed quota beside running peers.
+We rejected reading the bucket's own quota record for each write: without the usage of the stopped set, every write of a limited bucket would get 503, and the record may be in that set.
+The copies have no order, so an outdated one can refuse writes early until the set is back.
 
-**Test.** `TestQuotaHoldsWhileServersRestartDuringAnOutage`.
+**Tests.** `TestQuotaHoldsWhileServersRestartDuringAnOutage`, `TestQuotaHoldsAfterAllServersStartDuringAnOutage`, `TestRemovedQuotaDoesNotReturnFromTheDisks`.
 
 **Cost.** Method 162, which earlier releases refuse. During an outage, one message a second between each pair of servers, if the cluster has quotas.
+From format version 4, a state value of about 40 bytes per quota on each disk, which shares a later commit.

@@ -1,21 +1,29 @@
 package quota
 
 import (
+	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
+	"skerry/internal/storage/disk"
 )
 
-// inheritanceInterval bounds the grants that are lost with a coordinator while no server can measure.
-const inheritanceInterval = time.Second
+const (
+	// inheritanceInterval bounds the grants that are lost with a coordinator while no server can measure.
+	inheritanceInterval = time.Second
+	// ledgersStateName is the state value in which each disk has the result of its server's encodeLedgers.
+	ledgersStateName = "quota-ledgers"
+)
 
 // inheritLedgers replaces an overdue measurement by the highest claims of the peers. A server that starts while a set
 // has no quorum thus learns the quotas, and a coordinator does not grant again what its predecessor has granted.
+// If no server has measured since its start, the ledgers on the local disks count like those of a peer.
 func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	previous := e.current.Load()
 	if e.transport.GetFormatVersion() < format.Version4 || time.Now().Before(previous.overdueTime) || previous.number > 0 && len(previous.ledgers) == 0 {
@@ -23,7 +31,18 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	replies := e.transport.CallResponsiveServers(ctx, format.Protocol5, rpc.ListQuotaLedgers, nil)
+	var sources []map[string]summary
+	hasMeasurement := previous.number > 0
+	for _, reply := range e.transport.CallResponsiveServers(ctx, format.Protocol5, rpc.ListQuotaLedgers, nil) {
+		d := wire.NewDecoder(reply)
+		sources = append(sources, readSummaries(d))
+		hasMeasurement = hasMeasurement || d.Bool()
+	}
+	if !hasMeasurement {
+		for _, store := range e.listStores() {
+			sources = append(sources, readSummaries(wire.NewDecoder(store.State(ledgersStateName))))
+		}
+	}
 
 	e.publishMutex.Lock()
 	defer e.publishMutex.Unlock()
@@ -32,28 +51,68 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 		return
 	}
 	next.ledgers = maps.Collect(maps.All(next.ledgers))
-	for _, reply := range replies {
-		for d := wire.NewDecoder(reply); d.Bool(); {
-			bucket := d.Text()
-			peer := summary{maxBytes: readSize(d), storedBytes: readSize(d), claimedBytes: readSize(d)}
+	for _, summaries := range sources {
+		for bucket, peer := range summaries {
 			// A server that has listed the quotas itself does not adopt one that a peer may have failed to remove.
-			if d.Err() == nil && (next.number == 0 || next.ledgers[bucket] != nil) {
+			if next.number == 0 || next.ledgers[bucket] != nil {
 				next.ledgers[bucket] = e.obtainLedgerLocked(bucket)
-				next.ledgers[bucket].inheritSummary(peer)
+				next.ledgers[bucket].inheritSummary(peer, next.number > 0)
 			}
 		}
 	}
 	e.current.Store(&next)
 }
 
-func (e *Enforcer) handleLedgers(caller *transport.Request) {
-	var reply []byte
-	for bucket, limited := range e.current.Load().ledgers {
-		own := limited.getSummary()
-		reply = wire.AppendString(wire.AppendBool(reply, true), bucket)
-		for _, size := range []int64{own.maxBytes, own.storedBytes, own.claimedBytes} {
-			reply = wire.AppendInt(reply, int(size))
+// storeLedgers writes the ledgers to each local disk that has different ones.
+func (e *Enforcer) storeLedgers() {
+	current := e.current.Load()
+	if current.number == 0 && len(current.ledgers) == 0 {
+		return // The disks may know more.
+	}
+	encoded := current.encodeLedgers()
+	for _, store := range e.listStores() {
+		stored := store.State(ledgersStateName)
+		if !bytes.Equal(stored, encoded) && (stored != nil || len(current.ledgers) > 0) {
+			_ = store.SetState(ledgersStateName, encoded) // The next call repeats it.
 		}
 	}
-	caller.Reply(wire.AppendBool(reply, false))
+}
+
+// listStores returns the open local disks whose format has ledgersStateName.
+func (e *Enforcer) listStores() (stores []*disk.Store) {
+	for _, local := range e.options.ListDisks() {
+		if local.Store != nil && local.Store.FormatVersion() >= format.Version4 {
+			stores = append(stores, local.Store)
+		}
+	}
+	return stores
+}
+
+func (e *Enforcer) handleLedgers(caller *transport.Request) {
+	current := e.current.Load()
+	caller.Reply(wire.AppendBool(current.encodeLedgers(), current.number > 0))
+}
+
+func (m *measurement) encodeLedgers() (encoded []byte) {
+	for _, bucket := range slices.Sorted(maps.Keys(m.ledgers)) {
+		own := m.ledgers[bucket].getSummary()
+		encoded = wire.AppendString(wire.AppendBool(encoded, true), bucket)
+		for _, size := range []int64{own.maxBytes, own.storedBytes, own.claimedBytes} {
+			encoded = wire.AppendInt(encoded, int(size))
+		}
+	}
+	return wire.AppendBool(encoded, false)
+}
+
+// readSummaries decodes a result of encodeLedgers, by bucket. It returns nil for invalid input.
+func readSummaries(d *wire.Decoder) map[string]summary {
+	summaries := map[string]summary{}
+	for d.Bool() {
+		bucket := d.Text()
+		summaries[bucket] = summary{maxBytes: readSize(d), storedBytes: readSize(d), claimedBytes: readSize(d)}
+	}
+	if d.Err() != nil {
+		return nil
+	}
+	return summaries
 }

@@ -180,11 +180,14 @@ func (l *ledger) getSummary() summary {
 }
 
 // inheritSummary reserves what a peer has claimed beyond this ledger, until the next measurement.
-func (l *ledger) inheritSummary(peer summary) {
+// Unless this server hasMeasured, it cannot tell which of two limits is newer, and takes the lower.
+func (l *ledger) inheritSummary(peer summary, hasMeasured bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.maxBytes == 0 {
 		l.usage = usage{maxBytes: peer.maxBytes, storedBytes: peer.storedBytes}
+	} else if !hasMeasured {
+		l.maxBytes = min(l.maxBytes, peer.maxBytes)
 	}
 	l.reservedBytes = max(l.reservedBytes, peer.claimedBytes-l.storedBytes-l.uploadingBytes)
 }

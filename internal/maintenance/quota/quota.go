@@ -2,9 +2,9 @@
 //
 // Every gateway measures the usage periodically. Between two measurements it may admit a small share of
 // a bucket's free space by itself, so a write far below the quota costs no message. Any other write
-// reserves its size at the bucket's coordinator, a server that all gateways choose alike. The coordinator
-// stores nothing: its successor learns the usage, and the writes in progress, by measuring. A server
-// that cannot measure takes over its peers' ledgers instead.
+// reserves its size at the bucket's coordinator, a server that all gateways choose alike. Its successor
+// learns the usage, and the writes in progress, by measuring. A server that cannot measure takes
+// over its peers' ledgers instead, or those that it has stored on its disks.
 package quota
 
 import (
@@ -23,6 +23,7 @@ import (
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
+	"skerry/internal/storage/localdisk"
 )
 
 // maxWaiterCount keeps the writes into a full bucket from taking all request slots of the gateway.
@@ -42,6 +43,7 @@ type Options struct {
 	MeasureUsage func(ctx context.Context, buckets []string, mustBeCurrent bool) (map[string]codec.Usage, error)
 	// CleanUpUploads starts to delete the parts of bucket that belong to no open upload.
 	CleanUpUploads func(ctx context.Context, bucket string)
+	ListDisks      func() []localdisk.Status
 	Logger         *slog.Logger
 }
 
@@ -85,7 +87,9 @@ func (e *Enforcer) Start(options Options) {
 	e.running.Go(func() {
 		for clock.Sleep(ctx, inheritanceInterval) {
 			e.inheritLedgers(ctx)
+			e.storeLedgers()
 		}
+		e.storeLedgers()
 	})
 }
 

@@ -18,7 +18,6 @@ import (
 	"skerry/internal/maintenance/quota"
 	"skerry/internal/object"
 	"skerry/internal/object/multipart"
-	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -233,21 +232,40 @@ func (f fixture) stopSecondSet() (keys []string) {
 	return keys
 }
 
+// restartFirstSet stops all servers of the first set before it starts any.
+func (f fixture) restartFirstSet(stop func(server int)) {
+	for server := range serverCount {
+		stop(server)
+	}
+	for server := range serverCount {
+		f.Restart(server)
+	}
+	time.Sleep(20 * time.Second)
+}
+
 func TestQuotaHoldsAfterAllServersStartDuringAnOutage(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, f fixture) {
 		keys := f.stopSecondSet()
-		for server := range serverCount {
-			f.Stop(server)
-		}
-		for server := range serverCount {
-			f.Restart(server)
-		}
-		time.Sleep(20 * time.Second)
-		var violation error
-		if f.putObject(0, keys[0], 2*quotaBytes) == nil {
-			violation = errors.New("a write of twice the quota succeeded")
-		}
-		knownbug.Expect(t, "no quota is enforced after all servers start during an outage", violation)
+		f.restartFirstSet(f.Crash)
+		assert.ErrorIs(t, f.putObject(0, keys[0], 2*quotaBytes), quota.ErrExceeded)
+		require.NoError(t, f.putObject(1, keys[1], quotaBytes*3/4))
+		f.restartFirstSet(f.Stop)
+		assert.Error(t, f.putObject(2, keys[2], quotaBytes/2))
+		assert.NoError(t, f.putObject(3, keys[3], quotaBytes/4))
+	})
+}
+
+func TestRemovedQuotaDoesNotReturnFromTheDisks(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		const absentServer = serverCount - 1
+		time.Sleep(10 * time.Second)
+		f.Stop(absentServer)
+		_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket})
+		require.NoError(t, err)
+		f.Restart(absentServer)
+		keys := f.stopSecondSet()
+		f.restartFirstSet(f.Stop)
+		assert.NoError(t, f.putObject(absentServer, keys[0], 2*quotaBytes))
 	})
 }
 
