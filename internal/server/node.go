@@ -157,6 +157,7 @@ func NewNode(options NodeOptions) (*Node, error) {
 	n.createDiskManager(options)
 	n.Admission = admission.NewController(admission.Options{
 		MaxRequests: cluster.S3.MaxRequests, MaxBufferedBytes: int64(cluster.Memory.RequestBuffers),
+		IsSetWriteBound: func(set int) bool { return n.Sets.Get(set).IsWriteBound() },
 	})
 	n.Expiry = expiry.NewScheduler(expiry.Options{
 		Sets: n.Sets, FindStore: n.Replicas.Store, ListRuleRevisions: n.listLifecycleRevisions, BeginPass: n.beginLifecyclePass,
@@ -205,7 +206,7 @@ func (n *Node) getDiskCondition(set int) quorum.DiskCondition {
 	}
 	stats := store.Stats()
 	return quorum.DiskCondition{
-		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
+		IsSlow: store.IsSlow(), IsBusy: store.IsBusy(), IsWriteBound: store.IsWriteBound(), IsFull: health.IsDiskFull(stats.FreeBytes, stats.CapacityBytes),
 		IsRebuilding: n.Healer.HasLargeBacklog(set) || store.IsOccupiedByHealing() && n.Healer.Status(set).Phase == heal.PhaseExtents,
 	}
 }

@@ -54,6 +54,8 @@ type Options struct {
 	// MaxBufferedBytes bounds the buffers that streamed transfers reserve, half
 	// for uploads and half for downloads. Large XML bodies get a further quarter. 0 means 2 GiB.
 	MaxBufferedBytes int64
+	// IsSetWriteBound reports whether small writes occupy the hard disks of set. nil means that they never do.
+	IsSetWriteBound func(set int) bool
 }
 
 // Stats is the current state of a Controller.
@@ -70,6 +72,7 @@ type Controller struct {
 	// waitingResponses has the bytes of the encoded responses that wait for the Documents pool. It does not queue.
 	waitingResponses *fair.Semaphore
 	refusals         refusalSchedule
+	isSetWriteBound  func(set int) bool // may be nil
 
 	mutex sync.Mutex // protects sets
 	sets  map[int]setQueues
@@ -93,6 +96,7 @@ func NewController(options Options) *Controller {
 		waitingResponses: newPool(transferBytes/2, 0),
 		batchKeys:        fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
 		refusals:         refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
+		isSetWriteBound:  options.IsSetWriteBound,
 		sets:             map[int]setQueues{},
 	}
 }
@@ -113,7 +117,8 @@ func (c *Controller) getSetQueues(set int) setQueues {
 	defer c.mutex.Unlock()
 	queues, found := c.sets[set]
 	if !found {
-		queues = setQueues{writes: newWriteLimiter(), batchSteps: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchStepsPerSet})}
+		writes := newWriteLimiter(func() bool { return c.isSetWriteBound != nil && c.isSetWriteBound(set) })
+		queues = setQueues{writes: writes, batchSteps: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchStepsPerSet})}
 		c.sets[set] = queues
 	}
 	return queues

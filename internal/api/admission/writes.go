@@ -13,7 +13,7 @@ import (
 // See journal/fair-queue.md.
 const (
 	// A write is late if it exceeds targetWriteLatency, which is two commits of a hard disk that also
-	// serves reads, and also baseLatencyFactor times the latency that no limit can lower.
+	// serves reads, and also baseLatencyFactor times the latency that no limit can lower, unless the set is write-bound.
 	targetWriteLatency = 60 * time.Millisecond
 	baseLatencyFactor  = 2
 	// baseLatencySampleCount is the time constant of that latency's moving average, in writes.
@@ -31,8 +31,8 @@ const (
 	timelyWriteDivisor = 8
 	// A timely write that has waited this long raises the limit by its whole cost, so that the limit recovers before writes are refused.
 	excessiveWriteWait = maxProcessorWait / 8
-	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount
-	// writes. So an owner with a negligible part of the writes cannot throttle the others.
+	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount writes
+	// unless it is write-bound. So an owner with a negligible part of the writes cannot throttle a set that has spare capacity.
 	sharingTime       = 10 * time.Second
 	sharingWriteCount = 32
 )
@@ -41,6 +41,9 @@ const (
 // limit falls while writes are late, unless they all have one owner, who may use everything.
 type writeLimiter struct {
 	bytes *fair.Semaphore
+	// isWriteBound tells a set that all gateways together load with writes from one that is slow
+	// for another reason. The latencies of this gateway's writes are the same in both.
+	isWriteBound func() bool
 
 	mutex           sync.Mutex
 	lastOwner       fair.Owner
@@ -53,8 +56,8 @@ type writeLimiter struct {
 	sampleCount int
 }
 
-func newWriteLimiter() *writeLimiter {
-	return &writeLimiter{sampleCount: initialSampleCount, bytes: fair.NewSemaphore(fair.SemaphoreOptions{
+func newWriteLimiter(isWriteBound func() bool) *writeLimiter {
+	return &writeLimiter{isWriteBound: isWriteBound, sampleCount: initialSampleCount, bytes: fair.NewSemaphore(fair.SemaphoreOptions{
 		Limit: maxWriteBytes, IsLimitSoft: true, MaxWait: maxProcessorWait, MaxCredit: minWriteBytes,
 	})}
 }
@@ -109,13 +112,14 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	}
 	l.consecutiveCount++
 	l.lastOwner = finished.owner
-	isShared := now.Sub(l.ownerChangeTime) < sharingTime && l.consecutiveCount <= sharingWriteCount
+	isWriteBound := l.isWriteBound()
+	isShared := now.Sub(l.ownerChangeTime) < sharingTime && (isWriteBound || l.consecutiveCount <= sharingWriteCount)
 	latency := now.Sub(finished.startTime)
 	if finished.fitsMinLimit {
 		l.sampleCount = min(l.sampleCount+1, baseLatencySampleCount)
 		l.baseLatency += (latency - l.baseLatency) / time.Duration(l.sampleCount)
 	}
-	isLate := latency > max(targetWriteLatency, baseLatencyFactor*l.baseLatency)
+	isLate := latency > targetWriteLatency && (isWriteBound || latency > baseLatencyFactor*l.baseLatency)
 	occupancy := l.bytes.GetOccupancy()
 	var limit int64
 	switch {
@@ -123,7 +127,7 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 		limit = maxWriteBytes
 	case isLate:
 		limit = min(occupancy.Limit, occupancy.HeldWeight) - finished.cost/lateWriteDivisor
-	case finished.waitTime > excessiveWriteWait:
+	case finished.waitTime > excessiveWriteWait && !isWriteBound:
 		limit = occupancy.Limit + finished.cost
 	default:
 		limit = occupancy.Limit + finished.cost/timelyWriteDivisor

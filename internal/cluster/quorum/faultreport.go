@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 )
@@ -30,6 +31,7 @@ type faultReport struct {
 	busySets          []int // those of its busy ones
 	fullSets          []int // those of its full ones
 	rebuildingSets    []int // those of its rebuilding ones
+	writeBoundSets    []int // those of its write-bound ones; encoded only if it has any, from format.Version4
 	silentServers     []int
 	stutteringServers []int
 }
@@ -40,7 +42,11 @@ func (r faultReport) append(b []byte) []byte {
 	b = appendIndexes(b, r.silentServers)
 	b = appendIndexes(b, r.stutteringServers)
 	b = appendIndexes(b, r.fullSets)
-	return appendIndexes(b, r.rebuildingSets)
+	b = appendIndexes(b, r.rebuildingSets)
+	if len(r.writeBoundSets) > 0 {
+		b = appendIndexes(b, r.writeBoundSets)
+	}
+	return b
 }
 
 func readFaultReport(d *wire.Decoder) faultReport {
@@ -49,11 +55,14 @@ func readFaultReport(d *wire.Decoder) faultReport {
 		report.fullSets = readIndexes(d)
 		report.rebuildingSets = readIndexes(d)
 	}
+	if d.Len() > 0 {
+		report.writeBoundSets = readIndexes(d)
+	}
 	return report
 }
 
 func (r faultReport) isEmpty() bool {
-	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.rebuildingSets)+len(r.silentServers)+len(r.stutteringServers) == 0
+	return len(r.slowSets)+len(r.busySets)+len(r.fullSets)+len(r.rebuildingSets)+len(r.writeBoundSets)+len(r.silentServers)+len(r.stutteringServers) == 0
 }
 
 func appendIndexes(b []byte, indexes []int) []byte {
@@ -98,6 +107,8 @@ type DiskCondition struct {
 	IsFull bool
 	// IsRebuilding means that the disk lacks many extent shards, or is a hard disk that spends much of its time in flushes of rebuilt ones.
 	IsRebuilding bool
+	// IsWriteBound means that the disk is a hard disk whose small writes delay its other calls.
+	IsWriteBound bool
 }
 
 // FaultReporter exchanges the facts that a server cannot learn quickly from its own requests. It sends
@@ -154,6 +165,9 @@ func (r *FaultReporter) sendReport(sets []*Set) {
 		}
 		if condition.IsRebuilding {
 			report.rebuildingSets = append(report.rebuildingSets, set.Index)
+		}
+		if condition.IsWriteBound && r.transport.GetFormatVersion() >= format.Version4 {
+			report.writeBoundSets = append(report.writeBoundSets, set.Index)
 		}
 		if condition.IsFull {
 			report.fullSets = append(report.fullSets, set.Index)
@@ -246,6 +260,9 @@ func (r *FaultReporter) handleReport(request *transport.Request) {
 	}
 	for _, health := range r.listDisks(request.From, report.rebuildingSets) {
 		health.RecordRebuilding()
+	}
+	for _, health := range r.listDisks(request.From, report.writeBoundSets) {
+		health.reportedWriteBound.impose(faultReportLifetime)
 	}
 	r.recordCutOffDisks(request.From, report.silentServers)
 	r.mutex.Lock()

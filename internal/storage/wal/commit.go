@@ -154,6 +154,9 @@ func (c *committer) commitGroup() error {
 		return err
 	}
 	c.lastDuration = duration
+	if l.device.IsFileRotating(oldest.segment.Path) {
+		l.device.Scheduler.CountCommitBytes(len(oldest.data))
+	}
 	c.completeGroup(&oldest, duration)
 	buffer.Put(oldest.data)
 	for _, completed := range c.completed {
