@@ -193,6 +193,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
 - [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)
+- [Sustained writes of one access key failed another's GETs](bug-sustained-writes.md)
 - [A server that started during an outage enforced no quota](quota-after-restart.md)
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)

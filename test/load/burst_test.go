@@ -1,9 +1,7 @@
 package load
 
 import (
-	"errors"
 	"flag"
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 
 	"skerry/internal/api/admission"
 	"skerry/internal/maintenance/heal"
-	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -95,14 +92,8 @@ func TestSustainedWritesOfAnotherAccessKeyLeaveThePipelineFast(t *testing.T) {
 		t.Skip("needs -load.sustained")
 	}
 	virtualtime.Test(t, func(t *testing.T) {
-		p, _, burst := runWriteBurst(t, 5*time.Second)
-		var violations []error
-		for operation, g := range map[string]*generator{"GET": p.reads, "PUT": p.writes} {
-			g.stop()
-			if result := g.summarizeInterval(burst); result.failureCount > 0 || result.p99 > maxLatencyBesideWrites {
-				violations = append(violations, fmt.Errorf("operation=%s has p99=%v and failureCount=%d", operation, result.p99, result.failureCount))
-			}
-		}
-		knownbug.Expect(t, "sustained writes of one access key delay another's requests", errors.Join(violations...))
+		p, writes, burst := runWriteBurst(t, 5*time.Second)
+		p.assertLatency(burst, maxLatencyBesideWrites)
+		assert.GreaterOrEqual(t, writes.summarizeInterval(burst).successRate, 700.0, "the job must get the spare capacity")
 	})
 }

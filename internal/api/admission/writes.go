@@ -31,8 +31,8 @@ const (
 	timelyWriteDivisor = 8
 	// A timely write that has waited this long raises the limit by its whole cost, so that the limit recovers before writes are refused.
 	excessiveWriteWait = maxProcessorWait / 8
-	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount writes
-	// unless it is write-bound. So an owner with a negligible part of the writes cannot throttle a set that has spare capacity.
+	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount
+	// writes. So an owner with a negligible part of the writes cannot throttle the others.
 	sharingTime       = 10 * time.Second
 	sharingWriteCount = 32
 )
@@ -113,7 +113,7 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	l.consecutiveCount++
 	l.lastOwner = finished.owner
 	isWriteBound := l.isWriteBound()
-	isShared := now.Sub(l.ownerChangeTime) < sharingTime && (isWriteBound || l.consecutiveCount <= sharingWriteCount)
+	isShared := now.Sub(l.ownerChangeTime) < sharingTime && l.consecutiveCount <= sharingWriteCount
 	latency := now.Sub(finished.startTime)
 	if finished.fitsMinLimit {
 		l.sampleCount = min(l.sampleCount+1, baseLatencySampleCount)

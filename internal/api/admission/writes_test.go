@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,6 +32,25 @@ func TestWriteLimitFallsOnlyWhileASharedSetIsSlow(t *testing.T) {
 		time.Sleep(sharingTime)
 		assert.Equal(t, maxWriteBytes, runWrite("second", slowLatency))
 		assert.Zero(t, controller.getSetQueues(set).writes.bytes.GetOccupancy().HeldWeight)
+	})
+}
+
+func TestWriteLimitStaysLowWhileTheSetIsWriteBound(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const boundSet, slowSet = 1, 2
+		controller := NewController(Options{IsSetWriteBound: func(set int) bool { return set == boundSet }})
+		measureLimit := func(set int) int64 {
+			for index := range 100 {
+				ticket := controller.NewTicket()
+				_, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), strconv.Itoa(index%2)), set, 64<<10)
+				require.NoError(t, err)
+				time.Sleep(2 * targetWriteLatency)
+				ticket.Release()
+			}
+			return controller.getSetQueues(set).writes.bytes.GetOccupancy().Limit
+		}
+		assert.EqualValues(t, minWriteBytes, measureLimit(boundSet))
+		assert.Greater(t, measureLimit(slowSet), int64(2*minWriteBytes))
 	})
 }
 

@@ -62,8 +62,8 @@ func (s *Store) IsBusy() bool {
 
 // IsWriteBound reports whether the log grows so fast on a rotating disk that its new segments and checkpoints delay small requests.
 func (s *Store) IsWriteBound() bool {
-	// That is three times the rate at the design load, and half of the rate at which reads fail.
-	const minCommitBytesPerSecond = 4 << 20
+	// That is about five times the rate at the design load, and a third of what the disk can commit beside that load.
+	const minCommitBytesPerSecond = 8 << 20
 	return s.GetLoad().CommitBytesPerSecond > minCommitBytesPerSecond
 }
 
