@@ -248,6 +248,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Revoked keys filled the key table](bug-revoked-ids.md)
 - [SIGTERM did not end a server with a full filesystem](shutdown-on-full-filesystem.md)
 - [Slow clients held shared capacity](bug-slow-clients.md)
+- [Long transfers kept more than their key's share of the buffers](bug-long-transfers.md)
 - [Slow uploads of new keys were refused as late](slow-upload-of-new-key.md)
 - [Tag changes and self-copies of a hot key starved](hot-key-metadata-changes.md)
 - [The ETA of a returning disk was wrong](catch-up-eta-errors.md)

@@ -1,6 +1,6 @@
 # Slow clients held shared capacity
 
-Status: current. Partly open.
+Status: current.
 
 Found by the independent model-run check `stress`.
 
@@ -15,10 +15,6 @@ Found by the independent model-run check `stress`.
 Counting smaller responses let 80 unread pages fill the pool of a server with 2 GiB for 15 minutes, as the independent model-run check `requests` showed.
 A slow response now loses its connection while others wait and its key holds more than an equal share (`TestSlowResponsesAreAbortedOnlyIfTheirKeyBlocksThePool`).
 
-We rejected making long transfers yield their reservations: a paused transfer still holds its memory and its stripe buffers.
-`TestSecondAccessKeyGetsHalfOfAFullPool` asks for 28 and then 14 of 32 reservations, so it needs either that overcommitment or the abort of running transfers.
+A second key still got only that reserve beside long transfers, which are [now preempted](bug-long-transfers.md).
 
 Costs: a lone key has an eighth fewer concurrent transfers, and a server runs at most 128 deletions at once instead of 256.
-
-Open: until the first key's transfers end, a second key gets a sixteenth of a pool instead of half, and two such keys exhaust the reserve. A key that saturates the processors still takes another's
-p99 to 1 s, without failing its requests; see [the fair queue](fair-queue.md#saturated-processors).

@@ -1,6 +1,6 @@
 # The earlier forms of loosened tests
 
-Status: one bug is open.
+Status: current.
 
 **Found by** a review of the tests that had been changed after a failing run. Each earlier or stricter form was run again.
 

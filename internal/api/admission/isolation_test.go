@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
 	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/virtualtime"
@@ -79,16 +81,71 @@ func TestBatchStepsOfManySetsLeaveSlotsForRequests(t *testing.T) {
 
 func TestSecondAccessKeyGetsHalfOfAFullPool(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
+		const blockSize, blocksPerSecond = 256 << 10, 10
 		controller := NewController(Options{MaxBufferedBytes: 64 << 20})
-		startDownloads := func(accessKeyID string, count int) (err error) {
+		var downloads sync.WaitGroup
+		startDownloads := func(accessKeyID string, count int) (blockCounts []atomic.Int64, stop func()) {
+			ctx, stop := context.WithCancel(controller.WithAccessKey(t.Context(), accessKeyID))
+			blockCounts = make([]atomic.Int64, count)
+			for index := range count {
+				ticket := controller.NewTicket()
+				transfer, err := ticket.StartTransfer(ctx, Downloads, TransferReservationBytes)
+				require.NoError(t, err)
+				downloads.Go(func() {
+					defer ticket.Release()
+					for clock.Sleep(ctx, time.Second/blocksPerSecond) {
+						transfer.DelayIfPreempted()
+						_, _ = transfer.TrackClientIO(func([]byte) (int, error) { return blockSize, nil }, nil)
+						blockCounts[index].Add(1)
+					}
+				})
+			}
+			return blockCounts, stop
+		}
+		countFastDownloads := func(blockCounts []atomic.Int64) (fastCount int) {
+			const seconds = 10
+			time.Sleep(seconds * time.Second)
+			for index := range blockCounts {
+				blockCounts[index].Store(0)
+			}
+			time.Sleep(seconds * time.Second)
+			for index := range blockCounts {
+				blockCount := blockCounts[index].Load()
+				assert.Positive(t, blockCount, "no download may stall")
+				if blockCount*blockSize > seconds*preemptedBytesPerSecond {
+					fastCount++
+				}
+			}
+			assert.LessOrEqual(t, controller.Stats().BufferedBytes, int64(32<<20))
+			return fastCount
+		}
+		first, stopFirst := startDownloads("first", 28)
+		second, stopSecond := startDownloads("second", 14)
+		assert.Equal(t, 14, countFastDownloads(second))
+		assert.Equal(t, 14, countFastDownloads(first))
+		stopSecond()
+		assert.Equal(t, 28, countFastDownloads(first))
+		_, stopSecond = startDownloads("second", 14)
+		stopFirst()
+		stopSecond()
+		downloads.Wait()
+		synctest.Wait()
+		assert.Zero(t, controller.Stats())
+	})
+}
+
+func TestSecondAccessKeyGetsHalfOfAPoolFullOfCopies(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		controller := NewController(Options{MaxBufferedBytes: 64 << 20})
+		startCopies := func(accessKeyID string, count int) (err error) {
 			for ; count > 0 && err == nil; count-- {
 				ticket := controller.NewTicket()
-				err = ticket.ReserveBuffers(controller.WithAccessKey(t.Context(), accessKeyID), Downloads, TransferReservationBytes)
+				err = ticket.ReserveBuffers(controller.WithAccessKey(t.Context(), accessKeyID), Uploads, TransferReservationBytes)
 			}
 			return err
 		}
-		require.NoError(t, startDownloads("first", 28))
-		knownbug.Expect(t, "long transfers keep more than their key's share of a pool", startDownloads("second", 14))
+		require.NoError(t, startCopies("first", 28))
+		knownbug.Expect(t, "long copies keep more than their key's share of a pool", startCopies("second", 14))
 	})
 }
 

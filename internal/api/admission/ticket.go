@@ -23,7 +23,7 @@ const (
 type Ticket struct {
 	controller               *Controller
 	slot, buffers, batchKeys *fair.Permit
-	transfer                 *Transfer // may release buffers early
+	transfer                 *Transfer // may release buffers early, and replace them
 	write                    runningWrite
 }
 
@@ -99,7 +99,7 @@ func (t *Ticket) StartTransfer(ctx context.Context, pool Pool, byteCount int64) 
 	if err := t.ReserveBuffers(ctx, pool, byteCount); err != nil {
 		return nil, err
 	}
-	t.transfer = startTransfer(t.buffers)
+	t.transfer = startTransfer(ctx, t.controller.pools[pool], byteCount, t.buffers)
 	return t.transfer, nil
 }
 

@@ -41,6 +41,7 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
+	b.transfer.DelayIfPreempted()
 	started := time.Now()
 	if b.connection != nil && b.source != http.NoBody {
 		_ = b.connection.SetReadDeadline(started.Add(httpserver.UploadTimeout - b.waited)) // a closed socket fails the read

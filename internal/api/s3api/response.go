@@ -72,6 +72,7 @@ func (r *request) Write(p []byte) (n int, err error) {
 		}
 		r.writeHeader(r.bodyStatus)
 	}
+	r.transfer.DelayIfPreempted()
 	n, err = r.transfer.TrackClientIO(r.writeAndFlush, p)
 	if r.http.Method != http.MethodHead { // net/http discards its body.
 		r.observation.BytesSent += int64(n)

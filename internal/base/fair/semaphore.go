@@ -211,6 +211,23 @@ func (s *Semaphore) IsOwnerBlocking(owner Owner) bool {
 	return s.queue.Len() > 0 && state != nil && state.heldWeight > s.limit/(s.holderCount+1)
 }
 
+// IsOwnerDisplacing reports whether owner holds more than an equal share while another waits for weight within its own.
+func (s *Semaphore) IsOwnerDisplacing(owner Owner) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ownerCount := s.holderCount
+	for _, waiting := range s.queue.backlogged {
+		if waiting.heldWeight == 0 {
+			ownerCount++
+		}
+	}
+	share := s.limit / max(ownerCount, 1)
+	state := s.queue.owners[owner]
+	return state != nil && state.heldWeight > share && slices.ContainsFunc(s.queue.backlogged, func(waiting *ownerState) bool {
+		return waiting.heldWeight+s.queue.getOldestEntry(waiting).Cost <= share
+	})
+}
+
 // ListUsage is Queue.ListUsage.
 func (s *Semaphore) ListUsage() []Usage {
 	s.mutex.Lock()
