@@ -240,6 +240,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [One read error failed `disk copy`](read-error-failed-copy.md)
 - [Only the leaf certificate was checked](bug-certificate-chain.md)
 - [Permissions that outlasted their key](bug-revoked-keys.md)
+- [Failed logins had no limit](bug-unlimited-logins.md)
 - [Pragma was stored as Cache-Control](bug-pragma-stored.md)
 - [Requests crossed the deletion of their bucket](requests-across-bucket-deletion.md)
 - [Requests waited too long for a set without quorum](waits-without-quorum.md)

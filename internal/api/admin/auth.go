@@ -21,13 +21,21 @@ const maxBodyBytes = 64 << 10
 // ErrBadCredentials does not reveal whether the access key exists.
 var ErrBadCredentials = errors.New("the access key or secret key is wrong")
 
-// CheckSecret returns the access key id if secret is its secret key.
-func (s *CommandServer) CheckSecret(ctx context.Context, id, secret string) (*access.Key, error) {
+// ErrTooManyLogins does not reveal whether the credentials are right.
+var ErrTooManyLogins = errors.New("too many logins from this address have failed; try again")
+
+// CheckSecret returns the access key id if secret, which r has sent, is its secret key.
+func (s *CommandServer) CheckSecret(r *http.Request, id, secret string) (*access.Key, error) {
+	ctx := r.Context()
 	key, err := s.lookUpKey(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	if subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
+	isMatch := subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) == 1
+	if s.options.Admission.AdmitLogin(ctx, r, string(key.Secret), isMatch) != nil {
+		return nil, ErrTooManyLogins
+	}
+	if !isMatch {
 		return nil, ErrBadCredentials
 	}
 	audit.GetEntry(ctx).SetAuthenticatedKey(key)
@@ -58,6 +66,8 @@ func (s *CommandServer) RequireRole(role access.Role, next http.Handler) http.Ha
 		switch {
 		case errors.Is(err, access.ErrUnavailable):
 			writeError(w, http.StatusServiceUnavailable, fmt.Errorf("%w; the root key works without quorum", err))
+		case errors.Is(err, ErrTooManyLogins):
+			writeError(w, http.StatusServiceUnavailable, err)
 		case errors.Is(err, ErrInvalidRequest):
 			writeError(w, http.StatusBadRequest, err)
 		case err != nil:
@@ -100,7 +110,7 @@ func bufferBody(r *http.Request, source io.Reader) error {
 // authenticateRequest replaces a signed request's body by its verified content.
 func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Request) (*access.Key, error) {
 	if id, secret, isBasic := r.BasicAuth(); isBasic {
-		return s.CheckSecret(r.Context(), id, secret)
+		return s.CheckSecret(r, id, secret)
 	}
 	entry := audit.GetEntry(r.Context())
 	entry.AccessKey, entry.IsPresigned = sigv4.FindClaimedKey(r)
@@ -111,6 +121,9 @@ func (s *CommandServer) authenticateRequest(verifier *sigv4.Verifier, r *http.Re
 		}
 		return string(key.Secret), nil
 	})
+	if key != nil && s.options.Admission.AdmitLogin(r.Context(), r, string(key.Secret), !errors.Is(err, sigv4.ErrSignatureMismatch)) != nil {
+		return nil, ErrTooManyLogins
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
 package admin_test
 
 import (
-	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,7 +15,6 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/object/access"
-	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -71,20 +70,32 @@ func TestPresignedCommandIsRefused(t *testing.T) {
 
 func TestWrongSecretsDoNotLockOutTheRootKey(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testnode.Cluster, _ *admin.CommandServer) {
-		sendLogin := func(secret string) (status int) {
-			request := httptest.NewRequest(http.MethodGet, admin.APIPrefix+"config", nil)
-			request.SetBasicAuth(testnode.AccessKey, secret)
-			return serveAdminRequest(c, request)
+		handler := c.Nodes[0].NewHTTPHandler(c.Config, slog.New(slog.DiscardHandler))
+		setBasicAuth := func(request *http.Request, secret string) { request.SetBasicAuth(testnode.AccessKey, secret) }
+		signRequest := func(request *http.Request, secret string) {
+			sigv4.NewSigner(testnode.AccessKey, secret, sigv4.DefaultRegion).Sign(request, sigv4.HashPayload(nil))
 		}
-		start := time.Now()
-		for range 200 {
-			require.Equal(t, http.StatusUnauthorized, sendLogin("wrong"))
+		for _, login := range []struct {
+			path           string
+			addCredentials func(*http.Request, string)
+			failureStatus  int
+		}{
+			{admin.APIPrefix + "config", setBasicAuth, http.StatusUnauthorized},
+			{admin.APIPrefix + "config", signRequest, http.StatusUnauthorized},
+			{"/", signRequest, http.StatusForbidden},
+		} {
+			sendLogin := func(secret string) (status int) {
+				request, response := httptest.NewRequest(http.MethodGet, login.path, nil), httptest.NewRecorder()
+				login.addCredentials(request, secret)
+				handler.ServeHTTP(response, request)
+				return response.Code
+			}
+			start := time.Now()
+			for range 200 {
+				require.Equal(t, login.failureStatus, sendLogin("wrong"))
+			}
+			assert.Equal(t, http.StatusOK, sendLogin(testnode.SecretKey))
+			assert.GreaterOrEqual(t, time.Since(start), time.Second, "201 logins to path=%s", login.path)
 		}
-		assert.Equal(t, http.StatusOK, sendLogin(testnode.SecretKey))
-		var violation error
-		if time.Since(start) < time.Second {
-			violation = errors.New("201 secrets were tested within a second")
-		}
-		knownbug.Expect(t, "failed logins have no limit", violation)
 	})
 }

@@ -9,6 +9,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -72,6 +73,7 @@ type Controller struct {
 	// waitingResponses has the bytes of the encoded responses that wait for the Documents pool. It does not queue.
 	waitingResponses *fair.Semaphore
 	refusals         refusalSchedule
+	logins           loginLimiter
 	isSetWriteBound  func(set int) bool // may be nil
 
 	mutex sync.Mutex // protects sets
@@ -97,6 +99,7 @@ func NewController(options Options) *Controller {
 		batchKeys:        fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxBatchKeys, IsLimitSoft: true, MaxWait: maxBulkWait}),
 		refusals:         refusalSchedule{interval: time.Second / time.Duration(refusalsPerSecond*processorCount)},
 		isSetWriteBound:  options.IsSetWriteBound,
+		logins:           loginLimiter{queues: map[netip.Prefix]*loginQueue{}},
 		sets:             map[int]setQueues{},
 	}
 }

@@ -91,7 +91,7 @@ func (m *sessionManager) requireSession(next http.HandlerFunc) http.Handler {
 
 func (m *sessionManager) logIn(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
-	key, err := m.Admin.CheckSecret(r.Context(), r.PostFormValue("access_key"), r.PostFormValue("secret_key"))
+	key, err := m.Admin.CheckSecret(r, r.PostFormValue("access_key"), r.PostFormValue("secret_key"))
 	switch {
 	case err != nil:
 		m.rejectRequest(w, err)
@@ -121,6 +121,8 @@ func (m *sessionManager) rejectRequest(w http.ResponseWriter, cause error) {
 		m.serveLoginPage(w, http.StatusUnauthorized, "")
 	case errors.Is(cause, admin.ErrBadCredentials):
 		m.serveLoginPage(w, http.StatusUnauthorized, "The access key or secret key is wrong.")
+	case errors.Is(cause, admin.ErrTooManyLogins):
+		m.serveLoginPage(w, http.StatusServiceUnavailable, "Too many logins from this address have failed. Try again.")
 	default:
 		m.serveLoginPage(w, http.StatusServiceUnavailable, "Stored access keys are unavailable. The root key works without quorum.")
 	}

@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -166,6 +167,12 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		r.accessKey = key
 		return string(key.Secret), nil
 	})
+	if r.accessKey != nil {
+		isMatch := !errors.Is(err, sigv4.ErrSignatureMismatch)
+		if err := r.options.Admission.AdmitLogin(r.ctx, r.http, string(r.accessKey.Secret), isMatch); err != nil {
+			return err
+		}
+	}
 	if r.options.Keys.HasExpired(r.authorization.ExpiresAt) {
 		return sigv4.ErrExpired // Verify has only the local clock.
 	}
