@@ -106,7 +106,8 @@ const (
 
 // Slot moves, in package maintenance/rebalance.
 const (
-	ReportSet Method = 150
+	ReportSet         Method = 150
+	AnnounceOverwrite Method = 151
 )
 
 // Quotas, in package maintenance/quota.

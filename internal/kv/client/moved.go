@@ -7,8 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"skerry/internal/base/fair"
+	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/rpc"
 	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -154,4 +158,20 @@ func (c *Client) OmitImported(ctx context.Context, move *topology.Move, names []
 		}
 	}
 	return remaining, nil
+}
+
+// announceOverwrite follows a successful write in key.Set. If that set is importing key, it tells the disks of
+// the source that their record of key no longer counts towards the usage of its bucket.
+func (c *Client) announceOverwrite(ctx context.Context, key record.Key) {
+	layout := c.sets.Layout.Current()
+	if len(layout.Moves) == 0 || fair.GetOwner(ctx) == fair.Move {
+		return
+	}
+	role, move := key.FindRole(layout)
+	if role != protocol.Importer {
+		return
+	}
+	if source := c.sets.Get(move.Source); source.Transport.GetFormatVersion() >= format.Version4 {
+		source.Notify(source.AllPositions(), rpc.AnnounceOverwrite, wire.AppendString(source.AppendPrefix(nil), key.Name), false)
+	}
 }

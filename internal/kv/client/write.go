@@ -47,6 +47,9 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 		}
 		switch {
 		case reply.Outcome != protocol.NotApplied:
+			if reply.Err == nil {
+				c.announceOverwrite(ctx, route.key)
+			}
 			return reply.Value.ModTime, reply.Err
 		case errors.Is(reply.Err, errcode.VersionOverwritten):
 			return reply.Value.ModTime, record.ErrOverwritten

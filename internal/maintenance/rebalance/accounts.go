@@ -96,8 +96,10 @@ func (m *mover) readAccountsWithout(ctx context.Context, moves []*topology.Move)
 	if err != nil {
 		return nil, err
 	}
+	overwritten := m.sumOverwrittenRecords(moves, cursors)
 	accounts := make(map[string]disk.Totals, len(stored))
 	for name, totals := range stored {
+		totals = disk.Totals{KeyCount: totals.KeyCount - overwritten[name].KeyCount, Bytes: totals.Bytes - overwritten[name].Bytes}
 		for index, move := range moves {
 			exported := cursors[move.Number].GetAccounts()[name]
 			duplicateCount := max(0, exported.GetKeyCount()-dropped[index][name].KeyCount)

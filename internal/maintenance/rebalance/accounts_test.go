@@ -10,6 +10,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
+	"skerry/internal/server"
 	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/memnet"
 )
@@ -79,18 +80,58 @@ func TestImportedUploadCountsOnce(t *testing.T) {
 	})
 }
 
+// replaceObjectsInMove stores four objects of 1,000 bytes and starts to move three. It then deletes one, and
+// overwrites one with 10 bytes. Only the server that reports the source's usage has a mover, which is not elected.
+func (f *fixture) replaceObjectsInMove() (reporter *server.Node) {
+	keys := f.putKeysOfFirstSet(4, 1000)
+	reporter = f.Nodes[f.Nodes[0].Sets.Get(0).Servers[0]]
+	reporter.Mover.Attach(reporter.Replicas.Store(0))
+	f.startMove(keys[:3]...)
+	time.Sleep(time.Second)
+	require.NoError(f, f.getObjects().DeleteObject(f.ctx, bucket, keys[0], object.Condition{}))
+	f.putObject(keys[1], make([]byte, 20))
+	f.putObject(keys[1], make([]byte, 10))
+	return reporter
+}
+
+func (f *fixture) measureObjectBytes() int64 {
+	usage, err := f.Nodes[0].Admin.MeasureUsage(f.ctx, nil, true)
+	require.NoError(f, err)
+	return usage[bucket].ObjectBytes
+}
+
 func TestObjectDeletedInARunningMoveDoesNotCount(t *testing.T) {
 	runWithoutMovers(t, func(f *fixture) {
-		keys := f.putKeysOfFirstSet(1, 1000)
-		f.startMove(keys...)
-		require.NoError(f, f.getObjects().DeleteObject(f.ctx, bucket, keys[0], object.Condition{}))
-		time.Sleep(10 * time.Second)
-		usage, err := f.Nodes[0].Admin.MeasureUsage(f.ctx, nil, true)
-		require.NoError(f, err)
-		var violation error
-		if usage[bucket].ObjectBytes != 0 {
-			violation = fmt.Errorf("the empty bucket has usage=%+v", usage[bucket])
+		reporter := f.replaceObjectsInMove()
+		time.Sleep(100 * time.Millisecond)
+		require.EqualValues(f, 2010, f.measureObjectBytes())
+
+		for index, node := range f.Nodes {
+			for _, set := range node.Layout.Current().ListServerSets(index) {
+				if node != reporter || set != 0 {
+					node.Mover.Attach(node.Replicas.Store(set))
+				}
+			}
 		}
-		knownbug.Expect(f, "an object that is deleted in a running move counts until the move reaches it", violation)
+		for layout := reporter.Layout; len(layout.Current().Moves) > 0; time.Sleep(10 * time.Millisecond) {
+			require.GreaterOrEqual(f, f.measureObjectBytes(), int64(1010), "only the object that is being copied may be missing")
+		}
+		f.WaitUntilSettled()
+		f.WaitUntilHealthy()
+		require.EqualValues(f, 2010, f.measureObjectBytes())
+	})
+}
+
+func TestObjectDeletedInARunningMoveDoesNotCountAfterARestart(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		reporter := f.replaceObjectsInMove()
+		time.Sleep(time.Second)
+		reporter.Mover.Detach(0)
+		reporter.Mover.Attach(reporter.Replicas.Store(0))
+		var violation error
+		if objectBytes := f.measureObjectBytes(); objectBytes != 2010 {
+			violation = fmt.Errorf("the bucket has objectBytes=%d, expected 2010", objectBytes)
+		}
+		knownbug.Expect(f, "after a restart, an object that was deleted in a running move counts until the move reaches it", violation)
 	})
 }

@@ -35,6 +35,7 @@ type mover struct {
 	droppedEpoch atomic.Uint64
 	droppedMove  atomic.Uint64 // the number of the move whose records the disk dropped last
 	dropped      dropCounter
+	overwritten  overwrittenKeys
 
 	destinationReport atomic.Pointer[rebalancepb.SetReport]
 	reportLimiter     *rate.Limiter
@@ -117,6 +118,9 @@ func (m *mover) isElected() bool {
 
 // runMoveStep advances one of the set's moves, or starts the next.
 func (m *mover) runMoveStep(ctx context.Context, layout *topology.Topology) (time.Duration, error) {
+	if len(m.listMoves(layout)) == 0 {
+		m.overwritten.clear()
+	}
 	hasWork := layout.Epoch != topology.InitialEpoch && !layout.IsSettled()
 	if !hasWork || !m.isElected() {
 		m.retainMoves(nil, false)

@@ -42,10 +42,11 @@ type Supervisor struct {
 	movers       growing.Array[atomic.Pointer[mover]] // by set
 }
 
-// NewSupervisor registers a method on t, so it must precede Transport.Start.
+// NewSupervisor registers its methods on t, so it must precede Transport.Start.
 func NewSupervisor(services local.Services, t *transport.Transport, layoutRecord topology.Updater) *Supervisor {
 	s := &Supervisor{services: services, layoutRecord: layoutRecord}
 	t.Handle(rpc.ReportSet, s.handleReportSet)
+	t.Handle(rpc.AnnounceOverwrite, s.handleOverwrite)
 	return s
 }
 

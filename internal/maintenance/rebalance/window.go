@@ -9,6 +9,8 @@ import (
 	"unique"
 	"unsafe"
 
+	"skerry/internal/format/versioned"
+	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 )
 
@@ -22,6 +24,14 @@ type exportedEntry struct {
 	// account and accountSize are the results of codec.MeasureRecord.
 	account                 unique.Handle[string]
 	accountSize, inlineSize int64
+}
+
+func newExportedEntry(name string, value record.Value, newest versioned.Record) exportedEntry {
+	account, accountSize := codec.MeasureRecord(name, newest)
+	return exportedEntry{
+		name: strings.Clone(name), modTime: max(1, value.ModTime.UnixNano()),
+		account: unique.Make(account), accountSize: accountSize, inlineSize: int64(value.DataSize),
+	}
 }
 
 // compareEntries orders entries by the time of their writes.
@@ -54,11 +64,7 @@ func (p *importPass) scanPage(ctx context.Context) error {
 	p.progress.recordActivity()
 	p.throttleWork(ctx, time.Since(startTime), p.getDutyCycle)
 	for _, scanned := range entries {
-		account, accountSize := codec.MeasureRecord(scanned.Key.Name, scanned.Newest)
-		entry := exportedEntry{
-			name: strings.Clone(scanned.Key.Name), modTime: max(1, scanned.Value.ModTime.UnixNano()),
-			account: unique.Make(account), accountSize: accountSize, inlineSize: int64(scanned.Value.DataSize),
-		}
+		entry := newExportedEntry(scanned.Key.Name, scanned.Value, scanned.Newest)
 		w.entries = append(w.entries, entry)
 		w.memoryBytes += len(entry.name) + int(unsafe.Sizeof(entry))
 	}
