@@ -207,7 +207,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An interrupted automatic format was never resumed](interrupted-format.md)
 - [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
 - [An interrupted finalization failed running uploads](interrupted-finalization.md)
-- [An object that is deleted in a running move keeps counting](quota-during-move.md)
+- [An object that is deleted in a running move kept counting](quota-during-move.md)
 - [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
 - [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
 - [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
