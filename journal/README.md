@@ -194,6 +194,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)
 - [Sustained writes of one access key failed another's GETs](bug-sustained-writes.md)
+- [Stalls of a slow set made a second key fail the first key's writes](bug-write-limit-stalls.md)
 - [A server that started during an outage enforced no quota](quota-after-restart.md)
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)

@@ -29,7 +29,8 @@ const (
 	// so those that wait for one stalled holder of 16 do not lower it for long.
 	lateWriteDivisor   = 2
 	timelyWriteDivisor = 8
-	// A timely write that has waited this long raises the limit by its whole cost, so that the limit recovers before writes are refused.
+	// A write that has waited this long raises the limit by its whole cost, even if it is late, unless the set is write-bound.
+	// So stalls of a set cannot lower the limit until writes are refused.
 	excessiveWriteWait = maxProcessorWait / 8
 	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount
 	// writes. So an owner with a negligible part of the writes cannot throttle the others.
@@ -125,10 +126,10 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	switch {
 	case !isShared:
 		limit = maxWriteBytes
-	case isLate:
-		limit = min(occupancy.Limit, occupancy.HeldWeight) - finished.cost/lateWriteDivisor
 	case finished.waitTime > excessiveWriteWait && !isWriteBound:
 		limit = occupancy.Limit + finished.cost
+	case isLate:
+		limit = min(occupancy.Limit, occupancy.HeldWeight) - finished.cost/lateWriteDivisor
 	default:
 		limit = occupancy.Limit + finished.cost/timelyWriteDivisor
 	}

@@ -81,3 +81,37 @@ func TestSecondKeyFailsNoWriteOfASetWithConstantLatency(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondKeyFailsNoWriteAfterStallsOfASlowSet(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	for _, stallPeriod := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
+		for _, stallTime := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond} {
+			virtualtime.Test(t, func(t *testing.T) {
+				controller, startTime := NewController(Options{}), time.Now()
+				var writes sync.WaitGroup
+				var refusedCount atomic.Int64
+				runWrite := func(accessKeyID string, bodySize int64) {
+					ticket := controller.NewTicket()
+					defer ticket.Release()
+					if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), 0, bodySize); err != nil {
+						refusedCount.Add(1)
+					}
+					time.Sleep(latency)
+					// Each stallPeriod ends with a stall.
+					if remaining := stallPeriod - time.Since(startTime)%stallPeriod; remaining <= stallTime {
+						time.Sleep(remaining)
+					}
+				}
+				for index := range 2000 {
+					if index%20 == 0 {
+						writes.Go(func() { runWrite("second", 1) })
+					}
+					writes.Go(func() { runWrite("first", 64<<10) })
+					time.Sleep(10 * time.Millisecond)
+				}
+				writes.Wait()
+				assert.Zero(t, refusedCount.Load(), "stallPeriod=%v stallTime=%v", stallPeriod, stallTime)
+			})
+		}
+	}
+}
