@@ -32,6 +32,8 @@ const (
 	// A write that has waited this long raises the limit by its whole cost, even if it is late, unless the set is write-bound.
 	// So stalls of a set cannot lower the limit until writes are refused.
 	excessiveWriteWait = maxProcessorWait / 8
+	// One that has waited this long lifts the limit. On a slow set, doubling it in each round trip would not drain the queue in time.
+	maxWriteWait = maxProcessorWait / 4
 	// After writes of two owners, a set counts as shared for sharingTime, and at most for sharingWriteCount
 	// writes. So an owner with a negligible part of the writes cannot throttle the others.
 	sharingTime       = 10 * time.Second
@@ -124,7 +126,7 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	occupancy := l.bytes.GetOccupancy()
 	var limit int64
 	switch {
-	case !isShared:
+	case !isShared, finished.waitTime > maxWriteWait && !isWriteBound:
 		limit = maxWriteBytes
 	case finished.waitTime > excessiveWriteWait && !isWriteBound:
 		limit = occupancy.Limit + finished.cost

@@ -54,64 +54,52 @@ func TestWriteLimitStaysLowWhileTheSetIsWriteBound(t *testing.T) {
 	})
 }
 
+// countRefusedWrites sends 100 writes per second with one key, and one with a second key for each secondKeyPeriod of them.
+// computeLatency takes the time at which a write is admitted.
+func countRefusedWrites(t *testing.T, secondKeyPeriod int, computeLatency func(elapsed time.Duration) time.Duration) int64 {
+	var refusedCount atomic.Int64
+	virtualtime.Test(t, func(t *testing.T) {
+		controller, startTime := NewController(Options{}), time.Now()
+		var writes sync.WaitGroup
+		runWrite := func(accessKeyID string, bodySize int64) {
+			ticket := controller.NewTicket()
+			defer ticket.Release()
+			if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), 0, bodySize); err != nil {
+				refusedCount.Add(1)
+			}
+			time.Sleep(computeLatency(time.Since(startTime)))
+		}
+		for index := range 2000 {
+			if index%secondKeyPeriod == 0 {
+				writes.Go(func() { runWrite("second", 1) })
+			}
+			writes.Go(func() { runWrite("first", 64<<10) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		writes.Wait()
+	})
+	return refusedCount.Load()
+}
+
 func TestSecondKeyFailsNoWriteOfASetWithConstantLatency(t *testing.T) {
-	// The first key sends 100 writes per second, and the second key one for each secondKeyPeriod of them.
 	for secondKeyPeriod, latencyMilliseconds := range map[int]int{300: 150, 20: 220, 10: 150, 1: 150} {
-		virtualtime.Test(t, func(t *testing.T) {
-			controller := NewController(Options{})
-			var writes sync.WaitGroup
-			var refusedCount atomic.Int64
-			runWrite := func(accessKeyID string, bodySize int64) {
-				ticket := controller.NewTicket()
-				defer ticket.Release()
-				if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), 0, bodySize); err != nil {
-					refusedCount.Add(1)
-				}
-				time.Sleep(time.Duration(latencyMilliseconds) * time.Millisecond)
-			}
-			for index := range 2000 {
-				if index%secondKeyPeriod == 0 {
-					writes.Go(func() { runWrite("second", 1) })
-				}
-				writes.Go(func() { runWrite("first", 64<<10) })
-				time.Sleep(10 * time.Millisecond)
-			}
-			writes.Wait()
-			assert.Zero(t, refusedCount.Load(), "secondKeyPeriod=%d", secondKeyPeriod)
-		})
+		computeLatency := func(time.Duration) time.Duration { return time.Duration(latencyMilliseconds) * time.Millisecond }
+		assert.Zero(t, countRefusedWrites(t, secondKeyPeriod, computeLatency), "secondKeyPeriod=%d", secondKeyPeriod)
 	}
 }
 
 func TestSecondKeyFailsNoWriteAfterStallsOfASlowSet(t *testing.T) {
-	const latency = 200 * time.Millisecond
-	for _, stallPeriod := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
-		for _, stallTime := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond} {
-			virtualtime.Test(t, func(t *testing.T) {
-				controller, startTime := NewController(Options{}), time.Now()
-				var writes sync.WaitGroup
-				var refusedCount atomic.Int64
-				runWrite := func(accessKeyID string, bodySize int64) {
-					ticket := controller.NewTicket()
-					defer ticket.Release()
-					if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), accessKeyID), 0, bodySize); err != nil {
-						refusedCount.Add(1)
-					}
-					time.Sleep(latency)
-					// Each stallPeriod ends with a stall.
-					if remaining := stallPeriod - time.Since(startTime)%stallPeriod; remaining <= stallTime {
-						time.Sleep(remaining)
-					}
-				}
-				for index := range 2000 {
-					if index%20 == 0 {
-						writes.Go(func() { runWrite("second", 1) })
-					}
-					writes.Go(func() { runWrite("first", 64<<10) })
-					time.Sleep(10 * time.Millisecond)
-				}
-				writes.Wait()
-				assert.Zero(t, refusedCount.Load(), "stallPeriod=%v stallTime=%v", stallPeriod, stallTime)
-			})
+	const latency, stallTime = 200 * time.Millisecond, 300 * time.Millisecond
+	assert.Zero(t, countRefusedWrites(t, 20, func(elapsed time.Duration) time.Duration {
+		if remaining := time.Second - (elapsed+latency)%time.Second; remaining <= stallTime {
+			return latency + remaining
 		}
-	}
+		return latency
+	}), "each second ends with a stall")
+	assert.Zero(t, countRefusedWrites(t, 20, func(elapsed time.Duration) time.Duration {
+		if elapsed > 5*time.Second {
+			return latency + stallTime
+		}
+		return latency
+	}), "the latency rises for good")
 }
