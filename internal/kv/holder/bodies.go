@@ -25,7 +25,7 @@ const (
 type bodyCache struct {
 	pieces *fastcache.Cache
 	// Two hashes with secret seeds stand for a name, which can be as long as 1 KiB.
-	seeds [2]maphash.Seed
+	hashName func(name string) (first, second uint64)
 }
 
 // divideCache returns the size of the key cache, and a bodyCache with the rest of cacheBytes or nil.
@@ -33,17 +33,21 @@ func divideCache(cacheBytes int64) (keyCacheBytes int64, bodies *bodyCache) {
 	if cacheBytes < maxKeyCacheBytes+minBodyCacheBytes {
 		return cacheBytes, nil
 	}
+	firstSeed, secondSeed := maphash.MakeSeed(), maphash.MakeSeed()
 	return maxKeyCacheBytes, &bodyCache{
 		pieces: fastcache.New(int(cacheBytes - maxKeyCacheBytes)),
-		seeds:  [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
+		hashName: func(name string) (first, second uint64) {
+			return maphash.String(firstSeed, name), maphash.String(secondSeed, name)
+		},
 	}
 }
 
 func (c *bodyCache) appendPieceKey(b []byte, recordKey record.Key, value *record.Value, offset int) []byte {
 	// Some records have one name in all sets, and the tokens of two sets can be equal.
 	b = wire.AppendInt(b, recordKey.Set)
-	b = wire.AppendUint64(b, maphash.String(c.seeds[0], recordKey.Name))
-	b = wire.AppendUint64(b, maphash.String(c.seeds[1], recordKey.Name))
+	firstHash, secondHash := c.hashName(recordKey.Name)
+	b = wire.AppendUint64(b, firstHash)
+	b = wire.AppendUint64(b, secondHash)
 	b = wire.AppendUint64(b, value.Version.Token)
 	b = wire.AppendUint64(b, value.Version.Sequence)
 	return wire.AppendInt(b, offset)

@@ -2,6 +2,8 @@ package holder
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -17,16 +19,29 @@ func TestBodyCacheReturnsTheWholeDataOfAVersionOrNothing(t *testing.T) {
 	const cacheCount = 12
 	var ratioSum float64
 	for range cacheCount {
-		ratioSum += measureUsableRatio(t)
+		ratioSum += measureUsableRatio(t, func(*bodyCache) {})
 	}
 	require.InEpsilon(t, 1, ratioSum/cacheCount, 0.33)
 }
 
+// Without random seeds, the limit applies to a single cache.
+func TestOneBodyCacheUsesTwoThirdsOfItsSize(t *testing.T) {
+	ratio := measureUsableRatio(t, func(bodies *bodyCache) {
+		bodies.hashName = func(name string) (first, second uint64) {
+			digest := sha256.Sum256([]byte(name))
+			return binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])
+		}
+	})
+	t.Logf("ratio=%f", ratio)
+	require.InEpsilon(t, 1, ratio, 0.33)
+}
+
 // measureUsableRatio overfills a new cache, verifies every answer, and returns the part of its size that the hits fill.
-func measureUsableRatio(t *testing.T) float64 {
+func measureUsableRatio(t *testing.T, configure func(*bodyCache)) float64 {
 	const dataSize, keyCount = 100_000, 2000 // more than the cache holds
 	keyCacheBytes, bodies := divideCache(maxKeyCacheBytes + minBodyCacheBytes)
 	defer bodies.releaseMemory()
+	configure(bodies)
 	require.EqualValues(t, maxKeyCacheBytes, keyCacheBytes)
 	data := testbytes.Generate(0, dataSize+keyCount)
 	newValue := func(index int, token uint64) *record.Value {
