@@ -23,35 +23,64 @@ import (
 	"skerry/internal/testutil/testdisk"
 )
 
+// checkPrewrittenCommits starts pre-writing by slow commits. It requires that each write to the log
+// during commit overwrites whole blocks of durable zeros, and returns their number. It ignores appends while mayAppend is set.
+func checkPrewrittenCommits(t *testing.T, f *testdisk.Fixture, mayAppend *atomic.Bool, commit func()) int64 {
+	var isChecking atomic.Bool
+	var checkedCount atomic.Int64
+	f.ObserveCalls(func(call hookfs.Call) {
+		if !isChecking.Load() || call.Operation != hookfs.Write || !strings.HasSuffix(call.Path, ".log") {
+			return
+		}
+		durable, err := testdisk.ReadFile(f.CloneDurableFiles(), call.Path)
+		if mayAppend.Load() && len(durable) <= int(call.Offset) {
+			return
+		}
+		checkedCount.Add(1)
+		assert.Zero(t, call.Offset%pagecache.BlockSize)
+		assert.Zero(t, len(call.Data)%pagecache.BlockSize)
+		assert.NoError(t, err)
+		if assert.GreaterOrEqual(t, len(durable), int(call.Offset)+len(call.Data)) {
+			assert.Zero(t, slices.Max(durable[call.Offset:]))
+		}
+	})
+	f.Faults.Inject(testdisk.SlowCommits)
+	f.PutKeys(2*wal.PrewriteScore, 1)
+	isChecking.Store(true)
+	commit()
+	isChecking.Store(false)
+	return checkedCount.Load()
+}
+
 func TestSlowCommitsOverwriteWholeBlocksOfDurableZeros(t *testing.T) {
 	// The log stays below the garbage limit of four segments. Compaction's copies could fill a segment
 	// before its successor is pre-written, and commits then append instead of waiting.
 	preventCompaction := func(options *disk.Options) { options.SegmentSize = 128 << 10 }
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
-		var isChecking atomic.Bool
-		var checkedCount atomic.Int64
-		f.ObserveCalls(func(call hookfs.Call) {
-			if !isChecking.Load() || call.Operation != hookfs.Write || !strings.HasSuffix(call.Path, ".log") {
-				return
-			}
-			checkedCount.Add(1)
-			assert.Zero(t, call.Offset%pagecache.BlockSize)
-			assert.Zero(t, len(call.Data)%pagecache.BlockSize)
-			durable, err := testdisk.ReadFile(f.CloneDurableFiles(), call.Path)
-			assert.NoError(t, err)
-			if assert.GreaterOrEqual(t, len(durable), int(call.Offset)+len(call.Data)) {
-				assert.Zero(t, slices.Max(durable[call.Offset:]))
-			}
-		})
-		f.Faults.Inject(testdisk.SlowCommits)
-		f.PutKeys(2*wal.PrewriteScore, 1)
-		isChecking.Store(true)
-		f.PutKeys(40, 2)
-		isChecking.Store(false)
-		require.GreaterOrEqual(t, checkedCount.Load(), int64(40))
+		checkedCount := checkPrewrittenCommits(t, f, new(atomic.Bool), func() { f.PutKeys(40, 2) })
+		require.GreaterOrEqual(t, checkedCount, int64(40))
 		require.Greater(t, f.Log.FindSegment(f.GetRecord(39).Location.Position).Start, f.GetRecord(0).Location.Position)
 		require.Zero(t, f.Stats().ReclaimedBytes)
 	}, preventCompaction)
+}
+
+// Only compaction's own copies may outrun the spare files. The next commit of a client is in a pre-written segment again.
+func TestSlowCommitsBetweenCompactionsOverwriteWholeBlocksOfDurableZeros(t *testing.T) {
+	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
+		var initialReclaimedBytes uint64
+		var isCompacting atomic.Bool
+		checkedCount := checkPrewrittenCommits(t, f, &isCompacting, func() {
+			initialReclaimedBytes = f.Stats().ReclaimedBytes
+			for index := range 30 {
+				isCompacting.Store(true)
+				testdisk.WaitForMaintenance()
+				isCompacting.Store(false)
+				require.NoError(t, f.PutKey(index, 2))
+			}
+		})
+		require.GreaterOrEqual(t, checkedCount, int64(30))
+		require.Greater(t, f.Stats().ReclaimedBytes, initialReclaimedBytes)
+	})
 }
 
 func TestFastCommitsAndFormatVersion1AreNotPrewritten(t *testing.T) {
