@@ -127,3 +127,34 @@ func TestExt4FilledByAnotherProgramStartsInSubdirectory(t *testing.T) {
 	require.NoError(t, f.PutTombstone(0, 2))
 	require.NoError(t, f.Close())
 }
+
+// The other program also takes the ballast that the running store releases.
+func TestExt4ThatAnotherProgramKeepsFullStartsInSubdirectory(t *testing.T) {
+	root, _ := testdisk.NewOnExt4(t)
+	require.NoError(t, root.Close())
+	f := testdisk.New(t, func(options *disk.Options) {
+		*options = disk.Options{FS: root.Options.FS, Directory: root.Volume.ResolvePath("subdirectory")}
+	})
+	f.PutKeys(10, 1)
+	require.NoError(t, f.Checkpoint())
+	measureBallast := func() int64 {
+		var stat syscall.Stat_t
+		require.NoError(t, syscall.Stat(f.Volume.ResolvePath("log/ballast"), &stat))
+		return stat.Blocks
+	}
+	fillFilesystem := func(name string) {
+		require.ErrorIs(t, os.WriteFile(root.Volume.ResolvePath(name), make([]byte, testdisk.LoopImageSize), 0o600), syscall.ENOSPC)
+	}
+	initialBlockCount := measureBallast()
+	fillFilesystem("first")
+	testdisk.WaitUntil(t, func() bool { return measureBallast() < initialBlockCount })
+	fillFilesystem("second")
+	f.RequireKeys(10, 1)
+	require.NoError(t, f.Close())
+	fillFilesystem("third")
+	f.Open()
+	f.RequireKeys(10, 1)
+	require.NoError(t, f.PutTombstone(0, 2))
+	require.NoError(t, f.Checkpoint())
+	require.NoError(t, f.Close())
+}
