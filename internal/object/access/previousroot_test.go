@@ -10,7 +10,6 @@ import (
 	"skerry/internal/config"
 	"skerry/internal/object/access"
 	"skerry/internal/testutil/testnode"
-	"skerry/internal/testutil/virtualtime"
 )
 
 func TestRetirementRevokesThePreviousRootKey(t *testing.T) {
@@ -81,8 +80,7 @@ func TestServerThatMissedARotationRejectsItsRootKey(t *testing.T) {
 }
 
 func TestRemovedServerRejectsARetiredRootKey(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		cluster := testnode.Start(t, testnode.Options{ServerCount: 4})
+	runClusterTest(t, func(t *testing.T, cluster *testnode.Cluster, _ *access.Key) {
 		members := cluster.AddServers(4, 1)
 		require.NoError(t, cluster.RemoveServers(0, 1, 2, 3))
 		cluster.WaitUntilSettled()
