@@ -17,6 +17,7 @@ import (
 	"skerry/internal/format/versioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
+	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -82,6 +83,24 @@ func TestScheduledSweepRepairsWithoutReadsOrRequests(t *testing.T) {
 		files := f.listFiles(0, "extents")
 		f.corruptFiles(0, files)
 		time.Sleep(19 * cycle / 10) // after the end of a pass, and before the start of the next
+		status := f.getHealStatus(0).Sweep
+		assert.EqualValues(f, len(files)+1, status.DamagedShards)
+		assert.WithinDuration(f, time.Now(), status.LastCompleted, cycle)
+		f.requireFullRedundancy()
+	})
+}
+
+// The log fits into one segment, so no compaction finds the damage before the sweep does.
+func TestScheduledSweepRepairsASmallInlineShard(t *testing.T) {
+	const cycle = time.Minute
+	configure := func(options *server.NodeOptions) { options.Store.SegmentSize = 2 << 20 }
+	runSimulation(t, testnode.Options{Heal: heal.Settings{SweepCycle: cycle}, Configure: configure}, func(f *fixture) {
+		f.putAllSizes("a")
+		time.Sleep(2 * cycle)
+		f.corruptInlineShard("a/10000")
+		files := f.listFiles(0, "extents")
+		f.corruptFiles(0, files)
+		time.Sleep(2 * cycle)
 		status := f.getHealStatus(0).Sweep
 		assert.EqualValues(f, len(files)+1, status.DamagedShards)
 		assert.WithinDuration(f, time.Now(), status.LastCompleted, cycle)
