@@ -12,6 +12,7 @@ import (
 	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
 	"skerry/internal/server"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
@@ -52,15 +53,30 @@ func (f *fixture) measureRateAtFloor(total uint64, getDone func() uint64) float6
 	return rate
 }
 
+// measureRecordRateAtFloor raises the round trip to 100 ms, and starts a rebuild after delay.
+func (f *fixture) measureRecordRateAtFloor(delay time.Duration) float64 {
+	const recordCount = 21_000 // lasts beyond a poll, and long enough to make up for it
+	f.putEqualObjects(recordCount, 100)
+	f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 50 * time.Millisecond})
+	time.Sleep(delay)
+	replicas := f.cluster.Nodes[damagedServer].Replicas
+	return f.measureRateAtFloor(recordCount, func() uint64 { return replicas.Status(0).RepairedCount })
+}
+
 func TestRebuildOfRecordsDeliversFloorRate(t *testing.T) {
 	runWithLargeSegments(t, func(f *fixture) {
-		const recordCount = 21_000 // lasts beyond a poll, and long enough to make up for it
-		f.putEqualObjects(recordCount, 100)
-		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: 50 * time.Millisecond})
-		time.Sleep(15 * time.Second) // The links' flow control has then measured the new round trip.
-		replicas := f.cluster.Nodes[damagedServer].Replicas
-		rate := f.measureRateAtFloor(recordCount, func() uint64 { return replicas.Status(0).RepairedCount })
-		assert.GreaterOrEqual(f, rate, float64(floorRecordsPerSecond))
+		// After 15 s, the links' flow control has measured the new round trip.
+		assert.GreaterOrEqual(f, f.measureRecordRateAtFloor(15*time.Second), float64(floorRecordsPerSecond))
+	})
+}
+
+func TestRebuildDeliversFloorRateJustAfterTheRoundTripRises(t *testing.T) {
+	runWithLargeSegments(t, func(f *fixture) {
+		var violation error
+		if rate := f.measureRecordRateAtFloor(0); rate < floorRecordsPerSecond {
+			violation = fmt.Errorf("rate=%.0f records/s, expected at least %d", rate, floorRecordsPerSecond)
+		}
+		knownbug.Expect(f, "for 10 s, the send window takes a higher round trip for a queue", violation)
 	})
 }
 
