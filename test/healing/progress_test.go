@@ -199,3 +199,30 @@ func TestRestartedDiskReportsItsRebuildBeforeItKnowsTheBacklog(t *testing.T) {
 		require.False(f, hasLargeBacklog())
 	})
 }
+
+// The disk gets only placeholders of these extents, so it stores less than its peers after each outage.
+func (f *fixture) runCatchUpWithNarrowExtents(prefix string, mixedCount, largeCount int, followHealing func()) {
+	time.Sleep(5 * time.Second)
+	f.cluster.Stop(damagedServer)
+	f.putSizesUpTo(prefix, mixedCount, 3<<20)
+	for index := range largeCount {
+		f.putObject(fmt.Sprint(prefix, "last/", index), 16<<20)
+	}
+	stopLoad := f.startSteadyLoad()
+	f.cluster.Restart(damagedServer)
+	followHealing()
+	stopLoad()
+}
+
+// This runs the code of TestProgressOfCatchUpsWithNarrowExtents under the race detector. It is too short to judge the estimates.
+func TestShortCatchUpsWithNarrowExtents(t *testing.T) {
+	runServersAtLowestRate(t, 8, func(f *fixture) {
+		for _, prefix := range []string{"first/", "second/"} {
+			f.runCatchUpWithNarrowExtents(prefix, 100, 1, func() {
+				f.sampleProgress(isIdle)
+				f.cluster.WaitUntilHealthy()
+			})
+		}
+		f.requireExpectedObjects()
+	})
+}
