@@ -246,3 +246,19 @@ func TestInterruptedCompletionDoesNotDelayEachPartOfAMove(t *testing.T) {
 		f.requireContent("key", []byte("part"))
 	})
 }
+
+// Until the mover has copied an extent, the source has its only shards.
+func TestSourceHealsTheExtentsOfAnImportingSlot(t *testing.T) {
+	runWithoutMovers(t, func(f *fixture) {
+		content := testbytes.Generate(1, extentSize)
+		f.putObject("key", content)
+		move := f.startMove("key")
+		time.Sleep(time.Second)
+		f.ReplaceDisk(0, move.Source)
+		f.stopMovers()
+		f.WaitUntilHealthy()
+		require.Equal(f, len(f.Nodes), f.countShards(move.Source), "destinationShardCount=%d", f.countShards(move.Destination))
+		f.Stop(1)
+		f.requireContent("key", content)
+	})
+}

@@ -191,7 +191,8 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "healing-of-exported-extents", directory: "maintenance/local", function: "IsForeign",
-		original: "role == protocol.Foreign", replacement: "!role.IsServing()", violations: "redundancy",
+		original: "role == protocol.Foreign", replacement: "!role.IsServing()",
+		test: "maintenance/rebalance:TestSourceHealsTheExtentsOfAnImportingSlot",
 	},
 	{
 		name: "collector-relocation", directory: "maintenance/gc", function: "relocateReferenced",
