@@ -71,7 +71,7 @@ func (in *injector) crashDuringCatchUp(target *host) {
 	target = in.selectDamageTarget(target)
 	in.crashFor(target, 0)
 	for range 500 {
-		if in.superviseHosts(time.Millisecond, nil); target.process.Load().Replicas.Status(in.listSets(target)[0]).Joined {
+		if in.superviseHosts(time.Millisecond, nil); target.process.Load().getReplicaStatus(in.listSets(target)[0]).Joined {
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/heal"
 )
 
@@ -189,9 +190,16 @@ func (in *injector) superviseUntil(timeout time.Duration, isReached func() bool)
 	return true
 }
 
+// getReplicaStatus requires that p is not paused. The status reads the stall.Monitor of p,
+// which would take the difference between the global clock and that of p for a stall.
+func (p *process) getReplicaStatus(set int) (status replica.Status) {
+	p.runInProcess(func() { status = p.Replicas.Status(set) })
+	return status
+}
+
 func (in *injector) isVoting(p *process) bool {
 	for _, set := range in.listSets(p.host) {
-		if !p.Replicas.Status(set).Voting {
+		if !p.getReplicaStatus(set).Voting {
 			return false
 		}
 	}
@@ -201,7 +209,7 @@ func (in *injector) isVoting(p *process) bool {
 // hasCaughtUp trusts the server's own report, as an operator would before replacing the next disk.
 func (in *injector) hasCaughtUp(p *process) bool {
 	for _, set := range in.listSets(p.host) {
-		status := p.Replicas.Status(set)
+		status := p.getReplicaStatus(set)
 		if !status.Voting || status.QueuedCount > 0 {
 			return false
 		}

@@ -208,7 +208,7 @@ func (in *injector) readDuringCatchUp() {
 	in.startHost(wiped)
 	in.network.SetBlackhole(wiped.address, holder.address, false)
 	in.addDelay(listLinks(others, hosts[1:2]), time.Second, 10*time.Millisecond)
-	in.superviseUntil(time.Second, func() bool { return wiped.process.Load().Replicas.Status(0).Joined })
+	in.superviseUntil(time.Second, func() bool { return wiped.process.Load().getReplicaStatus(0).Joined })
 	reader.statObject(key)
 }
 
