@@ -1,8 +1,6 @@
 # The earlier forms of loosened tests
 
-Status: current.
-
-Status: two bugs are open.
+Status: one bug is open.
 
 **Found by** a review of the tests that had been changed after a failing run. Each earlier or stricter form was run again.
 
@@ -17,23 +15,6 @@ Status: two bugs are open.
 The first attempt at the last test compared a segment's name with the name of its encrypted file, and never found a sector in a shard.
 
 The review also found that [sustained writes of one access key failed another's GETs](bug-sustained-writes.md).
-
-## Open: sustained writes of one access key delay another
-
-Beside 4,000 PUTs/s of 64 KiB by a second key, the pipeline's p99 rises in every second. Over 5 s it was 0.5 to 0.96 s, and 77 to 376 of about 1,800 GETs failed.
-`TestSustainedWritesOfAnotherAccessKeyLeaveThePipelineFast` is expected to fail. It takes a minute and 8 GB, so it needs `-load.sustained`.
-
-**Cause.** Since [the fix for slow sets](bug-write-limit.md), a write is late only above twice the latency that a gateway measures at its lowest limit.
-That latency includes the queue of the other 47 gateways. It rose to 160 ms, the limits rose with it, and the longer commits took the disks from the reads.
-
-| Attempt | Result, in one or two runs |
-|---|---|
-| After 32 writes of one owner, raise the limit gradually instead of lifting it | 54 and 224 GETs failed |
-| The same, and no faster rise after a long wait | 106 GETs failed |
-| The same as the first, and late above 60 ms, as in 071869f | No failure, and a p99 of at most 330 ms in every second. It undoes most of the fix for slow sets, so it was not kept. |
-| A lowest limit of 64 instead of 256 KiB, with a burst of 4 s | No failure, and a p99 of 210 ms. The second key fell to 250 PUTs/s, below the 700 that the short test requires. |
-
-A gateway cannot tell a slow set from one that the other gateways load. A signal from the disks, such as the size of their commits, could.
 
 ## Deterministic forms beside the loosened ones
 
