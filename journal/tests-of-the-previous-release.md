@@ -8,8 +8,21 @@ Status: current.
 
 **Cost.** One more minute of CI. The encrypted archive has 1.1 MB, because the log's sector padding is encrypted too, so the limit on an archive's size rose from 0.5 to 1.25 MB.
 
+## Later additions
+
+| Step of `.ci/run` | Result before it was added |
+|---|---|
+| `scripts/simulate.sh mutate moves` | All 51 were detected, in about one core-hour. `healing-of-exported-extents` needed 61 seeds and got a directed test. The others needed at most 20. |
+| `TestRebuild` of `test/transfer`, with little data | Passed |
+| Six tests of `test/faults` on servers with the race detector | No race. Tests that inject faults build their own binary, so they are not among them. |
+
 ## Still outside CI
 
-`scripts/simulate.sh mutate moves`, `test/transfer` and servers with the race detector would each lengthen a run that is already too long.
-Four tests of `test/faults` ran once with `SKERRY_TEST_BINARY` set to a build with `-race`, and no server reported a race: growth and retirement under faults,
-retried completions, manifest increments, and overwrites during downloads. Tests that inject faults build their own binary, which ignores that variable.
+- The two moves of `test/transfer` passed once, which does not show that they are stable. Each takes 80 core-seconds with little data.
+- Seeds with hardware moves have run too rarely since the fix below.
+
+## The simulation read a server's clock from outside
+
+2 of the first 40 seeds with hardware moves failed, because a recovered server refused a PUT as late. The first guess was a freeze that the server assumed after its start.
+A dump showed a stall of 16.9 hours, which was the server's clock skew. `Replicas.Status` had begun to read the `stall.Monitor`, and the injector
+called it on the global clock. Any seed could meet that. The injector now calls it in the server's process.
