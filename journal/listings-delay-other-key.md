@@ -26,3 +26,4 @@ We rejected limiting listings only while a gateway serves several keys: their wo
 
 **Cost.** While processors are short for any reason, a server runs one listing for every two processors, however small the listings are. A listing now waits up to 15 s instead of 2 s.
 This was not measured on hard disks.
+A key that floods a server with large listings gets more refusals: in one run each of `prompt-listings-exceed-memory`, 1,495 of 2,857 instead of 554 of 2,354.
