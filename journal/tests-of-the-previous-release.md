@@ -14,12 +14,12 @@ Status: current.
 |---|---|
 | `scripts/simulate.sh mutate moves` | All 51 were detected, in about one core-hour. `healing-of-exported-extents` needed 61 seeds and got a directed test. The others needed at most 20. |
 | `TestRebuild` of `test/transfer`, with little data | Passed |
+| 40 seeds with hardware moves | All passed after the fix below |
 | Six tests of `test/faults` on servers with the race detector | No race. Tests that inject faults build their own binary, so they are not among them. |
 
 ## Still outside CI
 
-- The two moves of `test/transfer` passed once, which does not show that they are stable. Each takes 80 core-seconds with little data.
-- Seeds with hardware moves have run too rarely since the fix below.
+The two moves of `test/transfer` passed once, which does not show that they are stable. Each takes 80 core-seconds with little data.
 
 ## The simulation read a server's clock from outside
 
