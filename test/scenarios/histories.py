@@ -1,15 +1,20 @@
-"""Scenarios of the tester `histories`: requests that outlast faults."""
+"""Scenarios for requests that outlast faults."""
 
 import os
+import random
 import select
 import signal
 import statistics
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently, measure_seconds
+from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently, measure_seconds, wait_until
 from extents import finish_download, replace_disks, start_download
+from host import enter_network_namespace
+from moves import add_servers, get_layout
+from ordering import drop_packets, measure_response
 from s3 import MIB, Request, Response, open_connection
 from transfers import stop_with_approval
 
@@ -143,3 +148,39 @@ def test_retries_never_take_over_interrupted_completion(cluster: Cluster) -> Non
     check_setup(all(map(Response.is_success, responses)), "200 for the uploads that were interrupted once", count_responses(responses))
     responses = map_concurrently(retry_completion, completions, len(completions))
     check_result(all(map(Response.is_success, responses)), "200 within 10 attempts in a healthy cluster", count_responses(responses))
+
+
+def measure_cut_during_move(cluster: Cluster, cut_peers: Sequence[int]) -> list[float]:
+    """Cuts server7 off from cut_peers while keys move into its set. Returns the durations of small GETs and PUTs through server0, in ascending order."""
+    enter_network_namespace()
+    cluster.start_cluster(4, extra_config="heal: {min_duty_cycle: 0.01, max_duty_cycle: 0.01}\n")
+    cluster.load_objects(30_000, 100)
+    add_servers(cluster, range(4, 8))
+    check_setup(wait_until(lambda: get_layout(cluster)["moves"], 60, 0.1), "a running move", get_layout(cluster))
+    time.sleep(0.5)
+    drop_packets(cluster, [7], cut_peers)
+    deadline = time.monotonic() + 4
+
+    def send_requests(_: int) -> list[float]:
+        durations = []
+        while time.monotonic() < deadline:
+            seconds, response = measure_response(cluster, Request(random.choice(["GET", "PUT"]), f"manifest{random.getrandbits(64)}"))
+            check_setup(response.status in (200, 404, 503), "an answer", response)
+            durations.append(round(seconds, 1))
+            time.sleep(0.05)
+        return durations
+
+    batches = map_concurrently(send_requests, range(48), 48)
+    cluster.destroy_cluster()
+    return sorted(seconds for batch in batches for seconds in batch)
+
+
+def test_importer_without_links_to_source_delays_requests(cluster: Cluster) -> None:
+    """A server that loses its links to 3 servers of a move's source delays no small request through another server by over 1.5 s.
+
+    In the controls it loses all links, or the link to 1 server of the source. The limit of 3 s allows for a busy machine.
+    """
+    for cut_peers, check in (range(7), check_setup), ([3], check_setup), ([1, 2, 3], check_result):
+        durations = measure_cut_during_move(cluster, cut_peers)
+        slow = [seconds for seconds in durations if seconds >= 3]
+        check(not slow, f"no delay of 3 s with cut_peers={list(cut_peers)}", f"{len(slow)} of {len(durations)} requests took up to {durations[-1]} s")

@@ -74,7 +74,7 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	if minToken > 0 {
 		mode, requiredCount = lock.Write, k.set.WriteQuorum()
 	}
-	reachesTooFewDisks := k.set.ResponsivePositions().Count() < requiredCount
+	reachesTooFewDisks := k.set.ResponsivePositions().Count() < requiredCount || k.missesSourceOfMove()
 	if k.holder.isDraining.Load() || reachesTooFewDisks && !isForced {
 		return nil, errcode.HolderDeclined
 	}

@@ -38,6 +38,20 @@ func (k *keyState) prepareLayout() (layout *topology.Topology, importing *topolo
 	}
 }
 
+// missesSourceOfMove reports whether the key is being imported from a set whose write quorum this server does not reach.
+func (k *keyState) missesSourceOfMove() bool {
+	layout := k.holder.sets.Layout.Current()
+	if len(layout.Moves) == 0 {
+		return false
+	}
+	role, move := k.key.FindRole(layout)
+	if role != protocol.Importer {
+		return false
+	}
+	source := k.holder.sets.Get(move.Source)
+	return source.ResponsivePositions().Count() < source.WriteQuorum()
+}
+
 // export reads a key from the fenced source of its move. It needs no lock, because nothing commits there any more.
 type export struct {
 	versionReports
@@ -76,6 +90,7 @@ func (a *acquisition) importVersion(held *heldLock, local finding) (finding, err
 		e.request.Detail = message.DetailShards
 		plan = quorum.Plan{Class: transport.Small, Method: rpc.ExportRecord, Initial: source.DiskCount, Minimum: source.LockQuorum()}
 	}
+	plan.FailsOnSilence = !a.isForced
 	result := e.round.Run(source, plan, e)
 	defer e.candidates.ReleaseShards()
 	held.dataSet = source.Index

@@ -50,7 +50,7 @@ func (g *Registry) FenceMove(ctx context.Context, move *topology.Move, epoch uin
 }
 
 func (f *epochFence) runRound(set *quorum.Set, epoch uint64) error {
-	plan := quorum.Plan{Class: transport.Control, Method: rpc.FenceEpoch, Initial: set.DiskCount, Minimum: set.WriteQuorum()}
+	plan := quorum.Plan{Class: transport.Control, Method: rpc.FenceEpoch, Initial: set.DiskCount, Minimum: set.WriteQuorum(), FailsOnSilence: true}
 	var round quorum.Round
 	err := round.Run(set, plan, quorum.Broadcast(wire.AppendUvarint(nil, epoch))).Err
 	if err == nil {
