@@ -13,6 +13,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/format/versioned"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/teststore"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -114,4 +115,26 @@ func TestFullDiskStoresLargeQueueAsOverflow(t *testing.T) {
 	queue = loadQueue(t, store)
 	assert.Equal(t, 1, queue.CountPending(Extents))
 	assert.Equal(t, 1, queue.CountPending(CorruptShard))
+}
+
+func TestDamageReportsSurviveADestroyedSectorAsScans(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := teststore.Open(t, fs, format.Newest)
+	queue := loadQueue(t, store)
+	queue.Add(Item{Kind: Extents, Key: "key"}, selectID(1))
+	require.NoError(t, errors.Join(queue.Save(), store.Sync(t.Context()), store.Checkpoint()))
+	end := store.Log.SealGroup()
+	require.NoError(t, errors.Join(store.SetState("interrupted", []byte("value")), store.Sync(t.Context())))
+	segment, image := store.Log.FindSegment(end), fs.CrashClone(vfs.CrashCloneCfg{})
+	path, err := store.Volume.FindStoredPath(segment.Path)
+	require.NoError(t, errors.Join(err, faultfs.FlipByte(image, path, int64(end-segment.Start))))
+
+	recovered, err := disk.Open(disk.Options{FS: image, Directory: "/disk"})
+	require.NoError(t, err)
+	defer recovered.Close()
+	require.Empty(t, recovered.State(stateName))
+	queue = loadQueue(t, recovered)
+	assert.NotZero(t, queue.overflowTimes[Extents])
+	assert.NotZero(t, queue.overflowTimes[CorruptShard])
+	assert.Zero(t, queue.overflowTimes[Record])
 }

@@ -1,6 +1,8 @@
 package repairqueue
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,6 +19,10 @@ import (
 
 // stateName holds the queue from format.Version2 on: the version as one byte, then a queuepb.Queue.
 const stateName = "repair/queue"
+
+// summaryStateName holds, from format.Version4 on, the queue with overflows in place of its entries.
+// Unlike stateName, it survives damage to the log.
+const summaryStateName = "repair/queue-summary"
 
 // Load returns the queue that Save last stored. If that is undecodable, it returns an
 // error together with a usable queue, which has overflowed, so that scans find the lost entries.
@@ -61,6 +67,9 @@ func Load(store *disk.Store) (*Queue, error) {
 func readState(store *disk.Store) (*queuepb.Queue, error) {
 	value := store.State(stateName)
 	if len(value) == 0 {
+		value = store.State(summaryStateName)
+	}
+	if len(value) == 0 {
 		return readVersion1(store)
 	}
 	stored := &queuepb.Queue{}
@@ -83,10 +92,22 @@ func (q *Queue) Save() (err error) {
 	if q.store.FormatVersion() == format.Version1 {
 		err = writeVersion1(q.store, stored)
 	} else {
-		err = q.store.SetState(stateName, wire.AppendMessage([]byte{byte(format.Version2)}, stored))
+		err = errors.Join(q.saveSummary(stored), q.store.SetState(stateName, encodeState(stored)))
 	}
 	q.isDirty = err != nil
 	return err
+}
+
+func (q *Queue) saveSummary(stored *queuepb.Queue) error {
+	summary := encodeState(replaceEntriesWithOverflows(stored))
+	if q.store.FormatVersion() < format.Version4 || bytes.Equal(summary, q.store.State(summaryStateName)) {
+		return nil
+	}
+	return q.store.SetRetainedState(summaryStateName, summary)
+}
+
+func encodeState(stored *queuepb.Queue) []byte {
+	return wire.AppendMessage([]byte{byte(format.Version2)}, stored)
 }
 
 func replaceEntriesWithOverflows(stored *queuepb.Queue) *queuepb.Queue {
