@@ -32,7 +32,7 @@ func (n *Node) NewHTTPHandler(cluster *config.Config, logger *slog.Logger) http.
 	}, logger)))
 	internalRoutes.Handle(console.Path,
 		console.NewHandler(console.Options{Admin: n.Admin, Keys: n.Keys, SessionKey: console.DeriveSessionKey(cluster)}))
-	return n.Admin.TrackRequests(handler)
+	return n.Admin.TrackRequests(handler, handler.IsInternal)
 }
 
 func (n *Node) isServerHost(host string) bool {

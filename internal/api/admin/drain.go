@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -77,9 +76,9 @@ func (t *requestTracker) countRunning(maxNumber uint64) (count int) {
 }
 
 // TrackRequests lets a drain wait for the S3 requests that next serves.
-func (s *CommandServer) TrackRequests(next http.Handler) http.Handler {
+func (s *CommandServer) TrackRequests(next http.Handler, isInternal func(*http.Request) bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasPrefix(r.URL.Path, "/-/") {
+		if !isInternal(r) {
 			defer s.requests.endRequest(s.requests.startRequest())
 		}
 		if s.isDraining() {

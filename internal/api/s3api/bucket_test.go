@@ -3,8 +3,11 @@ package s3api_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
 
 	"skerry/internal/api/s3api"
 )
@@ -121,4 +124,11 @@ func TestVirtualHostAddressing(t *testing.T) {
 	f.sendRequest("GET /", "", "Host: bucket.example.test").expectTexts("Key", "-/key")
 	f.sendRequest("GET /bucket/-/key", "", "Host: s3.example.test").expectBody("data")
 	f.sendRequest("GET /-/key", "").expectStatus("202")
+}
+
+func TestVirtualHostRequestIsNotInternalWhateverItsKey(t *testing.T) {
+	handler := s3api.NewHandler(s3api.Options{Domains: []string{"storage.test"}, Internal: http.NotFoundHandler()})
+	for host, expected := range map[string]bool{"storage.test": true, "bucket.storage.test": false} {
+		assert.Equal(t, expected, handler.IsInternal(httptest.NewRequest(http.MethodGet, "http://"+host+"/-/key", nil)), host)
+	}
 }

@@ -88,20 +88,30 @@ func NewHandler(options Options) *Handler {
 	}
 }
 
-// ServeHTTP implements http.Handler.
-func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
+// findHostBucket returns "" for a path-style request.
+func (h *Handler) findHostBucket(httpRequest *http.Request) string {
 	hostBucket := s3header.FindHostBucket(httpRequest.Host, h.options.Domains)
 	if host, _, _ := strings.Cut(httpRequest.Host, ":"); hostBucket != "" && h.options.IsServerHost != nil && h.options.IsServerHost(host) {
-		hostBucket = ""
+		return ""
 	}
-	if hostBucket == "" && h.options.Internal != nil && strings.HasPrefix(httpRequest.URL.Path, "/-/") {
+	return hostBucket
+}
+
+// IsInternal reports whether Options.Internal serves httpRequest.
+func (h *Handler) IsInternal(httpRequest *http.Request) bool {
+	return h.options.Internal != nil && strings.HasPrefix(httpRequest.URL.Path, "/-/") && h.findHostBucket(httpRequest) == ""
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
+	if h.IsInternal(httpRequest) {
 		w.Header().Set("Cache-Control", "no-store") // These responses depend on the time, the credentials and Accept.
 		h.options.Internal.ServeHTTP(w, httpRequest)
 		return
 	}
 	r := newRequest(h, w, httpRequest)
 	defer r.releaseResources()
-	if err := r.serve(hostBucket); err != nil {
+	if err := r.serve(h.findHostBucket(httpRequest)); err != nil {
 		if isRefusal(err) {
 			r.releaseResources()
 			h.options.Admission.DelayRefusal(r.ctx)
