@@ -1,11 +1,14 @@
 package kv_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format/recordname"
+	"skerry/internal/object"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -29,7 +32,11 @@ func TestImporterThatDoesNotReachTheSourceDelaysNoWriteForLong(t *testing.T) {
 			}
 			defer c.Network.ClearFaults()
 			time.Sleep(cutDuration)
-			require.Less(t, measureWrite(t, c, m.key), 1500*time.Millisecond)
+			name, _ := recordname.Parse(m.key.Name)
+			startTime := time.Now()
+			_, err := c.Nodes[0].Objects.PutObject(t.Context(), object.PutRequest{Bucket: moveBucket, Key: name.Key, Body: object.Body{Reader: strings.NewReader("")}})
+			require.NoError(t, err)
+			require.Less(t, time.Since(startTime), 1500*time.Millisecond)
 		})
 	}
 }
