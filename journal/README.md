@@ -142,12 +142,19 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Bugs
 
 - [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
+- [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
 - [A crash and the last audit lines](audit-lines-in-a-crash.md)
+- [A crash lost the audit lines of finished lifecycle deletions](lifecycle-lines-waited-for-page.md)
+- [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
 - [A delayed abort discarded newer parts](delayed-abort.md)
 - [A delayed completion or tag change undid a newer change](delayed-completion-and-tags.md)
 - [A deleted small object stays in the log](deleted-small-object-stays.md)
+- [A destroyed sector dropped the damage reports](destroyed-sector-dropped-damage-reports.md)
 - [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
+- [A disk outage confirmed encryption although flash held plaintext](disk-outage-confirmed-encryption.md)
+- [A download whose first pin failed was unprotected](download-with-refused-pin.md)
+- [A drain did not wait for some virtual-host requests](drain-ignored-virtual-host-key.md)
 - [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
 - [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)
@@ -159,12 +166,16 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A host that was added again could not be named](readded-host.md)
 - [A hung certificate file blocked a start](bug-hung-certificate.md)
 - [A hung disk blocked its server's other disks and its own replacement](hung-disk-locks.md)
+- [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
 - [A hung sweep or rebuild blocked the replacement of its disk](hung-healing-blocked-replacement.md)
 - [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
 - [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
 - [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)
+- [A long metadata name made an object unreadable through HAProxy](long-metadata-name-through-proxy.md)
+- [A new quota ignored running uploads](quota-set-during-upload.md)
 - [A parity above a quarter of the set broke three promises](high-parity.md)
 - [A part that got 404 was in the object](refused-part-in-object.md)
+- [A partly disconnected coordinator refused writes into an empty bucket](quota-cut-off-coordinator.md)
 - [A partly disconnected holder delayed writes by 5 s](partly-disconnected-holder.md)
 - [A paused abort or DeleteBucket discarded newer parts and uploads](paused-abort-and-bucket-deletion.md)
 - [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)
@@ -173,6 +184,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A power loss during recovery deleted the purge epoch](power-loss-during-recovery.md)
 - [A re-encoding truncated its extent](reencoding-truncates-extent.md)
 - [A rebuild never ended under steady writes](rebuild-under-writes.md)
+- [A rebuild omits the extents that only a download still reads](pinned-extents-are-not-rebuilt.md)
 - [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
 - [A rebuild over a slow link let leases expire](rebuild-expires-leases.md)
 - [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
@@ -183,7 +195,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
 - [A reserve below one segment could not be regained](reserve-below-one-segment.md)
 - [A restart dropped a requested sweep](restart-dropped-requested-sweep.md)
+- [A restart suspended the quotas of a cluster that began at format version 1](quota-before-format-version.md)
 - [A restricted self-copy erased concurrent tags](bug-self-copy-tags.md)
+- [A resumed disk copy kept a corrupt shard](resumed-copy-kept-filled-sector.md)
 - [A resumed gateway failed its running uploads](resumed-gateway-uploads.md)
 - [A retired root key kept its lifecycle rules, and worked on a removed server](retired-root-key-leftovers.md)
 - [A retired root key worked until the second rolling restart](old-root-key-after-retire.md)
@@ -193,24 +207,28 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
 - [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)
-- [Sustained writes of one access key failed another's GETs](bug-sustained-writes.md)
-- [Stalls of a slow set made a second key fail the first key's writes](bug-write-limit-stalls.md)
+- [A self-copy that changes the checksum of a hot key starved](hot-key-checksum-change.md)
 - [A server that started during an outage enforced no quota](quota-after-restart.md)
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)
+- [A shard that was stored again made the next power loss cost the purge epoch](stored-again-after-removal.md)
+- [A small upload that paused across a move was refused as late](small-upload-across-a-move.md)
 - [A store kept using its path after another disk was mounted there](mount-identity.md)
 - [A write gets 503 instead of 507 just as the disks fill](full-disk-status-code.md)
 - [A write that got 499 applied](bug-status-499.md)
 - [AES256 was reported for plaintext](aes256-for-plaintext.md)
 - [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
 - [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
+- [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
+- [An interrupted backup started again](interrupted-backup.md)
 - [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
 - [An interrupted finalization failed running uploads](interrupted-finalization.md)
 - [An object that is deleted in a running move kept counting](quota-during-move.md)
 - [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
 - [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
+- [Commands chose a removed server in an outage, and failed](removed-server-selected-in-outage.md)
 - [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
 - [Commands gave up on a server after 300 ms](status-brief-pause.md)
 - [Concurrent `disk copy` commands deadlocked](concurrent-copies-deadlock.md)
@@ -219,68 +237,70 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Declared and emptied disks together returned a set to service with stale data](declared-lost-beyond-parity.md)
 - [Delayed reports of full disks refused writes](delayed-report-of-full-disk.md)
 - [Downloads retained a transcoded original](downloads-retain-transcoded-original.md)
+- [During a move, a partly disconnected server delayed requests by 5 s](importer-without-source.md)
+- [Failed logins had no limit](bug-unlimited-logins.md)
 - [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
-- [A download whose first pin failed was unprotected](download-with-refused-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
+- [HAProxy held the requests of a server that stalled after a 503](proxy-held-requests-after-503.md)
 - [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
 - [Idle disks stayed listed as slow](idle-disks-listed-as-slow.md)
 - [Late writes applied although the server had the evidence](late-writes-with-evidence.md)
 - [ListParts omitted parts](list-parts-during-abort.md)
 - [Listings and audit lines altered keys](bug-altered-keys.md)
 - [Log garbage reached five times its limit](log-garbage-limit.md)
+- [Long transfers kept more than their key's share of the buffers](bug-long-transfers.md)
 - [Malformed requests destroyed data](bug-malformed-requests.md)
 - [Moves and transcoding filled disks](moves-and-transcoding-fill-disks.md)
 - [Moves and transcoding waited for a rebuild that did not exist](moves-wait-for-absent-rebuild.md)
 - [No test used the previous release](tests-of-the-previous-release.md)
 - [Omissions of the audit log](bug-audit-omissions.md)
+- [One cut link doubled a quota](quota-cut-link.md)
 - [One flipped bit made an idle disk rewrite its log indefinitely](endless-log-compaction.md)
 - [One key's listings delay another key's requests](listings-delay-other-key.md)
 - [One metadata name in MinIO stopped a migration](metadata-name-stopped-migration.md)
 - [One read error failed `disk copy`](read-error-failed-copy.md)
 - [Only the leaf certificate was checked](bug-certificate-chain.md)
 - [Permissions that outlasted their key](bug-revoked-keys.md)
-- [Failed logins had no limit](bug-unlimited-logins.md)
 - [Pragma was stored as Cache-Control](bug-pragma-stored.md)
 - [Requests crossed the deletion of their bucket](requests-across-bucket-deletion.md)
+- [Requests that the drain timeout aborted had no audit line](drain-timeout-lost-audit-lines.md)
 - [Requests waited too long for a set without quorum](waits-without-quorum.md)
 - [Restarts and a timeout dropped the shards of slow uploads](restart-drops-open-shards.md)
 - [Restarts cut the download of a paused gateway](restarts-drop-retained-pins.md)
+- [Retries never took over an often interrupted completion](takeover-timeout-per-request.md)
 - [Revoked keys filled the key table](bug-revoked-ids.md)
 - [SIGTERM did not end a server with a full filesystem](shutdown-on-full-filesystem.md)
 - [Slow clients held shared capacity](bug-slow-clients.md)
-- [Long transfers kept more than their key's share of the buffers](bug-long-transfers.md)
 - [Slow uploads of new keys were refused as late](slow-upload-of-new-key.md)
+- [Small writes took the space of a running upload](quota-share-ignored-uploads.md)
+- [Stalls of a slow set made a second key fail the first key's writes](bug-write-limit-stalls.md)
+- [Successive disk replacements failed a running upload](replacements-failed-running-upload.md)
+- [Sustained writes of one access key failed another's GETs](bug-sustained-writes.md)
 - [Tag changes and self-copies of a hot key starved](hot-key-metadata-changes.md)
 - [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
 - [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
-- [An interrupted backup started again](interrupted-backup.md)
-- [The migration omitted keys that MinIO does not list](migration-omitted-unlisted-keys.md)
 - [The body cache returned another set's record](body-cache-mixes-sets.md)
 - [The checkers accepted wrong histories](checker-exemptions.md)
 - [The installation failed in root's home directory](default-config-in-private-directory.md)
 - [The manual contradicted itself, and the packages lacked the changelog](manual-contradictions.md)
+- [The migration omitted keys that MinIO does not list](migration-omitted-unlisted-keys.md)
 - [The migration printed "All objects are equal." after losing objects](migration-lost-objects.md)
+- [The segments on flash took the ballast of a full disk](flash-backlog-took-ballast.md)
 - [The set of an absent disk was guessed from its path](set-guessed-from-path.md)
 - [The shipped HAProxy cuts downloads after a pause of 1.5 s](proxy-cuts-paused-downloads.md)
-- [HAProxy held the requests of a server that stalled after a 503](proxy-held-requests-after-503.md)
 - [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
-- [The upgrade does not restart a set that a destroyed sector has stopped](upgrade-leaves-set-stopped.md)
+- [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
-- [A resumed disk copy kept a corrupt shard](resumed-copy-kept-filled-sector.md)
-- [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
-- [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
-- [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
-- [Successive disk replacements failed a running upload](replacements-failed-running-upload.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)
 - [Two ways to delete against a policy](bug-ineffective-permissions.md)
 - [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)
+- [Usage was read from a disk that had missed writes](usage-from-lagging-disk.md)
 - [Valid signatures were refused for a tab, and failed HEADs counted as traffic](blanks-in-signed-headers.md)
 - [Writes and headers that the shipped HAProxy lost](bug-proxy-headers.md)
-- [A long metadata name made an object unreadable through HAProxy](long-metadata-name-through-proxy.md)
 - [Writes that were delayed outside the server](late-writes-without-evidence.md)
 - [`can-stop` approved a server about which it knew nothing](can-stop-without-status.md)
 - [`can-stop` ignored a cut link between two other servers](can-stop-cut-link.md)
