@@ -1,6 +1,6 @@
 # One key's listings delay another key's requests
 
-Status: current.
+Status: reverted. The bug is open.
 
 **Found by** the independent model-run check `stress` (`listings-delay-other-key`). Beside 600 listing clients, another key's small GETs had a p99 of 1 s.
 
@@ -9,7 +9,7 @@ Status: current.
 **Tried, not kept.** With a weight of 64 slots for each listing, the scenario passed in its one run, on a loaded machine. Without the weight, it had no result after 150 s.
 But 16 listings that wait for hard disks would then hold all slots and block their own key's GETs.
 
-**Fix.** Listings of objects have their own semaphore, whose limit follows the scheduling delay like that of the slots. Listings that wait for disks cause no delay, and so do not lower it.
+**Second attempt.** Listings of objects had their own semaphore, whose limit followed the scheduling delay like that of the slots. Listings that wait for disks cause no delay, and so do not lower it.
 One run of each variant, on four cores of a loaded machine:
 
 | Variant | Median of the GETs, ms | p99 |
@@ -22,8 +22,8 @@ One run of each variant, on four cores of a loaded machine:
 
 We rejected limiting listings only while a gateway serves several keys: their work is on the other servers too.
 
-**Test.** `TestListingsKeepTheRunQueueShortUnlessTheyWaitForDisks`, and the scenario.
+**Why it was undone.** The independent model-run check `shares` showed that any saturating load holds the delay near 20 ms, and so the listings at their floor.
+Beside 300 clients' GETs, one-key listings fell from 3,472 to 28 a second (`small-listings-starve-beside-gets`). That is worse than the bug.
+A fix should charge a listing by its entries, and only while it uses a processor.
 
-**Cost.** While processors are short for any reason, a server runs one listing for every two processors, however small the listings are. A listing now waits up to 15 s instead of 2 s.
-This was not measured on hard disks.
-A key that floods a server with large listings gets more refusals: in one run each of `prompt-listings-exceed-memory`, 1,495 of 2,857 instead of 554 of 2,354.
+**Test.** The scenario is expected to fail.

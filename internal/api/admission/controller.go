@@ -145,11 +145,8 @@ func (c *Controller) FindAccessKeyID(owner fair.Owner) string {
 
 // Stats returns the current state.
 func (c *Controller) Stats() Stats {
-	slots, listings := c.processors.slots.GetOccupancy(), c.processors.listings.GetOccupancy()
-	stats := Stats{
-		ActiveRequests: slots.HeldWeight + listings.HeldWeight/listingWeight,
-		QueuedRequests: slots.QueuedCount + listings.QueuedCount + c.batchKeys.GetOccupancy().QueuedCount,
-	}
+	slots := c.processors.slots.GetOccupancy()
+	stats := Stats{ActiveRequests: slots.HeldWeight, QueuedRequests: slots.QueuedCount + c.batchKeys.GetOccupancy().QueuedCount}
 	for _, pool := range c.pools {
 		buffers := pool.GetOccupancy()
 		stats.QueuedRequests += buffers.QueuedCount

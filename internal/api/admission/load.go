@@ -13,7 +13,6 @@ type Resource string
 // The resources of a server. A Controller has all but ResourceDisk.
 const (
 	ResourceProcessors      Resource = "processors"
-	ResourceListings        Resource = "listings"
 	ResourceAnonymous       Resource = "anonymous_requests"
 	ResourceUploadBuffers   Resource = "upload_buffers"
 	ResourceDownloadBuffers Resource = "download_buffers"
@@ -36,7 +35,6 @@ type ResourceUsage struct {
 func (c *Controller) ListUsage() []ResourceUsage {
 	usages := []ResourceUsage{
 		{Resource: ResourceProcessors, Owners: c.processors.slots.ListUsage()},
-		{Resource: ResourceListings, Owners: c.processors.listings.ListUsage()},
 		{Resource: ResourceAnonymous, Owners: c.anonymous.ListUsage()},
 		{Resource: ResourceUploadBuffers, Owners: c.pools[Uploads].ListUsage()},
 		{Resource: ResourceDownloadBuffers, Owners: c.pools[Downloads].ListUsage()},

@@ -19,11 +19,6 @@ const (
 	// minRequestsPerProcessor keeps a gateway working when other work causes the delay. At the
 	// design load of 210 requests/s for each processor, it suffices up to a latency of 150 ms.
 	minRequestsPerProcessor = 32
-	// listingWeight is the processor time of a full page of a listing, in small requests.
-	listingWeight = 64
-	// maxListingDelay is maxSchedulingDelay for listings. A listing computes for milliseconds at a time on several
-	// servers, so listings alone delay another key's requests by over 100 ms before they endanger a ping.
-	maxListingDelay = 5 * time.Millisecond
 	// Each timely sample raises the limit by 1/limitGrowthDivisor.
 	limitGrowthDivisor = 16
 	// meanDelaySampleCount is the time constant of the delay that operators see.
@@ -38,7 +33,6 @@ const (
 type processorLimiter struct {
 	slots              *fair.Semaphore
 	batchSlots         *fair.Semaphore // the part of slots that batch steps may hold or wait for
-	listings           *fair.Semaphore // has its own limit, so listings that wait for disks block no other request
 	minLimit, maxLimit int64
 	measureDelay       func() time.Duration
 	meanDelay          atomic.Int64 // moving average of the samples, in nanoseconds
@@ -51,7 +45,6 @@ func newProcessorLimiter(minLimit, maxLimit int, measureDelay func() time.Durati
 			Limit: int64(maxLimit), IsLimitSoft: true, MaxWait: maxProcessorWait, MaxCredit: int64(minLimit),
 		}),
 		batchSlots: fair.NewSemaphore(fair.SemaphoreOptions{Limit: int64(maxLimit / batchSlotDivisor)}),
-		listings:   fair.NewSemaphore(fair.SemaphoreOptions{Limit: int64(maxLimit) * listingWeight, IsLimitSoft: true, MaxWait: maxBulkWait}),
 		minLimit:   int64(min(minLimit, maxLimit)), maxLimit: int64(maxLimit), measureDelay: measureDelay,
 	}
 }
@@ -72,25 +65,21 @@ func (l *processorLimiter) scheduleSample() {
 
 func (l *processorLimiter) adjustLimit(schedulingDelay time.Duration) {
 	l.meanDelay.Add((int64(schedulingDelay) - l.meanDelay.Load()) / meanDelaySampleCount)
-	limit := computeLimit(l.slots.GetOccupancy(), schedulingDelay, maxSchedulingDelay)
+	occupancy := l.slots.GetOccupancy()
+	limit := occupancy.Limit
+	if schedulingDelay <= maxSchedulingDelay {
+		limit += max(limit/limitGrowthDivisor, 1)
+	} else {
+		// A single late sample, as after a pause of the machine, leaves room for the present load.
+		effectiveLimit := min(limit, 2*occupancy.HeldWeight)
+		factor := max(float64(maxSchedulingDelay)/float64(schedulingDelay), 0.5)
+		limit = int64(factor * float64(effectiveLimit))
+	}
 	boundedLimit := min(max(limit, l.minLimit), l.maxLimit)
 	l.slots.SetLimit(boundedLimit)
 	l.batchSlots.SetLimit(boundedLimit / batchSlotDivisor)
-	listingLimit := computeLimit(l.listings.GetOccupancy(), schedulingDelay, maxListingDelay)
-	l.listings.SetLimit(min(max(listingLimit, l.minLimit, listingWeight), l.maxLimit*listingWeight))
 	l.isSampling.Store(false)
-	if min(limit, listingLimit/listingWeight) < l.maxLimit {
+	if limit < l.maxLimit {
 		l.scheduleSample()
 	}
-}
-
-// computeLimit returns the next limit of a semaphore, without bounds.
-func computeLimit(occupancy fair.Occupancy, schedulingDelay, maxDelay time.Duration) int64 {
-	if schedulingDelay <= maxDelay {
-		return occupancy.Limit + max(occupancy.Limit/limitGrowthDivisor, 1)
-	}
-	// A single late sample, as after a pause of the machine, leaves room for the present load.
-	effectiveLimit := min(occupancy.Limit, 2*occupancy.HeldWeight)
-	factor := max(float64(maxDelay)/float64(schedulingDelay), 0.5)
-	return int64(factor * float64(effectiveLimit))
 }

@@ -98,36 +98,6 @@ func TestProcessorLimiterDoesNotLimitRequestsThatWaitForDisks(t *testing.T) {
 	})
 }
 
-func TestListingsKeepTheRunQueueShortUnlessTheyWaitForDisks(t *testing.T) {
-	const clientCount = 100
-	for cpuTime, ioTime := range map[time.Duration]time.Duration{10 * time.Millisecond: 0, 10 * time.Microsecond: time.Second} {
-		virtualtime.Test(t, func(t *testing.T) {
-			var processor fifoProcessor
-			var servedCount atomic.Int64
-			controller := &Controller{processors: newProcessorLimiter(4*minRequestsPerProcessor, defaultMaxRequests, processor.measureDelay)}
-			var clients sync.WaitGroup
-			t.Cleanup(clients.Wait)
-			for range clientCount {
-				clients.Go(func() {
-					for ticket := controller.NewTicket(); t.Context().Err() == nil; ticket.Release() {
-						if _, err := ticket.AdmitListing(t.Context()); err == nil {
-							time.Sleep(processor.reserveTime(cpuTime) + ioTime)
-							servedCount.Add(1)
-						}
-					}
-				})
-			}
-			time.Sleep(10 * time.Second)
-			servedCount.Store(0)
-			for range 1000 {
-				require.LessOrEqual(t, processor.reserveTime(0), 2*maxSchedulingDelay)
-				time.Sleep(10 * time.Millisecond)
-			}
-			assert.InEpsilon(t, 1000, servedCount.Load(), 0.15, "the processor or the disks must set the rate")
-		})
-	}
-}
-
 func TestProcessorLimiterRecoversWhileItsSlotsAreHeld(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		var delay atomic.Int64

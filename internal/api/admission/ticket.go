@@ -31,19 +31,10 @@ type Ticket struct {
 func (c *Controller) NewTicket() Ticket { return Ticket{controller: c} }
 
 // AdmitRequest waits until a small request may execute. The returned context supports fair.ReleasePermit.
-func (t *Ticket) AdmitRequest(ctx context.Context) (context.Context, error) {
-	return t.acquireSlot(ctx, t.controller.processors.slots, 1)
-}
-
-// AdmitListing is AdmitRequest for a listing of objects.
-func (t *Ticket) AdmitListing(ctx context.Context) (context.Context, error) {
-	return t.acquireSlot(ctx, t.controller.processors.listings, listingWeight)
-}
-
-func (t *Ticket) acquireSlot(ctx context.Context, slots *fair.Semaphore, weight int64) (_ context.Context, err error) {
+func (t *Ticket) AdmitRequest(ctx context.Context) (_ context.Context, err error) {
 	t.Release()
 	t.controller.processors.scheduleSample()
-	t.slot, err = slots.Acquire(ctx, weight)
+	t.slot, err = t.controller.processors.slots.Acquire(ctx, 1)
 	return fair.WithPermit(ctx, t.slot), err
 }
 

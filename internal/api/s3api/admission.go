@@ -29,8 +29,6 @@ func (r *request) admit() (err error) {
 	switch r.observation.Operation {
 	case "PutObject", "DeleteObject":
 		r.ctx, err = r.ticket.AdmitWrite(r.ctx, r.objects.LocateObject(r.bucket, r.key).Set, size)
-	case "ListObjects", "ListObjectsV2", "ListObjectVersions":
-		r.ctx, err = r.ticket.AdmitListing(r.ctx)
 	default:
 		r.ctx, err = r.ticket.AdmitRequest(r.ctx)
 	}
