@@ -222,6 +222,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
+- [An interrupted backup left a deleted object in the backup for good](interrupted-backup-kept-renamed-object.md)
 - [An interrupted backup started again](interrupted-backup.md)
 - [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
 - [An interrupted finalization failed running uploads](interrupted-finalization.md)
@@ -293,6 +294,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
 - [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
+- [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)

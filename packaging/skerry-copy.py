@@ -63,6 +63,7 @@ MANIFEST_KEY = BACKUP_PREFIX + "manifest.jsonl.gz"
 # This object is written once, so it outlasts the expiry of old manifests.
 FIRST_RUN_KEY = BACKUP_PREFIX + "first-run"
 CHECKPOINT_PREFIX = BACKUP_PREFIX + "checkpoints/"
+RENAMED_PREFIX = BACKUP_PREFIX + "objects/"
 MIGRATION_MARKER_PREFIX = ".skerry-migration/"
 
 METADATA_PREFIX = "x-amz-meta-"
@@ -616,7 +617,7 @@ def get_stored_key(key: str) -> str:
     is_portable = not key.startswith(BACKUP_PREFIX[:-1]) and not re.search(r"[\x00\\]|__XLDIR__|\[minio_cache:", key)
     if is_portable and all(name.strip() not in ("", ".", "..", "xl.meta") and len(name.encode()) <= 255 for name in key.split("/")):
         return key
-    return f"{BACKUP_PREFIX}objects/{hashlib.sha256(key.encode()).hexdigest()}"
+    return f"{RENAMED_PREFIX}{hashlib.sha256(key.encode()).hexdigest()}"
 
 
 def find_version_id(bucket: Bucket, key: str, at_time: datetime | None = None) -> str | None:
@@ -744,6 +745,15 @@ def plan_backup(source: Bucket, backup: Bucket, checkpoints: Checkpoints) -> Ite
     yield from (Result("failed", error=message) for message in key_errors)
 
 
+def delete_unreferenced_objects(backup: Bucket, manifest: Iterator[Record]) -> None:
+    """Deletes the renamed objects that only an interrupted run has copied. No listing of the source or manifest has their keys."""
+    stored_keys = (get_stored_key(record.key) for record in manifest)
+    referenced_keys = {key for key in stored_keys if key.startswith(RENAMED_PREFIX)}
+    for version in list_current_versions(backup, RENAMED_PREFIX):
+        if version.key not in referenced_keys:
+            call_with_retries(backup.client.delete_object, Bucket=backup.name, Key=version.key)
+
+
 def run_backup(job: Job) -> None:
     """Copy the changes since the last run to a bucket with versioning, and write a manifest."""
     backup = job.destination
@@ -770,6 +780,8 @@ def run_backup(job: Job) -> None:
     with checkpoints.save_periodically(), tempfile.TemporaryFile() as file:
         write_records(file, job.stream_records(plan_backup(job.source, backup, checkpoints), checkpoints.add_result))
         upload_object(backup, MANIFEST_KEY, read_manifest_parts(file), {}, {})
+        file.seek(0)
+        delete_unreferenced_objects(backup, read_records(file))
     checkpoints.delete_objects()
     job.report_outcomes()
 
@@ -867,8 +879,8 @@ class KeyEvidence:
     is_in_inventory: bool
 
 
-def list_key_evidence(job: Job, verifications: Iterator[Record]) -> Iterator[KeyEvidence]:
-    keys = heapq.merge(*(read_inventory(path, job.source) for path in job.inventory_paths))
+def list_key_evidence(job: Job, inventory_bucket: Bucket, verifications: Iterator[Record]) -> Iterator[KeyEvidence]:
+    keys = heapq.merge(*(read_inventory(path, inventory_bucket) for path in job.inventory_paths))
     inventory = (Record(key) for key, _ in itertools.groupby(keys) if key.startswith(job.prefix) and not is_marker(key))
     for key, verification, inventory_entry, _ in join_by_key(verifications, inventory, iter(())):
         yield KeyEvidence(key, verification, inventory_entry is not None)
@@ -942,16 +954,20 @@ def run_switch(job: Job) -> None:
     """End a migration: make the destination equal to the source, whose writers must be stopped."""
     if job.prefix not in list_migrating_prefixes(job.destination):
         raise CopyError(f"{job.destination} has no migration of prefix={job.prefix!r} in progress: it has ended, or `copy` has not started it")
-    if not job.inventory_paths and is_minio(job.source):
-        raise CopyError(f"{job.source} is MinIO, whose listings omit p/q beside an object p; pass --inventory as described in docs/migration.md")
+    minio = next(filter(is_minio, (job.source, job.destination)), None)
+    if minio and not job.inventory_paths:
+        raise CopyError(f"{minio} is MinIO, whose listings omit p/q beside an object p; pass --inventory as described in docs/migration.md")
+    inventory_bucket = minio or job.source
     initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
 
     def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
-        for key, original, copy, evidence in join_buckets(job, list_key_evidence(job, records)):
+        for key, original, copy, evidence in join_buckets(job, list_key_evidence(job, inventory_bucket, records)):
             record = evidence and evidence.verification
+            # An earlier attempt of this step may have added keys to the destination, but no verified ones.
+            must_be_in_inventory = original if inventory_bucket is job.source else copy and record
+            if job.inventory_paths and must_be_in_inventory and not (evidence and evidence.is_in_inventory):
+                raise CopyError(f"the inventory lacks {key!r}, which {inventory_bucket} lists; make it after the writers have stopped, for every erasure set")
             if original:
-                if job.inventory_paths and not (evidence and evidence.is_in_inventory):
-                    raise CopyError(f"the inventory lacks {key!r}, which {job.source} lists; make it after the writers have stopped, for every erasure set")
                 initial_digest.update(repr(original).encode())
             if original and copy and original.fingerprint and copy.fingerprint and record == Record(key, original.fingerprint, copy.fingerprint):
                 yield Result("unchanged since the verification")
@@ -1024,7 +1040,9 @@ def main() -> None:
         if name == "copy":
             command.add_argument("--overwrite", action="store_true", help="let the migration replace or delete the destination's existing objects")
         if name == "switch":
-            command.add_argument("--inventory", type=Path, nargs="+", action="extend", metavar="FILE", help="the keys on the source's disks, if it is MinIO")
+            command.add_argument(
+                "--inventory", type=Path, nargs="+", action="extend", metavar="FILE", help="the keys on MinIO's disks, if either store is MinIO"
+            )
         command.set_defaults(run=run, prefix=None, time=None, overwrite=False, inventory=[])
     arguments = parser.parse_args()
     job = Job(arguments.source, arguments.destination, arguments.prefix or "", arguments.time, arguments.overwrite, arguments.workers, arguments.inventory)

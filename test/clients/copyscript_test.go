@@ -342,8 +342,9 @@ func TestSwitchFailsForKeysThatTheDestinationChanges(t *testing.T) {
 	}
 	_, err := skerry.runShell("skerry-copy copy skerry:genomes minio:genomes")
 	require.NoError(t, err)
+	skerry.listMinIODisks()
 	for _, key := range []string{"/a", "p/q"} {
-		_, err := skerry.runShell("skerry-copy switch skerry:genomes minio:genomes")
+		_, err := skerry.runShell("skerry-copy switch skerry:genomes minio:genomes --inventory genomes.*.keys")
 		require.ErrorContains(t, err, "'"+key+"'")
 		skerry.deleteObject(key)
 	}
@@ -468,9 +469,10 @@ func TestSwitchNoticesAKeyThatItsDeletionReveals(t *testing.T) {
 	skerry, minio := startBothStores(t, "minio")
 	minio.putInParts("p", "deleted")
 	minio.putInParts("p/q", "deleted")
-	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes; skerry-copy switch skerry:genomes minio:genomes")
+	const switchCommand = `printf 'genomes/p\0' > incomplete; skerry-copy switch skerry:genomes minio:genomes --inventory incomplete`
+	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes; " + switchCommand)
 	require.ErrorContains(t, err, "now lists 'p/q'")
-	_, err = skerry.runShell("skerry-copy switch skerry:genomes minio:genomes")
+	_, err = skerry.runShell(switchCommand)
 	require.NoError(t, err)
 	assert.Empty(t, minio.listKeys())
 }
@@ -484,4 +486,31 @@ func TestSwitchAcceptsNormalizedHeaders(t *testing.T) {
 	skerry.runProcedure(migrationPage, "Copy")
 	skerry.listMinIODisks()
 	assert.Contains(t, skerry.runProcedure(migrationPage, "Switch"), "All objects are equal.")
+}
+
+func TestSwitchToMinIODeletesAKeyThatItDoesNotList(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	skerry.putInParts("p", "kept")
+	minio.putInParts("p", "kept")
+	minio.putInParts("p/q", "deleted")
+	const switchCommand = "skerry-copy switch skerry:genomes minio:genomes"
+	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes; " + switchCommand)
+	require.ErrorContains(t, err, "pass --inventory")
+	skerry.listMinIODisks()
+	_, err = skerry.runShell(switchCommand + " --inventory genomes.*.keys")
+	require.NoError(t, err)
+	minio.deleteObject("p")
+	assert.Empty(t, minio.listKeys())
+}
+
+func TestBackupDeletesARenamedObjectThatNoManifestHas(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	skerry.putInParts("kept//sample", "content")
+	skerry.runProcedure(backupPage, "Back up")
+	expected := backup.listKeys()
+	backup.putInParts(".skerry-backup/objects/"+strings.Repeat("0", 64), "copied by an interrupted run")
+	skerry.runProcedure(backupPage, "Back up")
+	assert.Equal(t, expected, backup.listKeys())
 }

@@ -88,7 +88,7 @@ def test_switch_resurrects_deleted_object(cluster: Cluster) -> None:
             cluster.put_object(key, b"deleted", AUXILIARY_SERVER)
         require_step(cluster, "copy", "--overwrite", "skerry:genomes", "minio:genomes")
         require_step(cluster, "verify", "skerry:genomes", "minio:genomes")
-        exit_code, output = run_step(cluster, "switch", "skerry:genomes", "minio:genomes")
+        exit_code, output = run_step(cluster, "switch", "skerry:genomes", "minio:genomes", "--inventory", *write_inventory(cluster, "minio"))
         keys = cluster.require_success(Request("GET"), AUXILIARY_SERVER).find_all("Key")
         check(exit_code != 0 or not keys, "no object in MinIO", f"{keys} after {output!r}")
 
