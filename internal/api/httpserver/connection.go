@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/rawsocket"
 	"skerry/internal/base/stall"
 )
@@ -26,6 +27,8 @@ const (
 	// writeRetryInterval is how often a blocked write tests for progress. The kernel wakes a
 	// writer only when much of its queue has drained, which takes a slow client minutes.
 	writeRetryInterval = 30 * time.Second
+	// unsentPollInterval is how often closeAfterSending tests for progress.
+	unsentPollInterval = time.Second
 )
 
 // Connection is a client socket below TLS. It applies downloadTimeout.
@@ -155,7 +158,40 @@ func (c *Connection) CloseWrite() error {
 	return errors.ErrUnsupported
 }
 
+// Close leaves the socket open in the background while it holds the end of a response, because Linux
+// resets a closed socket whose client reads nothing for a few minutes. Such a connection still counts
+// toward the listener's limit, and an eviction or the end of the listener closes it immediately.
 func (c *Connection) Close() error {
+	isIdle := c.idleSince.Load() >= 0
+	if isIdle && c.countUnsentBytes() > 0 && c.listener.ctx.Err() == nil && c.CloseWrite() == nil {
+		go c.closeAfterSending()
+		return nil
+	}
+	return c.closeSocket()
+}
+
+// closeAfterSending waits until the client has accepted all bytes, or none for downloadTimeout.
+func (c *Connection) closeAfterSending() {
+	var blockedDuration time.Duration
+	unsentCount := c.countUnsentBytes()
+	for unsentCount > 0 && blockedDuration < downloadTimeout && clock.Sleep(c.listener.ctx, unsentPollInterval) {
+		blockedDuration += unsentPollInterval
+		if currentCount := c.countUnsentBytes(); currentCount < unsentCount {
+			unsentCount, blockedDuration = currentCount, 0
+		}
+	}
+	_ = c.closeSocket() // fails only after an eviction
+}
+
+// countUnsentBytes returns 0 for a connection that is closed or reset.
+func (c *Connection) countUnsentBytes() uint32 {
+	if info := c.readTCPInfo(); info.State != unix.BPF_TCP_CLOSE {
+		return info.Notsent_bytes
+	}
+	return 0
+}
+
+func (c *Connection) closeSocket() error {
 	defer c.listener.removeConnection(c)
 	return c.Conn.Close()
 }

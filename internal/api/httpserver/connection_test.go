@@ -67,3 +67,65 @@ func TestDisconnectIsDetectedBehindUnreadData(t *testing.T) {
 	require.Eventually(t, func() bool { return ctx.Err() != nil }, 10*time.Second, time.Millisecond)
 	assert.ErrorIs(t, parent.Err(), context.Canceled)
 }
+
+// closeWithUnsentBytes closes a connection whose socket buffers are full, and returns the number of bytes in them.
+func closeWithUnsentBytes(t *testing.T) (client net.Conn, server *Connection, writtenCount int) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := newLimitedListener(socket, 1)
+	t.Cleanup(func() { _ = listener.Close() })
+	client, err = net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	server = accepted.(*Connection)
+	writtenCount, _ = server.writer.TryWrite(make([]byte, 16<<20))
+	require.NoError(t, server.Close())
+	return client, server, writtenCount
+}
+
+func isSocketOpen(c *Connection) bool { return c.controlSocket(func(uintptr) {}) == nil }
+
+func TestSocketWithUnsentBytesStaysOpenForTheDownloadTimeout(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		_, server, _ := closeWithUnsentBytes(t)
+		time.Sleep(downloadTimeout - unsentPollInterval)
+		require.True(t, isSocketOpen(server))
+		time.Sleep(100 * downloadTimeout) // The kernel can still make progress, in real time.
+		require.False(t, isSocketOpen(server))
+	})
+}
+
+func TestSocketWithUnsentBytesIsClosedEarly(t *testing.T) {
+	for name, endWait := range map[string]func(t *testing.T, client net.Conn, server *Connection, writtenCount int){
+		"complete download": func(t *testing.T, client net.Conn, _ *Connection, writtenCount int) {
+			received, err := io.ReadAll(client)
+			require.NoError(t, err)
+			require.Equal(t, writtenCount, len(received))
+		},
+		"reset": func(t *testing.T, client net.Conn, server *Connection, _ int) {
+			require.NoError(t, client.Close())
+			_, err := server.Conn.Read(make([]byte, 1)) // waits for the reset
+			require.Error(t, err)
+		},
+		"eviction": func(t *testing.T, _ net.Conn, server *Connection, _ int) {
+			require.Equal(t, 1, server.listener.evictIdleConnections())
+		},
+		"shutdown": func(t *testing.T, _ net.Conn, server *Connection, _ int) {
+			require.NoError(t, server.listener.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.Test(t, func(t *testing.T) {
+				client, server, writtenCount := closeWithUnsentBytes(t)
+				time.Sleep(time.Minute)
+				require.True(t, isSocketOpen(server))
+				endWait(t, client, server, writtenCount)
+				time.Sleep(2 * unsentPollInterval)
+				require.False(t, isSocketOpen(server))
+				require.Empty(t, server.listener.listIdleConnections())
+			})
+		})
+	}
+}
