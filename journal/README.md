@@ -153,6 +153,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A destroyed sector dropped the damage reports](destroyed-sector-dropped-damage-reports.md)
 - [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
 - [A disk outage confirmed encryption although flash held plaintext](disk-outage-confirmed-encryption.md)
+- [A download that paused near its end was reset](paused-download-lost-its-end.md)
 - [A download whose first pin failed was unprotected](download-with-refused-pin.md)
 - [A drain did not wait for some virtual-host requests](drain-ignored-virtual-host-key.md)
 - [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
@@ -244,7 +245,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
+- [HAProxy discarded the request after a refused upload](proxy-request-after-refused-upload.md)
 - [HAProxy held the requests of a server that stalled after a 503](proxy-held-requests-after-503.md)
+- [HAProxy held the requests of an unreachable server](proxy-held-requests-of-unreachable-server.md)
 - [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
 - [Idle disks stayed listed as slow](idle-disks-listed-as-slow.md)
 - [Late writes applied although the server had the evidence](late-writes-with-evidence.md)

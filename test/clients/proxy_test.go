@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -102,10 +103,15 @@ func TestProxyEndsTheRequestsOfAServerThatStallsAfterA503(t *testing.T) {
 	for server := range c.Endpoints {
 		c.Endpoints[server] = newStallingServer(t, &hasStalled)
 	}
+	requireProxyEndsUploads(t, c, &hasStalled)
+}
+
+// requireProxyEndsUploads sends uploads through a new HAProxy until one of them has set hasFailed and has ended.
+func requireProxyEndsUploads(t *testing.T, c *cluster.Cluster, hasFailed *atomic.Bool) {
 	endpoint := c.StartHAProxy()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	for !hasStalled.Load() { // A lack of CPU time can end a request earlier.
+	for !hasFailed.Load() { // A lack of CPU time can end a request earlier.
 		request, err := http.NewRequestWithContext(ctx, http.MethodPut, endpoint+"/bucket/key", nil)
 		require.NoError(t, err)
 		if response, err := c.HTTPClient.Do(request); err == nil {
@@ -131,4 +137,56 @@ func TestProxyGivesNo4xxForAForwardedWrite(t *testing.T) {
 	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
 	response, _ := io.ReadAll(connection) // The connection may be reset.
 	require.NotRegexp(t, `^HTTP/1.1 4`, string(response))
+}
+
+// boto3 omits the body of a refused upload, so HAProxy would discard the connection's next request in its place.
+func TestProxyClosesTheConnectionOfAnUploadThatIsRefusedBeforeItsBody(t *testing.T) {
+	c := cluster.New(t, cluster.Options{})
+	endpoint := c.StartHAProxy(withoutStallDetection...)
+	for headers, expectsClose := range map[string]bool{
+		"Content-Length: 0": false,
+		"Expect: 100-continue\r\nContent-Length: 5000000":    true,
+		"Expect: 100-continue\r\nTransfer-Encoding: chunked": true,
+	} {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(endpoint, "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = fmt.Fprintf(connection, "PUT /bucket/key HTTP/1.1\r\nHost: localhost\r\n%s\r\n\r\n", headers)
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusForbidden, response.StatusCode, headers)
+		require.Equal(t, expectsClose, response.Close, headers)
+	}
+}
+
+// newUnreachableServer returns the URL of a server that never answers a PUT. After the first one it sets isUnreachable,
+// refuses new connections and aborts health checks, but keeps the connection of the PUT, as a host without a route does.
+func newUnreachableServer(t *testing.T, isUnreachable *atomic.Bool) string {
+	var hasUpload atomic.Bool
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			hasUpload.Store(true)
+			isUnreachable.Store(true)
+			_ = server.Listener.Close() // fails only if it is repeated
+			<-t.Context().Done()
+		} else if hasUpload.Load() {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestProxyEndsTheRequestsOfAServerWhoseChecksFailImmediately(t *testing.T) {
+	t.Parallel()
+	c := cluster.Initialize(t, cluster.Options{})
+	var isUnreachable atomic.Bool
+	for server := range c.Endpoints {
+		c.Endpoints[server] = newUnreachableServer(t, &isUnreachable)
+	}
+	requireProxyEndsUploads(t, c, &isUnreachable)
 }

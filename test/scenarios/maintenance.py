@@ -1,5 +1,6 @@
 """Scenarios for the operator's maintenance work: sweeps, full disks, resizing and backups."""
 
+import contextlib
 import json
 import os
 import select
@@ -157,6 +158,34 @@ def test_proxy_holds_requests_of_unreachable_server(cluster: Cluster) -> None:
         check(max(waits) < 3, "no wait of 3 s", f"longest wait of each client in seconds: {sorted(waits)}")
 
 
+def test_proxy_holds_requests_of_unreachable_draining_server(cluster: Cluster) -> None:
+    """Uploads to a draining server that becomes unreachable must end within 20 s, also if new connections to it fail at once.
+
+    In the control, new connections time out.
+    """
+    enter_network_namespace()
+    run_ip("rule add preference 100 lookup local", "rule delete preference 0")
+    proxy_port = start_cluster_behind_proxy(cluster)
+    silent_loss = f"preference 10 ipproto tcp sport {cluster.get_port(3)} blackhole"
+    refused_route = f"preference 11 ipproto tcp dport {cluster.get_port(3)} unreachable"
+    for check, rules in (check_setup, [silent_loss]), (check_result, [silent_loss, refused_route]):
+        cluster.require_healthy()
+        time.sleep(5)  # for the health checks of the proxy
+        connections = [open_connection(proxy_port) for _ in range(8)]
+        for index, connection in enumerate(connections):  # The proxy selects the server with the fewest connections.
+            connection.sendall(Request("PUT", f"sample{index}", b"data").encode_head(proxy_port))
+        cluster.run_command("drain", "server3", "--wait", "2s")
+        run_ip(*(f"rule add {rule}" for rule in rules))
+        for connection in connections:
+            with contextlib.suppress(ConnectionError):
+                connection.sendall(b"data")
+        deadline = time.monotonic() + 30
+        held_count = sum(not select.select([connection], [], [], max(0, deadline - time.monotonic()))[0] for connection in connections)
+        run_ip(*(f"rule delete {rule}" for rule in rules))
+        check(not held_count, "no upload that waits for 30 s", f"{held_count=}")
+        cluster.require_command("drain", "server3", "--cancel")
+
+
 def test_drain_ignores_virtual_host_download(cluster: Cluster) -> None:
     """`drain` must wait for a virtual-host download whose key starts with "-/". The control has another key."""
     cluster.start_cluster(4, extra_config="s3:\n  domains: [s3.test]\n")
@@ -272,3 +301,21 @@ def test_paused_download_loses_its_end(cluster: Cluster) -> None:
     failures = {size: str(response) for size, response in responses.items() if response.body != bodies[size]}
     check_setup(64 * MIB not in failures, "a complete download of 64 MiB", failures)
     check_result(not failures, "complete downloads", f"errors by size: {failures}")
+
+
+def test_drain_ignores_unsent_end_of_download(cluster: Cluster) -> None:
+    """`drain` must wait for a paused download whose remaining bytes are in the server's kernel, because a reboot loses them.
+
+    In the control, the object is too large for the socket buffers.
+    """
+    cluster.start_cluster(4)
+    for check, size in (check_setup, 64 * MIB), (check_result, 200 * KIB):
+        cluster.put_object("sample.bam", bytes(size))
+        with open_connection(cluster.get_port(3)) as connection:
+            write_request(connection, Request("GET", "sample.bam"))
+            time.sleep(2)
+            received_count = len(connection.recv(size, socket.MSG_PEEK))
+            check_setup(received_count < size, "an incomplete download", f"{received_count=}")
+            result = cluster.run_command("drain", "server3", "--wait", "8s")
+            check(result.returncode == 1, f"a drain that waits for the download of {size=}", result.stdout)
+        cluster.require_command("drain", "server3", "--cancel")
