@@ -261,3 +261,19 @@ func TestPausedBucketDeletionDiscardsNoLaterContent(t *testing.T) {
 		})
 	}
 }
+
+func TestPausedCompletionFailsNoConditionBecauseOfItsRepetition(t *testing.T) {
+	for callCount, wasPaused := int64(1), true; wasPaused; callCount++ {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			request := f.UploadText("key", "part")
+			request.Condition.IfNoneMatch = "*"
+			ctx := &pausingContext{Context: f.Ctx, pause: func() {
+				require.NoError(f, testobject.GetError(f.Reader.Uploads.CompleteUpload(f.Ctx, request)))
+			}}
+			ctx.remainingCalls.Store(callCount)
+			_, err := f.Writer.Uploads.CompleteUpload(ctx, request)
+			wasPaused = ctx.remainingCalls.Swap(-1) <= 0
+			require.NoError(f, err, "callCount=%d", callCount)
+		})
+	}
+}

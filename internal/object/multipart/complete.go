@@ -80,7 +80,11 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 		return codec.Info{}, err
 	}
 	upload.Receipt = record.Receipt{}
-	_ = c.changeUploadState(cleanupContext, &upload, codec.UploadOpen) // If this fails, RecoverCompletion reopens the upload.
+	reopenErr := c.changeUploadState(cleanupContext, &upload, codec.UploadOpen) // If this fails, RecoverCompletion reopens the upload.
+	if reopenErr != nil && recordio.IsConditionFailure(err) {
+		// Another request may have taken over, and written the very object that fails the condition.
+		return codec.Info{}, reopenErr
+	}
 	if errors.Is(err, extent.ErrNotDurable) {
 		// A disk has left, or garbage collection has fenced a part that was replaced after the scan.
 		return codec.Info{}, cmp.Or(c.reencodeParts(ctx, &upload), recordio.ErrConflict)
