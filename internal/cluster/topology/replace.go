@@ -68,6 +68,13 @@ func (t *Topology) ReplaceMachine(id int, machine Machine, replacements []DiskRe
 		}
 	}
 	server.Machine = machine
-	server.Replacements = slices.Concat(server.Replacements, replacements)
+	earlier := server.Replacements
+	server.Replacements = slices.Concat(earlier, replacements)
+	// A copy on the previous machine that was out of service would make that machine pass for the successor.
+	for _, replacement := range earlier {
+		if replacement.Next != 0 && server.IsCopyBound(replacement.Next) {
+			server.Replacements = append(server.Replacements, DiskReplacement{Previous: replacement.Next})
+		}
+	}
 	return nil
 }

@@ -95,3 +95,13 @@ func TestSlotTable(t *testing.T) {
 	assert.Equal(t, 2, layout.LocateSet("bucket", "key"))
 	assert.NotEqual(t, defaultDigest, layout.Digest())
 }
+
+func TestCopyThatALaterSwitchOmitsIsReplacedToo(t *testing.T) {
+	layout := &Topology{Servers: make([]Server, 1)}
+	require.NoError(t, layout.ReplaceMachine(0, Machine{}, []DiskReplacement{{Previous: 1, Next: 11}, {Previous: 2, Next: 12}, {Previous: 3}}))
+	require.NoError(t, layout.ReplaceMachine(0, Machine{}, []DiskReplacement{{Previous: 11, Next: 21}}))
+	server := &layout.Servers[0]
+	assert.True(t, server.IsDiskReplaced(12))
+	assert.True(t, server.IsCopyBound(21))
+	assert.Len(t, server.Replacements, 5)
+}
