@@ -12,9 +12,10 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-func TestRunningUploadSurvivesSuccessiveReplacements(t *testing.T) {
-	runSimulation(t, testnode.Options{ServerCount: 4}, func(f *fixture) {
-		data := f.generateData(2 * fileExtentSize)
+// replaceDisksDuringUpload stops the last stoppedCount servers, and then replaces replacedCount disks in turn.
+func replaceDisksDuringUpload(t *testing.T, serverCount, stoppedCount, replacedCount, extentSize int) {
+	runSimulation(t, testnode.Options{ServerCount: serverCount}, func(f *fixture) {
+		data := f.generateData(2 * extentSize)
 		reader, writer := io.Pipe()
 		defer writer.Close()
 		result := make(chan error, 1)
@@ -25,19 +26,34 @@ func TestRunningUploadSurvivesSuccessiveReplacements(t *testing.T) {
 			})
 			result <- err
 		}()
-		_, err := writer.Write(data[:fileExtentSize])
+		_, err := writer.Write(data[:extentSize])
 		require.NoError(f, err)
 		time.Sleep(message.UploadIdleTimeout) // The gateway commits the first extent.
-		for index := 1; index < len(f.cluster.Nodes); index++ {
+		for index := serverCount - stoppedCount; index < serverCount; index++ {
+			f.cluster.Stop(index)
+		}
+		for index := 1; index <= replacedCount; index++ {
 			f.cluster.ReplaceDisk(index, 0)
-			f.cluster.WaitUntilHealthy()
+			if stoppedCount == 0 {
+				f.cluster.WaitUntilHealthy()
+			}
 			time.Sleep(10 * time.Second)
 		}
-		_, _ = writer.Write(data[fileExtentSize:]) // The result has the cause of a failure.
+		_, _ = writer.Write(data[extentSize:]) // The result has the cause of a failure.
 		require.NoError(f, writer.Close())
 		require.NoError(f, <-result)
 		f.expected["key"] = data
-		f.destroyLastServers()
+		if stoppedCount == 0 {
+			f.destroyLastServers()
+		}
 		f.requireExpectedObjects()
 	})
+}
+
+func TestRunningUploadSurvivesSuccessiveReplacements(t *testing.T) {
+	replaceDisksDuringUpload(t, 4, 0, 3, fileExtentSize)
+}
+
+func TestRunningUploadSurvivesReplacementsBesideStoppedServers(t *testing.T) {
+	replaceDisksDuringUpload(t, 12, 2, 4, 12<<20)
 }

@@ -50,8 +50,13 @@ func (r *uploadRepair) run(ctx context.Context) {
 		if incarnations != confirmedIncarnations {
 			confirmedIncarnations, confirmedCount = incarnations, 0
 		}
-		// Confirm fails until the replacement has rejoined its set.
-		if incarnations != r.initialIncarnations && confirmedCount < len(extents) && r.client.Confirm(ctx, r.set, extents[confirmedCount:]) == nil {
+		if incarnations == r.initialIncarnations || confirmedCount == len(extents) {
+			continue
+		}
+		// A deficit remains until the replacement has rejoined its set. Unlike in Confirm, a repair that cannot end it is worthwhile.
+		if deficits, err := r.client.findDeficits(ctx, r.set, extents[confirmedCount:]); len(deficits) > 0 {
+			_ = r.client.repairDeficits(ctx, r.set, deficits) // The next iteration repeats it.
+		} else if err == nil {
 			confirmedCount = len(extents)
 		}
 	}
