@@ -15,6 +15,9 @@ authentication. A pause, unlike a freeze, is noticed at once, and the access key
 **Kept.** A stall of 10 s in the last 32 MiB still gives 503. Behind a proxy those bytes may have been sent by a client that has left and, after 15 s, takes
 the write for discarded. [No server can tell](late-writes-without-evidence.md) it from a client that still waits, whose retry succeeds.
 
+The independent model-run check `swapwrites` then applied uploads after two pauses of 9 and 8 s (`two-pauses-evade-long-stall-limit`). Stalls in quick succession now add up
+(`TestPausesInQuickSuccessionAreOneLongStall`). The refusal is the expected failure `long-pause-fails-running-uploads`.
+
 **Tests.** `TestUploadSurvivesAStallInWhichItsGatewayIsDisconnected` and `TestPauseBeforeTheLastReadOfABodyIsNoEarlyStall`.
 
 **Cost.** Just after a stall, a stopped peer delays an upload by up to 3 s.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/sendtime"
 )
 
@@ -30,6 +31,15 @@ func (r *request) trackArrival() {
 	if r.http.ContentLength == 0 {
 		r.body.completeArrival()
 	}
+}
+
+// checkArrivalAge leaves an upload whose small body has met a stall to the comparison with its key's version.
+func (r *request) checkArrivalAge() error {
+	isUpload := r.observation.Operation == "PutObject" || r.observation.Operation == "UploadPart"
+	if isUpload && r.body.prefetched != nil && r.body.sendTime != nil && !r.body.sendTime.HasUploadWaitedTooLong() {
+		return nil
+	}
+	return client.CheckArrivalAge(r.ctx)
 }
 
 func (r *request) computeFingerprint() (fingerprint uint64) {

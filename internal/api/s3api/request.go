@@ -18,7 +18,6 @@ import (
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
-	"skerry/internal/kv/client"
 	"skerry/internal/object/access"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -149,7 +148,7 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
-	if err := client.CheckArrivalAge(r.ctx); err != nil {
+	if err := r.checkArrivalAge(); err != nil {
 		return err
 	}
 	r.hasUnconfirmedKey = op.role == access.ReadOnly

@@ -84,13 +84,22 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 }
 
 // FindLatestStallEnd returns the value of Now at the end of the latest stall of at least minDuration, or 0.
-func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) time.Duration {
-	for _, stall := range slices.Backward(*m.stalls.Load()) {
-		if stall.end-stall.start >= minDuration {
-			return stall.end
+// A stall includes the earlier ones whose delayed data may not have arrived before it.
+func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) (latestEnd time.Duration) {
+	var previous interval
+	var total time.Duration
+	for _, stall := range *m.stalls.Load() {
+		if stall.start > previous.end+previous.getRetransmissionDelay() {
+			total = 0
+		}
+		if total += max(0, stall.end-max(stall.start, previous.end)); total >= minDuration {
+			latestEnd = max(latestEnd, stall.end)
+		}
+		if stall.end > previous.end {
+			previous = stall
 		}
 	}
-	return 0
+	return latestEnd
 }
 
 func (m *Monitor) readClock() time.Duration {

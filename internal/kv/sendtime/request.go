@@ -77,6 +77,13 @@ func (r *Request) GetHeaderAge() time.Duration { return r.arrival.GetHeaderAge()
 // HasWaitedTooLong reports whether the request is no longer fresh by this server's own measurement.
 func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.FreshnessLimit }
 
+// HasUploadWaitedTooLong is HasWaitedTooLong without the stalls between the header and the last read of the body.
+// Those have only aged the request, as they do if the body is streamed.
+func (r *Request) HasUploadWaitedTooLong() bool {
+	sinceLastRead := r.arrival.GetMonitor().Now() - r.body.getSummary().lastReadAt
+	return r.HasWaitedTooLong() && r.ageAtHeader+sinceLastRead >= protocol.FreshnessLimit
+}
+
 // HasEarlyStall reports whether this server may have stalled for long before it authenticated
 // the request. Its copy of the access keys and its wall clock may then have been outdated.
 // The access key is checked again after the last read of a body, which covers each stall before that read except a freeze.

@@ -40,3 +40,42 @@ func TestPauseBeforeTheLastReadOfABodyIsNoEarlyStall(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAPauseOutsideItsBodyRefusesAnUploadBeforeItStarts(t *testing.T) {
+	for position, expected := range map[string]bool{"before the header": true, "during the body": false, "after the body": true} {
+		virtualtime.Test(t, func(t *testing.T) {
+			monitor := stall.NewMonitor()
+			pauseAt := func(current string) {
+				if current == position {
+					time.Sleep(5 * time.Second)
+				}
+			}
+			connectedAt := monitor.Now()
+			pauseAt("before the header")
+			arrival := monitor.BeginArrival(connectedAt)
+			request := sendtime.NewRequest(arrival, sendtime.Signature{})
+			pauseAt("during the body")
+			request.RecordBodyWait(0, 1)
+			arrival.Complete(0)
+			pauseAt("after the body")
+			require.True(t, request.HasWaitedTooLong(), position)
+			require.Equal(t, expected, request.HasUploadWaitedTooLong(), position)
+		})
+	}
+}
+
+func TestPausesInQuickSuccessionAreOneLongStall(t *testing.T) {
+	for gap, expected := range map[time.Duration]bool{100 * time.Millisecond: true, 20 * time.Second: false} {
+		virtualtime.Test(t, func(t *testing.T) {
+			monitor := stall.NewMonitor()
+			request := sendtime.NewRequest(monitor.BeginArrival(monitor.Now()), sendtime.Signature{})
+			time.Sleep(9 * time.Second)
+			for startedAt := monitor.Now(); monitor.Now()-startedAt < gap; {
+				time.Sleep(50 * time.Millisecond)
+			}
+			time.Sleep(8 * time.Second)
+			request.RecordBodyWait(0, 1)
+			require.Equal(t, expected, request.HasLongStall(), "gap=%v", gap)
+		})
+	}
+}
