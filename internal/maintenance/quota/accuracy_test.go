@@ -163,3 +163,16 @@ func TestQuotaHoldsAtTheStartOfAServerWhoseClusterBeganWithoutQuotas(t *testing.
 		assert.ErrorIs(t, f.putObject(1, "key", 2*quotaBytes), quota.ErrExceeded)
 	})
 }
+
+func TestShortUploadWaitsForNoMeasurementWhileTheCoordinatorIsStopped(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		f.setQuota(10 * uploadBytes)
+		coordinator := f.Nodes[0].Quotas.SelectCoordinator(bucket)
+		f.Stop(coordinator)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, f.putObject(coordinator+1, "first", uploadBytes))
+		startTime := time.Now()
+		require.NoError(t, f.putObject(coordinator+1, "second", uploadBytes))
+		assert.Less(t, time.Since(startTime), 100*time.Millisecond)
+	})
+}

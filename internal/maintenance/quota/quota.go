@@ -117,8 +117,11 @@ func (e *Enforcer) AdmitWrite(ctx context.Context, bucket string, size int64) (c
 			}
 			return nil, nil, err
 		}
+		reservedAt := time.Now()
 		confirmWrite = func(ctx context.Context) error {
-			if !hasSubstitute && e.transport.Health().CountInterruptions() == interruptionCount {
+			// Two coordinators overlook each other's grants of one interval anyway.
+			isUnmeasured := hasSubstitute && time.Since(reservedAt) >= baseInterval
+			if !isUnmeasured && e.transport.Health().CountInterruptions() == interruptionCount {
 				return nil
 			}
 			// A measurement may have missed this gateway, and the coordinator may then have granted the space again.
