@@ -142,6 +142,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Bugs
 
 - [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
+- [A completion got 412 because of its own object](completion-failed-its-own-condition.md)
 - [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
 - [A crash and the last audit lines](audit-lines-in-a-crash.md)
@@ -191,6 +192,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
 - [A removed server kept the previous format version](removed-server-kept-format-version.md)
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
+- [A replaced machine started with a disk that the copy had omitted](omitted-copy-kept-its-machine.md)
 - [A replaced machine with its successor's address kept running](replaced-machine-same-address.md)
 - [A replaced or restored disk failed uploads](rejoining-disk-fails-uploads.md)
 - [A replacement inherited the read slots of a hung disk](replacement-inherits-hung-reads.md)
@@ -206,6 +208,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A retried completion applied twice](completion-receipts.md)
 - [A rollback disabled an access key](bug-rollback-policy.md)
 - [A rotation at format version 2 kept the data keys](rotation-kept-data-key.md)
+- [A running upload repaired nothing while two servers were down](upload-repair-beside-stopped-servers.md)
 - [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)
 - [A self-copy that changes the checksum of a hot key starved](hot-key-checksum-change.md)
@@ -213,6 +216,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)
 - [A shard that was stored again made the next power loss cost the purge epoch](stored-again-after-removal.md)
+- [A short pause of a gateway failed its slow small uploads](pause-failed-small-upload.md)
 - [A small upload that paused across a move was refused as late](small-upload-across-a-move.md)
 - [A store kept using its path after another disk was mounted there](mount-identity.md)
 - [A write gets 503 instead of 507 just as the disks fill](full-disk-status-code.md)

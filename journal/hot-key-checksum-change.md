@@ -1,6 +1,6 @@
 # A self-copy that changes the checksum of a hot key starved
 
-Status: current. The bug remains beside constant multipart uploads of the key.
+Status: current. The bug remains beside constant multipart uploads or tag changes of the key.
 
 **Found by** the independent model-run check `overwrites` (`checksum-change-of-hot-key-starves`). Beside 8 writers, such copies got 503.
 
@@ -10,6 +10,7 @@ Status: current. The bug remains beside constant multipart uploads of the key.
 
 **Open.** A copy of several parts changes the ETag. The overwrite may have had an `If-Match` of the old one, so the copy cannot precede it, and tries again.
 A second error code for unconditional overwrites would narrow that further. It was not built.
+The independent model-run check `swapwrites` showed that tag changes starve the copy too (`tag-changes-starve-checksum-change`). Keeping the copied data across such a conflict is left to try.
 
 **Tests.** `TestChecksumChangeOfAHotKeySucceeds`, and the expected failure `TestChecksumChangeBesideConstantMultipartUploadsSucceeds`.
 

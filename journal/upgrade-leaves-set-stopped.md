@@ -15,6 +15,8 @@ It thus never denies a version that it may have acknowledged. Waiting could not 
 
 **Cost.** That one key gets 503 until it is overwritten, as it does when all disks hold the corrupt version.
 A replacement still does not vote before then. Our first version let it, which `TestRebuildContinuesPastUndecidedKey` forbids.
+So did a second, for a version that a write quorum stores. The independent model-run check `recoveries` showed both that and the 503 of the key's listings, which are
+the expected failures `undecodable-version-stops-rebuild` and `undecodable-version-fails-listings`. A listing could use such a version's metadata; that was not tried.
 
 **Open** (`upgrade-leaves-set-without-purge-epoch-stopped`). A set whose disks have lost their purge epoch stays stopped. Restore its objects from a backup. The acknowledged shards are still on its disks.
 

@@ -131,6 +131,14 @@ def test_long_metadata_name_through_proxy(cluster: Cluster) -> None:
         check(response.status == 200, f"200 with name_length={name_length}", response)
 
 
+def test_proxy_refuses_long_metadata_name(cluster: Cluster) -> None:
+    """S15: an object whose metadata is within 2 KiB can be written through the shipped HAProxy."""
+    start_tls_cluster_with_proxy(cluster)
+    for name_length, check in (244, check_setup), (245, check_result):
+        response = send_tls_request(cluster, Request("PUT", "key", b"data", headers={"x-amz-meta-" + "a" * name_length: "1"}), PROXY)
+        check(response.status == 200, f"200 with name_length={name_length}", response)
+
+
 def test_tab_in_signed_header(cluster: Cluster) -> None:
     """S17: rclone can store a metadata value that contains a tab."""
     require_programs("rclone")

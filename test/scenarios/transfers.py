@@ -188,8 +188,17 @@ def test_restarts_cut_download_of_paused_gateway(cluster: Cluster) -> None:
 
 def test_resumed_gateway_fails_running_uploads(cluster: Cluster) -> None:
     """Uploads whose clients still send after a pause of their gateway succeed. The control pauses another server."""
+    check_uploads_across_pause(cluster, float(os.environ.get("PAUSE_SECONDS", 7)))
+
+
+def test_long_pause_fails_running_uploads(cluster: Cluster) -> None:
+    """The same holds for a pause of 12 s."""
+    check_uploads_across_pause(cluster, 12)
+
+
+def check_uploads_across_pause(cluster: Cluster, pause_seconds: float) -> None:
     cluster.start_cluster(8)
-    body, pause_seconds = os.urandom(24 * MIB), float(os.environ.get("PAUSE_SECONDS", 7))
+    body = os.urandom(24 * MIB)
     for server, check in (1, check_setup), (0, check_result):
         cluster.require_healthy()
         is_resumed = threading.Event()

@@ -1,6 +1,7 @@
 package diskcopy_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"skerry/internal/maintenance/diskcopy"
 	"skerry/internal/server"
 	"skerry/internal/storage/volume"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -128,6 +130,13 @@ func TestReplacedMachineIsRecognizedByItsMachineID(t *testing.T) {
 			c.Stop(0)
 			c.SetFS(0, vfs.NewCrashableMem())
 			require.Equal(t, test.isRefused, isRefused(test.emptyID), "test=%v", test)
+			if test.successorID == "old" {
+				var violation error
+				if !isRefused("old") {
+					violation = errors.New("it keeps running")
+				}
+				knownbug.Expect(t, "a replaced machine with its successor's address, paths and machine ID is not recognized", violation)
+			}
 		})
 	}
 }
