@@ -188,7 +188,6 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rebuild never ended under steady writes](rebuild-under-writes.md)
 - [A rebuild omits the extents that only a download still reads](pinned-extents-are-not-rebuilt.md)
 - [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
-- [A rebuild over a slow link let leases expire](rebuild-expires-leases.md)
 - [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
 - [A removed server kept the previous format version](removed-server-kept-format-version.md)
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)

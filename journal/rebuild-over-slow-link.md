@@ -14,4 +14,6 @@ batches shrink with it, and 5 s for extents. One window per server was rejected,
 
 **Cost.** A rebuild needs about ten round trips to reach its full rate. Sources that take over a second for any request get smaller batches.
 
-The window alone still let [leases expire](rebuild-expires-leases.md).
+**Open: `rebuild-expires-leases`.** With the window, three runs had 1, 0 and 1 expiries in 30 s instead of 8 to 29. Fifteen senders with the transport's smallest window of 32 KiB
+still overflow a queue of 125 KB. Shrinking the window when round trips to peers rise was rejected by reasoning: busy processors have the same
+effect, and healing would lose its minimum share. The remaining option is a smaller window and credit size for Heal bytes in the transport.

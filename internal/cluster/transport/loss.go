@@ -17,10 +17,6 @@ type tcpCounters struct {
 	retransmittedBytes uint64
 }
 
-func (c tcpCounters) hasHeavyLossSince(previous tcpCounters) bool {
-	return 100*(c.retransmittedBytes-previous.retransmittedBytes) > maxLossPercent*(c.sentBytes-previous.sentBytes)
-}
-
 // lossLimit is the largest window that has not overflowed a queue recently. It performs no I/O.
 type lossLimit struct {
 	size     int
@@ -32,7 +28,9 @@ type lossLimit struct {
 func (w *sendWindow) needsLossSample() bool { return w.deliveredBytes >= w.loss.nextSampleAt }
 
 func (w *sendWindow) observeLoss(counters tcpCounters) {
-	if counters.hasHeavyLossSince(w.loss.previous) {
+	sentBytes := counters.sentBytes - w.loss.previous.sentBytes
+	retransmittedBytes := counters.retransmittedBytes - w.loss.previous.retransmittedBytes
+	if 100*retransmittedBytes > maxLossPercent*sentBytes {
 		w.loss.size = max(min(w.size, w.loss.size)/2, minWindow)
 	} else {
 		w.loss.size = min(w.loss.size+w.loss.size/lossGrowthDivisor, maxWindow)

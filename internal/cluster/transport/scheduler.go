@@ -77,7 +77,7 @@ func (s *scheduler) fillBatch(b *batch, now time.Duration) (sizes [ClassCount]in
 		}
 		available, fragmentLimit := s.window.getAvailable(), maxFramePayload
 		if isWindowed(class) {
-			fragmentLimit = min(max(available, min(minFragmentSize, s.window.getLimit()/2)), maxFramePayload)
+			fragmentLimit = min(max(available, minFragmentSize), maxFramePayload)
 		}
 		previousSize := b.size
 		s.queues[class].popInto(b, fragmentLimit)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -38,8 +37,6 @@ type sender struct {
 	clock   monotonicClock
 	// writerWakeup passes the write role to the writer goroutine.
 	writerWakeup chan struct{}
-	// isLinkSlow is set while the window has a slowLinkLimit.
-	isLinkSlow atomic.Bool
 
 	mutex sync.Mutex // guards the following group
 	scheduler
@@ -113,10 +110,7 @@ func (s *sender) withdrawMessage(message *outboundMessage) {
 func (s *sender) handleCredit(byteCount int, requestedAt time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.clock.now()
-	s.window.release(byteCount, requestedAt, now, time.Now())
-	s.window.observeSlowLink(requestedAt, now, s.socket.readCounters)
-	s.isLinkSlow.Store(s.window.slowLink.size > 0)
+	s.window.release(byteCount, requestedAt, s.clock.now(), time.Now())
 	if s.window.needsLossSample() {
 		s.window.observeLoss(s.socket.readCounters())
 	}

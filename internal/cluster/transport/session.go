@@ -55,14 +55,9 @@ func (s *session) isQueueFull(class Class) bool {
 	return !s.isLocal() && s.sender.queues[class].isFull(class)
 }
 
-// needsFragments also holds for a Heal reply that would, as one frame, exceed the window of a slow link.
-func (s *session) needsFragments(h header) bool {
-	return h.size > maxFramePayload || h.kind == kindReply && h.class == Heal && h.size > minSlowLinkWindow && s.sender.isLinkSlow.Load()
-}
-
 // sendCopy sends a message without retaining parts.
 func (s *session) sendCopy(h header, urgency flushUrgency, parts [][]byte) {
-	if s.isLocal() || s.needsFragments(h) {
+	if s.isLocal() || h.size > maxFramePayload {
 		s.sendOwned(h, joinParts(parts))
 	} else {
 		s.sender.enqueueFrame(h, urgency, parts)
@@ -74,7 +69,7 @@ func (s *session) sendOwned(h header, body []byte) {
 	switch {
 	case s.isLocal():
 		s.dispatchOwned(h, body)
-	case s.needsFragments(h):
+	case h.size > maxFramePayload:
 		s.sender.enqueueMessage(newOwnedMessage(h, body))
 	default:
 		s.sender.enqueueFrame(h, flushSoon, [][]byte{body})

@@ -55,10 +55,8 @@ type sendWindow struct {
 	bytesPerSecond     recentSamples[float64]
 	healBytesPerSecond recentSamples[float64]
 	isHealOnly         bool // at the latest answered request
-	hasBulkBacklog     bool // likewise
 	roundTrips         recentSamples[time.Duration]
 	loss               lossLimit
-	slowLink           slowLinkLimit
 
 	lastCreditRoundTrip time.Duration
 	jitter              time.Duration // average fall from one credit's round trip to the next
@@ -86,14 +84,10 @@ func newSendWindow() sendWindow {
 }
 
 func (w *sendWindow) getLimit() int {
-	limit := min(w.size, w.loss.size)
 	if w.isDraining {
-		limit = minWindow
+		return minWindow
 	}
-	if w.slowLink.size > 0 {
-		limit = min(limit, w.slowLink.size)
-	}
-	return limit
+	return min(w.size, w.loss.size)
 }
 
 func (w *sendWindow) getAvailable() int { return max(0, w.getLimit()-w.inFlight) }
@@ -106,14 +100,11 @@ func (w *sendWindow) consume(byteCount int) {
 // needsCreditRequest also covers the last bytes of a burst. A later request would count them as delivered in its own round trip.
 func (w *sendWindow) needsCreditRequest(waiting backlog) bool {
 	isDue := waiting.isEmpty() || w.unrequested >= w.getLimit()/creditsPerWindow
-	return isDue && w.unrequested >= min(minCreditSize, w.getLimit()/2)
+	return isDue && w.unrequested >= minCreditSize
 }
 
 // takeCreditRequest returns the byte count of the credit request that is due, or 0.
 func (w *sendWindow) takeCreditRequest(waiting backlog) (byteCount int) {
-	if waiting.hasBulk {
-		w.slowLink.size = 0 // It limits only healing.
-	}
 	if !w.needsCreditRequest(waiting) {
 		return 0
 	}
@@ -138,7 +129,6 @@ func (w *sendWindow) release(byteCount int, requestedAt, now time.Duration, wall
 	w.bytesPerSecond.addSample(rate, now)
 	w.healBytesPerSecond.addSample(rate, now)
 	w.isHealOnly = request.waiting == backlog{hasHeal: true}
-	w.hasBulkBacklog = request.waiting.hasBulk
 	w.observeJitter(roundTrip, request.waiting)
 	w.observeRoundTrip(roundTrip, now, wallTime)
 }
