@@ -31,7 +31,7 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 	}
 	var info codec.Info
 	err = recordio.RetryOnConflict(ctx, func() (err error) {
-		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.applyToSource)
+		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.mayPrecedeOverwrite(), request.applyToSource)
 		if !errors.Is(err, errChecksumChanges) {
 			return err
 		}
@@ -46,6 +46,12 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 
 func (r *CopyRequest) isOntoSource() bool {
 	return r.Bucket == r.Source.Bucket && r.Key == r.Source.Key
+}
+
+// mayPrecedeOverwrite reports whether r's conditions still hold after other copies that count as applied
+// before the same overwrite. Each of those renews the modification time.
+func (r *CopyRequest) mayPrecedeOverwrite() bool {
+	return r.Source.Condition.IfUnmodifiedSince.IsZero()
 }
 
 func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, error) {
@@ -69,7 +75,7 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, 
 	}
 	info, err := s.PutObject(ctx, put)
 	// A copy of several parts changes the ETag, on which the overwrite may have depended.
-	if errors.Is(err, record.ErrOverwritten) && info.ETag == source.ETag && request.checkConditions(&source.Info) == nil {
+	if errors.Is(err, record.ErrOverwritten) && request.mayPrecedeOverwrite() && info.ETag == source.ETag && request.checkConditions(&source.Info) == nil {
 		return info, nil
 	}
 	return info, err

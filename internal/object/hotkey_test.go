@@ -14,6 +14,7 @@ import (
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
+	"skerry/internal/object/s3error"
 	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testobject"
 )
@@ -153,6 +154,25 @@ func TestOnlyAnUploadAbsorbsAConcurrentTagChange(t *testing.T) {
 			}}
 			require.NoError(f, f.Reader.Objects.SetObjectTags(ctx, testobject.Bucket, "key", tags))
 			require.ElementsMatch(f, expected, f.RequireContent("key", nil).Tags, name)
+		})
+	}
+}
+
+func TestSelfCopyWithADateConditionDoesNotPrecedeAnOverwrite(t *testing.T) {
+	for _, algorithm := range []codec.ChecksumAlgorithm{codec.ChecksumNone, codec.ChecksumSHA256} {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			for callCount, wasPaused := int64(1), true; wasPaused; callCount++ {
+				f.PutObject("key", nil)
+				request := object.CopyRequest{Bucket: testobject.Bucket, Key: "key", Source: checksumChange.Source, ReplaceMetadata: true, Algorithm: algorithm}
+				request.Source.Condition.IfUnmodifiedSince = time.Now().Add(time.Second)
+				time.Sleep(3 * time.Second)
+				ctx := &pausingContext{Context: f.Ctx, pause: func() { f.PutObject("key", []byte("new")) }}
+				ctx.remainingCalls.Store(callCount)
+				_, err := f.Reader.Objects.CopyObject(ctx, request)
+				if wasPaused = ctx.remainingCalls.Swap(-1) <= 0; wasPaused {
+					require.ErrorIs(f, err, s3error.ErrPreconditionFailed, "callCount=%d", callCount)
+				}
+			}
 		})
 	}
 }
