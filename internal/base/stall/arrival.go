@@ -67,10 +67,11 @@ func (a *Arrival) GetMonitor() *Monitor { return a.monitor }
 
 // SumEarlyStalls returns the duration of the stalls that were noticed within period after the header was
 // read. A freeze is noticed only when a peer reveals it, so it may have preceded the request.
-// Any other stall is noticed at once, and counts only if it ended after checkedAt, a value of Now.
+// Any other stall is noticed at once, and counts only if it ended after checkedAt, a value of Now, from which period then runs.
 func (a *Arrival) SumEarlyStalls(period, checkedAt time.Duration) (total time.Duration) {
 	for _, stall := range *a.monitor.stalls.Load() {
-		if stall.end > a.startedAt && (stall.isFreeze || stall.end > checkedAt) && stall.start-total < a.startedAt+period {
+		followsHeader := stall.isFreeze && stall.end > a.startedAt && stall.start-total < a.startedAt+period
+		if followsHeader || stall.end > checkedAt && stall.start-total < checkedAt+period {
 			total += stall.end - stall.start
 		}
 	}

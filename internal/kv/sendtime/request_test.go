@@ -79,3 +79,17 @@ func TestPausesInQuickSuccessionAreOneLongStall(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseAfterTheLastReadOfALongBodyIsAnEarlyStall(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		monitor := stall.NewMonitor()
+		request := sendtime.NewRequest(monitor.BeginArrival(monitor.Now()), sendtime.Signature{})
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			request.RecordBodyWait(100*time.Millisecond, 1)
+		}
+		time.Sleep(5 * time.Second)
+		monitor.Now()
+		require.True(t, request.HasEarlyStall())
+	})
+}
