@@ -180,6 +180,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A partly disconnected coordinator refused writes into an empty bucket](quota-cut-off-coordinator.md)
 - [A partly disconnected holder delayed writes by 5 s](partly-disconnected-holder.md)
 - [A paused abort or DeleteBucket discarded newer parts and uploads](paused-abort-and-bucket-deletion.md)
+- [A paused gateway committed an upload after its key's revocation](revoked-key-after-last-read.md)
 - [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)
 - [A paused quota coordinator delayed writes by 1.9 s](quota-paused-coordinator.md)
 - [A peer with a lossy link was readmitted every few seconds](lossy-peer-readmitted.md)
@@ -188,6 +189,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rebuild never ended under steady writes](rebuild-under-writes.md)
 - [A rebuild omits the extents that only a download still reads](pinned-extents-are-not-rebuilt.md)
 - [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
+- [A rebuild over a slow link let leases expire](rebuild-expires-leases.md)
 - [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
 - [A removed server kept the previous format version](removed-server-kept-format-version.md)
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
@@ -301,6 +303,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
 - [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
+- [Three regressions of the fixes for admission and quotas](open-admission-regressions.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)

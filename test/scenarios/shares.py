@@ -1,8 +1,9 @@
-"""Scenarios for the limits of listings and writes, and for quota coordinators."""
+"""Scenarios for the limits of listings and writes, for quotas and wrong secrets."""
 
 import re
 import signal
 import statistics
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -131,3 +132,47 @@ def test_write_bound_set_fails_small_keys(cluster: Cluster) -> None:
         failure_shares = [round(future.result(), 2) for future in futures]
         check(max(failure_shares) <= 0.1, f"at most 10% failed PUTs with {has_two_keys=}", f"{failure_shares=}")
         cluster.destroy_cluster()
+
+
+def test_removed_quota_returns_from_disk(cluster: Cluster) -> None:
+    """A quota that was removed while server7 was stopped must not refuse writes after a restart without set 0. In the control, server7 was running."""
+    keys = [f"key{index}" for index in range(16)]
+    for stopped_servers, check in ([], check_setup), ([7], check_result):
+        cluster.start_cluster(4)
+        cluster.require_command("cluster", "add", "--servers", 4, "--yes")
+        cluster.start_servers(range(4, 8))
+        cluster.require_command("cluster", "wait")
+        cluster.require_command("bucket", "quota", BUCKET, "1MiB")
+        map_concurrently(lambda key: cluster.put_object(key, bytes(60 * KIB)), keys)
+        time.sleep(7)
+        cluster.stop_servers(stopped_servers, signal.SIGTERM)
+        cluster.require_command("bucket", "quota", BUCKET, "none")
+        time.sleep(7)
+        cluster.stop_servers(list(cluster.processes))
+        cluster.start_servers(range(4, 8))
+        time.sleep(6)
+        responses = map_concurrently(lambda key: cluster.send_request(Request("PUT", key, bytes(100 * KIB)), 4), keys, len(keys))
+        check(any(response.is_success() for response in responses), "the keys of set 1 to be writable", count_responses(responses))
+        cluster.destroy_cluster()
+
+
+def test_wrong_secret_fails_overwrites(cluster: Cluster) -> None:
+    """Sequential overwrites with a short root secret must succeed beside 300 local clients with a wrong one. The control writes new keys."""
+    cluster.start_cluster(4)
+    stop_event = threading.Event()
+
+    def send_wrong_secret() -> None:
+        while not stop_event.is_set():
+            cluster.send_request(Request("GET", "sample", secret_key="wrong"))
+
+    with ThreadPoolExecutor(300) as pool:
+        try:
+            for _ in range(300):
+                pool.submit(send_wrong_secret)
+            time.sleep(1)
+            for keys, check in ([f"key{index}" for index in range(4)], check_setup), (["manifest"] * 5, check_result):
+                responses = [cluster.send_request(Request("PUT", key, b"body")) for key in keys]
+                messages = {message for response in responses for message in response.find_all("Message")}
+                check(all(response.is_success() for response in responses), f"PUTs of {keys=} to succeed", f"{count_responses(responses)} {messages}")
+        finally:
+            stop_event.set()

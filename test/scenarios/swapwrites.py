@@ -172,3 +172,39 @@ def test_absorbed_self_copies_pass_one_date_condition(cluster: Cluster) -> None:
     for overwrites, check in (False, check_setup), (True, check_result):
         counts = collections.Counter(count_successful_claims(cluster, key, date, overwrites) for key in keys[overwrites])
         check(max(counts) <= 1, f"at most 1 successful copy of each key with overwrites={overwrites}", f"keys by successful copies: {dict(counts)}")
+
+
+def count_uploads_after_revocation(cluster: Cluster, prefix: str, pauses_after_last_read: bool) -> int:
+    """Pauses server0 at the end of 5 s uploads, and revokes their key. Returns how many are absent 5 s after the revocation, and appear later."""
+    port, body, credentials = cluster.get_port(0), os.urandom(200 * KIB), cluster.create_key()
+    keys = [f"{prefix}{index}" for index in range(60)]
+    connections = [open_connection(port) for _ in keys]
+    for connection, key in zip(connections, keys, strict=True):
+        connection.sendall(Request("PUT", key, body, **credentials).encode_head(port) + body[:-10])
+    for offset in range(len(body) - 10, len(body)):
+        time.sleep(0.5)
+        if offset == len(body) - 1 and not pauses_after_last_read:
+            cluster.signal_servers([0], signal.SIGSTOP)
+        for connection in connections:
+            connection.sendall(body[offset : offset + 1])
+    if pauses_after_last_read:
+        select.select(connections, [], [], 1)  # The first upload has ended, and the others are being committed.
+    cluster.signal_servers([0], signal.SIGSTOP)
+    cluster.require_command("key", "revoke", credentials["access_key"])
+    time.sleep(5)
+    earlier = cluster.get_objects(keys, 1)
+    cluster.signal_servers([0], signal.SIGCONT)
+    for connection in connections:
+        with connection:
+            read_response(connection, "PUT")
+    later = cluster.get_objects(keys, 1)
+    cluster.require_healthy()
+    return sum(earlier[key].status == 404 and later[key].status == 200 for key in keys)
+
+
+def test_revoked_key_commits_upload_after_pause(cluster: Cluster) -> None:
+    """No upload applies 5 s after the revocation of its key, also if its gateway pauses just after the last read. In the control, it pauses before."""
+    cluster.start_cluster(4)
+    for index, (pauses_after_last_read, check) in enumerate([(False, check_setup)] + [(True, check_result)] * 6):
+        applied_count = count_uploads_after_revocation(cluster, f"sample{index}-", pauses_after_last_read)
+        check(applied_count == 0, f"no upload to apply with pauses_after_last_read={pauses_after_last_read}", f"{applied_count} of 60")
