@@ -16,7 +16,8 @@ authentication. A pause, unlike a freeze, is noticed at once, and the access key
 the write for discarded. [No server can tell](late-writes-without-evidence.md) it from a client that still waits, whose retry succeeds.
 
 The independent model-run check `swapwrites` then applied uploads after two pauses of 9 and 8 s (`two-pauses-evade-long-stall-limit`). Stalls in quick succession now add up
-(`TestPausesInQuickSuccessionAreOneLongStall`). The refusal is the expected failure `long-pause-fails-running-uploads`.
+(`TestPausesInQuickSuccessionAreOneLongStall`). The independent model-run check `closings` showed that this also added the stalls before
+the request (`earlier-pause-fails-later-upload`, `TestPauseBeforeARequestIsNoPartOfItsLongStall`). The refusal after 10 s is the expected failure `long-pause-fails-running-uploads`.
 
 **Tests.** `TestUploadSurvivesAStallInWhichItsGatewayIsDisconnected` and `TestPauseBeforeTheLastReadOfABodyIsNoEarlyStall`.
 

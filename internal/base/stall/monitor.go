@@ -84,22 +84,33 @@ func (m *Monitor) AdvanceTo(earliest time.Duration) {
 }
 
 // FindLatestStallEnd returns the value of Now at the end of the latest stall of at least minDuration, or 0.
-// A stall includes the earlier ones whose delayed data may not have arrived before it.
-func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) (latestEnd time.Duration) {
+func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) time.Duration {
+	for _, stall := range slices.Backward(*m.stalls.Load()) {
+		if stall.end-stall.start >= minDuration {
+			return stall.end
+		}
+	}
+	return 0
+}
+
+// HasStallSince reports whether the stalls that ended after since, a value of Now, include one of at least minDuration.
+// Stalls add up if the data that one has delayed may not have arrived before the next.
+func (m *Monitor) HasStallSince(since, minDuration time.Duration) bool {
 	var previous interval
 	var total time.Duration
 	for _, stall := range *m.stalls.Load() {
+		if stall.end <= max(since, previous.end) {
+			continue
+		}
 		if stall.start > previous.end+previous.getRetransmissionDelay() {
 			total = 0
 		}
-		if total += max(0, stall.end-max(stall.start, previous.end)); total >= minDuration {
-			latestEnd = max(latestEnd, stall.end)
+		if total += stall.end - max(stall.start, previous.end); total >= minDuration {
+			return true
 		}
-		if stall.end > previous.end {
-			previous = stall
-		}
+		previous = stall
 	}
-	return latestEnd
+	return false
 }
 
 func (m *Monitor) readClock() time.Duration {

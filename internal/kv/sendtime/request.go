@@ -94,7 +94,7 @@ func (r *Request) HasEarlyStall() bool {
 // HasLongStall reports whether this server has stalled for so long, since the client
 // may have sent the last byte, that the client may take the outcome that it reads for final.
 func (r *Request) HasLongStall() bool {
-	return r.arrival.GetMonitor().FindLatestStallEnd(minLongStall) > r.body.getSummary().startedAt
+	return r.arrival.GetMonitor().HasStallSince(r.body.getSummary().startedAt, minLongStall)
 }
 
 // EstimateAge returns how long before now, a wall time, the client may have sent the last byte.

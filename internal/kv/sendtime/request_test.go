@@ -93,3 +93,18 @@ func TestPauseAfterTheLastReadOfALongBodyIsAnEarlyStall(t *testing.T) {
 		require.True(t, request.HasEarlyStall())
 	})
 }
+
+func TestPauseBeforeARequestIsNoPartOfItsLongStall(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		monitor := stall.NewMonitor()
+		time.Sleep(30 * time.Second)
+		request := sendtime.NewRequest(monitor.BeginArrival(monitor.Now()), sendtime.Signature{})
+		for range 10 {
+			time.Sleep(100 * time.Millisecond)
+			request.RecordBodyWait(100*time.Millisecond, 1)
+		}
+		time.Sleep(5 * time.Second)
+		request.RecordBodyWait(0, 1)
+		require.False(t, request.HasLongStall())
+	})
+}
