@@ -303,6 +303,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
 - [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
+- [Three open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
 - [Three regressions of the fixes for admission and quotas](open-admission-regressions.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
