@@ -1,4 +1,4 @@
-"""Scenarios of the tester `swapwrites`: takeovers of completions, and writes across pauses and moves."""
+"""Scenarios for takeovers of completions, and writes across pauses and moves."""
 
 import collections
 import email.utils
