@@ -115,6 +115,21 @@ check_mutation_by_test() {
   fi
 }
 
+# Runs the given command with a temporary Go build cache that links to the entries of the shared one.
+# A mutation recompiles every dependent package, and all mutations together would leave tens of gigabytes in the shared cache.
+run_with_temporary_cache() {
+  local shared_cache
+  shared_cache=$(go env GOCACHE)
+  local -x GOCACHE
+  GOCACHE=$(mktemp -d)
+  # An entry that a concurrent build removes is compiled again.
+  cp --recursive --symbolic-link "$shared_cache/." "$GOCACHE" || true
+  (
+    trap 'rm -rf "$GOCACHE"' EXIT
+    "$@"
+  )
+}
+
 # Arguments: names of mutations, or none for all.
 check_mutations() {
   local table names name violations first_seed detected=$OUTPUT_DIRECTORY/detected-mutations
@@ -136,9 +151,9 @@ check_mutations() {
     while [[ $(jobs -pr | wc -l) -ge $parallel_count ]]; do sleep 0.2; done
     {
       if [[ $violations == *:Test* ]]; then
-        check_mutation_by_test "$name" "$violations"
+        run_with_temporary_cache check_mutation_by_test "$name" "$violations"
       else
-        check_mutation "$name" "$violations" "$first_seed"
+        run_with_temporary_cache check_mutation "$name" "$violations" "$first_seed"
       fi
       echo "$name" >>"$detected"
     } &
@@ -152,7 +167,8 @@ OUTPUT_DIRECTORY=$(realpath -m "${OUTPUT_DIRECTORY:-$(mktemp -d)}")
 export OUTPUT_DIRECTORY
 JOBS=${JOBS:-$(nproc)}
 cd "$(dirname "$0")/.."
-[[ $1 == mutate ]] || build_binary
+# For the mutations, this fills the shared build cache with the packages that they do not change.
+build_binary
 
 case $1 in
 run)
