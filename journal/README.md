@@ -170,6 +170,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A hung disk blocked its server's other disks and its own replacement](hung-disk-locks.md)
 - [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
 - [A hung sweep or rebuild blocked the replacement of its disk](hung-healing-blocked-replacement.md)
+- [A large backlog on flash kept an exhausted disk from voting](large-flash-backlog.md)
 - [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
 - [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
 - [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)

@@ -14,5 +14,4 @@ Checking those classes against the flash alone was rejected: the rewrites of one
 
 **Cost.** Such a disk can keep up to one reserve more on flash, and needs that space before its flash can be removed. Each move makes one `statfs` call.
 
-**Open.** The independent model-run check `recoveries` showed that a backlog of over 60% of the reserve still keeps the disk from voting (`large-flash-backlog-stops-exhausted-set`).
-All of it counts against the disk. Leaving it out for the classes from rewrites on was not tried.
+A [larger backlog](large-flash-backlog.md) needed a second fix.

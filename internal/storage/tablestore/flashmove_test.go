@@ -2,11 +2,13 @@ package tablestore_test
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/storage/disk"
+	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
@@ -34,6 +36,47 @@ func TestExhaustedDiskKeepsItsLogOnFlashUntilSpaceReturns(t *testing.T) {
 			require.ErrorIs(t, sizes.putRecord(f, keyCount, 0), disk.ErrFull)
 			require.Zero(t, fs.CountRefusedWrites())
 			require.NotEmpty(t, f.Log.ListSealedFlashSegments())
+
+			fs.SetFreeBytes(100 << 20)
+			testdisk.WaitForMaintenance()
+			require.Empty(t, f.Log.ListSealedFlashSegments())
+			sizes.requireRecords(f, []int{1, keyCount - 1})
+		})
+	}
+}
+
+func TestExhaustedDiskWithABacklogAboveItsReserveAcceptsBoundedWrites(t *testing.T) {
+	const keyCount, reserveBytes = 400, 16 << 20
+	sizes := recordSizes{keySize: 100, shardSize: 60_000}
+	for _, isRestarted := range []bool{false, true} {
+		virtualtime.Test(t, func(t *testing.T) {
+			var fs *faultfs.LimitedFS
+			f := testdisk.New(t, func(options *disk.Options) {
+				fs = faultfs.NewLimited(options.FS, options.Directory, 200<<20)
+				*options = disk.Options{FS: fs, Directory: options.Directory}
+			}, testdisk.UseFlash)
+			for index := range keyCount {
+				require.NoError(t, sizes.putRecord(f, index, 0))
+			}
+			fs.SetFreeBytes(1 << 20)
+			if isRestarted {
+				f.Reopen()
+			}
+			testdisk.WaitForMaintenance()
+			require.Negative(t, f.Volume.Space.GetFree()+reserveBytes)
+
+			require.NoError(t, errors.Join(f.SetState("cursor", []byte("value")), sizes.putTombstone(f, 0), f.Checkpoint()))
+			require.ErrorIs(t, sizes.putRecord(f, keyCount, 0), disk.ErrFull)
+
+			// Neither the disk's own writes nor further measurements extend its share of the flash.
+			availableBytes := f.Volume.GetAvailableLogSpace(volume.Rewrite)
+			require.Less(t, availableBytes, int64(reserveBytes))
+			for index := range 20 {
+				require.NoError(t, errors.Join(f.SetState(strconv.Itoa(index), make([]byte, 1000)), f.Checkpoint()))
+			}
+			testdisk.WaitForMaintenance()
+			require.Less(t, f.Volume.GetAvailableLogSpace(volume.Rewrite), availableBytes-20_000)
+			require.Zero(t, fs.CountRefusedWrites())
 
 			fs.SetFreeBytes(100 << 20)
 			testdisk.WaitForMaintenance()

@@ -201,11 +201,11 @@ func (v *Volume) GetIndexSpace() *Space {
 }
 
 // GetAvailableLogSpace is Space.GetAvailable for the fuller device. With flash, the classes from Rewrite on also have
-// their share of the reserve that the disk lacks. Those bytes stay on flash until HasSpaceForMove holds.
+// their share of the reserve that the disk lacks, beyond displacedBytes. Those bytes stay on flash until HasSpaceForMove holds.
 func (v *Volume) GetAvailableLogSpace(class SpaceClass) int64 {
 	diskBytes := v.Space.GetAvailable(class)
 	if v.options.FlashDirectory != "" && class <= Rewrite {
-		diskBytes += (v.Space.GetReserve() - v.Space.GetHeldReserve()) * int64(NewData-class) / int64(NewData)
+		diskBytes += v.displacedBytes.Load() + (v.Space.GetReserve()-v.Space.GetHeldReserve())*int64(NewData-class)/int64(NewData)
 	}
 	return min(diskBytes, v.FlashSpace.GetAvailable(class))
 }
@@ -295,6 +295,14 @@ func (v *Volume) measureSpace(backlog LogBacklog) error {
 		}
 		demand = spaceDemand{pendingBytes: max(backlog.PendingBytes, backlog.FlashBytes)}
 	}
+	hadSpace := v.Space.GetFree() >= 0
 	// A user's quota, for example, shows only in failed calls.
-	return v.measureFilesystem(v.Space, v.options.Directory, demand, v.Device.LacksSpace.Load())
+	if err := v.measureFilesystem(v.Space, v.options.Directory, demand, v.Device.LacksSpace.Load()); err != nil {
+		return err
+	}
+	// A deficit that the disk's own writes have caused must not permit further ones.
+	if deficit := max(-v.Space.GetFree(), 0); hadSpace || deficit < v.displacedBytes.Load() {
+		v.displacedBytes.Store(deficit)
+	}
+	return nil
 }

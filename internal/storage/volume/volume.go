@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,8 @@ type Volume struct {
 	plaintextFlashDirectories []string
 	// flashCharges has the charges to FlashSpace since this disk measured it.
 	flashCharges spaceCharges
+	// displacedBytes is the part of the log on flash whose space on the disk another program has taken.
+	displacedBytes atomic.Int64
 	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.
 	isBallastAllocated bool
 	// verifiedIdentity and lastProbeTime are used only by CheckDirectory.
