@@ -183,6 +183,28 @@ func TestSlowUploadHidesNoNewerWriteFromALateOne(t *testing.T) {
 	}
 }
 
+func TestAssumedFreezeDoesNotBackdateAnUpload(t *testing.T) {
+	testobject.Run(t, func(f *testobject.Fixture) {
+		otherGateway := *f
+		otherGateway.Writer = f.Reader
+		delayed := delayRequest(&otherGateway)
+		stalls := f.Writer.Transport.Clock().Stalls()
+		arrival, upload := stalls.BeginArrival(stalls.Now()), *f
+		request := sendtime.NewRequest(arrival, sendtime.Signature{})
+		upload.Ctx = sendtime.WithRequest(f.Ctx, request)
+		time.Sleep(record.ReorderingLimit)
+		stalls.AdvanceTo(stalls.Now() + record.ReorderingLimit)
+		for range 3 {
+			request.RecordBodyWait(0, sendtime.MaxBufferedBytes)
+		}
+		arrival.Complete(0)
+		content := make([]byte, object.MaxInlineBytes+1)
+		upload.PutObject("key", content)
+		require.ErrorIs(f, delayed.TryPut("key", nil), record.ErrTooLate)
+		f.RequireContent("key", content)
+	})
+}
+
 func TestDelayedTagChangeUndoesNoChangeFromBeforeFormatVersion4(t *testing.T) {
 	testobject.RunWithOptions(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3}, func(f *testobject.Fixture) {
 		tags := []codec.Pair{{Name: "retain", Value: "yes"}}

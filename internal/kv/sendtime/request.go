@@ -72,7 +72,10 @@ func (r *Request) RecordBodyWait(wait time.Duration, byteCount int) {
 }
 
 // GetHeaderAge returns a lower bound of the time since the client began the request.
-func (r *Request) GetHeaderAge() time.Duration { return r.arrival.GetHeaderAge() }
+// It omits freezes, which may have preceded the header or be only assumed.
+func (r *Request) GetHeaderAge() time.Duration {
+	return max(r.arrival.GetHeaderAge()-r.arrival.GetFrozenTime(), 0)
+}
 
 // HasWaitedTooLong reports whether the request is no longer fresh by this server's own measurement.
 func (r *Request) HasWaitedTooLong() bool { return r.arrival.Age() >= protocol.FreshnessLimit }
