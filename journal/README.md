@@ -226,6 +226,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [AES256 was reported for plaintext](aes256-for-plaintext.md)
 - [After the loss of flash, a repaired shard pointed to a hole](flash-loss-restored-freed-shard.md)
 - [An addition could not be canceled after its servers had stopped](addition-could-not-be-canceled.md)
+- [An assumed freeze backdated an upload](assumed-freeze-backdated-upload.md)
 - [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
@@ -307,6 +308,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Three open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
 - [Three regressions of the fixes for admission and quotas](open-admission-regressions.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
+- [Two clients with wrong clocks displaced each other's refusals](skewed-clients-displaced-each-other.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)
 - [Two ways to delete against a policy](bug-ineffective-permissions.md)

@@ -99,6 +99,20 @@ func TestClientWithAWrongClockSucceedsOnItsRetry(t *testing.T) {
 	})
 }
 
+func TestClientsWithDifferentWrongClocksRetryTheSameRequest(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		writeText(t, c.Nodes[0].Records, key, "recent")
+		writes := []signedWrite{newSignedWrite(key, "same", time.Minute), newSignedWrite(key, "same", -5*time.Minute)}
+		for _, write := range writes {
+			require.ErrorIs(t, write.send(t.Context(), c.Nodes[1]), record.ErrTooLate)
+		}
+		for _, write := range writes {
+			require.NoError(t, write.send(t.Context(), c.Nodes[2]))
+		}
+	})
+}
+
 func TestAbandonedAttemptsDoNotCountAsARetry(t *testing.T) {
 	const delay, clientTimeout = 20 * time.Second, 5 * time.Second
 	for name, test := range map[string]struct {

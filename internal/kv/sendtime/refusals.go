@@ -3,6 +3,7 @@ package sendtime
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -57,16 +58,21 @@ type attempt struct {
 func (a attempt) isRetryOf(earlier attempt) bool {
 	followsRefusal := a.headerAt >= earlier.refusedAt
 	isPrompt := a.headerAt-earlier.lastByteAt <= maxRetryDelay
+	return followsRefusal && isPrompt && a.hasLagOf(earlier)
+}
+
+func (a attempt) hasLagOf(earlier attempt) bool {
 	lagDifference := (a.headerAt - earlier.headerAt) - a.signedAt.Sub(earlier.signedAt)
-	return followsRefusal && isPrompt && lagDifference.Abs() <= maxLagDifference
+	return lagDifference.Abs() <= maxLagDifference
 }
 
 // Refusals remembers the requests that were refused for their signing time, and recognizes their
 // retries. A retry may reach any gateway, so each fingerprint is recorded by one server of the cluster.
 type Refusals struct {
-	transport     *transport.Transport
-	clock         *stall.Monitor
-	attempts      *lru.Cache[uint64, attempt] // by fingerprint
+	transport *transport.Transport
+	clock     *stall.Monitor
+	// attempts has the latest attempt of each lag by fingerprint, because clients with different clocks can send the same request.
+	attempts      *lru.Cache[uint64, []attempt]
 	skewedClients *lru.Cache[string, SkewedClient]
 	clockLeads    *lru.Cache[uint64, clockLead] // by Signature.Sender
 }
@@ -76,7 +82,7 @@ func NewRefusals(t *transport.Transport, clock *stall.Monitor) *Refusals {
 	r := &Refusals{
 		transport:     t,
 		clock:         clock,
-		attempts:      lru.New[uint64, attempt](maxRefusalCount, nil),
+		attempts:      lru.New[uint64, []attempt](maxRefusalCount, nil),
 		skewedClients: lru.New[string, SkewedClient](maxSkewedClientCount, nil),
 		clockLeads:    lru.New[uint64, clockLead](maxClockLeadCount, nil),
 	}
@@ -133,10 +139,11 @@ func (r *Refusals) handleRecord(caller *transport.Request) {
 		caller.Fail(d.Err())
 		return
 	}
-	earlier, found := r.attempts.Get(fingerprint)
-	isRetry := found && current.isRetryOf(earlier)
+	attempts, _ := r.attempts.Get(fingerprint)
+	isRetry := slices.ContainsFunc(attempts, current.isRetryOf)
 	if !isRetry {
-		r.attempts.Set(fingerprint, current, 1)
+		attempts = append(slices.DeleteFunc(slices.Clone(attempts), current.hasLagOf), current)
+		r.attempts.Set(fingerprint, attempts, int64(len(attempts)))
 	}
 	caller.Reply(wire.AppendBool(nil, isRetry))
 }
