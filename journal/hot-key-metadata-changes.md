@@ -15,7 +15,7 @@ erased acknowledged tags (`TestLateUploadsEraseNoAcknowledgedTags`). The second 
 and [if the copy changed the checksum algorithm](hot-key-checksum-change.md).
 
 The independent model-run check `swapwrites` broke the third version: several self-copies passed one `If-Unmodified-Since`, since none saw the others' modification time
-(`absorbed-self-copies-pass-one-date-condition`). Such a copy now tries again and gets 412 (`TestSelfCopyWithADateConditionDoesNotPrecedeAnOverwrite`).
+(`absorbed-self-copies-pass-one-date-condition`). Such a copy now [tries again](date-condition-starved-self-copy.md) and gets 412 (`TestSelfCopyWithADateConditionDoesNotPrecedeAnOverwrite`).
 
 **Rejected.** Reserving the key for one round trip stalls the overwrites for every such client. A condition on the ETag and metadata instead of
 the version would trust MD5 to identify the body that the change writes back.

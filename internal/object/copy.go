@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
@@ -29,9 +30,10 @@ func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info
 	if !request.isOntoSource() {
 		return s.copyData(ctx, request)
 	}
+	mayPrecedeOverwrite := func(source codec.Info) bool { return s.mayPrecedeOverwrite(&request, source) }
 	var info codec.Info
 	err = recordio.RetryOnConflict(ctx, func() (err error) {
-		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, request.mayPrecedeOverwrite(), request.applyToSource)
+		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, mayPrecedeOverwrite, request.applyToSource)
 		if !errors.Is(err, errChecksumChanges) {
 			return err
 		}
@@ -48,10 +50,13 @@ func (r *CopyRequest) isOntoSource() bool {
 	return r.Bucket == r.Source.Bucket && r.Key == r.Source.Key
 }
 
-// mayPrecedeOverwrite reports whether r's conditions still hold after other copies that count as applied
-// before the same overwrite. Each of those renews the modification time.
-func (r *CopyRequest) mayPrecedeOverwrite() bool {
-	return r.Source.Condition.IfUnmodifiedSince.IsZero()
+// mayPrecedeOverwrite reports whether the conditions of request hold for source, also after other copies that count as
+// applied before the overwrite that has just replaced it. Each of those renews the modification time.
+func (s *Store) mayPrecedeOverwrite(request *CopyRequest, source codec.Info) bool {
+	const maxSetTimeDifference = 2 * time.Second
+	renewed := source
+	renewed.ModTime = s.records.GetSetTime(s.LocateObject(request.Bucket, request.Key).Set).Add(maxSetTimeDifference)
+	return request.checkConditions(&source) == nil && request.checkConditions(&renewed) == nil
 }
 
 func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, error) {
@@ -75,7 +80,7 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, 
 	}
 	info, err := s.PutObject(ctx, put)
 	// A copy of several parts changes the ETag, on which the overwrite may have depended.
-	if errors.Is(err, record.ErrOverwritten) && request.mayPrecedeOverwrite() && info.ETag == source.ETag && request.checkConditions(&source.Info) == nil {
+	if errors.Is(err, record.ErrOverwritten) && info.ETag == source.ETag && s.mayPrecedeOverwrite(&request, source.Info) {
 		return info, nil
 	}
 	return info, err

@@ -176,3 +176,17 @@ func TestSelfCopyWithADateConditionDoesNotPrecedeAnOverwrite(t *testing.T) {
 		})
 	}
 }
+
+func TestSelfCopyOfAHotKeySucceedsIfItsDateConditionIsInTheFuture(t *testing.T) {
+	for _, algorithm := range []codec.ChecksumAlgorithm{codec.ChecksumNone, codec.ChecksumSHA256} {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			f.PutObject("key", nil)
+			ctx, cancel := context.WithTimeout(f.Ctx, time.Second)
+			defer cancel()
+			request := object.CopyRequest{Bucket: testobject.Bucket, Key: "key", Source: checksumChange.Source, ReplaceMetadata: true, Algorithm: algorithm}
+			request.Source.Condition.IfUnmodifiedSince = time.Now().Add(time.Hour)
+			_, err := f.Reader.Objects.CopyObject(overwritingContext{Context: ctx, overwrite: func() { f.PutObject("key", nil) }}, request)
+			require.NoError(f, err)
+		})
+	}
+}

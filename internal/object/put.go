@@ -135,8 +135,10 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 
 // updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
 // the result counts as a new upload, whose data must have full redundancy.
-// With mayPrecedeOverwrite, record.ErrOverwritten is a success.
-func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime, mayPrecedeOverwrite bool, modify func(*codec.Info) error) (info codec.Info, err error) {
+// record.ErrOverwritten is a success if mayPrecedeOverwrite holds for the version that was read.
+func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool,
+	mayPrecedeOverwrite func(codec.Info) bool, modify func(*codec.Info) error,
+) (info codec.Info, err error) {
 	write := s.buckets.NewObjectWrite(bucket, key)
 	// An earlier change of tags has left its time only if it met format.Version4.
 	write.MustBeFresh = keepModTime && s.gate.Version() < format.Version4
@@ -151,6 +153,7 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		if err != nil {
 			return err
 		}
+		original := stored.Info
 		if err := modify(&stored.Info); err != nil {
 			return err
 		}
@@ -161,7 +164,7 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		} else {
 			err = recommit.WriteObject(ctx, target, &stored)
 		}
-		if info = stored.Info; mayPrecedeOverwrite && errors.Is(err, record.ErrOverwritten) {
+		if info = stored.Info; errors.Is(err, record.ErrOverwritten) && mayPrecedeOverwrite(original) {
 			return nil
 		}
 		return recordio.ConvertToConflict(err)
@@ -174,7 +177,7 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 	if err := codec.ValidateTags(tags, codec.MaxObjectTagCount); err != nil {
 		return err
 	}
-	_, err := s.updateObject(ctx, bucket, key, true, true, func(info *codec.Info) error {
+	_, err := s.updateObject(ctx, bucket, key, true, func(codec.Info) bool { return true }, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil
 	})
