@@ -213,7 +213,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A running upload repaired nothing while two servers were down](upload-repair-beside-stopped-servers.md)
 - [A saturated gateway refused concurrent uploads as late](start-time-of-a-write.md)
 - [A second access key made the first key's writes fail](bug-write-limit.md)
+- [A second pause of a gateway failed its running uploads](second-pause-failed-uploads.md)
 - [A self-copy that changes the checksum of a hot key starved](hot-key-checksum-change.md)
+- [A self-copy with a date condition starved on a hot key](date-condition-starved-self-copy.md)
 - [A server that started during an outage enforced no quota](quota-after-restart.md)
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)

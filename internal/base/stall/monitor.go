@@ -93,6 +93,15 @@ func (m *Monitor) FindLatestStallEnd(minDuration time.Duration) time.Duration {
 	return 0
 }
 
+// SumStallsSince returns how much of the time after since, a value of Now, consists of stalls.
+func (m *Monitor) SumStallsSince(since time.Duration) (total time.Duration) {
+	for _, stall := range *m.stalls.Load() {
+		total += max(stall.end-max(stall.start, since), 0)
+		since = max(since, stall.end)
+	}
+	return total
+}
+
 // HasStallSince reports whether the stalls that ended after since, a value of Now, include one of at least minDuration.
 // Stalls add up if the data that one has delayed may not have arrived before the next.
 func (m *Monitor) HasStallSince(since, minDuration time.Duration) bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/base/stall"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent/message"
 	"skerry/internal/format"
@@ -14,16 +15,15 @@ import (
 const (
 	// minDisconnectingStall is somewhat less than the silence after which peers close their connections.
 	minDisconnectingStall = 4 * time.Second
-	// reconnectDuration is the time after such a stall in which a missing connection is no sign of a failed peer.
+	// reconnectDuration is the running time after such a stall in which a missing connection is no sign of a failed peer.
 	reconnectDuration = 3 * time.Second
 )
 
-// isReconnecting reports whether this gateway has just resumed from a stall in which its peers may have disconnected.
-func (c *Client) isReconnecting() bool {
-	stalls := c.transport.Clock().Stalls()
+// isReconnecting reports whether the gateway of stalls has just resumed from a stall in which its peers may have disconnected.
+func isReconnecting(stalls *stall.Monitor) bool {
 	now := stalls.Now()
 	stallEnd := stalls.FindLatestStallEnd(minDisconnectingStall)
-	return stallEnd != 0 && now-stallEnd < reconnectDuration
+	return stallEnd != 0 && now-stallEnd-stalls.SumStallsSince(stallEnd) < reconnectDuration
 }
 
 // retryAfterStall repeats a write of a shard that a stall of this gateway has interrupted. The disk has kept
@@ -34,7 +34,7 @@ func (c *Client) retryAfterStall(ctx context.Context, write func() error) error 
 		isUnanswered := errors.Is(err, transport.ErrDisconnected) || errors.Is(err, transport.ErrTimeout)
 		// An earlier release counts the bytes of a repeated write twice.
 		mayRepeat := errors.Is(err, transport.ErrNotSent) || isUnanswered && c.gate.Version() >= format.Version4
-		if !mayRepeat || !c.isReconnecting() || !clock.Sleep(ctx, message.PollInterval) {
+		if !mayRepeat || !isReconnecting(c.transport.Clock().Stalls()) || !clock.Sleep(ctx, message.PollInterval) {
 			return err
 		}
 	}
