@@ -142,6 +142,7 @@ The first line of an entry says whether its decision is current, superseded or r
 ## Bugs
 
 - [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
+- [A change that a slow upload absorbed left no start time](absorbed-change-left-no-start-time.md)
 - [A completion got 412 because of its own object](completion-failed-its-own-condition.md)
 - [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
@@ -295,6 +296,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The ETA of a returning disk was wrong](catch-up-eta-errors.md)
 - [The backup omitted, deleted or mixed objects and exited with 0](backup-lost-objects.md)
 - [The body cache returned another set's record](body-cache-mixes-sets.md)
+- [The builds of the mutations filled the disk in CI](mutation-builds-filled-disk.md)
 - [The checkers accepted wrong histories](checker-exemptions.md)
 - [The installation failed in root's home directory](default-config-in-private-directory.md)
 - [The manual contradicted itself, and the packages lacked the changelog](manual-contradictions.md)

@@ -183,6 +183,40 @@ func TestSlowUploadHidesNoNewerWriteFromALateOne(t *testing.T) {
 	}
 }
 
+func TestSlowUploadHidesNoConcurrentChangeFromALateWrite(t *testing.T) {
+	for name, change := range map[string]func(context.Context, *object.Store) error{
+		"tags": func(ctx context.Context, store *object.Store) error {
+			return store.SetObjectTags(ctx, testobject.Bucket, "key", nil)
+		},
+		"checksum": func(ctx context.Context, store *object.Store) error {
+			return testobject.GetError(store.CopyObject(ctx, checksumChange))
+		},
+	} {
+		testobject.Run(t, func(f *testobject.Fixture) {
+			for callCount, wasPaused := int64(1), true; wasPaused; callCount++ {
+				f.PutObject("key", nil)
+				slow := *f
+				stalls := f.Writer.Transport.Clock().Stalls()
+				arrival := stalls.BeginArrival(stalls.Now())
+				request := sendtime.NewRequest(arrival, sendtime.Signature{})
+				slow.Ctx = sendtime.WithRequest(f.Ctx, request)
+				delayed := delayRequest(f)
+				ctx := &pausingContext{Context: f.Ctx, pause: func() {
+					for range 3 {
+						request.RecordBodyWait(0, sendtime.MaxBufferedBytes)
+					}
+					arrival.Complete(0)
+					slow.PutObject("key", make([]byte, object.MaxInlineBytes+1))
+				}}
+				ctx.remainingCalls.Store(callCount)
+				require.NoError(f, change(ctx, f.Reader.Objects))
+				wasPaused = ctx.remainingCalls.Swap(-1) <= 0
+				require.ErrorIs(f, delayed.TryPut("key", nil), record.ErrTooLate, "change=%s callCount=%d", name, callCount)
+			}
+		})
+	}
+}
+
 func TestAssumedFreezeDoesNotBackdateAnUpload(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		otherGateway := *f

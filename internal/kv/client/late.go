@@ -230,6 +230,15 @@ func (w *timedWrite) checkModTime(modTime time.Time) error {
 	return nil
 }
 
+// isCoveredBy reports whether the start time of overwrite also protects w from late writes, so that w may count
+// as applied before it. A slow upload may have begun long before w. It accepts a nil receiver.
+func (w *timedWrite) isCoveredBy(overwrite record.Value) bool {
+	// w began before overwrite.ModTime. This bound needs no agreement of two clocks, and has no more error than they do.
+	const maxPromptDuration = time.Second
+	startTime := overwrite.GetStartTime()
+	return w == nil || overwrite.ModTime.Sub(startTime) <= maxPromptDuration || !startTime.Before(w.getSetTime().Add(-w.request.GetHeaderAge()))
+}
+
 func (w *timedWrite) getRemainingFreshness() time.Duration {
 	return protocol.FreshnessLimit - w.request.EstimateAge(w.getSetTime())
 }

@@ -52,6 +52,9 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 			}
 			return reply.Value.ModTime, reply.Err
 		case errors.Is(reply.Err, errcode.VersionOverwritten):
+			if !findTimedWrite(ctx, key).isCoveredBy(reply.Value) {
+				return modTime, record.ErrPreconditionFailed
+			}
 			return reply.Value.ModTime, record.ErrOverwritten
 		case errors.Is(reply.Err, errcode.PredecessorReplaced):
 			continue // A recovery may only have renumbered the predecessor.
