@@ -158,6 +158,7 @@ func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {
 	}
 	stats := local.Store.Stats()
 	status.Capacity = health.Capacity{CapacityBytes: stats.CapacityBytes, UsedBytes: stats.UsedBytes, FreeBytes: stats.FreeBytes}
+	status.FlashFull = stats.IsFlashFull
 	status.RecordCount, status.CorruptCount = stats.RecordCount, stats.CorruptCount
 	status.Reads, status.IndexReads, status.ReadBytes = stats.Reads, stats.IndexReads, stats.ReadBytes
 	status.Writes, status.WrittenBytes, status.Fsyncs = stats.Writes, stats.WrittenBytes, stats.Fsyncs

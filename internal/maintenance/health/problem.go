@@ -178,6 +178,9 @@ func (d diagnosis) examineDisk(disk *DiskStatus) {
 
 func (d diagnosis) examineOpenDisk(subject string, disk *DiskStatus) {
 	space := fmt.Sprintf("%s free of %s", humanize.IBytes(disk.FreeBytes), humanize.IBytes(disk.CapacityBytes))
+	if disk.FlashFull {
+		space = fmt.Sprintf("its flash is full, and it uses %s of %s", humanize.IBytes(disk.UsedBytes), humanize.IBytes(disk.CapacityBytes))
+	}
 	if disk.Full {
 		d.add(ProblemDiskFull, subject, space+"; it refuses new data and accepts deletions")
 	} else if disk.AlmostFull {

@@ -82,6 +82,15 @@ func TestIndexOfAHardDiskIsAProblemBeforeItOutgrowsItsMemory(t *testing.T) {
 	require.Equal(t, []string{"index_memory server1 /mnt/disk1"}, listProblems(status))
 }
 
+func TestFullFlashIsNamedAsTheCauseOfAFullDisk(t *testing.T) {
+	status := summarizeChanged(t, func(disks []*DiskStatus) {
+		disks[1].Capacity = Capacity{CapacityBytes: 600 << 20, UsedBytes: 72 << 20}
+		disks[1].Full, disks[1].FlashFull = true, true
+	})
+	require.Equal(t, []string{"disk_full server1 /mnt/disk1"}, listProblems(status))
+	assert.Contains(t, status.Problems[0].Detail, "its flash is full, and it uses 72 MiB of 600 MiB")
+}
+
 func TestUnlistedProblemsAreCounted(t *testing.T) {
 	status := summarizeChanged(t, fillDisks)
 	assert.Equal(t, NoSpace, status.Sets[1].Outage)

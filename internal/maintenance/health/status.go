@@ -159,6 +159,8 @@ type DiskStatus struct {
 	AlmostFull   bool      `json:"almost_full"`
 	SweepOverdue bool      `json:"sweep_overdue"`
 	FailureCount uint64    `json:"failure_count"`
+	// FlashFull is set if the disk is Full because its server's flash is.
+	FlashFull bool `json:"flash_full,omitempty"`
 	// Media is absent for a disk that is out of service.
 	Media media.Type `json:"media,omitempty"`
 	// LaggingPositions has a bit for each peer that may lack a write that this disk holds.

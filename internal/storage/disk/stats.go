@@ -33,7 +33,7 @@ func (s *Store) Stats() Stats {
 	}
 	stats.FreeBytes = min(uint64(max(0, space.GetAvailable(volume.NewData))), stats.CapacityBytes)
 	if s.Volume.FlashSpace.GetAvailable(volume.NewData) <= 0 {
-		stats.FreeBytes = 0
+		stats.FreeBytes, stats.IsFlashFull = 0, true
 	}
 	return stats
 }

@@ -94,4 +94,6 @@ type Stats struct {
 	// LogIncomplete is set from the detection of damage in the log until TakeLostKeys and TakeLostExtents
 	// have returned the affected keys. ScanLog may omit them meanwhile.
 	LogIncomplete bool
+	// IsFlashFull is set while flash has no space for new data. FreeBytes is then 0.
+	IsFlashFull bool
 }
