@@ -121,11 +121,15 @@ func (s *CommandServer) RemoveServers(ctx context.Context, request RemoveRequest
 }
 
 // waitForActivation gives joining servers that have connected, other than removedIDs, the time to become active.
+// A removal that is valid without them and moves no data does not wait.
 func (s *CommandServer) waitForActivation(ctx context.Context, removedIDs []int) {
 	ctx, cancel := context.WithTimeout(ctx, activationTimeout)
 	defer cancel()
 	for {
 		layout, superseded := s.options.Layout.Watch()
+		if draft := layout.NewDraft(); draft.RemoveServers(removedIDs) == nil && !draft.HasSets(topology.Retiring) {
+			return
+		}
 		isStarting := func(id int) bool {
 			return layout.Servers[id].State == topology.Joining && !slices.Contains(removedIDs, id) && !s.options.Transport.Health().IsSilent(id)
 		}

@@ -41,3 +41,17 @@ func TestRetirementReportsProgressAndTraffic(t *testing.T) {
 		assert.Zero(t, c.Nodes[observer].Admin.GetTraffic(t.Context(), 0).MissingServerCount)
 	})
 }
+
+func TestAdditionIsCanceledAtOnceBesideAPartlyStartedGroup(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		c.Restart(c.AddStoppedServers(4, 1)[0])
+		canceledIDs := c.AddStoppedServers(4, 1)
+		time.Sleep(5 * time.Second)
+
+		startTime := time.Now()
+		require.NoError(t, c.RemoveServers(canceledIDs...))
+		assert.Less(t, time.Since(startTime), 10*time.Second)
+		assert.Len(t, c.GetStatus().Layout.JoiningServers, 4)
+	})
+}

@@ -32,7 +32,18 @@ func describeGroup(firstID, serverCount, disksPerServer int) config.ServerGroup 
 }
 
 // AddServers adds, formats and starts a group of servers, and returns their IDs once they are active.
-func (c *Cluster) AddServers(serverCount, disksPerServer int) (ids []int) {
+func (c *Cluster) AddServers(serverCount, disksPerServer int) []int {
+	c.t.Helper()
+	ids := c.AddStoppedServers(serverCount, disksPerServer)
+	for _, id := range ids {
+		c.Restart(id)
+	}
+	c.WaitForStatus(func(status *health.ClusterStatus) bool { return len(status.Layout.JoiningServers) == 0 })
+	return ids
+}
+
+// AddStoppedServers adds a group to the layout and formats its disks, but does not start it.
+func (c *Cluster) AddStoppedServers(serverCount, disksPerServer int) (ids []int) {
 	c.t.Helper()
 	grown, request := GrowConfig(c.t, c.Config, serverCount, disksPerServer)
 	coordinator := c.GetRunningNode()
@@ -47,9 +58,7 @@ func (c *Cluster) AddServers(serverCount, disksPerServer int) (ids []int) {
 		disks.Layout = coordinator.Layout
 		_, err := disks.FormatDisks(c.FS(id))
 		require.NoError(c.t, err)
-		c.Restart(id)
 	}
-	c.WaitForStatus(func(status *health.ClusterStatus) bool { return len(status.Layout.JoiningServers) == 0 })
 	return ids
 }
 
