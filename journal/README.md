@@ -141,6 +141,7 @@ The first line of an entry says whether its decision is current, superseded or r
 
 ## Bugs
 
+- [A backup deleted a renamed object of the next run](backup-deleted-object-of-next-run.md)
 - [A bad sector or read-only flash made a change of `flash` fail for ever](flash-change-with-damage.md)
 - [A change that a slow upload absorbed left no start time](absorbed-change-left-no-start-time.md)
 - [A completion got 412 because of its own object](completion-failed-its-own-condition.md)
@@ -233,6 +234,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An assumed freeze was taken for a wrong clock of the client](freeze-taken-for-clock-lead.md)
 - [An idle disk did not notice that its drive was gone](idle-removed-drive.md)
 - [An interrupted automatic format was never resumed](interrupted-format.md)
+- [An interrupted backup left a deleted key that MinIO does not list](interrupted-backup-kept-unlisted-key.md)
 - [An interrupted backup left a deleted object in the backup for good](interrupted-backup-kept-renamed-object.md)
 - [An interrupted backup started again](interrupted-backup.md)
 - [An interrupted completion became undecidable, and delayed moves](undecidable-completion.md)
@@ -240,6 +242,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [An object that is deleted in a running move kept counting](quota-during-move.md)
 - [An unfinished copy prevented a rebuild](unfinished-copy-prevented-rebuild.md)
 - [An unreadable object blocks a retirement](unreadable-object-blocks-retirement.md)
+- [Canceling an addition waited for another group](cancellation-waited-for-other-group.md)
 - [Commands chose a removed server in an outage, and failed](removed-server-selected-in-outage.md)
 - [Commands edited an outdated `cluster.yaml` and said to distribute it](outdated-config-edit.md)
 - [Commands gave up on a server after 300 ms](status-brief-pause.md)
@@ -253,6 +256,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Failed logins had no limit](bug-unlimited-logins.md)
 - [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
+- [Full flash was reported as full disks](full-flash-reported-as-full-disks.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
 - [HAProxy discarded the request after a refused upload](proxy-request-after-refused-upload.md)
@@ -299,6 +303,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The builds of the mutations filled the disk in CI](mutation-builds-filled-disk.md)
 - [The checkers accepted wrong histories](checker-exemptions.md)
 - [The installation failed in root's home directory](default-config-in-private-directory.md)
+- [The inventory of MinIO altered the key `u/__XLDIR__`](inventory-altered-key.md)
 - [The manual contradicted itself, and the packages lacked the changelog](manual-contradictions.md)
 - [The migration omitted keys that MinIO does not list](migration-omitted-unlisted-keys.md)
 - [The migration printed "All objects are equal." after losing objects](migration-lost-objects.md)
@@ -308,8 +313,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
 - [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
+- [The way back to MinIO accepted an empty or stale inventory](stale-inventory-of-minio.md)
 - [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
-- [Three open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
+- [Two open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
 - [Three regressions of the fixes for admission and quotas](open-admission-regressions.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two clients with wrong clocks displaced each other's refusals](skewed-clients-displaced-each-other.md)

@@ -6,7 +6,7 @@ Status: current.
 
 **Cause.** A key such as `a//b` is stored under its hash, and only a manifest leads back to it. If the run that copied it wrote none, no later run knew of it.
 
-**Fix.** After its manifest, a backup deletes each such object that the manifest lacks. [A `p/q` that MinIO does not list](open-proxy-and-minio-bugs.md) still remains in that way.
+**Fix.** After its manifest, a backup deletes each such object that the manifest lacks. [A `p/q` that MinIO does not list](interrupted-backup-kept-unlisted-key.md) needed another fix.
 
 **Test.** `TestBackupDeletesARenamedObjectThatNoManifestHas`.
 

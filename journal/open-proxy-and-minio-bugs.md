@@ -1,4 +1,4 @@
-# Three open bugs beside HAProxy and MinIO
+# Two open bugs beside HAProxy and MinIO
 
 Status: current. The bugs are open, and no fix was built.
 
@@ -7,5 +7,4 @@ Status: current. The bugs are open, and no fix was built.
 | Scenario | Cause | Left to try |
 |---|---|---|
 | `paused-download-through-proxy-loses-its-end` | Once HAProxy has written a response to its socket, `timeout http-keep-alive` of 90 s closes that, and Linux later resets it. | With 15 minutes the scenario passed once. Its effect on idle connections is unmeasured. |
-| `interrupted-backup-keeps-unlisted-object` | Neither MinIO's listing nor a manifest has the key, and the checkpoint that names it is deleted. | Add the checkpoints' keys to the backup's plan. |
-| `return-to-versioned-minio-never-ends` | A delete marker of `p` still hides `p/q`. The refusal is right, since applications could not list that key, but its message names other causes. | Have the message and the manual say that all versions of `p` must be deleted. |
+| `return-to-versioned-minio-never-ends` | A delete marker of `p` still hides `p/q`. The refusal is right, since applications could not list that key. Its message and the manual now say that all versions of `p` must be deleted. | Nothing safe. The switch would have to delete those versions for good, or accept a key that applications cannot list. Both were rejected. |

@@ -57,6 +57,8 @@ ATTEMPT_COUNT = 8
 MAX_PENDING_RESULTS = 50_000
 # Between these limits, the interval between the checkpoints of a backup is a quarter of the run's age.
 MIN_CHECKPOINT_SECONDS, MAX_CHECKPOINT_SECONDS = 0.5, 60
+# A backup announces the new keys among this many entries of its plan in one checkpoint.
+ANNOUNCEMENT_BATCH_SIZE = 10_000
 
 BACKUP_PREFIX = ".skerry-backup/"
 MANIFEST_KEY = BACKUP_PREFIX + "manifest.jsonl.gz"
@@ -541,6 +543,7 @@ class Task:
     key: str
     execute: Callable[[], Result]
     failure_record: Record | None = None
+    is_new_key: bool = False  # Neither the backup's manifest nor a checkpoint has key.
 
 
 def run_task(task: Task) -> Result:
@@ -670,7 +673,7 @@ def back_up_unless_stored(source: Bucket, backup: Bucket, listed: ListedObject, 
 
 
 class Checkpoints:
-    """The records of the objects that were copied since the last manifest. No restore reads them.
+    """The records of the objects that were announced or copied since the last manifest. No restore reads them.
 
     An outdated record is harmless: like one of the manifest, it is used only if it has the current fingerprint and the current version.
     """
@@ -692,6 +695,24 @@ class Checkpoints:
         row = self.database.execute("SELECT fields FROM records WHERE key = ? AND fingerprint = ?", (listed.key.encode(), listed.fingerprint)).fetchone()
         return Record(**json.loads(row[0])) if row else None
 
+    def list_records(self) -> Iterator[Record]:
+        """Yields one record, with only its key, for each key that an interrupted run may have copied."""
+        return (Record(key.decode()) for (key,) in self.database.execute("SELECT DISTINCT key FROM records ORDER BY key"))
+
+    def announce_keys(self, plan: Iterator[Task | Result]) -> Iterator[Task | Result]:
+        """Yields plan, but stores each new key p/q before its task runs. Nothing else would lead to its copy after an interruption if MinIO omits it."""
+        while batch := list(itertools.islice(plan, ANNOUNCEMENT_BATCH_SIZE)):
+            if records := [Record(task.key) for task in batch if isinstance(task, Task) and task.is_new_key and "/" in task.key]:
+                call_with_retries(self.upload_records, records)
+            yield from batch
+
+    def upload_records(self, records: list[Record]) -> None:
+        content = io.BytesIO()
+        write_records(content, records)
+        key = f"{CHECKPOINT_PREFIX}{time.time_ns()}-{uuid.uuid4().hex}.jsonl.gz"
+        self.keys.append(key)
+        upload_object(self.backup, key, iter([content.getvalue()]), {}, {})
+
     def add_result(self, future: Future[Result]) -> None:
         if not future.cancelled() and not future.exception() and (result := future.result()).outcome == "copied" and result.record:
             self.unsaved_records.append(result.record)
@@ -700,11 +721,8 @@ class Checkpoints:
         """A failure only makes a later run copy these objects again."""
         if not (records := [self.unsaved_records.popleft() for _ in range(len(self.unsaved_records))]):
             return
-        content = io.BytesIO()
-        write_records(content, records)
-        self.keys.append(f"{CHECKPOINT_PREFIX}{time.time_ns()}-{uuid.uuid4().hex}.jsonl.gz")
         try:
-            upload_object(self.backup, self.keys[-1], iter([content.getvalue()]), {}, {})
+            self.upload_records(records)
         except EXPECTED_ERRORS as error:
             print(f"{self.backup} did not store a checkpoint: {error}", file=sys.stderr)
 
@@ -732,11 +750,15 @@ class Checkpoints:
 def plan_backup(source: Bucket, backup: Bucket, checkpoints: Checkpoints) -> Iterator[Task | Result]:
     stored_versions = (version for version in list_current_versions(backup) if get_stored_key(version.key) == version.key)
     key_errors: list[str] = []
-    for key, listed, stored, record in join_by_key(list_objects(source, key_errors=key_errors), stored_versions, read_manifest(backup)):
+    known_records = (record or Record(key) for key, record, _, _ in join_by_key(read_manifest(backup), checkpoints.list_records(), iter(())))
+    for key, listed, stored, record in join_by_key(list_objects(source, key_errors=key_errors), stored_versions, known_records):
+        is_new_key = record is None
+        if record == Record(key):  # Only a checkpoint has key.
+            record = None
         failure_record = replace(record or Record(key, version_id=(stored.version_id or "") if stored else ""), has_failed=True)
         record = (listed and checkpoints.find_record(listed)) or record
         if not (listed and listed.fingerprint and record and not record.has_failed and record.source_fingerprint == listed.fingerprint):
-            yield Task(key, functools.partial(back_up_object, source, backup, key, listed), failure_record)
+            yield Task(key, functools.partial(back_up_object, source, backup, key, listed), failure_record, is_new_key)
         elif stored and stored.version_id == record.version_id:
             yield Result("unchanged", record)
         else:
@@ -745,13 +767,11 @@ def plan_backup(source: Bucket, backup: Bucket, checkpoints: Checkpoints) -> Ite
     yield from (Result("failed", error=message) for message in key_errors)
 
 
-def delete_unreferenced_objects(backup: Bucket, manifest: Iterator[Record]) -> None:
-    """Deletes the renamed objects that only an interrupted run has copied. No listing of the source or manifest has their keys."""
+def list_unreferenced_keys(backup: Bucket, manifest: Iterator[Record]) -> list[str]:
+    """Returns the renamed objects that only an interrupted run has copied. No listing of the source or manifest has their keys."""
     stored_keys = (get_stored_key(record.key) for record in manifest)
     referenced_keys = {key for key in stored_keys if key.startswith(RENAMED_PREFIX)}
-    for version in list_current_versions(backup, RENAMED_PREFIX):
-        if version.key not in referenced_keys:
-            call_with_retries(backup.client.delete_object, Bucket=backup.name, Key=version.key)
+    return [version.key for version in list_current_versions(backup, RENAMED_PREFIX) if version.key not in referenced_keys]
 
 
 def run_backup(job: Job) -> None:
@@ -770,7 +790,7 @@ def run_backup(job: Job) -> None:
             raise CopyError(f"another backup to {backup} ended during this run, and its manifest remains current; run one backup at a time")
 
     def read_manifest_parts(file: IO[bytes]) -> Iterator[bytes]:
-        part_size = compute_part_size(file.tell())
+        part_size = compute_part_size(file.seek(0, os.SEEK_END))
         file.seek(0)
         require_initial_manifest()
         yield from iter(lambda: file.read(part_size), b"")
@@ -778,10 +798,13 @@ def run_backup(job: Job) -> None:
 
     checkpoints = Checkpoints(backup)
     with checkpoints.save_periodically(), tempfile.TemporaryFile() as file:
-        write_records(file, job.stream_records(plan_backup(job.source, backup, checkpoints), checkpoints.add_result))
-        upload_object(backup, MANIFEST_KEY, read_manifest_parts(file), {}, {})
+        write_records(file, job.stream_records(checkpoints.announce_keys(plan_backup(job.source, backup, checkpoints)), checkpoints.add_result))
         file.seek(0)
-        delete_unreferenced_objects(backup, read_records(file))
+        # After the upload of the manifest, this listing could include the objects of the next run.
+        unreferenced_keys = list_unreferenced_keys(backup, read_records(file))
+        upload_object(backup, MANIFEST_KEY, read_manifest_parts(file), {}, {})
+    for key in unreferenced_keys:
+        call_with_retries(backup.client.delete_object, Bucket=backup.name, Key=key)
     checkpoints.delete_objects()
     job.report_outcomes()
 
@@ -830,16 +853,29 @@ def is_marker(key: str) -> bool:
     return key.startswith(MIGRATION_MARKER_PREFIX) and bool(re.fullmatch("[0-9a-f]{32}", key.removeprefix(MIGRATION_MARKER_PREFIX)))
 
 
-def get_marker_key(prefix: str) -> str:
-    """The marker exists from `copy` to the end of `switch`. Without it, the objects below prefix may be the applications' only copies."""
-    return MIGRATION_MARKER_PREFIX + hash_text(prefix)
+def read_markers(destination: Bucket) -> dict[str, str]:
+    """Returns the prefix of each marker by its key.
 
-
-def list_migrating_prefixes(destination: Bucket) -> Iterator[str]:
+    A marker exists from `copy` to the end of `switch`. Without it, the objects below its prefix may be the applications' only copies.
+    """
+    prefixes: dict[str, str] = {}
     for key in filter(is_marker, (listed.key for listed in list_objects(destination, MIGRATION_MARKER_PREFIX))):
         with open_object(destination, key) as marker:
             if marker:
-                yield b"".join(marker.read_parts()).decode()
+                prefixes[key] = b"".join(marker.read_parts()).decode()
+    return prefixes
+
+
+def list_overlapping_markers(job: Job) -> list[str]:
+    return [key for key, prefix in read_markers(job.destination).items() if prefix.startswith(job.prefix) or job.prefix.startswith(prefix)]
+
+
+def renew_marker(job: Job) -> None:
+    """Gives the marker a new key, by which the switch recognizes every earlier inventory of the destination as stale."""
+    old_keys = [key for key, prefix in read_markers(job.destination).items() if prefix == job.prefix]
+    upload_object(job.destination, MIGRATION_MARKER_PREFIX + uuid.uuid4().hex, iter([job.prefix.encode()]), {}, {})
+    for key in old_keys:
+        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
 
 
 def get_verification_path(job: Job) -> Path:
@@ -868,6 +904,18 @@ def read_inventory(path: Path, bucket: Bucket) -> Iterator[str]:
                 break
     if remainder:
         raise CopyError(f"the inventory {path} is truncated or has another format: no zero byte follows {remainder[:100]!r}")
+
+
+def require_current_inventory(job: Job) -> None:
+    """Fails if the destination's inventory predates a step that has added keys. A listing does not reveal all of those."""
+    missing_keys = set(list_overlapping_markers(job))
+    for path in job.inventory_paths:
+        missing_keys.difference_update(read_inventory(path, job.destination))
+    if missing_keys:
+        raise CopyError(
+            f"the inventory lacks the marker {min(missing_keys)!r} of {job.destination}; "
+            "make it again after the last `copy` or failed `switch`, for every erasure set"
+        )
 
 
 @dataclass(frozen=True)
@@ -902,15 +950,18 @@ def run_copy(job: Job) -> None:
     """Start or continue a migration: copy the objects that are missing or newer."""
     next(list_objects(job.source, job.prefix), None)  # An unreadable source must fail before the destination changes.
     create_bucket_if_absent(job.destination)
-    if job.prefix not in list_migrating_prefixes(job.destination):
-        if not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
-            raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
-        upload_object(job.destination, get_marker_key(job.prefix), iter([job.prefix.encode()]), {}, {})
-    job.run_tasks(
-        Task(key, functools.partial(copy_object, job.source, job.destination, key))
-        for key, original, copy, _ in join_buckets(job)
-        if original and not (copy and copy.size == original.size and copy.modified > original.modified)
-    )
+    if job.prefix not in read_markers(job.destination).values() and not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
+        raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
+    renew_marker(job)
+    try:
+        job.run_tasks(
+            Task(key, functools.partial(copy_object, job.source, job.destination, key))
+            for key, original, copy, _ in join_buckets(job)
+            if original and not (copy and copy.size == original.size and copy.modified > original.modified)
+        )
+    finally:
+        if job.prefix in read_markers(job.destination).values():
+            renew_marker(job)  # An inventory from the time of this run is stale too.
 
 
 def verify_object(source: Bucket, destination: Bucket, listed_original: ListedObject, listed_copy: ListedObject) -> Result:
@@ -952,21 +1003,28 @@ def switch_object(source: Bucket, destination: Bucket, key: str, is_listed: bool
 
 def run_switch(job: Job) -> None:
     """End a migration: make the destination equal to the source, whose writers must be stopped."""
-    if job.prefix not in list_migrating_prefixes(job.destination):
+    if job.prefix not in read_markers(job.destination).values():
         raise CopyError(f"{job.destination} has no migration of prefix={job.prefix!r} in progress: it has ended, or `copy` has not started it")
     minio = next(filter(is_minio, (job.source, job.destination)), None)
     if minio and not job.inventory_paths:
         raise CopyError(f"{minio} is MinIO, whose listings omit p/q beside an object p; pass --inventory as described in docs/migration.md")
     inventory_bucket = minio or job.source
+    if inventory_bucket is job.destination:
+        require_current_inventory(job)
     initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
 
     def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
+        has_renewed_marker = False
         for key, original, copy, evidence in join_buckets(job, list_key_evidence(job, inventory_bucket, records)):
             record = evidence and evidence.verification
-            # An earlier attempt of this step may have added keys to the destination, but no verified ones.
-            must_be_in_inventory = original if inventory_bucket is job.source else copy and record
-            if job.inventory_paths and must_be_in_inventory and not (evidence and evidence.is_in_inventory):
-                raise CopyError(f"the inventory lacks {key!r}, which {inventory_bucket} lists; make it after the writers have stopped, for every erasure set")
+            if job.inventory_paths and not (evidence and evidence.is_in_inventory):
+                if original if inventory_bucket is job.source else copy:
+                    raise CopyError(
+                        f"the inventory lacks {key!r}, which {inventory_bucket} lists; make it after the writers have stopped, for every erasure set"
+                    )
+                if inventory_bucket is job.destination and not has_renewed_marker:
+                    renew_marker(job)  # The task may add key to the destination.
+                    has_renewed_marker = True
             if original:
                 initial_digest.update(repr(original).encode())
             if original and copy and original.fingerprint and copy.fingerprint and record == Record(key, original.fingerprint, copy.fingerprint):
@@ -981,7 +1039,10 @@ def run_switch(job: Job) -> None:
         if original:
             final_digest.update(repr(original).encode())
             if not copy or copy.size != original.size:
-                raise CopyError(f"{job.destination} does not list {key!r} with size={original.size}: a writer runs, or it cannot store that key")
+                message = f"{job.destination} does not list {key!r} with size={original.size}: a writer runs, or it cannot store that key"
+                if inventory_bucket is job.destination and "/" in key:
+                    message += ". MinIO omits p/q while any version or delete marker of p exists; see 'Go back' in docs/migration.md"
+                raise CopyError(message)
         else:
             # MinIO lists p/q only after the deletion of p.
             with open_object(job.source, key) as unlisted_original:
@@ -989,9 +1050,8 @@ def run_switch(job: Job) -> None:
                     raise CopyError(f"{job.destination} now lists {key!r}, which {job.source} lacks; repeat the step to delete it")
     if initial_digest.digest() != final_digest.digest():
         raise CopyError(f"{job.source} changed during the switch; stop its writers and repeat the step")
-    for prefix in list(list_migrating_prefixes(job.destination)):
-        if prefix.startswith(job.prefix) or job.prefix.startswith(prefix):
-            job.destination.client.delete_object(Bucket=job.destination.name, Key=get_marker_key(prefix))
+    for key in list_overlapping_markers(job):
+        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
     print("All objects are equal.")
 
 

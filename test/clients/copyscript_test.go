@@ -342,8 +342,8 @@ func TestSwitchFailsForKeysThatTheDestinationChanges(t *testing.T) {
 	}
 	_, err := skerry.runShell("skerry-copy copy skerry:genomes minio:genomes")
 	require.NoError(t, err)
-	skerry.listMinIODisks()
 	for _, key := range []string{"/a", "p/q"} {
+		skerry.listMinIODisks()
 		_, err := skerry.runShell("skerry-copy switch skerry:genomes minio:genomes --inventory genomes.*.keys")
 		require.ErrorContains(t, err, "'"+key+"'")
 		skerry.deleteObject(key)
@@ -469,10 +469,13 @@ func TestSwitchNoticesAKeyThatItsDeletionReveals(t *testing.T) {
 	skerry, minio := startBothStores(t, "minio")
 	minio.putInParts("p", "deleted")
 	minio.putInParts("p/q", "deleted")
-	const switchCommand = `printf 'genomes/p\0' > incomplete; skerry-copy switch skerry:genomes minio:genomes --inventory incomplete`
-	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes; " + switchCommand)
+	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes")
+	require.NoError(t, err)
+	skerry.listMinIODisks()
+	const switchCommand = "skerry-copy switch skerry:genomes minio:genomes --inventory "
+	_, err = skerry.runShell("grep -zv p/q genomes.*.keys > incomplete; " + switchCommand + "incomplete")
 	require.ErrorContains(t, err, "now lists 'p/q'")
-	_, err = skerry.runShell(switchCommand)
+	_, err = skerry.runShell(switchCommand + "genomes.*.keys")
 	require.NoError(t, err)
 	assert.Empty(t, minio.listKeys())
 }
@@ -513,4 +516,105 @@ func TestBackupDeletesARenamedObjectThatNoManifestHas(t *testing.T) {
 	backup.putInParts(".skerry-backup/objects/"+strings.Repeat("0", 64), "copied by an interrupted run")
 	skerry.runProcedure(backupPage, "Back up")
 	assert.Equal(t, expected, backup.listKeys())
+}
+
+func TestSwitchToMinIORequiresACurrentInventory(t *testing.T) {
+	const copyCommand = "skerry-copy copy --workers 1 skerry:genomes minio:genomes"
+	const switchCommand = "skerry-copy switch --workers 1 skerry:genomes minio:genomes --inventory genomes.*.keys"
+	for name, testCase := range map[string]struct{ command, expectedError string }{
+		"empty":                {copyCommand + `; truncate -s 0 genomes.*.keys`, "lacks the marker"},
+		"before a copy":        {copyCommand, "lacks the marker"},
+		"before a switch":      {"! " + switchCommand, "lacks the marker"},
+		"without a listed key": {`sed -zi '\,^genomes/p$,d' genomes.*.keys`, "lacks 'p'"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			skerry, minio := startBothStores(t, "minio")
+			skerry.putInParts("p", "kept")
+			_, err := skerry.runShell(copyCommand)
+			require.NoError(t, err)
+			skerry.listMinIODisks()
+			skerry.putInParts("p/q", "deleted")
+			_, err = skerry.runShell(testCase.command)
+			require.NoError(t, err)
+			skerry.deleteObject("p/q")
+
+			_, err = skerry.runShell(switchCommand)
+			require.ErrorContains(t, err, testCase.expectedError)
+			skerry.listMinIODisks()
+			_, err = skerry.runShell(switchCommand)
+			require.NoError(t, err)
+			minio.deleteObject("p")
+			assert.Empty(t, minio.listKeys())
+		})
+	}
+}
+
+func TestBackupDeletesAnUnlistedKeyOfAKilledRun(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	skerry.putInParts("p", "kept")
+	skerry.runProcedure(backupPage, "Back up")
+	skerry.putInParts("p/q", "deleted")
+	isUpload := func(r *http.Request) bool { return r.Method == http.MethodPut && r.URL.Path == "/genomes/p/q" }
+	killBackup := func(*http.Response) {
+		_, err := skerry.runShell(`kill -KILL -- "-$(cat process-group)"`)
+		assert.NoError(t, err)
+	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{"skerry": skerry.endpoint, "backup": backup.interceptOnce(isUpload, killBackup)})
+	_, err := skerry.runShell("set -m; (echo $BASHPID > process-group; skerry-copy backup skerry:genomes backup:genomes --workers 1) & wait $!")
+	require.Error(t, err)
+	skerry.deleteObject("p/q")
+
+	skerry.runProcedure(backupPage, "Back up")
+	_, err = backup.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &backup.bucket, Key: new("p/q")})
+	require.ErrorAs(t, err, new(*types.NotFound))
+}
+
+func TestBackupKeepsARenamedObjectOfTheNextRun(t *testing.T) {
+	t.Parallel()
+	skerry, backup := startBothStores(t, "backup")
+	isManifestUpload := func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/manifest.jsonl.gz")
+	}
+	runNextBackup := func(*http.Response) {
+		skerry.putInParts("new//sample", "content")
+		_, err := skerry.tryProcedure(backupPage, "Back up")
+		assert.NoError(t, err)
+	}
+	skerry.prelude = skerry.cluster.DefineCopyScript(map[string]string{
+		"skerry": skerry.endpoint, "backup": backup.interceptOnce(isManifestUpload, runNextBackup),
+	})
+	skerry.runProcedure(backupPage, "Back up")
+	assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), "Objects: 1 unchanged\n")
+}
+
+func TestMigrationOfAKeyThatEndsInMinIOsDirectorySuffix(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	minio.putInParts("u/__XLDIR__", "content")
+	skerry.runProcedure(migrationPage, "Copy")
+	skerry.listMinIODisks()
+	skerry.runProcedure(migrationPage, "Switch")
+	assert.Equal(t, map[string]string{"u/__XLDIR__": "content"}, skerry.readBucket())
+}
+
+func TestSwitchToVersionedMinIOEndsAfterTheDeletionOfHidingVersions(t *testing.T) {
+	t.Parallel()
+	skerry, minio := startBothStores(t, "minio")
+	skerry.runClient("mc", "version", "enable", "minio/genomes")
+	minio.putInParts("p", "deleted")
+	skerry.putInParts("p/q", "content")
+	_, err := skerry.runShell("skerry-copy copy --overwrite skerry:genomes minio:genomes")
+	require.NoError(t, err)
+	const switchCommand = "skerry-copy switch skerry:genomes minio:genomes --inventory genomes.*.keys"
+	skerry.listMinIODisks()
+	_, err = skerry.runShell(switchCommand)
+	require.ErrorContains(t, err, "any version or delete marker")
+
+	skerry.runClient("mc", "rm", "--versions", "--force", "minio/genomes/p")
+	skerry.listMinIODisks()
+	_, err = skerry.runShell(switchCommand)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"p/q"}, minio.listKeys())
 }
