@@ -182,6 +182,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A part that got 404 was in the object](refused-part-in-object.md)
 - [A partly disconnected coordinator refused writes into an empty bucket](quota-cut-off-coordinator.md)
 - [A partly disconnected holder delayed writes by 5 s](partly-disconnected-holder.md)
+- [A pause of a gateway was taken for the lead of a client's clock](pause-taken-for-clock-lead.md)
 - [A paused abort or DeleteBucket discarded newer parts and uploads](paused-abort-and-bucket-deletion.md)
 - [A paused gateway committed an upload after its key's revocation](revoked-key-after-last-read.md)
 - [A paused gateway's uploads did not count toward a quota](quota-paused-gateway.md)

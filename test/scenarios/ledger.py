@@ -4,12 +4,13 @@ import contextlib
 import email.utils
 import os
 import signal
+import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from cluster import Cluster, check_result, check_setup, count_responses
-from s3 import BUCKET, KIB, MIB, Request, Response, open_connection, read_response
+from cluster import Cluster, check_result, check_setup, count_responses, measure_seconds
+from s3 import BUCKET, KIB, MIB, Request, Response, build_bulk_delete, open_connection, read_response
 
 
 def copy_beside_overwrites(cluster: Cluster, key: str, conditions: dict[str, str]) -> list[Response]:
@@ -147,3 +148,40 @@ def test_absorbed_self_copy_leaves_no_start_time(cluster: Cluster) -> None:
     for overlaps_commit, check in (False, check_setup), (True, check_result):
         response, content = deliver_delayed_put_after_copy(cluster, f"manifest-{overlaps_commit}", overlaps_commit)
         check(content == b"new", f"the upload's content with overlaps_commit={overlaps_commit}", f"content={content!r} after response={response}")
+
+
+def measure_overwrites_after_pauses(cluster: Cluster, pause_seconds: float) -> list[float]:
+    """Pauses all servers 10 times beside bulk deletions of one proxied client. Returns that client's median overwrite time at each server 8 s later."""
+    proxy_header, is_stopped, servers = {"x-forwarded-for": "192.0.2.1"}, threading.Event(), list(cluster.processes)
+
+    def delete_repeatedly(index: int) -> None:
+        request = build_bulk_delete([f"absent{index}-{number}" for number in range(300)], "<ETag>00</ETag>")
+        request.headers = (request.headers or {}) | proxy_header
+        while not is_stopped.is_set():
+            cluster.send_request(request, index % len(servers))
+
+    with ThreadPoolExecutor(16) as pool:
+        deleters = pool.map(delete_repeatedly, range(16))
+        try:
+            for _ in range(10):
+                time.sleep(0.4)
+                cluster.signal_servers(servers, signal.SIGSTOP)
+                time.sleep(pause_seconds)
+                cluster.signal_servers(servers, signal.SIGCONT)
+        finally:
+            is_stopped.set()
+        list(deleters)
+    time.sleep(8)
+    overwrite = Request("PUT", "manifest", b"manifest", headers=proxy_header)
+    return [round(statistics.median(measure_seconds(cluster.require_success, overwrite, server) for _ in range(7)), 3) for server in servers]
+
+
+def test_pause_is_taken_for_clock_lead(cluster: Cluster) -> None:
+    """After pauses of 3.1 s of a gateway, its clients overwrite a key as fast as before. The control has pauses of 0.9 s.
+
+    One pause of a gateway in about 100 meets the race, so all four servers pause together.
+    """
+    cluster.start_cluster(4)
+    for pause_seconds, check in [(0.9, check_setup)] + [(3.1, check_result)] * 5:
+        medians = measure_overwrites_after_pauses(cluster, pause_seconds)
+        check(max(medians) < 0.2, f"median overwrites under 0.2 s with pause_seconds={pause_seconds}", f"seconds by server: {medians}")

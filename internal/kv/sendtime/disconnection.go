@@ -40,7 +40,8 @@ func (r *Refusals) updateClockLead(request *Request, now time.Time) time.Duratio
 	if r.clock.Now()-known.observedAt > maxLag {
 		known = clockLead{}
 	}
-	if lead := -request.computeLag(now) - request.arrival.GetFrozenTime(); lead > lagTolerance {
+	// A freeze, or a pause after now was read, looks like a lead.
+	if lead := -request.computeLag(now); lead > lagTolerance && r.clock.FindLatestStallEnd(0) <= request.arrival.GetHeaderTime() {
 		known = clockLead{lead: lead, observedAt: r.clock.Now()}
 		r.clockLeads.Set(request.signature.Sender, known, 1)
 	}
