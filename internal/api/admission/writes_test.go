@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/virtualtime"
 )
 
@@ -102,4 +104,45 @@ func TestSecondKeyFailsNoWriteAfterStallsOfASlowSet(t *testing.T) {
 		}
 		return latency
 	}), "the latency rises for good")
+}
+
+// countRefusalsOfWriteBoundSet sends writes of 100 KiB for 10 s, with one access key for each of ratesPerSecond.
+// Other gateways keep the set write-bound, so its latency does not depend on these writes.
+func countRefusalsOfWriteBoundSet(t *testing.T, latency time.Duration, ratesPerSecond ...int) int64 {
+	var refusedCount atomic.Int64
+	virtualtime.Test(t, func(t *testing.T) {
+		controller := NewController(Options{IsSetWriteBound: func(int) bool { return true }})
+		var writes sync.WaitGroup
+		for keyIndex, rate := range ratesPerSecond {
+			for writeIndex := range 10 * rate {
+				writes.Go(func() {
+					time.Sleep(time.Duration(writeIndex)*time.Second/time.Duration(rate) + time.Duration(keyIndex)*time.Microsecond)
+					ticket := controller.NewTicket()
+					defer ticket.Release()
+					if _, err := ticket.AdmitWrite(controller.WithAccessKey(t.Context(), strconv.Itoa(keyIndex)), 0, 100<<10); err != nil {
+						refusedCount.Add(1)
+					}
+					time.Sleep(latency)
+				})
+			}
+		}
+		writes.Wait()
+	})
+	return refusedCount.Load()
+}
+
+func TestWriteBoundSetRefusesNoWriteWhileAllKeysWait(t *testing.T) {
+	for _, latency := range []time.Duration{101 * time.Millisecond, 173 * time.Millisecond, 401 * time.Millisecond} {
+		for _, rates := range [][]int{{50, 50}, {50, 20}, {30, 30, 30}} {
+			assert.Zero(t, countRefusalsOfWriteBoundSet(t, latency, rates...), "latency=%v rates=%v", latency, rates)
+		}
+	}
+}
+
+func TestWriteBoundSetRefusesNoWriteBesideAKeyThatDoesNotWait(t *testing.T) {
+	var violation error
+	if refusedCount := countRefusalsOfWriteBoundSet(t, 173*time.Millisecond, 50, 2); refusedCount > 0 {
+		violation = fmt.Errorf("refusedCount=%d of 520 writes", refusedCount)
+	}
+	knownbug.Expect(t, "the write limit fails a key that does not cause the load", violation)
 }

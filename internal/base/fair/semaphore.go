@@ -128,9 +128,20 @@ func (s *Semaphore) fitsLimitLocked(weight int64) bool {
 	return s.heldWeight == 0 || s.heldWeight+weight <= s.limit
 }
 
-func (s *Semaphore) fitsShareLocked(state *ownerState, weight int64) bool {
+// countOwnersLocked counts the owners that hold or await weight.
+func (s *Semaphore) countOwnersLocked() int64 {
 	ownerCount := s.holderCount
-	if state.heldWeight == 0 {
+	for _, waiting := range s.queue.backlogged {
+		if waiting.heldWeight == 0 {
+			ownerCount++
+		}
+	}
+	return ownerCount
+}
+
+func (s *Semaphore) fitsShareLocked(state *ownerState, weight int64) bool {
+	ownerCount := s.countOwnersLocked()
+	if state.heldWeight == 0 && state.entries.Len() == 0 {
 		ownerCount++
 	}
 	return s.isLimitSoft && state.heldWeight+weight <= s.limit/ownerCount || s.fitsReserveLocked(state, weight)
@@ -215,13 +226,7 @@ func (s *Semaphore) IsOwnerBlocking(owner Owner) bool {
 func (s *Semaphore) IsOwnerDisplacing(owner Owner) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ownerCount := s.holderCount
-	for _, waiting := range s.queue.backlogged {
-		if waiting.heldWeight == 0 {
-			ownerCount++
-		}
-	}
-	share := s.limit / max(ownerCount, 1)
+	share := s.limit / max(s.countOwnersLocked(), 1)
 	state := s.queue.owners[owner]
 	return state != nil && state.heldWeight > share && slices.ContainsFunc(s.queue.backlogged, func(waiting *ownerState) bool {
 		return waiting.heldWeight+s.queue.getOldestEntry(waiting).Cost <= share

@@ -131,6 +131,28 @@ func TestSoftLimitAdmitsAnOwnerUpToItsShare(t *testing.T) {
 	})
 }
 
+func TestSoftLimitCountsAWaitingOwnerInTheShares(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		s := NewSemaphore(SemaphoreOptions{Limit: 10, IsLimitSoft: true, MaxWait: maxWait})
+		var clients sync.WaitGroup
+		for _, accessKeyID := range []string{"first", "second", "third"} {
+			ctx := WithOwner(t.Context(), HashAccessKey(accessKeyID))
+			for range 2 {
+				clients.Go(func() {
+					for range 40 {
+						permit, err := s.Acquire(ctx, 4) // Between a third and half of the limit.
+						assert.NoError(t, err, accessKeyID)
+						time.Sleep(maxWait / 20)
+						permit.Release()
+					}
+				})
+			}
+			time.Sleep(maxWait / 50)
+		}
+		clients.Wait()
+	})
+}
+
 func TestReleasePermitAlsoReleasesTheStepPermit(t *testing.T) {
 	semaphore := NewSemaphore(SemaphoreOptions{Limit: 2})
 	permit, err := semaphore.AcquireAdmitted(t.Context(), 1)
