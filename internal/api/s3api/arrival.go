@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"skerry/internal/base/stall"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/sendtime"
 )
@@ -17,10 +18,11 @@ var fingerprintHeaders = [...]string{
 
 // trackArrival makes the send time of a mutating request available to package kv, which
 // refuses a write that could undo later writes of a client that has given up on it.
-func (r *request) trackArrival() {
+// arrival must have begun before the authentication, whose wait is no delay of the network.
+func (r *request) trackArrival(arrival *stall.Arrival) {
 	host, _, _ := net.SplitHostPort(r.http.RemoteAddr)
 	client := r.accessKey.ID + " at " + host
-	r.body.arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
+	r.body.arrival = arrival
 	r.body.sendTime = sendtime.NewRequest(r.body.arrival, sendtime.Signature{
 		Time: r.authorization.SignedAt, Fingerprint: r.computeFingerprint(),
 		Client: client, Sender: xxh3.HashStringSeed(r.header.Get("X-Forwarded-For"), xxh3.HashString(client)),
@@ -29,7 +31,8 @@ func (r *request) trackArrival() {
 	r.ctx = sendtime.WithRequest(r.ctx, r.body.sendTime)
 	r.body.expectedBytes = r.http.ContentLength
 	if r.http.ContentLength == 0 {
-		r.body.completeArrival()
+		arrival.Complete(max(r.connection.MeasureTimeSinceLastByte(), arrival.GetHeaderAge()))
+		r.body.arrival = nil
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
+	"skerry/internal/base/stall"
 	"skerry/internal/object/access"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -102,6 +103,10 @@ func (r *request) serve(hostBucket string) error {
 	} else {
 		r.vary = "Origin"
 	}
+	var arrival *stall.Arrival
+	if routeErr == nil && op.role != access.ReadOnly && r.connection != nil {
+		arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
+	}
 	if err := r.authenticate(hostBucket); err != nil {
 		return err
 	}
@@ -131,9 +136,9 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.confirmEncryption(); err != nil {
 		return err
 	}
-	if op.role != access.ReadOnly && r.connection != nil {
+	if arrival != nil {
 		r.ctx = r.connection.WatchDisconnection(r.ctx)
-		r.trackArrival()
+		r.trackArrival(arrival)
 	}
 	if err := r.admit(); err != nil {
 		return err
