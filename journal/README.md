@@ -317,7 +317,10 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The way back to MinIO accepted an empty or stale inventory](stale-inventory-of-minio.md)
 - [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
 - [Two open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
-- [Three regressions of the fixes for admission and quotas](open-admission-regressions.md)
+- [The write limit failed keys that did not cause the load](write-limit-fails-small-keys.md)
+- [A removed quota returned from one server's disks](quota-returned-from-disk.md)
+- [The wait behind wrong secrets counted as a clock error](login-wait-counted-as-clock-error.md)
+- [A cut link hides a gateway's latest writes from a quota](quota-measured-disk-cut-off.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two clients with wrong clocks displaced each other's refusals](skewed-clients-displaced-each-other.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)

@@ -15,7 +15,7 @@ forget reservations for a set that only the coordinator cannot reach.
 **If all servers start during the outage**, no peer knows the quotas, and a write of twice the quota succeeded. Each server now copies its ledgers to a state value of its disks
 once a second, if they have changed, and at its stop. It reads that copy only while no responsive server has measured, so a server that was absent cannot revive a removed quota beside running peers.
 We rejected reading the bucket's own quota record for each write: without the usage of the stopped set, every write of a limited bucket would get 503, and the record may be in that set.
-The copies have no order, so an outdated one can refuse writes early until the set is back.
+The copies first had no order, so [a removed quota returned](quota-returned-from-disk.md).
 
 **Tests.** `TestQuotaHoldsWhileServersRestartDuringAnOutage`, `TestQuotaHoldsAfterAllServersStartDuringAnOutage`, `TestRemovedQuotaDoesNotReturnFromTheDisks`.
 

@@ -1,6 +1,7 @@
 package quota_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"skerry/internal/object"
 	"skerry/internal/server"
 	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/knownbug"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -117,6 +119,37 @@ func TestUsageIncludesTheWritesThatAResumedServerMissed(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			require.EqualValues(t, 20_000, f.measureBytes(1))
 		}
+	})
+}
+
+func TestQuotaHoldsWhileAGatewayCannotReachTheMeasuredDisk(t *testing.T) {
+	const measuredServer, gateway, size = 0, 1, 1000
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		// The cut link must not cause a second coordinator.
+		otherBucket := "other"
+		for f.Nodes[0].Quotas.SelectCoordinator(otherBucket) == measuredServer {
+			otherBucket += "x"
+		}
+		require.NoError(t, f.Nodes[0].Buckets.CreateBucket(t.Context(), otherBucket))
+		_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: otherBucket, QuotaBytes: new(int64(quotaBytes))})
+		require.NoError(t, err)
+		f.Network.SetBlackhole(f.Address(gateway), f.Address(measuredServer), true)
+		f.Network.SetBlackhole(f.Address(measuredServer), f.Address(gateway), true)
+		defer f.Network.ClearFaults()
+		time.Sleep(20 * time.Second)
+		storedBytes := 0
+		for ; storedBytes < 10*quotaBytes; storedBytes += size {
+			body := object.Body{Reader: bytes.NewReader(make([]byte, size)), Size: size}
+			if _, err := f.Nodes[gateway].Objects.PutObject(t.Context(), object.PutRequest{Bucket: otherBucket, Key: fmt.Sprint(storedBytes), Body: body}); err != nil {
+				require.ErrorIs(t, err, quota.ErrExceeded)
+				break
+			}
+		}
+		var violation error
+		if storedBytes > quotaBytes*101/100 {
+			violation = fmt.Errorf("storedBytes=%d exceeds quotaBytes=%d", storedBytes, quotaBytes)
+		}
+		knownbug.Expect(t, "the measured disk lacks the latest writes of a gateway", violation)
 	})
 }
 

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -21,6 +22,13 @@ const (
 	ledgersStateName = "quota-ledgers"
 )
 
+// ledgerList is a decoded result of encodeLedgers.
+type ledgerList struct {
+	summaries  map[string]summary // by bucket
+	isMeasured bool
+	listTime   int64 // see measurement
+}
+
 // inheritLedgers replaces an overdue measurement by the highest claims of the peers. A server that starts while a set
 // has no quorum thus learns the quotas, and a coordinator does not grant again what its predecessor has granted.
 // If no server has measured since its start, the ledgers on the local disks count like those of a peer.
@@ -31,18 +39,19 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	var sources []map[string]summary
+	var sources []ledgerList
 	hasMeasurement := previous.number > 0
 	for _, reply := range e.transport.CallResponsiveServers(ctx, format.Protocol5, rpc.ListQuotaLedgers, nil) {
-		d := wire.NewDecoder(reply)
-		sources = append(sources, readSummaries(d))
-		hasMeasurement = hasMeasurement || d.Bool()
+		source := decodeLedgers(reply)
+		sources = append(sources, source)
+		hasMeasurement = hasMeasurement || source.isMeasured
 	}
 	if !hasMeasurement {
 		for _, store := range e.listStores() {
-			sources = append(sources, readSummaries(wire.NewDecoder(store.State(ledgersStateName))))
+			sources = append(sources, decodeLedgers(store.State(ledgersStateName)))
 		}
 	}
+	slices.SortStableFunc(sources, func(a, b ledgerList) int { return cmp.Compare(b.listTime, a.listTime) })
 
 	e.publishMutex.Lock()
 	defer e.publishMutex.Unlock()
@@ -51,12 +60,23 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 		return
 	}
 	next.ledgers = maps.Collect(maps.All(next.ledgers))
-	for _, summaries := range sources {
-		for bucket, peer := range summaries {
-			// A server that has listed the quotas itself does not adopt one that a peer may have failed to remove.
-			if next.number == 0 || next.ledgers[bucket] != nil {
+	for _, source := range sources {
+		// A server that has listed the quotas itself does not adopt one that a peer may have failed to remove.
+		order := -1
+		if next.number == 0 {
+			order = cmp.Compare(source.listTime, next.listTime)
+		}
+		if order > 0 {
+			next.listTime = source.listTime
+			maps.DeleteFunc(next.ledgers, func(bucket string, _ *ledger) bool {
+				_, isListed := source.summaries[bucket]
+				return !isListed
+			})
+		}
+		for bucket, peer := range source.summaries {
+			if order >= 0 || next.ledgers[bucket] != nil {
 				next.ledgers[bucket] = e.obtainLedgerLocked(bucket)
-				next.ledgers[bucket].inheritSummary(peer, next.number > 0)
+				next.ledgers[bucket].inheritSummary(peer, order)
 			}
 		}
 	}
@@ -66,7 +86,7 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 // storeLedgers writes the ledgers to each local disk that has different ones.
 func (e *Enforcer) storeLedgers() {
 	current := e.current.Load()
-	if current.number == 0 && len(current.ledgers) == 0 {
+	if current.listTime == 0 && len(current.ledgers) == 0 {
 		return // The disks may know more.
 	}
 	encoded := current.encodeLedgers()
@@ -89,8 +109,7 @@ func (e *Enforcer) listStores() (stores []*disk.Store) {
 }
 
 func (e *Enforcer) handleLedgers(caller *transport.Request) {
-	current := e.current.Load()
-	caller.Reply(wire.AppendBool(current.encodeLedgers(), current.number > 0))
+	caller.Reply(e.current.Load().encodeLedgers())
 }
 
 func (m *measurement) encodeLedgers() (encoded []byte) {
@@ -101,18 +120,25 @@ func (m *measurement) encodeLedgers() (encoded []byte) {
 			encoded = wire.AppendInt(encoded, int(size))
 		}
 	}
-	return wire.AppendBool(encoded, false)
+	encoded = wire.AppendBool(wire.AppendBool(encoded, false), m.number > 0)
+	return wire.AppendUint64(encoded, uint64(m.listTime))
 }
 
-// readSummaries decodes a result of encodeLedgers, by bucket. It returns nil for invalid input.
-func readSummaries(d *wire.Decoder) map[string]summary {
-	summaries := map[string]summary{}
+// decodeLedgers returns the zero value for invalid input. The fields after the summaries are optional.
+func decodeLedgers(encoded []byte) ledgerList {
+	d, list := wire.NewDecoder(encoded), ledgerList{summaries: map[string]summary{}}
 	for d.Bool() {
 		bucket := d.Text()
-		summaries[bucket] = summary{maxBytes: readSize(d), storedBytes: readSize(d), claimedBytes: readSize(d)}
+		list.summaries[bucket] = summary{maxBytes: readSize(d), storedBytes: readSize(d), claimedBytes: readSize(d)}
+	}
+	if d.Len() > 0 {
+		list.isMeasured = d.Bool()
+	}
+	if d.Len() > 0 {
+		list.listTime = int64(d.Uint64())
 	}
 	if d.Err() != nil {
-		return nil
+		return ledgerList{}
 	}
-	return summaries
+	return list
 }

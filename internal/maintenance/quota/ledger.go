@@ -180,13 +180,16 @@ func (l *ledger) getSummary() summary {
 }
 
 // inheritSummary reserves what a peer has claimed beyond this ledger, until the next measurement.
-// Unless this server hasMeasured, it cannot tell which of two limits is newer, and takes the lower.
-func (l *ledger) inheritSummary(peer summary, hasMeasured bool) {
+// order is positive if the peer's limit is the newer one, and negative if this ledger's is. At 0, the lower one applies.
+func (l *ledger) inheritSummary(peer summary, order int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.maxBytes == 0 {
+	switch {
+	case l.maxBytes == 0:
 		l.usage = usage{maxBytes: peer.maxBytes, storedBytes: peer.storedBytes}
-	} else if !hasMeasured {
+	case order > 0:
+		l.maxBytes = peer.maxBytes
+	case order == 0:
 		l.maxBytes = min(l.maxBytes, peer.maxBytes)
 	}
 	l.reservedBytes = max(l.reservedBytes, peer.claimedBytes-l.storedBytes-l.uploadingBytes)

@@ -32,6 +32,8 @@ type measurement struct {
 	replaced chan struct{}
 	// overdueTime is when its successor should have been published. It is zero before the first measurement.
 	overdueTime time.Time
+	// listTime is the Unix time in milliseconds at which this server, or the one that it inherited from, listed the quotas. 0 is unknown.
+	listTime int64
 }
 
 func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
@@ -40,7 +42,7 @@ func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err
 		return versionPollInterval, nil
 	}
 	previous := e.current.Load()
-	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{})}
+	next := &measurement{number: e.startedCount.Add(1), ledgers: map[string]*ledger{}, replaced: make(chan struct{}), listTime: time.Now().UnixMilli()}
 	limits, err := e.options.ListQuotas(ctx)
 	if err != nil {
 		return 0, err

@@ -269,6 +269,49 @@ func TestRemovedQuotaDoesNotReturnFromTheDisks(t *testing.T) {
 	})
 }
 
+func TestNewestQuotaAppliesAfterAllServersStartDuringAnOutage(t *testing.T) {
+	for name, change := range map[string]struct {
+		oldBytes, newBytes *int64
+		expected           error
+	}{
+		"removed": {oldBytes: new(int64(quotaBytes))},
+		"raised":  {oldBytes: new(int64(quotaBytes)), newBytes: new(int64(8 * quotaBytes))},
+		"lowered": {oldBytes: new(int64(4 * quotaBytes)), newBytes: new(int64(quotaBytes)), expected: quota.ErrExceeded},
+		"added":   {newBytes: new(int64(quotaBytes)), expected: quota.ErrExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runQuotaTest(t, func(t *testing.T, f fixture) {
+				const absentServer = serverCount - 1
+				added := f.AddServers(serverCount, 1)
+				f.WaitUntilSettled()
+				key := "key"
+				for f.Nodes[0].Objects.LocateObject(bucket, key).Set != 0 {
+					key += "x"
+				}
+				changeQuota := func(maxBytes *int64) {
+					_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: maxBytes})
+					require.NoError(t, err)
+					time.Sleep(10 * time.Second)
+				}
+				changeQuota(change.oldBytes)
+				f.Stop(absentServer)
+				changeQuota(change.newBytes)
+				for _, server := range append(added, 0, 1, 2) {
+					f.Stop(server)
+				}
+				for _, server := range []int{absentServer, 0, 1, 2} {
+					f.Restart(server)
+					time.Sleep(3 * time.Second)
+				}
+				time.Sleep(20 * time.Second)
+				for gateway := range serverCount {
+					assert.ErrorIs(t, f.putObject(gateway, key, quotaBytes+1), change.expected, "gateway=%d", gateway)
+				}
+			})
+		})
+	}
+}
+
 func TestRetiredServersNeitherCoordinateNorMissAQuota(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, f fixture) {
 		added := f.AddServers(serverCount, 1)
