@@ -8,9 +8,10 @@ Status: current.
 
 **Fix.** Each list carries the time at which its measurement listed the quotas. A server that has not measured takes the buckets and limits of the newest list, and still the highest usage of any. Lists without a time are the oldest, and are merged as before.
 
-**Rejected, not built.** Storing the time only when the list changes: a server that missed both a removal and the restoration of a quota would lose against one that saw only the removal.
+The first version renewed the time at each measurement, so idle and full disks wrote every 5 s (`TestUnchangedQuotaIsNotStoredAgain`). It is now renewed when the list changes,
+and after a start or an overdue measurement, in which the server may have missed both a removal and the restoration of a quota.
 
 **Test.** `TestNewestQuotaAppliesAfterAllServersStartDuringAnOutage`, and the scenario.
 
-**Cost.** 9 more bytes in the state value and 8 in the reply of method 162, both optional. A disk that has ever stored a quota rewrites the value after each measurement, about every 5 s.
+**Cost.** 9 more bytes in the state value and 8 in the reply of method 162, both optional.
 The order uses the servers' clocks, so a stopped server whose clock was ahead can override a change within that lead until the set is back.

@@ -32,8 +32,10 @@ type measurement struct {
 	replaced chan struct{}
 	// overdueTime is when its successor should have been published. It is zero before the first measurement.
 	overdueTime time.Time
-	// listTime is the Unix time in milliseconds at which this server, or the one that it inherited from, listed the quotas. 0 is unknown.
+	// listTime is the Unix time in milliseconds at which this server, or the one that it inherited from, first listed these quotas. 0 is unknown.
 	listTime int64
+	// limits has the listed quotas by bucket, unless number is 0.
+	limits map[string]int64
 }
 
 func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err error) {
@@ -46,6 +48,10 @@ func (e *Enforcer) measureBuckets(ctx context.Context) (delay time.Duration, err
 	limits, err := e.options.ListQuotas(ctx)
 	if err != nil {
 		return 0, err
+	}
+	// A new time makes idle disks store the ledgers again. After an overdue measurement, a change and its reversal may have been missed.
+	if next.limits = limits; time.Now().Before(previous.overdueTime) && maps.Equal(limits, previous.limits) {
+		next.listTime = previous.listTime
 	}
 	mustBeExact := e.awaitedNumber.Load() > previous.number
 	included := map[string]admissions{}

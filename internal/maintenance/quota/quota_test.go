@@ -312,6 +312,19 @@ func TestNewestQuotaAppliesAfterAllServersStartDuringAnOutage(t *testing.T) {
 	}
 }
 
+func TestUnchangedQuotaIsNotStoredAgain(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: new(int64(quotaBytes))})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		store := f.Nodes[0].Replicas.Store(0)
+		stored := store.State("quota-ledgers")
+		require.NotEmpty(t, stored)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, stored, store.State("quota-ledgers"))
+	})
+}
+
 func TestRetiredServersNeitherCoordinateNorMissAQuota(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, f fixture) {
 		added := f.AddServers(serverCount, 1)
