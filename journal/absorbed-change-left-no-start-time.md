@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Found by** the independent model-run check `ledger` (`absorbed-self-copy-leaves-no-start-time`). A slow upload ended during a self-copy of its key, and both got 200.
+**Found by** the independent model-run check `freezes` (`absorbed-self-copy-leaves-no-start-time`). A slow upload ended during a self-copy of its key, and both got 200.
 A PUT that had been sent 8 s before the copy then replaced the object.
 
 **Cause.** A regression of [ordering a change before an overwrite](hot-key-metadata-changes.md). Such a change writes nothing, so the version kept the

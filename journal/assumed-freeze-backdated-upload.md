@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Found by** the independent model-run check `ledger` (`assumed-freeze-backdates-upload`). All peers of a gateway restarted during an upload.
+**Found by** the independent model-run check `freezes` (`assumed-freeze-backdates-upload`). All peers of a gateway restarted during an upload.
 A PUT that had been sent 6 s before that upload began then replaced it.
 
 **Cause.** A gateway that loses all its peers assumes a freeze, and advances its stall clock by 5 s. That overstates an age, which is safe for an upper bound.

@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Found by** the independent model-run check `ledger` (`date-condition-starves-self-copy`). With an `If-Unmodified-Since` an hour ahead, half of the self-copies got 503 beside overwrites.
+**Found by** the independent model-run check `freezes` (`date-condition-starves-self-copy`). With an `If-Unmodified-Since` an hour ahead, half of the self-copies got 503 beside overwrites.
 
 **Cause.** A regression of [the fix for copies that passed one date](hot-key-metadata-changes.md). It kept every copy with that header from being ordered before an overwrite,
 and assumed that the next attempt gets 412. That holds only for a date in the past.

@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Found by** the independent model-run check `ledger` (`pause-is-taken-for-clock-lead`). After about 1 in 100 pauses, each overwrite of one client through that gateway took 256 ms instead of 4 ms.
+**Found by** the independent model-run check `freezes` (`pause-is-taken-for-clock-lead`). After about 1 in 100 pauses, each overwrite of one client through that gateway took 256 ms instead of 4 ms.
 
 **Cause.** The lead comes from a reading of the wall clock and a later one of the stall clock. A pause between the two added to it, and the lead is kept for 15 minutes.
 [The earlier fix](freeze-taken-for-clock-lead.md) subtracted only freezes.

@@ -1,187 +1,230 @@
-"""Scenarios for date conditions of self-copies, and for writes across pauses and assumed freezes."""
+"""Slow uploads beside failed disks and restarts, and paused aborts and bucket deletions."""
 
 import contextlib
-import email.utils
+import itertools
 import os
+import select
 import signal
-import statistics
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, check_result, check_setup, count_responses, measure_seconds
-from s3 import BUCKET, KIB, MIB, Request, Response, build_bulk_delete, open_connection, read_response
-
-
-def copy_beside_overwrites(cluster: Cluster, key: str, conditions: dict[str, str]) -> list[Response]:
-    """Returns the responses to 10 self-copies of key with conditions, while 32 clients overwrite it with 200 KiB."""
-    is_stopped, body = threading.Event(), os.urandom(200 * KIB)
-
-    def overwrite_repeatedly(index: int) -> None:
-        while not is_stopped.is_set():
-            cluster.send_request(Request("PUT", key, body), index % 4)
-
-    cluster.put_object(key, body)
-    headers = {"x-amz-copy-source": f"/{BUCKET}/{key}", "x-amz-metadata-directive": "REPLACE"} | conditions
-    with ThreadPoolExecutor(32) as pool:
-        writers = pool.map(overwrite_repeatedly, range(32))
-        try:
-            time.sleep(0.5)
-            responses = [cluster.send_request(Request("PUT", key, headers=headers), index % 4) for index in range(10)]
-        finally:
-            is_stopped.set()
-        list(writers)
-    return responses
+import s3
+from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently, wait_until
+from disks import fill_filesystem, replace_disk, start_on_filesystems
+from moves import add_servers, describe_layout, get_layout
+from s3 import KIB, MIB, Request, Response, open_connection, read_response
+from transfers import describe_response, put_slowly, stop_with_approval
 
 
-def test_date_condition_starves_self_copy(cluster: Cluster) -> None:
-    """A self-copy whose If-Unmodified-Since holds for every version succeeds beside overwrites. The control has no condition."""
-    cluster.start_cluster(4, extra_config="heal: {garbage_grace: 1s}\n")
-    condition = {"x-amz-copy-source-if-unmodified-since": email.utils.formatdate(time.time() + 3600, usegmt=True)}
-    for conditions, check in ({}, check_setup), (condition, check_result):
-        responses = copy_beside_overwrites(cluster, "manifest", conditions)
-        check(all(map(Response.is_success, responses)), f"200 for each self-copy with conditions={conditions}", count_responses(responses))
+def test_rolling_restart_fails_restarted_extent(cluster: Cluster) -> None:
+    """A PUT of 15 KiB/s through server0 survives approved restarts of server1 and then server2. In the control, it sends 500 KiB/s."""
+    cluster.start_cluster(4, extra_config="s3:\n  drain_delay: 1s\n")
+    body = os.urandom(64 * MIB)
+    for check, bytes_per_second in (check_setup, 500 * KIB), (check_result, 15 * KIB):
+        key, is_resumed = f"sample{bytes_per_second}", threading.Event()
+        with ThreadPoolExecutor(1) as pool:
+            upload = pool.submit(put_slowly, cluster, 0, key, body, 0, is_resumed, bytes_per_second)
+            try:
+                time.sleep(1)
+                stop_with_approval(cluster, [1])
+                time.sleep(14)  # The first 192 KiB arrive meanwhile.
+                cluster.start_server(1)
+                cluster.require_command("status", "--wait-healthy", "1m")
+                time.sleep(16)  # The next 192 KiB arrive, and the 10 s for which new extents avoid a disk end.
+                stop_with_approval(cluster, [2])
+                time.sleep(3)
+            finally:
+                is_resumed.set()
+        response = upload.result()
+        check(response.is_success(), f"200 for a PUT with bytes_per_second={bytes_per_second}", describe_response(response))
+        check(cluster.get_object(key).body == body, "the uploaded body", "other bytes")
+        cluster.start_server(2)
+        cluster.require_healthy()
+        time.sleep(12)
 
 
-def upload_across_pauses(cluster: Cluster, prefix: str, pause_durations: list[float]) -> list[Response]:
-    """Returns the responses to 4 uploads of 6 MiB to new keys. server0 pauses in their middle, and runs for 45 ms between two pauses."""
-    port, body = cluster.get_port(0), os.urandom(6 * MIB)
-    piece_size = 64 * KIB
+def test_restart_hides_rebuild_from_move(cluster: Cluster) -> None:
+    """A move waits for a rebuilding disk of its source, also after a restart of that disk's server. The control omits the restart."""
+    cluster.start_cluster(4, extra_config="heal: {min_duty_cycle: 0.01, max_duty_cycle: 0.01}\n")
+    cluster.load_objects(5000, "400KiB")
+    cluster.restart_cluster()  # The disks report their sizes as of the last checkpoint.
+    replace_disk(cluster, 3)
+    check_setup(wait_until(lambda: cluster.list_disks()[3]["heal"]["phase"] == "healing extents", 150), "a rebuild of extents", "a timeout")
+    add_servers(cluster, range(4, 8))
+    check_setup(wait_until(lambda: "rebuild" in describe_layout(cluster), 30), "a move that waits for the rebuild", describe_layout(cluster))
+    epoch = get_layout(cluster)["epoch"]
+    for check in [check_setup] + [check_result] * 12:
+        if check is check_result:
+            cluster.stop_servers([3], signal.SIGTERM)
+            cluster.start_server(3)
+        has_moved = wait_until(lambda: get_layout(cluster)["epoch"] != epoch, 30 if check is check_setup else 9)
+        heal = cluster.list_disks()[3]["heal"]
+        check_setup(heal["remaining_bytes"] > 300 * MIB, "over 300 MiB left to rebuild", heal)
+        check(not has_moved, "no move during the rebuild", f"{describe_layout(cluster)} with {heal['remaining_bytes'] // MIB} MiB left to rebuild")
 
-    def upload_slowly(index: int) -> Response:
-        with open_connection(port, 60) as connection:
-            with contextlib.suppress(ConnectionError):
-                connection.sendall(Request("PUT", f"{prefix}-{index}", body).encode_head(port))
-                for offset in range(0, len(body), piece_size):
-                    connection.sendall(body[offset : offset + piece_size])
-                    time.sleep(0.15)
-            return read_response(connection, "PUT")
 
-    with ThreadPoolExecutor(4) as pool:
-        responses = pool.map(upload_slowly, range(4))
-        time.sleep(2)
-        for seconds in pause_durations:
-            cluster.signal_servers([0], signal.SIGSTOP)
-            time.sleep(seconds)
+def test_paused_abort_discards_newer_part(cluster: Cluster) -> None:
+    """An abort whose gateway pauses discards no part that was sent 7 s after it. In the control, the pause precedes the aborts."""
+    cluster.environment["GOMAXPROCS"] = "2"
+    cluster.start_cluster(4)
+    for index, check in enumerate([check_setup] + [check_result] * 4):
+        uploads = map_concurrently(lambda number: cluster.upload_parts(f"round{index}/{number}", [b"old"]), range(200))
+        connections = [open_connection(cluster.get_port(0), 60) for _ in uploads]
+        cluster.signal_servers([0], signal.SIGSTOP)
+        for connection, upload in zip(connections, uploads, strict=True):
+            connection.sendall(Request("DELETE", upload.key, query=upload.query).encode_head(cluster.get_port(0)))
+        if check is check_result:  # The first response shows that the other aborts are running.
             cluster.signal_servers([0], signal.SIGCONT)
-            time.sleep(0.045)
-        return list(responses)
-
-
-def test_second_pause_fails_running_uploads(cluster: Cluster) -> None:
-    """Uploads outlast pauses of their gateway of 6 s and 3 s in quick succession. The control has one pause of 9 s."""
-    cluster.start_cluster(4)
-    for index, (pause_durations, check) in enumerate([([9.0], check_setup)] + [([6.0, 3.0], check_result)] * 3):
-        responses = upload_across_pauses(cluster, f"sample{index}", pause_durations)
-        messages = {message for response in responses for message in response.find_all("Message")}
-        check(all(map(Response.is_success, responses)), f"200 with pause_durations={pause_durations}", f"{count_responses(responses)} {messages}")
+            select.select(connections, [], [], 10)
+            cluster.signal_servers([0], signal.SIGSTOP)
+        time.sleep(7)
+        parts = map_concurrently(lambda upload: cluster.send_request(Request("PUT", upload.key, b"new", {**upload.query, "partNumber": 2}), 1), uploads)
+        cluster.signal_servers([0], signal.SIGCONT)
+        aborts = [read_response(connection, "DELETE") for connection in connections]
+        for connection in connections:
+            connection.close()
         cluster.require_healthy()
-        time.sleep(10)  # Earlier pauses then no longer add up.
+        outcomes = count_responses(
+            f"abort {abort}, ListParts {cluster.send_request(Request('GET', upload.key, query=upload.query), 1)}"
+            for upload, part, abort in zip(uploads, parts, aborts, strict=True)
+            if part.is_success()
+        )
+        check(all(outcome.endswith("ListParts 200") for outcome in outcomes), "each acknowledged part to remain", outcomes)
 
 
-def deliver_delayed_put_after_upload(cluster: Cluster, key: str, peers: list[int]) -> tuple[Response, bytes]:
-    """Signs a PUT, begins an upload of the same key 6 s later, and delivers the PUT after that upload's acknowledgment.
+def test_paused_bucket_deletion_discards_newer_upload(cluster: Cluster) -> None:
+    """A DeleteBucket whose gateway pauses discards no upload that was created 7 s after it. In the control, the pause precedes the deletions."""
+    cluster.environment["GOMAXPROCS"] = "2"
+    cluster.start_cluster(4)
 
-    peers restart while the upload waits for its body. Returns the response to the PUT and the start of the stored object.
-    """
-    time.sleep(1.05 - time.time() % 1)
-    delayed = Request("PUT", key, b"old")
-    delayed_bytes = delayed.encode_head(cluster.get_port(1)) + delayed.body
-    time.sleep(6)
-    upload = Request("PUT", key, b"new" + os.urandom(200 * KIB))
+    def send_to_bucket(bucket: str, request: Request) -> Response:
+        s3.BUCKET = bucket
+        return cluster.send_request(request, 1)
+
+    for index, check in enumerate([check_setup] + [check_result] * 8):
+        buckets = [f"round{index}-{number}" for number in range(100)]
+        check_setup(all(send_to_bucket(bucket, Request("PUT")).is_success() for bucket in buckets), "new buckets", "an error")
+        connections = [open_connection(cluster.get_port(0), 60) for _ in buckets]
+        cluster.signal_servers([0], signal.SIGSTOP)
+        for connection, s3.BUCKET in zip(connections, buckets, strict=True):
+            connection.sendall(Request("DELETE").encode_head(cluster.get_port(0)))
+        if check is check_result:  # The first response shows that the other deletions are running.
+            cluster.signal_servers([0], signal.SIGCONT)
+            select.select(connections, [], [], 10)
+            cluster.signal_servers([0], signal.SIGSTOP)
+        time.sleep(7)
+        creations = [send_to_bucket(bucket, Request("POST", "sample", query={"uploads": ""})) for bucket in buckets]
+        cluster.signal_servers([0], signal.SIGCONT)
+        deletions = [read_response(connection, "DELETE") for connection in connections]
+        for connection in connections:
+            connection.close()
+        cluster.require_healthy()
+        outcomes = count_responses(
+            f"DeleteBucket {deletion}, ListParts {send_to_bucket(bucket, Request('GET', 'sample', query={'uploadId': creation.find_all('UploadId')[0]}))}"
+            for bucket, creation, deletion in zip(buckets, creations, deletions, strict=True)
+            if creation.is_success()
+        )
+        check(all(outcome.endswith("ListParts 200") for outcome in outcomes), "each acknowledged upload to remain", outcomes)
+
+
+def put_with_pauses(cluster: Cluster, key: str, body: bytes, pause_offsets: list[int]) -> Response:
+    """Sends body through server0 at full speed, except for a pause of 12 s at each of pause_offsets."""
     with open_connection(cluster.get_port(0), 60) as connection:
-        connection.sendall(upload.encode_head(cluster.get_port(0)) + upload.body[:KIB])
-        time.sleep(5)
-        cluster.stop_servers(peers)
-        cluster.start_server(peers[0])
-        time.sleep(2)
-        cluster.start_servers(peers[1:])
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(Request("PUT", key, body).encode_head(cluster.get_port(0)))
+            for start, end in itertools.pairwise([0, *pause_offsets]):
+                connection.sendall(body[start:end])
+                time.sleep(12)
+            connection.sendall(body[pause_offsets[-1] :])
+        return read_response(connection, "PUT")
+
+
+def check_upload_with_failed_disks(cluster: Cluster, server_count: int, upload: Callable[[bytes], Response]) -> None:
+    """Runs upload with all disks as the control, and again after a quarter of them, the parity count, have failed."""
+    cluster.start_cluster(server_count)
+    body, failed_servers = os.urandom(48 * MIB), range(server_count - server_count // 4, server_count)
+    control = upload(body)
+    check_setup(control.is_success(), "200 with all disks", describe_response(control))
+    for server in failed_servers:
+        cluster.erase_disk(server)
+    is_offline = wait_until(lambda: all(cluster.list_disks()[server]["state"] != "online" for server in failed_servers), 10)
+    check_setup(is_offline, "offline disks", "a timeout")
+    cluster.put_object("fast", body)
+    time.sleep(12)
+    response = upload(body)
+    check_result(response.is_success(), f"200 without the disks of servers={list(failed_servers)}", describe_response(response))
+
+
+def test_failed_disk_fails_paused_upload(cluster: Cluster) -> None:
+    """With one failed disk of four, a PUT whose client pauses once for 12 s succeeds."""
+    check_upload_with_failed_disks(cluster, 4, lambda body: put_with_pauses(cluster, "sample", body, [4 * MIB]))
+
+
+def test_two_failed_disks_fail_paused_upload(cluster: Cluster) -> None:
+    """With two failed disks of eight, a PUT whose client pauses twice for 12 s succeeds."""
+    check_upload_with_failed_disks(cluster, 8, lambda body: put_with_pauses(cluster, "sample", body, [7 * MIB, 12 * MIB]))
+
+
+def test_four_failed_disks_fail_paused_upload(cluster: Cluster) -> None:
+    """With four failed disks of sixteen, a PUT whose client pauses four times for 12 s succeeds."""
+    pause_offsets = [11 * MIB + 100 * KIB, 15 * MIB, 22 * MIB + 100 * KIB, 26 * MIB]
+    check_upload_with_failed_disks(cluster, 16, lambda body: put_with_pauses(cluster, "sample", body, pause_offsets))
+
+
+def test_failed_disk_fails_slow_upload(cluster: Cluster) -> None:
+    """With one failed disk of four, a PUT that sends 15 KiB/s for its first 35 s succeeds."""
+
+    def upload_slowly(body: bytes) -> Response:
+        is_resumed = threading.Event()
+        threading.Timer(35, is_resumed.set).start()
+        return put_slowly(cluster, 0, "sample", body, 0, is_resumed, 15 * KIB)
+
+    check_upload_with_failed_disks(cluster, 4, upload_slowly)
+
+
+def test_almost_full_disk_fails_large_upload(cluster: Cluster) -> None:
+    """With one almost full disk of four, a PUT of 120 MiB that starts at 5 MiB/s succeeds beside PUTs of 600 KiB. The control omits those."""
+    start_on_filesystems(cluster, [1500, 1500, 1500, 300], parity=1)
+    time.sleep(3)
+    fill_filesystem(cluster, 3, 50 * MIB)
+    body = os.urandom(120 * MIB)
+    for check in check_setup, check_result:
+        time.sleep(12)
+        is_resumed = threading.Event()
+        threading.Timer(3, is_resumed.set).start()
+        with ThreadPoolExecutor(1) as pool:
+            upload = pool.submit(put_slowly, cluster, 0, "sample", body, 0, is_resumed, 5 * MIB)
+            while check is check_result and not is_resumed.wait(0.1):
+                cluster.put_object("index", body[: 600 * KIB])
+        check(upload.result().is_success(), "200 with three disks that have over 1 GiB free", describe_response(upload.result()))
+
+
+def test_approved_stop_fails_upload_that_dropped_paused_server(cluster: Cluster) -> None:
+    """A stop of m servers that `can-stop` approves fails no upload, also if another server paused for 1 s earlier. The control has no pause."""
+    cluster.start_cluster(8, extra_config="s3:\n  drain_delay: 1s\n")
+
+    def stop_rack(has_pause: bool) -> None:
+        if has_pause:
+            cluster.signal_servers([7], signal.SIGSTOP)
+            time.sleep(1)
+            cluster.signal_servers([7], signal.SIGCONT)
+        time.sleep(3)
+        cluster.require_command("status", "--wait-healthy", "1m")
+        stop_with_approval(cluster, [4, 5])
+        time.sleep(1)
+
+    for check, has_pause in (check_setup, False), (check_result, True):
+        body, is_resumed = os.urandom(120 * MIB), threading.Event()
+        with ThreadPoolExecutor(1) as pool:
+            upload = pool.submit(put_slowly, cluster, 0, f"sample-{has_pause}", body, 0, is_resumed, 7 * MIB)
+            try:
+                time.sleep(2)
+                stop_rack(has_pause)
+            finally:
+                is_resumed.set()
+        check(upload.result().is_success(), f"200 for a PUT of 7 MiB/s with has_pause={has_pause}", describe_response(upload.result()))
+        cluster.start_servers([4, 5])
         cluster.require_healthy()
-        connection.sendall(upload.body[KIB:])
-        response = read_response(connection, "PUT")
-    check_setup(response.is_success(), "200 for the upload", f"{response} {response.find_all('Message')}")
-    with open_connection(cluster.get_port(1)) as connection:
-        connection.sendall(delayed_bytes)
-        response = read_response(connection, "PUT")
-    return response, cluster.get_object(key, 2).body[:3]
-
-
-def test_assumed_freeze_backdates_upload(cluster: Cluster) -> None:
-    """A delayed PUT does not replace an upload that began 6 s after it, also if all peers of its gateway restart. In the control, one keeps running."""
-    cluster.start_cluster(4)
-    for peers, check in ([1, 2], check_setup), ([1, 2, 3], check_result):
-        response, content = deliver_delayed_put_after_upload(cluster, f"manifest{len(peers)}", peers)
-        check(content == b"new", f"the newer upload after a restart of servers={peers}", f"content={content!r} after response={response}")
-
-
-def deliver_delayed_put_after_copy(cluster: Cluster, key: str, overlaps_commit: bool) -> tuple[Response, bytes]:
-    """Signs a PUT, and delivers it after a self-copy that began 8 s later and a slow upload of key have been acknowledged.
-
-    With overlaps_commit, the upload ends during the self-copy, and otherwise after it.
-    """
-    cluster.put_object(key, os.urandom(64 * MIB))
-    time.sleep(4)
-    delayed = Request("PUT", key, b"old")
-    delayed_bytes = delayed.encode_head(cluster.get_port(1)) + delayed.body
-    upload = Request("PUT", key, b"new" + os.urandom(200 * KIB))
-    copy = Request("PUT", key, headers={"x-amz-copy-source": f"/{BUCKET}/{key}", "x-amz-checksum-algorithm": "SHA256"})
-    with open_connection(cluster.get_port(0)) as connection, ThreadPoolExecutor(1) as pool:
-        connection.sendall(upload.encode_head(cluster.get_port(0)) + upload.body[:-20])
-        for offset in range(-20, -1):
-            time.sleep(0.42)
-            connection.sendall(upload.body[offset : offset + 1])
-        copy_result = pool.submit(cluster.require_success, copy, 2)
-        wait([copy_result], 0.1 if overlaps_commit else None)
-        connection.sendall(upload.body[-1:])
-        response = read_response(connection, "PUT")
-        check_setup(response.is_success(), "200 for the upload", response)
-        copy_result.result()
-    with open_connection(cluster.get_port(1)) as connection:
-        connection.sendall(delayed_bytes)
-        response = read_response(connection, "PUT")
-    return response, cluster.get_object(key, 2).body[:3]
-
-
-def test_absorbed_self_copy_leaves_no_start_time(cluster: Cluster) -> None:
-    """A delayed PUT does not apply after a self-copy that began 8 s later, also if a slow upload ends during that copy. In the control, it ends afterwards."""
-    cluster.start_cluster(4)
-    for overlaps_commit, check in (False, check_setup), (True, check_result):
-        response, content = deliver_delayed_put_after_copy(cluster, f"manifest-{overlaps_commit}", overlaps_commit)
-        check(content == b"new", f"the upload's content with overlaps_commit={overlaps_commit}", f"content={content!r} after response={response}")
-
-
-def measure_overwrites_after_pauses(cluster: Cluster, pause_seconds: float) -> list[float]:
-    """Pauses all servers 10 times beside bulk deletions of one proxied client. Returns that client's median overwrite time at each server 8 s later."""
-    proxy_header, is_stopped, servers = {"x-forwarded-for": "192.0.2.1"}, threading.Event(), list(cluster.processes)
-
-    def delete_repeatedly(index: int) -> None:
-        request = build_bulk_delete([f"absent{index}-{number}" for number in range(300)], "<ETag>00</ETag>")
-        request.headers = (request.headers or {}) | proxy_header
-        while not is_stopped.is_set():
-            cluster.send_request(request, index % len(servers))
-
-    with ThreadPoolExecutor(16) as pool:
-        deleters = pool.map(delete_repeatedly, range(16))
-        try:
-            for _ in range(10):
-                time.sleep(0.4)
-                cluster.signal_servers(servers, signal.SIGSTOP)
-                time.sleep(pause_seconds)
-                cluster.signal_servers(servers, signal.SIGCONT)
-        finally:
-            is_stopped.set()
-        list(deleters)
-    time.sleep(8)
-    overwrite = Request("PUT", "manifest", b"manifest", headers=proxy_header)
-    return [round(statistics.median(measure_seconds(cluster.require_success, overwrite, server) for _ in range(7)), 3) for server in servers]
-
-
-def test_pause_is_taken_for_clock_lead(cluster: Cluster) -> None:
-    """After pauses of 3.1 s of a gateway, its clients overwrite a key as fast as before. The control has pauses of 0.9 s.
-
-    One pause of a gateway in about 100 meets the race, so all four servers pause together.
-    """
-    cluster.start_cluster(4)
-    for pause_seconds, check in [(0.9, check_setup)] + [(3.1, check_result)] * 5:
-        medians = measure_overwrites_after_pauses(cluster, pause_seconds)
-        check(max(medians) < 0.2, f"median overwrites under 0.2 s with pause_seconds={pause_seconds}", f"seconds by server: {medians}")
+        time.sleep(12)
