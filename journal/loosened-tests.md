@@ -33,3 +33,14 @@ A second review called these changes weaker than the earlier tests. Each loosene
 
 Two attempts failed. Requiring that compaction's own copies overwrite zeros fails even on an idle disk, because they outrun the spare files.
 And 20 attempts without a delay do not outlast a backlog of four minutes, because a long queue refuses at once.
+
+## Regression tests that passed without their fix
+
+A reviewer who wrote none of them undid the fixes of regression tests that had never been seen failing. Two still passed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestOutdatedMeasurementDoesNotReportAnExceededQuota` | The second set stopped before the first object was measured. | It waits 10 s of virtual time for the measurement, and then fails without the fix. |
+| `TestFreezeIsNotTakenForTheLeadOfAClientsClock` | Not found | `TestFreezeAfterTheHeaderIsNoLeadOfAClientsClock` checks the recorded lead itself, and fails without the fix. |
+
+This review had no time to restore the loosened tests above, and tried none.

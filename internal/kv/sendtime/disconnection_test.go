@@ -22,3 +22,12 @@ func TestPauseAfterReadingTheWallClockIsNoLeadOfAClientsClock(t *testing.T) {
 		})
 	}
 }
+
+func TestFreezeAfterTheHeaderIsNoLeadOfAClientsClock(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		refusals := &Refusals{clock: stall.NewMonitor(), clockLeads: lru.New[uint64, clockLead](1, nil)}
+		request := NewRequest(refusals.clock.BeginArrival(refusals.clock.Now()), Signature{Time: time.Now()})
+		refusals.clock.AdvanceTo(refusals.clock.Now() + 5*time.Second)
+		require.Zero(t, refusals.updateClockLead(request, time.Now()))
+	})
+}

@@ -173,6 +173,7 @@ func TestCoordinatorWithoutAQuorumRefusesNoWriteIntoAnEmptiedBucket(t *testing.T
 func TestOutdatedMeasurementDoesNotReportAnExceededQuota(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, f fixture) {
 		require.NoError(t, f.putObject(0, "first", quotaBytes/2))
+		time.Sleep(10 * time.Second) // Until it is measured, "first" is a reservation, which never causes ErrExceeded.
 		keys := f.stopSecondSet()
 		assert.ErrorIs(t, f.putObject(0, keys[1], quotaBytes), record.ErrOverloaded)
 		assert.ErrorIs(t, f.putObject(0, keys[1], quotaBytes+1), quota.ErrExceeded)
