@@ -34,7 +34,7 @@ def start_haproxy(cluster: Cluster, *arguments: str) -> subprocess.Popen[bytes]:
     return process
 
 
-def test_paused_download_through_proxy_loses_its_end(cluster: Cluster) -> None:
+def check_paused_downloads(cluster: Cluster, headers: dict[str, str]) -> None:
     """A download through HAProxy must survive a pause of its client below 15 minutes. The controls are direct, or too large for the socket buffers.
 
     PAUSE_SECONDS selects a pause with the default tcp_rto_max_ms.
@@ -53,12 +53,22 @@ def test_paused_download_through_proxy_loses_its_end(cluster: Cluster) -> None:
         cluster.put_object(f"sample{size}", body)
         for server in 0, AUXILIARY_SERVER:
             connections[server, size] = open_connection(cluster.get_port(server))
-            write_request(connections[server, size], Request("GET", f"sample{size}"))
+            write_request(connections[server, size], Request("GET", f"sample{size}", headers=dict(headers)))
     time.sleep(float(os.environ.get("PAUSE_SECONDS", 140)))
     responses = {case: read_response(connection) for case, connection in connections.items()}
     failures = {(server, size): str(response) for (server, size), response in responses.items() if response.body != bodies[size]}
     check_setup(all(server == AUXILIARY_SERVER and size < 64 * MIB for server, size in failures), "complete controls", failures)
     check_result(not failures, "complete downloads through HAProxy", f"errors by server and size: {failures}")
+
+
+def test_paused_download_through_proxy_loses_its_end(cluster: Cluster) -> None:
+    """HAProxy keeps a persistent connection open for as long as a download may pause."""
+    check_paused_downloads(cluster, {})
+
+
+def test_paused_last_download_through_proxy_loses_its_end(cluster: Cluster) -> None:
+    """HAProxy delivers the end of a paused download also if the client has asked it to close the connection afterwards."""
+    check_paused_downloads(cluster, {"connection": "close"})
 
 
 def pause_gateway(cluster: Cluster, seconds: float) -> None:
