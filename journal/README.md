@@ -149,6 +149,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
 - [A crash and the last audit lines](audit-lines-in-a-crash.md)
 - [A crash lost the audit lines of finished lifecycle deletions](lifecycle-lines-waited-for-page.md)
+- [A cut link hides a gateway's latest writes from a quota](quota-measured-disk-cut-off.md)
 - [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
 - [A delayed abort discarded newer parts](delayed-abort.md)
 - [A delayed completion or tag change undid a newer change](delayed-completion-and-tags.md)
@@ -194,7 +195,9 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A rebuild omits the extents that only a download still reads](pinned-extents-are-not-rebuilt.md)
 - [A rebuild over a slow link discarded most of what it received](rebuild-over-slow-link.md)
 - [A rebuild over a slow link let leases expire](rebuild-expires-leases.md)
+- [A rebuild stalled on a link that delivered no whole request in time](rebuild-request-size.md)
 - [A rebuild without space and a move waited for each other](rebuild-and-move-waited-for-each-other.md)
+- [A removed quota returned from one server's disks](quota-returned-from-disk.md)
 - [A removed server kept the previous format version](removed-server-kept-format-version.md)
 - [A removed server of the old release kept serving after `finalize`](finalize-beside-old-removed-server.md)
 - [A replaced machine started with a disk that the copy had omitted](omitted-copy-kept-its-machine.md)
@@ -261,6 +264,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)
 - [HAProxy discarded the request after a refused upload](proxy-request-after-refused-upload.md)
+- [HAProxy ended a download that paused near its end](proxy-closed-paused-download.md)
 - [HAProxy held the requests of a server that stalled after a 503](proxy-held-requests-after-503.md)
 - [HAProxy held the requests of an unreachable server](proxy-held-requests-of-unreachable-server.md)
 - [Hung flash blocked its own replacement](hung-flash-blocked-replacement.md)
@@ -314,16 +318,14 @@ The first line of an entry says whether its decision is current, superseded or r
 - [The sweep did not repair an inline shard that the page cache held intact](sweep-trusted-page-cache.md)
 - [The upgrade did not restart a set that a destroyed sector had stopped](upgrade-leaves-set-stopped.md)
 - [The uploads of a deleted bucket used its quota](quota-deleted-bucket.md)
+- [The wait behind wrong secrets counted as a clock error](login-wait-counted-as-clock-error.md)
 - [The way back to MinIO accepted an empty or stale inventory](stale-inventory-of-minio.md)
 - [The way back to MinIO kept a deleted object](return-to-minio-kept-unlisted-key.md)
-- [Two open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
 - [The write limit failed keys that did not cause the load](write-limit-fails-small-keys.md)
-- [A removed quota returned from one server's disks](quota-returned-from-disk.md)
-- [The wait behind wrong secrets counted as a clock error](login-wait-counted-as-clock-error.md)
-- [A cut link hides a gateway's latest writes from a quota](quota-measured-disk-cut-off.md)
 - [Tolerated faults failed slow uploads](extent-attempts-of-slow-uploads.md)
 - [Two clients with wrong clocks displaced each other's refusals](skewed-clients-displaced-each-other.md)
 - [Two guarantees did not hold behind HAProxy](proxy-and-abandoned-writes.md)
+- [Two open bugs beside HAProxy and MinIO](open-proxy-and-minio-bugs.md)
 - [Two requests waited for one paused server](waits-for-a-paused-server.md)
 - [Two ways to delete against a policy](bug-ineffective-permissions.md)
 - [Uploads deadlocked on stripe memory](upload-memory-deadlock.md)

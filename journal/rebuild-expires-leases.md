@@ -19,5 +19,4 @@ It then fragments Heal replies above that size. The limit ends a minute after th
 **Why it was undone.** The independent model-run check `pins` showed that jitter shrank this window to 4 KiB after any loss. Each step of 4 MiB then exceeded its timeout, and the
 rebuild stored nothing (`rebuild-over-lossy-link-stores-nothing`, `rebuild-stays-stalled-after-loss-ends`). That is worse than the bug. The attempt's test went with it.
 
-**Also open.** Without the attempt, a batch of medium objects stalls in the same way below about 200 KB/s for each connection (`rebuild-of-medium-objects-stalls-on-lossy-link`).
-Steps and batches should follow the measured rate, or time out only without progress. That must come first.
+Without the attempt, larger requests stalled in the same way on a slower link. That [is fixed](rebuild-request-size.md); the attempt was not repeated afterwards.

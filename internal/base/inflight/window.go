@@ -59,6 +59,13 @@ func (w *Window) Acquire(ctx context.Context, selectBytes func(windowSize int) i
 	}, nil
 }
 
+// GetSize returns the bytes that the window currently admits.
+func (w *Window) GetSize() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.size
+}
+
 func (w *Window) release(byteCount int, latency time.Duration, mayGrow bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

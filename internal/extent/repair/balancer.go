@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/base/inflight"
 	"skerry/internal/cluster/quorum"
+	"skerry/internal/extent"
 	"skerry/internal/extent/message"
 	"skerry/internal/format/diskset"
 )
@@ -19,7 +21,7 @@ const (
 	// source has a read waiting. More would only lengthen their queues.
 	maxDecodingBytes = 96 << 20
 	// minDecodingWindow admits one batch.
-	minDecodingWindow = 1 << 20
+	minDecodingWindow = 256 << 10
 	// loadRetention makes a source's load reflect about the last ten batches, which are those in flight.
 	loadRetention = 0.9
 )
@@ -32,6 +34,8 @@ type balancer struct {
 	decodingBytes *semaphore.Weighted
 	// window keeps the batches that a slow link has yet to deliver from exceeding the timeout of callDecoder.
 	window *inflight.Window
+	// hasSlowRequest is set once a request has taken half of that timeout.
+	hasSlowRequest atomic.Bool
 
 	mutex       sync.Mutex
 	lastDecoder int
@@ -51,6 +55,16 @@ func (r *Reconstructor) getBalancer(set *quorum.Set) *balancer {
 		})
 	}
 	return current.Load()
+}
+
+// getMaxRequestSize returns the most shard bytes for one request. A request that times out loses what it has received,
+// so at a constant size it could fail forever. Half of the window is the least with which one request can enlarge it.
+func (b *balancer) getMaxRequestSize() int {
+	if !b.hasSlowRequest.Load() {
+		return message.MaxRepairSize
+	}
+	blockCount := (b.window.GetSize() + 2*extent.BlockSize - 1) / (2 * extent.BlockSize)
+	return min(blockCount*extent.BlockSize, message.MaxRepairSize)
 }
 
 // findSources returns the other disks that probably have their shards, and answer in time.

@@ -71,16 +71,29 @@ func (r *repairRun) addTask(ctx context.Context, task *repairTask) {
 	if task.err != nil {
 		return
 	}
-	size := r.disk.GetShardSize(task.Extent)
-	if size > localshard.MaxStepSize {
+	size, maxSize := r.disk.GetShardSize(task.Extent), r.getMaxRequestSize()
+	if size > min(localshard.MaxStepSize, maxSize) {
 		task.err = r.repairLargeShard(ctx, task.Item)
 		return
 	}
-	if r.batchSize+size > message.MaxRepairSize {
+	if r.batchSize+size > maxSize {
 		r.flushBatch(ctx)
 	}
 	r.batch = append(r.batch, task)
 	r.batchSize += size
+}
+
+func (r *repairRun) getMaxRequestSize() int {
+	return r.reconstructor.getBalancer(r.disk.Set).getMaxRequestSize()
+}
+
+// admitStep is the localshard.Admit of a large shard.
+func (r *repairRun) admitStep(ctx context.Context, maxSize int) int {
+	maxSize = min(maxSize, r.getMaxRequestSize())
+	if r.Admit == nil {
+		return maxSize
+	}
+	return r.Admit(ctx, maxSize)
 }
 
 func (r *repairRun) flushBatch(ctx context.Context) {
@@ -123,7 +136,7 @@ func (r *repairRun) repairBatch(ctx context.Context) error {
 func (r *repairRun) repairLargeShard(ctx context.Context, item Item) error {
 	writer := r.disk.NewWriter(disk.Heal)
 	defer writer.AbortUnlessCommitted()
-	_, err := r.disk.WalkShard(ctx, item.Extent, r.Admit, func(step extent.ShardRange) error {
+	_, err := r.disk.WalkShard(ctx, item.Extent, r.admitStep, func(step extent.ShardRange) error {
 		ranges := []message.RepairRange{{RepairItem: item, Offset: step.Offset, Length: step.Length}}
 		result := r.reconstructor.obtainRanges(ctx, r.disk.Set, ranges, r.IsShared)
 		defer result.releaseBuffers()

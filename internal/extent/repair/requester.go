@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"slices"
+	"time"
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/clock"
@@ -60,6 +61,7 @@ func (r *Reconstructor) obtainRanges(ctx context.Context, set *quorum.Set, range
 	}
 	defer finishRequest()
 	batch := message.RepairBatch{Requester: set.Position, IsShared: isShared, SourceOrder: b.orderSources(sourceCount), Ranges: ranges}
+	defer time.AfterFunc(message.QuorumTimeout/2, func() { b.hasSlowRequest.Store(true) }).Stop()
 	result, isComplete := r.tryRemoteDecoder(ctx, b, batch)
 	if !isComplete {
 		result.releaseBuffers()
