@@ -14,8 +14,8 @@ did not restart the set, and DeleteBucket needed 5.
 
 A to D have the same bytes in both. Availability with `m` disks down requires the old version in the second, and the first forbids it. This pair exists whenever
 n ≤ 3m. For 3m < n < 4m it exists for a lock instead of a write, because 2m disks are then a majority. The set would issue a token below one that
-E and F may hold with a version, and that version would later replace an acknowledged one. Larger lock quorums would avoid that case, but the brief
-prescribes majorities, and they would change the protocol for seven of the possible geometries only.
+E and F may hold with a version, and that version would later replace an acknowledged one. Larger lock quorums would avoid that case, but the requirements
+prescribe majorities, and they would change the protocol for seven of the possible geometries only.
 
 The return of a failed write alone could be prevented, if the remaining disks recorded a token below which they have everything that is committed. That is a new
 mechanism for clusters that would still break the restart promise, so I did not build it.
