@@ -160,6 +160,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A download that paused near its end was reset](paused-download-lost-its-end.md)
 - [A download whose first pin failed was unprotected](download-with-refused-pin.md)
 - [A drain did not wait for some virtual-host requests](drain-ignored-virtual-host-key.md)
+- [A drain did not wait for the end of a download](drain-ignored-unsent-responses.md)
 - [A failed `disk replace` discarded intact flash](failed-replace-discarded-flash.md)
 - [A failed disk delayed garbage collection](failed-disk-delayed-collection.md)
 - [A fatal error in Pebble blocked its caller](pebble-fatal-error.md)

@@ -84,6 +84,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	node.Admin.SetCertificateSource(httpServer.DescribeCertificate)
+	node.Admin.SetUnsentResponseSource(httpServer.ListUnsentResponses)
 	// Early clients wait in the listen backlog. Without peers, a transfer would fail with 503.
 	node.Admin.WaitForQuorum(ctx)
 	var loads sync.WaitGroup

@@ -319,3 +319,27 @@ def test_drain_ignores_unsent_end_of_download(cluster: Cluster) -> None:
             result = cluster.run_command("drain", "server3", "--wait", "8s")
             check(result.returncode == 1, f"a drain that waits for the download of {size=}", result.stdout)
         cluster.require_command("drain", "server3", "--cancel")
+
+
+def test_sigterm_ignores_unsent_end_of_download(cluster: Cluster) -> None:
+    """SIGTERM must wait up to s3.drain_timeout for a paused download whose remaining bytes are in the server's kernel.
+
+    In the control, the object is too large for the socket buffers.
+    """
+    cluster.start_cluster(4)
+    for check, size in (check_setup, 64 * MIB), (check_result, 200 * KIB):
+        body = os.urandom(size)
+        cluster.put_object("sample.bam", body)
+        with open_connection(cluster.get_port(3)) as connection:
+            write_request(connection, Request("GET", "sample.bam"))
+            time.sleep(2)
+            received_count = len(connection.recv(size, socket.MSG_PEEK))
+            check_setup(received_count < size, "an incomplete download", f"{received_count=}")
+            cluster.signal_servers([3], signal.SIGTERM)
+            time.sleep(8)
+            check(not cluster.has_exited(3), f"a server that waits for the download of {size=}", "an exit")
+            response = read_response(connection)
+            check(response.body == body, f"a complete download of {size=}", response)
+            check(wait_until(lambda: cluster.has_exited(3), 15, 0.1), "an exit within 15 s of the download's end", "a running server")
+        cluster.start_server(3)
+        cluster.require_healthy()

@@ -3,10 +3,13 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"skerry/internal/api/httpserver"
 	"skerry/internal/base/clock"
 	"skerry/internal/format/rpc"
 )
@@ -31,7 +34,7 @@ type DrainReport struct {
 	Draining bool   `json:"draining"`
 	// Drained means that s3.drain_delay has passed, and that every S3 request that was running then has ended.
 	Drained bool `json:"drained"`
-	// TransferCount counts the S3 requests that ran throughout the drain request.
+	// TransferCount counts the S3 requests that ran throughout the drain request. A request runs until its response is sent.
 	TransferCount int `json:"transfer_count"`
 	// NewRequestCount counts those that started during it, from clients that ignore readiness.
 	NewRequestCount uint64 `json:"new_request_count"`
@@ -64,10 +67,26 @@ func (t *requestTracker) getStartedCount() uint64 {
 	return t.startedCount
 }
 
-func (t *requestTracker) countRunning(maxNumber uint64) (count int) {
+func (t *requestTracker) listRunning() []uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for number := range t.running {
+	return slices.Collect(maps.Keys(t.running))
+}
+
+// SetUnsentResponseSource lets a drain wait for the responses that the kernel holds after their handlers have returned.
+func (s *CommandServer) SetUnsentResponseSource(list func() (requestNumbers []uint64)) {
+	s.listUnsentResponses.Store(&list)
+}
+
+// countTransfers counts the requests up to maxNumber that are running or have an unsent response.
+func (s *CommandServer) countTransfers(maxNumber uint64) (count int) {
+	// In this order, a request whose handler returns meanwhile is in at least one list.
+	numbers := s.requests.listRunning()
+	if list := s.listUnsentResponses.Load(); list != nil {
+		numbers = append(numbers, (*list)()...)
+	}
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
 		if number <= maxNumber {
 			count++
 		}
@@ -79,7 +98,11 @@ func (t *requestTracker) countRunning(maxNumber uint64) (count int) {
 func (s *CommandServer) TrackRequests(next http.Handler, isInternal func(*http.Request) bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !isInternal(r) {
-			defer s.requests.endRequest(s.requests.startRequest())
+			number := s.requests.startRequest()
+			defer s.requests.endRequest(number)
+			if conn := httpserver.FindConnection(r.Context()); conn != nil {
+				conn.SetRequestNumber(number)
+			}
 		}
 		if s.isDraining() {
 			// A load balancer in TCP mode moves a client only when it reconnects.
@@ -135,7 +158,7 @@ func (s *CommandServer) drainLocalServer(ctx context.Context, request DrainReque
 	if !clock.Sleep(ctx, drainStepTimeout) {
 		return DrainReport{}, ctx.Err()
 	}
-	transferCount := s.requests.countRunning(lastNumber)
+	transferCount := s.countTransfers(lastNumber)
 	return DrainReport{
 		Server:          s.getLocalName(),
 		Draining:        true,

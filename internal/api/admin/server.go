@@ -80,6 +80,8 @@ type CommandServer struct {
 	requests   requestTracker
 	// describeCertificate is nil until the S3 port is configured.
 	describeCertificate atomic.Pointer[func() *health.Certificate]
+	// listUnsentResponses is nil until the S3 port is configured.
+	listUnsentResponses atomic.Pointer[func() []uint64]
 
 	// mutex orders the start of calls before the cancellation of ctx.
 	mutex  sync.Mutex

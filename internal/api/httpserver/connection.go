@@ -45,6 +45,7 @@ type Connection struct {
 	cancelContext context.CancelFunc // cancels the requests on this connection
 	owner         atomic.Uint32      // the fair.Owner of the active request
 	isStreaming   atomic.Bool        // between StartTransfer and FinishTransfer
+	requestNumber atomic.Uint64      // see SetRequestNumber
 	// hasExplicitDeadline is true while a caller's write deadline overrides downloadTimeout.
 	hasExplicitDeadline atomic.Bool
 
@@ -81,6 +82,9 @@ func FindConnection(ctx context.Context) *Connection {
 	conn, _ := ctx.Value(connectionKey{}).(*Connection)
 	return conn
 }
+
+// SetRequestNumber identifies the current request in Server.ListUnsentResponses. number must be positive.
+func (c *Connection) SetRequestNumber(number uint64) { c.requestNumber.Store(number) }
 
 func (c *Connection) limitUnsentBytes(limit int) {
 	// Both calls fail only for a closed socket, which fails its first read too.
@@ -160,10 +164,10 @@ func (c *Connection) CloseWrite() error {
 
 // Close leaves the socket open in the background while it holds the end of a response, because Linux
 // resets a closed socket whose client reads nothing for a few minutes. Such a connection still counts
-// toward the listener's limit, and an eviction or the end of the listener closes it immediately.
+// toward the listener's limit, and an eviction or the end of the server closes it immediately.
 func (c *Connection) Close() error {
 	isIdle := c.idleSince.Load() >= 0
-	if isIdle && c.countUnsentBytes() > 0 && c.listener.ctx.Err() == nil && c.CloseWrite() == nil {
+	if isIdle && c.countUnsentBytes() > 0 && c.listener.sendContext.Err() == nil && c.CloseWrite() == nil {
 		go c.closeAfterSending()
 		return nil
 	}
@@ -174,7 +178,7 @@ func (c *Connection) Close() error {
 func (c *Connection) closeAfterSending() {
 	var blockedDuration time.Duration
 	unsentCount := c.countUnsentBytes()
-	for unsentCount > 0 && blockedDuration < downloadTimeout && clock.Sleep(c.listener.ctx, unsentPollInterval) {
+	for unsentCount > 0 && blockedDuration < downloadTimeout && clock.Sleep(c.listener.sendContext, unsentPollInterval) {
 		blockedDuration += unsentPollInterval
 		if currentCount := c.countUnsentBytes(); currentCount < unsentCount {
 			unsentCount, blockedDuration = currentCount, 0

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -113,7 +114,7 @@ func TestSocketWithUnsentBytesIsClosedEarly(t *testing.T) {
 			require.Equal(t, 1, server.listener.evictIdleConnections())
 		},
 		"shutdown": func(t *testing.T, _ net.Conn, server *Connection, _ int) {
-			require.NoError(t, server.listener.Close())
+			require.NoError(t, (&Server{server: &http.Server{}, listener: server.listener}).Close())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -128,4 +129,32 @@ func TestSocketWithUnsentBytesIsClosedEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestShutdownWaitsForAnUnsentResponse(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		client, conn, writtenCount := closeWithUnsentBytes(t)
+		conn.SetRequestNumber(1)
+		require.NoError(t, conn.listener.Close()) // as http.Server.Shutdown does after Serve
+		result := make(chan error, 1)
+		go func() { result <- (&Server{server: &http.Server{}, listener: conn.listener}).Shutdown(t.Context()) }()
+		time.Sleep(time.Minute)
+		require.Empty(t, result, "Shutdown returned before the client had read the response")
+		received, err := io.ReadAll(client)
+		require.NoError(t, err)
+		require.Equal(t, writtenCount, len(received))
+		require.NoError(t, <-result)
+	})
+}
+
+func TestShutdownAbandonsAnUnsentResponseAtItsTimeout(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		_, conn, _ := closeWithUnsentBytes(t)
+		conn.SetRequestNumber(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, (&Server{server: &http.Server{}, listener: conn.listener}).Shutdown(ctx), context.DeadlineExceeded)
+		time.Sleep(unsentPollInterval)
+		require.False(t, isSocketOpen(conn))
+	})
 }

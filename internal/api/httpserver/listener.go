@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -46,6 +47,9 @@ type limitedListener struct {
 	startedAt      time.Time
 	ctx            context.Context
 	cancel         context.CancelFunc
+	// sendContext outlasts Close. Its end closes the sockets that are open only for their unsent bytes.
+	sendContext context.Context
+	cancelSends context.CancelFunc
 
 	// clientWaits counts the transfers, and the other requests while they wait for their clients.
 	activeRequests, clientWaits, transfers *quota
@@ -60,6 +64,7 @@ type limitedListener struct {
 
 func newLimitedListener(listener net.Listener, maxConnections int) *limitedListener {
 	ctx, cancel := context.WithCancel(context.Background())
+	sendContext, cancelSends := context.WithCancel(context.Background())
 	reserve := maxConnections / 32
 	return &limitedListener{
 		Listener:       listener,
@@ -67,6 +72,8 @@ func newLimitedListener(listener net.Listener, maxConnections int) *limitedListe
 		startedAt:      time.Now(),
 		ctx:            ctx,
 		cancel:         cancel,
+		sendContext:    sendContext,
+		cancelSends:    cancelSends,
 		activeRequests: newQuota(maxConnections-maxConnections/8, reserve),
 		clientWaits:    newQuota(maxConnections-3*maxConnections/16, reserve),
 		transfers:      newQuota(maxConnections-maxConnections/4, reserve),
@@ -123,6 +130,12 @@ func (l *limitedListener) removeConnection(conn *Connection) {
 	case l.removals <- struct{}{}:
 	default:
 	}
+}
+
+func (l *limitedListener) listConnections() []*Connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.connections))
 }
 
 type idleConnection struct {

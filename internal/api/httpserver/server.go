@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/base/clock"
 	"skerry/internal/base/stall"
 )
 
@@ -53,10 +54,10 @@ type Options struct {
 
 // Server is an HTTP/1.1 server with limits on headers, connections, idle time and slow clients.
 type Server struct {
-	server         *http.Server
-	certificates   *certificateLoader // nil without HTTPS
-	tlsConfig      *tls.Config
-	maxConnections int
+	server       *http.Server
+	certificates *certificateLoader // nil without HTTPS
+	tlsConfig    *tls.Config
+	listener     *limitedListener // Serve sets its Listener
 	// connections counts the goroutines that serve one.
 	connections sync.WaitGroup
 }
@@ -65,7 +66,7 @@ type Server struct {
 func New(options Options) (*Server, error) {
 	logger := cmp.Or(options.Logger, slog.Default())
 	s := &Server{
-		maxConnections: cmp.Or(options.MaxConnections, DefaultMaxConnections),
+		listener: newLimitedListener(nil, cmp.Or(options.MaxConnections, DefaultMaxConnections)),
 		server: &http.Server{
 			Handler:           options.Handler,
 			MaxHeaderBytes:    maxHeaderBytes,
@@ -96,9 +97,10 @@ func New(options Options) (*Server, error) {
 	return s, nil
 }
 
-// Serve accepts connections from a plain TCP listener. It returns nil after Shutdown or Close.
+// Serve accepts connections from a plain TCP listener. Call it only once. It returns nil after Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = newLimitedListener(listener, s.maxConnections)
+	s.listener.Listener = listener
+	listener = s.listener
 	if s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
 	}
@@ -108,11 +110,34 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-// Shutdown stops accepting connections and waits for active requests until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) error { return s.server.Shutdown(ctx) }
+// ListUnsentResponses returns the numbers of the requests whose response is partly in this
+// machine's kernel, where a reboot would lose it. Their handlers may have returned.
+func (s *Server) ListUnsentResponses() (requestNumbers []uint64) {
+	for _, conn := range s.listener.listConnections() {
+		if number := conn.requestNumber.Load(); number > 0 && conn.countUnsentBytes() > 0 {
+			requestNumbers = append(requestNumbers, number)
+		}
+	}
+	return requestNumbers
+}
+
+// Shutdown stops accepting connections and waits for active requests and unsent responses until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.listener.cancelSends()
+	if err := s.server.Shutdown(ctx); err != nil {
+		return err
+	}
+	for len(s.ListUnsentResponses()) > 0 {
+		if !clock.Sleep(ctx, unsentPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
 
 // Close closes the listener and all connections immediately. It waits up to abortTimeout for their handlers, which write the audit lines.
 func (s *Server) Close() error {
+	s.listener.cancelSends()
 	err := s.server.Close()
 	ended := make(chan struct{})
 	go func() {
