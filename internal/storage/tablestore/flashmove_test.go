@@ -48,7 +48,7 @@ func TestExhaustedDiskKeepsItsLogOnFlashUntilSpaceReturns(t *testing.T) {
 func TestExhaustedDiskWithABacklogAboveItsReserveAcceptsBoundedWrites(t *testing.T) {
 	const keyCount, reserveBytes = 400, 16 << 20
 	sizes := recordSizes{keySize: 100, shardSize: 60_000}
-	for _, isRestarted := range []bool{false, true} {
+	for _, fill := range []string{"at once", "before a restart", "in two steps"} {
 		virtualtime.Test(t, func(t *testing.T) {
 			var fs *faultfs.LimitedFS
 			f := testdisk.New(t, func(options *disk.Options) {
@@ -58,8 +58,12 @@ func TestExhaustedDiskWithABacklogAboveItsReserveAcceptsBoundedWrites(t *testing
 			for index := range keyCount {
 				require.NoError(t, sizes.putRecord(f, index, 0))
 			}
+			if fill == "in two steps" {
+				fs.SetFreeBytes(reserveBytes)
+				f.Volume.RefreshSpace(f.MeasureBacklog())
+			}
 			fs.SetFreeBytes(1 << 20)
-			if isRestarted {
+			if fill == "before a restart" {
 				f.Reopen()
 			}
 			testdisk.WaitForMaintenance()

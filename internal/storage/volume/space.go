@@ -295,14 +295,17 @@ func (v *Volume) measureSpace(backlog LogBacklog) error {
 		}
 		demand = spaceDemand{pendingBytes: max(backlog.PendingBytes, backlog.FlashBytes)}
 	}
-	hadSpace := v.Space.GetFree() >= 0
+	hadSpace := v.Space.GetFree() >= 0 // also before the first measurement of the backlog
 	// A user's quota, for example, shows only in failed calls.
 	if err := v.measureFilesystem(v.Space, v.options.Directory, demand, v.Device.LacksSpace.Load()); err != nil {
 		return err
 	}
-	// A deficit that the disk's own writes have caused must not permit further ones.
-	if deficit := max(-v.Space.GetFree(), 0); hadSpace || deficit < v.displacedBytes.Load() {
-		v.displacedBytes.Store(deficit)
+	// Writes to flash take nothing from the disk's filesystem, so a deficit that they have caused permits no further ones.
+	free := v.Space.GetFree()
+	takenBytes := max(v.filesystemFreeBytes.Swap(free+demand.pendingBytes)-(free+demand.pendingBytes), 0)
+	if hadSpace {
+		takenBytes = unlimitedBytes
 	}
+	v.displacedBytes.Store(min(v.displacedBytes.Load()+takenBytes, max(-free, 0)))
 	return nil
 }

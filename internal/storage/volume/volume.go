@@ -61,6 +61,8 @@ type Volume struct {
 	flashCharges spaceCharges
 	// displacedBytes is the part of the log on flash whose space on the disk another program has taken.
 	displacedBytes atomic.Int64
+	// filesystemFreeBytes is the free space of the disk at the latest measurement, without any backlog.
+	filesystemFreeBytes atomic.Int64
 	// isBallastAllocated is set if the ballast file needs no allocation. Only ManageSpace uses it.
 	isBallastAllocated bool
 	// verifiedIdentity and lastProbeTime are used only by CheckDirectory.
