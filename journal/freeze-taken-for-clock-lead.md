@@ -7,7 +7,7 @@ Status: current.
 **Cause.** Without a peer that remembers it, a server assumes a freeze of 5 s, which ages its running requests although no wall time has passed. Their signatures then seem to be
 in the future, and [the rule for concealed delays](late-writes-without-evidence.md) stored that lead for their sender.
 
-**Fix.** A request with a freeze stores no lead, [nor one with a pause](pause-taken-for-clock-lead.md). The running requests are still refused as late, and their message still suspects the client's clock.
+**Fix.** The stored lead omits the freezes during the request. [A pause](pause-taken-for-clock-lead.md) needed another fix. The running requests are still refused as late, and their message still suspects the client's clock.
 
 **Test.** `TestFreezeIsNotTakenForTheLeadOfAClientsClock`.
 

@@ -41,6 +41,6 @@ A reviewer who wrote none of them undid the fixes of regression tests that had n
 | Test | Cause | Change |
 |---|---|---|
 | `TestOutdatedMeasurementDoesNotReportAnExceededQuota` | The second set stopped before the first object was measured. | It waits 10 s of virtual time for the measurement, and then fails without the fix. |
-| `TestFreezeIsNotTakenForTheLeadOfAClientsClock` | Not found | `TestFreezeAfterTheHeaderIsNoLeadOfAClientsClock` checks the recorded lead itself, and fails without the fix. |
+| `TestFreezeIsNotTakenForTheLeadOfAClientsClock` | Not found | `TestStallsDoNotChangeTheRecordedLeadOfAClientsClock` checks the recorded lead itself, and fails without the fix. |
 
 This review had no time to restore the loosened tests above, and tried none.

@@ -7,8 +7,11 @@ Status: current.
 **Cause.** The lead comes from a reading of the wall clock and a later one of the stall clock. A pause between the two added to it, and the lead is kept for 15 minutes.
 [The earlier fix](freeze-taken-for-clock-lead.md) subtracted only freezes.
 
-**Fix.** A request records no lead if any stall has ended since its header. That replaces the subtraction.
+**Fix.** The age of the header, without freezes, is read before the wall clock, so a pause between the two can only lower the lead.
 
-**Test.** `TestPauseAfterReadingTheWallClockIsNoLeadOfAClientsClock`.
+**Failed attempt.** The first fix recorded no lead after any stall. The independent model-run check `stalls` showed that a pause of 0.8 s then discarded a real lead,
+and that client's next, abandoned write replaced a newer one (`short-pause-discards-real-clock-lead`).
 
-**Cost.** None: the client's next write records a real lead.
+**Test.** `TestStallsDoNotChangeTheRecordedLeadOfAClientsClock`.
+
+**Cost.** None.

@@ -154,8 +154,9 @@ func (w *timedWrite) limitRequest(ctx context.Context, writeRoute *route, reques
 // waitIfOvertaken fails if the key may have been written since the request was sent, and the client has left.
 // A slow client and a delayed request look alike, but only the latter is followed by the end of its connection.
 func (w *timedWrite) waitIfOvertaken(ctx context.Context) error {
+	headerAge := w.request.GetHeaderAge()
 	now := w.getSetTime()
-	age, mayBeAbandoned := w.client.refusals.FindPossibleAge(w.request, now)
+	age, mayBeAbandoned := w.client.refusals.FindPossibleAge(w.request, headerAge, now)
 	if !mayBeAbandoned {
 		return nil
 	}

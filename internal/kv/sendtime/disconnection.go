@@ -20,13 +20,14 @@ type clockLead struct{ lead, observedAt time.Duration }
 
 // FindPossibleAge returns an upper bound of the time since request was sent, if its client may have given up and
 // the end of its connection may still be on its way. Unlike Request.EstimateAge, it needs no sign of a delay.
-func (r *Refusals) FindPossibleAge(request *Request, now time.Time) (age time.Duration, mayBeAbandoned bool) {
+// headerAge is a Request.GetHeaderAge from before now was read, so that no stall between the two looks like the lead of a clock.
+func (r *Refusals) FindPossibleAge(request *Request, headerAge time.Duration, now time.Time) (age time.Duration, mayBeAbandoned bool) {
 	maxAge := request.arrival.GetMaxAge()
 	if request.signature.IsProxied {
 		maxAge = max(maxAge, maxLag)
 	}
 	// The clock may have been corrected since, or belong to another client at that address.
-	concealedDelay := min(r.updateClockLead(request, now), maxAge)
+	concealedDelay := min(r.updateClockLead(request, now.Add(-headerAge)), maxAge)
 	age = request.estimateTransitTime(now) + request.arrival.GetHeaderAge() + concealedDelay
 	if request.signature.Time.IsZero() {
 		age = maxAge
@@ -35,14 +36,13 @@ func (r *Refusals) FindPossibleAge(request *Request, now time.Time) (age time.Du
 }
 
 // updateClockLead returns how far the recent signatures of the request's sender were in the future.
-func (r *Refusals) updateClockLead(request *Request, now time.Time) time.Duration {
+func (r *Refusals) updateClockLead(request *Request, headerTime time.Time) time.Duration {
 	known, _ := r.clockLeads.Get(request.signature.Sender)
 	if r.clock.Now()-known.observedAt > maxLag {
 		known = clockLead{}
 	}
-	// A freeze, or a pause after now was read, looks like a lead.
-	if lead := -request.computeLag(now); lead > lagTolerance && r.clock.FindLatestStallEnd(0) <= request.arrival.GetHeaderTime() {
-		known = clockLead{lead: lead, observedAt: r.clock.Now()}
+	if signedAt := request.signature.Time; signedAt.After(headerTime.Add(lagTolerance)) {
+		known = clockLead{lead: signedAt.Sub(headerTime), observedAt: r.clock.Now()}
 		r.clockLeads.Set(request.signature.Sender, known, 1)
 	}
 	return known.lead

@@ -11,23 +11,23 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-func TestPauseAfterReadingTheWallClockIsNoLeadOfAClientsClock(t *testing.T) {
-	for _, test := range []struct{ lead, pause time.Duration }{{lead: time.Minute}, {pause: 3 * time.Second}} {
+func TestStallsDoNotChangeTheRecordedLeadOfAClientsClock(t *testing.T) {
+	for name, test := range map[string]struct{ lead, freeze, pauseBefore, pauseAfter time.Duration }{
+		"lead":                         {lead: time.Minute},
+		"lead and a pause of the body": {lead: 8 * time.Second, pauseBefore: 7 * time.Second},
+		"freeze":                       {freeze: 5 * time.Second},
+		"pause after the readings":     {pauseAfter: 3 * time.Second},
+	} {
 		virtualtime.Test(t, func(t *testing.T) {
 			refusals := &Refusals{clock: stall.NewMonitor(), clockLeads: lru.New[uint64, clockLead](1, nil)}
-			now := time.Now()
-			request := NewRequest(refusals.clock.BeginArrival(refusals.clock.Now()), Signature{Time: now.Add(test.lead)})
-			time.Sleep(test.pause)
-			require.Equal(t, test.lead, refusals.updateClockLead(request, now))
+			request := NewRequest(refusals.clock.BeginArrival(refusals.clock.Now()), Signature{Time: time.Now().Add(test.lead)})
+			refusals.clock.AdvanceTo(refusals.clock.Now() + test.freeze)
+			time.Sleep(test.pauseBefore)
+			headerAge, now := request.GetHeaderAge(), time.Now()
+			time.Sleep(test.pauseAfter)
+			refusals.FindPossibleAge(request, headerAge, now)
+			recorded, _ := refusals.clockLeads.Get(0)
+			require.Equal(t, test.lead, recorded.lead, name)
 		})
 	}
-}
-
-func TestFreezeAfterTheHeaderIsNoLeadOfAClientsClock(t *testing.T) {
-	virtualtime.Test(t, func(t *testing.T) {
-		refusals := &Refusals{clock: stall.NewMonitor(), clockLeads: lru.New[uint64, clockLead](1, nil)}
-		request := NewRequest(refusals.clock.BeginArrival(refusals.clock.Now()), Signature{Time: time.Now()})
-		refusals.clock.AdvanceTo(refusals.clock.Now() + 5*time.Second)
-		require.Zero(t, refusals.updateClockLead(request, time.Now()))
-	})
 }
