@@ -2,9 +2,11 @@ package kv_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/kv/client"
@@ -110,6 +112,23 @@ func TestClientsWithDifferentWrongClocksRetryTheSameRequest(t *testing.T) {
 		for _, write := range writes {
 			require.NoError(t, write.send(t.Context(), c.Nodes[2]))
 		}
+	})
+}
+
+func TestAnotherClientsRefusalDoesNotInvalidateARetry(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
+		key := record.Key{Name: "Key"}
+		writeText(t, c.Nodes[0].Records, key, "recent")
+		write := newSignedWrite(key, "same", time.Minute)
+		var clients sync.WaitGroup
+		for index := range 8 {
+			clients.Go(func() {
+				time.Sleep(time.Duration(index) * 30 * time.Millisecond)
+				assert.ErrorIs(t, write.send(t.Context(), c.Nodes[1]), record.ErrTooLate, "client=%d", index)
+				assert.NoError(t, write.send(t.Context(), c.Nodes[1]), "client=%d", index)
+			})
+		}
+		clients.Wait()
 	})
 }
 

@@ -71,7 +71,7 @@ func (a attempt) hasLagOf(earlier attempt) bool {
 type Refusals struct {
 	transport *transport.Transport
 	clock     *stall.Monitor
-	// attempts has the latest attempt of each lag by fingerprint, because clients with different clocks can send the same request.
+	// attempts has the latest attempts of each lag by fingerprint, because several clients can send the same request.
 	attempts      *lru.Cache[uint64, []attempt]
 	skewedClients *lru.Cache[string, SkewedClient]
 	clockLeads    *lru.Cache[uint64, clockLead] // by Signature.Sender
@@ -142,7 +142,10 @@ func (r *Refusals) handleRecord(caller *transport.Request) {
 	attempts, _ := r.attempts.Get(fingerprint)
 	isRetry := slices.ContainsFunc(attempts, current.isRetryOf)
 	if !isRetry {
-		attempts = append(slices.DeleteFunc(slices.Clone(attempts), current.hasLagOf), current)
+		// A recent attempt may be another client's, whose retry has arrived already.
+		attempts = append(slices.DeleteFunc(slices.Clone(attempts), func(earlier attempt) bool {
+			return current.hasLagOf(earlier) && current.refusedAt-earlier.refusedAt > maxRetryDelay
+		}), current)
 		r.attempts.Set(fingerprint, attempts, int64(len(attempts)))
 	}
 	caller.Reply(wire.AppendBool(nil, isRetry))
