@@ -157,6 +157,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A destroyed sector dropped the damage reports](destroyed-sector-dropped-damage-reports.md)
 - [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)
 - [A disk outage confirmed encryption although flash held plaintext](disk-outage-confirmed-encryption.md)
+- [A disk that was filled gradually beside a backlog on flash refused deletions](gradual-fill-beside-flash-backlog.md)
 - [A download that paused near its end was reset](paused-download-lost-its-end.md)
 - [A download whose first pin failed was unprotected](download-with-refused-pin.md)
 - [A drain did not wait for some virtual-host requests](drain-ignored-virtual-host-key.md)
@@ -223,6 +224,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A second pause of a gateway failed its running uploads](second-pause-failed-uploads.md)
 - [A self-copy that changes the checksum of a hot key starved](hot-key-checksum-change.md)
 - [A self-copy with a date condition starved on a hot key](date-condition-starved-self-copy.md)
+- [A server that had missed a new quota enforced none during an outage](server-missed-new-quota.md)
 - [A server that started during an outage enforced no quota](quota-after-restart.md)
 - [A server took its own name for a bucket](bug-server-host-as-bucket.md)
 - [A set retired under running uploads](retirement-aborts-uploads.md)
@@ -296,6 +298,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Retries never took over an often interrupted completion](takeover-timeout-per-request.md)
 - [Revoked keys filled the key table](bug-revoked-ids.md)
 - [SIGTERM did not end a server with a full filesystem](shutdown-on-full-filesystem.md)
+- [Several clients with the same wrong clock refused each other's retries](clients-with-one-wrong-clock.md)
 - [Slow clients held shared capacity](bug-slow-clients.md)
 - [Slow uploads of new keys were refused as late](slow-upload-of-new-key.md)
 - [Small writes took the space of a running upload](quota-share-ignored-uploads.md)

@@ -34,7 +34,7 @@ type ledgerList struct {
 // If no server has measured since its start, the ledgers on the local disks count like those of a peer.
 func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	previous := e.current.Load()
-	if e.transport.GetFormatVersion() < format.Version4 || time.Now().Before(previous.overdueTime) || previous.number > 0 && len(previous.ledgers) == 0 {
+	if e.transport.GetFormatVersion() < format.Version4 || time.Now().Before(previous.overdueTime) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -61,7 +61,8 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	}
 	next.ledgers = maps.Collect(maps.All(next.ledgers))
 	for _, source := range sources {
-		// A server that has listed the quotas itself does not adopt one that a peer may have failed to remove.
+		// A server that has listed the quotas itself keeps its limits, and adopts further ones only from a later listing.
+		isLater := source.isMeasured && source.listTime > next.listTime
 		order := -1
 		if next.number == 0 {
 			order = cmp.Compare(source.listTime, next.listTime)
@@ -74,7 +75,7 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 			})
 		}
 		for bucket, peer := range source.summaries {
-			if order >= 0 || next.ledgers[bucket] != nil {
+			if order >= 0 || isLater || next.ledgers[bucket] != nil {
 				next.ledgers[bucket] = e.obtainLedgerLocked(bucket)
 				next.ledgers[bucket].inheritSummary(peer, order)
 			}

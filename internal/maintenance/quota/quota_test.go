@@ -312,6 +312,30 @@ func TestNewestQuotaAppliesAfterAllServersStartDuringAnOutage(t *testing.T) {
 	}
 }
 
+func TestServerThatMissedANewQuotaInheritsItDuringAnOutage(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, f fixture) {
+		const pausedServer = serverCount - 1
+		setQuota := func(maxBytes *int64) {
+			_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: maxBytes})
+			require.NoError(t, err)
+			time.Sleep(10 * time.Second)
+		}
+		setQuota(nil)
+		added := f.AddServers(serverCount, 1)
+		f.WaitUntilSettled()
+		f.Network.Pause(f.Address(pausedServer))
+		time.Sleep(10 * time.Second)
+		setQuota(new(int64(quotaBytes)))
+		for _, server := range added {
+			f.Crash(server)
+		}
+		f.Network.Resume(f.Address(pausedServer))
+		time.Sleep(20 * time.Second)
+		_, _, err := f.Nodes[pausedServer].Quotas.AdmitWrite(t.Context(), bucket, quotaBytes+1)
+		require.ErrorIs(t, err, quota.ErrExceeded)
+	})
+}
+
 func TestUnchangedQuotaIsNotStoredAgain(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, f fixture) {
 		_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: new(int64(quotaBytes))})
