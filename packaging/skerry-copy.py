@@ -853,11 +853,13 @@ def is_marker(key: str) -> bool:
     return key.startswith(MIGRATION_MARKER_PREFIX) and bool(re.fullmatch("[0-9a-f]{32}", key.removeprefix(MIGRATION_MARKER_PREFIX)))
 
 
-def read_markers(destination: Bucket) -> dict[str, str]:
-    """Returns the prefix of each marker by its key.
+def get_marker_key(prefix: str) -> str:
+    """The marker exists from `copy` to the end of `switch`. Without it, the objects below prefix may be the applications' only copies."""
+    return MIGRATION_MARKER_PREFIX + hash_text(prefix)
 
-    A marker exists from `copy` to the end of `switch`. Without it, the objects below its prefix may be the applications' only copies.
-    """
+
+def read_markers(destination: Bucket) -> dict[str, str]:
+    """Returns the prefix of each marker and each token by its key."""
     prefixes: dict[str, str] = {}
     for key in filter(is_marker, (listed.key for listed in list_objects(destination, MIGRATION_MARKER_PREFIX))):
         with open_object(destination, key) as marker:
@@ -866,16 +868,24 @@ def read_markers(destination: Bucket) -> dict[str, str]:
     return prefixes
 
 
-def list_overlapping_markers(job: Job) -> list[str]:
-    return [key for key, prefix in read_markers(job.destination).items() if prefix.startswith(job.prefix) or job.prefix.startswith(prefix)]
+def has_marker(job: Job) -> bool:
+    return get_marker_key(job.prefix) in read_markers(job.destination)
 
 
-def renew_marker(job: Job) -> None:
-    """Gives the marker a new key, by which the switch recognizes every earlier inventory of the destination as stale."""
-    old_keys = [key for key, prefix in read_markers(job.destination).items() if prefix == job.prefix]
+def read_overlapping_markers(job: Job) -> dict[str, str]:
+    return {key: prefix for key, prefix in read_markers(job.destination).items() if prefix.startswith(job.prefix) or job.prefix.startswith(prefix)}
+
+
+def delete_tokens(job: Job) -> None:
+    for key, prefix in read_markers(job.destination).items():
+        if prefix == job.prefix and key != get_marker_key(prefix):
+            job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
+
+
+def renew_token(job: Job) -> None:
+    """A token has a random key, by which the switch recognizes every earlier inventory of the destination as stale. It permits no change."""
+    delete_tokens(job)
     upload_object(job.destination, MIGRATION_MARKER_PREFIX + uuid.uuid4().hex, iter([job.prefix.encode()]), {}, {})
-    for key in old_keys:
-        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
 
 
 def get_verification_path(job: Job) -> Path:
@@ -908,12 +918,15 @@ def read_inventory(path: Path, bucket: Bucket) -> Iterator[str]:
 
 def require_current_inventory(job: Job) -> None:
     """Fails if the destination's inventory predates a step that has added keys. A listing does not reveal all of those."""
-    missing_keys = set(list_overlapping_markers(job))
+    markers = read_overlapping_markers(job)
+    missing_keys = {key for key, prefix in markers.items() if key != get_marker_key(prefix)}
+    if unfinished_prefixes := set(markers.values()) - {markers[key] for key in missing_keys}:
+        raise CopyError(f"a `copy` of prefix={min(unfinished_prefixes)!r} to {job.destination} has not ended; run it to its end, and make the inventory again")
     for path in job.inventory_paths:
         missing_keys.difference_update(read_inventory(path, job.destination))
     if missing_keys:
         raise CopyError(
-            f"the inventory lacks the marker {min(missing_keys)!r} of {job.destination}; "
+            f"the inventory lacks the token {min(missing_keys)!r} of {job.destination}; "
             "make it again after the last `copy` or failed `switch`, for every erasure set"
         )
 
@@ -950,9 +963,11 @@ def run_copy(job: Job) -> None:
     """Start or continue a migration: copy the objects that are missing or newer."""
     next(list_objects(job.source, job.prefix), None)  # An unreadable source must fail before the destination changes.
     create_bucket_if_absent(job.destination)
-    if job.prefix not in read_markers(job.destination).values() and not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
-        raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
-    renew_marker(job)
+    if not has_marker(job):
+        if not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
+            raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
+        upload_object(job.destination, get_marker_key(job.prefix), iter([job.prefix.encode()]), {}, {})
+    delete_tokens(job)  # No inventory is current while this run adds keys, or after it is killed.
     try:
         job.run_tasks(
             Task(key, functools.partial(copy_object, job.source, job.destination, key))
@@ -960,8 +975,8 @@ def run_copy(job: Job) -> None:
             if original and not (copy and copy.size == original.size and copy.modified > original.modified)
         )
     finally:
-        if job.prefix in read_markers(job.destination).values():
-            renew_marker(job)  # An inventory from the time of this run is stale too.
+        if has_marker(job):
+            renew_token(job)
 
 
 def verify_object(source: Bucket, destination: Bucket, listed_original: ListedObject, listed_copy: ListedObject) -> Result:
@@ -1003,7 +1018,7 @@ def switch_object(source: Bucket, destination: Bucket, key: str, is_listed: bool
 
 def run_switch(job: Job) -> None:
     """End a migration: make the destination equal to the source, whose writers must be stopped."""
-    if job.prefix not in read_markers(job.destination).values():
+    if not has_marker(job):
         raise CopyError(f"{job.destination} has no migration of prefix={job.prefix!r} in progress: it has ended, or `copy` has not started it")
     minio = next(filter(is_minio, (job.source, job.destination)), None)
     if minio and not job.inventory_paths:
@@ -1014,7 +1029,7 @@ def run_switch(job: Job) -> None:
     initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
 
     def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
-        has_renewed_marker = False
+        has_renewed_token = False
         for key, original, copy, evidence in join_buckets(job, list_key_evidence(job, inventory_bucket, records)):
             record = evidence and evidence.verification
             if job.inventory_paths and not (evidence and evidence.is_in_inventory):
@@ -1022,9 +1037,9 @@ def run_switch(job: Job) -> None:
                     raise CopyError(
                         f"the inventory lacks {key!r}, which {inventory_bucket} lists; make it after the writers have stopped, for every erasure set"
                     )
-                if inventory_bucket is job.destination and not has_renewed_marker:
-                    renew_marker(job)  # The task may add key to the destination.
-                    has_renewed_marker = True
+                if inventory_bucket is job.destination and not has_renewed_token:
+                    renew_token(job)  # The task may add key to the destination.
+                    has_renewed_token = True
             if original:
                 initial_digest.update(repr(original).encode())
             if original and copy and original.fingerprint and copy.fingerprint and record == Record(key, original.fingerprint, copy.fingerprint):
@@ -1050,7 +1065,7 @@ def run_switch(job: Job) -> None:
                     raise CopyError(f"{job.destination} now lists {key!r}, which {job.source} lacks; repeat the step to delete it")
     if initial_digest.digest() != final_digest.digest():
         raise CopyError(f"{job.source} changed during the switch; stop its writers and repeat the step")
-    for key in list_overlapping_markers(job):
+    for key in read_overlapping_markers(job):
         job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
     print("All objects are equal.")
 

@@ -331,7 +331,7 @@ func TestMigrationCopiesEveryPageAndNoticesWriters(t *testing.T) {
 	skerry.listMinIODisks()
 	_, err := skerry.tryProcedure(migrationPage, "Switch")
 	require.ErrorContains(t, err, "changed during the switch")
-	assert.Equal(t, minio.listKeys(), skerry.listKeys()[1:], "the first key is the migration's marker")
+	assert.Equal(t, minio.listKeys(), skerry.listKeys()[2:], "the first keys are the migration's marker and token")
 }
 
 func TestSwitchFailsForKeysThatTheDestinationChanges(t *testing.T) {
@@ -522,9 +522,9 @@ func TestSwitchToMinIORequiresACurrentInventory(t *testing.T) {
 	const copyCommand = "skerry-copy copy --workers 1 skerry:genomes minio:genomes"
 	const switchCommand = "skerry-copy switch --workers 1 skerry:genomes minio:genomes --inventory genomes.*.keys"
 	for name, testCase := range map[string]struct{ command, expectedError string }{
-		"empty":                {copyCommand + `; truncate -s 0 genomes.*.keys`, "lacks the marker"},
-		"before a copy":        {copyCommand, "lacks the marker"},
-		"before a switch":      {"! " + switchCommand, "lacks the marker"},
+		"empty":                {copyCommand + `; truncate -s 0 genomes.*.keys`, "lacks the token"},
+		"before a copy":        {copyCommand, "lacks the token"},
+		"before a switch":      {"! " + switchCommand, "lacks the token"},
 		"without a listed key": {`sed -zi '\,^genomes/p$,d' genomes.*.keys`, "lacks 'p'"},
 	} {
 		t.Run(name, func(t *testing.T) {
