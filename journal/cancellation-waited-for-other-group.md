@@ -11,3 +11,6 @@ Status: current.
 **Test.** `TestAdditionIsCanceledAtOnceBesideAPartlyStartedGroup`.
 
 **Cost.** None.
+
+The independent model-run check `inventories` showed that the first fix still waited while any other group retired (`cancellation-waits-during-retirement`).
+It now looks only at the removed servers (`TestAdditionIsCanceledAtOnceDuringARetirement`).

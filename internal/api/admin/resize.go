@@ -127,7 +127,9 @@ func (s *CommandServer) waitForActivation(ctx context.Context, removedIDs []int)
 	defer cancel()
 	for {
 		layout, superseded := s.options.Layout.Watch()
-		if draft := layout.NewDraft(); draft.RemoveServers(removedIDs) == nil && !draft.HasSets(topology.Retiring) {
+		draft := layout.NewDraft()
+		isRetiring := func(id int) bool { return draft.Servers[id].State == topology.Retiring }
+		if draft.RemoveServers(removedIDs) == nil && !slices.ContainsFunc(removedIDs, isRetiring) {
 			return
 		}
 		isStarting := func(id int) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/api/admin"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/testutil/testnode"
@@ -53,5 +54,27 @@ func TestAdditionIsCanceledAtOnceBesideAPartlyStartedGroup(t *testing.T) {
 		require.NoError(t, c.RemoveServers(canceledIDs...))
 		assert.Less(t, time.Since(startTime), 10*time.Second)
 		assert.Len(t, c.GetStatus().Layout.JoiningServers, 4)
+	})
+}
+
+func TestAdditionIsCanceledAtOnceDuringARetirement(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4})
+		retiringIDs := c.AddServers(4, 1)
+		c.WaitUntilSettled()
+		// The retirement cannot end while this disk is lost.
+		c.Stop(3)
+		time.Sleep(10 * time.Second)
+		_, err := c.Nodes[0].Admin.DeclareLost(t.Context(), admin.DiskRequest{Server: "server3", Path: testnode.DiskPath(0)})
+		require.NoError(t, err)
+		require.NoError(t, c.RemoveServers(retiringIDs...))
+		c.Restart(c.AddStoppedServers(4, 1)[0])
+		canceledIDs := c.AddStoppedServers(4, 1)
+		time.Sleep(5 * time.Second)
+		require.True(t, c.Nodes[0].Layout.Current().HasSets(topology.Retiring))
+
+		startTime := time.Now()
+		require.NoError(t, c.RemoveServers(canceledIDs...))
+		assert.Less(t, time.Since(startTime), 10*time.Second)
 	})
 }
