@@ -146,6 +146,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A change that a slow upload absorbed left no start time](absorbed-change-left-no-start-time.md)
 - [A completion got 412 because of its own object](completion-failed-its-own-condition.md)
 - [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
+- [A copy beside the switch restored the marker of a finished migration](migration-marker-returned.md)
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
 - [A crash and the last audit lines](audit-lines-in-a-crash.md)
 - [A crash lost the audit lines of finished lifecycle deletions](lifecycle-lines-waited-for-page.md)

@@ -11,3 +11,6 @@ Status: current.
 **Test.** `TestWaitBehindWrongSecretsCountsAsAgeAndNotAsAClockError` checks the attribution, and that a write which was overtaken during the wait is still refused. An in-memory connection has no kernel buffer, so only the scenario shows the double count.
 
 **Cost.** None measured. After a wait of 4 s, a change without a body still gets 503, as after any other delay in its gateway.
+
+**Open.** The independent model-run check `throttles` showed that a client with a wrong clock gets 503 for every retry if its login waits for 3 s (`wrong-secret-fails-retries-of-skewed-client`).
+A retry proves that its client had an answer only if it follows sooner than any client's timeout. Leaving the wait out of that interval would admit abandoned attempts, so it was rejected.

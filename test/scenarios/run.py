@@ -23,7 +23,7 @@ sys.dont_write_bytecode = True
 from cluster import MAX_SERVER_COUNT, Cluster, Failure, Skip  # noqa: E402 (follows dont_write_bytecode)
 
 # These measure time or saturate the processors.
-EXCLUSIVE_MODULES = {"histories_outage", "load", "scale", "shares", "stress"}
+EXCLUSIVE_MODULES = {"histories_outage", "load", "scale", "shares", "stress", "throttles"}
 # These modules and scenarios use loop devices, and some of them FUSE or frozen filesystems, which can outlast a killed scenario.
 LOOP_DEVICE_USERS = {
     "mounts",

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
@@ -54,10 +53,6 @@ type writeLimiter struct {
 	ownerChangeTime time.Time
 	// consecutiveCount is the number of writes since ownerChangeTime.
 	consecutiveCount int
-	// writeCount numbers the finished writes. promptWrites has the number of each owner's latest one, if that
-	// is among the last sharingWriteCount, and has waited for at most targetWriteLatency.
-	writeCount   int64
-	promptWrites map[fair.Owner]int64
 	// baseLatency is the mean latency of the writes that the lowest limit would have admitted too.
 	baseLatency time.Duration
 	// sampleCount is the number of writes in baseLatency, up to baseLatencySampleCount.
@@ -65,10 +60,9 @@ type writeLimiter struct {
 }
 
 func newWriteLimiter(isWriteBound func() bool) *writeLimiter {
-	return &writeLimiter{
-		isWriteBound: isWriteBound, sampleCount: initialSampleCount, promptWrites: map[fair.Owner]int64{},
-		bytes: fair.NewSemaphore(fair.SemaphoreOptions{Limit: maxWriteBytes, IsLimitSoft: true, MaxWait: maxProcessorWait, MaxCredit: minWriteBytes}),
-	}
+	return &writeLimiter{isWriteBound: isWriteBound, sampleCount: initialSampleCount, bytes: fair.NewSemaphore(fair.SemaphoreOptions{
+		Limit: maxWriteBytes, IsLimitSoft: true, MaxWait: maxProcessorWait, MaxCredit: minWriteBytes,
+	})}
 }
 
 // runningWrite is a write that a writeLimiter has admitted. The zero value is none.
@@ -121,9 +115,7 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 	}
 	l.consecutiveCount++
 	l.lastOwner = finished.owner
-	l.recordWait(finished)
-	// The set's load may come from other gateways. A limit for which all owners wait protects none of them, so the rules for slow sets apply.
-	isWriteBound := len(l.promptWrites) > 0 && l.isWriteBound()
+	isWriteBound := l.isWriteBound()
 	isShared := now.Sub(l.ownerChangeTime) < sharingTime && l.consecutiveCount <= sharingWriteCount
 	latency := now.Sub(finished.startTime)
 	if finished.fitsMinLimit {
@@ -144,15 +136,4 @@ func (l *writeLimiter) adjustLimit(finished *runningWrite, now time.Time) {
 		limit = occupancy.Limit + finished.cost/timelyWriteDivisor
 	}
 	l.bytes.SetLimit(min(max(limit, minWriteBytes), maxWriteBytes))
-}
-
-// recordWait updates promptWrites. The caller holds mutex.
-func (l *writeLimiter) recordWait(finished *runningWrite) {
-	l.writeCount++
-	if finished.waitTime > targetWriteLatency {
-		delete(l.promptWrites, finished.owner)
-	} else {
-		l.promptWrites[finished.owner] = l.writeCount
-	}
-	maps.DeleteFunc(l.promptWrites, func(_ fair.Owner, number int64) bool { return l.writeCount-number > sharingWriteCount })
 }
