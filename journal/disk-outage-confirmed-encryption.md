@@ -10,4 +10,4 @@ Status: current.
 
 **Test.** `TestOfflineDiskDoesNotHideThePlaintextOnItsFlash`.
 
-**Cost.** If a cluster with flash has a failed disk when it first runs format version 4, requests with `AES256` get 503 until that disk is replaced.
+**Cost.** If a cluster with flash has a failed disk before its first confirmation, requests with `AES256` get 503 until that disk is replaced. [`finalize` refuses](finalize-failed-encrypted-uploads.md) in that state.

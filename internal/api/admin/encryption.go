@@ -3,9 +3,12 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"skerry/internal/base/clock"
+	"skerry/internal/config"
 	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 	"skerry/internal/maintenance/health"
@@ -98,6 +101,27 @@ func (s *CommandServer) confirmEncryption() error {
 		s.isEncryptionConfirmed.Store(true)
 	}
 	return err
+}
+
+// needsEncryptionConfirmation reports whether IsEncrypted would become false once the format version is target.
+func (s *CommandServer) needsEncryptionConfirmation(target format.Version) bool {
+	return target >= format.Version4 && s.IsEncrypted() && !s.isEncryptionConfirmed.Load()
+}
+
+// checkFlashBeforeFinalizing refuses a format version at which a failed disk would fail the requests with AES256 until its replacement.
+func (s *CommandServer) checkFlashBeforeFinalizing(ctx context.Context, target format.Version) error {
+	hasFlash := slices.ContainsFunc(s.options.Config.Servers, func(server config.Server) bool { return server.FlashDirectory != "" })
+	if !hasFlash || !s.needsEncryptionConfirmation(target) {
+		return nil
+	}
+	err := s.confirmEncryption()
+	for deadline := time.Now().Add(encryptionCheckTimeout); err != nil && time.Now().Before(deadline) && clock.Sleep(ctx, minEncryptionCheckInterval); {
+		err = s.confirmEncryption()
+	}
+	if err != nil {
+		return fmt.Errorf("replace failed disks first, and wait for those that are opening, or requests with AES256 would get 503: %w", err)
+	}
+	return nil
 }
 
 // StartEncryptionCheck obtains the confirmation before a request needs it, and records it on each disk that opens, until Close.

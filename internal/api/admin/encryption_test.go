@@ -141,3 +141,33 @@ func TestOfflineDiskDoesNotHideThePlaintextOnItsFlash(t *testing.T) {
 		require.False(t, c.Nodes[0].Admin.IsEncrypted())
 	})
 }
+
+func TestEncryptionIsConfirmedWhenFinalizingReturns(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: format.Version3})
+		time.Sleep(5 * time.Second)
+		require.NoError(t, finalizeUpgrade(t, c))
+		for index, node := range c.Nodes {
+			require.True(t, node.Admin.IsEncrypted(), "server=%d", index)
+		}
+	})
+}
+
+func TestFinalizingRefusesWhileAnOfflineDiskPreventsTheConfirmation(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, DisksPerServer: 2, FormatVersion: format.Version3, Configure: func(options *server.NodeOptions) {
+			require.NoError(t, options.Store.FS.MkdirAll(flashRoot, 0o700))
+			options.Config.Servers[options.Self].FlashDirectory = flashRoot
+		}})
+		require.NoError(t, c.FS(3).RemoveAll(c.Config.Servers[3].Disks[0]))
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, finalizeUpgrade(t, c), "server3")
+		require.Equal(t, format.Version3, c.Nodes[0].Gate.Version())
+		requireEncryptionResult(t, c, true)
+
+		c.ReplaceDisk(3, 0)
+		c.WaitUntilHealthy()
+		require.NoError(t, finalizeUpgrade(t, c))
+		requireEncryptionResult(t, c, true)
+	})
+}
