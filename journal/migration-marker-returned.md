@@ -11,4 +11,4 @@ A `copy` that a signal ended also left the key of its start valid (`killed-copy-
 
 **Tests.** The two scenarios.
 
-**Cost.** After a killed `copy`, the switch to MinIO needs one that ends. A `copy` that overlaps the switch can leave its token, a few bytes, in the destination.
+**Cost.** After a killed `copy`, the switch needs one that ends. A [running `copy`](copy-outlasted-switch.md) needed a further fix.

@@ -916,12 +916,31 @@ def read_inventory(path: Path, bucket: Bucket) -> Iterator[str]:
         raise CopyError(f"the inventory {path} is truncated or has another format: no zero byte follows {remainder[:100]!r}")
 
 
-def require_current_inventory(job: Job) -> None:
-    """Fails if the destination's inventory predates a step that has added keys. A listing does not reveal all of those."""
+def require_tokens(job: Job, markers: dict[str, str]) -> set[str]:
+    """Returns the keys of the tokens in markers. Fails if a `copy` runs, which would go on to replace the applications' new objects, or was killed."""
+    token_keys = {key for key, prefix in markers.items() if key != get_marker_key(prefix)}
+    if unfinished_prefixes := set(markers.values()) - {markers[key] for key in token_keys}:
+        raise CopyError(f"a `copy` of prefix={min(unfinished_prefixes)!r} to {job.destination} has not ended; wait for it, or run it again to its end")
+    return token_keys
+
+
+def end_migration(job: Job) -> None:
+    """A `copy` deletes its token and then reads its marker. This does the reverse, so at least one of the two notices the other."""
     markers = read_overlapping_markers(job)
-    missing_keys = {key for key, prefix in markers.items() if key != get_marker_key(prefix)}
-    if unfinished_prefixes := set(markers.values()) - {markers[key] for key in missing_keys}:
-        raise CopyError(f"a `copy` of prefix={min(unfinished_prefixes)!r} to {job.destination} has not ended; run it to its end, and make the inventory again")
+    token_keys = require_tokens(job, markers)
+    for key in markers.keys() - token_keys:
+        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
+    if not token_keys <= read_markers(job.destination).keys():
+        for key in markers.keys() - token_keys:
+            upload_object(job.destination, key, iter([markers[key].encode()]), {}, {})
+        raise CopyError(f"a `copy` to {job.destination} started during the switch; wait for it, and repeat the step")
+    for key in token_keys:
+        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
+
+
+def require_current_inventory(job: Job, token_keys: set[str]) -> None:
+    """Fails if the destination's inventory predates a step that has added keys. A listing does not reveal all of those."""
+    missing_keys = set(token_keys)
     for path in job.inventory_paths:
         missing_keys.difference_update(read_inventory(path, job.destination))
     if missing_keys:
@@ -968,6 +987,8 @@ def run_copy(job: Job) -> None:
             raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
         upload_object(job.destination, get_marker_key(job.prefix), iter([job.prefix.encode()]), {}, {})
     delete_tokens(job)  # No inventory is current while this run adds keys, or after it is killed.
+    if not has_marker(job):
+        raise CopyError(f"a switch has just ended the migration of prefix={job.prefix!r} to {job.destination}")
     try:
         job.run_tasks(
             Task(key, functools.partial(copy_object, job.source, job.destination, key))
@@ -1024,8 +1045,9 @@ def run_switch(job: Job) -> None:
     if minio and not job.inventory_paths:
         raise CopyError(f"{minio} is MinIO, whose listings omit p/q beside an object p; pass --inventory as described in docs/migration.md")
     inventory_bucket = minio or job.source
+    token_keys = require_tokens(job, read_overlapping_markers(job))
     if inventory_bucket is job.destination:
-        require_current_inventory(job)
+        require_current_inventory(job, token_keys)
     initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
 
     def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
@@ -1038,6 +1060,7 @@ def run_switch(job: Job) -> None:
                         f"the inventory lacks {key!r}, which {inventory_bucket} lists; make it after the writers have stopped, for every erasure set"
                     )
                 if inventory_bucket is job.destination and not has_renewed_token:
+                    require_tokens(job, read_overlapping_markers(job))
                     renew_token(job)  # The task may add key to the destination.
                     has_renewed_token = True
             if original:
@@ -1065,8 +1088,7 @@ def run_switch(job: Job) -> None:
                     raise CopyError(f"{job.destination} now lists {key!r}, which {job.source} lacks; repeat the step to delete it")
     if initial_digest.digest() != final_digest.digest():
         raise CopyError(f"{job.source} changed during the switch; stop its writers and repeat the step")
-    for key in read_overlapping_markers(job):
-        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
+    end_migration(job)
     print("All objects are equal.")
 
 

@@ -70,9 +70,11 @@ def test_delayed_copy_restores_migration_marker(cluster: Cluster) -> None:
             wait_until(lambda: (has_delay and is_delayed.is_set()) or copy.poll() is not None, 60)
             write_inventory(cluster)
             result = run_commands(cluster, switch_commands)
-            check_setup("All objects are equal." in result.stdout, "the step Switch to succeed", result.stderr[-300:])
             is_released.set()
             copy.wait(60)
+        if "has not ended" in result.stderr:  # The switch has noticed the copy.
+            result = run_commands(cluster, switch_commands)
+        check_setup("All objects are equal." in result.stdout, "the step Switch to succeed", result.stderr[-300:])
         cluster.put_object("result.vcf", b"only copy")
         result = run_commands(cluster, switch_commands)
         response = cluster.get_object("result.vcf")
