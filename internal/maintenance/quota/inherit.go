@@ -61,11 +61,9 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 	}
 	next.ledgers = maps.Collect(maps.All(next.ledgers))
 	for _, source := range sources {
-		// A server that has listed the quotas itself keeps its limits, and adopts further ones only from a later listing.
-		isLater := source.isMeasured && source.listTime > next.listTime
-		order := -1
-		if next.number == 0 {
-			order = cmp.Compare(source.listTime, next.listTime)
+		order := cmp.Compare(source.listTime, next.listTime)
+		if next.number > 0 {
+			order-- // A server that has listed the quotas itself only adds or lowers one, and only from a later listing.
 		}
 		if order > 0 {
 			next.listTime = source.listTime
@@ -75,7 +73,7 @@ func (e *Enforcer) inheritLedgers(ctx context.Context) {
 			})
 		}
 		for bucket, peer := range source.summaries {
-			if order >= 0 || isLater || next.ledgers[bucket] != nil {
+			if order >= 0 || next.ledgers[bucket] != nil {
 				next.ledgers[bucket] = e.obtainLedgerLocked(bucket)
 				next.ledgers[bucket].inheritSummary(peer, order)
 			}

@@ -313,27 +313,37 @@ func TestNewestQuotaAppliesAfterAllServersStartDuringAnOutage(t *testing.T) {
 }
 
 func TestServerThatMissedANewQuotaInheritsItDuringAnOutage(t *testing.T) {
-	runQuotaTest(t, func(t *testing.T, f fixture) {
-		const pausedServer = serverCount - 1
-		setQuota := func(maxBytes *int64) {
-			_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: maxBytes})
-			require.NoError(t, err)
-			time.Sleep(10 * time.Second)
-		}
-		setQuota(nil)
-		added := f.AddServers(serverCount, 1)
-		f.WaitUntilSettled()
-		f.Network.Pause(f.Address(pausedServer))
-		time.Sleep(10 * time.Second)
-		setQuota(new(int64(quotaBytes)))
-		for _, server := range added {
-			f.Crash(server)
-		}
-		f.Network.Resume(f.Address(pausedServer))
-		time.Sleep(20 * time.Second)
-		_, _, err := f.Nodes[pausedServer].Quotas.AdmitWrite(t.Context(), bucket, quotaBytes+1)
-		require.ErrorIs(t, err, quota.ErrExceeded)
-	})
+	for name, test := range map[string]struct {
+		oldBytes     *int64
+		restartPeers []int
+	}{"added": {}, "lowered": {oldBytes: new(int64(1 << 40))}, "restarted peers": {restartPeers: []int{0, 1, 2}}} {
+		t.Run(name, func(t *testing.T) {
+			runQuotaTest(t, func(t *testing.T, f fixture) {
+				const pausedServer = serverCount - 1
+				setQuota := func(maxBytes *int64) {
+					_, err := f.Nodes[0].Admin.SetQuota(t.Context(), admin.QuotaRequest{Bucket: bucket, QuotaBytes: maxBytes})
+					require.NoError(t, err)
+					time.Sleep(10 * time.Second)
+				}
+				setQuota(test.oldBytes)
+				added := f.AddServers(serverCount, 1)
+				f.WaitUntilSettled()
+				f.Network.Pause(f.Address(pausedServer))
+				time.Sleep(10 * time.Second)
+				setQuota(new(int64(quotaBytes)))
+				for _, server := range append(added, test.restartPeers...) {
+					f.Stop(server)
+				}
+				f.Network.Resume(f.Address(pausedServer))
+				for _, server := range test.restartPeers {
+					f.Restart(server)
+				}
+				time.Sleep(20 * time.Second)
+				_, _, err := f.Nodes[pausedServer].Quotas.AdmitWrite(t.Context(), bucket, quotaBytes+1)
+				require.ErrorIs(t, err, quota.ErrExceeded)
+			})
+		})
+	}
 }
 
 func TestUnchangedQuotaIsNotStoredAgain(t *testing.T) {
