@@ -148,12 +148,14 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A completion without two servers rewrites its upload](completion-reencodes-upload.md)
 - [A copy beside the switch restored the marker of a finished migration](migration-marker-returned.md)
 - [A copy onto its own key lacked redundancy](self-copy-lacks-redundancy.md)
+- [A copy that outlasted the switch replaced the applications' new objects](copy-outlasted-switch.md)
 - [A crash and the last audit lines](audit-lines-in-a-crash.md)
 - [A crash lost the audit lines of finished lifecycle deletions](lifecycle-lines-waited-for-page.md)
 - [A cut link hides a gateway's latest writes from a quota](quota-measured-disk-cut-off.md)
 - [A dead drive ended `disk copy`](dead-drive-ended-copy.md)
 - [A delayed abort discarded newer parts](delayed-abort.md)
 - [A delayed completion or tag change undid a newer change](delayed-completion-and-tags.md)
+- [A delayed request lowered the recorded lead of a client's clock](delayed-request-lowered-clock-lead.md)
 - [A deleted small object stays in the log](deleted-small-object-stays.md)
 - [A destroyed sector dropped the damage reports](destroyed-sector-dropped-damage-reports.md)
 - [A destroyed sector in the log's last group](destroyed-sector-in-last-group.md)

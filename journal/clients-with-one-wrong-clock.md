@@ -7,8 +7,9 @@ Status: current.
 **Cause.** A retry must arrive after the refusal that it matches. Another client's identical request had replaced that refusal with a later one.
 [The fix for different clocks](skewed-clients-displaced-each-other.md) kept only one refusal for each lag.
 
-**Fix.** A refusal is replaced only once it is too old to match a retry.
+**Fix.** A server keeps a request's refusals of the last 3 s, and its latest 256 of any age.
+The first fix kept only the former. The independent model-run check `tokens` showed that the retry of a slow upload is recorded later (`slow-uploads-displace-refusals`, the only test of that case).
 
 **Test.** `TestAnotherClientsRefusalDoesNotInvalidateARetry`.
 
-**Cost.** A server remembers every refusal of the last 3 s for one request, within the same total.
+**Cost.** More refusals for one request, within the same total.

@@ -6,7 +6,7 @@ Status: current.
 
 **Cause.** A server remembered one refusal for each request. The two requests were identical, so each refusal replaced the one that the other client's retry had to match.
 
-**Fix.** It remembers the latest refusal of each lag. The rule that recognizes a retry is unchanged.
+**Fix.** It remembers [several refusals](clients-with-one-wrong-clock.md) of one request. The rule that recognizes a retry is unchanged.
 
 **Test.** `TestClientsWithDifferentWrongClocksRetryTheSameRequest`. The seed passes too.
 

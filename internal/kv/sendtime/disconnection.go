@@ -41,8 +41,9 @@ func (r *Refusals) updateClockLead(request *Request, headerTime time.Time) time.
 	if r.clock.Now()-known.observedAt > maxLag {
 		known = clockLead{}
 	}
-	if signedAt := request.signature.Time; signedAt.After(headerTime.Add(lagTolerance)) {
-		known = clockLead{lead: signedAt.Sub(headerTime), observedAt: r.clock.Now()}
+	// A much lower lead may be that of a delayed request, so the known one stays until it expires.
+	if signedAt := request.signature.Time; signedAt.After(headerTime.Add(max(lagTolerance, known.lead-lagTolerance))) {
+		known = clockLead{lead: max(known.lead, signedAt.Sub(headerTime)), observedAt: r.clock.Now()}
 		r.clockLeads.Set(request.signature.Sender, known, 1)
 	}
 	return known.lead

@@ -31,3 +31,17 @@ func TestStallsDoNotChangeTheRecordedLeadOfAClientsClock(t *testing.T) {
 		})
 	}
 }
+
+func TestDelayedRequestDoesNotLowerTheRecordedLeadOfAClientsClock(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		refusals := &Refusals{clock: stall.NewMonitor(), clockLeads: lru.New[uint64, clockLead](1, nil)}
+		observeLead := func(lead time.Duration) time.Duration {
+			request := NewRequest(refusals.clock.BeginArrival(refusals.clock.Now()), Signature{Time: time.Now().Add(lead)})
+			return refusals.updateClockLead(request, time.Now())
+		}
+		observeLead(14 * time.Second)
+		require.Equal(t, 14*time.Second, observeLead(4*time.Second))
+		time.Sleep(maxLag + time.Second)
+		require.Equal(t, 4*time.Second, observeLead(4*time.Second))
+	})
+}

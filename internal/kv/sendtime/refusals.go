@@ -25,6 +25,8 @@ const (
 	recordTimeout    = time.Second
 	// maxRefusalCount bounds memory. A retry whose refusal was forgotten is refused once more.
 	maxRefusalCount = 1 << 16
+	// maxOldAttemptCount bounds the attempts of one fingerprint that are older than maxRetryDelay. A retry is recorded only after its body.
+	maxOldAttemptCount = 256
 )
 
 // LagError refuses a write whose signing time is too far from its arrival. It wraps record.ErrTooLate.
@@ -58,12 +60,8 @@ type attempt struct {
 func (a attempt) isRetryOf(earlier attempt) bool {
 	followsRefusal := a.headerAt >= earlier.refusedAt
 	isPrompt := a.headerAt-earlier.lastByteAt <= maxRetryDelay
-	return followsRefusal && isPrompt && a.hasLagOf(earlier)
-}
-
-func (a attempt) hasLagOf(earlier attempt) bool {
 	lagDifference := (a.headerAt - earlier.headerAt) - a.signedAt.Sub(earlier.signedAt)
-	return lagDifference.Abs() <= maxLagDifference
+	return followsRefusal && isPrompt && lagDifference.Abs() <= maxLagDifference
 }
 
 // Refusals remembers the requests that were refused for their signing time, and recognizes their
@@ -71,7 +69,7 @@ func (a attempt) hasLagOf(earlier attempt) bool {
 type Refusals struct {
 	transport *transport.Transport
 	clock     *stall.Monitor
-	// attempts has the latest attempts of each lag by fingerprint, because several clients can send the same request.
+	// attempts has the latest attempts by fingerprint, because several clients can send the same request.
 	attempts      *lru.Cache[uint64, []attempt]
 	skewedClients *lru.Cache[string, SkewedClient]
 	clockLeads    *lru.Cache[uint64, clockLead] // by Signature.Sender
@@ -142,10 +140,10 @@ func (r *Refusals) handleRecord(caller *transport.Request) {
 	attempts, _ := r.attempts.Get(fingerprint)
 	isRetry := slices.ContainsFunc(attempts, current.isRetryOf)
 	if !isRetry {
-		// A recent attempt may be another client's, whose retry has arrived already.
-		attempts = append(slices.DeleteFunc(slices.Clone(attempts), func(earlier attempt) bool {
-			return current.hasLagOf(earlier) && current.refusedAt-earlier.refusedAt > maxRetryDelay
-		}), current)
+		for len(attempts) >= maxOldAttemptCount && current.refusedAt-attempts[0].refusedAt > maxRetryDelay {
+			attempts = attempts[1:]
+		}
+		attempts = append(slices.Clip(attempts), current)
 		r.attempts.Set(fingerprint, attempts, int64(len(attempts)))
 	}
 	caller.Reply(wire.AppendBool(nil, isRetry))

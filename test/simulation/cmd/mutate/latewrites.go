@@ -41,7 +41,7 @@ var lateWriteMutations = []mutation{
 		original: "isPrompt &&", replacement: "(isPrompt || true) &&", test: abandonedAttemptsTest,
 	},
 	{
-		name: "retry-lag", directory: "kv/sendtime", function: "hasLagOf",
+		name: "retry-lag", directory: "kv/sendtime", function: "isRetryOf",
 		original: "lagDifference.Abs()", replacement: "0*lagDifference", test: abandonedAttemptsTest,
 	},
 	{
