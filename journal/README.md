@@ -266,6 +266,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Failed logins had no limit](bug-unlimited-logins.md)
 - [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
 - [Finalizing an upgrade failed the uploads with AES256](finalize-failed-encrypted-uploads.md)
+- [Five open bugs from the last checks](open-late-finds.md)
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
 - [Full flash was reported as full disks](full-flash-reported-as-full-disks.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)

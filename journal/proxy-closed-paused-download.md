@@ -8,6 +8,8 @@ Status: current. [Open](open-proxy-and-minio-bugs.md) for a request with `Connec
 
 **Fix.** That timeout is the 15 minutes for which a download may pause.
 
-**Test.** The scenario.
+The independent model-run check `shutdowns` showed that a reload still closed such a connection (`proxy-reload-cuts-paused-download`). `option idle-close-on-response` prevents that.
 
-**Cost.** HAProxy keeps an idle client's connection for up to 15 minutes.
+**Tests.** The two scenarios.
+
+**Cost.** HAProxy keeps an idle client's connection for up to 15 minutes, and so does its old process after a reload.
