@@ -179,6 +179,7 @@ The first line of an entry says whether its decision is current, superseded or r
 - [A hung disk stalled `disk copy`](hung-disk-stalled-copy.md)
 - [A hung sweep or rebuild blocked the replacement of its disk](hung-healing-blocked-replacement.md)
 - [A large backlog on flash kept an exhausted disk from voting](large-flash-backlog.md)
+- [A late write failed after 64 tickets that authorized nothing](late-write-never-got-a-ticket.md)
 - [A lifecycle pass across midnight delayed the next by a day](lifecycle-pass-across-midnight.md)
 - [A lifecycle scan skipped a page after an outage, and lost its position in a restart](lifecycle-scan-loses-work.md)
 - [A lifecycle scanner without a quorum was not replaced](cut-off-lifecycle-scanner.md)
@@ -266,8 +267,8 @@ The first line of an entry says whether its decision is current, superseded or r
 - [Failed logins had no limit](bug-unlimited-logins.md)
 - [Failed rewrites accumulated in a set without a write quorum](failed-rewrites-accumulate.md)
 - [Finalizing an upgrade failed the uploads with AES256](finalize-failed-encrypted-uploads.md)
-- [Five open bugs from the last checks](open-late-finds.md)
 - [Four additions did not wait for format version 4](ungated-format-additions.md)
+- [Four open bugs from the last checks](open-late-finds.md)
 - [Full flash was reported as full disks](full-flash-reported-as-full-disks.md)
 - [Garbage collection cut the download of a paused gateway](download-without-pin.md)
 - [Garbage collection made uploads of new keys late](rewrite-counts-as-deletion.md)

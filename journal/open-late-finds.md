@@ -1,4 +1,4 @@
-# Five open bugs from the last checks
+# Four open bugs from the last checks
 
 Status: current. The bugs are open, and no fix was built. Each scenario is expected to fail. The causes come from reading, unless noted.
 
@@ -9,5 +9,4 @@ Status: current. The bugs are open, and no fix was built. Each scenario is expec
 | `write-at-start-of-move-leaves-set-without-tolerance` | `finals`, in 2 of 7 runs | The move's fence leaves an unmarked version on a few disks of the source. The others queue it, but no holder there may recover it. No acknowledged data is affected. | Leave the keys of exported slots out of the repair queue. |
 | `drain-timeout-loses-lines-of-completions` | `pipelines` | A closing server waits 2 s for its handlers, but the cleanup of a completion ignores that for 5 s. | End such cleanups when the server closes. |
 
-**Simulation seed 201647** at commit 62bd72d, one of 3,000, failed a late write after 64 attempts. Its `tombstone_age` was 1 ms and a server was down, so purges raised the set's lowest token
-during each backoff. The read of the write's predecessor then returned a token below that, which no ticket can authorize. Purges are `tombstone_age` apart, an hour by default. It has no test besides that seed.
+The scenario of the move is a shortened form of its finder's script, and missed the race in its first three runs.

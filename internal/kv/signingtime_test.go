@@ -2,6 +2,7 @@ package kv_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -245,5 +246,34 @@ func TestRewriteDoesNotHideADeletionThatAMoveLeftBehind(t *testing.T) {
 		_, err = records.Rewrite(t.Context(), m.key)
 		require.ErrorIs(t, err, record.ErrNotFound)
 		require.ErrorIs(t, newSignedWrite(m.key, "delayed", time.Minute).send(t.Context(), m.Nodes[0]), record.ErrTooLate)
+	})
+}
+
+// lockingContext takes the lock of a new key at each call of Err, which precedes each step of a write.
+type lockingContext struct {
+	context.Context
+	takeLock func()
+}
+
+func (c lockingContext) Err() error {
+	c.takeLock()
+	return c.Context.Err()
+}
+
+func TestLateWriteSucceedsWhileOtherLocksOvertakeItsToken(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := testnode.Start(t, testnode.Options{ServerCount: 4, Configure: func(options *server.NodeOptions) { options.Config.Heal.TombstoneAge = time.Millisecond }})
+		records, key := c.Nodes[0].Records, record.Key{Name: "Key"}
+		writeText(t, records, key, "old")
+		time.Sleep(time.Minute)
+		lockCount := 0
+		ctx := records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		time.Sleep(2 * record.ReorderingLimit)
+		_, err := records.Write(lockingContext{Context: ctx, takeLock: func() {
+			lockCount++
+			writeText(t, records, record.Key{Name: fmt.Sprint("Key", lockCount)}, "other")
+			time.Sleep(10 * time.Millisecond)
+		}}, key, record.Write{})
+		require.NoError(t, err)
 	})
 }

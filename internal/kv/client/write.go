@@ -80,6 +80,7 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	r.selectHolder()
 	// Until it is first sent, request has the set in which the caller took its ConfirmedToken.
 	isConfirmed := request.Write.ConfirmedToken != 0 && request.Ticket == (protocol.Ticket{}) && request.Key == r.key
+	wasEmpty := request.Ticket.IsEmpty()
 	if request.Write.Confirm == nil {
 		firstListedToken, _ := c.firstListedTokens.Get(r.key)
 		recentToken := c.tokenHistories.At(r.set.Index).findRecentToken(r.set.View.HighestToken(), c.tombstoneAge/samplesPerTombstoneAge)
@@ -93,6 +94,10 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	}
 	if err := r.limitWriteTime(ctx, request); err != nil {
 		return err
+	}
+	// An empty ticket makes the holder take a new token. If other locks have overtaken that again, a higher minimum would too.
+	if wasEmpty && request.Ticket.IsEmpty() && request.Write.Confirm == nil {
+		request.Ticket = protocol.NewExactTicket(request.Ticket.MaxToken)
 	}
 	// The client is checked after the expiry is set, so that a stall in between cannot extend the expiry.
 	return ctx.Err()

@@ -27,6 +27,9 @@ func NewOpenTicket(minToken, highestToken uint64) Ticket {
 	return Ticket{MinToken: minToken, MaxToken: max(minToken, highestToken) + ticketTokenCount*diskset.TokenStep}
 }
 
+// IsEmpty reports whether t authorizes no token, because that of its write's predecessor is below MinToken.
+func (t Ticket) IsEmpty() bool { return t.MinToken > t.MaxToken }
+
 // NewExactTicket returns a ticket for one lock.
 func NewExactTicket(token uint64) Ticket { return Ticket{MinToken: token, MaxToken: token} }
 
