@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 	"skerry/internal/testutil/memnet"
@@ -60,7 +60,7 @@ func TestConditions(t *testing.T) {
 			{record.Write{ETag: "a", Condition: record.Condition{IfNoneMatch: "*"}}, nil},
 			{record.Write{ETag: "b", Condition: record.Condition{IfNoneMatch: "*"}}, record.ErrPreconditionFailed},
 			{record.Write{ETag: "b", Condition: record.Condition{IfMatch: "b"}}, record.ErrPreconditionFailed},
-			{record.Write{ETag: "b", Condition: record.Condition{IfVersion: versioned.Version{Token: 1}}}, record.ErrPreconditionFailed},
+			{record.Write{ETag: "b", Condition: record.Condition{IfRevision: revisioned.Revision{Token: 1}}}, record.ErrPreconditionFailed},
 			{record.Write{Delete: true, Condition: record.Condition{IfMatch: "a"}}, nil},
 		} {
 			_, err := c.Nodes[index%4].Records.Write(t.Context(), key, step.write)
@@ -199,7 +199,7 @@ func TestRollbackDoesNotResurrectPurgedKey(t *testing.T) {
 		_, err := c.Nodes[0].Records.Write(t.Context(), deleted, record.Write{Delete: true})
 		require.NoError(t, err)
 		c.WaitUntilHealthy()
-		purgedCount, err := c.Nodes[0].Replicas.Purge(t.Context(), 0, func(versioned.Record) bool { return true })
+		purgedCount, err := c.Nodes[0].Replicas.Purge(t.Context(), 0, func(revisioned.Record) bool { return true })
 		require.NoError(t, err)
 		require.Equal(t, 1, purgedCount)
 

@@ -40,7 +40,7 @@ func TestWriteOfAFormerHolderIsFenced(t *testing.T) {
 		go func() { formerResult <- replaceInitial(holder, "former") }()
 		require.NoError(t, replaceInitial((holder+1)%4, "successor"))
 		c.Network.ClearFaults()
-		require.Error(t, <-formerResult, "two writes replaced the same version")
+		require.Error(t, <-formerResult, "two writes replaced the same revision")
 		time.Sleep(time.Second)
 		requireText(t, c, key, "successor")
 	})
@@ -72,7 +72,7 @@ func TestDelayedWriteOfAHolderDoesNotEnterADeletedBucket(t *testing.T) {
 	})
 }
 
-// The holder's disk and the empty one would form a validation quorum, and neither has the newer version.
+// The holder's disk and the empty one would form a validation quorum, and neither has the newer revision.
 func TestDiskThatHasNotCaughtUpValidatesNoStaleRead(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key := record.Key{Name: "Key"}

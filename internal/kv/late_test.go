@@ -93,7 +93,7 @@ func TestHolderEnforcesTheAgeOfARequest(t *testing.T) {
 	})
 }
 
-// A ModTime that is too early would let a late write replace the version.
+// A ModTime that is too early would let a late write replace the revision.
 func TestOldClockSamplesDoNotDelayTheTimeOfASet(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		c.Network.Pause(c.Address(0))

@@ -9,7 +9,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -83,7 +83,7 @@ func (m *slotMove) finishMove() {
 	})
 	require.Error(t, node.Replicas.ConfirmDrop(ctx, move.Source, m.layout.Epoch))
 	for _, node := range m.Nodes {
-		require.NoError(t, node.Replicas.DropForeignRecords(ctx, move.Source, func(string, versioned.Record) {}))
+		require.NoError(t, node.Replicas.DropForeignRecords(ctx, move.Source, func(string, revisioned.Record) {}))
 	}
 	require.NoError(t, node.Replicas.ConfirmDrop(ctx, move.Source, m.layout.Epoch))
 	m.publishLayout(func(draft *topology.Topology) error { return draft.RemoveMove(move.Number) })
@@ -115,7 +115,7 @@ func TestKeyFollowsItsSlotAwayAndBack(t *testing.T) {
 		m.requireETags("second")
 		m.finishMove()
 
-		// The holder in set 0 still has the lock under which it wrote the first version.
+		// The holder in set 0 still has the lock under which it wrote the first revision.
 		m.startMove(1, 0)
 		requireText(t, m.Cluster, m.key, "second")
 		m.finishMove()
@@ -132,7 +132,7 @@ func TestKeyDeletedDuringItsMoveStaysDeleted(t *testing.T) {
 		_, err := records.Write(t.Context(), m.key, record.Write{Delete: true})
 		require.NoError(t, err)
 		time.Sleep(2 * time.Second)
-		purgedCount, err := m.Nodes[0].Replicas.Purge(t.Context(), 1, func(versioned.Record) bool { return true })
+		purgedCount, err := m.Nodes[0].Replicas.Purge(t.Context(), 1, func(revisioned.Record) bool { return true })
 		require.NoError(t, err)
 		require.Zero(t, purgedCount)
 		m.requireETags()

@@ -15,8 +15,8 @@ import (
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -35,7 +35,7 @@ import (
 // highToken exceeds every token that a test's cluster allocates by itself.
 const highToken = 1 << 50
 
-func ignoreDrop(string, versioned.Record) {}
+func ignoreDrop(string, revisioned.Record) {}
 
 // completeMove publishes the end of the import without running it, and without a fence.
 func (m *slotMove) completeMove(tokenFloor uint64) {
@@ -134,7 +134,7 @@ func TestTokensOfAnImportExceedThoseOfTheSource(t *testing.T) {
 		m.startMove(0, 1)
 		imported, err := m.Nodes[0].Records.Rewrite(t.Context(), m.key)
 		require.NoError(t, err)
-		require.Greater(t, imported.Version.Token, uint64(highToken))
+		require.Greater(t, imported.Revision.Token, uint64(highToken))
 	})
 }
 
@@ -159,7 +159,7 @@ func TestDiskWithoutTheFencedLayoutGrantsNoLock(t *testing.T) {
 		}
 		set := m.Nodes[0].Replicas.Sets().Get(0)
 		plan := quorum.Plan{Class: transport.Control, Method: rpc.GrantLock, Initial: set.DiskCount, Minimum: 1}
-		request := message.GrantRequest{Key: m.key.Name, Detail: message.DetailVersions}
+		request := message.GrantRequest{Key: m.key.Name, Detail: message.DetailRevisions}
 		var round quorum.Round
 		err := round.Run(set, plan, quorum.Broadcast(request.Append(nil))).Err
 		require.Equal(t, set.DiskCount, quorum.CountCauses(err, errcode.LayoutOutdated))
@@ -251,14 +251,14 @@ func TestSourceAcknowledgesNoWriteAfterItsSlotHasMoved(t *testing.T) {
 	})
 }
 
-func TestReadCommitsAnUnmarkedVersionOfTheSource(t *testing.T) {
+func TestReadCommitsAnUnmarkedRevisionOfTheSource(t *testing.T) {
 	runAfterInterruptedWrite(t, func(t *testing.T, m *slotMove, _ protocol.Outcome) {
 		requireText(t, m.Cluster, m.key, "forwarded")
 		require.GreaterOrEqual(t, m.countRecordCopies(1), m.layout.Geometry.WriteQuorum())
 	})
 }
 
-func TestUnmarkedVersionIsNotImportedFromAClosedScope(t *testing.T) {
+func TestUnmarkedRevisionIsNotImportedFromAClosedScope(t *testing.T) {
 	runAfterInterruptedWrite(t, func(t *testing.T, m *slotMove, _ protocol.Outcome) {
 		records := m.Nodes[0].Records
 		_, err := records.Write(t.Context(), record.Key{Name: recordname.FormatScope(moveBucket)}, record.Write{Meta: []byte{record.ScopeOpen + 1}})
@@ -321,7 +321,7 @@ func TestListingReadsExportedKeysWithoutTheirHolders(t *testing.T) {
 	runSlotMove(t, func(t *testing.T, m *slotMove) {
 		writeText(t, m.Nodes[0].Records, m.key, "text")
 		isMarked := func(stored replica.Copy) bool {
-			return len(stored.Records) == 1 && stored.Records[0].Flags&versioned.Marked != 0
+			return len(stored.Records) == 1 && stored.Records[0].Flags&revisioned.Marked != 0
 		}
 		require.Eventually(t, func() bool {
 			return len(slices.DeleteFunc(m.Nodes[0].Replicas.Inspect(t.Context(), 0, m.key.Name), isMarked)) == 0

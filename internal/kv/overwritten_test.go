@@ -12,17 +12,17 @@ import (
 	"skerry/internal/testutil/virtualtime"
 )
 
-func TestOnlyAVersionWhoseSuccessorIsAnOverwriteIsReportedAsOverwritten(t *testing.T) {
+func TestOnlyARevisionWhoseSuccessorIsAnOverwriteIsReportedAsOverwritten(t *testing.T) {
 	for _, version := range []format.Version{format.Version3, format.Version4} {
 		virtualtime.Test(t, func(t *testing.T) {
 			records, key := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: version}).Nodes[0].Records, record.Key{Name: "Key"}
-			// write returns the condition of a swap of the resulting version.
+			// write returns the condition of a swap of the resulting revision.
 			write := func(condition record.Condition) record.Condition {
 				_, err := records.Write(t.Context(), key, record.Write{ETag: "etag", Condition: condition})
 				require.NoError(t, err)
 				value, err := records.Get(t.Context(), key, false)
 				require.NoError(t, err)
-				return record.Condition{IfVersion: value.Version}
+				return record.Condition{IfRevision: value.Revision}
 			}
 			isOverwritten := func(condition record.Condition) bool {
 				_, err := records.Write(t.Context(), key, record.Write{Condition: condition})

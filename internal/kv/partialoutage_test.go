@@ -10,7 +10,7 @@ import (
 	"skerry/internal/testutil/testnode"
 )
 
-func TestSetWithoutWriteQuorumAccumulatesNoVersions(t *testing.T) {
+func TestSetWithoutWriteQuorumAccumulatesNoRevisions(t *testing.T) {
 	runCluster(t, 8, func(t *testing.T, c *testnode.Cluster) {
 		key := findKeyOfHolder(c, 0)
 		writeText(t, c.Nodes[0].Records, key, "old")
@@ -25,9 +25,9 @@ func TestSetWithoutWriteQuorumAccumulatesNoVersions(t *testing.T) {
 			_, err = c.Nodes[1].Records.Get(t.Context(), key, true)
 			require.ErrorIs(t, err, record.ErrUnavailable)
 		}
-		versions, err := c.Nodes[0].Replicas.Store(key.Set).Get(key.Name)
+		revisions, err := c.Nodes[0].Replicas.Store(key.Set).Get(key.Name)
 		require.NoError(t, err)
-		require.LessOrEqual(t, len(versions), 3, "the committed version, the failed write and one rewrite")
+		require.LessOrEqual(t, len(revisions), 3, "the committed revision, the failed write and one rewrite")
 	})
 }
 

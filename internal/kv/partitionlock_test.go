@@ -77,7 +77,7 @@ func (c *partitionCluster) reconnectOwner() {
 	c.WaitUntilHealthy()
 }
 
-// abandonSpeculativeWrite isolates the owner, and leaves an empty version of key on its disk alone.
+// abandonSpeculativeWrite isolates the owner, and leaves an empty revision of key on its disk alone.
 func (c *partitionCluster) abandonSpeculativeWrite(key record.Key) {
 	c.t.Helper()
 	c.isolateOwner()
@@ -167,7 +167,7 @@ func TestSpeculativeWriteKeepsARequestThatItsDiskMissed(t *testing.T) {
 		store := c.Nodes[partitionOwner].Replicas.Store(0)
 		records, err := store.Get(key.Name)
 		require.NoError(t, err)
-		require.NoError(t, store.Remove(key.Name, records[0].Version))
+		require.NoError(t, store.Remove(key.Name, records[0].Revision))
 
 		initialCount := c.getOwner().Stats().SpeculativeWriteCount
 		writeText(t, c.getOwner(), key, "speculative")

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -16,7 +16,7 @@ import (
 
 func purgeTombstones(t *testing.T, c *testnode.Cluster) int {
 	t.Helper()
-	purgedCount, err := c.Nodes[0].Replicas.Purge(t.Context(), 0, func(versioned.Record) bool { return true })
+	purgedCount, err := c.Nodes[0].Replicas.Purge(t.Context(), 0, func(revisioned.Record) bool { return true })
 	require.NoError(t, err)
 	return purgedCount
 }

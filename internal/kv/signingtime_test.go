@@ -46,7 +46,7 @@ func (w signedWrite) send(ctx context.Context, gateway *server.Node) error {
 	return err
 }
 
-func TestDelayedRequestReplacesOnlyOlderVersions(t *testing.T) {
+func TestDelayedRequestReplacesOnlyOlderRevisions(t *testing.T) {
 	const delay = 20 * time.Second
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		older, newer := record.Key{Name: "Older"}, record.Key{Name: "Newer"}

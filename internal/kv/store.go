@@ -1,6 +1,6 @@
 // Package kv provides linearizable reads and conditional writes of single keys. Each server
 // is a gateway, which forwards a key's requests to its preferred holder, and a holder, which
-// keeps the key's majority lock and newest version. docs/protocol.md describes the protocol.
+// keeps the key's majority lock and newest revision. docs/protocol.md describes the protocol.
 package kv
 
 import (

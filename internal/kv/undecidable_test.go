@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 )
 
-// runWithCorruptVersion stops a set of 8 disks, half of which have an unmarked version of key with a corrupt shard.
+// runWithCorruptRevision stops a set of 8 disks, half of which have an unmarked revision of key with a corrupt shard.
 // Earlier releases indexed such entries after a power loss.
-func runWithCorruptVersion(t *testing.T, test func(t *testing.T, c *testnode.Cluster, key, otherKey record.Key)) {
+func runWithCorruptRevision(t *testing.T, test func(t *testing.T, c *testnode.Cluster, key, otherKey record.Key)) {
 	runCluster(t, 8, func(t *testing.T, c *testnode.Cluster) {
 		key, otherKey := record.Key{Name: "Key"}, record.Key{Name: "OtherKey"}
 		writeText(t, c.Nodes[0].Records, key, "acknowledged")
@@ -29,8 +29,8 @@ func runWithCorruptVersion(t *testing.T, test func(t *testing.T, c *testnode.Clu
 			records, err := store.Get(key.Name)
 			require.NoError(t, err)
 			interrupted := records[0]
-			interrupted.Version.Sequence++
-			interrupted.Flags &^= versioned.Marked | versioned.HasBody
+			interrupted.Revision.Sequence++
+			interrupted.Flags &^= revisioned.Marked | revisioned.HasBody
 			end, err := store.Put(key.Name, interrupted, make([]byte, interrupted.ShardSize), nil)
 			require.NoError(t, errors.Join(err, store.Checkpoint()))
 			segment := store.Log.FindSegment(end - 1)
@@ -51,22 +51,22 @@ func restartServers(c *testnode.Cluster, serverCount int) {
 	time.Sleep(10 * time.Second)
 }
 
-func TestUndecidableVersionMakesOnlyItsKeyUnavailable(t *testing.T) {
-	runWithCorruptVersion(t, func(t *testing.T, c *testnode.Cluster, key, otherKey record.Key) {
+func TestUndecidableRevisionMakesOnlyItsKeyUnavailable(t *testing.T) {
+	runWithCorruptRevision(t, func(t *testing.T, c *testnode.Cluster, key, otherKey record.Key) {
 		restartServers(c, 8)
 		requireText(t, c, otherKey, "acknowledged")
 		c.Stop(7)
 		restartServers(c, 7)
 		requireText(t, c, otherKey, "acknowledged")
 		_, err := c.Nodes[0].Records.Get(t.Context(), key, true)
-		require.ErrorIs(t, err, record.ErrUnavailable, "the corrupt version may have been acknowledged")
+		require.ErrorIs(t, err, record.ErrUnavailable, "the corrupt revision may have been acknowledged")
 		writeText(t, c.Nodes[0].Records, key, "new")
 		requireText(t, c, key, "new")
 	})
 }
 
-func TestCorruptVersionIsNotCopiedWhileADiskIsAbsent(t *testing.T) {
-	runWithCorruptVersion(t, func(t *testing.T, c *testnode.Cluster, key, _ record.Key) {
+func TestCorruptRevisionIsNotCopiedWhileADiskIsAbsent(t *testing.T) {
+	runWithCorruptRevision(t, func(t *testing.T, c *testnode.Cluster, key, _ record.Key) {
 		restartServers(c, 7)
 		for _, node := range c.Nodes[4:7] {
 			records, err := node.Replicas.Store(0).Get(key.Name)

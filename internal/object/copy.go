@@ -76,7 +76,7 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, 
 	}
 	if request.isOntoSource() {
 		// Reading and writing one key must be atomic, or the copy would undo a concurrent write.
-		put.Condition.ifVersion = source.version
+		put.Condition.ifRevision = source.revision
 	}
 	info, err := s.PutObject(ctx, put)
 	// A copy of several parts changes the ETag, on which the overwrite may have depended.

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"skerry/internal/base/buffer"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -22,7 +22,7 @@ type Object struct {
 	Partial        bool           // the answer is 206 with Content-Range
 	BodyChecksum   codec.Checksum // checksum of exactly the selected bytes, if one is stored
 
-	version     versioned.Version
+	revision    revisioned.Revision
 	prefetch    *rangePrefetch // nil unless it has read the selected bytes
 	body        []byte
 	extentMap   codec.ExtentMap
@@ -183,7 +183,7 @@ func (r *GetRequest) validate() error {
 
 // selectBytes evaluates the condition, range and part number of request.
 func selectBytes(stored *codec.ObjectRecord, request *GetRequest) (Object, error) {
-	o := Object{Info: stored.Info, Length: stored.Size, version: stored.Version}
+	o := Object{Info: stored.Info, Length: stored.Size, revision: stored.Revision}
 	if err := request.Condition.evaluate(&stored.Info); err != nil {
 		return o, err
 	}

@@ -202,7 +202,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 	results := recordio.RunConcurrently(len(entries), func(index int) error {
 		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
 		// ExpireUploads deletes the parts of a deleted upload.
-		write := record.Write{Delete: true, Condition: record.Condition{IfVersion: entries[index].Value.Version}}
+		write := record.Write{Delete: true, Condition: record.Condition{IfRevision: entries[index].Value.Revision}}
 		_, err := p.store.records.Write(contexts[index], entries[index].Key, write)
 		name, _ := recordname.Parse(entries[index].Key.Name)
 		deletions[index] = LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: err != nil}

@@ -58,7 +58,7 @@ func (s *Store) WatchObject(ctx context.Context, bucket, key string) (_ context.
 
 // Convert returns the condition of the record write that c guards.
 func (c Condition) Convert() record.Condition {
-	return record.Condition{IfMatch: codec.UnquoteETag(c.IfMatch), IfNoneMatch: codec.UnquoteETag(c.IfNoneMatch), IfVersion: c.ifVersion}
+	return record.Condition{IfMatch: codec.UnquoteETag(c.IfMatch), IfNoneMatch: codec.UnquoteETag(c.IfNoneMatch), IfRevision: c.ifRevision}
 }
 
 // StorePart reads, verifies and commits the body of the part record target. The caller checks its upload.
@@ -158,7 +158,7 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 			return err
 		}
 		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
-		target.Condition.IfVersion = stored.Version
+		target.Condition.IfRevision = stored.Revision
 		if keepModTime {
 			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
 		} else {

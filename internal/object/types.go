@@ -4,7 +4,7 @@ import (
 	"io"
 	"time"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/object/codec"
 )
 
@@ -30,7 +30,7 @@ type Body struct {
 // Condition guards a write. Each field is empty, "*", or one ETag with or without quotes.
 type Condition struct {
 	IfMatch, IfNoneMatch string
-	ifVersion            versioned.Version
+	ifRevision           revisioned.Revision
 }
 
 // ReadCondition guards a read or the source of a copy. IfMatch and IfNoneMatch

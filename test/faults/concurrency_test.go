@@ -37,7 +37,7 @@ func TestExactlyOneCreationSucceedsAcrossServers(t *testing.T) {
 		})
 		winner := slices.IndexFunc(operations, func(op *history.Operation) bool { return op.Outcome == history.Succeeded })
 		require.GreaterOrEqual(t, winner, 0, "no creation succeeded: %v", operations)
-		f.requireVersionEverywhere(operations[winner])
+		f.requireRevisionEverywhere(operations[winner])
 		f.requireOutcome(history.PreconditionFailed, slices.Delete(operations, winner, winner+1)...)
 	}
 }

@@ -25,7 +25,7 @@ func TestReadRepairsCorruptShard(t *testing.T) {
 		f.Start(f.ListServers()...)
 		f.waitUntilHealthy()
 		require.Equal(t, 1, f.corruptOccurrences(f.recorder.GenerateBody(write)[:32]), "copies of the first shard of key=%q", key)
-		f.requireVersionEverywhere(write)
+		f.requireRevisionEverywhere(write)
 		f.WaitUntil(recoveryTimeout, func() error { return f.checkShards(key) })
 	}
 }

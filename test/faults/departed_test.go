@@ -40,10 +40,10 @@ func TestResumedServerAppliesNoWriteOfDepartedClients(t *testing.T) {
 				time.Sleep(extraPause)
 				f.Resume(paused)
 				for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-					f.requireVersionEverywhere(expected...)
+					f.requireRevisionEverywhere(expected...)
 				}
 				f.waitUntilHealthy()
-				f.requireVersionEverywhere(expected...)
+				f.requireRevisionEverywhere(expected...)
 			}
 		})
 	}

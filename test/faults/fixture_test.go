@@ -240,8 +240,8 @@ func (f *fixture) findKeyOfHolder(prefix string, holder int) (key string) {
 	return key
 }
 
-// requireVersionEverywhere requires that every server returns the result of each of writes.
-func (f *fixture) requireVersionEverywhere(writes ...*history.Operation) {
+// requireRevisionEverywhere requires that every server returns the result of each of writes.
+func (f *fixture) requireRevisionEverywhere(writes ...*history.Operation) {
 	f.Helper()
 	for _, write := range writes {
 		for _, server := range f.ListServers() {

@@ -31,7 +31,7 @@ func TestRestartedServerAnswersWithMissedWrites(t *testing.T) {
 	keys := formatKeys("key/", 60)
 	overwritten, deleted, created := keys[:20], keys[20:40], keys[40:]
 	for _, key := range keys[:40] {
-		f.requireVersionEverywhere(f.putObject(0, key, inlineSize))
+		f.requireRevisionEverywhere(f.putObject(0, key, inlineSize))
 	}
 	f.Kill(0, 1)
 	for index := range overwritten {
@@ -86,7 +86,7 @@ func TestRequestsWithoutQuorumFailAndChangeNothing(t *testing.T) {
 	const key = "manifest"
 	f := startOneSet(t)
 	original := f.putObject(0, key, inlineSize)
-	f.requireVersionEverywhere(original)
+	f.requireRevisionEverywhere(original)
 	holder := f.findHolder(key)
 	others := f.listServersExcept(holder)
 	survivors, killed := []int{holder, others[0]}, others[1:]
@@ -110,5 +110,5 @@ func TestRequestsWithoutQuorumFailAndChangeNothing(t *testing.T) {
 	assert.ErrorContains(t, f.recorder.List(holder, key, []string{key}), fmt.Sprint(http.StatusServiceUnavailable))
 	f.Start(killed...)
 	f.waitUntilHealthy()
-	f.requireVersionEverywhere(original)
+	f.requireRevisionEverywhere(original)
 }

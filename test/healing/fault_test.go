@@ -151,9 +151,9 @@ func TestObjectBeyondCapacityOfRepairQueueIsRetried(t *testing.T) {
 		store := f.getStore(damagedServer)
 		for index, key := range append(slices.Repeat([]string{"queued"}, recordCount), "refused") {
 			name := f.getGateway().LocateObject(bucket, key).Name
-			versions, err := store.Get(name)
+			revisions, err := store.Get(name)
 			require.NoError(f, err)
-			_, err = store.Put(fmt.Sprint(name, index), versions[0], nil, nil)
+			_, err = store.Put(fmt.Sprint(name, index), revisions[0], nil, nil)
 			require.NoError(f, err)
 		}
 		time.Sleep(2 * time.Second)

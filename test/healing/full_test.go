@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
@@ -91,7 +91,7 @@ func TestDiskWithoutSpaceForCatchUpCopiesDeletions(t *testing.T) {
 		records, err := f.getStore(damagedServer).Get(f.getGateway().LocateObject(bucket, "old").Name)
 		require.NoError(f, err)
 		require.Len(f, records, 1)
-		require.NotZero(f, records[0].Flags&versioned.Tombstone)
+		require.NotZero(f, records[0].Flags&revisioned.Tombstone)
 
 		// A set that lacks a quorum needs the votes of the full disk.
 		f.cluster.Stop(6)

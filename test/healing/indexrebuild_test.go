@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/teststore"
@@ -21,7 +21,7 @@ func TestIndexRebuiltFromDamagedLogDoesNotRestorePurgedObject(t *testing.T) {
 		f.putObject(purgedKey, inlineSize)
 		f.deleteObject(purgedKey)
 		time.Sleep(2 * time.Second)
-		purgedCount, err := f.cluster.Nodes[0].Replicas.Purge(f.Context(), 0, func(versioned.Record) bool { return true })
+		purgedCount, err := f.cluster.Nodes[0].Replicas.Purge(f.Context(), 0, func(revisioned.Record) bool { return true })
 		require.NoError(f, err)
 		require.Equal(f, 1, purgedCount)
 		time.Sleep(time.Second)
@@ -48,7 +48,7 @@ func TestIndexRebuiltFromDamagedLogDoesNotRestorePurgedObject(t *testing.T) {
 		f.cluster.WaitUntilHealthy()
 
 		for _, node := range f.cluster.Nodes {
-			require.NoError(f, node.Disks.ListDisks()[0].Store.Scan("", "", func(key string, _ []versioned.Record) (string, bool) {
+			require.NoError(f, node.Disks.ListDisks()[0].Store.Scan("", "", func(key string, _ []revisioned.Record) (string, bool) {
 				require.NotContains(f, key, purgedKey)
 				return "", true
 			}))

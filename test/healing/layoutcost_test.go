@@ -23,10 +23,10 @@ func TestBackgroundReadOfABodyUsesOneDisk(t *testing.T) {
 			if replicas.KeepsBody(key) {
 				continue
 			}
-			versions, err := f.getStore(damagedServer).Get(key.Name)
+			revisions, err := f.getStore(damagedServer).Get(key.Name)
 			require.NoError(f, err)
 			startCount := f.countSourceReads()
-			bodies := replicas.FetchBodies(f.Context(), 0, []disk.ShardRef{{Key: key.Name, Record: versions[0]}})
+			bodies := replicas.FetchBodies(f.Context(), 0, []disk.ShardRef{{Key: key.Name, Record: revisions[0]}})
 			require.Contains(f, string(bodies[0]), string(data))
 			require.EqualValues(f, 1, f.countSourceReads()-startCount)
 		}

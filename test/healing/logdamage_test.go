@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testnode"
@@ -37,7 +37,7 @@ func TestDamagedLogHeaderAfterPurgeKeepsOtherRecords(t *testing.T) {
 		}
 		f.deleteObject("0")
 		time.Sleep(2 * time.Second)
-		purgedCount, err := f.cluster.Nodes[0].Replicas.Purge(f.Context(), 0, func(versioned.Record) bool { return true })
+		purgedCount, err := f.cluster.Nodes[0].Replicas.Purge(f.Context(), 0, func(revisioned.Record) bool { return true })
 		require.NoError(f, err)
 		require.Equal(f, 1, purgedCount)
 		f.putObject("after-purge", inlineSize)

@@ -12,7 +12,7 @@ import (
 
 	"skerry/internal/extent"
 	"skerry/internal/extent/localshard"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/storage/hookfs"
@@ -182,11 +182,11 @@ func TestRebuildContinuesPastUndecidedKey(t *testing.T) {
 		f.putObject("a", inlineSize)
 		time.Sleep(2 * time.Second)
 		name := f.getGateway().LocateObject(bucket, "a").Name
-		versions, err := f.getStore(0).Get(name)
+		revisions, err := f.getStore(0).Get(name)
 		require.NoError(f, err)
-		undecided := versions[0]
-		undecided.Version.Sequence++
-		undecided.Flags = versioned.NoShard
+		undecided := revisions[0]
+		undecided.Revision.Sequence++
+		undecided.Flags = revisioned.NoShard
 		for index := range f.cluster.Nodes {
 			_, err := f.getStore(index).Put(name, undecided, nil, nil)
 			require.NoError(f, err)

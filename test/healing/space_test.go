@@ -15,7 +15,7 @@ import (
 
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/object/s3error"
@@ -171,8 +171,8 @@ func TestAbandonedUploadsAndTombstonesExpire(t *testing.T) {
 		assert.EqualValues(f, 1, f.sumSpaceStatus().ExpiredUploads)
 		assert.True(f, f.hasExtentCount(0))
 		for index := range f.cluster.Nodes {
-			require.NoError(f, f.getStore(index).Scan("", "", func(name string, versions []versioned.Record) (string, bool) {
-				assert.Zero(f, versions[0].Flags&versioned.Tombstone, "server=%d name=%q", index, name)
+			require.NoError(f, f.getStore(index).Scan("", "", func(name string, revisions []revisioned.Record) (string, bool) {
+				assert.Zero(f, revisions[0].Flags&revisioned.Tombstone, "server=%d name=%q", index, name)
 				return "", true
 			}))
 		}

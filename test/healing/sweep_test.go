@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
 	"skerry/internal/server"
@@ -179,10 +179,10 @@ func TestUndecodableInlineObjectIsReportedAsUnrepairable(t *testing.T) {
 		f.putObject("key", inlineSize)
 		time.Sleep(2 * time.Second)
 		name, store := f.getGateway().LocateObject(bucket, "key").Name, f.getStore(damagedServer)
-		versions, err := store.Get(name)
+		revisions, err := store.Get(name)
 		require.NoError(f, err)
 		// No other disk has a shard of this committed record.
-		_, err = store.Put(name+"-copy", versions[0], f.generateData(int(versions[0].ShardSize)), nil)
+		_, err = store.Put(name+"-copy", revisions[0], f.generateData(int(revisions[0].ShardSize)), nil)
 		require.NoError(f, err)
 		f.runSweep(0, heal.SweepRequest{})
 		time.Sleep(3 * time.Second)
@@ -197,18 +197,18 @@ func TestSweepResolvesAbandonedWrite(t *testing.T) {
 		f.putObject("key", inlineSize)
 		time.Sleep(time.Minute)
 		name, store := f.getGateway().LocateObject(bucket, "key").Name, f.getStore(damagedServer)
-		versions, err := store.Get(name)
+		revisions, err := store.Get(name)
 		require.NoError(f, err)
-		abandoned := versions[0]
-		abandoned.Version.Sequence++
-		abandoned.Flags &^= versioned.Marked
+		abandoned := revisions[0]
+		abandoned.Revision.Sequence++
+		abandoned.Flags &^= revisioned.Marked
 		_, err = store.Put(name, abandoned, f.generateData(int(abandoned.ShardSize)), nil)
 		require.NoError(f, err)
 
 		f.runSweep(damagedServer, heal.SweepRequest{})
 		f.waitUntil(10*time.Second, "one marked version remains", func() bool {
-			versions, err := store.Get(name)
-			return err == nil && len(versions) == 1 && versions[0].Flags&versioned.Marked != 0
+			revisions, err := store.Get(name)
+			return err == nil && len(revisions) == 1 && revisions[0].Flags&revisioned.Marked != 0
 		})
 		f.requireFullRedundancy()
 	})

@@ -15,8 +15,8 @@ const (
 	joinQuorum = diskCount - lockQuorum + parityCount
 )
 
-// version is a state of the key. Value 0 is absent, and token 0 has no record.
-type version struct {
+// revision is a state of the key. Value 0 is absent, and token 0 has no record.
+type revision struct {
 	token, sequence int
 	value           int
 	isMarked        bool
@@ -24,7 +24,7 @@ type version struct {
 	requests        []int
 }
 
-func (v version) compare(other version) int {
+func (v revision) compare(other revision) int {
 	return cmp.Or(cmp.Compare(v.token, other.token), cmp.Compare(v.sequence, other.sequence))
 }
 
@@ -46,7 +46,7 @@ type process struct {
 // diskImage is the state that a rollback restores.
 type diskImage struct {
 	process
-	versions   []version // oldest first; replaced, never modified
+	revisions  []revision // oldest first; replaced, never modified
 	purgeEpoch int
 }
 
@@ -60,17 +60,17 @@ type disk struct {
 
 func (d *disk) getView() *view { return &d.views[d.set] }
 
-func (d *disk) getNewest() version {
-	if len(d.versions) == 0 {
-		return version{}
+func (d *disk) getNewest() revision {
+	if len(d.revisions) == 0 {
+		return revision{}
 	}
-	return d.versions[len(d.versions)-1]
+	return d.revisions[len(d.revisions)-1]
 }
 
-// mergeVersions returns the newest marked version of both lists and the unmarked ones above it.
-func mergeVersions(first []version, second ...version) (merged []version) {
+// mergeRevisions returns the newest marked revision of both lists and the unmarked ones above it.
+func mergeRevisions(first []revision, second ...revision) (merged []revision) {
 	all := slices.Concat(first, second)
-	slices.SortStableFunc(all, version.compare)
+	slices.SortStableFunc(all, revision.compare)
 	for _, v := range all {
 		switch {
 		case v.isMarked:
@@ -87,14 +87,14 @@ type reply struct {
 	disk        *disk
 	incarnation int
 	purgeEpoch  int
-	versions    []version
+	revisions   []revision
 }
 
 // roundResult merges the replies that count.
 type roundResult struct {
 	isComplete bool
 	purgeEpoch int // lowest
-	versions   []version
+	revisions  []revision
 }
 
 // runRound asks the disks of set in random order until quorum of them have accepted. Messages may be lost.
@@ -111,7 +111,7 @@ func (m *recordModel) runRound(sender *process, set, quorum int, handle func(*di
 		}
 		received := reply{disk: d, incarnation: d.incarnation, purgeEpoch: d.purgeEpoch}
 		if handle(d) {
-			received.versions = d.versions
+			received.revisions = d.revisions
 			replies = append(replies, received)
 		}
 		sender.views[set].merge(*d.getView())
@@ -125,7 +125,7 @@ func (m *recordModel) runRound(sender *process, set, quorum int, handle func(*di
 	result := roundResult{isComplete: true, purgeEpoch: replies[0].purgeEpoch}
 	for _, r := range replies {
 		result.purgeEpoch = min(result.purgeEpoch, r.purgeEpoch)
-		result.versions = mergeVersions(result.versions, r.versions...)
+		result.revisions = mergeRevisions(result.revisions, r.revisions...)
 	}
 	return result
 }
@@ -150,7 +150,7 @@ func (m *recordModel) grantLock(d *disk, token int) bool {
 	return true
 }
 
-func (m *recordModel) acceptWrite(d *disk, v version, purgeEpoch int) bool {
+func (m *recordModel) acceptWrite(d *disk, v revision, purgeEpoch int) bool {
 	d.getView().merge(view{highestToken: v.token})
 	incarnation := d.incarnation
 	if !m.isOwner(d) {
@@ -163,11 +163,11 @@ func (m *recordModel) acceptWrite(d *disk, v version, purgeEpoch int) bool {
 		return false
 	}
 	d.fenceToken = v.token
-	d.versions = mergeVersions(d.versions, v)
+	d.revisions = mergeRevisions(d.revisions, v)
 	return m.isOwner(d) || !m.hasRule(writeChecksOwnerLast)
 }
 
-func (m *recordModel) validateVersion(d *disk, held *heldLock) bool {
+func (m *recordModel) validateRevision(d *disk, held *heldLock) bool {
 	hasForeignWrite := d.getNewest().compare(held.current) > 0 && d.getNewest().token != held.token
 	isValid := d.isVoting && !hasForeignWrite && held.purgeEpoch >= d.getView().purgeFloor
 	return isValid && (m.isOwner(d) || !m.hasRule(validationChecksOwner))
@@ -184,7 +184,7 @@ func (m *recordModel) hideForeignKey(d *disk) bool {
 
 func (m *recordModel) dropForeignKey(d *disk) {
 	if d.isVoting && m.hideForeignKey(d) {
-		d.versions = nil
+		d.revisions = nil
 	}
 }
 
@@ -199,7 +199,7 @@ func (m *recordModel) restartDisk(d *disk, image diskImage) {
 			d.getView().layoutEpoch = knownEpoch
 		}
 		if d.purgeEpoch < d.getView().purgeFloor {
-			d.versions = nil
+			d.revisions = nil
 			d.purgeEpoch = d.getView().purgeFloor
 		}
 		switch {
@@ -211,9 +211,9 @@ func (m *recordModel) restartDisk(d *disk, image diskImage) {
 			m.learnLayout(&d.process, d.getView().layoutEpoch)
 		default:
 			if !m.hideForeignKey(d) {
-				d.versions = mergeVersions(d.versions, result.versions...)
+				d.revisions = mergeRevisions(d.revisions, result.revisions...)
 			} else if d.purgeEpoch < result.purgeEpoch && m.hasRule(dropPrecedesEpochAdoption) {
-				d.versions = nil
+				d.revisions = nil
 			}
 			d.purgeEpoch = max(d.purgeEpoch, result.purgeEpoch)
 			d.isVoting = true

@@ -103,20 +103,20 @@ func (g *gateway) writeKey(value int) outcome {
 func (g *gateway) listKey() (value int, isAnswered bool) {
 	used := g.layout
 	isValid := true
-	readSet := func(set int) (newest version) {
-		var versions []version
+	readSet := func(set int) (newest revision) {
+		var revisions []revision
 		result := g.runRound(&g.process, set, validationQuorum, func(d *disk) bool {
 			isAccepted := d.isVoting && g.hasCurrentLayout(d)
 			if isAccepted && !g.hideForeignKey(d) {
-				versions = mergeVersions(versions, d.versions...)
+				revisions = mergeRevisions(revisions, d.revisions...)
 			}
 			return isAccepted
 		})
 		isOutdated := used.epoch < g.views[set].layoutEpoch && g.hasRule(scanChecksEpoch)
 		isValid = isValid && result.isComplete && !isOutdated
-		// result.versions lacks the replies that the round has discarded.
-		if len(versions) > 0 && len(result.versions) > 0 {
-			newest = result.versions[len(result.versions)-1]
+		// result.revisions lacks the replies that the round has discarded.
+		if len(revisions) > 0 && len(result.revisions) > 0 {
+			newest = result.revisions[len(result.revisions)-1]
 		}
 		return newest
 	}

@@ -10,7 +10,7 @@ type heldLock struct {
 	token        int // 0 for a read lock
 	purgeEpoch   int
 	sequence     int
-	current      version
+	current      revision
 	needsRewrite bool
 }
 
@@ -75,7 +75,7 @@ func (h *holder) acquireLock(set, minToken int) bool {
 	}
 	held.purgeEpoch = found.purgeEpoch
 	held.current.firstToken = max(found.purgeEpoch, used.tokenFloors[set])
-	isImport := len(found.versions) == 0 && used.phase == importing
+	isImport := len(found.revisions) == 0 && used.phase == importing
 	if isImport {
 		if h.hasRule(lateImportsFail) {
 			exported = exportKey()
@@ -86,9 +86,9 @@ func (h *holder) acquireLock(set, minToken int) bool {
 		found = exported
 		held.current.firstToken = max(found.purgeEpoch, used.tokenFloors[used.getSource()])
 	}
-	// One copy decodes, as it does for a record without Data, so recovery always chooses the newest version.
-	if len(found.versions) > 0 {
-		held.current = found.versions[len(found.versions)-1]
+	// One copy decodes, as it does for a record without Data, so recovery always chooses the newest revision.
+	if len(found.revisions) > 0 {
+		held.current = found.revisions[len(found.revisions)-1]
 		held.needsRewrite = !held.current.isMarked && (!isImport || h.hasRule(importRewritesUnmarked))
 	}
 	if isImport && !h.hasRule(importKeepsRequests) {
@@ -98,14 +98,14 @@ func (h *holder) acquireLock(set, minToken int) bool {
 		return h.acquireLock(set, 1)
 	}
 	h.lock = held
-	return !held.needsRewrite || h.commitVersion(held.current)
+	return !held.needsRewrite || h.commitRevision(held.current)
 }
 
 func (h *holder) ensureLock(set, minToken int) bool {
 	return h.lock != nil && h.lock.set == set && h.lock.token >= minToken || h.acquireLock(set, minToken)
 }
 
-func (h *holder) commitVersion(next version) bool {
+func (h *holder) commitRevision(next revision) bool {
 	held := h.lock
 	held.sequence++
 	next.token = held.token
@@ -121,9 +121,9 @@ func (h *holder) commitVersion(next version) bool {
 	next.isMarked = true
 	held.current = next
 	for _, d := range h.disks[held.set] {
-		hasVersion := slices.ContainsFunc(d.versions, func(v version) bool { return v.compare(next) == 0 })
-		if hasVersion && !h.drawPercent(h.lossPercent) {
-			d.versions = mergeVersions(d.versions, next)
+		hasRevision := slices.ContainsFunc(d.revisions, func(v revision) bool { return v.compare(next) == 0 })
+		if hasRevision && !h.drawPercent(h.lossPercent) {
+			d.revisions = mergeRevisions(d.revisions, next)
 		}
 	}
 	return true
@@ -132,7 +132,7 @@ func (h *holder) commitVersion(next version) bool {
 func (h *holder) readKey(set int) (value int, isAnswered bool) {
 	held := h.lock
 	isCached := held != nil && held.set == set &&
-		h.runRound(&h.process, set, validationQuorum, func(d *disk) bool { return h.validateVersion(d, held) }).isComplete
+		h.runRound(&h.process, set, validationQuorum, func(d *disk) bool { return h.validateRevision(d, held) }).isComplete
 	if !isCached && !h.acquireLock(set, 0) {
 		return 0, false
 	}
@@ -140,7 +140,7 @@ func (h *holder) readKey(set int) (value int, isAnswered bool) {
 }
 
 func (h *holder) rewriteKey(set, minToken int) bool {
-	return h.acquireLock(set, minToken) && h.commitVersion(h.lock.current)
+	return h.acquireLock(set, minToken) && h.commitRevision(h.lock.current)
 }
 
 type writeRequest struct {
@@ -169,7 +169,7 @@ func (h *holder) writeKey(request writeRequest) outcome {
 	}
 	next.value = request.value
 	next.requests = append(slices.Clip(next.requests), request.id)
-	if h.commitVersion(next) {
+	if h.commitRevision(next) {
 		return applied
 	}
 	return unknown

@@ -40,7 +40,7 @@ const (
 	uploadCommitsInItsSet       rule = "an upload commits only in the set of its extents"
 	completionChecksParts       rule = "a multipart completion checks its parts again"
 	moverVisitsObjectOfParts    rule = "the mover visits the object of each part"
-	relocationChecksVersion     rule = "a relocation is a compare-and-swap"
+	relocationChecksRevision    rule = "a relocation is a compare-and-swap"
 	collectorAsksOwner          rule = "the collector asks the owner"
 	onlyCollectorRemovesExtents rule = "only the collector removes extents"
 	importChecksSourceScope     rule = "an unmarked import needs an open scope in the source"
@@ -81,7 +81,7 @@ var models = map[string]struct {
 		uploadCommitsInItsSet:       2,
 		completionChecksParts:       3,
 		moverVisitsObjectOfParts:    8,
-		relocationChecksVersion:     1438,
+		relocationChecksRevision:    1438,
 		collectorAsksOwner:          3755,
 		onlyCollectorRemovesExtents: 299,
 		importChecksSourceScope:     849,

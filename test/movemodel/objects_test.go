@@ -14,7 +14,7 @@ type extent struct {
 	isFenced, isRemoved bool
 }
 
-// record is a committed version. It is a tombstone if it has no extent.
+// record is a committed revision. It is a tombstone if it has no extent.
 type record struct {
 	extent *extent
 	// isRecovered marks a write that was never acknowledged, and that a reader has made visible.
@@ -35,7 +35,7 @@ type objectModel struct {
 	layouts layoutHistory
 	records [objectSetCount][recordCount]*record
 	tokens  [recordCount]int
-	// failedWrite is an object version on so few disks of the set of its extent that any round may miss it.
+	// failedWrite is an object revision on so few disks of the set of its extent that any round may miss it.
 	failedWrite *record
 	extents     []*extent
 
@@ -201,7 +201,7 @@ func (m *objectModel) relocateRecord(name int) bool {
 	}
 	next := record{extent: m.writeExtent(), generation: current.generation}
 	token := m.confirmExtent(name, next.extent, func() bool { return false })
-	isUnchanged := m.getRecord(name) == current || !m.hasRule(relocationChecksVersion)
+	isUnchanged := m.getRecord(name) == current || !m.hasRule(relocationChecksRevision)
 	return isUnchanged && m.commitRecord(name, token, next)
 }
 

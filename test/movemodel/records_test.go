@@ -94,18 +94,18 @@ func (m *recordModel) maintainDisk(d *disk) {
 	}
 }
 
-func (m *recordModel) purgeTombstone(first *disk, tombstone version) {
+func (m *recordModel) purgeTombstone(first *disk, tombstone revision) {
 	purgeEpoch := first.purgeEpoch
 	confirm := func(d *disk) bool {
 		// Catch-up brings the tombstone to a disk that missed it.
 		if m.isOwner(d) && purgeEpoch >= d.getView().purgeFloor {
-			d.versions = mergeVersions(d.versions, tombstone)
+			d.revisions = mergeRevisions(d.revisions, tombstone)
 		}
-		return len(d.versions) > 0 && d.versions[0].compare(tombstone) == 0
+		return len(d.revisions) > 0 && d.revisions[0].compare(tombstone) == 0
 	}
 	m.runPurge(first.set, tombstone.token, confirm, func(d *disk) {
-		if len(d.versions) > 0 && d.versions[0].compare(tombstone) == 0 {
-			d.versions = d.versions[1:]
+		if len(d.revisions) > 0 && d.revisions[0].compare(tombstone) == 0 {
+			d.revisions = d.revisions[1:]
 		}
 	})
 }
@@ -157,10 +157,10 @@ func (h *holder) advanceMove() {
 
 func (h *holder) importKey(move layout) bool {
 	found := h.runRound(&h.process, move.getSource(), validationQuorum, func(d *disk) bool { return h.isExporter(d, move) })
-	if len(found.versions) == 0 {
+	if len(found.revisions) == 0 {
 		return found.isComplete
 	}
-	newest := found.versions[len(found.versions)-1]
+	newest := found.revisions[len(found.revisions)-1]
 	return newest.isMarked && newest.value == 0 || h.rewriteKey(move.owner, 1)
 }
 
@@ -175,7 +175,7 @@ func (h *holder) dropSource(move layout) bool {
 	confirm := func(d *disk) bool {
 		h.learnLayout(&d.process, move.epoch)
 		h.dropForeignKey(d)
-		return len(d.versions) == 0 && (h.runningWriteCounts[d] == 0 || !h.hasRule(dropWaitsForWrites))
+		return len(d.revisions) == 0 && (h.runningWriteCounts[d] == 0 || !h.hasRule(dropWaitsForWrites))
 	}
 	if !h.hasRule(dropEndsWithPurge) {
 		return h.runRound(&h.process, move.getSource(), diskCount, confirm).isComplete

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
@@ -15,7 +15,7 @@ import (
 	"skerry/internal/testutil/faultfs"
 )
 
-// The workload does not use this object, so its newest version is that of the latest auditedWrite.
+// The workload does not use this object, so its newest revision is that of the latest auditedWrite.
 const auditedBucket, auditedKey = "audited", "key"
 
 // auditedWrite is a PUT during which a disk that has stored its part is replaced and
@@ -80,7 +80,7 @@ func (w *auditedWrite) replaceDisk(size int, unblock func()) {
 	}
 }
 
-// checkDurability requires a durable version with the acknowledged ETag, and no higher one with another. That need not be the
+// checkDurability requires a durable revision with the acknowledged ETag, and no higher one with another. That need not be the
 // gateway's newest: another holder may have committed or rewritten the write, and a rewrite by the gateway may have failed.
 func (w *auditedWrite) checkDurability() {
 	gateway := w.writer.gateway
@@ -90,30 +90,30 @@ func (w *auditedWrite) checkDurability() {
 	}
 	w.addCount("auditedWrites", 1)
 	var findings []string
-	for _, stored := range w.listVersions(key) {
-		if value, err := record.ParseValue(stored); err != nil || stored.Flags&versioned.Tombstone != 0 || value.ETag != w.etag {
-			findings = append(findings, fmt.Sprintf("version=%v has other content", stored.Version))
+	for _, stored := range w.listRevisions(key) {
+		if value, err := record.ParseValue(stored); err != nil || stored.Flags&revisioned.Tombstone != 0 || value.ETag != w.etag {
+			findings = append(findings, fmt.Sprintf("revision=%v has other content", stored.Revision))
 			break
 		}
-		finding := w.auditShards(map[record.Key]versioned.Record{key: stored}, w.isDurable)[key]
+		finding := w.auditShards(map[record.Key]revisioned.Record{key: stored}, w.isDurable)[key]
 		if finding == "" {
 			return
 		}
-		findings = append(findings, fmt.Sprintf("for version=%v %s", stored.Version, finding))
+		findings = append(findings, fmt.Sprintf("for revision=%v %s", stored.Revision, finding))
 	}
 	w.reportViolation("durability: etag=%s was acknowledged, but %s", w.etag, strings.Join(findings, "; "))
 }
 
-// listVersions returns the versions of key on all open disks, newest first.
-func (w *auditedWrite) listVersions(key record.Key) (versions []versioned.Record) {
+// listRevisions returns the revisions of key on all open disks, newest first.
+func (w *auditedWrite) listRevisions(key record.Key) (revisions []revisioned.Record) {
 	for _, p := range w.listProcesses() {
 		if store := p.Replicas.Store(key.Set); store != nil {
-			records, _ := store.Get(key.Name) // The other disks supply the versions of one that fails.
-			versions = append(versions, records...)
+			records, _ := store.Get(key.Name) // The other disks supply the revisions of one that fails.
+			revisions = append(revisions, records...)
 		}
 	}
-	slices.SortFunc(versions, func(a, b versioned.Record) int { return b.Version.Compare(a.Version) })
-	return slices.CompactFunc(versions, func(a, b versioned.Record) bool { return a.Version == b.Version })
+	slices.SortFunc(revisions, func(a, b revisioned.Record) int { return b.Revision.Compare(a.Revision) })
+	return slices.CompactFunc(revisions, func(a, b revisioned.Record) bool { return a.Revision == b.Revision })
 }
 
 // replaceDiskDuringCommit delays a record on its way to the other disks. ParityCount

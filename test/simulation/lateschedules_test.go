@@ -62,7 +62,7 @@ func (in *injector) delayWritesBeforeGateway() {
 	in.overwriteAndRead(key, duration-overwriteDelay+reorderingLimit)
 }
 
-// writeWithSkewedClock requires a client with a wrong clock to replace versions that were just written.
+// writeWithSkewedClock requires a client with a wrong clock to replace revisions that were just written.
 func (in *injector) writeWithSkewedClock() {
 	key := drawElement(in.random, in.load.listKeys(0)...)
 	writer := in.load.newClient()
@@ -79,7 +79,7 @@ func (in *injector) writeWithSkewedClock() {
 func (s *scenario) hasFinality() bool { return s.DiskCount >= 4*s.ParityCount }
 
 // returnWithFailedWrite lets a write reach only some disks, and removes its holder and up to ParityCount-1 of
-// them. Reads return the older version for finalityLimit, and must still do so when those servers are back.
+// them. Reads return the older revision for finalityLimit, and must still do so when those servers are back.
 func (in *injector) returnWithFailedWrite() {
 	key := objectKey{group: in.plan.groupCount - 1, index: keysPerGroup - 1} // the least popular
 	hosts := in.drawGroup(in.findHolder(key.getBucket(), key.String()), in.plan.DiskCount)
@@ -93,7 +93,7 @@ func (in *injector) returnWithFailedWrite() {
 	writer.usesProxy = false
 	writer.timeout = time.Second
 	writer.putContent(key, 100)
-	in.superviseHosts(time.Second, nil) // Without its mark, a read would rewrite that version above the failed one.
+	in.superviseHosts(time.Second, nil) // Without its mark, a read would rewrite that revision above the failed one.
 
 	writer.timeout = 100 * time.Millisecond
 	in.changeLinks(listLinks(hosts[:reachedCount], hosts[reachedCount:]), time.Second, in.network.SetBlackhole)

@@ -11,7 +11,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/extent"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/multipart"
@@ -159,7 +159,7 @@ func (m *directedMove) purgeDuringImport() {
 	m.operator.removeObject(operation{kind: writeObject, key: m.key})
 	m.superviseHosts(100*time.Millisecond, nil)
 	_, _ = callServer(m.operator, "Purge", func(ctx context.Context, gateway *process) (int, error) {
-		return gateway.Replicas.Purge(ctx, m.listSets(gateway.host)[0], func(versioned.Record) bool { return true })
+		return gateway.Replicas.Purge(ctx, m.listSets(gateway.host)[0], func(revisioned.Record) bool { return true })
 	})
 	m.operator.listOneKey(m.key)
 	m.operator.statObject(m.key)

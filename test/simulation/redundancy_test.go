@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/extent/localshard"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
@@ -44,10 +44,10 @@ func (c *cluster) waitForStatus(isExpected func(*health.ClusterStatus) bool) boo
 
 func isHealthy(status *health.ClusterStatus) bool { return status.State == health.Healthy }
 
-// checkHealthy waits for the state healthy, and then checks that the versions
+// checkHealthy waits for the state healthy, and then checks that the revisions
 // committed before the wait would survive the loss of any ParityCount disks.
 func (in *injector) checkHealthy() bool {
-	versions := in.listCommittedVersions()
+	revisions := in.listCommittedRevisions()
 	isRecovered := func(status *health.ClusterStatus) bool {
 		in.replaceUnreadableDisks(status)
 		return isHealthy(status)
@@ -55,7 +55,7 @@ func (in *injector) checkHealthy() bool {
 	if !in.waitForStatus(isRecovered) {
 		return false
 	}
-	in.checkShards(versions, in.isDurable)
+	in.checkShards(revisions, in.isDurable)
 	return true
 }
 
@@ -68,7 +68,7 @@ func (in *injector) isDurable(dataShards int, lacking []int) bool {
 
 // checkFullRedundancy sweeps an idle cluster, after which every disk must hold an intact shard of everything.
 func (c *cluster) checkFullRedundancy() {
-	versions := c.listCommittedVersions()
+	revisions := c.listCommittedRevisions()
 	for _, p := range c.listProcesses() {
 		p.runInProcess(func() {
 			if _, err := p.Healer.StartSweep(heal.SweepRequest{}); err != nil {
@@ -77,44 +77,44 @@ func (c *cluster) checkFullRedundancy() {
 		})
 	}
 	if c.waitForStatus(func(status *health.ClusterStatus) bool { return isHealthy(status) && status.Healing.PendingSweeps == 0 }) {
-		c.checkShards(versions, func(_ int, lacking []int) bool { return len(lacking) == 0 })
+		c.checkShards(revisions, func(_ int, lacking []int) bool { return len(lacking) == 0 })
 	}
 }
 
-// listCommittedVersions returns the newest marked version of every record on the open disks.
-func (c *cluster) listCommittedVersions() map[record.Key]versioned.Record {
-	versions := map[record.Key]versioned.Record{}
+// listCommittedRevisions returns the newest marked revision of every record on the open disks.
+func (c *cluster) listCommittedRevisions() map[record.Key]revisioned.Record {
+	revisions := map[record.Key]revisioned.Record{}
 	for _, p := range c.listProcesses() {
 		for _, set := range c.listSets(p.host) {
 			store := p.Replicas.Store(set)
 			if store == nil {
 				continue
 			}
-			// The other disks supply the versions of one that fails.
-			_ = store.Scan("", "", func(name string, records []versioned.Record) (string, bool) {
+			// The other disks supply the revisions of one that fails.
+			_ = store.Scan("", "", func(name string, records []revisioned.Record) (string, bool) {
 				key := record.Key{Set: set, Name: name}
 				if role, _ := key.FindRole(c.getLayout()); role == protocol.Foreign {
 					return "", true
 				}
 				for _, stored := range records {
-					if stored.Flags&versioned.Marked != 0 && stored.Version.Compare(versions[key].Version) > 0 {
+					if stored.Flags&revisioned.Marked != 0 && stored.Revision.Compare(revisions[key].Revision) > 0 {
 						stored.Header = slices.Clone(stored.Header)
-						versions[key] = stored
+						revisions[key] = stored
 					}
 				}
 				return "", true
 			})
 		}
 	}
-	return versions
+	return revisions
 }
 
-// auditShards reads the inline and extent shards of the live versions directly from
+// auditShards reads the inline and extent shards of the live revisions directly from
 // the disks. isSufficient receives the servers that lack an intact shard.
-func (c *cluster) auditShards(versions map[record.Key]versioned.Record, isSufficient func(dataShards int, lacking []int) bool) map[record.Key]string {
+func (c *cluster) auditShards(revisions map[record.Key]revisioned.Record, isSufficient func(dataShards int, lacking []int) bool) map[record.Key]string {
 	findings := map[record.Key]string{}
-	for key, version := range versions {
-		if version.Flags&versioned.Tombstone != 0 {
+	for key, revision := range revisions {
+		if revision.Flags&revisioned.Tombstone != 0 {
 			continue
 		}
 		checkHolders := func(name string, set, dataShards int, hasShard func(*process) bool) {
@@ -128,11 +128,11 @@ func (c *cluster) auditShards(versions map[record.Key]versioned.Record, isSuffic
 				findings[key] = fmt.Sprintf("servers=%v lack the %s with dataShards=%d", lacking, name, dataShards)
 			}
 		}
-		checkHolders("record", key.Set, int(version.DataShards), func(p *process) bool { return p.hasVersion(key, version.Version) })
-		value, err := record.ParseValue(version)
+		checkHolders("record", key.Set, int(revision.DataShards), func(p *process) bool { return p.hasRevision(key, revision.Revision) })
+		value, err := record.ParseValue(revision)
 		if err == nil && codec.NeedsData(value) {
 			p := c.listProcesses()[0]
-			p.runInProcess(func() { value, err = p.Records.ReadVersion(context.Background(), key, version) })
+			p.runInProcess(func() { value, err = p.Records.ReadRevision(context.Background(), key, revision) })
 		}
 		extents, listErr := codec.ListExtents(key.Name, value)
 		if err != nil || listErr != nil {
@@ -152,20 +152,20 @@ func (c *cluster) auditShards(versions map[record.Key]versioned.Record, isSuffic
 }
 
 // checkShards reports the findings of auditShards in a cluster whose state is healthy.
-func (c *cluster) checkShards(versions map[record.Key]versioned.Record, isSufficient func(dataShards int, lacking []int) bool) {
-	findings := c.auditShards(versions, isSufficient)
+func (c *cluster) checkShards(revisions map[record.Key]revisioned.Record, isSufficient func(dataShards int, lacking []int) bool) {
+	findings := c.auditShards(revisions, isSufficient)
 	if len(findings) == 0 {
 		return
 	}
-	// The shards of a version that was replaced in the meantime may be gone.
-	current := c.listCommittedVersions()
-	maps.DeleteFunc(findings, func(key record.Key, _ string) bool { return current[key].Version != versions[key].Version })
+	// The shards of a revision that was replaced in the meantime may be gone.
+	current := c.listCommittedRevisions()
+	maps.DeleteFunc(findings, func(key record.Key, _ string) bool { return current[key].Revision != revisions[key].Revision })
 	for key, finding := range findings {
-		c.reportViolation("redundancy: state is healthy, but for set=%d key=%q version=%v %s", key.Set, key.Name, versions[key].Version, finding)
+		c.reportViolation("redundancy: state is healthy, but for set=%d key=%q revision=%v %s", key.Set, key.Name, revisions[key].Revision, finding)
 	}
 }
 
-func (p *process) hasVersion(key record.Key, version versioned.Version) (isIntact bool) {
+func (p *process) hasRevision(key record.Key, revision revisioned.Revision) (isIntact bool) {
 	p.runInProcess(func() {
 		store := p.Replicas.Store(key.Set)
 		if store == nil {
@@ -173,7 +173,7 @@ func (p *process) hasVersion(key record.Key, version versioned.Version) (isIntac
 		}
 		records, _ := store.Get(key.Name) // A disk that fails has no intact shard.
 		for _, stored := range records {
-			if stored.Version == version {
+			if stored.Revision == revision {
 				_, err := store.ReadShard(context.Background(), key.Name, stored, disk.Sweep)
 				isIntact = err == nil
 			}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 // schedule is a sequence of faults and requests that random choices reach too rarely.
@@ -157,7 +157,7 @@ func (in *injector) replaceDisksAfterPurge() {
 	for set := range in.config.Topology.Sets {
 		// A concurrent purge may make this one fail.
 		purgedCount, _ := callServer(operator, "Purge", func(ctx context.Context, gateway *process) (int, error) {
-			return gateway.Replicas.Purge(ctx, set, func(versioned.Record) bool { return true })
+			return gateway.Replicas.Purge(ctx, set, func(revisioned.Record) bool { return true })
 		})
 		in.addCount("purgedTombstones", purgedCount)
 	}
@@ -184,7 +184,7 @@ func (in *injector) replaceDisksAfterPurge() {
 	}
 }
 
-// readDuringCatchUp lets a holder miss a write, and then validate its cached version
+// readDuringCatchUp lets a holder miss a write, and then validate its cached revision
 // with the only server that it reaches, which has joined its set with an empty disk.
 func (in *injector) readDuringCatchUp() {
 	key := drawElement(in.random, in.load.listKeys(0)...)

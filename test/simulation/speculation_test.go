@@ -50,7 +50,7 @@ func (in *injector) isolateSpeculativeWrite() {
 	in.superviseHosts(reorderingLimit+time.Millisecond, nil)
 	in.startOverwrites(key)
 	in.superviseHosts(time.Until(returnTime)-time.Millisecond, nil)
-	// Without these disks, too few may lack the version to prove that it was not committed.
+	// Without these disks, too few may lack the revision to prove that it was not committed.
 	for _, h := range others[:drawElement(in.random, 0, in.plan.ParityCount)] {
 		in.crashFor(h, 3*time.Second)
 	}

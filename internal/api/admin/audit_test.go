@@ -15,7 +15,7 @@ import (
 	"skerry/internal/api/admin"
 	"skerry/internal/base/clock"
 	"skerry/internal/extent/localshard"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/object"
@@ -151,12 +151,12 @@ func (a *audit) checkStatus() (isHealthy bool) {
 	return true
 }
 
-func (a *audit) getNewestRecord(server int, name string) versioned.Record {
+func (a *audit) getNewestRecord(server int, name string) revisioned.Record {
 	records, err := a.cluster.Nodes[server].Replicas.Store(0).Get(name)
 	require.NoError(a.t, err)
 	require.NotEmpty(a.t, records, "server=%d lacks key=%q", server, name)
 	newest := records[len(records)-1]
-	require.Zero(a.t, newest.Flags&versioned.NoShard, "server=%d lacks the shard of key=%q", server, name)
+	require.Zero(a.t, newest.Flags&revisioned.NoShard, "server=%d lacks the shard of key=%q", server, name)
 	return newest
 }
 

@@ -94,7 +94,7 @@ func TestMarkThatOmitsASlowerDiskIsNoMissedWrite(t *testing.T) {
 		require.NoError(t, err)
 
 		set := c.Nodes[holder].Replicas.Sets().Get(0)
-		mark := message.MarkRequest{Key: key.Name, Version: records[0].Version, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
+		mark := message.MarkRequest{Key: key.Name, Revision: records[0].Revision, Acknowledged: set.AllPositions() &^ set.FindPositions(slow)}
 		set.Notify(set.AllPositions(), rpc.MarkRecord, mark.Append(set.AppendPrefix(nil)), true)
 		assert.Equal(t, health.Healthy, service.GetStatus(t.Context()).State)
 	})

@@ -11,7 +11,7 @@ import (
 
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
@@ -113,18 +113,18 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 	}
 	newest := findNewestRecord(copies)
 	for _, diskCopy := range copies {
-		location.Disks[diskCopy.Position].State = classifyCopy(diskCopy, newest.Version)
+		location.Disks[diskCopy.Position].State = classifyCopy(diskCopy, newest.Revision)
 	}
-	location.Found = !newest.Version.IsZero()
+	location.Found = !newest.Revision.IsZero()
 	if !location.Found {
 		return location, nil
 	}
-	location.Version = fmt.Sprintf("%d.%d", newest.Version.Token, newest.Version.Sequence)
-	location.Committed = newest.Flags&versioned.Marked != 0
+	location.Version = fmt.Sprintf("%d.%d", newest.Revision.Token, newest.Revision.Sequence)
+	location.Committed = newest.Flags&revisioned.Marked != 0
 	if location.Committed {
 		s.reportDamagedCopies(key, location.Disks)
 	}
-	location.Deleted = newest.Flags&versioned.Tombstone != 0
+	location.Deleted = newest.Flags&revisioned.Tombstone != 0
 	if location.Deleted {
 		return location, nil
 	}
@@ -135,7 +135,7 @@ func (s *CommandServer) LocateObject(ctx context.Context, request LocateRequest)
 	location.ETag, location.Modified = value.ETag, value.ModTime
 	location.InlineBytes, location.InlineDataShards = value.DataSize, int(newest.DataShards)
 	if codec.NeedsData(value) {
-		value, err = s.options.Records.ReadVersion(ctx, key, newest)
+		value, err = s.options.Records.ReadRevision(ctx, key, newest)
 	}
 	if err == nil {
 		location.Extents, err = s.inspectExtents(ctx, key, value, request.Verify)
@@ -159,10 +159,10 @@ func (s *CommandServer) reportDamagedCopies(key record.Key, copies []RecordCopy)
 	s.options.Replicas.RequestRepair(key.Set, damaged, key.Name)
 }
 
-func findNewestRecord(copies []replica.Copy) (newest versioned.Record) {
+func findNewestRecord(copies []replica.Copy) (newest revisioned.Record) {
 	for _, diskCopy := range copies {
 		for _, candidate := range diskCopy.Records {
-			if order := candidate.Version.Compare(newest.Version); order > 0 || order == 0 && candidate.Flags&versioned.Marked != 0 {
+			if order := candidate.Revision.Compare(newest.Revision); order > 0 || order == 0 && candidate.Flags&revisioned.Marked != 0 {
 				newest = candidate
 			}
 		}
@@ -179,14 +179,14 @@ func (s *CommandServer) inspectRecord(ctx context.Context, key record.Key) (reco
 	}
 	copies := inspectSet(key.Set)
 	role, move := key.FindRole(s.options.Layout.Current())
-	if role != protocol.Importer || !findNewestRecord(copies).Version.IsZero() {
+	if role != protocol.Importer || !findNewestRecord(copies).Revision.IsZero() {
 		return key, copies
 	}
 	return record.Key{Set: move.Source, Name: key.Name}, inspectSet(move.Source)
 }
 
-func classifyCopy(diskCopy replica.Copy, version versioned.Version) ShardState {
-	index := slices.IndexFunc(diskCopy.Records, func(r versioned.Record) bool { return r.Version == version })
+func classifyCopy(diskCopy replica.Copy, version revisioned.Revision) ShardState {
+	index := slices.IndexFunc(diskCopy.Records, func(r revisioned.Record) bool { return r.Revision == version })
 	switch {
 	case diskCopy.Err != nil:
 		return ShardUnknown

@@ -135,9 +135,9 @@ func TestRoundErrorCountsCausesAndMatchesNone(t *testing.T) {
 
 func TestRoundEndsAtAFatalRefusalOrAnAbort(t *testing.T) {
 	runScriptedSet(t, func(t *testing.T, s *scriptedSet) {
-		s.disks[1].code = errcode.NewerVersion
-		result, _ := s.runRound(Plan{Initial: 3, Minimum: 3, Fatal: errcode.NewerVersion})
-		require.ErrorIs(t, result.Err, errcode.NewerVersion)
+		s.disks[1].code = errcode.NewerRevision
+		result, _ := s.runRound(Plan{Initial: 3, Minimum: 3, Fatal: errcode.NewerRevision})
+		require.ErrorIs(t, result.Err, errcode.NewerRevision)
 
 		var aborted Round
 		aborted.Abort(context.Canceled)

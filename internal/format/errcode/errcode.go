@@ -35,7 +35,7 @@ const (
 	NotVoting      Code = 40
 	Fenced         Code = 41
 	Purged         Code = 42
-	NewerVersion   Code = 43
+	NewerRevision  Code = 43
 	ScopeClosed    Code = 44
 	LockCanceled   Code = 45
 	SlotMoved      Code = 46
@@ -51,8 +51,8 @@ const (
 	HolderDeclined      Code = 75
 	TicketExpired       Code = 76
 	PredecessorReplaced Code = 77
-	// VersionOverwritten replaces PreconditionFailed for record.ErrOverwritten, from format version 4.
-	VersionOverwritten Code = 78
+	// RevisionOverwritten replaces PreconditionFailed for record.ErrOverwritten, from format version 4.
+	RevisionOverwritten Code = 78
 )
 
 var descriptions = map[Code]string{
@@ -69,7 +69,7 @@ var descriptions = map[Code]string{
 	NotVoting:           "disk is offline or catching up",
 	Fenced:              "token is fenced",
 	Purged:              "request precedes a completed purge",
-	NewerVersion:        "disk holds a newer version",
+	NewerRevision:       "disk holds a newer revision",
 	ScopeClosed:         "scope is closed",
 	LockCanceled:        "lock request was canceled",
 	SlotMoved:           "set does not serve the key's slot",
@@ -83,7 +83,7 @@ var descriptions = map[Code]string{
 	HolderDeclined:      "holder is draining or reaches too few disks",
 	TicketExpired:       "write was not applied because its ticket is no longer valid",
 	PredecessorReplaced: "write was not applied because its key was written since",
-	VersionOverwritten:  "write was not applied because its version was overwritten",
+	RevisionOverwritten: "write was not applied because its revision was overwritten",
 }
 
 func (c Code) Error() string {

@@ -11,7 +11,7 @@ import (
 type Backlog struct {
 	// IsKnown is false until the peers have said enough for an estimate.
 	IsKnown bool
-	// CopyCount is the number of versions to copy, and CompareCount that of keys to compare.
+	// CopyCount is the number of revisions to copy, and CompareCount that of keys to compare.
 	CopyCount, CompareCount uint64
 }
 

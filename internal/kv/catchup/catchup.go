@@ -2,7 +2,7 @@
 // the disk votes, and continuously while it does.
 //
 //   - A Follower polls the peers' change logs, and decides when the disk joins and votes.
-//   - A Copier fetches and stores the versions of the keys that it is given.
+//   - A Copier fetches and stores the revisions of the keys that it is given.
 //   - A Source answers the Followers of the peers, for which MissedWrites filters the change log.
 package catchup
 

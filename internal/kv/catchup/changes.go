@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 const (
@@ -14,7 +14,7 @@ const (
 	maxPageBytes          = 4 << 20
 )
 
-// applyChanges copies the reported versions that this disk lacks, then advances the cursors.
+// applyChanges copies the reported revisions that this disk lacks, then advances the cursors.
 func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) error {
 	lackingKeys, changedCount, err := f.findLackingKeys(pages)
 	if err != nil {
@@ -36,15 +36,15 @@ func (f *Follower) applyChanges(ctx context.Context, pages map[int]pollReply) er
 
 // findLackingKeys returns the keys in log order, and the number of distinct keys in pages.
 func (f *Follower) findLackingKeys(pages map[int]pollReply) (lackingKeys []string, changedCount int, err error) {
-	versionsByKey := map[string]map[versioned.Version]versioned.Flags{}
+	revisionsByKey := map[string]map[revisioned.Revision]revisioned.Flags{}
 	var changedKeys []string
 	for position := range f.set.DiskCount {
 		for _, change := range pages[position].changes {
-			if versionsByKey[change.Key] == nil {
-				versionsByKey[change.Key] = map[versioned.Version]versioned.Flags{}
+			if revisionsByKey[change.Key] == nil {
+				revisionsByKey[change.Key] = map[revisioned.Revision]revisioned.Flags{}
 				changedKeys = append(changedKeys, change.Key)
 			}
-			versionsByKey[change.Key][change.Version] |= change.Flags
+			revisionsByKey[change.Key][change.Revision] |= change.Flags
 		}
 	}
 	for _, key := range changedKeys {
@@ -52,8 +52,8 @@ func (f *Follower) findLackingKeys(pages map[int]pollReply) (lackingKeys []strin
 		if err != nil {
 			return nil, 0, err
 		}
-		for version, flags := range versionsByKey[key] {
-			if !coversVersion(records, version, flags&versioned.Marked) {
+		for revision, flags := range revisionsByKey[key] {
+			if !coversRevision(records, revision, flags&revisioned.Marked) {
 				lackingKeys = append(lackingKeys, key)
 				break
 			}

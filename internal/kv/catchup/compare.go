@@ -79,7 +79,7 @@ func (c *Copier) comparePage(ctx context.Context, startAt string, keyLimit int) 
 	return nextKey, keyCount, c.repairScanned(ctx, keys, found, copyMissing)
 }
 
-// scanPage returns the versions that the sources, this disk included, have of one page of keys.
+// scanPage returns the revisions that the sources, this disk included, have of one page of keys.
 func (c *Copier) scanPage(ctx context.Context, startAt string, keyLimit int) (keys []*message.ScannedKey, found sources, nextKey string, err error) {
 	request := message.ScanRequest{StartAt: startAt, LiveKeyLimit: keyLimit}
 	encoded := request.Append(nil)
@@ -108,7 +108,7 @@ func (c *Copier) scanPage(ctx context.Context, startAt string, keyLimit int) (ke
 func (c *Copier) Compare(ctx context.Context, start string) (next string, err error) {
 	next, keyCount, err := c.comparePage(ctx, start, comparePageSize)
 	if errors.Is(err, disk.ErrFull) && keyCount > 0 {
-		return next, nil // The Follower copies missed versions when space returns.
+		return next, nil // The Follower copies missed revisions when space returns.
 	}
 	return next, err
 }

@@ -15,8 +15,8 @@ import (
 	"skerry/internal/base/inflight"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/repairqueue"
@@ -35,10 +35,10 @@ const (
 
 var (
 	errTooFewShards = errors.New("inline shard is missing or corrupt, and too few other shards are readable")
-	errUncommitted  = errors.New("version is on too few disks to be committed")
+	errUncommitted  = errors.New("revision is on too few disks to be committed")
 )
 
-// Copier reads versions from the peers, and stores those that one incarnation of a disk lacks.
+// Copier reads revisions from the peers, and stores those that one incarnation of a disk lacks.
 // Repair and Compare require that the disk has joined its set.
 type Copier struct {
 	localDisk
@@ -69,16 +69,16 @@ const (
 	copyMissing repairMode = iota
 	// verifyAndCopy also reads the local shards, and replaces the unreadable ones.
 	verifyAndCopy
-	// copyBeforeVoting is copyMissing, but fails if it leaves out a version that may be committed.
+	// copyBeforeVoting is copyMissing, but fails if it leaves out a revision that may be committed.
 	copyBeforeVoting
 )
 
-// coversVersion reports whether records hold a newer committed version, or version
+// coversRevision reports whether records hold a newer committed revision, or revision
 // itself with its shard and all of flags.
-func coversVersion(records []versioned.Record, version versioned.Version, flags versioned.Flags) bool {
-	return slices.ContainsFunc(records, func(r versioned.Record) bool {
-		order := r.Version.Compare(version)
-		return order > 0 && r.Flags&versioned.Marked != 0 || order == 0 && r.Flags&(flags|versioned.NoShard) == flags
+func coversRevision(records []revisioned.Record, revision revisioned.Revision, flags revisioned.Flags) bool {
+	return slices.ContainsFunc(records, func(r revisioned.Record) bool {
+		order := r.Revision.Compare(revision)
+		return order > 0 && r.Flags&revisioned.Marked != 0 || order == 0 && r.Flags&(flags|revisioned.NoShard) == flags
 	})
 }
 
@@ -89,10 +89,10 @@ func (c *Copier) Repair(ctx context.Context, keys []string) error {
 }
 
 // repairKeys brings the local copies of keys up to date. It takes no lock:
-// versions are immutable, and the disk ignores one below a committed version.
+// revisions are immutable, and the disk ignores one below a committed revision.
 func (c *Copier) repairKeys(ctx context.Context, keys []string, mode repairMode) error {
 	for page := range slices.Chunk(keys, comparePageSize) {
-		request := message.ReadRequest{Keys: page, Detail: message.DetailVersions}.Append(nil)
+		request := message.ReadRequest{Keys: page, Detail: message.DetailRevisions}.Append(nil)
 		replies, found, err := c.gatherSources(ctx, rpc.ReadRecords, func(int) []byte { return request })
 		if err != nil {
 			return err
@@ -125,23 +125,23 @@ func mergeReadReply(keys []*message.ScannedKey, position int, body []byte) error
 // repairJob is the work for one key.
 type repairJob struct {
 	*message.ScannedKey
-	missing message.Candidates // versions that the local disk should hold and lacks, newest first
+	missing message.Candidates // revisions that the local disk should hold and lacks, newest first
 	failure repairqueue.Failure
-	// omitsVersion is set if the local disk has no record of a version that may be committed.
-	omitsVersion bool
+	// omitsRevision is set if the local disk has no record of a revision that may be committed.
+	omitsRevision bool
 }
 
-// addMissing plans the copy of a version that the local disk lacks. One that must not be copied is
+// addMissing plans the copy of a revision that the local disk lacks. One that must not be copied is
 // queued instead, so that a recovery supersedes it unless its write is still in flight.
-func (j *repairJob) addMissing(version *message.Candidate, found *sources) {
-	if version.IsMarked() || found.describe().MayBeCommitted(version.Disks) {
-		j.missing = append(j.missing, version)
+func (j *repairJob) addMissing(revision *message.Candidate, found *sources) {
+	if revision.IsMarked() || found.describe().MayBeCommitted(revision.Disks) {
+		j.missing = append(j.missing, revision)
 	} else if j.failure.Err == nil {
-		j.failure = repairqueue.Failure{Err: errUncommitted, Version: version.Version, IsUnmarked: true}
+		j.failure = repairqueue.Failure{Err: errUncommitted, Revision: revision.Revision, IsUnmarked: true}
 	}
 }
 
-// repairScanned copies, for each key, the newest marked version and the unmarked ones above it that may be committed.
+// repairScanned copies, for each key, the newest marked revision and the unmarked ones above it that may be committed.
 func (c *Copier) repairScanned(ctx context.Context, keys []*message.ScannedKey, found sources, mode repairMode) error {
 	keys, err := c.omitForeignKeys(keys)
 	if err != nil {
@@ -151,13 +151,13 @@ func (c *Copier) repairScanned(ctx context.Context, keys []*message.ScannedKey, 
 	if err != nil {
 		return err
 	}
-	if err := c.copyMissingVersions(ctx, jobs, &found, mode); err != nil {
+	if err := c.copyMissingRevisions(ctx, jobs, &found, mode); err != nil {
 		return err
 	}
 	return c.queueFailures(jobs, mode)
 }
 
-func (c *Copier) copyMissingVersions(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
+func (c *Copier) copyMissingRevisions(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
 	remaining := slices.DeleteFunc(slices.Clone(jobs), func(job *repairJob) bool { return len(job.missing) == 0 })
 	var group errgroup.Group
 	slots := make(chan struct{}, fetchConcurrency)
@@ -189,9 +189,9 @@ func (c *Copier) copyMissingVersions(ctx context.Context, jobs []*repairJob, fou
 func selectBatch(jobs []*repairJob, maxBytes int) (batch []*repairJob, totalBytes int) {
 	sourceBytes := 0
 	for len(batch) < len(jobs) && sourceBytes < fetchBatchBytes && totalBytes < maxBytes {
-		for _, version := range jobs[len(batch)].missing {
-			sourceBytes += int(version.ShardSize)
-			totalBytes += int(version.ShardSize) * int(version.DataShards)
+		for _, revision := range jobs[len(batch)].missing {
+			sourceBytes += int(revision.ShardSize)
+			totalBytes += int(revision.ShardSize) * int(revision.DataShards)
 		}
 		batch = jobs[:len(batch)+1]
 	}
@@ -199,7 +199,7 @@ func selectBatch(jobs []*repairJob, maxBytes int) (batch []*repairJob, totalByte
 }
 
 // queueFailures lets the caller move past the keys that are still unrepaired. A disk must not
-// vote while it lacks a version that may be committed, so startVoting repeats the queued keys.
+// vote while it lacks a revision that may be committed, so startVoting repeats the queued keys.
 // Only a key that the queue has no room for makes the caller wait.
 func (c *Copier) queueFailures(jobs []*repairJob, mode repairMode) (err error) {
 	for _, job := range jobs {
@@ -207,9 +207,9 @@ func (c *Copier) queueFailures(jobs []*repairJob, mode repairMode) (err error) {
 			continue
 		}
 		isQueued := c.queue.AddFailure(repairqueue.Item{Kind: repairqueue.Record, Key: job.Key}, job.failure)
-		preventsVoting := job.omitsVersion && !c.voter.IsVoting()
+		preventsVoting := job.omitsRevision && !c.voter.IsVoting()
 		if preventsVoting && (mode == copyBeforeVoting || !isQueued) {
-			err = fmt.Errorf("key=%q version=%v may be committed, but too few disks have its shards", job.Key, job.failure.Version)
+			err = fmt.Errorf("key=%q revision=%v may be committed, but too few disks have its shards", job.Key, job.failure.Revision)
 		}
 	}
 	return err
@@ -226,15 +226,15 @@ func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, fo
 			for _, record := range local[index] {
 				job.Add(c.set.Position, record)
 			}
-			for _, version := range job.Candidates {
-				if !coversVersion(local[index], version.Version, 0) {
-					job.addMissing(version, found)
-				} else if !coversVersion(local[index], version.Version, version.Flags&versioned.Marked) {
-					if err := c.store.Mark(key.Key, version.Version); err != nil {
+			for _, revision := range job.Candidates {
+				if !coversRevision(local[index], revision.Revision, 0) {
+					job.addMissing(revision, found)
+				} else if !coversRevision(local[index], revision.Revision, revision.Flags&revisioned.Marked) {
+					if err := c.store.Mark(key.Key, revision.Revision); err != nil {
 						return nil, err
 					}
 				}
-				if version.IsMarked() {
+				if revision.IsMarked() {
 					break
 				}
 			}
@@ -245,8 +245,8 @@ func (c *Copier) planRepairs(ctx context.Context, keys []*message.ScannedKey, fo
 }
 
 // readLocalRecords returns each key's records. With verifyShards, those with an unreadable shard have NoShard set.
-func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (records [][]versioned.Record, err error) {
-	names, records := make([]string, len(keys)), make([][]versioned.Record, len(keys))
+func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKey, verifyShards bool) (records [][]revisioned.Record, err error) {
+	names, records := make([]string, len(keys)), make([][]revisioned.Record, len(keys))
 	for index, key := range keys {
 		names[index] = key.Key
 		if records[index], err = c.store.Get(key.Key); err != nil {
@@ -262,7 +262,7 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 		records[keyIndex] = slices.Clone(records[keyIndex])
 		for index, record := range records[keyIndex] {
 			if len(shards[0]) != int(record.ShardSize) {
-				records[keyIndex][index].Flags |= versioned.NoShard
+				records[keyIndex][index].Flags |= revisioned.NoShard
 			}
 			buffer.Put(shards[0])
 			shards = shards[1:]
@@ -273,11 +273,11 @@ func (c *Copier) readLocalRecords(ctx context.Context, keys []*message.ScannedKe
 
 func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sources, mode repairMode) error {
 	for _, job := range jobs {
-		for _, version := range slices.Backward(job.missing) {
-			err := c.installVersion(ctx, job, version, found)
+		for _, revision := range slices.Backward(job.missing) {
+			err := c.installRevision(ctx, job, revision, found)
 			if errors.Is(err, disk.ErrFull) && mode == verifyAndCopy {
 				// The key waits in the queue. A later one may be a repair that frees space, which the disk accepts.
-				job.failure = repairqueue.Failure{Err: disk.ErrFull, Version: version.Version}
+				job.failure = repairqueue.Failure{Err: disk.ErrFull, Revision: revision.Revision}
 			} else if err != nil {
 				return err
 			}
@@ -287,41 +287,41 @@ func (c *Copier) installBatch(ctx context.Context, jobs []*repairJob, found *sou
 	return c.store.Sync(ctx)
 }
 
-// installVersion stores this disk's shard of version. If the version cannot be
+// installRevision stores this disk's shard of revision. If the revision cannot be
 // decoded, a committed one is stored without a shard, so that the disk never
 // reports it absent. An uncommitted one is left out, unless a restarted disk could then never vote. Both are retried.
-func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *message.Candidate, found *sources) error {
-	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: version.Record}
-	storesBody := version.ShardSize > 0 && c.voter.KeepsBody(job.Key)
-	shard, decodeErr := c.reconstructShard(version, storesBody)
+func (c *Copier) installRevision(ctx context.Context, job *repairJob, revision *message.Candidate, found *sources) error {
+	write := message.WriteRequest{Key: job.Key, PurgeEpoch: found.purgeEpoch, Record: revision.Record}
+	storesBody := revision.ShardSize > 0 && c.voter.KeepsBody(job.Key)
+	shard, decodeErr := c.reconstructShard(revision, storesBody)
 	defer buffer.Put(shard)
 	if decodeErr != nil {
 		records, err := c.store.Get(job.Key)
-		// Peers drop a version as soon as a newer one is committed.
-		isObsolete := !version.Disks.Has(c.set.Position) && coversVersion(records, version.Version, 0)
+		// Peers drop a revision as soon as a newer one is committed.
+		isObsolete := !revision.Disks.Has(c.set.Position) && coversRevision(records, revision.Revision, 0)
 		if err != nil || isObsolete {
 			return err
 		}
 		job.failure.Err = decodeErr
-		job.failure.Version = version.Version
-		job.failure.IsUnmarked = !version.IsMarked()
+		job.failure.Revision = revision.Revision
+		job.failure.IsUnmarked = !revision.IsMarked()
 		if job.failure.IsUnmarked {
 			job.failure.MayBeCommitted = true
-			if version.Disks.Has(c.set.Position) {
+			if revision.Disks.Has(c.set.Position) {
 				return nil
 			}
-			if c.voter.IsVoting() || c.voter.IsBlank() || !c.isUndecidable(version, found) {
-				job.omitsVersion = true
+			if c.voter.IsVoting() || c.voter.IsBlank() || !c.isUndecidable(revision, found) {
+				job.omitsRevision = true
 				return nil
 			}
 		}
-		write.Record.Flags |= versioned.NoShard
+		write.Record.Flags |= revisioned.NoShard
 	} else if storesBody {
-		write.Record.Flags |= versioned.HasBody
+		write.Record.Flags |= revisioned.HasBody
 	}
-	err := c.voter.StoreCopy(ctx, &write, shard, version.Disks)
+	err := c.voter.StoreCopy(ctx, &write, shard, revision.Disks)
 	if errors.Is(err, disk.ErrFull) && !c.voter.IsVoting() {
-		return c.installInReserve(ctx, job, version, found, &write, shard)
+		return c.installInReserve(ctx, job, revision, found, &write, shard)
 	}
 	if err == nil && decodeErr == nil {
 		c.repairedCount.Add(1)
@@ -330,23 +330,23 @@ func (c *Copier) installVersion(ctx context.Context, job *repairJob, version *me
 	return err
 }
 
-// isUndecidable reports whether no disk can still supply the shards of an unmarked version, or the proof that it is not committed.
-func (c *Copier) isUndecidable(version *message.Candidate, found *sources) bool {
-	return found.present|found.lost == c.set.AllPositions() && (version.Disks&^version.NoShardDisks).Count() < int(version.DataShards)
+// isUndecidable reports whether no disk can still supply the shards of an unmarked revision, or the proof that it is not committed.
+func (c *Copier) isUndecidable(revision *message.Candidate, found *sources) bool {
+	return found.present|found.lost == c.set.AllPositions() && (revision.Disks&^revision.NoShardDisks).Count() < int(revision.DataShards)
 }
 
-// reconstructShard returns this disk's shard of version, or its body, or nil if it has no data.
-func (c *Copier) reconstructShard(version *message.Candidate, returnsBody bool) ([]byte, error) {
-	if !version.HasData() {
+// reconstructShard returns this disk's shard of revision, or its body, or nil if it has no data.
+func (c *Copier) reconstructShard(revision *message.Candidate, returnsBody bool) ([]byte, error) {
+	if !revision.HasData() {
 		return nil, errTooFewShards
 	}
-	if version.ShardSize == 0 {
+	if revision.ShardSize == 0 {
 		return nil, nil
 	}
-	shards := version.Shards[:c.set.DiskCount]
-	dataShards := int(version.DataShards)
+	shards := revision.Shards[:c.set.DiskCount]
+	dataShards := int(revision.DataShards)
 	if returnsBody {
-		return c.codec.Decode(shards, dataShards, dataShards*int(version.ShardSize))
+		return c.codec.Decode(shards, dataShards, dataShards*int(revision.ShardSize))
 	}
 	return c.codec.Reconstruct(shards, dataShards, c.set.Position)
 }

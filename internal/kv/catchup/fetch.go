@@ -54,18 +54,18 @@ func (s *slowSources) list() (peers diskset.Mask) {
 	return peers
 }
 
-// FetchBodies returns the body of each of versions, with its padding, or nil if the peers cannot
-// supply it. It takes no lock. Neighbouring versions share their reads, and this server's disk does none.
-func (c *Copier) FetchBodies(ctx context.Context, versions []disk.ShardRef) [][]byte {
-	bodies := make([][]byte, len(versions))
-	jobs := make([]*repairJob, len(versions))
-	for index, version := range versions {
-		missing := &message.Candidate{Record: version.Record, ShardDisks: c.peers & c.set.ResponsivePositions()}
-		jobs[index] = &repairJob{ScannedKey: &message.ScannedKey{Key: version.Key, Candidates: message.Candidates{missing}}, missing: message.Candidates{missing}}
+// FetchBodies returns the body of each of revisions, with its padding, or nil if the peers cannot
+// supply it. It takes no lock. Neighbouring revisions share their reads, and this server's disk does none.
+func (c *Copier) FetchBodies(ctx context.Context, revisions []disk.ShardRef) [][]byte {
+	bodies := make([][]byte, len(revisions))
+	jobs := make([]*repairJob, len(revisions))
+	for index, revision := range revisions {
+		missing := &message.Candidate{Record: revision.Record, ShardDisks: c.peers & c.set.ResponsivePositions()}
+		jobs[index] = &repairJob{ScannedKey: &message.ScannedKey{Key: revision.Key, Candidates: message.Candidates{missing}}, missing: message.Candidates{missing}}
 	}
 	// Shards cost a seek on each of their disks for every run of neighbours, and stored bodies one seek each.
 	batches := [][]*repairJob{jobs}
-	if countLogRuns(versions)*c.set.InlineDataShards() >= len(versions) {
+	if countLogRuns(revisions)*c.set.InlineDataShards() >= len(revisions) {
 		batches = slices.Collect(slices.Chunk(c.fetchStoredBodies(ctx, jobs), bodyBatchSize))
 	}
 	worker.RunConcurrently(batches, fetchConcurrency, func(_ int, batch []*repairJob) {
@@ -78,11 +78,11 @@ func (c *Copier) FetchBodies(ctx context.Context, versions []disk.ShardRef) [][]
 	return bodies
 }
 
-// countLogRuns returns the number of reads that the local versions would cost, and thus probably those of a peer.
-func countLogRuns(versions []disk.ShardRef) (runCount int) {
-	positions := make([]uint64, len(versions))
-	for index, version := range versions {
-		positions[index] = version.Record.Location.Position
+// countLogRuns returns the number of reads that the local revisions would cost, and thus probably those of a peer.
+func countLogRuns(revisions []disk.ShardRef) (runCount int) {
+	positions := make([]uint64, len(revisions))
+	for index, revision := range revisions {
+		positions[index] = revision.Record.Location.Position
 	}
 	slices.Sort(positions)
 	for index, position := range positions {
@@ -93,7 +93,7 @@ func countLogRuns(versions []disk.ShardRef) (runCount int) {
 	return runCount
 }
 
-// fetchStoredBodies reads the version of each job from the peer that keeps its body, which costs one
+// fetchStoredBodies reads the revision of each job from the peer that keeps its body, which costs one
 // seek instead of one for each data shard. It returns the jobs that still need shards.
 func (c *Copier) fetchStoredBodies(ctx context.Context, jobs []*repairJob) (incomplete []*repairJob) {
 	usable := c.peers & c.set.ResponsivePositions() & c.set.ReadablePositions() &^ c.slowSources.list()
@@ -121,7 +121,7 @@ type shardRequests struct {
 	keys    [diskset.MaxDiskCount][]*message.ScannedKey
 }
 
-// fetchShards reads just enough shards for the missing versions, and replaces those
+// fetchShards reads just enough shards for the missing revisions, and replaces those
 // that fail. Successive batches start at different peers, which spreads the reads.
 func (c *Copier) fetchShards(ctx context.Context, jobs []*repairJob) error {
 	firstPeer := int(c.batchCount.Add(1) * uint64(c.set.InlineDataShards()+1) % uint64(c.set.DiskCount))
@@ -187,12 +187,12 @@ func (c *Copier) readPeerShards(ctx context.Context, requests *shardRequests, ha
 }
 
 // selectSources returns the peers among usable that complete the shards of the missing
-// versions. It selects slow ones only where the others do not suffice.
+// revisions. It selects slow ones only where the others do not suffice.
 func (job *repairJob) selectSources(usable, slow diskset.Mask, firstPeer int) (selected diskset.Mask) {
-	for _, version := range job.missing {
-		holders := version.ShardDisks & usable
-		neededCount := int(version.DataShards) - version.ShardCount
-		if version.HasData() || holders.Count() < neededCount {
+	for _, revision := range job.missing {
+		holders := revision.ShardDisks & usable
+		neededCount := int(revision.DataShards) - revision.ShardCount
+		if revision.HasData() || holders.Count() < neededCount {
 			continue
 		}
 		for _, candidates := range [...]diskset.Mask{holders &^ slow, holders} {

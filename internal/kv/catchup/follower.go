@@ -254,7 +254,7 @@ func (f *Follower) advanceCatchUp(ctx context.Context, found sources, epochs *[d
 }
 
 func (f *Follower) startVoting(ctx context.Context) error {
-	// The cursors have passed the versions that were skipped as undecodable.
+	// The cursors have passed the revisions that were skipped as undecodable.
 	if err := f.copier.repairKeys(ctx, repairqueue.ListKeys(f.queue.List(repairqueue.Record)), copyBeforeVoting); err != nil {
 		return err
 	}
@@ -278,7 +278,7 @@ func (f *Follower) startVoting(ctx context.Context) error {
 	return nil
 }
 
-// discardRecords empties a disk that may hold versions whose tombstones are purged.
+// discardRecords empties a disk that may hold revisions whose tombstones are purged.
 // Its caller has a sufficient round of peers that are not in that state.
 func (f *Follower) discardRecords(ctx context.Context) error {
 	f.catchUpState = catchUpState{isBlank: true}

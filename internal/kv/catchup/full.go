@@ -4,29 +4,29 @@ import (
 	"context"
 	"slices"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/volume"
 )
 
-// installInReserve stores a version that a full disk needs in order to vote. Without votes, no DELETE
-// could free space, and no move could finish. The shard of a committed version is queued until space has returned.
-func (c *Copier) installInReserve(ctx context.Context, job *repairJob, version *message.Candidate, found *sources, write *message.WriteRequest, shard []byte) error {
-	if version.IsMarked() && len(shard) > 0 {
-		job.failure = repairqueue.Failure{Err: disk.ErrFull, Version: version.Version}
-		write.Record.Flags = write.Record.Flags&^versioned.HasBody | versioned.NoShard
+// installInReserve stores a revision that a full disk needs in order to vote. Without votes, no DELETE
+// could free space, and no move could finish. The shard of a committed revision is queued until space has returned.
+func (c *Copier) installInReserve(ctx context.Context, job *repairJob, revision *message.Candidate, found *sources, write *message.WriteRequest, shard []byte) error {
+	if revision.IsMarked() && len(shard) > 0 {
+		job.failure = repairqueue.Failure{Err: disk.ErrFull, Revision: revision.Revision}
+		write.Record.Flags = write.Record.Flags&^revisioned.HasBody | revisioned.NoShard
 	}
-	if write.Record.Flags&versioned.NoShard != 0 && version.Disks.Has(c.set.Position) {
+	if write.Record.Flags&revisioned.NoShard != 0 && revision.Disks.Has(c.set.Position) {
 		return nil
 	}
 	hasQuorum := found.voting.Count() >= c.set.WriteQuorum()
 	if hasQuorum && c.store.Volume.GetAvailableLogSpace(volume.CatchUp) <= 0 {
 		return disk.ErrFull
 	}
-	write.Record.Flags |= versioned.Essential
-	return c.voter.StoreCopy(ctx, write, shard, version.Disks)
+	write.Record.Flags |= revisioned.Essential
+	return c.voter.StoreCopy(ctx, write, shard, revision.Disks)
 }
 
 // copyDeletions advances a cyclic pass that copies only the tombstones of records that this disk holds.
@@ -36,7 +36,7 @@ func (f *Follower) copyDeletions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keys = slices.DeleteFunc(keys, func(key *message.ScannedKey) bool { return !holdsDeletedVersion(key, f.set.Position) })
+	keys = slices.DeleteFunc(keys, func(key *message.ScannedKey) bool { return !holdsDeletedRevision(key, f.set.Position) })
 	if err := f.copier.repairScanned(ctx, keys, found, copyMissing); err != nil {
 		return err
 	}
@@ -44,9 +44,9 @@ func (f *Follower) copyDeletions(ctx context.Context) error {
 	return nil
 }
 
-// holdsDeletedVersion reports whether the disk at position has a version of key below a committed tombstone.
-func holdsDeletedVersion(key *message.ScannedKey, position int) bool {
-	if len(key.Candidates) == 0 || !key.Candidates[0].IsMarked() || key.Candidates[0].Flags&versioned.Tombstone == 0 {
+// holdsDeletedRevision reports whether the disk at position has a revision of key below a committed tombstone.
+func holdsDeletedRevision(key *message.ScannedKey, position int) bool {
+	if len(key.Candidates) == 0 || !key.Candidates[0].IsMarked() || key.Candidates[0].Flags&revisioned.Tombstone == 0 {
 		return false
 	}
 	return slices.ContainsFunc(key.Candidates[1:], func(older *message.Candidate) bool { return older.Disks.Has(position) })

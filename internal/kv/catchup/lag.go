@@ -10,8 +10,8 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/voter"
 )
@@ -58,9 +58,9 @@ func (s *Source) FindLaggingPeers(ctx context.Context) diskset.Mask {
 
 // isRemoved reports whether a purge or a slot move has removed change from this disk. The peers
 // remove it too, so all of them would seem to lack it.
-func (s *Source) isRemoved(change versioned.Change) bool {
+func (s *Source) isRemoved(change revisioned.Change) bool {
 	records, err := s.store.Get(change.Key)
-	return err == nil && !slices.ContainsFunc(records, func(r versioned.Record) bool { return r.Version.Compare(change.Version) >= 0 })
+	return err == nil && !slices.ContainsFunc(records, func(r revisioned.Record) bool { return r.Revision.Compare(change.Revision) >= 0 })
 }
 
 // queryPeers returns the targets that durably hold every write in their request.
@@ -104,8 +104,8 @@ func (s *Source) handleConfirmWrites(c voter.Call, body []byte) error {
 	return nil
 }
 
-// confirmWrites reports whether each change, or a newer committed version, is durable on this disk.
-func (s *Source) confirmWrites(changes []versioned.Change) (holdsAll bool, err error) {
+// confirmWrites reports whether each change, or a newer committed revision, is durable on this disk.
+func (s *Source) confirmWrites(changes []revisioned.Change) (holdsAll bool, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
 	defer cancel()
 	deadline := time.Now().Add(arrivalTimeout)
@@ -117,7 +117,7 @@ func (s *Source) confirmWrites(changes []versioned.Change) (holdsAll bool, err e
 		switch {
 		case err != nil:
 			return false, err
-		case coversVersion(records, changes[0].Version, 0):
+		case coversRevision(records, changes[0].Revision, 0):
 			changes = changes[1:]
 		case time.Now().After(deadline):
 			return false, nil

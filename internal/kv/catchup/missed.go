@@ -8,7 +8,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
@@ -20,14 +20,14 @@ const (
 	maxMissedWriteCount = 1 << 15
 )
 
-// trackedWrite is one stored version. It is classified once it is decided which peers may lack it.
+// trackedWrite is one stored revision. It is classified once it is decided which peers may lack it.
 type trackedWrite struct {
-	versioned.Change
+	revisioned.Change
 	position     uint64
 	deadline     time.Time
 	isClassified bool
 	lacking      diskset.Mask // valid once the write is classified
-	// isSuperseded means that a newer version classified the write, so no mark says who holds it.
+	// isSuperseded means that a newer revision classified the write, so no mark says who holds it.
 	isSuperseded bool
 }
 
@@ -64,10 +64,10 @@ func NewMissedWrites(set *quorum.Set, store *disk.Store) *MissedWrites {
 	return m
 }
 
-// PutRecord stores a version, and tracks it until it is known which peers lack it.
-func (m *MissedWrites) PutRecord(key string, record versioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error {
+// PutRecord stores a revision, and tracks it until it is known which peers lack it.
+func (m *MissedWrites) PutRecord(key string, record revisioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error {
 	now := time.Now()
-	write := &trackedWrite{Change: versioned.Change{Key: key, Version: record.Version, Flags: record.Flags}, deadline: now.Add(markTimeout)}
+	write := &trackedWrite{Change: revisioned.Change{Key: key, Revision: record.Revision, Flags: record.Flags}, deadline: now.Add(markTimeout)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var err error
@@ -75,11 +75,11 @@ func (m *MissedWrites) PutRecord(key string, record versioned.Record, shard []by
 		return err
 	}
 	m.pending = append(m.pending, write)
-	if record.Flags&versioned.Marked != 0 {
+	if record.Flags&revisioned.Marked != 0 {
 		m.classifyWrite(write, m.peers&^acknowledged)
 	} else {
-		// A peer that gets the newer version does not need the older one.
-		if older := m.latest[key]; older != nil && older.Version.Compare(write.Version) <= 0 {
+		// A peer that gets the newer revision does not need the older one.
+		if older := m.latest[key]; older != nil && older.Revision.Compare(write.Revision) <= 0 {
 			older.isClassified = true
 			older.isSuperseded = true
 		}
@@ -93,8 +93,8 @@ func (m *MissedWrites) PutRecord(key string, record versioned.Record, shard []by
 func (m *MissedWrites) RecordMark(mark message.MarkRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if write := m.latest[mark.Key]; write != nil && write.Version == mark.Version {
-		write.Flags |= versioned.Marked
+	if write := m.latest[mark.Key]; write != nil && write.Revision == mark.Revision {
+		write.Flags |= revisioned.Marked
 		m.classifyWrite(write, m.peers&^mark.Acknowledged)
 	}
 }
@@ -143,7 +143,7 @@ func (m *MissedWrites) findMissedAfter(position uint64) []*trackedWrite {
 
 // readMissed returns the writes after a peer's cursor that it may lack, and records
 // the cursor. It reports ok=false if the filter does not reach back to the cursor.
-func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []versioned.Change, next uint64, ok bool) {
+func (m *MissedWrites) readMissed(peer int, after uint64, limit int) (changes []revisioned.Change, next uint64, ok bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advance(time.Now())
@@ -169,7 +169,7 @@ func (m *MissedWrites) getStartPosition() uint64 {
 }
 
 // listRecentWrites returns the peers that may lack untracked writes, and every
-// write that one of the other peers may lack. A newer version stands for those it superseded.
+// write that one of the other peers may lack. A newer revision stands for those it superseded.
 func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging diskset.Mask) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -187,7 +187,7 @@ func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging disks
 }
 
 // filterUnconfirmed returns up to limit of writes that neither a mark nor the cursor of peer has confirmed.
-func (m *MissedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []versioned.Change) {
+func (m *MissedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []revisioned.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, write := range writes {

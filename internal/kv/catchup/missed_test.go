@@ -9,7 +9,7 @@ import (
 
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/testutil/teststore"
 	"skerry/internal/testutil/virtualtime"
@@ -27,12 +27,12 @@ func TestPeerIsToldOnlyOfWritesThatItMayLack(t *testing.T) {
 			}
 			return keys
 		}
-		version := versioned.Version{Token: 8, Sequence: 1}
+		revision := revisioned.Revision{Token: 8, Sequence: 1}
 		for _, key := range []string{"complete", "partial", "unmarked"} {
-			require.NoError(t, missed.PutRecord(key, versioned.Record{Version: version}, nil, 0, nil))
+			require.NoError(t, missed.PutRecord(key, revisioned.Record{Revision: revision}, nil, 0, nil))
 		}
-		missed.RecordMark(message.MarkRequest{Key: "complete", Version: version, Acknowledged: 0b1111})
-		missed.RecordMark(message.MarkRequest{Key: "partial", Version: version, Acknowledged: 0b0111})
+		missed.RecordMark(message.MarkRequest{Key: "complete", Revision: revision, Acknowledged: 0b1111})
+		missed.RecordMark(message.MarkRequest{Key: "partial", Revision: revision, Acknowledged: 0b0111})
 		require.Empty(t, listMissedKeys(1))
 		require.Equal(t, []string{"partial"}, listMissedKeys(3))
 

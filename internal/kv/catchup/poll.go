@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/catchup/catchuppb"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
@@ -20,7 +20,7 @@ type pollReply struct {
 	next         disk.Cursor
 	isReset      bool
 	hasMore      bool
-	changes      []versioned.Change
+	changes      []revisioned.Change
 	report       *catchuppb.DiskReport
 
 	remainingChangeCount uint64

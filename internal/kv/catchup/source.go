@@ -26,7 +26,7 @@ type Source struct {
 	reports atomic.Pointer[DiskReports]
 }
 
-// NewSource returns the Source of the disk of v, which must store its versions through missed.
+// NewSource returns the Source of the disk of v, which must store its revisions through missed.
 func NewSource(v *voter.Voter, missed *MissedWrites, layout *topology.Tracker) *Source {
 	return &Source{localDisk: newLocalDisk(v), layout: layout, missed: missed}
 }

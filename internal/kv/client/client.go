@@ -85,7 +85,7 @@ func New(options Options) *Client {
 	return c
 }
 
-// Get returns the newest version of key. It fails with record.ErrNotFound only if a quorum confirms the absence.
+// Get returns the newest revision of key. It fails with record.ErrNotFound only if a quorum confirms the absence.
 func (c *Client) Get(ctx context.Context, key record.Key, withData bool) (record.Value, error) {
 	return c.combineRead(ctx, key, withData)
 }
@@ -96,14 +96,14 @@ func (c *Client) sendRead(ctx context.Context, key record.Key, withData bool) (r
 		cached, _ = c.values.Get(key)
 	}
 	route := c.newRoute(key)
-	reply := route.call(ctx, &forward.Request{Kind: forward.Read, Key: key, WithData: withData, CachedVersion: cached.Version})
+	reply := route.call(ctx, &forward.Request{Kind: forward.Read, Key: key, WithData: withData, CachedRevision: cached.Revision})
 	if reply.Err != nil {
 		return record.Value{}, reply.Err
 	}
 	value := reply.Value
 	if len(value.Data) > 0 {
 		c.values.Set(key, value, int64(len(value.Data)+len(value.Meta))+valueOverheadBytes)
-	} else if value.Version == cached.Version {
+	} else if value.Revision == cached.Revision {
 		value.Data = cached.Data
 	}
 	return value, nil
@@ -112,13 +112,13 @@ func (c *Client) sendRead(ctx context.Context, key record.Key, withData bool) (r
 // PeekCache returns the value with Data that Get last returned for key, if it is cached. It may be outdated.
 func (c *Client) PeekCache(key record.Key) (value record.Value, found bool) { return c.values.Get(key) }
 
-// Rewrite commits the newest version of key again under a new token, and returns it with
+// Rewrite commits the newest revision of key again under a new token, and returns it with
 // its Data. No write whose Confirm step ran before the call can commit afterwards.
 func (c *Client) Rewrite(ctx context.Context, key record.Key) (record.Value, error) {
 	return c.RewriteWithData(ctx, key, record.KnownData{})
 }
 
-// RewriteWithData is Rewrite for a caller that has read the Data of what is probably the newest version.
+// RewriteWithData is Rewrite for a caller that has read the Data of what is probably the newest revision.
 func (c *Client) RewriteWithData(ctx context.Context, key record.Key, known record.KnownData) (record.Value, error) {
 	route := c.newRoute(key)
 	reply := route.call(ctx, &forward.Request{Kind: forward.Rewrite, Key: key, WithData: true, Known: known})

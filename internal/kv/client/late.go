@@ -27,7 +27,7 @@ type ClientWrite struct {
 	// ChangedAt is zero, or a time until which the key may have changed without a record of that.
 	ChangedAt time.Time
 	// FindChangeTime, if set, returns the time of the latest change that the write must
-	// not undo and that the start time of current, the key's version, does not show.
+	// not undo and that the start time of current, the key's revision, does not show.
 	FindChangeTime func(ctx context.Context, current record.Value) (time.Time, error)
 	// CheckScope, if set, is a part of each Confirm step of the write.
 	CheckScope func(context.Context) error
@@ -93,8 +93,8 @@ func (c *Client) BeginSlowClientWrite(ctx context.Context, write ClientWrite) (c
 	return ctx, nil // The write itself reports any other failure.
 }
 
-// CheckReplacement returns record.ErrTooLate unless the request of ctx may replace the version of key
-// with modTime. A compare-and-swap of that version can then replace nothing newer, however late it is.
+// CheckReplacement returns record.ErrTooLate unless the request of ctx may replace the revision of key
+// with modTime. A compare-and-swap of that revision can then replace nothing newer, however late it is.
 func (c *Client) CheckReplacement(ctx context.Context, key record.Key, modTime time.Time) error {
 	write := findTimedWrite(c.BeginClientWrite(ctx, ClientWrite{Key: key}), key)
 	return write.checkAllowingRetry(ctx, "", func() error {
@@ -105,12 +105,12 @@ func (c *Client) CheckReplacement(ctx context.Context, key record.Key, modTime t
 	})
 }
 
-// IsRequestFresh reports whether the request of ctx may replace any version of key.
+// IsRequestFresh reports whether the request of ctx may replace any revision of key.
 func (c *Client) IsRequestFresh(ctx context.Context, key record.Key) bool {
 	return isWriteFresh(c.BeginClientWrite(ctx, ClientWrite{Key: key}), key)
 }
 
-// isWriteFresh reports whether a write of key under ctx may replace any version.
+// isWriteFresh reports whether a write of key under ctx may replace any revision.
 func isWriteFresh(ctx context.Context, key record.Key) bool {
 	write := findTimedWrite(ctx, key)
 	return write == nil || write.getRemainingFreshness() > 0
@@ -188,7 +188,7 @@ func (w *timedWrite) checkAllowingRetry(ctx context.Context, content string, che
 	return check()
 }
 
-// readPredecessor returns the key's current version, if a write that is not fresh may replace it.
+// readPredecessor returns the key's current revision, if a write that is not fresh may replace it.
 // route is a copy of the write's, so that both share one retryTimeout.
 func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protocol.Predecessor, error) {
 	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
@@ -201,7 +201,7 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.Predecessor{Version: reply.Value.Version, Token: reply.Token}, w.checkModTime(modTime)
+	return &protocol.Predecessor{Revision: reply.Value.Revision, Token: reply.Token}, w.checkModTime(modTime)
 }
 
 // includeChangeTime returns the latest of modTime, ChangedAt and the FindChangeTime of current.

@@ -12,8 +12,8 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -83,12 +83,12 @@ func (c *Client) ScanPage(ctx context.Context, request record.ScanRequest) (reco
 	}
 }
 
-// readImportedVersions replaces the versions of each exported key of the page by those of its destination, if that
+// readImportedRevisions replaces the revisions of each exported key of the page by those of its destination, if that
 // has any. It costs one round for each move. The destination's own page does not suffice, since it omits tombstones.
 //
-// The round follows the source's. If it shows no version, the destination had acknowledged no write of the key
+// The round follows the source's. If it shows no revision, the destination had acknowledged no write of the key
 // when the source was read. A tombstone is purged only after the move, which ScanPage detects by the epoch.
-func (c *Client) readImportedVersions(ctx context.Context, scan *setScan) error {
+func (c *Client) readImportedRevisions(ctx context.Context, scan *setScan) error {
 	for _, move := range scan.layout.Moves {
 		if move.Source != scan.set.Index {
 			continue
@@ -99,23 +99,23 @@ func (c *Client) readImportedVersions(ctx context.Context, scan *setScan) error 
 				exported = append(exported, key)
 			}
 		}
-		versions, err := c.readVersions(ctx, c.sets.Get(move.Destination), exported)
+		revisions, err := c.readRevisions(ctx, c.sets.Get(move.Destination), exported)
 		if err != nil {
 			return err
 		}
 		for index, key := range exported {
-			if len(versions[index]) > 0 {
-				key.Candidates = versions[index]
+			if len(revisions[index]) > 0 {
+				key.Candidates = revisions[index]
 			}
 		}
 	}
 	return nil
 }
 
-// ExportedEntry is the source's newest version of a key, which may be unmarked, deleted or already replaced.
+// ExportedEntry is the source's newest revision of a key, which may be unmarked, deleted or already replaced.
 type ExportedEntry struct {
 	record.ScanEntry
-	Newest versioned.Record
+	Newest revisioned.Record
 }
 
 // ScanMove returns a page of the keys that move must import, and the start of the next page or "". The source must be fenced.
@@ -140,19 +140,19 @@ func (c *Client) ScanMove(ctx context.Context, move *topology.Move, startAt stri
 	return entries, scan.nextKey, nil
 }
 
-// OmitImported returns names without the keys whose newest version in the destination of move is committed and has no extents.
+// OmitImported returns names without the keys whose newest revision in the destination of move is committed and has no extents.
 // Any commit there is the import, so the move has nothing left to do for those.
 func (c *Client) OmitImported(ctx context.Context, move *topology.Move, names []string) (remaining []string, err error) {
 	keys := make([]*message.ScannedKey, len(names))
 	for index, name := range names {
 		keys[index] = &message.ScannedKey{Key: name}
 	}
-	versions, err := c.readVersions(ctx, c.sets.Get(move.Destination), keys)
+	revisions, err := c.readRevisions(ctx, c.sets.Get(move.Destination), keys)
 	if err != nil {
 		return nil, err
 	}
-	for index, candidates := range versions {
-		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&versioned.HasExtents == 0
+	for index, candidates := range revisions {
+		isImported := len(candidates) > 0 && candidates[0].IsMarked() && candidates[0].Flags&revisioned.HasExtents == 0
 		if !isImported {
 			remaining = append(remaining, names[index])
 		}

@@ -76,8 +76,8 @@ func (w *timedWrite) observeKey(ctx context.Context, route *route) (reply forwar
 	current.set, current.changeTime = route.key.Set, reply.Value.GetStartTime()
 	importedAt, isAbsent := reply.Value.ParseAbsence()
 	if isAbsent = isAbsent && reply.Err != nil; isAbsent {
-		current.changeTime = protocol.EstimateAbsenceTime(reply.Value.Version.Token, current.changeTime, c.tombstoneAge, importedAt)
-	} else if isAbsent = reply.Value.Version.IsZero(); isAbsent {
+		current.changeTime = protocol.EstimateAbsenceTime(reply.Value.Revision.Token, current.changeTime, c.tombstoneAge, importedAt)
+	} else if isAbsent = reply.Value.Revision.IsZero(); isAbsent {
 		importedAt = time.UnixMilli(reply.ImportedAt)
 		current.changeTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), c.tombstoneAge, importedAt)
 	}

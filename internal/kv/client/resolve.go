@@ -9,8 +9,8 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -18,8 +18,8 @@ import (
 
 const unmarkedReadConcurrency = 16
 
-// versionRound reads all versions of some keys from V voting disks.
-type versionRound struct {
+// versionRound reads all revisions of some keys from V voting disks.
+type revisionRound struct {
 	round   quorum.Round
 	set     *quorum.Set
 	request []byte
@@ -27,9 +27,9 @@ type versionRound struct {
 	voting  diskset.Mask
 }
 
-func (r *versionRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
+func (r *revisionRound) AppendRequest(b []byte, _, _ int) (head, tail []byte) { return b, r.request }
 
-func (r *versionRound) ReadReply(position int, d *wire.Decoder) {
+func (r *revisionRound) ReadReply(position int, d *wire.Decoder) {
 	if !message.ReadIsVoting(d) {
 		return
 	}
@@ -39,11 +39,11 @@ func (r *versionRound) ReadReply(position int, d *wire.Decoder) {
 	}
 }
 
-func (r *versionRound) IsComplete(accepted diskset.Mask) bool {
+func (r *revisionRound) IsComplete(accepted diskset.Mask) bool {
 	return (accepted & r.voting).Count() >= r.set.ValidationQuorum()
 }
 
-// isDisputed reports whether only some of the counted disks report the newest version of key.
+// isDisputed reports whether only some of the counted disks report the newest revision of key.
 // Disks omit committed tombstones from a scan, so it may be deleted.
 func (s *setScan) isDisputed(key *message.ScannedKey) bool {
 	return len(key.Candidates) > 0 && key.Candidates[0].IsMarked() && s.counted&^key.Candidates[0].Disks != 0
@@ -58,7 +58,7 @@ func (s *setScan) isExported(key *message.ScannedKey) bool {
 	return len(key.Candidates) > 0 && s.findRole(key) == protocol.Exporter
 }
 
-// needsHolder reports whether the newest version of key is unmarked, or may be in a set that the scan does not read.
+// needsHolder reports whether the newest revision of key is unmarked, or may be in a set that the scan does not read.
 func (s *setScan) needsHolder(key *message.ScannedKey) bool {
 	role := s.findRole(key)
 	if len(key.Candidates) == 0 || role == protocol.Foreign {
@@ -73,46 +73,46 @@ func (s *setScan) needsFurtherRound(key *message.ScannedKey) bool {
 
 // isLikelyLive is certain for a key that needs no further round.
 func (s *setScan) isLikelyLive(key *message.ScannedKey) bool {
-	return len(key.Candidates) > 0 && key.Candidates[0].Flags&versioned.Tombstone == 0 && s.findRole(key) != protocol.Foreign
+	return len(key.Candidates) > 0 && key.Candidates[0].Flags&revisioned.Tombstone == 0 && s.findRole(key) != protocol.Foreign
 }
 
-// completeVersions leaves each key of the page with the newest version of V voting disks.
-func (c *Client) completeVersions(ctx context.Context, scan *setScan) error {
+// completeRevisions leaves each key of the page with the newest revision of V voting disks.
+func (c *Client) completeRevisions(ctx context.Context, scan *setScan) error {
 	var disputed []*message.ScannedKey
 	for _, key := range scan.keys {
 		if scan.isDisputed(key) {
 			disputed = append(disputed, key)
 		}
 	}
-	versions, err := c.readVersions(ctx, scan.set, disputed)
+	revisions, err := c.readRevisions(ctx, scan.set, disputed)
 	if err != nil {
 		return err
 	}
 	for index, key := range disputed {
-		key.Candidates = versions[index]
+		key.Candidates = revisions[index]
 	}
 	return nil
 }
 
-// readVersions returns the versions of each key on V voting disks of set, tombstones included.
-func (c *Client) readVersions(ctx context.Context, set *quorum.Set, keys []*message.ScannedKey) ([]message.Candidates, error) {
+// readRevisions returns the revisions of each key on V voting disks of set, tombstones included.
+func (c *Client) readRevisions(ctx context.Context, set *quorum.Set, keys []*message.ScannedKey) ([]message.Candidates, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	request := message.ReadRequest{Detail: message.DetailVersions}
+	request := message.ReadRequest{Detail: message.DetailRevisions}
 	for _, key := range keys {
 		request.Keys = append(request.Keys, key.Key)
 	}
-	versions := make([]message.Candidates, len(keys))
+	revisions := make([]message.Candidates, len(keys))
 	err := c.retryRound(ctx, set, func(bool) error {
-		r := &versionRound{set: set, request: request.Append(nil), keys: make([]message.Candidates, len(keys))}
+		r := &revisionRound{set: set, request: request.Append(nil), keys: make([]message.Candidates, len(keys))}
 		result := r.round.Run(set, c.planScan(ctx, rpc.ReadRecords, set.ValidationQuorum()), r)
 		for index := range keys {
-			versions[index] = r.keys[index].Filter(result.Accepted)
+			revisions[index] = r.keys[index].Filter(result.Accepted)
 		}
 		return result.Err
 	})
-	return versions, err
+	return revisions, err
 }
 
 // resolveKeys returns the value of each key of the page, or the zero Value if it is absent.
@@ -125,7 +125,7 @@ func (c *Client) resolveKeys(ctx context.Context, scan *setScan, isStrict bool) 
 			holderIndexes = append(holderIndexes, index)
 		case !scan.isLikelyLive(key):
 		case key.PrecedesSkip:
-			values[index].Version = key.Candidates[0].Version
+			values[index].Revision = key.Candidates[0].Revision
 		default:
 			values[index], err = record.ParseValue(key.Candidates[0].Record)
 			if err != nil {
@@ -148,7 +148,7 @@ func (c *Client) resolveKeys(ctx context.Context, scan *setScan, isStrict bool) 
 	return values, group.Wait()
 }
 
-func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest versioned.Record, isStrict bool) (value record.Value, err error) {
+func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest revisioned.Record, isStrict bool) (value record.Value, err error) {
 	if isStrict {
 		value, err = c.Rewrite(ctx, key)
 	} else {
@@ -156,7 +156,7 @@ func (c *Client) resolveUnmarked(ctx context.Context, key record.Key, newest ver
 	}
 	switch {
 	case isStrict && errors.Is(err, record.ErrScopeClosed):
-		return record.ParseValue(newest) // only the rewrite of a live version is refused
+		return record.ParseValue(newest) // only the rewrite of a live revision is refused
 	case errors.Is(err, record.ErrNotFound):
 		return record.Value{}, nil
 	}

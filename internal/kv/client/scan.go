@@ -22,7 +22,7 @@ type setScan struct {
 	layout  *topology.Topology
 	request message.ScanRequest // StartAt is the first name not yet covered
 	isDone  bool
-	// readsImporters resolves exported keys by readImportedVersions instead of through their holders.
+	// readsImporters resolves exported keys by readImportedRevisions instead of through their holders.
 	readsImporters bool
 
 	// These describe the latest page.
@@ -141,11 +141,11 @@ func (c *Client) resolvePages(ctx context.Context, scans []*setScan, isStrict bo
 
 // resolvePage sets the entries of scan, and advances it.
 func (c *Client) resolvePage(ctx context.Context, scan *setScan, isStrict bool) error {
-	if err := c.completeVersions(ctx, scan); err != nil {
+	if err := c.completeRevisions(ctx, scan); err != nil {
 		return err
 	}
 	if scan.readsImporters {
-		if err := c.readImportedVersions(ctx, scan); err != nil {
+		if err := c.readImportedRevisions(ctx, scan); err != nil {
 			return err
 		}
 	}
@@ -159,7 +159,7 @@ func (c *Client) resolvePage(ctx context.Context, scan *setScan, isStrict bool) 
 	listedPrefix := ""
 	for index, key := range scan.keys {
 		commonPrefix, hasCommonPrefix := scan.request.FindCommonPrefix(key.Key)
-		isLive := !values[index].Version.IsZero()
+		isLive := !values[index].Revision.IsZero()
 		switch {
 		case hasCommonPrefix && commonPrefix == listedPrefix:
 		case isLive && hasCommonPrefix:
@@ -167,7 +167,7 @@ func (c *Client) resolvePage(ctx context.Context, scan *setScan, isStrict bool) 
 			scan.entries = append(scan.entries, record.ScanEntry{Key: record.Key{Set: scan.set.Index, Name: commonPrefix}, IsPrefix: true})
 		case isLive:
 			scan.entries = append(scan.entries, record.ScanEntry{Key: record.Key{Set: scan.set.Index, Name: key.Key}, Value: values[index]})
-		case key.PrecedesSkip: // a disk with an outdated version skipped keys that matter
+		case key.PrecedesSkip: // a disk with an outdated revision skipped keys that matter
 			scan.request.StartAt = key.Key + "\x00"
 			scan.isDone = false
 			return nil

@@ -51,7 +51,7 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 				c.announceOverwrite(ctx, route.key)
 			}
 			return reply.Value.ModTime, reply.Err
-		case errors.Is(reply.Err, errcode.VersionOverwritten):
+		case errors.Is(reply.Err, errcode.RevisionOverwritten):
 			if !findTimedWrite(ctx, key).isCoveredBy(reply.Value) {
 				return modTime, record.ErrPreconditionFailed
 			}

@@ -9,7 +9,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/clock"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
@@ -37,7 +37,7 @@ func FuzzDecodeRequest(f *testing.F) {
 }
 
 func FuzzDecodeReply(f *testing.F) {
-	state := &record.State{Exists: true, Value: record.Value{Version: versioned.Version{Token: 8}, ModTime: time.UnixMilli(5), ETag: "etag"}}
+	state := &record.State{Exists: true, Value: record.Value{Revision: revisioned.Revision{Token: 8}, ModTime: time.UnixMilli(5), ETag: "etag"}}
 	state.Encode("name", 2)
 	for _, err := range []error{nil, record.ErrNotFound, record.ErrUnavailable, errcode.TicketExpired} {
 		example := Reply{Err: err, Token: 8, HighestToken: 9, AbsenceToken: 1}

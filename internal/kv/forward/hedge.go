@@ -17,7 +17,7 @@ func sendHedge(ctx context.Context, set *quorum.Set, silentHolder int, request R
 	request.RelayTargets = 0
 	others := set.ResponsivePositions() &^ request.SilentHolder
 	cost := quorum.MessageCost
-	if request.WithData && request.CachedVersion.IsZero() {
+	if request.WithData && request.CachedRevision.IsZero() {
 		cost = set.InlineDataShards() * quorum.SeekCost
 	}
 	if others == 0 || !set.Hedges.TrySpend(cost) {

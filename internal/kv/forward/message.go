@@ -11,7 +11,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -23,7 +23,7 @@ import (
 type Kind uint8
 
 const (
-	// Read returns the newest version.
+	// Read returns the newest revision.
 	Read Kind = iota
 	// ReadPredecessor is Read under the write lock.
 	ReadPredecessor
@@ -33,7 +33,7 @@ const (
 	Write
 	// Resolve decides whether an unanswered Write was applied.
 	Resolve
-	// Rewrite commits the newest version again under a new token.
+	// Rewrite commits the newest revision again under a new token.
 	Rewrite
 )
 
@@ -55,12 +55,12 @@ type Request struct {
 	RelayTargets diskset.Mask
 
 	// These fields belong to Read and Rewrite.
-	WithData      bool
-	CachedVersion versioned.Version // the gateway has this version's Data
+	WithData       bool
+	CachedRevision revisioned.Revision // the gateway has this revision's Data
 	// SilentHolder, unless it is empty, makes a Read the hedge of one that was sent to this position.
 	SilentHolder diskset.Mask
 
-	// Known belongs to Rewrite. It spares the holder a read if that version is the newest.
+	// Known belongs to Rewrite. It spares the holder a read if that revision is the newest.
 	Known record.KnownData
 
 	// These fields belong to Write and Resolve.
@@ -71,7 +71,7 @@ type Request struct {
 	Write *record.Write
 	// ExpiresAt is a time of the stall.Monitor of the server that has this value.
 	ExpiresAt time.Duration
-	// Predecessor, if set, is the only version that the write may replace.
+	// Predecessor, if set, is the only revision that the write may replace.
 	Predecessor *protocol.Predecessor
 	// MinAge, if set, is a lower bound of the time since the client began the write. It needs format.Version4.
 	MinAge *time.Duration
@@ -90,7 +90,7 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	b = r.RelayTargets.Append(b)
 	b = wire.AppendBool(b, r.IsForced)
 	b = wire.AppendBool(b, r.WithData)
-	b = message.AppendVersion(b, r.CachedVersion)
+	b = message.AppendRevision(b, r.CachedRevision)
 	b = r.SilentHolder.Append(b)
 	if r.Kind == Write || r.Kind == Resolve {
 		b = wire.AppendUvarint(b, r.Ticket.MinToken)
@@ -101,7 +101,7 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	}
 	if r.Kind == Rewrite {
 		// A holder of format.Protocol4 ignores these bytes.
-		b = message.AppendVersion(b, r.Known.Version)
+		b = message.AppendRevision(b, r.Known.Revision)
 		return wire.AppendInt(b, len(r.Known.Data)), r.Known.Data
 	}
 	if r.Kind != Write {
@@ -112,7 +112,7 @@ func (r *Request) encode(b []byte, expiry clock.PeerTime) (head, data []byte) {
 	b = append(b, 0)
 	if r.Predecessor != nil {
 		b[flagsIndex] |= predecessorFlag
-		b = message.AppendVersion(b, r.Predecessor.Version)
+		b = message.AppendRevision(b, r.Predecessor.Revision)
 		b = wire.AppendUvarint(b, r.Predecessor.Token)
 	}
 	if r.MinAge != nil {
@@ -130,7 +130,7 @@ func appendWriteHead(b []byte, w *record.Write) []byte {
 	b = wire.AppendBool(b, w.ResetsScope)
 	b = wire.AppendString(b, w.Condition.IfMatch)
 	b = wire.AppendString(b, w.Condition.IfNoneMatch)
-	b = message.AppendVersion(b, w.Condition.IfVersion)
+	b = message.AppendRevision(b, w.Condition.IfRevision)
 	b = wire.AppendString(b, w.ETag)
 	b = wire.AppendBytes(b, w.Meta)
 	return wire.AppendInt(b, len(w.Data))
@@ -145,7 +145,7 @@ func readWrite(d *wire.Decoder) *record.Write {
 	w.ResetsScope = d.Bool()
 	w.Condition.IfMatch = d.Text()
 	w.Condition.IfNoneMatch = d.Text()
-	w.Condition.IfVersion = message.ReadVersion(d)
+	w.Condition.IfRevision = message.ReadRevision(d)
 	w.ETag = d.Text()
 	w.Meta = bytes.Clone(d.Bytes())
 	w.Data = append([]byte(nil), d.Bytes()...)
@@ -171,7 +171,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 	r.RelayTargets = diskset.ReadMask(d)
 	r.IsForced = d.Bool()
 	r.WithData = d.Bool()
-	r.CachedVersion = message.ReadVersion(d)
+	r.CachedRevision = message.ReadRevision(d)
 	r.SilentHolder = diskset.ReadMask(d)
 	if r.Kind == Write || r.Kind == Resolve {
 		r.Ticket.MinToken = d.Uvarint()
@@ -181,7 +181,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 		r.Identity.OldestPendingOfKey = d.Uvarint()
 	}
 	if r.Kind == Rewrite && d.Len() > 0 {
-		r.Known = record.KnownData{Version: message.ReadVersion(d), Data: append([]byte(nil), d.Bytes()...)}
+		r.Known = record.KnownData{Revision: message.ReadRevision(d), Data: append([]byte(nil), d.Bytes()...)}
 	}
 	if r.Kind != Write {
 		return r, expiry
@@ -189,7 +189,7 @@ func readRequest(d *wire.Decoder) (r Request, expiry clock.PeerTime) {
 	expiry = clock.ReadPeerTime(d)
 	flags := d.Byte()
 	if flags&predecessorFlag != 0 {
-		r.Predecessor = &protocol.Predecessor{Version: message.ReadVersion(d), Token: d.Uvarint()}
+		r.Predecessor = &protocol.Predecessor{Revision: message.ReadRevision(d), Token: d.Uvarint()}
 	}
 	if flags&minAgeFlag != 0 {
 		r.MinAge = new(time.Duration(d.Uvarint()))
@@ -230,7 +230,7 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 	b = wire.AppendUvarint(b, r.HighestToken)
 	b = wire.AppendUvarint(b, r.AbsenceToken)
 	b = wire.AppendUvarint(b, r.FirstListedToken)
-	hasValue := state != nil && !state.Version.IsZero()
+	hasValue := state != nil && !state.Revision.IsZero()
 	b = wire.AppendBool(b, hasValue)
 	if !hasValue && r.ImportedAt != 0 {
 		b = wire.AppendUvarint(b, uint64(r.ImportedAt))
@@ -238,7 +238,7 @@ func (r *Reply) Encode(b []byte, state *record.State, data []byte) []byte {
 	if !hasValue {
 		return b
 	}
-	b = message.AppendVersion(b, state.Version)
+	b = message.AppendRevision(b, state.Revision)
 	b = append(b, byte(state.Flags()))
 	b = append(b, state.EncodedValue...)
 	b = wire.AppendInt(b, len(data))
@@ -261,8 +261,8 @@ func decodeReply(payload []byte) Reply {
 	r.AbsenceToken = d.Uvarint()
 	r.FirstListedToken = d.Uvarint()
 	if d.Bool() {
-		version := message.ReadVersion(d)
-		r.Value = record.ReadValue(d, version, versioned.Flags(d.Byte()))
+		revision := message.ReadRevision(d)
+		r.Value = record.ReadValue(d, revision, revisioned.Flags(d.Byte()))
 		r.Value.Meta = bytes.Clone(r.Value.Meta)
 		r.Value.Data = append([]byte(nil), d.Bytes()...)
 		r.Value.StartTime = record.ReadStartTime(d)

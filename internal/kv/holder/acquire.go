@@ -24,13 +24,13 @@ const (
 	grantHedgeCount = 2
 )
 
-var errNeedsRecovery = errors.New("newest version is unmarked")
+var errNeedsRecovery = errors.New("newest revision is unmarked")
 
 // acquisition is one round of lock requests. An ordinary round asks a majority,
-// of which only V disks read the key's versions. A recovery
+// of which only V disks read the key's revisions. A recovery
 // round asks every disk for everything. Under the partition lock, which has its own majority, a read asks only the V disks.
 type acquisition struct {
-	versionReports
+	revisionReports
 	round             quorum.Round
 	key               *keyState
 	priority          lock.Priority
@@ -50,7 +50,7 @@ func (a *acquisition) AppendRequest(b []byte, _, rank int) (head, tail []byte) {
 		request.Detail = message.DetailShards
 		request.Scope = a.key.key.Scope()
 	case isReplacement || rank < set.ValidationQuorum():
-		request.Detail = message.DetailVersions
+		request.Detail = message.DetailRevisions
 	}
 	return request.Append(b), nil
 }
@@ -88,7 +88,7 @@ func (k *keyState) acquireLockFor(batch []*operation) (*heldLock, error) {
 	if err != nil {
 		return nil, wrapUnavailable(fmt.Errorf("lock key=%q: %w", k.key.Name, err))
 	}
-	if previous != nil && !held.isUndecided() && !held.needsRewrite && held.latest.Version == previous.Version {
+	if previous != nil && !held.isUndecided() && !held.needsRewrite && held.latest.Revision == previous.Revision {
 		k.setCurrent(held, previous)
 	}
 	return held, nil
@@ -109,7 +109,7 @@ func (k *keyState) acquireLock(mode lock.Mode, isForced bool) (held *heldLock, e
 	priority := lock.Priority{StartTime: uint64(startTime.UnixNano()), Position: k.set.Position}
 	isRecovery := false
 	for attempt := 1; ; attempt++ {
-		a := &acquisition{versionReports: versionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority, isForced: isForced}
+		a := &acquisition{revisionReports: revisionReports{set: k.set, isRecovery: isRecovery}, key: k, priority: priority, isForced: isForced}
 		if a.layout, a.importing, err = k.prepareLayout(); err != nil {
 			break
 		}
@@ -170,22 +170,22 @@ func (a *acquisition) requestGrants() (*heldLock, error) {
 	held.contacted = result.Asked
 	held.absenceToken = protocol.ComputeAbsenceToken(a.layout, k.set.Index, held.purgeEpoch)
 	held.importedAt = a.layout.Sets[k.set.Index].ImportedAt
-	if err := a.adoptVersion(held, result); err != nil {
+	if err := a.adoptRevision(held, result); err != nil {
 		notifyKey(k.set, result.Asked, rpc.ReleaseLock, k.key.Name, true)
 		return nil, err
 	}
 	return held, nil
 }
 
-// adoptVersion sets the versions of held from the grants.
-func (a *acquisition) adoptVersion(held *heldLock, result quorum.Result) error {
+// adoptRevision sets the revisions of held from the grants.
+func (a *acquisition) adoptRevision(held *heldLock, result quorum.Result) error {
 	k := a.key
 	if role, _ := k.key.FindRole(a.layout); !role.IsCurrent(a.layout, k.set.View.State()) {
 		return errcode.LayoutOutdated
 	}
 	found, err := a.conclude(k.holder, result, held.absenceToken)
-	if err == nil && a.importing != nil && found.hasNoVersion() {
-		found, err = a.importVersion(held, found)
+	if err == nil && a.importing != nil && found.hasNoRevision() {
+		found, err = a.importRevision(held, found)
 	} else if found.chosen != nil {
 		held.hasLocalBody = k.mayHaveLocalBody(found.chosen, a.reporters)
 		if lacking := a.reporters &^ found.chosen.Disks; lacking != 0 && !a.isRecovery {

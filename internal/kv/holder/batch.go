@@ -15,7 +15,7 @@ import (
 // maxClockSkew is the lead from which a stored time is attributed to a wrong clock.
 const maxClockSkew = time.Minute
 
-var errUndecidable = wrapUnavailable(errors.New("a version may be committed, but too few disks have its shards"))
+var errUndecidable = wrapUnavailable(errors.New("a revision may be committed, but too few disks have its shards"))
 
 // runBatch has every operation in batch answered, with at most one lock acquisition and one commit.
 func (k *keyState) runBatch(batch []*operation) {
@@ -39,7 +39,7 @@ func (k *keyState) runBatch(batch []*operation) {
 		// The grants may have taken long, or have revealed that this server was frozen.
 		batch = slices.DeleteFunc(batch, k.refuseIfExpired)
 	}
-	batch = slices.DeleteFunc(batch, func(op *operation) bool { return k.answerWithoutVersion(held, op) })
+	batch = slices.DeleteFunc(batch, func(op *operation) bool { return k.answerWithoutRevision(held, op) })
 	if len(batch) == 0 {
 		return
 	}
@@ -71,10 +71,10 @@ func (k *keyState) answerFromLatest(held *heldLock, batch []*operation, isFresh 
 	}
 }
 
-// newRewrite returns the next version of a key that no write has changed.
+// newRewrite returns the next revision of a key that no write has changed.
 func (k *keyState) newRewrite(held *heldLock) *record.State {
 	next := *held.latest
-	if next.Version.IsZero() && k.holder.gate.Version() >= format.Version4 {
+	if next.Revision.IsZero() && k.holder.gate.Version() >= format.Version4 {
 		next.MarkAsAbsence(held.importedAt)
 	}
 	return &next
@@ -89,7 +89,7 @@ func (k *keyState) refuseIfExpired(op *operation) bool {
 }
 
 // refuseIfFull is the only way in which record.ErrFull reaches a client, so it means that nothing was sent.
-// A version that has reached even one disk may be chosen by a recovery.
+// A revision that has reached even one disk may be chosen by a recovery.
 func (k *keyState) refuseIfFull(op *operation) bool {
 	isRefused := op.needsFreeSpace() && k.set.IsFull()
 	if isRefused {
@@ -98,8 +98,8 @@ func (k *keyState) refuseIfFull(op *operation) bool {
 	return isRefused
 }
 
-// answerWithoutVersion answers op, and reports true, if the key's version does not matter to it.
-func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
+// answerWithoutRevision answers op, and reports true, if the key's revision does not matter to it.
+func (k *keyState) answerWithoutRevision(held *heldLock, op *operation) bool {
 	switch {
 	case op.Kind == forward.Prepare:
 		k.reserveForWrite()
@@ -122,7 +122,7 @@ func (k *keyState) answerWithoutVersion(held *heldLock, op *operation) bool {
 func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record.State, appliedCount int) {
 	base := held.latest
 	if held.isUndecided() {
-		// The requests in the undecodable version are unknown.
+		// The requests in the undecodable revision are unknown.
 		base = &record.State{Requests: protocol.RequestList{FirstToken: held.token}}
 	}
 	next = base
@@ -134,7 +134,7 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 		switch {
 		case op.Write.SkipsAbsentKey && !next.Exists && !held.isUndecided():
 			op.conditionErr = record.ErrNotFound
-		case op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Version, held.absenceToken)):
+		case op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Revision, held.absenceToken)):
 			op.conditionErr = errcode.PredecessorReplaced
 		default:
 			op.conditionErr = op.Write.Condition.Check(next)
@@ -161,9 +161,9 @@ func (k *keyState) applyWrite(state *record.State, op *operation) {
 		modTime = chooseModTime(state.ModTime, k.set.Now())
 	}
 	if op.isOverwrite() {
-		state.Overwritten = state.Overwritten.Extend(state.Version)
+		state.Overwritten = state.Overwritten.Extend(state.Revision)
 	} else {
-		state.Overwritten = record.OverwrittenVersions{}
+		state.Overwritten = record.OverwrittenRevisions{}
 	}
 	state.Requests.IDs = append(state.Requests.IDs, op.Identity.RequestID)
 	state.Exists = !write.Delete

@@ -21,7 +21,7 @@ const (
 )
 
 // bodyCache keeps the Data of evicted keys outside the Go heap. A hit needs a
-// new lock but no seek. Entries are never invalidated, because versions are immutable.
+// new lock but no seek. Entries are never invalidated, because revisions are immutable.
 type bodyCache struct {
 	pieces *fastcache.Cache
 	// Two hashes with secret seeds stand for a name, which can be as long as 1 KiB.
@@ -48,8 +48,8 @@ func (c *bodyCache) appendPieceKey(b []byte, recordKey record.Key, value *record
 	firstHash, secondHash := c.hashName(recordKey.Name)
 	b = wire.AppendUint64(b, firstHash)
 	b = wire.AppendUint64(b, secondHash)
-	b = wire.AppendUint64(b, value.Version.Token)
-	b = wire.AppendUint64(b, value.Version.Sequence)
+	b = wire.AppendUint64(b, value.Revision.Token)
+	b = wire.AppendUint64(b, value.Revision.Sequence)
 	return wire.AppendInt(b, offset)
 }
 

@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/testutil/testbytes"
 )
 
-func TestBodyCacheReturnsTheWholeDataOfAVersionOrNothing(t *testing.T) {
+func TestBodyCacheReturnsTheWholeDataOfARevisionOrNothing(t *testing.T) {
 	// The ratio of one cache is 0.66 to 0.72, depending on its random seeds.
 	const cacheCount = 12
 	var ratioSum float64
@@ -45,7 +45,7 @@ func measureUsableRatio(t *testing.T, configure func(*bodyCache)) float64 {
 	require.EqualValues(t, maxKeyCacheBytes, keyCacheBytes)
 	data := testbytes.Generate(0, dataSize+keyCount)
 	newValue := func(index int, token uint64) *record.Value {
-		return &record.Value{Version: versioned.Version{Token: token}, Data: data[index:][:dataSize], DataSize: dataSize}
+		return &record.Value{Revision: revisioned.Revision{Token: token}, Data: data[index:][:dataSize], DataSize: dataSize}
 	}
 	for index := range keyCount {
 		bodies.storeData(record.Key{Name: fmt.Sprint(index)}, newValue(index, 2))

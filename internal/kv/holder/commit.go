@@ -13,8 +13,8 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/forward"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -25,7 +25,7 @@ import (
 // that names every disk tells them that no peer needs to copy the write.
 const maxMarkDelay = time.Second
 
-// commit writes one version to all disks, answers its batch, and later marks the version.
+// commit writes one revision to all disks, answers its batch, and later marks the revision.
 type commit struct {
 	round        quorum.Round
 	key          *keyState
@@ -33,8 +33,8 @@ type commit struct {
 	state        *record.State
 	batch        []*operation
 	appliedCount int
-	// V of baseReaders must confirm the base of a speculative version.
-	base        versioned.Version
+	// V of baseReaders must confirm the base of a speculative revision.
+	base        revisioned.Revision
 	baseReaders diskset.Mask
 	// deferred is submitted again when the commit ends. The key's mutex guards it until then.
 	deferred []*operation
@@ -44,7 +44,7 @@ type commit struct {
 	shards    [][]byte
 	localBody []byte // all data shards, if this server's disk stores them instead of its own
 
-	markTimer atomic.Pointer[time.Timer] // set once the version is current
+	markTimer atomic.Pointer[time.Timer] // set once the revision is current
 	isMarked  atomic.Bool
 }
 
@@ -58,12 +58,12 @@ func (k *keyState) startCommit(held *heldLock, next *record.State, batch []*oper
 		key: k, lock: held, state: next, batch: batch, appliedCount: appliedCount, baseReaders: held.baseReaders,
 	}
 	if isSpeculative := c.baseReaders != 0; isSpeculative {
-		c.base = held.latest.Version
+		c.base = held.latest.Revision
 		held.baseReaders = 0
 	} else {
 		held.sequence++
 	}
-	next.Version = versioned.Version{Token: held.token, Sequence: held.sequence}
+	next.Revision = revisioned.Revision{Token: held.token, Sequence: held.sequence}
 	if next.ModTime.IsZero() {
 		next.ModTime = k.set.Now()
 	}
@@ -88,7 +88,7 @@ func (c *commit) sendWrites() {
 	}
 	isRewrite := c.appliedCount == 0 // Reads depend on it, also on full disks.
 	if isRewrite || !slices.ContainsFunc(c.batch, (*operation).needsFreeSpace) {
-		request.Record.Flags |= versioned.Essential
+		request.Record.Flags |= revisioned.Essential
 	}
 	c.request = request.Append(buffer.Get(forward.HeadBufferSize)[:0])
 	defer buffer.Put(c.request)
@@ -102,7 +102,7 @@ func (c *commit) sendWrites() {
 	}
 	c.round.Start(k.set, quorum.Plan{
 		Class: transport.Small, Method: rpc.WriteRecord, Initial: k.set.DiskCount, Minimum: k.set.WriteQuorum(), OnReply: c.handleReply,
-		Fatal: errcode.NewerVersion, FailsOnSilence: !slices.ContainsFunc(c.batch, (*operation).isForced),
+		Fatal: errcode.NewerRevision, FailsOnSilence: !slices.ContainsFunc(c.batch, (*operation).isForced),
 	}, c, c.finish)
 	c.request, c.shards, c.localBody = nil, nil, nil
 }
@@ -131,7 +131,7 @@ func (c *commit) finish(result quorum.Result) {
 	}
 }
 
-// succeed also completes the earlier commits in flight, whose writes this version contains.
+// succeed also completes the earlier commits in flight, whose writes this revision contains.
 func (c *commit) succeed() {
 	k := c.key
 	covered, unmarked := c.makeCurrent()
@@ -146,13 +146,13 @@ func (c *commit) succeed() {
 	}
 	k.chargeCache(c.state)
 	if unmarked != nil {
-		unmarked.sendMark() // bounds the versions that a disk keeps of a busy key
+		unmarked.sendMark() // bounds the revisions that a disk keeps of a busy key
 	}
 	c.markIfComplete()
 }
 
 // makeCurrent removes and returns the commits up to c, and the previous commit if its mark is due.
-// It returns none if a later version has committed first, so the current version never decreases.
+// It returns none if a later revision has committed first, so the current revision never decreases.
 func (c *commit) makeCurrent() (covered []*commit, unmarked *commit) {
 	k := c.key
 	k.mutex.Lock()
@@ -166,13 +166,13 @@ func (c *commit) makeCurrent() (covered []*commit, unmarked *commit) {
 	k.commitEnded.Signal()
 	unmarked = c.lock.lastCommit
 	c.lock.lastCommit = c
-	// The version must be current before any mark lets another server read it.
+	// The revision must be current before any mark lets another server read it.
 	c.lock.current = c.state
 	c.markTimer.Store(time.AfterFunc(maxMarkDelay, c.sendMark))
 	return covered, unmarked
 }
 
-// removeFailed reports false if a later version has committed the writes of c.
+// removeFailed reports false if a later revision has committed the writes of c.
 func (c *commit) removeFailed() bool {
 	k := c.key
 	k.mutex.Lock()
@@ -187,7 +187,7 @@ func (c *commit) removeFailed() bool {
 	return true
 }
 
-// fail leaves the writes to be resolved: some disks may have the version, and a later one contains it.
+// fail leaves the writes to be resolved: some disks may have the revision, and a later one contains it.
 func (c *commit) fail(cause error) {
 	k := c.key
 	for _, op := range c.batch {
@@ -254,7 +254,7 @@ func (c *commit) sendMark() {
 
 func (c *commit) notifyMark(targets diskset.Mask) {
 	set := c.key.set
-	mark := message.MarkRequest{Key: c.key.key.Name, Version: c.state.Version}
+	mark := message.MarkRequest{Key: c.key.key.Name, Revision: c.state.Revision}
 	mark.Acknowledged, _ = c.round.GetProgress()
 	encoded := mark.Append(set.AppendPrefix(buffer.Get(forward.HeadBufferSize)[:0]))
 	set.Notify(targets, rpc.MarkRecord, encoded, false)

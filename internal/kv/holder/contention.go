@@ -10,7 +10,7 @@ import (
 	"skerry/internal/kv/record"
 )
 
-// A client whose If-Match fails reads the key and tries again at once. Only one of them can win each version, and the
+// A client whose If-Match fails reads the key and tries again at once. Only one of them can win each revision, and the
 // requests of the others delay it. So the holder limits the rate at which it answers a key's failures.
 const (
 	maxConflictsPerSecond = 2000

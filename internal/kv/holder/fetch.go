@@ -11,30 +11,30 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
 )
 
-// decodeCandidate returns the state of version, with its Data if enough shards are present.
-func (h *Holder) decodeCandidate(set *quorum.Set, version *message.Candidate) (*record.State, error) {
-	state, err := record.DecodeState(version.Record)
-	if err != nil || state.DataSize == 0 || !version.HasData() {
+// decodeCandidate returns the state of revision, with its Data if enough shards are present.
+func (h *Holder) decodeCandidate(set *quorum.Set, revision *message.Candidate) (*record.State, error) {
+	state, err := record.DecodeState(revision.Record)
+	if err != nil || state.DataSize == 0 || !revision.HasData() {
 		return state, err
 	}
-	if version.Shards == nil {
-		return nil, fmt.Errorf("version=%v has dataSize=%d but no shards", version.Version, state.DataSize)
+	if revision.Shards == nil {
+		return nil, fmt.Errorf("revision=%v has dataSize=%d but no shards", revision.Revision, state.DataSize)
 	}
-	state.Data, err = h.codec.Decode(version.Shards[:set.DiskCount], int(version.DataShards), state.DataSize)
+	state.Data, err = h.codec.Decode(revision.Shards[:set.DiskCount], int(revision.DataShards), state.DataSize)
 	return state, err
 }
 
-// dataFetch reads the Data of one version. It needs no lock, because versions are immutable.
+// dataFetch reads the Data of one revision. It needs no lock, because revisions are immutable.
 type dataFetch struct {
 	round      quorum.Round
 	key        record.Key
-	version    versioned.Version
+	revision   revisioned.Revision
 	candidates message.Candidates
 }
 
@@ -48,18 +48,18 @@ func (f *dataFetch) ReadReply(position int, d *wire.Decoder) {
 
 func (f *dataFetch) IsComplete(diskset.Mask) bool {
 	for _, c := range f.candidates {
-		// Disks drop a version once a newer one is marked.
-		isSuperseding := c.Version.Compare(f.version) > 0 && c.IsMarked()
-		if isSuperseding || c.Version == f.version && c.HasData() {
+		// Disks drop a revision once a newer one is marked.
+		isSuperseding := c.Revision.Compare(f.revision) > 0 && c.IsMarked()
+		if isSuperseding || c.Revision == f.revision && c.HasData() {
 			return true
 		}
 	}
 	return false
 }
 
-func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version versioned.Version, plan quorum.Plan) (*record.State, error) {
+func (h *Holder) fetchRevision(ctx context.Context, key record.Key, revision revisioned.Revision, plan quorum.Plan) (*record.State, error) {
 	set := h.sets.Get(key.Set)
-	f := &dataFetch{key: key, version: version}
+	f := &dataFetch{key: key, revision: revision}
 	plan.Method = rpc.ReadRecords
 	plan.Minimum = 1
 	plan.Owner = fair.GetOwner(ctx)
@@ -68,26 +68,26 @@ func (h *Holder) fetchVersion(ctx context.Context, key record.Key, version versi
 	err := f.round.Run(set, plan, f).Err
 	defer f.candidates.ReleaseShards()
 	var state *record.State
-	if fetched := f.candidates.Find(version); fetched != nil && fetched.HasData() {
+	if fetched := f.candidates.Find(revision); fetched != nil && fetched.HasData() {
 		state, err = h.decodeCandidate(set, fetched)
 	} else if err == nil {
-		err = errcode.NewerVersion
+		err = errcode.NewerRevision
 	}
 	if errors.Is(err, record.ErrOverloaded) {
 		return nil, err // Another holder would need more seeks on the same disks.
 	}
 	if err != nil {
-		return nil, wrapUnavailable(fmt.Errorf("read shards of key=%q version=%v: %w", key.Name, version, err))
+		return nil, wrapUnavailable(fmt.Errorf("read shards of key=%q revision=%v: %w", key.Name, revision, err))
 	}
 	return state, nil
 }
 
-// ReadVersion returns a stored record with its Data, for healing. It takes no lock.
-func (h *Holder) ReadVersion(ctx context.Context, key record.Key, stored versioned.Record) (record.Value, error) {
+// ReadRevision returns a stored record with its Data, for healing. It takes no lock.
+func (h *Holder) ReadRevision(ctx context.Context, key record.Key, stored revisioned.Record) (record.Value, error) {
 	state, err := record.DecodeState(stored)
 	if err == nil && !state.HasData() {
 		plan := quorum.Plan{Class: transport.Heal, Initial: h.sets.Get(key.Set).InlineDataShards(), Latency: &h.latency.healShards}
-		state, err = h.fetchVersion(ctx, key, stored.Version, plan)
+		state, err = h.fetchRevision(ctx, key, stored.Revision, plan)
 	}
 	if err != nil {
 		return record.Value{}, err

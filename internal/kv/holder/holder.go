@@ -1,5 +1,5 @@
 // Package holder serves the requests that gateways forward. For each key it keeps a
-// queue, a majority lock and the newest version, so that contention becomes batching.
+// queue, a majority lock and the newest revision, so that contention becomes batching.
 package holder
 
 import (

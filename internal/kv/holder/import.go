@@ -54,7 +54,7 @@ func (k *keyState) missesSourceOfMove() bool {
 
 // export reads a key from the fenced source of its move. It needs no lock, because nothing commits there any more.
 type export struct {
-	versionReports
+	revisionReports
 	round          quorum.Round
 	request        message.ExportRequest
 	hasClosedScope bool
@@ -68,19 +68,19 @@ func (e *export) ReadReply(position int, d *wire.Decoder) {
 	if isScopeOpen := d.Bool(); !isScopeOpen {
 		e.hasClosedScope = true
 	}
-	e.versionReports.ReadReply(position, d)
+	e.revisionReports.ReadReply(position, d)
 }
 
-// importVersion continues a key of which the grants of held show no version, as local says.
+// importRevision continues a key of which the grants of held show no revision, as local says.
 //
-// Two holders may choose different unmarked versions of the source. As in any recovery,
+// Two holders may choose different unmarked revisions of the source. As in any recovery,
 // only the rewrite makes a choice final, after which the source is not asked again.
-func (a *acquisition) importVersion(held *heldLock, local finding) (finding, error) {
+func (a *acquisition) importRevision(held *heldLock, local finding) (finding, error) {
 	k := a.key
 	source := k.holder.sets.Get(a.importing.Source)
 	e := &export{
-		versionReports: versionReports{set: source, isRecovery: a.isRecovery},
-		request:        message.ExportRequest{Key: k.key.Name, MoveNumber: a.importing.Number, Detail: message.DetailVersions},
+		revisionReports: revisionReports{set: source, isRecovery: a.isRecovery},
+		request:         message.ExportRequest{Key: k.key.Name, MoveNumber: a.importing.Number, Detail: message.DetailRevisions},
 	}
 	plan := quorum.Plan{
 		Class: transport.Small, Method: rpc.ExportRecord, Initial: source.ValidationQuorum(), Minimum: source.ValidationQuorum(),
@@ -105,7 +105,7 @@ func (a *acquisition) importVersion(held *heldLock, local finding) (finding, err
 		return finding{}, record.ErrScopeClosed
 	}
 	if found.action == protocol.Use {
-		found.action = local.action // a version that the destination's recovery skipped must be superseded
+		found.action = local.action // a revision that the destination's recovery skipped must be superseded
 	}
 	return found, nil
 }

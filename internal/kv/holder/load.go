@@ -10,27 +10,27 @@ import (
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/record"
 )
 
-// A read first learns the key's version, and then loads that version's Data if it is not cached. The load
+// A read first learns the key's revision, and then loads that revision's Data if it is not cached. The load
 // runs apart from the key's worker, so no write waits for its seeks, and it ends when the gateway stops waiting.
 
 const (
 	// minRotatingHedgeDelay is about the time that the slowest of InlineDataShards hard disks needs for a
 	// shard. An earlier hedge of a body read would cost their seeks and still lose.
 	minRotatingHedgeDelay = 30 * time.Millisecond
-	// maxSharedLoadDelay is how long a read waits for another's load of the same version before it starts its own.
+	// maxSharedLoadDelay is how long a read waits for another's load of the same revision before it starts its own.
 	maxSharedLoadDelay = 5 * time.Second
 )
 
 // loadKey has the owner, so that no read waits in the backlog of another access key.
 type loadKey struct {
-	key     *keyState
-	version versioned.Version
-	owner   fair.Owner
+	key      *keyState
+	revision revisioned.Revision
+	owner    fair.Owner
 }
 
 type loadResult struct {
@@ -41,7 +41,7 @@ type loadResult struct {
 // loadAndAnswer answers a read from state, which lacks its Data.
 func (k *keyState) loadAndAnswer(held *heldLock, state *record.State, op *operation) {
 	ctx := op.caller.Context()
-	key := loadKey{key: k, version: state.Version, owner: op.caller.Owner}
+	key := loadKey{key: k, revision: state.Revision, owner: op.caller.Owner}
 	result, err := k.holder.loads.Do(ctx, key, func() (loadResult, bool) {
 		loaded, err := k.loadCommittedData(ctx, held, state)
 		isShareable := ctx.Err() == nil
@@ -54,9 +54,9 @@ func (k *keyState) loadAndAnswer(held *heldLock, state *record.State, op *operat
 	k.answerOperation(held, result.state, op)
 }
 
-// loadCommittedData is loadData for a committed version, and caches the result.
+// loadCommittedData is loadData for a committed revision, and caches the result.
 func (k *keyState) loadCommittedData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
-	if cached := k.findCachedData(); cached != nil && cached.Version == state.Version {
+	if cached := k.findCachedData(); cached != nil && cached.Revision == state.Revision {
 		return cached, nil
 	}
 	loaded, err := k.loadData(ctx, held, state)
@@ -72,11 +72,11 @@ func (k *keyState) loadCommittedData(ctx context.Context, held *heldLock, state 
 	return loaded, nil
 }
 
-// publishData reports false if a newer version has become current.
+// publishData reports false if a newer revision has become current.
 func (k *keyState) publishData(held *heldLock, loaded *record.State) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	isCurrent := held.current.Version == loaded.Version
+	isCurrent := held.current.Revision == loaded.Revision
 	if isCurrent {
 		held.current = loaded
 	}
@@ -86,7 +86,7 @@ func (k *keyState) publishData(held *heldLock, loaded *record.State) bool {
 // loadForRewrite returns held.latest with its Data. A move sends that with its request, because it reads many objects with one seek.
 func (k *keyState) loadForRewrite(held *heldLock, batch []*operation) (*record.State, error) {
 	for _, op := range batch {
-		if op.Known.Version == held.latest.Version && len(op.Known.Data) == held.latest.DataSize {
+		if op.Known.Revision == held.latest.Revision && len(op.Known.Data) == held.latest.DataSize {
 			loaded := *held.latest
 			loaded.Data = op.Known.Data
 			return &loaded, nil
@@ -95,16 +95,16 @@ func (k *keyState) loadForRewrite(held *heldLock, batch []*operation) (*record.S
 	return k.loadData(fair.WithOwner(context.Background(), batch[0].caller.Owner), held, held.latest)
 }
 
-// loadData returns state, the version that held found, with its Data.
+// loadData returns state, the revision that held found, with its Data.
 func (k *keyState) loadData(ctx context.Context, held *heldLock, state *record.State) (*record.State, error) {
 	if data := k.holder.bodies.findData(k.key, &state.Value); data != nil {
 		loaded := *state
 		loaded.Data = data
 		return &loaded, nil
 	}
-	loaded, err := k.holder.fetchVersion(ctx, record.Key{Set: held.dataSet, Name: k.key.Name}, state.Version, k.planLoad(held))
-	// The gateway's next attempt then finds the version again, whose set may have dropped it after a move.
-	mayBeMissing := errors.Is(err, quorum.ErrNoQuorum) || errors.Is(err, errcode.NewerVersion)
+	loaded, err := k.holder.fetchRevision(ctx, record.Key{Set: held.dataSet, Name: k.key.Name}, state.Revision, k.planLoad(held))
+	// The gateway's next attempt then finds the revision again, whose set may have dropped it after a move.
+	mayBeMissing := errors.Is(err, quorum.ErrNoQuorum) || errors.Is(err, errcode.NewerRevision)
 	if mayBeMissing {
 		held.isBroken.Store(true)
 	}
@@ -126,11 +126,11 @@ func (k *keyState) planLoad(held *heldLock) quorum.Plan {
 	return plan
 }
 
-// mayHaveLocalBody reports whether this server's disk has the body of version. If a voting disk was only
+// mayHaveLocalBody reports whether this server's disk has the body of revision. If a voting disk was only
 // too late to be among reporters, it assumes so: reading shards instead would make further disks late.
-func (k *keyState) mayHaveLocalBody(version *message.Candidate, reporters diskset.Mask) bool {
+func (k *keyState) mayHaveLocalBody(revision *message.Candidate, reporters diskset.Mask) bool {
 	if reporters.Has(k.set.Position) {
-		return version.BodyDisks.Has(k.set.Position)
+		return revision.BodyDisks.Has(k.set.Position)
 	}
 	return k.holder.replicas.Status(k.set.Index).Voting
 }

@@ -19,19 +19,19 @@ import (
 // its token. Without it, two holders could take a lock from each other forever.
 const reservationTime = 300 * time.Millisecond
 
-// heldLock is a majority lock and the versions that are known under it.
+// heldLock is a majority lock and the revisions that are known under it.
 type heldLock struct {
 	token      uint64 // 0 for a read lock
 	purgeEpoch uint64
 	// absenceToken is the protocol.ComputeAbsenceToken of dataSet, and importedAt its topology.Set.ImportedAt.
 	absenceToken uint64
 	importedAt   int64
-	// dataSet stores the version that the lock found: the key's set, or the source of its move.
+	// dataSet stores the revision that the lock found: the key's set, or the source of its move.
 	dataSet      int
 	grantors     diskset.Mask
 	lossCount    uint64 // lock.Manager.LossCount before the request
 	acquiredAt   time.Time
-	hasLocalBody bool        // this server's disk probably has the whole Data of the version that the lock found
+	hasLocalBody bool        // this server's disk probably has the whole Data of the revision that the lock found
 	isBroken     atomic.Bool // a round under this lock has failed
 
 	// These fields belong to the key's worker.
@@ -39,12 +39,12 @@ type heldLock struct {
 	sequence  uint64
 	// baseReaders is not empty while latest is a guess, which the next commit asks these disks to confirm.
 	baseReaders diskset.Mask
-	// latest is the version on which the next write builds. It is nil if recovery could not decide.
+	// latest is the revision on which the next write builds. It is nil if recovery could not decide.
 	latest       *record.State
 	needsRewrite bool // latest is recovery's choice, and no commit has started
 
 	// These fields are guarded by the key's mutex.
-	current    *record.State // newest committed version, or nil
+	current    *record.State // newest committed revision, or nil
 	lastCommit *commit       // of current, until its mark is sent
 }
 
@@ -71,7 +71,7 @@ func (k *keyState) isUsable(held *heldLock) bool {
 	return grantCount >= k.set.LockQuorum()
 }
 
-// setCurrent publishes a version that was committed before held was acquired.
+// setCurrent publishes a revision that was committed before held was acquired.
 func (k *keyState) setCurrent(held *heldLock, current *record.State) {
 	held.latest = current
 	k.mutex.Lock()

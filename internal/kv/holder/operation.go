@@ -44,7 +44,7 @@ func (op *operation) answer(reply forward.Reply, state *record.State) {
 }
 
 func (op *operation) needsData(state *record.State) bool {
-	return op.WithData && op.CachedVersion != state.Version
+	return op.WithData && op.CachedRevision != state.Revision
 }
 
 func (op *operation) isForced() bool { return op.IsForced }
@@ -55,14 +55,14 @@ func (op *operation) needsFreeSpace() bool {
 	return op.Kind == forward.Write && !op.Write.MayUseReserve(op.Key)
 }
 
-// isBlindWrite reports whether op replaces whatever version its key has.
+// isBlindWrite reports whether op replaces whatever revision its key has.
 func (op *operation) isBlindWrite() bool {
 	return op.Kind == forward.Write && op.Write.Condition == record.Condition{} && op.Predecessor == nil
 }
 
-// isOverwrite reports whether a change of the previous version's metadata would affect neither the decision nor the result of op.
+// isOverwrite reports whether a change of the previous revision's metadata would affect neither the decision nor the result of op.
 func (op *operation) isOverwrite() bool {
-	return op.Write.Condition.IfVersion.IsZero() && op.Predecessor == nil && !op.Write.KeepModTime
+	return op.Write.Condition.IfRevision.IsZero() && op.Predecessor == nil && !op.Write.KeepModTime
 }
 
 // evaluateAsRead reports whether current, once validated, answers op.
@@ -99,9 +99,9 @@ func (op *operation) needsNewLock(held *heldLock) bool {
 	return held.isUndecided() && op.Kind != forward.Prepare && !op.isBlindWrite()
 }
 
-// needsRewrite reports whether op needs a newer version than latest.
+// needsRewrite reports whether op needs a newer revision than latest.
 func (op *operation) needsRewrite(latest *record.State) bool {
-	return op.Kind == forward.Rewrite || op.Kind == forward.Resolve && latest.Version.Token <= op.Ticket.MaxToken
+	return op.Kind == forward.Rewrite || op.Kind == forward.Resolve && latest.Revision.Token <= op.Ticket.MaxToken
 }
 
 func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
@@ -110,7 +110,7 @@ func (k *keyState) newReply(held *heldLock, err error) forward.Reply {
 	}
 }
 
-// answerOperations answers batch from a committed version that was the newest at some time after they arrived.
+// answerOperations answers batch from a committed revision that was the newest at some time after they arrived.
 func (k *keyState) answerOperations(held *heldLock, state *record.State, batch []*operation) {
 	for _, op := range batch {
 		if op.needsData(state) && !state.HasData() {
@@ -126,12 +126,12 @@ func (k *keyState) answerOperation(held *heldLock, state *record.State, op *oper
 	reply.FirstListedToken = state.Requests.FirstToken
 	switch {
 	case op.Kind == forward.Resolve:
-		reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Version, state.Requests)
+		reply.Outcome = protocol.ResolveOutcome(op.Identity.RequestID, op.Ticket, state.Revision, state.Requests)
 	case op.Kind == forward.Write && op.conditionErr != nil:
 		reply.Err = op.conditionErr
-		isOverwritten := errors.Is(reply.Err, record.ErrPreconditionFailed) && state.Overwritten.Contains(op.Write.Condition.IfVersion)
+		isOverwritten := errors.Is(reply.Err, record.ErrPreconditionFailed) && state.Overwritten.Contains(op.Write.Condition.IfRevision)
 		if isOverwritten && k.holder.gate.Version() >= format.Version4 {
-			reply.Err = errcode.VersionOverwritten
+			reply.Err = errcode.RevisionOverwritten
 		}
 	case op.Kind == forward.Write:
 		reply.Outcome = protocol.Applied

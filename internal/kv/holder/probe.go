@@ -13,7 +13,7 @@ import (
 type probe struct{}
 
 func (probe) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
-	request := message.ReadRequest{Detail: message.DetailVersions}
+	request := message.ReadRequest{Detail: message.DetailRevisions}
 	return request.Append(b), nil
 }
 
@@ -22,7 +22,7 @@ func (probe) ReadReply(int, *wire.Decoder) {}
 func (probe) IsComplete(diskset.Mask) bool { return true }
 
 // checkWriteQuorum prevents a recovery whose commit would fail like an earlier one. Without a write quorum,
-// each attempt would leave another version on the remaining disks, which every later recovery reads.
+// each attempt would leave another revision on the remaining disks, which every later recovery reads.
 func (a *acquisition) checkWriteQuorum() error {
 	if len(a.candidates) < 2 || a.candidates[0].IsMarked() || a.candidates[1].IsMarked() {
 		return nil

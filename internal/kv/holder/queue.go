@@ -17,14 +17,14 @@ const (
 	maxQueueLength = 8192
 	maxBatchSize   = maxListedRequests / 2
 	// maxCommitsInFlight lets a write join a disk's next fsync instead of waiting for
-	// the previous version's. Beyond it, writes accumulate into one batch.
+	// the previous revision's. Beyond it, writes accumulate into one batch.
 	maxCommitsInFlight = 4
 	// maxRotatingCommitsInFlight applies on hard disks. A write that finds the limit reached waits for a part
 	// of a commit, which takes 70 ms there beside a rebuild.
 	maxRotatingCommitsInFlight = 12
 )
 
-// keyState is a holder's queue, lock and cached version of one key. At most one
+// keyState is a holder's queue, lock and cached revision of one key. At most one
 // goroutine, its worker, runs batches.
 //
 // The mutex is never held while sending or using the cache: the local disk replies
@@ -72,7 +72,7 @@ func (k *keyState) submit(op *operation) {
 	k.validate(held, current, op)
 }
 
-// getCurrent returns the usable lock and its committed version. Either may be nil.
+// getCurrent returns the usable lock and its committed revision. Either may be nil.
 func (k *keyState) getCurrent() (*heldLock, *record.State) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -10,13 +10,13 @@ import (
 )
 
 // versionReports collects what the disks of one set say about a key. An ordinary round needs the
-// versions of V disks. A recovery round needs a majority, and the shards of the version that it chooses.
-type versionReports struct {
+// revisions of V disks. A recovery round needs a majority, and the shards of the revision that it chooses.
+type revisionReports struct {
 	set        *quorum.Set
 	isRecovery bool
 
 	candidates    message.Candidates
-	reporters     diskset.Mask // disks whose replies carried versions
+	reporters     diskset.Mask // disks whose replies carried revisions
 	scopeMinToken uint64
 }
 
@@ -25,13 +25,13 @@ type finding struct {
 	action protocol.Action
 	// state is nil if action is protocol.Undecided.
 	state *record.State
-	// chosen is the candidate of state, or nil for a key without a version.
+	// chosen is the candidate of state, or nil for a key without a revision.
 	chosen *message.Candidate
 }
 
-func (f finding) hasNoVersion() bool { return f.action != protocol.Undecided && f.chosen == nil }
+func (f finding) hasNoRevision() bool { return f.action != protocol.Undecided && f.chosen == nil }
 
-func (r *versionReports) ReadReply(position int, d *wire.Decoder) {
+func (r *revisionReports) ReadReply(position int, d *wire.Decoder) {
 	if d.Len() == 0 {
 		return
 	}
@@ -40,27 +40,27 @@ func (r *versionReports) ReadReply(position int, d *wire.Decoder) {
 	r.candidates.Read(position, d)
 }
 
-func (r *versionReports) IsComplete(accepted diskset.Mask) bool {
+func (r *revisionReports) IsComplete(accepted diskset.Mask) bool {
 	if r.isRecovery {
-		return r.chooseVersion(r.candidates.Filter(accepted), accepted).Action != protocol.Undecided
+		return r.chooseRevision(r.candidates.Filter(accepted), accepted).Action != protocol.Undecided
 	}
 	return (accepted & r.reporters).Count() >= r.set.ValidationQuorum()
 }
 
-func (r *versionReports) chooseVersion(candidates message.Candidates, accepted diskset.Mask) protocol.Choice {
-	const typicalVersionCount = 4
-	reports := make([]protocol.VersionReport, 0, typicalVersionCount)
+func (r *revisionReports) chooseRevision(candidates message.Candidates, accepted diskset.Mask) protocol.Choice {
+	const typicalRevisionCount = 4
+	reports := make([]protocol.RevisionReport, 0, typicalRevisionCount)
 	for _, candidate := range candidates {
 		reports = append(reports, candidate.Report())
 	}
 	if r.isRecovery {
-		return protocol.RecoverVersion(r.set.Geometry, reports, accepted, r.scopeMinToken)
+		return protocol.RecoverRevision(r.set.Geometry, reports, accepted, r.scopeMinToken)
 	}
-	return protocol.ChooseVersion(reports)
+	return protocol.ChooseRevision(reports)
 }
 
-// conclude decodes the version that the round with result has found.
-func (r *versionReports) conclude(h *Holder, result quorum.Result, absenceToken uint64) (finding, error) {
+// conclude decodes the revision that the round with result has found.
+func (r *revisionReports) conclude(h *Holder, result quorum.Result, absenceToken uint64) (finding, error) {
 	if result.Err != nil {
 		// A recovery that cannot decide still has its majority, which serves blind writes.
 		if r.isRecovery && result.Accepted.Count() >= r.set.LockQuorum() && !isConflict(result.Err) {
@@ -69,16 +69,16 @@ func (r *versionReports) conclude(h *Holder, result quorum.Result, absenceToken 
 		return finding{}, result.Err
 	}
 	candidates := r.candidates.Filter(result.Accepted)
-	choice := r.chooseVersion(candidates, result.Accepted)
+	choice := r.chooseRevision(candidates, result.Accepted)
 	switch {
 	case choice.Action == protocol.Undecided:
 		return finding{action: protocol.Undecided}, nil
-	case choice.Index == protocol.NoVersion:
+	case choice.Index == protocol.NoRevision:
 		return finding{action: choice.Action, state: record.NewAbsentState(absenceToken)}, nil
 	}
 	chosen := candidates[choice.Index]
 	state, err := h.decodeCandidate(r.set, chosen)
-	if err == nil && !chosen.IsMarked() && protocol.IsSpeculative(chosen.Version) {
+	if err == nil && !chosen.IsMarked() && protocol.IsSpeculative(chosen.Revision) {
 		err = recoverSpeculativeState(state, candidates[choice.Index+1:], absenceToken)
 	}
 	return finding{action: choice.Action, state: state, chosen: chosen}, err

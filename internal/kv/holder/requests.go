@@ -18,14 +18,14 @@ type endedWrites struct {
 	oldestPending map[uint64]uint64 // by origin
 }
 
-// listPending returns a copy of base's request list, for a version under token, without
+// listPending returns a copy of base's request list, for a revision under token, without
 // the requests that have ended as far as batch and earlier batches show.
 func (e *endedWrites) listPending(base *record.State, batch []*operation, token uint64) protocol.RequestList {
 	list := base.Requests
 	isFull := len(list.IDs) >= maxListedRequests
 	// A list covers whole tokens, so it can start again only with a new one.
-	if isFull && base.Version.Token < token {
-		return protocol.RequestList{FirstToken: base.Version.Token + 1}
+	if isFull && base.Revision.Token < token {
+		return protocol.RequestList{FirstToken: base.Revision.Token + 1}
 	}
 	oldestOfKey := map[uint64]uint64{}
 	e.mutex.Lock()

@@ -35,7 +35,7 @@ func (k *keyState) trySpeculativeWrite(op *operation) bool {
 	return true
 }
 
-// maySpeculate admits only a write that is right after any version. Recovery may choose it even if its base was outdated.
+// maySpeculate admits only a write that is right after any revision. Recovery may choose it even if its base was outdated.
 func (k *keyState) maySpeculate(op *operation) bool {
 	isIndependent := op.isBlindWrite() && !op.Write.KeepModTime && op.MinAge == nil
 	return isIndependent && k.isInOwnPartition() && !k.holder.isDraining.Load() && !k.holder.replicas.IsScopeClosed(k.key)
@@ -57,7 +57,7 @@ func (k *keyState) newSpeculativeLock(op *operation) *heldLock {
 		return nil
 	}
 	// The partition lock does not fence this process's own locks. After an eviction, the key's new state may have
-	// one with a lower token, and keep committing below a speculative version that has failed.
+	// one with a lower token, and keep committing below a speculative revision that has failed.
 	if cached, _ := k.holder.keys.Get(k.key); cached != k {
 		return nil
 	}
@@ -89,17 +89,17 @@ func isSkipped(op *operation, base *record.State) bool {
 	return op.Write.SkipsAbsentKey && !base.Exists
 }
 
-// waitForSpeculation keeps a batch from building on a version whose base is unconfirmed.
+// waitForSpeculation keeps a batch from building on a revision whose base is unconfirmed.
 func (k *keyState) waitForSpeculation() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	for len(k.commits) > 0 && protocol.IsSpeculative(k.commits[0].state.Version) {
+	for len(k.commits) > 0 && protocol.IsSpeculative(k.commits[0].state.Revision) {
 		k.commitEnded.Wait()
 	}
 }
 
-// recoverSpeculativeState corrects what an unmarked speculative version derived from its base.
-// older holds the versions below it that recovery found, newest first.
+// recoverSpeculativeState corrects what an unmarked speculative revision derived from its base.
+// older holds the revisions below it that recovery found, newest first.
 func recoverSpeculativeState(state *record.State, older message.Candidates, absenceToken uint64) error {
 	previous := record.NewAbsentState(absenceToken)
 	if len(older) > 0 {
@@ -112,7 +112,7 @@ func recoverSpeculativeState(state *record.State, older message.Candidates, abse
 	if len(older) > 0 && !older[0].IsMarked() {
 		previousList = nil
 	}
-	state.Requests = protocol.RecoverRequestList(state.Version, state.Requests, previousList)
+	state.Requests = protocol.RecoverRequestList(state.Revision, state.Requests, previousList)
 	state.ModTime = chooseModTime(previous.ModTime, state.ModTime)
 	return nil
 }

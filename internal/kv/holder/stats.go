@@ -24,7 +24,7 @@ type LockStats struct {
 	AcquisitionCount      uint64
 	LockWaitTime          time.Duration // total of all acquisitions
 	RevocationCount       uint64        // locks released for another holder
-	RecoveryCount         uint64        // acquisitions that found an unmarked version
+	RecoveryCount         uint64        // acquisitions that found an unmarked revision
 	CommitCount           uint64
 	CommittedWriteCount   uint64 // exceeds CommitCount by the effect of batching
 	SpeculativeWriteCount uint64 // writes that a partition lock spared their lock round

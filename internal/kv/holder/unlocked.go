@@ -16,13 +16,13 @@ import (
 // unlockedRead serves a hedged read as a listing would, from V voting disks. It takes no lock and
 // recovers nothing, so it does not disturb a holder that turns out to be merely late.
 type unlockedRead struct {
-	versionReports
+	revisionReports
 	round quorum.Round
 	key   string
 }
 
 func (r *unlockedRead) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
-	return message.ReadRequest{Keys: []string{r.key}, Detail: message.DetailVersions}.Append(b), nil
+	return message.ReadRequest{Keys: []string{r.key}, Detail: message.DetailRevisions}.Append(b), nil
 }
 
 func (r *unlockedRead) ReadReply(position int, d *wire.Decoder) {
@@ -46,7 +46,7 @@ func (h *Holder) serveUnlockedRead(set *quorum.Set, op *operation) {
 
 func (h *Holder) readUnlocked(set *quorum.Set, op *operation) (*record.State, error) {
 	layout := h.sets.Layout.Current()
-	r := &unlockedRead{versionReports: versionReports{set: set}, key: op.Key.Name}
+	r := &unlockedRead{revisionReports: revisionReports{set: set}, key: op.Key.Name}
 	result := r.round.Run(set, quorum.Plan{
 		Class: transport.Small, Method: rpc.ReadRecords, Excluded: op.SilentHolder, Latency: &h.latency.unlocked,
 		Initial: set.ValidationQuorum(), Minimum: set.ValidationQuorum(),
@@ -63,7 +63,7 @@ func (h *Holder) readUnlocked(set *quorum.Set, op *operation) (*record.State, er
 	if found.state.HasData() || !op.needsData(found.state) {
 		return found.state, nil
 	}
-	return h.fetchVersion(op.caller.Context(), op.Key, found.state.Version, quorum.Plan{
+	return h.fetchRevision(op.caller.Context(), op.Key, found.state.Revision, quorum.Plan{
 		Class: transport.Small, Excluded: op.SilentHolder, Initial: set.InlineDataShards(), Latency: &h.latency.shards,
 	})
 }

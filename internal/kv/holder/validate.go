@@ -15,7 +15,7 @@ import (
 // spareValidatorCount disks are asked beyond the quorum, so that the slowest reply does not count.
 const spareValidatorCount = 1
 
-// validation collects the votes of protocol.IsCachedVersionValid, after its operations arrived.
+// validation collects the votes of protocol.IsCachedRevisionValid, after its operations arrived.
 type validation struct {
 	round quorum.Round
 	key   *keyState
@@ -30,16 +30,16 @@ func (k *keyState) validate(held *heldLock, state *record.State, batch ...*opera
 	voteCount := k.set.ValidationQuorum()
 	v.round.Start(k.set, quorum.Plan{
 		Class: transport.Control, Method: rpc.ValidateRecord, Initial: voteCount + spareValidatorCount, Minimum: voteCount,
-		Fatal: errcode.NewerVersion, Latency: &k.holder.latency.validate,
+		Fatal: errcode.NewerRevision, Latency: &k.holder.latency.validate,
 	}, v, v.finish)
 }
 
-// validateLatest answers a batch that was evaluated against held.latest. That version may never
+// validateLatest answers a batch that was evaluated against held.latest. That revision may never
 // commit, so a condition that it fails is evaluated again once its commit has ended.
 func (k *keyState) validateLatest(held *heldLock, batch []*operation) {
 	k.mutex.Lock()
 	current := held.current
-	isCommitted := current != nil && current.Version == held.latest.Version
+	isCommitted := current != nil && current.Revision == held.latest.Revision
 	isInFlight := len(k.commits) > 0
 	if isInFlight {
 		last := k.commits[len(k.commits)-1]
@@ -63,7 +63,7 @@ func (k *keyState) retryUnderNewLock(held *heldLock, batch []*operation) {
 }
 
 func (v *validation) AppendRequest(b []byte, _, _ int) (head, tail []byte) {
-	cached := protocol.CachedVersion{Version: v.state.Version, Token: v.lock.token, PurgeEpoch: v.lock.purgeEpoch}
+	cached := protocol.CachedRevision{Revision: v.state.Revision, Token: v.lock.token, PurgeEpoch: v.lock.purgeEpoch}
 	request := message.ValidateRequest{Key: v.key.key.Name, Cached: cached}
 	return request.Append(b), nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
@@ -33,7 +33,7 @@ func runTable(t *testing.T, test func(t *testing.T, table *lock.Table, revocatio
 func TestTokenFencesWritesEvenAfterRelease(t *testing.T) {
 	runTable(t, func(t *testing.T, table *lock.Table, _ chan diskset.Mask) {
 		acceptWrite := func(token uint64) error {
-			return table.AcceptWrite("key", 1, versioned.Version{Token: token}, func() error { return nil })
+			return table.AcceptWrite("key", 1, revisioned.Revision{Token: token}, func() error { return nil })
 		}
 		require.ErrorIs(t, <-requestLock(table, 1, 0, 10), errcode.Fenced)
 		require.NoError(t, <-requestLock(table, 1, 0, 20))

@@ -9,7 +9,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 const (
@@ -30,8 +30,8 @@ type Fence struct {
 	// Token is the highest token granted or accepted. For a key that the table
 	// has forgotten it is an odd floor, which equals no token.
 	Token uint64
-	// Newest is at least the newest version that the disk acknowledged, if IsLoaded.
-	Newest   versioned.Version
+	// Newest is at least the newest revision that the disk acknowledged, if IsLoaded.
+	Newest   revisioned.Revision
 	IsLoaded bool
 }
 
@@ -142,9 +142,9 @@ func (shard *tableShard) storeOrForget(hash keyHash, e entry) {
 	delete(shard.entries, hash)
 }
 
-// AcceptWrite calls write unless the token of version is fenced. The check and
-// the write are one step: a later grant or validation sees the version.
-func (t *Table) AcceptWrite(key string, holder int, version versioned.Version, write func() error) error {
+// AcceptWrite calls write unless the token of revision is fenced. The check and
+// the write are one step: a later grant or validation sees the revision.
+func (t *Table) AcceptWrite(key string, holder int, revision revisioned.Revision, write func() error) error {
 	shard, hash := t.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -152,7 +152,7 @@ func (t *Table) AcceptWrite(key string, holder int, version versioned.Version, w
 		return errcode.NotVoting
 	}
 	e := shard.getEntry(hash)
-	if version.Token < e.Token {
+	if revision.Token < e.Token {
 		return errcode.Fenced
 	}
 	if err := write(); err != nil {
@@ -161,21 +161,21 @@ func (t *Table) AcceptWrite(key string, holder int, version versioned.Version, w
 	// The write proves that holder won a majority, which need not include this disk.
 	e.holders |= diskset.MaskOf(holder)
 	e.mode = Write
-	e.Token = version.Token
+	e.Token = revision.Token
 	e.IsLoaded = true
-	e.raiseNewest(version)
+	e.raiseNewest(revision)
 	shard.entries[hash] = e
 	return nil
 }
 
-func (f *Fence) raiseNewest(version versioned.Version) {
-	if version.Compare(f.Newest) > 0 {
-		f.Newest = version
+func (f *Fence) raiseNewest(revision revisioned.Revision) {
+	if revision.Compare(f.Newest) > 0 {
+		f.Newest = revision
 	}
 }
 
-// AcceptCopy calls write, which stores version on behalf of healing and so needs no token.
-func (t *Table) AcceptCopy(key string, version versioned.Version, write func() error) error {
+// AcceptCopy calls write, which stores revision on behalf of healing and so needs no token.
+func (t *Table) AcceptCopy(key string, revision revisioned.Revision, write func() error) error {
 	shard, hash := t.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -186,7 +186,7 @@ func (t *Table) AcceptCopy(key string, version versioned.Version, write func() e
 		return err
 	}
 	if e, found := shard.entries[hash]; found {
-		e.raiseNewest(version)
+		e.raiseNewest(revision)
 		shard.entries[hash] = e
 	}
 	return nil
@@ -203,9 +203,9 @@ func (t *Table) GetFence(key string) Fence {
 	return shard.getEntry(hash).Fence
 }
 
-// LoadNewest calls read for the newest stored version of key, and caches the
+// LoadNewest calls read for the newest stored revision of key, and caches the
 // result so that later validations need no disk access.
-func (t *Table) LoadNewest(key string, read func() (versioned.Version, error)) (versioned.Version, error) {
+func (t *Table) LoadNewest(key string, read func() (revisioned.Revision, error)) (revisioned.Revision, error) {
 	before := t.GetFence(key)
 	newest, err := read()
 	if err != nil {
@@ -223,13 +223,13 @@ func (t *Table) LoadNewest(key string, read func() (versioned.Version, error)) (
 	return newest, nil
 }
 
-// Unload forgets the cached newest version of key if it is purged, so that the key's absence validates.
-func (t *Table) Unload(key string, purged versioned.Version) {
+// Unload forgets the cached newest revision of key if it is purged, so that the key's absence validates.
+func (t *Table) Unload(key string, purged revisioned.Revision) {
 	shard, hash := t.findShard(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e, found := shard.entries[hash]; found && e.Newest == purged {
-		e.Newest, e.IsLoaded = versioned.Version{}, false
+		e.Newest, e.IsLoaded = revisioned.Revision{}, false
 		shard.entries[hash] = e
 	}
 }

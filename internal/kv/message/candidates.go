@@ -7,15 +7,15 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 )
 
-// Candidate is one version of a key, merged from the replies of several disks.
+// Candidate is one revision of a key, merged from the replies of several disks.
 // It is marked if any disk has marked it.
 type Candidate struct {
-	versioned.Record
-	Disks      diskset.Mask // disks that know the version
+	revisioned.Record
+	Disks      diskset.Mask // disks that know the revision
 	ShardDisks diskset.Mask // those that also hold a shard, as far as they have checked
 	BodyDisks  diskset.Mask // those that store the whole body
 	Shards     [][]byte     // received shards by position; nil if none
@@ -24,16 +24,16 @@ type Candidate struct {
 	NoShardDisks diskset.Mask
 }
 
-// IsMarked reports whether the version is known to be committed.
-func (c *Candidate) IsMarked() bool { return c.Flags&versioned.Marked != 0 }
+// IsMarked reports whether the revision is known to be committed.
+func (c *Candidate) IsMarked() bool { return c.Flags&revisioned.Marked != 0 }
 
-// HasData reports whether the received shards suffice to decode the version.
+// HasData reports whether the received shards suffice to decode the revision.
 func (c *Candidate) HasData() bool { return c.ShardSize == 0 || c.ShardCount >= int(c.DataShards) }
 
-// Report returns what the protocol needs to know about the version.
-func (c *Candidate) Report() protocol.VersionReport {
-	return protocol.VersionReport{
-		Version: c.Version, Disks: c.Disks, IsMarked: c.IsMarked(), IsDecodable: c.HasData(), IsTombstone: c.Flags&versioned.Tombstone != 0,
+// Report returns what the protocol needs to know about the revision.
+func (c *Candidate) Report() protocol.RevisionReport {
+	return protocol.RevisionReport{
+		Revision: c.Revision, Disks: c.Disks, IsMarked: c.IsMarked(), IsDecodable: c.HasData(), IsTombstone: c.Flags&revisioned.Tombstone != 0,
 	}
 }
 
@@ -61,23 +61,23 @@ func (c *Candidate) addShard(position int, shard []byte) {
 	}
 }
 
-// Candidates lists the versions of one key, newest first.
+// Candidates lists the revisions of one key, newest first.
 type Candidates []*Candidate
 
-func (cs Candidates) search(version versioned.Version) (index int, found bool) {
-	return slices.BinarySearchFunc(cs, version, func(c *Candidate, v versioned.Version) int { return v.Compare(c.Version) })
+func (cs Candidates) search(revision revisioned.Revision) (index int, found bool) {
+	return slices.BinarySearchFunc(cs, revision, func(c *Candidate, v revisioned.Revision) int { return v.Compare(c.Revision) })
 }
 
-// Find returns the candidate for version, or nil.
-func (cs Candidates) Find(version versioned.Version) *Candidate {
-	if index, found := cs.search(version); found {
+// Find returns the candidate for revision, or nil.
+func (cs Candidates) Find(revision revisioned.Revision) *Candidate {
+	if index, found := cs.search(revision); found {
 		return cs[index]
 	}
 	return nil
 }
 
-// Filter returns the versions that a disk in counted holds. A reply that is no
-// longer counted may contain a version whose tombstone has been purged.
+// Filter returns the revisions that a disk in counted holds. A reply that is no
+// longer counted may contain a revision whose tombstone has been purged.
 func (cs Candidates) Filter(counted diskset.Mask) Candidates {
 	isUncounted := func(c *Candidate) bool { return c.Disks&counted == 0 }
 	if !slices.ContainsFunc(cs, isUncounted) {
@@ -86,7 +86,7 @@ func (cs Candidates) Filter(counted diskset.Mask) Candidates {
 	return slices.DeleteFunc(slices.Clone(cs), isUncounted)
 }
 
-// Read merges one disk's versions of the key, as written by AppendVersions.
+// Read merges one disk's revisions of the key, as written by AppendRevisions.
 func (cs *Candidates) Read(position int, d *wire.Decoder) {
 	for count := d.Count(); count > 0; count-- {
 		record, shard := readRecord(d), d.Bytes()
@@ -103,24 +103,24 @@ func (cs *Candidates) ReadSingleKeyReply(position int, d *wire.Decoder) {
 	cs.Read(position, d)
 }
 
-// Add merges one version that the disk at position has, and returns its candidate.
-func (cs *Candidates) Add(position int, record versioned.Record) *Candidate {
-	index, found := cs.search(record.Version)
+// Add merges one revision that the disk at position has, and returns its candidate.
+func (cs *Candidates) Add(position int, record revisioned.Record) *Candidate {
+	index, found := cs.search(record.Revision)
 	if !found {
 		c := &Candidate{Record: record}
 		c.Header = bytes.Clone(record.Header)
-		c.Flags &^= versioned.NoShard | versioned.HasBody // These describe one disk's copy.
+		c.Flags &^= revisioned.NoShard | revisioned.HasBody // These describe one disk's copy.
 		*cs = slices.Insert(*cs, index, c)
 	}
 	c := (*cs)[index]
-	c.Flags |= record.Flags & versioned.Marked
+	c.Flags |= record.Flags & revisioned.Marked
 	c.Disks |= diskset.MaskOf(position)
-	if record.Flags&versioned.NoShard == 0 {
+	if record.Flags&revisioned.NoShard == 0 {
 		c.ShardDisks |= diskset.MaskOf(position)
 	} else {
 		c.NoShardDisks |= diskset.MaskOf(position)
 	}
-	if record.Flags&(versioned.NoShard|versioned.HasBody) == versioned.HasBody {
+	if record.Flags&(revisioned.NoShard|revisioned.HasBody) == revisioned.HasBody {
 		c.BodyDisks |= diskset.MaskOf(position)
 	}
 	return c
@@ -136,15 +136,15 @@ func (cs Candidates) ReleaseShards() {
 	}
 }
 
-// AppendVersions encodes one key's records. shards is nil or parallel to records.
-func AppendVersions(b []byte, records []versioned.Record, shards [][]byte) []byte {
+// AppendRevisions encodes one key's records. shards is nil or parallel to records.
+func AppendRevisions(b []byte, records []revisioned.Record, shards [][]byte) []byte {
 	b = wire.AppendInt(b, len(records))
 	for index, record := range records {
 		var shard []byte
 		if shards != nil {
 			shard = shards[index]
 			if len(shard) < int(record.ShardSize) {
-				record.Flags |= versioned.NoShard
+				record.Flags |= revisioned.NoShard
 			}
 		}
 		b = wire.AppendBytes(appendRecord(b, &record), shard)

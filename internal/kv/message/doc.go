@@ -3,13 +3,13 @@
 //
 // Every request starts with quorum.Set.AppendPrefix, and every reply with AppendReplyPrefix.
 //
-//   - rpc.GrantLock takes a GrantRequest and returns its scope's MinToken and the versions, unless DetailNone was requested.
+//   - rpc.GrantLock takes a GrantRequest and returns its scope's MinToken and the revisions, unless DetailNone was requested.
 //   - rpc.ReleaseLock is one-way and takes a key.
 //   - rpc.RevokeLock is one-way, from a disk to a holder, and takes a Revocation.
 //   - rpc.WriteRecord takes a WriteRequest followed by AppendPayloadHead and the payload.
 //   - rpc.MarkRecord is one-way and takes a MarkRequest.
 //   - rpc.ValidateRecord takes a ValidateRequest.
-//   - rpc.ReadRecords takes a ReadRequest and returns a source state byte and each key's versions.
+//   - rpc.ReadRecords takes a ReadRequest and returns a source state byte and each key's revisions.
 //   - rpc.ScanRecords takes a ScanRequest and returns what ScanMerger.Add reads.
 //   - rpc.RepairRecord is one-way and takes a key that the disk should repair.
 //   - rpc.GrantPartition takes a PartitionRequest.

@@ -8,7 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 )
 
@@ -29,12 +29,12 @@ func fuzzRoundTrip[T any](f *testing.F, example T, decode func(*wire.Decoder) T,
 	})
 }
 
-func newExampleRecord() versioned.Record {
-	return versioned.Record{Version: versioned.Version{Token: 8, Sequence: 1}, Flags: versioned.Marked, DataShards: 2, ShardSize: 5, Header: []byte("header")}
+func newExampleRecord() revisioned.Record {
+	return revisioned.Record{Revision: revisioned.Revision{Token: 8, Sequence: 1}, Flags: revisioned.Marked, DataShards: 2, ShardSize: 5, Header: []byte("header")}
 }
 
-func appendExampleVersions(b []byte) []byte {
-	return AppendVersions(b, []versioned.Record{newExampleRecord()}, [][]byte{[]byte("shard")})
+func appendExampleRevisions(b []byte) []byte {
+	return AppendRevisions(b, []revisioned.Record{newExampleRecord()}, [][]byte{[]byte("shard")})
 }
 
 func FuzzGrantRequest(f *testing.F) {
@@ -50,16 +50,16 @@ func FuzzWriteRequest(f *testing.F) {
 }
 
 func FuzzMarkRequest(f *testing.F) {
-	fuzzRoundTrip(f, MarkRequest{Key: "key", Version: newExampleRecord().Version, Acknowledged: 7}, ReadMarkRequest, (*MarkRequest).Append)
+	fuzzRoundTrip(f, MarkRequest{Key: "key", Revision: newExampleRecord().Revision, Acknowledged: 7}, ReadMarkRequest, (*MarkRequest).Append)
 }
 
 func FuzzValidateRequest(f *testing.F) {
-	example := ValidateRequest{Key: "key", Cached: protocol.CachedVersion{Version: newExampleRecord().Version, Token: 16, PurgeEpoch: 2}}
+	example := ValidateRequest{Key: "key", Cached: protocol.CachedRevision{Revision: newExampleRecord().Revision, Token: 16, PurgeEpoch: 2}}
 	fuzzRoundTrip(f, example, ReadValidateRequest, (*ValidateRequest).Append)
 }
 
 func FuzzReadRequest(f *testing.F) {
-	fuzzRoundTrip(f, ReadRequest{Keys: []string{"a", "b"}, Detail: DetailVersions}, ReadReadRequest, (*ReadRequest).Append)
+	fuzzRoundTrip(f, ReadRequest{Keys: []string{"a", "b"}, Detail: DetailRevisions}, ReadReadRequest, (*ReadRequest).Append)
 }
 
 func FuzzScanRequest(f *testing.F) {
@@ -77,7 +77,7 @@ func FuzzExportRequest(f *testing.F) {
 // requireValidCandidates checks what recovery and erasure decoding rely on.
 func requireValidCandidates(t *testing.T, candidates Candidates) {
 	for index, c := range candidates {
-		require.True(t, index == 0 || candidates[index-1].Version.Compare(c.Version) > 0, "versions must descend")
+		require.True(t, index == 0 || candidates[index-1].Revision.Compare(c.Revision) > 0, "revisions must descend")
 		require.NotZero(t, c.Disks)
 		require.Zero(t, c.ShardDisks&^c.Disks)
 		var senders diskset.Mask
@@ -92,7 +92,7 @@ func requireValidCandidates(t *testing.T, candidates Candidates) {
 }
 
 func FuzzCandidates(f *testing.F) {
-	f.Add(appendExampleVersions(nil), appendExampleVersions(nil))
+	f.Add(appendExampleRevisions(nil), appendExampleRevisions(nil))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var candidates Candidates
 		candidates.Read(0, wire.NewDecoder(first))
@@ -102,7 +102,7 @@ func FuzzCandidates(f *testing.F) {
 }
 
 func FuzzScanMerger(f *testing.F) {
-	entry := appendExampleVersions(wire.AppendBool(wire.AppendString(wire.AppendBool([]byte{byte(SourceVoting)}, true), "key"), false))
+	entry := appendExampleRevisions(wire.AppendBool(wire.AppendString(wire.AppendBool([]byte{byte(SourceVoting)}, true), "key"), false))
 	entry = slices.Clip(wire.AppendBool(entry, false))
 	f.Add(wire.AppendBool(wire.AppendString(entry, ""), true), wire.AppendBool(wire.AppendString(entry, "next"), false))
 	f.Fuzz(func(t *testing.T, first, second []byte) {

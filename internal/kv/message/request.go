@@ -3,7 +3,7 @@ package message
 import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/protocol"
 )
@@ -14,9 +14,9 @@ type Detail uint8
 // Each Detail includes the one before it.
 const (
 	DetailNone Detail = iota
-	DetailVersions
+	DetailRevisions
 	DetailShards
-	// DetailBodies returns all data shards of a version whose body the disk stores.
+	// DetailBodies returns all data shards of a revision whose body the disk stores.
 	DetailBodies
 )
 
@@ -72,16 +72,16 @@ func ReadRevocation(d *wire.Decoder) Revocation {
 	return Revocation{Key: d.Text(), Requester: lock.Priority{StartTime: d.Uint64(), Position: d.Int(diskset.MaxDiskCount - 1)}}
 }
 
-// WriteRequest stores a new version under the token of its write lock.
+// WriteRequest stores a new revision under the token of its write lock.
 type WriteRequest struct {
 	Key        string
-	Scope      string // must be open to accept a live version; "" for none
+	Scope      string // must be open to accept a live revision; "" for none
 	PurgeEpoch uint64 // of the lock
 	Process    uint64 // of the holder
-	Record     versioned.Record
+	Record     revisioned.Record
 
 	// If Record is speculative, the disks in BaseReaders must confirm that it continues Base.
-	Base        versioned.Version
+	Base        revisioned.Revision
 	BaseReaders diskset.Mask
 }
 
@@ -92,8 +92,8 @@ func (r *WriteRequest) Append(b []byte) []byte {
 	b = wire.AppendUvarint(b, r.PurgeEpoch)
 	b = wire.AppendUint64(b, r.Process)
 	b = appendRecord(b, &r.Record)
-	if protocol.IsSpeculative(r.Record.Version) {
-		b = AppendVersion(b, r.Base)
+	if protocol.IsSpeculative(r.Record.Revision) {
+		b = AppendRevision(b, r.Base)
 		b = r.BaseReaders.Append(b)
 	}
 	return b
@@ -111,50 +111,50 @@ func ReadWriteRequest(d *wire.Decoder) (r WriteRequest) {
 	r.PurgeEpoch = d.Uvarint()
 	r.Process = d.Uint64()
 	r.Record = readRecord(d)
-	if protocol.IsSpeculative(r.Record.Version) {
-		r.Base = ReadVersion(d)
+	if protocol.IsSpeculative(r.Record.Revision) {
+		r.Base = ReadRevision(d)
 		r.BaseReaders = diskset.ReadMask(d)
 	}
 	return r
 }
 
-// MarkRequest announces that a version is committed.
+// MarkRequest announces that a revision is committed.
 type MarkRequest struct {
 	Key          string
-	Version      versioned.Version
-	Acknowledged diskset.Mask // disks known to hold the version durably
+	Revision     revisioned.Revision
+	Acknowledged diskset.Mask // disks known to hold the revision durably
 }
 
 // Append appends the encoding of r to b.
 func (r MarkRequest) Append(b []byte) []byte {
-	return r.Acknowledged.Append(AppendVersion(wire.AppendString(b, r.Key), r.Version))
+	return r.Acknowledged.Append(AppendRevision(wire.AppendString(b, r.Key), r.Revision))
 }
 
 // ReadMarkRequest decodes a value written by MarkRequest.Append.
 func ReadMarkRequest(d *wire.Decoder) MarkRequest {
-	return MarkRequest{Key: d.Text(), Version: ReadVersion(d), Acknowledged: diskset.ReadMask(d)}
+	return MarkRequest{Key: d.Text(), Revision: ReadRevision(d), Acknowledged: diskset.ReadMask(d)}
 }
 
-// ValidateRequest asks whether a holder's cached version is still the newest.
+// ValidateRequest asks whether a holder's cached revision is still the newest.
 type ValidateRequest struct {
 	Key    string
-	Cached protocol.CachedVersion
+	Cached protocol.CachedRevision
 }
 
 // Append appends the encoding of r to b.
 func (r *ValidateRequest) Append(b []byte) []byte {
 	b = wire.AppendString(b, r.Key)
-	b = AppendVersion(b, r.Cached.Version)
+	b = AppendRevision(b, r.Cached.Revision)
 	b = wire.AppendUvarint(b, r.Cached.Token)
 	return wire.AppendUvarint(b, r.Cached.PurgeEpoch)
 }
 
 // ReadValidateRequest decodes a value written by ValidateRequest.Append.
 func ReadValidateRequest(d *wire.Decoder) ValidateRequest {
-	return ValidateRequest{Key: d.Text(), Cached: protocol.CachedVersion{Version: ReadVersion(d), Token: d.Uvarint(), PurgeEpoch: d.Uvarint()}}
+	return ValidateRequest{Key: d.Text(), Cached: protocol.CachedRevision{Revision: ReadRevision(d), Token: d.Uvarint(), PurgeEpoch: d.Uvarint()}}
 }
 
-// ReadRequest asks for the stored versions of keys, without a lock. Non-voting disks answer it too.
+// ReadRequest asks for the stored revisions of keys, without a lock. Non-voting disks answer it too.
 type ReadRequest struct {
 	Keys   []string
 	Detail Detail
@@ -202,7 +202,7 @@ func ReadPartitionRequest(d *wire.Decoder) PartitionRequest {
 	return PartitionRequest{Process: d.Uint64(), FirstToken: d.Uvarint(), LastToken: d.Uvarint()}
 }
 
-// ExportRequest asks a disk of a move's source for the versions of a key.
+// ExportRequest asks a disk of a move's source for the revisions of a key.
 type ExportRequest struct {
 	Key        string
 	MoveNumber uint64

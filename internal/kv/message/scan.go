@@ -16,7 +16,7 @@ type ScanRequest struct {
 	// skips the other keys of that common prefix.
 	Delimiter    string
 	LiveKeyLimit int
-	// IsListing requires a voting disk. It sends only the newest version of a key, unless that is a committed tombstone.
+	// IsListing requires a voting disk. It sends only the newest revision of a key, unless that is a committed tombstone.
 	IsListing bool
 	// MoveNumber, unless it is 0, restricts a listing to the keys that this move exports.
 	MoveNumber uint64

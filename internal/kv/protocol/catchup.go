@@ -33,17 +33,17 @@ func (s Sources) CountPossibleAcks(lacking diskset.Mask) int {
 	return s.Geometry.DiskCount - (lacking | lost).Count() + stateLossCount
 }
 
-// MayBeCommitted reports whether W disks can have acknowledged an unmarked version that only the sources in having report.
+// MayBeCommitted reports whether W disks can have acknowledged an unmarked revision that only the sources in having report.
 //
-// Catch-up copies no other unmarked version. The copies would remove the proof by which
-// RecoverVersion skips it, and a write that failed long ago would apply when its only disk returns.
+// Catch-up copies no other unmarked revision. The copies would remove the proof by which
+// RecoverRevision skips it, and a write that failed long ago would apply when its only disk returns.
 func (s Sources) MayBeCommitted(having diskset.Mask) bool {
 	return s.CountPossibleAcks(^having) >= s.Geometry.WriteQuorum()
 }
 
 // IsSufficient reports whether the sources in subset intersect every past majority in a disk
 // that has kept its state. A disk that has copied from them knows every token that won a lock
-// and, since W is at least Q, every committed version.
+// and, since W is at least Q, every committed revision.
 func (s Sources) IsSufficient(subset diskset.Mask) bool {
 	return s.CountPossibleAcks(subset) < s.Geometry.LockQuorum()
 }

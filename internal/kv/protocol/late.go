@@ -5,8 +5,8 @@ import "time"
 // Linearizability lets an unanswered write apply at any later time. Clients expect more: after a
 // timeout they retry elsewhere and write newer data, which the first request must not undo.
 //
-// So a write may replace any version only while it is fresh. Afterwards it may replace only
-// a version that is about as old as itself, which lets a long copy finish.
+// So a write may replace any revision only while it is fresh. Afterwards it may replace only
+// a revision that is about as old as itself, which lets a long copy finish.
 
 const (
 	// FreshnessLimit is the age until which a write is fresh. The documented limit is a second
@@ -17,7 +17,7 @@ const (
 	modTimeTolerance = 2 * time.Second
 )
 
-// MayReplaceLate reports whether a write that is no longer fresh may replace a version with modTime.
+// MayReplaceLate reports whether a write that is no longer fresh may replace a revision with modTime.
 func MayReplaceLate(sendTime, modTime time.Time) bool {
 	return !modTime.After(sendTime.Add(modTimeTolerance))
 }

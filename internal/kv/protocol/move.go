@@ -7,8 +7,8 @@ import (
 
 // A move assigns slots to their destination at once. Before the destination serves one of their keys, it
 // fences both sets: W disks of each durably learn the move's epoch. Every read or write quorum of the
-// source then contains a disk that refuses the slots, so the source's versions are final and can be read
-// without a lock. A key without a record in the destination continues from the source's version.
+// source then contains a disk that refuses the slots, so the source's revisions are final and can be read
+// without a lock. A key without a record in the destination continues from the source's revision.
 
 // Role is the relation of a set to a slot.
 type Role uint8
@@ -60,7 +60,7 @@ func IsLayoutCurrent(layout *topology.Topology, state *diskset.SetState) bool {
 	return layout.Epoch >= state.LayoutEpoch
 }
 
-// ComputeAbsenceToken returns the token below which a key of set without a record may have had a version.
+// ComputeAbsenceToken returns the token below which a key of set without a record may have had a revision.
 // A purge removes tombstones below purgeEpoch, and a move leaves those below the set's TokenFloor behind.
 func ComputeAbsenceToken(layout *topology.Topology, set int, purgeEpoch uint64) uint64 {
 	return max(purgeEpoch, layout.Sets[set].TokenFloor)

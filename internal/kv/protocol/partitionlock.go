@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 // A partition consists of the objects of a set that have the same preferred holder. That holder may lock
@@ -47,32 +47,32 @@ func (f PartitionFence) Extend(process, lastToken uint64) PartitionFence {
 	return f
 }
 
-// IsSpeculative reports whether version was written without a key lock. The sequences under a key lock start at 1.
-func IsSpeculative(version versioned.Version) bool {
-	return version.Token != 0 && version.Sequence == 0
+// IsSpeculative reports whether revision was written without a key lock. The sequences under a key lock start at 1.
+func IsSpeculative(revision revisioned.Revision) bool {
+	return revision.Token != 0 && revision.Sequence == 0
 }
 
-// ConfirmsBase is one voting disk's statement that a speculative version continues the right request list.
-// records are those of the key after the disk accepted the version, and base is what its holder found locally.
+// ConfirmsBase is one voting disk's statement that a speculative revision continues the right request list.
+// records are those of the key after the disk accepted the revision, and base is what its holder found locally.
 //
-// V such disks intersect every write quorum and accept no older version any more. So no version between
-// the two is committed, or will be. Only then is the speculative version acknowledged and marked.
-func ConfirmsBase(records []versioned.Record, speculative versioned.Version, base CachedVersion, purgeFloor uint64) bool {
-	var newestOther versioned.Version
+// V such disks intersect every write quorum and accept no older revision any more. So no revision between
+// the two is committed, or will be. Only then is the speculative revision acknowledged and marked.
+func ConfirmsBase(records []revisioned.Record, speculative revisioned.Revision, base CachedRevision, purgeFloor uint64) bool {
+	var newestOther revisioned.Revision
 	for _, stored := range records {
-		if stored.Version != speculative {
-			newestOther = stored.Version
+		if stored.Revision != speculative {
+			newestOther = stored.Revision
 		}
 	}
-	return IsCachedVersionValid(base, newestOther, purgeFloor)
+	return IsCachedRevisionValid(base, newestOther, purgeFloor)
 }
 
-// RecoverRequestList corrects the request list of a speculative version that recovery chose.
+// RecoverRequestList corrects the request list of a speculative revision that recovery chose.
 //
-// Its write was unconditional, so it is valid after any version. Its list is not, because the base may be
-// unconfirmed. previous is the list of the next older version, or of the absent key. It is nil if that version is
+// Its write was unconditional, so it is valid after any revision. Its list is not, because the base may be
+// unconfirmed. previous is the list of the next older revision, or of the absent key. It is nil if that revision is
 // unmarked, which leaves the outcome of all earlier requests unknown.
-func RecoverRequestList(speculative versioned.Version, own RequestList, previous *RequestList) RequestList {
+func RecoverRequestList(speculative revisioned.Revision, own RequestList, previous *RequestList) RequestList {
 	if previous == nil {
 		return RequestList{FirstToken: speculative.Token, IDs: own.IDs}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 func TestPartitionFenceAdmitsOnlyItsProcess(t *testing.T) {
@@ -22,29 +22,29 @@ func TestPartitionFenceAdmitsOnlyItsProcess(t *testing.T) {
 }
 
 func TestConfirmsBase(t *testing.T) {
-	newRecord := func(token, sequence uint64) versioned.Record {
-		return versioned.Record{Version: versioned.Version{Token: token, Sequence: sequence}}
+	newRecord := func(token, sequence uint64) revisioned.Record {
+		return revisioned.Record{Revision: revisioned.Revision{Token: token, Sequence: sequence}}
 	}
 	base, speculative := newRecord(20, 1), newRecord(40, 0)
 	for _, test := range []struct {
 		name       string
-		records    []versioned.Record
+		records    []revisioned.Record
 		purgeFloor uint64
 		expected   bool
 	}{
-		{name: "same base", records: []versioned.Record{base, speculative}, expected: true},
-		{name: "disk missed the base", records: []versioned.Record{newRecord(10, 1), speculative}, expected: true},
-		{name: "holder missed a write", records: []versioned.Record{base, newRecord(20, 2), speculative}},
-		{name: "superseded", records: []versioned.Record{newRecord(50, 1)}},
-		{name: "purged since", records: []versioned.Record{speculative}, purgeFloor: 31},
+		{name: "same base", records: []revisioned.Record{base, speculative}, expected: true},
+		{name: "disk missed the base", records: []revisioned.Record{newRecord(10, 1), speculative}, expected: true},
+		{name: "holder missed a write", records: []revisioned.Record{base, newRecord(20, 2), speculative}},
+		{name: "superseded", records: []revisioned.Record{newRecord(50, 1)}},
+		{name: "purged since", records: []revisioned.Record{speculative}, purgeFloor: 31},
 	} {
-		actual := ConfirmsBase(test.records, speculative.Version, CachedVersion{Version: base.Version}, test.purgeFloor)
+		actual := ConfirmsBase(test.records, speculative.Revision, CachedRevision{Revision: base.Revision}, test.purgeFloor)
 		require.Equal(t, test.expected, actual, test.name)
 	}
 }
 
 func TestRecoverRequestList(t *testing.T) {
-	speculative := versioned.Version{Token: 40}
+	speculative := revisioned.Revision{Token: 40}
 	own := RequestList{FirstToken: 5, IDs: []RequestID{{Sequence: 1}, {Sequence: 3}}}
 	previous := RequestList{FirstToken: 11, IDs: []RequestID{{Sequence: 1}, {Sequence: 2}}}
 	require.Equal(t, RequestList{FirstToken: 11, IDs: []RequestID{{Sequence: 1}, {Sequence: 3}, {Sequence: 2}}},

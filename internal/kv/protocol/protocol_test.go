@@ -8,7 +8,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 var defaultGeometry = topology.Geometry{DiskCount: 16, ParityCount: 4}
@@ -16,40 +16,40 @@ var defaultGeometry = topology.Geometry{DiskCount: 16, ParityCount: 4}
 // firstDisks returns the positions below count.
 func firstDisks(count int) diskset.Mask { return diskset.Mask(1<<count - 1) }
 
-func TestChooseVersion(t *testing.T) {
-	marked := VersionReport{Version: versioned.Version{Token: 2}, IsMarked: true}
-	unmarked := VersionReport{Version: versioned.Version{Token: 4}, IsDecodable: true}
-	require.Equal(t, Choice{Action: Use, Index: NoVersion}, ChooseVersion(nil))
-	require.Equal(t, Choice{Action: Use}, ChooseVersion([]VersionReport{marked}))
-	require.Equal(t, Choice{Action: Undecided}, ChooseVersion([]VersionReport{unmarked, marked}))
-	require.Panics(t, func() { ChooseVersion([]VersionReport{marked, unmarked}) })
+func TestChooseRevision(t *testing.T) {
+	marked := RevisionReport{Revision: revisioned.Revision{Token: 2}, IsMarked: true}
+	unmarked := RevisionReport{Revision: revisioned.Revision{Token: 4}, IsDecodable: true}
+	require.Equal(t, Choice{Action: Use, Index: NoRevision}, ChooseRevision(nil))
+	require.Equal(t, Choice{Action: Use}, ChooseRevision([]RevisionReport{marked}))
+	require.Equal(t, Choice{Action: Undecided}, ChooseRevision([]RevisionReport{unmarked, marked}))
+	require.Panics(t, func() { ChooseRevision([]RevisionReport{marked, unmarked}) })
 }
 
-func TestRecoverVersion(t *testing.T) {
-	older := VersionReport{Version: versioned.Version{Token: 2}, Disks: firstDisks(9), IsMarked: true}
+func TestRecoverRevision(t *testing.T) {
+	older := RevisionReport{Revision: revisioned.Revision{Token: 2}, Disks: firstDisks(9), IsMarked: true}
 	useNewest, rewriteNewest, rewriteOlder := Choice{Action: Use}, Choice{Action: Rewrite}, Choice{Action: Rewrite, Index: 1}
 	for name, test := range map[string]struct {
-		newest        VersionReport // has token 10
+		newest        RevisionReport // has token 10
 		fencedCount   int
 		scopeMinToken uint64
 		expected      Choice
 	}{
-		"marked on one disk":            {newest: VersionReport{Disks: 1, IsMarked: true}, fencedCount: 9, expected: useNewest},
-		"decodable":                     {newest: VersionReport{Disks: firstDisks(5), IsDecodable: true}, fencedCount: 9, expected: rewriteNewest},
-		"decodable, but m+1 lack it":    {newest: VersionReport{Disks: firstDisks(4), IsDecodable: true}, fencedCount: 9, expected: rewriteOlder},
-		"m+1 fenced disks lack it":      {newest: VersionReport{Disks: firstDisks(4)}, fencedCount: 9, expected: rewriteOlder},
-		"m fenced disks lack it":        {newest: VersionReport{Disks: firstDisks(5)}, fencedCount: 9, expected: Choice{Action: Undecided}},
-		"one more grant decides":        {newest: VersionReport{Disks: firstDisks(5)}, fencedCount: 10, expected: rewriteOlder},
-		"from a deleted bucket":         {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteOlder},
-		"first token of a new bucket":   {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 10, expected: rewriteNewest},
-		"deletion in an earlier bucket": {newest: VersionReport{Disks: firstDisks(9), IsDecodable: true, IsTombstone: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteNewest},
+		"marked on one disk":            {newest: RevisionReport{Disks: 1, IsMarked: true}, fencedCount: 9, expected: useNewest},
+		"decodable":                     {newest: RevisionReport{Disks: firstDisks(5), IsDecodable: true}, fencedCount: 9, expected: rewriteNewest},
+		"decodable, but m+1 lack it":    {newest: RevisionReport{Disks: firstDisks(4), IsDecodable: true}, fencedCount: 9, expected: rewriteOlder},
+		"m+1 fenced disks lack it":      {newest: RevisionReport{Disks: firstDisks(4)}, fencedCount: 9, expected: rewriteOlder},
+		"m fenced disks lack it":        {newest: RevisionReport{Disks: firstDisks(5)}, fencedCount: 9, expected: Choice{Action: Undecided}},
+		"one more grant decides":        {newest: RevisionReport{Disks: firstDisks(5)}, fencedCount: 10, expected: rewriteOlder},
+		"from a deleted bucket":         {newest: RevisionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteOlder},
+		"first token of a new bucket":   {newest: RevisionReport{Disks: firstDisks(9), IsDecodable: true}, fencedCount: 9, scopeMinToken: 10, expected: rewriteNewest},
+		"deletion in an earlier bucket": {newest: RevisionReport{Disks: firstDisks(9), IsDecodable: true, IsTombstone: true}, fencedCount: 9, scopeMinToken: 11, expected: rewriteNewest},
 	} {
-		test.newest.Version.Token = 10
-		actual := RecoverVersion(defaultGeometry, []VersionReport{test.newest, older}, firstDisks(test.fencedCount), test.scopeMinToken)
+		test.newest.Revision.Token = 10
+		actual := RecoverRevision(defaultGeometry, []RevisionReport{test.newest, older}, firstDisks(test.fencedCount), test.scopeMinToken)
 		require.Equal(t, test.expected, actual, name)
 	}
-	require.Equal(t, Choice{Action: Rewrite, Index: NoVersion}, RecoverVersion(defaultGeometry, []VersionReport{{Disks: 1}}, firstDisks(9), 0))
-	require.Panics(t, func() { RecoverVersion(defaultGeometry, nil, firstDisks(8), 0) })
+	require.Equal(t, Choice{Action: Rewrite, Index: NoRevision}, RecoverRevision(defaultGeometry, []RevisionReport{{Disks: 1}}, firstDisks(9), 0))
+	require.Panics(t, func() { RecoverRevision(defaultGeometry, nil, firstDisks(8), 0) })
 }
 
 func listSmallGeometries() (geometries []topology.Geometry) {
@@ -71,29 +71,29 @@ func listSubsets(geometry topology.Geometry, minCount, maxCount int) (subsets []
 	return subsets
 }
 
-func TestEveryMajorityRecoversEveryCommittedVersion(t *testing.T) {
+func TestEveryMajorityRecoversEveryCommittedRevision(t *testing.T) {
 	for _, geometry := range listSmallGeometries() {
 		for _, written := range listSubsets(geometry, geometry.WriteQuorum(), geometry.DiskCount) {
 			for _, fenced := range listSubsets(geometry, geometry.LockQuorum(), geometry.DiskCount) {
-				report := VersionReport{Disks: written & fenced}
-				require.Equal(t, Undecided, RecoverVersion(geometry, []VersionReport{report}, fenced, 0).Action, "with corrupt shards")
+				report := RevisionReport{Disks: written & fenced}
+				require.Equal(t, Undecided, RecoverRevision(geometry, []RevisionReport{report}, fenced, 0).Action, "with corrupt shards")
 				report.IsDecodable = report.Disks.Count() >= geometry.InlineDataShards()
-				require.Equal(t, Choice{Action: Rewrite}, RecoverVersion(geometry, []VersionReport{report}, fenced, 0))
+				require.Equal(t, Choice{Action: Rewrite}, RecoverRevision(geometry, []RevisionReport{report}, fenced, 0))
 			}
 		}
 	}
 }
 
-func TestIsCachedVersionValid(t *testing.T) {
-	version := versioned.Version{Token: 4, Sequence: 2}
-	writeLock := CachedVersion{Version: version, Token: 6, PurgeEpoch: 3}
-	readLock := CachedVersion{Version: version, PurgeEpoch: 3}
-	require.True(t, IsCachedVersionValid(readLock, version, 3))
-	require.True(t, IsCachedVersionValid(readLock, versioned.Version{}, 3), "the disk missed the version")
-	require.True(t, IsCachedVersionValid(writeLock, versioned.Version{Token: 6, Sequence: 1}, 3), "the holder's own write")
-	require.False(t, IsCachedVersionValid(writeLock, versioned.Version{Token: 8, Sequence: 1}, 3), "a later holder's write")
-	require.False(t, IsCachedVersionValid(readLock, versioned.Version{Token: 4, Sequence: 3}, 3), "an earlier holder's write")
-	require.False(t, IsCachedVersionValid(readLock, versioned.Version{}, 5), "a tombstone may have been purged")
+func TestIsCachedRevisionValid(t *testing.T) {
+	revision := revisioned.Revision{Token: 4, Sequence: 2}
+	writeLock := CachedRevision{Revision: revision, Token: 6, PurgeEpoch: 3}
+	readLock := CachedRevision{Revision: revision, PurgeEpoch: 3}
+	require.True(t, IsCachedRevisionValid(readLock, revision, 3))
+	require.True(t, IsCachedRevisionValid(readLock, revisioned.Revision{}, 3), "the disk missed the revision")
+	require.True(t, IsCachedRevisionValid(writeLock, revisioned.Revision{Token: 6, Sequence: 1}, 3), "the holder's own write")
+	require.False(t, IsCachedRevisionValid(writeLock, revisioned.Revision{Token: 8, Sequence: 1}, 3), "a later holder's write")
+	require.False(t, IsCachedRevisionValid(readLock, revisioned.Revision{Token: 4, Sequence: 3}, 3), "an earlier holder's write")
+	require.False(t, IsCachedRevisionValid(readLock, revisioned.Revision{}, 5), "a tombstone may have been purged")
 }
 
 func TestTicketAuthorizesOnlyItsTokens(t *testing.T) {
@@ -108,19 +108,19 @@ func TestTicketAuthorizesOnlyItsTokens(t *testing.T) {
 }
 
 func TestMayReplace(t *testing.T) {
-	first, second := versioned.Version{Token: 2, Sequence: 1}, versioned.Version{Token: 2, Sequence: 2}
-	present, absent := Predecessor{Version: first, Token: 4}, Predecessor{Token: 4}
+	first, second := revisioned.Revision{Token: 2, Sequence: 1}, revisioned.Revision{Token: 2, Sequence: 2}
+	present, absent := Predecessor{Revision: first, Token: 4}, Predecessor{Token: 4}
 	require.True(t, MayReplace(present, first, 9))
-	require.True(t, MayReplace(present, versioned.Version{}, 3), "the predecessor was a tombstone, which is purged")
-	require.True(t, MayReplace(absent, versioned.Version{}, 3))
-	require.False(t, MayReplace(absent, versioned.Version{}, 5), "a later tombstone may be purged")
+	require.True(t, MayReplace(present, revisioned.Revision{}, 3), "the predecessor was a tombstone, which is purged")
+	require.True(t, MayReplace(absent, revisioned.Revision{}, 3))
+	require.False(t, MayReplace(absent, revisioned.Revision{}, 5), "a later tombstone may be purged")
 	require.False(t, MayReplace(present, second, 0))
 	require.False(t, MayReplace(absent, first, 0))
 }
 
 func TestResolveOutcome(t *testing.T) {
 	id, other := RequestID{Origin: 1, Sequence: 1}, RequestID{Origin: 2, Sequence: 1}
-	ticket, committed := Ticket{MinToken: 4, MaxToken: 8}, versioned.Version{Token: 10}
+	ticket, committed := Ticket{MinToken: 4, MaxToken: 8}, revisioned.Revision{Token: 10}
 	for name, test := range map[string]struct {
 		list     RequestList
 		expected Outcome
@@ -132,7 +132,7 @@ func TestResolveOutcome(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, ResolveOutcome(id, ticket, committed, test.list), name)
 	}
-	require.Panics(t, func() { ResolveOutcome(id, ticket, versioned.Version{Token: 8}, RequestList{}) })
+	require.Panics(t, func() { ResolveOutcome(id, ticket, revisioned.Revision{Token: 8}, RequestList{}) })
 }
 
 func TestSourcesAreSufficient(t *testing.T) {
@@ -174,25 +174,25 @@ func TestSufficientSourcesIntersectEveryMajorityInAnIntactDisk(t *testing.T) {
 }
 
 func TestPurgeRules(t *testing.T) {
-	older := versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Marked}
-	tombstone := versioned.Record{Version: versioned.Version{Token: 4}, Flags: versioned.Tombstone | versioned.Marked}
-	unmarked := versioned.Record{Version: tombstone.Version, Flags: versioned.Tombstone}
-	newer := versioned.Record{Version: versioned.Version{Token: 6}}
+	older := revisioned.Record{Revision: revisioned.Revision{Token: 2}, Flags: revisioned.Marked}
+	tombstone := revisioned.Record{Revision: revisioned.Revision{Token: 4}, Flags: revisioned.Tombstone | revisioned.Marked}
+	unmarked := revisioned.Record{Revision: tombstone.Revision, Flags: revisioned.Tombstone}
+	newer := revisioned.Record{Revision: revisioned.Revision{Token: 6}}
 	for name, test := range map[string]struct {
-		records                  []versioned.Record
+		records                  []revisioned.Record
 		isPurgeable, isConfirmed bool
 	}{
-		"committed tombstone": {records: []versioned.Record{tombstone}, isPurgeable: true, isConfirmed: true},
-		"being overwritten":   {records: []versioned.Record{tombstone, newer}, isConfirmed: true},
-		"not committed":       {records: []versioned.Record{unmarked}},
-		"above a live one":    {records: []versioned.Record{older, unmarked}},
-		"missed":              {records: []versioned.Record{older}},
+		"committed tombstone": {records: []revisioned.Record{tombstone}, isPurgeable: true, isConfirmed: true},
+		"being overwritten":   {records: []revisioned.Record{tombstone, newer}, isConfirmed: true},
+		"not committed":       {records: []revisioned.Record{unmarked}},
+		"above a live one":    {records: []revisioned.Record{older, unmarked}},
+		"missed":              {records: []revisioned.Record{older}},
 		"no record":           {},
 	} {
 		require.Equal(t, test.isPurgeable, IsPurgeable(test.records), name)
-		require.Equal(t, test.isConfirmed, ConfirmsTombstone(test.records, tombstone.Version), name)
+		require.Equal(t, test.isConfirmed, ConfirmsTombstone(test.records, tombstone.Revision), name)
 	}
-	tombstones := []versioned.Change{{Version: versioned.Version{Token: 8}}, {Version: versioned.Version{Token: 4}}}
+	tombstones := []revisioned.Change{{Revision: revisioned.Revision{Token: 8}}, {Revision: revisioned.Revision{Token: 4}}}
 	require.EqualValues(t, 9, ChoosePurgeEpoch([]diskset.DiskEpochs{{PurgeEpoch: 3}}, tombstones))
 	require.EqualValues(t, 21, ChoosePurgeEpoch([]diskset.DiskEpochs{{PurgeEpoch: 20}, {PurgeEpoch: 3}}, tombstones))
 }

@@ -5,14 +5,14 @@ import (
 	"skerry/internal/format/errcode"
 )
 
-// Scope is one disk's newest version of the record that admits a bucket's objects to its set.
+// Scope is one disk's newest revision of the record that admits a bucket's objects to its set.
 type Scope struct {
 	IsKnown, IsOpen bool
 	// MinToken is above the token of every write to an earlier bucket of the same name.
 	MinToken uint64
 }
 
-// CheckScope returns the reason, if any, for which a disk refuses a live version with token in scope.
+// CheckScope returns the reason, if any, for which a disk refuses a live revision with token in scope.
 //
 // A bucket is deleted by closing its scope on W disks and then finding it empty. A later write can
 // be accepted only by the m disks that missed the closing, and by the m that have lost the record and do not
@@ -27,7 +27,7 @@ func CheckScope(geometry topology.Geometry, scope Scope, isVoting bool, token ui
 	case !scope.IsOpen:
 		return errcode.ScopeClosed
 	case token < scope.MinToken:
-		// RecoverVersion discards such a version, so it must not be acknowledged.
+		// RecoverRevision discards such a revision, so it must not be acknowledged.
 		return errcode.Fenced
 	}
 	return nil

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 // ticketTokenCount is the number of locks that a set may take between a gateway's latest reply
@@ -43,21 +43,21 @@ func (t Ticket) Authorizes(token uint64) bool {
 // any time. It bounds how late that is if the client or the gateway has left without resolving the write.
 func IsTicketExpired(expiresAt, now time.Duration) bool { return now > expiresAt }
 
-// Predecessor is the version that a key had under a write lock. Every later write of the key has at least that Token.
+// Predecessor is the revision that a key had under a write lock. Every later write of the key has at least that Token.
 type Predecessor struct {
-	Version versioned.Version
-	Token   uint64
+	Revision revisioned.Revision
+	Token    uint64
 }
 
 // MayReplace reports whether a write that is limited to predecessor may replace current.
 //
 // A key without a record may have been written, deleted and purged since. Purged tombstones
 // have tokens below purgeEpoch, so that is excluded unless the epoch has passed the predecessor's token.
-func MayReplace(predecessor Predecessor, current versioned.Version, purgeEpoch uint64) bool {
+func MayReplace(predecessor Predecessor, current revisioned.Revision, purgeEpoch uint64) bool {
 	if current.IsZero() {
 		return purgeEpoch <= predecessor.Token
 	}
-	return current == predecessor.Version
+	return current == predecessor.Revision
 }
 
 // RequestID identifies one write of a client.
@@ -66,7 +66,7 @@ type RequestID struct {
 	Sequence uint64
 }
 
-// RequestList is stored with each version. It holds every request that was applied to
+// RequestList is stored with each revision. It holds every request that was applied to
 // the key under FirstToken or a later token, and for which its gateway still waits.
 type RequestList struct {
 	FirstToken uint64
@@ -86,14 +86,14 @@ const (
 )
 
 // ResolveOutcome decides whether the write id was applied under ticket, from the
-// request list of a committed version whose token is above the ticket.
+// request list of a committed revision whose token is above the ticket.
 //
-// That version supersedes all that the write can be part of, and inherits the list of the one
+// That revision supersedes all that the write can be part of, and inherits the list of the one
 // that it continues. The absence of id is proof only if the list covers the whole ticket. A purge
 // discards the list together with its tombstone, and a list that has grown too long is emptied.
-func ResolveOutcome(id RequestID, ticket Ticket, committed versioned.Version, list RequestList) Outcome {
+func ResolveOutcome(id RequestID, ticket Ticket, committed revisioned.Revision, list RequestList) Outcome {
 	if committed.Token <= ticket.MaxToken {
-		panic(fmt.Sprintf("resolve from version=%v, expected a token above %d", committed, ticket.MaxToken))
+		panic(fmt.Sprintf("resolve from revision=%v, expected a token above %d", committed, ticket.MaxToken))
 	}
 	switch {
 	case slices.Contains(list.IDs, id):

@@ -7,7 +7,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/voter"
@@ -15,7 +15,7 @@ import (
 )
 
 // DropObserver is called after the removal of each key.
-type DropObserver func(key string, newest versioned.Record)
+type DropObserver func(key string, newest revisioned.Record)
 
 // DropForeignRecords removes from the disk the records of the slots that have left its
 // set in the current layout. It returns at once if this incarnation of the disk has already done so.
@@ -34,7 +34,7 @@ func (p *Purger) DropBeforeAdopting(ctx context.Context, purgeEpoch uint64) erro
 	if err != nil || layout.Epoch == topology.InitialEpoch || purgeEpoch <= p.voter.GetEpochs().PurgeEpoch {
 		return err
 	}
-	return p.dropForeignRecords(ctx, layout, func(string, versioned.Record) {})
+	return p.dropForeignRecords(ctx, layout, func(string, revisioned.Record) {})
 }
 
 func (p *Purger) dropForeignRecords(ctx context.Context, layout *topology.Topology, observeDrop DropObserver) (err error) {
@@ -70,7 +70,7 @@ func (p *Purger) hasDroppedAll(layout *topology.Topology) bool {
 // dropPage returns the start of the next page, or "" after the last.
 func (p *Purger) dropPage(ctx context.Context, layout *topology.Topology, startAt string, observeDrop DropObserver) (nextKey string, err error) {
 	var foreign []disk.ShardRef
-	nextKey, err = p.scanPage(ctx, startAt, func(key string, records []versioned.Record) {
+	nextKey, err = p.scanPage(ctx, startAt, func(key string, records []revisioned.Record) {
 		if p.mayDrop(layout, key) {
 			newest := records[len(records)-1]
 			newest.Header = slices.Clone(newest.Header)
@@ -81,7 +81,7 @@ func (p *Purger) dropPage(ctx context.Context, layout *topology.Topology, startA
 		return "", err
 	}
 	for _, newest := range foreign {
-		if err := p.voter.RemoveVersions(ctx, versioned.Change{Key: newest.Key, Version: newest.Record.Version}); err != nil {
+		if err := p.voter.RemoveRevisions(ctx, revisioned.Change{Key: newest.Key, Revision: newest.Record.Revision}); err != nil {
 			return "", err
 		}
 		observeDrop(newest.Key, newest.Record)
@@ -89,7 +89,7 @@ func (p *Purger) dropPage(ctx context.Context, layout *topology.Topology, startA
 	return nextKey, nil
 }
 
-// mayDrop must follow the read of the versions to drop, since the slot can return during a delayed pass.
+// mayDrop must follow the read of the revisions to drop, since the slot can return during a delayed pass.
 func (p *Purger) mayDrop(layout *topology.Topology, key string) bool {
 	role, _ := record.Key{Set: p.set.Index, Name: key}.FindRole(layout)
 	if role == protocol.Foreign {

@@ -12,7 +12,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/record"
@@ -31,7 +31,7 @@ type interceptedWrites struct {
 	beforePut func()
 }
 
-func (w *interceptedWrites) PutRecord(key string, record versioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error {
+func (w *interceptedWrites) PutRecord(key string, record revisioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error {
 	w.beforePut()
 	return w.WriteTracker.PutRecord(key, record, shard, acknowledged, done)
 }
@@ -58,7 +58,7 @@ func moveSlotAway(t *testing.T, tracker *topology.Tracker, name string) {
 	tracker.Install(layout)
 }
 
-func requireVersionCount(t *testing.T, store *disk.Store, name string, expected int) {
+func requireRevisionCount(t *testing.T, store *disk.Store, name string, expected int) {
 	records, err := store.Get(name)
 	require.NoError(t, err)
 	require.Len(t, records, expected)
@@ -69,15 +69,15 @@ func TestDropRemovesOnlyTheMovedSlot(t *testing.T) {
 		v := testvoter.OpenJoined(t, options)
 		names := listNamesInFirstSet(options.Layout.Current(), 2)
 		for _, name := range names {
-			require.NoError(t, testvoter.StoreVersion(t.Context(), v, name, 8, versioned.Marked))
+			require.NoError(t, testvoter.StoreRevision(t.Context(), v, name, 8, revisioned.Marked))
 		}
 		moveSlotAway(t, options.Layout, names[0])
 		var dropped []string
-		observeDrop := func(key string, _ versioned.Record) { dropped = append(dropped, key) }
+		observeDrop := func(key string, _ revisioned.Record) { dropped = append(dropped, key) }
 		require.NoError(t, purge.NewPurger(v, options.Layout, unlimitedPacer{}).DropForeignRecords(t.Context(), observeDrop))
 		require.Equal(t, names[:1], dropped)
-		requireVersionCount(t, options.Store, names[0], 0)
-		requireVersionCount(t, options.Store, names[1], 1)
+		requireRevisionCount(t, options.Store, names[0], 0)
+		requireRevisionCount(t, options.Store, names[1], 1)
 	})
 }
 
@@ -93,14 +93,14 @@ func TestDropWaitsForAWriteThatPrecedesItsLayout(t *testing.T) {
 			moveSlotAway(t, options.Layout, name)
 			// Otherwise the drop would begin with this fsync, and could be late without waiting for the write.
 			require.NoError(t, v.SyncLayoutEpoch(t.Context(), options.Layout.Current().Epoch))
-			go func() { results <- purger.DropForeignRecords(t.Context(), func(string, versioned.Record) {}) }()
+			go func() { results <- purger.DropForeignRecords(t.Context(), func(string, revisioned.Record) {}) }()
 			// The drop waits for a mutex, which stops the virtual clock. A drop that does not wait finishes during these yields.
 			for yieldCount := 0; yieldCount < 100_000 && len(results) == 0; yieldCount++ {
 				runtime.Gosched()
 			}
 		}
-		require.NoError(t, testvoter.StoreVersion(t.Context(), v, name, 8, versioned.Tombstone))
+		require.NoError(t, testvoter.StoreRevision(t.Context(), v, name, 8, revisioned.Tombstone))
 		require.NoError(t, <-results)
-		requireVersionCount(t, options.Store, name, 0)
+		requireRevisionCount(t, options.Store, name, 0)
 	})
 }

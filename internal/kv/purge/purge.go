@@ -12,8 +12,8 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/voter"
@@ -35,9 +35,9 @@ const (
 
 // Purge removes committed tombstones that isOld accepts from every disk of the set, with one scan of the index.
 // Package protocol describes its two phases.
-func (p *Purger) Purge(ctx context.Context, isOld func(versioned.Record) bool) (purgedCount int, err error) {
+func (p *Purger) Purge(ctx context.Context, isOld func(revisioned.Record) bool) (purgedCount int, err error) {
 	for startAt, hasMore := "", true; hasMore; hasMore = startAt != "" {
-		var tombstones []versioned.Change
+		var tombstones []revisioned.Change
 		tombstones, startAt, err = p.findTombstones(ctx, startAt, isOld)
 		if err != nil || len(tombstones) == 0 {
 			return purgedCount, err
@@ -52,7 +52,7 @@ func (p *Purger) Purge(ctx context.Context, isOld func(versioned.Record) bool) (
 }
 
 // runPurge also requires, unless droppedEpoch is 0, that each disk has dropped the slots that had left by that layout epoch.
-func (p *Purger) runPurge(ctx context.Context, tombstones []versioned.Change, droppedEpoch uint64) (purgedCount int, err error) {
+func (p *Purger) runPurge(ctx context.Context, tombstones []revisioned.Change, droppedEpoch uint64) (purgedCount int, err error) {
 	all := p.set.AllPositions()
 	token := p.set.View.AllocateToken(p.set.Transport.Self())
 	askAll := func(method rpc.Method, class transport.Class, request []byte) (*quorum.Replies, error) {
@@ -78,7 +78,7 @@ func (p *Purger) runPurge(ctx context.Context, tombstones []versioned.Change, dr
 	if err != nil {
 		return 0, fmt.Errorf("prepare purge epoch=%d: %w", epoch, err)
 	}
-	var confirmed []versioned.Change
+	var confirmed []revisioned.Change
 	for index, tombstone := range tombstones {
 		isEverywhere := true
 		for _, isHeld := range prepared.Bodies[:p.set.DiskCount] {
@@ -98,13 +98,13 @@ func (p *Purger) runPurge(ctx context.Context, tombstones []versioned.Change, dr
 }
 
 // findTombstones scans from startAt until it has the tombstones of one purge. nextKey is "" at the end of the index.
-func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(versioned.Record) bool) (tombstones []versioned.Change, nextKey string, err error) {
+func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(revisioned.Record) bool) (tombstones []revisioned.Change, nextKey string, err error) {
 	size := 0
 	for {
-		startAt, err = p.scanPage(ctx, startAt, func(key string, records []versioned.Record) {
+		startAt, err = p.scanPage(ctx, startAt, func(key string, records []revisioned.Record) {
 			if protocol.IsPurgeable(records) && isOld(records[0]) && p.mayPurge(key) {
-				p.set.View.ObserveToken(records[0].Version.Token)
-				tombstones = append(tombstones, versioned.Change{Key: strings.Clone(key), Version: records[0].Version})
+				p.set.View.ObserveToken(records[0].Revision.Token)
+				tombstones = append(tombstones, revisioned.Change{Key: strings.Clone(key), Revision: records[0].Revision})
 				size += len(key) + message.RecordOverheadBytes
 			}
 		})
@@ -116,7 +116,7 @@ func (p *Purger) findTombstones(ctx context.Context, startAt string, isOld func(
 }
 
 // visitInSteps calls visit for each tombstone, and pauses in proportion to the time that this takes.
-func visitInSteps(ctx context.Context, tombstones []versioned.Change, visit func(versioned.Change) error) error {
+func visitInSteps(ctx context.Context, tombstones []revisioned.Change, visit func(revisioned.Change) error) error {
 	for step := range slices.Chunk(tombstones, tombstonesPerStep) {
 		startTime := time.Now()
 		for _, tombstone := range step {
@@ -132,17 +132,17 @@ func visitInSteps(ctx context.Context, tombstones []versioned.Change, visit func
 }
 
 // confirmTombstone applies protocol.ConfirmsTombstone.
-func (p *Purger) confirmTombstone(tombstone versioned.Change) (bool, error) {
+func (p *Purger) confirmTombstone(tombstone revisioned.Change) (bool, error) {
 	records, err := p.store.Get(tombstone.Key)
-	if err != nil || protocol.ConfirmsTombstone(records, tombstone.Version) {
+	if err != nil || protocol.ConfirmsTombstone(records, tombstone.Revision) {
 		return err == nil, err
 	}
 	// The sender's mark proves the commit, and this disk's own mark may have been lost.
-	if err := p.store.Mark(tombstone.Key, tombstone.Version); err != nil {
+	if err := p.store.Mark(tombstone.Key, tombstone.Revision); err != nil {
 		return false, err
 	}
 	records, err = p.store.Get(tombstone.Key)
-	return protocol.ConfirmsTombstone(records, tombstone.Version), err
+	return protocol.ConfirmsTombstone(records, tombstone.Revision), err
 }
 
 // handlePreparePurge replies with one byte per tombstone: 1 if this disk durably holds it marked.
@@ -161,7 +161,7 @@ func (p *Purger) handlePreparePurge(c voter.Call, body []byte) error {
 				return nil, err
 			}
 		}
-		err = visitInSteps(c.Request.Context(), tombstones, func(tombstone versioned.Change) error {
+		err = visitInSteps(c.Request.Context(), tombstones, func(tombstone revisioned.Change) error {
 			holdsTombstone, err := p.confirmTombstone(tombstone)
 			if err != nil {
 				return err
@@ -196,7 +196,7 @@ func (p *Purger) handleCompletePurge(c voter.Call, body []byte) error {
 			return nil, err
 		}
 		ctx := c.Request.Context()
-		if err := visitInSteps(ctx, tombstones, func(tombstone versioned.Change) error { return p.voter.RemoveVersions(ctx, tombstone) }); err != nil {
+		if err := visitInSteps(ctx, tombstones, func(tombstone revisioned.Change) error { return p.voter.RemoveRevisions(ctx, tombstone) }); err != nil {
 			return nil, err
 		}
 		return nil, p.store.Sync(context.Background())

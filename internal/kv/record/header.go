@@ -7,7 +7,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 )
 
@@ -17,7 +17,7 @@ const (
 	openScopeBit = 0x80
 )
 
-// State is a version of a key, which may be a tombstone. It is immutable once shared.
+// State is a revision of a key, which may be a tombstone. It is immutable once shared.
 type State struct {
 	Value
 	Exists   bool
@@ -26,13 +26,13 @@ type State struct {
 	ScopeMinToken uint64
 	// EncodedValue is the part of the stored header that gateways need.
 	EncodedValue []byte
-	// Overwritten is known only to the holder that wrote this version.
-	Overwritten OverwrittenVersions
+	// Overwritten is known only to the holder that wrote this revision.
+	Overwritten OverwrittenRevisions
 	// unknownTail holds the fields of a later release, so that a rewrite preserves them.
 	unknownTail []byte
 }
 
-// NewAbsentState returns the state of a key without a record. Every version that it had has a token below absenceToken.
+// NewAbsentState returns the state of a key without a record. Every revision that it had has a token below absenceToken.
 func NewAbsentState(absenceToken uint64) *State {
 	return &State{Requests: protocol.RequestList{FirstToken: absenceToken}}
 }
@@ -41,7 +41,7 @@ func NewAbsentState(absenceToken uint64) *State {
 func (s *State) HasData() bool { return len(s.Data) == s.DataSize }
 
 // Encode returns the stored form of s, the state of the key name, and sets EncodedValue.
-func (s *State) Encode(name string, dataShards int) versioned.Record {
+func (s *State) Encode(name string, dataShards int) revisioned.Record {
 	header := make([]byte, 1, 64+len(s.ETag)+len(s.Meta))
 	header[0] = headerFormatVersion
 	isOpenScope := strings.HasPrefix(name, recordname.ScopeRecordPrefix) && len(s.Meta) > 0 && s.Meta[0] == ScopeOpen
@@ -67,24 +67,24 @@ func (s *State) Encode(name string, dataShards int) versioned.Record {
 	if hasStartTime {
 		header = append(AppendStartTime(header, s.StartTime), s.unknownTail...)
 	}
-	return versioned.Record{Version: s.Version, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
+	return revisioned.Record{Revision: s.Revision, Flags: s.Flags(), DataShards: uint8(dataShards), Header: header}
 }
 
 // Flags returns the flags of the stored form.
-func (s *State) Flags() versioned.Flags {
+func (s *State) Flags() revisioned.Flags {
 	switch {
 	case !s.Exists:
-		return versioned.Tombstone
+		return revisioned.Tombstone
 	case s.HasExtents:
-		return versioned.HasExtents
+		return revisioned.HasExtents
 	}
 	return 0
 }
 
 // DecodeState decodes a stored record, without its Data. The result aliases the record's Header.
-func DecodeState(stored versioned.Record) (*State, error) {
+func DecodeState(stored revisioned.Record) (*State, error) {
 	d := wire.NewDecoder(stored.Header)
-	s := &State{Value: ReadValue(d, stored.Version, stored.Flags), Exists: stored.Flags&versioned.Tombstone == 0}
+	s := &State{Value: ReadValue(d, stored.Revision, stored.Flags), Exists: stored.Flags&revisioned.Tombstone == 0}
 	s.EncodedValue = stored.Header[:len(stored.Header)-d.Len()]
 	s.Requests.FirstToken = d.Uvarint()
 	s.Requests.IDs = make([]protocol.RequestID, d.Count())
@@ -99,30 +99,30 @@ func DecodeState(stored versioned.Record) (*State, error) {
 		s.unknownTail = d.Rest()
 	}
 	if d.Err() != nil {
-		return s, fmt.Errorf("header of version=%v is not in format version %d: %w", stored.Version, headerFormatVersion, d.Err())
+		return s, fmt.Errorf("header of revision=%v is not in format version %d: %w", stored.Revision, headerFormatVersion, d.Err())
 	}
 	return s, nil
 }
 
 // ParseValue decodes a stored record, without its Data. Meta aliases the record's Header.
-func ParseValue(stored versioned.Record) (Value, error) {
+func ParseValue(stored revisioned.Record) (Value, error) {
 	s, err := DecodeState(stored)
 	return s.Value, err
 }
 
 // ParseScope decodes a stored scope record. A malformed one is closed.
-func ParseScope(stored versioned.Record) protocol.Scope {
+func ParseScope(stored revisioned.Record) protocol.Scope {
 	s, err := DecodeState(stored)
 	isOpen := err == nil && stored.Header[0]&openScopeBit != 0
 	return protocol.Scope{IsKnown: true, IsOpen: isOpen, MinToken: s.ScopeMinToken}
 }
 
 // ReadValue decodes a State.EncodedValue. The result aliases the input of d.
-func ReadValue(d *wire.Decoder, version versioned.Version, flags versioned.Flags) Value {
+func ReadValue(d *wire.Decoder, revision revisioned.Revision, flags revisioned.Flags) Value {
 	if d.Byte()&^openScopeBit != headerFormatVersion {
 		d.Fail()
 	}
-	value := Value{Version: version, HasExtents: flags&versioned.HasExtents != 0}
+	value := Value{Revision: revision, HasExtents: flags&revisioned.HasExtents != 0}
 	value.ModTime = time.UnixMilli(int64(d.Uvarint()))
 	value.DataSize = d.Int(MaxDataSize)
 	value.ETag = d.Text()

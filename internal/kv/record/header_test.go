@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 )
 
-func encodeExample(scopeMinToken uint64) versioned.Record {
+func encodeExample(scopeMinToken uint64) revisioned.Record {
 	state := State{
 		Value:         Value{ModTime: time.UnixMilli(5), ETag: "etag", Meta: []byte{ScopeOpen}, DataSize: 4},
 		Exists:        true,
@@ -37,7 +37,7 @@ func TestRewritePreservesUnknownFields(t *testing.T) {
 func FuzzDecodeState(f *testing.F) {
 	f.Add(encodeExample(7).Header)
 	f.Fuzz(func(t *testing.T, header []byte) {
-		decoded, err := DecodeState(versioned.Record{Header: header})
+		decoded, err := DecodeState(revisioned.Record{Header: header})
 		if err != nil {
 			return
 		}

@@ -3,20 +3,20 @@ package record
 import (
 	"fmt"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
-// ErrOverwritten is the ErrPreconditionFailed of an IfVersion whose successor depends on nothing of that version
+// ErrOverwritten is the ErrPreconditionFailed of an IfRevision whose successor depends on nothing of that revision
 // but its ETag. A change that keeps the ETag may count as applied immediately before that successor, where no read observes it.
-var ErrOverwritten = fmt.Errorf("%w: the version has been overwritten", ErrPreconditionFailed)
+var ErrOverwritten = fmt.Errorf("%w: the revision has been overwritten", ErrPreconditionFailed)
 
-// OverwrittenVersions is a range of one token's versions, each of which was followed by
+// OverwrittenRevisions is a range of one token's revisions, each of which was followed by
 // an overwrite as in ErrOverwritten. The zero value is empty.
-type OverwrittenVersions struct{ first, last versioned.Version }
+type OverwrittenRevisions struct{ first, last revisioned.Revision }
 
-// Extend returns the range after an overwrite of previous, which is zero unless it is a version of its own.
+// Extend returns the range after an overwrite of previous, which is zero unless it is a revision of its own.
 // The caller must reset the range at any other write.
-func (o OverwrittenVersions) Extend(previous versioned.Version) OverwrittenVersions {
+func (o OverwrittenRevisions) Extend(previous revisioned.Revision) OverwrittenRevisions {
 	switch {
 	case previous.IsZero():
 	case o.first.IsZero() || o.first.Token != previous.Token:
@@ -27,7 +27,7 @@ func (o OverwrittenVersions) Extend(previous versioned.Version) OverwrittenVersi
 	return o
 }
 
-// Contains reports whether version is in the range.
-func (o OverwrittenVersions) Contains(version versioned.Version) bool {
-	return !version.IsZero() && version.Token == o.first.Token && o.first.Sequence <= version.Sequence && version.Sequence <= o.last.Sequence
+// Contains reports whether revision is in the range.
+func (o OverwrittenRevisions) Contains(revision revisioned.Revision) bool {
+	return !revision.IsZero() && revision.Token == o.first.Token && o.first.Sequence <= revision.Sequence && revision.Sequence <= o.last.Sequence
 }

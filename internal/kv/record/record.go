@@ -9,7 +9,7 @@ import (
 
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 // Errors of package kv. Its Write says which of them leave the outcome unknown.
@@ -47,9 +47,9 @@ type Key struct {
 // Scope returns the scope of k, or "" if it has none.
 func (k Key) Scope() string { return recordname.FindScope(k.Name) }
 
-// Value is one version of a record. Its slices are shared and must not be modified.
+// Value is one revision of a record. Its slices are shared and must not be modified.
 type Value struct {
-	Version    versioned.Version
+	Revision   revisioned.Revision
 	ModTime    time.Time // by the time of the set; orders only late writes
 	StartTime  time.Time // see GetStartTime
 	ETag       string
@@ -66,20 +66,20 @@ func (v *Value) GetStartTime() time.Time { return cmp.Or(v.StartTime, v.ModTime)
 // Condition guards a Write. An empty field is not checked, and "*" matches any ETag.
 type Condition struct {
 	IfMatch, IfNoneMatch string
-	// IfVersion can fail without an intervening write, because recovery renumbers a version.
-	IfVersion versioned.Version
+	// IfRevision can fail without an intervening write, because recovery renumbers a revision.
+	IfRevision revisioned.Revision
 }
 
 // Check returns ErrNotFound or ErrPreconditionFailed unless current meets c.
 func (c Condition) Check(current *State) error {
 	matches := func(pattern string) bool { return current.Exists && (pattern == "*" || pattern == current.ETag) }
-	requiresExistence := c.IfMatch != "" || !c.IfVersion.IsZero()
+	requiresExistence := c.IfMatch != "" || !c.IfRevision.IsZero()
 	switch {
 	case requiresExistence && !current.Exists:
 		return ErrNotFound
 	case c.IfMatch != "" && !matches(c.IfMatch),
 		c.IfNoneMatch != "" && matches(c.IfNoneMatch),
-		!c.IfVersion.IsZero() && c.IfVersion != current.Version:
+		!c.IfRevision.IsZero() && c.IfRevision != current.Revision:
 		return ErrPreconditionFailed
 	}
 	return nil
@@ -93,10 +93,10 @@ type Write struct {
 	HasExtents  bool
 	KeepModTime bool
 	// SkipsAbsentKey fails the write with ErrNotFound if the key is known to be absent.
-	// Unlike a Condition, it lets the write replace a version that cannot be decoded.
+	// Unlike a Condition, it lets the write replace a revision that cannot be decoded.
 	SkipsAbsentKey bool
 	// ResetsScope states, in a write of a scope record, that no key of the scope has a committed
-	// live version. No earlier write of such a key can then become visible.
+	// live revision. No earlier write of such a key can then become visible.
 	ResetsScope bool
 	Condition   Condition
 	// Confirm, if set, runs after the key's token is taken, and again whenever the
@@ -109,11 +109,11 @@ type Write struct {
 	OpenScope func(context.Context) error
 }
 
-// IsPlainOverwrite reports whether w depends on no earlier version or token, and has no effect but to store its value.
+// IsPlainOverwrite reports whether w depends on no earlier revision or token, and has no effect but to store its value.
 func (w *Write) IsPlainOverwrite() bool {
-	dependsOnVersion := w.Condition != Condition{} || w.KeepModTime || w.SkipsAbsentKey
+	dependsOnRevision := w.Condition != Condition{} || w.KeepModTime || w.SkipsAbsentKey
 	dependsOnToken := w.Confirm != nil || w.HasExtents
-	return !dependsOnVersion && !dependsOnToken && !w.Delete && !w.ResetsScope
+	return !dependsOnRevision && !dependsOnToken && !w.Delete && !w.ResetsScope
 }
 
 // ScanRequest selects live records by name.
@@ -144,8 +144,8 @@ type ScanEntry struct {
 	Value    Value
 }
 
-// KnownData is the Data of one version of a key. The zero value denotes none.
+// KnownData is the Data of one revision of a key. The zero value denotes none.
 type KnownData struct {
-	Version versioned.Version
-	Data    []byte
+	Revision revisioned.Revision
+	Data     []byte
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"skerry/internal/base/clock"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 )
 
@@ -30,7 +30,7 @@ const (
 type Kind uint8
 
 const (
-	// Record is a record's versions and inline shards.
+	// Record is a record's revisions and inline shards.
 	Record Kind = iota
 	// Extents is the extent shards that a record references.
 	Extents
@@ -55,9 +55,9 @@ type Item struct {
 // Failure describes an attempt that left an Item unrepaired.
 type Failure struct {
 	Err error
-	// Version is the newest version of a Record that could not be decoded.
-	Version versioned.Version
-	// IsUnmarked means that Version is not known to be committed, and MayBeCommitted that
+	// Revision is the newest revision of a Record that could not be decoded.
+	Revision revisioned.Revision
+	// IsUnmarked means that Revision is not known to be committed, and MayBeCommitted that
 	// enough disks may have acknowledged it nevertheless.
 	IsUnmarked, MayBeCommitted bool
 }
@@ -68,7 +68,7 @@ type Entry struct {
 	// Verify selects the extent shards whose checksums the repair verifies.
 	// The others are only checked for presence.
 	Verify Selection
-	// FailureCount counts the consecutive attempts that failed at Failure.Version.
+	// FailureCount counts the consecutive attempts that failed at Failure.Revision.
 	Failure      Failure
 	FailureCount int
 
@@ -84,7 +84,7 @@ type Entry struct {
 func (e *Entry) IsInFlight() bool { return e.Failure.IsUnmarked && e.FailureCount == 1 }
 
 // IsUnrepairable reports whether data that may be committed has failed its repair. The first
-// failure of a Record does not count: peers drop a version as soon as a newer one is committed.
+// failure of a Record does not count: peers drop a revision as soon as a newer one is committed.
 // Nor does a repair that only waits for space.
 func (e *Entry) IsUnrepairable() bool {
 	if errors.Is(e.Failure.Err, disk.ErrFull) {
@@ -154,7 +154,7 @@ func (q *Queue) AddFailure(item Item, failure Failure) (isQueued bool) {
 		q.recordOverflow(item.Kind)
 		return false
 	}
-	if entry.Failure.Version != failure.Version {
+	if entry.Failure.Revision != failure.Revision {
 		entry.FailureCount = 0
 		entry.backoff.Reset()
 	} else if now.Before(entry.nextAttempt) {

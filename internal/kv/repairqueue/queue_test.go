@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/teststore"
@@ -40,11 +40,11 @@ func TestEntryReportedDuringItsRepairIsKept(t *testing.T) {
 	assert.Zero(t, queue.CountPending(Extents))
 }
 
-func TestUnmarkedVersionIsDamageOnlyAfterRepeatedAttempt(t *testing.T) {
+func TestUnmarkedRevisionIsDamageOnlyAfterRepeatedAttempt(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		queue := loadQueue(t, teststore.Open(t, vfs.NewMem(), format.Newest))
 		item := Item{Kind: Record, Key: "key"}
-		failure := Failure{Version: versioned.Version{Token: 1}, IsUnmarked: true, MayBeCommitted: true}
+		failure := Failure{Revision: revisioned.Revision{Token: 1}, IsUnmarked: true, MayBeCommitted: true}
 		queue.AddFailure(item, failure)
 		queue.AddFailure(item, failure)
 		assert.Zero(t, queue.CountPending(Record))
@@ -55,7 +55,7 @@ func TestUnmarkedVersionIsDamageOnlyAfterRepeatedAttempt(t *testing.T) {
 		queue.AddFailure(item, failure)
 		assert.True(t, queue.List(Record)[0].IsUnrepairable())
 
-		failure.Version.Token++
+		failure.Revision.Token++
 		queue.AddFailure(item, failure)
 		assert.Zero(t, queue.CountPending(Record))
 	})

@@ -17,7 +17,7 @@ import (
 	"skerry/internal/storage/volume"
 )
 
-// stateName holds the queue from format.Version2 on: the version as one byte, then a queuepb.Queue.
+// stateName holds the queue from format.Version2 on: the format version as one byte, then a queuepb.Queue.
 const stateName = "repair/queue"
 
 // summaryStateName holds, from format.Version4 on, the queue with overflows in place of its entries.

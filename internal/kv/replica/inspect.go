@@ -7,8 +7,8 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/diskset"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/format/rpc"
-	"skerry/internal/format/versioned"
 	"skerry/internal/kv/message"
 )
 
@@ -16,8 +16,8 @@ import (
 type Copy struct {
 	Position   int
 	Voting     bool
-	Records    []versioned.Record // oldest first
-	ShardValid []bool             // parallel to Records
+	Records    []revisioned.Record // oldest first
+	ShardValid []bool              // parallel to Records
 	Err        error
 }
 

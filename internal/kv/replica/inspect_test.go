@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/replica"
 	"skerry/internal/server"
@@ -33,7 +33,7 @@ func TestInspectReportsEveryDiskDuringPurge(t *testing.T) {
 		inspected := make(chan []replica.Copy, 1)
 		go func() { inspected <- node.Replicas.Inspect(t.Context(), 0, "Live") }()
 		time.Sleep(100 * time.Millisecond)
-		purgedCount, err := node.Replicas.Purge(t.Context(), 0, func(versioned.Record) bool { return true })
+		purgedCount, err := node.Replicas.Purge(t.Context(), 0, func(revisioned.Record) bool { return true })
 		require.NoError(t, err)
 		require.Equal(t, 1, purgedCount)
 		for _, diskCopy := range <-inspected {

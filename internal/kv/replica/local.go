@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/purge"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
@@ -41,11 +41,11 @@ func (g *Registry) IsScopeClosed(key record.Key) bool {
 }
 
 // FetchBodies calls catchup.Copier.FetchBodies. Each body is nil if the disk is offline.
-func (g *Registry) FetchBodies(ctx context.Context, set int, versions []disk.ShardRef) [][]byte {
+func (g *Registry) FetchBodies(ctx context.Context, set int, revisions []disk.ShardRef) [][]byte {
 	if r := g.findReplica(set); r != nil {
-		return r.copier.FetchBodies(ctx, versions)
+		return r.copier.FetchBodies(ctx, revisions)
 	}
-	return make([][]byte, len(versions))
+	return make([][]byte, len(revisions))
 }
 
 // Repair calls catchup.Copier.Repair. The disk must have joined.
@@ -67,7 +67,7 @@ func (g *Registry) Compare(ctx context.Context, set int, start string) (next str
 }
 
 // Purge calls purge.Purger.Purge. The disk must vote.
-func (g *Registry) Purge(ctx context.Context, set int, isOld func(versioned.Record) bool) (purgedCount int, err error) {
+func (g *Registry) Purge(ctx context.Context, set int, isOld func(revisioned.Record) bool) (purgedCount int, err error) {
 	r, err := g.findVotingReplica(set)
 	if err != nil {
 		return 0, err

@@ -3,7 +3,7 @@ package voter
 import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -26,21 +26,21 @@ func (v *Voter) RestoreBody(key record.Key, value record.Value, purgeEpoch uint6
 		return
 	}
 	records, _ := v.store.Get(key.Name)
-	if len(records) != 1 || records[0].Version != value.Version || records[0].Flags&versioned.HasBody != 0 {
+	if len(records) != 1 || records[0].Revision != value.Revision || records[0].Flags&revisioned.HasBody != 0 {
 		return
 	}
 	write := message.WriteRequest{Key: key.Name, PurgeEpoch: purgeEpoch, Record: records[0]}
-	write.Record.Flags = write.Record.Flags&^versioned.NoShard | versioned.Marked | versioned.HasBody
+	write.Record.Flags = write.Record.Flags&^revisioned.NoShard | revisioned.Marked | revisioned.HasBody
 	body := buffer.Get(int(write.Record.ShardSize) * int(write.Record.DataShards))
 	defer buffer.Put(body)
 	clear(body[copy(body, value.Data):])
-	_ = v.table.Load().AcceptCopy(key.Name, value.Version, func() error {
+	_ = v.table.Load().AcceptCopy(key.Name, value.Revision, func() error {
 		return v.storeRecord(&write, body, v.set.AllPositions(), nil)
 	})
 }
 
 // computeShard returns this disk's shard of the body of stored, in a buffer from buffer.Get.
-func (v *Voter) computeShard(stored versioned.Record, body []byte) []byte {
+func (v *Voter) computeShard(stored revisioned.Record, body []byte) []byte {
 	shards, backing := v.options.Codec.Encode(body, int(stored.DataShards))
 	defer buffer.Put(backing)
 	return append(buffer.Get(int(stored.ShardSize))[:0], shards[v.set.Position]...)

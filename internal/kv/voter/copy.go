@@ -8,7 +8,7 @@ import (
 	"skerry/internal/base/clock"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
@@ -17,28 +17,28 @@ import (
 
 const busyRetryDelay = 10 * time.Millisecond
 
-// StoreCopy stores a version that was copied from the peers, without a lock or an fsync.
+// StoreCopy stores a revision that was copied from the peers, without a lock or an fsync.
 // The peers in acknowledged have it. The disk must have joined.
 func (v *Voter) StoreCopy(ctx context.Context, write *message.WriteRequest, shard []byte, acknowledged diskset.Mask) error {
-	return v.changeCopy(ctx, v.table.Load(), write.Key, write.Record.Version, func() error {
+	return v.changeCopy(ctx, v.table.Load(), write.Key, write.Record.Revision, func() error {
 		return v.storeRecord(write, shard, acknowledged, nil)
 	})
 }
 
-// RemoveVersions removes the versions of a key up to newest. The disk must have joined.
-func (v *Voter) RemoveVersions(ctx context.Context, newest versioned.Change) error {
+// RemoveRevisions removes the revisions of a key up to newest. The disk must have joined.
+func (v *Voter) RemoveRevisions(ctx context.Context, newest revisioned.Change) error {
 	table := v.table.Load()
-	err := v.changeCopy(ctx, table, newest.Key, newest.Version, func() error { return v.store.Remove(newest.Key, newest.Version) })
+	err := v.changeCopy(ctx, table, newest.Key, newest.Revision, func() error { return v.store.Remove(newest.Key, newest.Revision) })
 	if err == nil {
-		table.Unload(newest.Key, newest.Version)
+		table.Unload(newest.Key, newest.Revision)
 	}
 	return err
 }
 
 // changeCopy runs change under the key's shard of table, and waits while the disk's queue is full.
-func (v *Voter) changeCopy(ctx context.Context, table *lock.Table, key string, version versioned.Version, change func() error) error {
+func (v *Voter) changeCopy(ctx context.Context, table *lock.Table, key string, revision revisioned.Revision, change func() error) error {
 	for ctx.Err() == nil {
-		if err := table.AcceptCopy(key, version, change); !errors.Is(err, disk.ErrBusy) {
+		if err := table.AcceptCopy(key, revision, change); !errors.Is(err, disk.ErrBusy) {
 			return err
 		}
 		clock.Sleep(ctx, busyRetryDelay)

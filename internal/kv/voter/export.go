@@ -6,7 +6,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -20,7 +20,7 @@ func (v *Voter) handleExport(c Call, body []byte) error {
 		return err
 	}
 	v.Serve(c, func() ([]byte, error) {
-		// Before the read, the role shows that the disk acknowledges no further version. After it, that none was dropped.
+		// Before the read, the role shows that the disk acknowledges no further revision. After it, that none was dropped.
 		if err := v.checkExporting(request.MoveNumber); err != nil {
 			return nil, err
 		}
@@ -34,7 +34,7 @@ func (v *Voter) handleExport(c Call, body []byte) error {
 		}
 		prefix := wire.AppendBool(nil, scope.IsOpen)
 		prefix = wire.AppendUvarint(prefix, scope.MinToken)
-		return v.encodeVersions(c.Request.Context(), prefix, []string{request.Key}, [][]versioned.Record{records}, request.Detail, disk.Client)
+		return v.encodeRevisions(c.Request.Context(), prefix, []string{request.Key}, [][]revisioned.Record{records}, request.Detail, disk.Client)
 	})
 	return nil
 }

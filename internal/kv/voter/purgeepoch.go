@@ -2,13 +2,13 @@ package voter
 
 import (
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 // PreparePurgeEpoch raises the purge epoch in the first phase of a purge, without an fsync.
 // The server at position sender must have locked lockKey with token.
 func (v *Voter) PreparePurgeEpoch(lockKey string, sender int, token, epoch uint64) error {
-	return v.table.Load().AcceptWrite(lockKey, sender, versioned.Version{Token: token}, func() error {
+	return v.table.Load().AcceptWrite(lockKey, sender, revisioned.Revision{Token: token}, func() error {
 		return v.updateMembership(func() error {
 			if v.CheckCurrent() != nil || epoch <= v.purgeEpoch.Load() {
 				return errcode.Fenced

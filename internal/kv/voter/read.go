@@ -8,7 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/storage/disk"
 )
@@ -25,19 +25,19 @@ func (v *Voter) handleRead(c Call, body []byte) error {
 	}
 	v.Serve(c, func() (reply []byte, err error) {
 		state := v.appendSourceState(nil)
-		records := make([][]versioned.Record, len(request.Keys))
+		records := make([][]revisioned.Record, len(request.Keys))
 		for index, key := range request.Keys {
 			if records[index], err = v.store.Get(key); err != nil {
 				return nil, err
 			}
 		}
-		return v.encodeVersions(c.Request.Context(), state, request.Keys, records, request.Detail, priority)
+		return v.encodeRevisions(c.Request.Context(), state, request.Keys, records, request.Detail, priority)
 	})
 	return nil
 }
 
-// encodeVersions returns prefix and each key's versions in a buffer from buffer.Get.
-func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string, records [][]versioned.Record, detail message.Detail, priority disk.Priority) (_ []byte, err error) {
+// encodeRevisions returns prefix and each key's revisions in a buffer from buffer.Get.
+func (v *Voter) encodeRevisions(ctx context.Context, prefix []byte, keys []string, records [][]revisioned.Record, detail message.Detail, priority disk.Priority) (_ []byte, err error) {
 	var shards [][]byte
 	if detail >= message.DetailShards {
 		shards, err = v.readPayloads(ctx, keys, records, detail, priority, v.ScheduleRepair)
@@ -46,18 +46,18 @@ func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string
 		}
 	}
 	size := len(prefix) + len(keys)
-	for _, versions := range records {
-		for index := range versions {
-			size += message.RecordOverheadBytes + len(versions[index].Header)
+	for _, revisions := range records {
+		for index := range revisions {
+			size += message.RecordOverheadBytes + len(revisions[index].Header)
 		}
 	}
 	for _, shard := range shards {
 		size += len(shard)
 	}
 	reply, remaining := append(buffer.Get(size)[:0], prefix...), shards
-	for _, versions := range records {
-		if reply = message.AppendVersions(reply, versions, remaining); remaining != nil {
-			remaining = remaining[len(versions):]
+	for _, revisions := range records {
+		if reply = message.AppendRevisions(reply, revisions, remaining); remaining != nil {
+			remaining = remaining[len(revisions):]
 		}
 	}
 	for _, shard := range shards {
@@ -67,20 +67,20 @@ func (v *Voter) encodeVersions(ctx context.Context, prefix []byte, keys []string
 }
 
 // ReadShards returns the shard of every record of every key, in order. An unreadable shard is nil.
-func (v *Voter) ReadShards(ctx context.Context, keys []string, records [][]versioned.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
+func (v *Voter) ReadShards(ctx context.Context, keys []string, records [][]revisioned.Record, priority disk.Priority, onCorrupt func(key string)) [][]byte {
 	shards, _ := v.readPayloads(ctx, keys, records, message.DetailShards, priority, onCorrupt)
 	return shards
 }
 
 // readPayloads is ReadShards, but with message.DetailBodies it returns the bodies that the disk stores.
 // It also returns errcode.Overloaded, which a requester must not take for a missing shard.
-func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]versioned.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) (_ [][]byte, refusal error) {
+func (v *Voter) readPayloads(ctx context.Context, keys []string, records [][]revisioned.Record, detail message.Detail, priority disk.Priority, onCorrupt func(key string)) (_ [][]byte, refusal error) {
 	var refs []disk.ShardRef
 	var resultIndexes []int
 	recordCount := 0
-	for keyIndex, versions := range records {
-		for _, record := range versions {
-			if record.ShardSize > 0 && record.Flags&versioned.NoShard == 0 {
+	for keyIndex, revisions := range records {
+		for _, record := range revisions {
+			if record.ShardSize > 0 && record.Flags&revisioned.NoShard == 0 {
 				refs = append(refs, disk.ShardRef{Key: keys[keyIndex], Record: record})
 				resultIndexes = append(resultIndexes, recordCount)
 			}

@@ -7,7 +7,7 @@ import (
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -47,7 +47,7 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 	runs := v.tombstones.beginScan()
 	defer v.tombstones.endScan(runs)
 	err := v.store.Scan(max(request.Prefix, request.StartAt), message.ComputePrefixEnd(request.Prefix),
-		func(key string, records []versioned.Record) (seekTo string, more bool) {
+		func(key string, records []revisioned.Record) (seekTo string, more bool) {
 			isFull := liveCount >= request.LiveKeyLimit || keyCount >= message.MaxScanKeyCount || len(reply) >= maxScanBytes
 			if isFull || omittedCount >= maxOmittedKeyCount {
 				nextKey = strings.Clone(key)
@@ -63,17 +63,17 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 				return "", true
 			}
 			keyCount++
-			if flags := records[len(records)-1].Flags; flags&versioned.Tombstone == 0 {
+			if flags := records[len(records)-1].Flags; flags&revisioned.Tombstone == 0 {
 				liveCount++
-				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&versioned.Marked != 0 {
+				if commonPrefix, found := request.FindCommonPrefix(key); found && flags&revisioned.Marked != 0 {
 					seekTo = message.ComputePrefixEnd(commonPrefix)
 				}
 			}
 			reply = wire.AppendBool(wire.AppendString(wire.AppendBool(reply, true), key), seekTo != "")
 			if request.IsListing {
-				reply = appendListedVersion(reply, records[len(records)-1], seekTo != "")
+				reply = appendListedRevision(reply, records[len(records)-1], seekTo != "")
 			} else {
-				reply = appendComparedVersions(reply, records)
+				reply = appendComparedRevisions(reply, records)
 			}
 			return seekTo, true
 		})
@@ -81,22 +81,22 @@ func (v *Voter) scanKeys(request *message.ScanRequest) ([]byte, error) {
 	return wire.AppendBool(reply, v.scopes.get(record.Key{Name: request.Prefix}.Scope()).IsOpen), err
 }
 
-// appendComparedVersions omits versioned.HasBody, so that up-to-date disks send equal replies, which are decoded once.
-func appendComparedVersions(b []byte, records []versioned.Record) []byte {
-	if slices.ContainsFunc(records, func(stored versioned.Record) bool { return stored.Flags&versioned.HasBody != 0 }) {
+// appendComparedRevisions omits revisioned.HasBody, so that up-to-date disks send equal replies, which are decoded once.
+func appendComparedRevisions(b []byte, records []revisioned.Record) []byte {
+	if slices.ContainsFunc(records, func(stored revisioned.Record) bool { return stored.Flags&revisioned.HasBody != 0 }) {
 		records = slices.Clone(records)
 		for index := range records {
-			records[index].Flags &^= versioned.HasBody
+			records[index].Flags &^= revisioned.HasBody
 		}
 	}
-	return message.AppendVersions(b, records, nil)
+	return message.AppendRevisions(b, records, nil)
 }
 
-// appendListedVersion omits what differs between the disks that hold newest, and what a common prefix does not need.
-func appendListedVersion(b []byte, newest versioned.Record, precedesSkip bool) []byte {
-	newest.Flags &^= versioned.NoShard | versioned.HasBody
+// appendListedRevision omits what differs between the disks that hold newest, and what a common prefix does not need.
+func appendListedRevision(b []byte, newest revisioned.Record, precedesSkip bool) []byte {
+	newest.Flags &^= revisioned.NoShard | revisioned.HasBody
 	if precedesSkip {
 		newest.Header = nil
 	}
-	return message.AppendVersions(b, []versioned.Record{newest}, nil)
+	return message.AppendRevisions(b, []revisioned.Record{newest}, nil)
 }

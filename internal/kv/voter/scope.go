@@ -5,40 +5,40 @@ import (
 	"sync"
 
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
 )
 
-type versionedScope struct {
+type revisionedScope struct {
 	protocol.Scope
-	version versioned.Version
+	revision revisioned.Revision
 }
 
-// scopeTable holds the newest version of each scope record on the disk.
+// scopeTable holds the newest revision of each scope record on the disk.
 type scopeTable struct {
 	mutex  sync.RWMutex
-	scopes map[string]versionedScope
+	scopes map[string]revisionedScope
 }
 
 func (v *Voter) loadScopes() error {
-	v.scopes.scopes = map[string]versionedScope{}
-	return v.store.Scan(recordname.ScopeRecordPrefix, message.ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []versioned.Record) (string, bool) {
+	v.scopes.scopes = map[string]revisionedScope{}
+	return v.store.Scan(recordname.ScopeRecordPrefix, message.ComputePrefixEnd(recordname.ScopeRecordPrefix), func(key string, records []revisioned.Record) (string, bool) {
 		v.scopes.update(key, records[len(records)-1])
 		return "", true
 	})
 }
 
-func (t *scopeTable) update(key string, stored versioned.Record) {
+func (t *scopeTable) update(key string, stored revisioned.Record) {
 	name, isScope := strings.CutPrefix(key, recordname.ScopeRecordPrefix)
 	if !isScope {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if stored.Version.Compare(t.scopes[name].version) > 0 {
-		t.scopes[strings.Clone(name)] = versionedScope{Scope: record.ParseScope(stored), version: stored.Version}
+	if stored.Revision.Compare(t.scopes[name].revision) > 0 {
+		t.scopes[strings.Clone(name)] = revisionedScope{Scope: record.ParseScope(stored), revision: stored.Revision}
 	}
 }
 
@@ -48,7 +48,7 @@ func (t *scopeTable) get(name string) protocol.Scope {
 	return t.scopes[name].Scope
 }
 
-// checkScope returns the reason, if any, for which the disk refuses a live version with token in scope.
+// checkScope returns the reason, if any, for which the disk refuses a live revision with token in scope.
 func (v *Voter) checkScope(scope string, token uint64) error {
 	if scope == "" {
 		return nil

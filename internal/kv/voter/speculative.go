@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -15,8 +15,8 @@ import (
 // baseReadTimeout allows for a few seeks. A slower disk is left to a lock round, which can hedge it.
 const baseReadTimeout = 30 * time.Millisecond
 
-// ReadBase returns the version of key on which a speculative write builds: the newest on this server's
-// disk. It returns nil if the disk does not vote, cannot read the key promptly, or has not marked that version.
+// ReadBase returns the revision of key on which a speculative write builds: the newest on this server's
+// disk. It returns nil if the disk does not vote, cannot read the key promptly, or has not marked that revision.
 func (v *Voter) ReadBase(key record.Key, purgeFloor, absenceToken uint64) *record.State {
 	if !v.isVoting.Load() || v.purgeEpoch.Load() < purgeFloor {
 		return nil
@@ -41,7 +41,7 @@ func (v *Voter) readBase(key string, absenceToken uint64) *record.State {
 	}
 	newest := records[len(records)-1]
 	base, err := record.DecodeState(newest)
-	if err != nil || newest.Flags&versioned.Marked == 0 {
+	if err != nil || newest.Flags&revisioned.Marked == 0 {
 		return nil
 	}
 	return base
@@ -71,13 +71,13 @@ func (b *baseCheck) replyIfComplete() {
 }
 
 func (v *Voter) startBaseRead(request *message.WriteRequest, check *baseCheck) {
-	key, version := request.Key, request.Record.Version
-	base := protocol.CachedVersion{Version: request.Base, PurgeEpoch: request.PurgeEpoch}
-	v.options.Workers.Go(func() { check.endRead(v.confirmBase(key, version, base)) })
+	key, revision := request.Key, request.Record.Revision
+	base := protocol.CachedRevision{Revision: request.Base, PurgeEpoch: request.PurgeEpoch}
+	v.options.Workers.Go(func() { check.endRead(v.confirmBase(key, revision, base)) })
 }
 
 // confirmBase applies protocol.ConfirmsBase to a write that the disk has accepted.
-func (v *Voter) confirmBase(key string, speculative versioned.Version, base protocol.CachedVersion) error {
+func (v *Voter) confirmBase(key string, speculative revisioned.Revision, base protocol.CachedRevision) error {
 	if !v.isVoting.Load() {
 		return errcode.NotVoting
 	}
@@ -86,7 +86,7 @@ func (v *Voter) confirmBase(key string, speculative versioned.Version, base prot
 		return err
 	}
 	if !protocol.ConfirmsBase(records, speculative, base, v.set.View.State().PurgeFloor) {
-		return errcode.NewerVersion
+		return errcode.NewerRevision
 	}
 	return nil
 }

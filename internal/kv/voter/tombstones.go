@@ -14,7 +14,7 @@ const (
 	maxTombstoneRuns = 1024
 )
 
-// tombstoneRun is the key interval [start, end), in which every key had a committed tombstone as its newest version.
+// tombstoneRun is the key interval [start, end), in which every key had a committed tombstone as its newest revision.
 type tombstoneRun struct {
 	start, end string
 	length     int // approximate number of keys
@@ -36,7 +36,7 @@ type runScan struct {
 	open        tombstoneRun // the run that ends at the scan's position, if its length is not 0
 }
 
-// recordWrite calls write, which stores a version of key.
+// recordWrite calls write, which stores a revision of key.
 func (t *tombstoneRuns) recordWrite(key string, write func() error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -8,7 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/protocol"
@@ -68,13 +68,13 @@ func (v *Voter) completeGrant(c Call, table *lock.Table, request message.GrantRe
 	if request.Detail >= message.DetailShards {
 		ctx = c.Request.Context() // costs a timer, so only a shard read can be canceled
 	}
-	return v.encodeVersions(ctx, prefix, []string{request.Key}, [][]versioned.Record{records}, request.Detail, disk.Client)
+	return v.encodeRevisions(ctx, prefix, []string{request.Key}, [][]revisioned.Record{records}, request.Detail, disk.Client)
 }
 
-func (v *Voter) loadKey(table *lock.Table, key string) (records []versioned.Record, newest versioned.Version, err error) {
-	newest, err = table.LoadNewest(key, func() (newest versioned.Version, err error) {
+func (v *Voter) loadKey(table *lock.Table, key string) (records []revisioned.Record, newest revisioned.Revision, err error) {
+	newest, err = table.LoadNewest(key, func() (newest revisioned.Revision, err error) {
 		if records, err = v.store.Get(key); len(records) > 0 {
-			newest = records[len(records)-1].Version
+			newest = records[len(records)-1].Revision
 		}
 		return newest, err
 	})
@@ -94,20 +94,20 @@ func (v *Voter) handleRelease(c Call, body []byte) error {
 func (v *Voter) handleWrite(c Call, body []byte) error {
 	d := wire.NewDecoder(body)
 	request := message.ReadWriteRequest(d)
-	request.Record.Flags &^= versioned.HasBody
+	request.Record.Flags &^= revisioned.HasBody
 	if d.Bool() && request.Record.DataShards > 0 {
-		request.Record.Flags |= versioned.HasBody
+		request.Record.Flags |= revisioned.HasBody
 	}
 	shard := d.Bytes()
 	table, err := v.getTable(c, d, false)
 	if err != nil {
 		return err
 	}
-	if err := v.admitToken(request.Key, c.Sender, request.Process, request.Record.Version.Token); err != nil {
+	if err := v.admitToken(request.Key, c.Sender, request.Process, request.Record.Revision.Token); err != nil {
 		return err
 	}
-	isLive := request.Record.Flags&versioned.Tombstone == 0
-	scope, token := request.Scope, request.Record.Version.Token
+	isLive := request.Record.Flags&revisioned.Tombstone == 0
+	scope, token := request.Scope, request.Record.Revision.Token
 	if err := v.checkScope(scope, token); isLive && err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (v *Voter) handleWrite(c Call, body []byte) error {
 	if request.BaseReaders.Has(v.set.Position) {
 		check = &baseCheck{call: c}
 	}
-	err = table.AcceptWrite(request.Key, c.Sender, request.Record.Version, func() error {
+	err = table.AcceptWrite(request.Key, c.Sender, request.Record.Revision, func() error {
 		return v.storeRecord(&request, shard, 0, func(err error) {
 			// A scope that is open after the write was stored is closed only later,
 			// so a scan that follows the closing finds every acknowledged write.
@@ -148,7 +148,7 @@ func (v *Voter) handleMark(c Call, body []byte) error {
 		return err
 	}
 	v.options.Writes.RecordMark(request)
-	return v.store.Mark(request.Key, request.Version)
+	return v.store.Mark(request.Key, request.Revision)
 }
 
 func (v *Voter) handleValidate(c Call, body []byte) error {
@@ -172,9 +172,9 @@ func (v *Voter) handleValidate(c Call, body []byte) error {
 	return nil
 }
 
-func (v *Voter) checkNewest(request message.ValidateRequest, newest versioned.Version) error {
-	if !protocol.IsCachedVersionValid(request.Cached, newest, v.set.View.State().PurgeFloor) {
-		return errcode.NewerVersion
+func (v *Voter) checkNewest(request message.ValidateRequest, newest revisioned.Revision) error {
+	if !protocol.IsCachedRevisionValid(request.Cached, newest, v.set.View.State().PurgeFloor) {
+		return errcode.NewerRevision
 	}
 	return v.checkServing(request.Key)
 }

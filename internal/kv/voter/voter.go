@@ -22,18 +22,18 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
 )
 
-// WriteTracker stores versions, and learns which peers have them.
+// WriteTracker stores revisions, and learns which peers have them.
 type WriteTracker interface {
-	// PutRecord is disk.Store.Put. The disks in acknowledged are known to have the version.
-	PutRecord(key string, record versioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error
-	// RecordMark notes which disks have acknowledged a version.
+	// PutRecord is disk.Store.Put. The disks in acknowledged are known to have the revision.
+	PutRecord(key string, record revisioned.Record, shard []byte, acknowledged diskset.Mask, done func(error)) error
+	// RecordMark notes which disks have acknowledged a revision.
 	RecordMark(mark message.MarkRequest)
 }
 
@@ -101,7 +101,7 @@ func Open(options Options) (*Voter, error) {
 // Set returns the set of the disk.
 func (v *Voter) Set() *quorum.Set { return v.set }
 
-// Store returns the disk. Versions must be added and removed through the Voter.
+// Store returns the disk. Revisions must be added and removed through the Voter.
 func (v *Voter) Store() *disk.Store { return v.store }
 
 // HasJoined reports whether the disk accepts writes.
@@ -116,7 +116,7 @@ func (v *Voter) IsBlank() bool { return v.isBlank.Load() }
 // SetBlank sets the result of IsBlank.
 func (v *Voter) SetBlank(isBlank bool) { v.isBlank.Store(isBlank) }
 
-// StartVoting requires that the disk durably has every version that was committed before it joined.
+// StartVoting requires that the disk durably has every revision that was committed before it joined.
 func (v *Voter) StartVoting() {
 	v.isBlank.Store(false)
 	v.isVoting.Store(true)
@@ -140,7 +140,7 @@ func (v *Voter) appendSourceState(b []byte) []byte { return append(b, byte(v.Get
 
 func (v *Voter) detectRecords() error {
 	v.hasRecords.Store(false)
-	return v.store.Scan("", "", func(string, []versioned.Record) (string, bool) {
+	return v.store.Scan("", "", func(string, []revisioned.Record) (string, bool) {
 		v.hasRecords.Store(true)
 		return "", false
 	})
@@ -161,8 +161,8 @@ func (v *Voter) Close() {
 	}
 }
 
-// storeRecord is the only path by which a version reaches the disk. The caller
-// holds the key's shard of the lock table. The peers in acknowledged are known to have the version.
+// storeRecord is the only path by which a revision reaches the disk. The caller
+// holds the key's shard of the lock table. The peers in acknowledged are known to have the revision.
 func (v *Voter) storeRecord(write *message.WriteRequest, shard []byte, acknowledged diskset.Mask, done func(error)) error {
 	if write.PurgeEpoch < v.set.View.State().PurgeFloor {
 		return errcode.Purged

@@ -8,7 +8,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/voter"
 	"skerry/internal/testutil/testvoter"
 )
@@ -31,7 +31,7 @@ func TestNextIncarnationKeepsMembershipAndDoesNotVote(t *testing.T) {
 		require.False(t, second.IsVoting())
 		require.NoError(t, second.CheckCurrent())
 		require.ErrorIs(t, first.CheckCurrent(), voter.ErrSuperseded)
-		require.ErrorIs(t, testvoter.StoreVersion(t.Context(), first, "key", 8, versioned.Marked), errcode.NotVoting)
+		require.ErrorIs(t, testvoter.StoreRevision(t.Context(), first, "key", 8, revisioned.Marked), errcode.NotVoting)
 	})
 }
 
@@ -57,10 +57,10 @@ func TestEachStateAdmitsItsRequests(t *testing.T) {
 func TestDiskThatMissedAPurgeMustDiscardItsRecords(t *testing.T) {
 	testvoter.Run(t, func(t *testing.T, options voter.Options) {
 		v := testvoter.OpenJoined(t, options)
-		require.NoError(t, testvoter.StoreVersion(t.Context(), v, "key", 8, versioned.Marked))
+		require.NoError(t, testvoter.StoreRevision(t.Context(), v, "key", 8, revisioned.Marked))
 		options.Set.View.Merge(diskset.SetState{PurgeFloor: 9})
 		require.ErrorIs(t, v.AdoptPurgeEpoch(9), voter.ErrMissedPurge)
-		require.ErrorIs(t, testvoter.StoreVersion(t.Context(), v, "key", 16, versioned.Marked), errcode.Purged)
+		require.ErrorIs(t, testvoter.StoreRevision(t.Context(), v, "key", 16, revisioned.Marked), errcode.Purged)
 
 		require.NoError(t, v.DiscardRecords())
 		require.NoError(t, v.CheckCurrent())

@@ -34,7 +34,7 @@ type objectCandidates struct {
 // reference the extent. A commit with an older token is then refused, and one with a newer token
 // sees the quarantine, so an extent that is unreferenced at this point stays so. After the grace period,
 // in a later batch and under the pin again, it is removed. No clock enters this argument: a grace
-// period that is too short can only fail a read of a version that is already deleted.
+// period that is too short can only fail a read of a revision that is already deleted.
 //
 // An object that fails a phase leaves the batch, and the others continue.
 type batch struct {

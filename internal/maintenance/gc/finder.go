@@ -12,7 +12,7 @@ import (
 
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/object/reference"
@@ -66,7 +66,7 @@ func (f *Finder) isCollector(objectName string, candidates diskset.Mask) bool {
 }
 
 // ObserveChanges notes the changed records whose garbage this disk collects.
-func (f *Finder) ObserveChanges(changes []versioned.Change) {
+func (f *Finder) ObserveChanges(changes []revisioned.Change) {
 	serving := f.FindServingDisks()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -122,7 +122,7 @@ func (f *Finder) RunChangesStep(ctx context.Context) (time.Duration, error) {
 	return searchInterval, nil
 }
 
-// listOwnedShards adds the shards that an earlier version of a record may have
+// listOwnedShards adds the shards that an earlier revision of a record may have
 // referenced: its own and, for an object, those of its parts.
 func (f *Finder) listOwnedShards(name string, shards ownedShards) error {
 	objectName, _ := f.FindObjectName(name)
@@ -223,11 +223,11 @@ func (f *Finder) selectCandidates(ctx context.Context, shards ownedShards) (garb
 // matchesPartCount spares a multipart object without garbage the read of its extent map, which would cost
 // each disk of the set several seeks on other disks in every scan.
 func (f *Finder) matchesPartCount(objectName string, parents map[disk.ExtentID]string) bool {
-	versions, err := f.Store.Get(objectName)
-	if err != nil || len(versions) != 1 {
+	revisions, err := f.Store.Get(objectName)
+	if err != nil || len(revisions) != 1 {
 		return false
 	}
-	value, err := record.ParseValue(versions[0])
+	value, err := record.ParseValue(revisions[0])
 	if err != nil || !reference.MatchesPartCount(value, maps.Keys(parents)) {
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/base/fair"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/local"
 )
@@ -53,7 +53,7 @@ func (e *Expirer) RunPurgeStep(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	e.ResolveCompletions(ctx, e.Set.Index)
-	purgedCount, err := e.Replicas.Purge(fair.WithOwner(ctx, fair.Purge), e.Set.Index, func(tombstone versioned.Record) bool {
+	purgedCount, err := e.Replicas.Purge(fair.WithOwner(ctx, fair.Purge), e.Set.Index, func(tombstone revisioned.Record) bool {
 		value, err := record.ParseValue(tombstone)
 		return err == nil && majorityTime.Sub(value.ModTime) >= e.TombstoneAge
 	})

@@ -13,7 +13,7 @@ import (
 	"skerry/internal/extent/localshard"
 	extentrepair "skerry/internal/extent/repair"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -123,9 +123,9 @@ func (d *Disk) ListReferrers(parent []byte) []string {
 	return slices.Compact([]string{string(parent), objectName})
 }
 
-// HasExtents reports whether any of a record's versions references extents.
-func HasExtents(versions []versioned.Record) bool {
-	return slices.ContainsFunc(versions, func(r versioned.Record) bool { return r.Flags&versioned.HasExtents != 0 })
+// HasExtents reports whether any of a record's revisions references extents.
+func HasExtents(revisions []revisioned.Record) bool {
+	return slices.ContainsFunc(revisions, func(r revisioned.Record) bool { return r.Flags&revisioned.HasExtents != 0 })
 }
 
 // RemoveDuplicates keeps the first occurrence of each value, in place.

@@ -7,7 +7,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/extent"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
@@ -19,17 +19,17 @@ const ExtentMapBatchSize = 128
 // extentMapConcurrency overlaps index lookups, and the reads that a batch has left over.
 const extentMapConcurrency = 8
 
-// ExtentMap lists the extents in the disk's set that any local version of a record references.
+// ExtentMap lists the extents in the disk's set that any local revision of a record references.
 type ExtentMap struct {
 	Extents []extent.Extent
-	// Err means that Extents lacks those of unreadable versions.
+	// Err means that Extents lacks those of unreadable revisions.
 	Err error
-	// SizeErr is codec.ErrSizeMismatch for a version whose extents are all listed, but lack bytes of the object.
+	// SizeErr is codec.ErrSizeMismatch for a revision whose extents are all listed, but lack bytes of the object.
 	SizeErr error
 }
 
-// extentMapVersion is a version that references extents.
-type extentMapVersion struct {
+// extentMapRevision is a revision that references extents.
+type extentMapRevision struct {
 	disk.ShardRef
 	value record.Value
 }
@@ -38,22 +38,22 @@ type extentMapVersion struct {
 // an inline object, and would cost a seek on several disks if it were read by itself.
 func (d *Disk) ReadExtentMaps(ctx context.Context, names []string) []ExtentMap {
 	extentMaps := make([]ExtentMap, len(names))
-	versions := make([][]*extentMapVersion, len(names))
+	revisions := make([][]*extentMapRevision, len(names))
 	worker.RunConcurrently(names, extentMapConcurrency, func(index int, name string) {
-		versions[index], extentMaps[index].Err = d.listExtentMapVersions(name)
+		revisions[index], extentMaps[index].Err = d.listExtentMapRevisions(name)
 	})
-	d.prefetchData(ctx, versions)
-	worker.RunConcurrently(versions, extentMapConcurrency, func(index int, recordVersions []*extentMapVersion) {
+	d.prefetchData(ctx, revisions)
+	worker.RunConcurrently(revisions, extentMapConcurrency, func(index int, recordRevisions []*extentMapRevision) {
 		extentMap := &extentMaps[index]
-		for _, version := range recordVersions {
-			extents, err := d.listExtents(ctx, version)
+		for _, revision := range recordRevisions {
+			extents, err := d.listExtents(ctx, revision)
 			extentMap.Extents = append(extentMap.Extents, extents...)
 			extentMap.Err = errors.Join(extentMap.Err, err)
 			if err == nil && extentMap.SizeErr == nil {
-				extentMap.SizeErr = d.checkExtentSizes(version.value)
+				extentMap.SizeErr = d.checkExtentSizes(revision.value)
 			}
 		}
-		if len(recordVersions) > 1 {
+		if len(recordRevisions) > 1 {
 			extentMap.Extents = RemoveDuplicates(extentMap.Extents)
 		}
 	})
@@ -69,32 +69,32 @@ func (d *Disk) checkExtentSizes(value record.Value) error {
 	return codec.CheckExtentSizes(value)
 }
 
-func (d *Disk) listExtentMapVersions(name string) (versions []*extentMapVersion, err error) {
+func (d *Disk) listExtentMapRevisions(name string) (revisions []*extentMapRevision, err error) {
 	if d.IsForeign(name) {
 		return nil, nil // The record awaits its drop, and its extents may already be collected.
 	}
 	records, err := d.Store.Get(name)
 	for _, stored := range records {
-		if stored.Flags&versioned.HasExtents == 0 {
+		if stored.Flags&revisioned.HasExtents == 0 {
 			continue
 		}
 		value, parseErr := record.ParseValue(stored)
 		if parseErr == nil {
-			versions = append(versions, &extentMapVersion{ShardRef: disk.ShardRef{Key: name, Record: stored}, value: value})
+			revisions = append(revisions, &extentMapRevision{ShardRef: disk.ShardRef{Key: name, Record: stored}, value: value})
 		}
 		err = errors.Join(err, parseErr)
 	}
-	return versions, err
+	return revisions, err
 }
 
-func (d *Disk) prefetchData(ctx context.Context, versions [][]*extentMapVersion) {
+func (d *Disk) prefetchData(ctx context.Context, revisions [][]*extentMapRevision) {
 	var refs []disk.ShardRef
 	var values []*record.Value
-	for _, recordVersions := range versions {
-		for _, version := range recordVersions {
-			if codec.NeedsData(version.value) {
-				refs = append(refs, version.ShardRef)
-				values = append(values, &version.value)
+	for _, recordRevisions := range revisions {
+		for _, revision := range recordRevisions {
+			if codec.NeedsData(revision.value) {
+				refs = append(refs, revision.ShardRef)
+				values = append(values, &revision.value)
 			}
 		}
 	}
@@ -105,19 +105,19 @@ func (d *Disk) prefetchData(ctx context.Context, versions [][]*extentMapVersion)
 	}
 }
 
-// listExtents also adds its Data to version.
-func (d *Disk) listExtents(ctx context.Context, version *extentMapVersion) (extents []extent.Extent, err error) {
-	value := version.value
+// listExtents also adds its Data to revision.
+func (d *Disk) listExtents(ctx context.Context, revision *extentMapRevision) (extents []extent.Extent, err error) {
+	value := revision.value
 	if codec.NeedsData(value) && value.Data == nil {
 		// This read also uses the local shard, and reports why it fails.
-		value, err = d.Records.ReadVersion(ctx, d.MakeKey(version.Key), version.Record)
+		value, err = d.Records.ReadRevision(ctx, d.MakeKey(revision.Key), revision.Record)
 	}
 	if err != nil {
 		return nil, err
 	}
-	version.value = value
-	extents, err = codec.ListExtents(version.Key, value)
+	revision.value = value
+	extents, err = codec.ListExtents(revision.Key, value)
 	// During a move, the former parent's records keep the extents that are still there healed.
-	initialSet := d.References.LocateInitialSet(version.Key)
+	initialSet := d.References.LocateInitialSet(revision.Key)
 	return slices.DeleteFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != d.Set.Index }), err
 }

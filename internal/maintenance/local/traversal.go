@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 )
 
@@ -51,16 +51,16 @@ type PageLimits struct{ MaxScannedCount, MaxSelectedCount int }
 
 // ScanRecordPage returns the names from startName on that isSelected accepts, and the start of the next page or "".
 func ScanRecordPage(
-	store *disk.Store, startName string, limits PageLimits, isSelected func(name string, versions []versioned.Record) bool,
+	store *disk.Store, startName string, limits PageLimits, isSelected func(name string, revisions []revisioned.Record) bool,
 ) (names []string, nextName string, err error) {
 	scannedCount := 0
-	err = store.Scan(startName, "", func(name string, versions []versioned.Record) (string, bool) {
+	err = store.Scan(startName, "", func(name string, revisions []revisioned.Record) (string, bool) {
 		if scannedCount == limits.MaxScannedCount || len(names) == limits.MaxSelectedCount {
 			nextName = strings.Clone(name)
 			return "", false
 		}
 		scannedCount++
-		if isSelected(name, versions) {
+		if isSelected(name, revisions) {
 			names = append(names, strings.Clone(name))
 		}
 		return "", true

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 	"skerry/internal/object/codec"
 	"skerry/internal/storage/disk"
@@ -50,7 +50,7 @@ type dropCounter struct {
 	accounts   map[string]disk.Totals
 }
 
-func (c *dropCounter) addRecord(moveNumber uint64, name string, newest versioned.Record) {
+func (c *dropCounter) addRecord(moveNumber uint64, name string, newest revisioned.Record) {
 	account, size := codec.MeasureRecord(name, newest)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -67,16 +67,16 @@ func (p *importPass) importChunk(ctx context.Context, chunk []*movedRecord) {
 // fetchBodies spares the holders of the destination a seek for each import. They read any body that it lacks.
 func (p *importPass) fetchBodies(ctx context.Context, chunk []*movedRecord) {
 	var fetched []*movedRecord
-	var versions []disk.ShardRef
+	var revisions []disk.ShardRef
 	for _, moved := range chunk {
 		if stored, _ := p.Store.Get(moved.name); len(stored) > 0 && stored[len(stored)-1].ShardSize > 0 {
 			fetched = append(fetched, moved)
-			versions = append(versions, disk.ShardRef{Key: moved.name, Record: stored[len(stored)-1]})
+			revisions = append(revisions, disk.ShardRef{Key: moved.name, Record: stored[len(stored)-1]})
 		}
 	}
-	for index, body := range p.Replicas.FetchBodies(ctx, p.Set.Index, versions) {
-		if value, err := record.ParseValue(versions[index].Record); err == nil && len(body) >= value.DataSize {
-			fetched[index].body = record.KnownData{Version: value.Version, Data: body[:value.DataSize]}
+	for index, body := range p.Replicas.FetchBodies(ctx, p.Set.Index, revisions) {
+		if value, err := record.ParseValue(revisions[index].Record); err == nil && len(body) >= value.DataSize {
+			fetched[index].body = record.KnownData{Revision: value.Revision, Data: body[:value.DataSize]}
 		}
 	}
 }

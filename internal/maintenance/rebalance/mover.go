@@ -13,7 +13,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
@@ -287,7 +287,7 @@ func (m *mover) runDropStep(ctx context.Context, layout *topology.Topology) (tim
 	if index < 0 {
 		return idleInterval, nil
 	}
-	countDrop := func(name string, newest versioned.Record) {
+	countDrop := func(name string, newest revisioned.Record) {
 		m.dropped.addRecord(layout.Moves[index].Number, name, newest)
 		m.progress.recordActivity()
 	}

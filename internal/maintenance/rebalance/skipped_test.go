@@ -76,9 +76,9 @@ func TestUnreadableObjectKeepsOnlyItsOwnMoveOpen(t *testing.T) {
 				require.NoError(f, f.RemoveServers(0, 1, 2, 3))
 				f.waitUntilOnlyBlockedBy(damagedKey)
 				for _, key := range keys {
-					versions, err := f.Nodes[added[0]].Replicas.Store(1).Get(f.getObjects().LocateObject(bucket, key).Name)
+					revisions, err := f.Nodes[added[0]].Replicas.Store(1).Get(f.getObjects().LocateObject(bucket, key).Name)
 					require.NoError(f, err)
-					require.NotEmpty(f, versions, "key=%q", key)
+					require.NotEmpty(f, revisions, "key=%q", key)
 				}
 
 				// Another mover does not know the list, and must not complete the move.
@@ -156,7 +156,7 @@ func TestMoveFromHardDisksReadsSmallObjectsInRuns(t *testing.T) {
 	})
 }
 
-func TestImportIgnoresTheDataOfAnotherVersion(t *testing.T) {
+func TestImportIgnoresTheDataOfAnotherRevision(t *testing.T) {
 	runWithoutMovers(t, func(f *fixture) {
 		f.putObject("key", []byte("old"))
 		key := f.getObjects().LocateObject(bucket, "key")
@@ -169,7 +169,7 @@ func TestImportIgnoresTheDataOfAnotherVersion(t *testing.T) {
 		f.WaitUntilHealthy()
 		f.stopMovers()
 		f.startMove("key")
-		_, err = f.GetRunningNode().References.ImportRecord(f.ctx, key.Name, record.KnownData{Version: old.Version, Data: old.Data})
+		_, err = f.GetRunningNode().References.ImportRecord(f.ctx, key.Name, record.KnownData{Revision: old.Revision, Data: old.Data})
 		require.NoError(f, err)
 		f.requireContent("key", []byte("new"))
 	})

@@ -9,7 +9,7 @@ import (
 	"unique"
 	"unsafe"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 )
@@ -26,7 +26,7 @@ type exportedEntry struct {
 	accountSize, inlineSize int64
 }
 
-func newExportedEntry(name string, value record.Value, newest versioned.Record) exportedEntry {
+func newExportedEntry(name string, value record.Value, newest revisioned.Record) exportedEntry {
 	account, accountSize := codec.MeasureRecord(name, newest)
 	return exportedEntry{
 		name: strings.Clone(name), modTime: max(1, value.ModTime.UnixNano()),

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/base/worker"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -20,7 +20,7 @@ const (
 	// queuedRecordBatchSize is one round of requests to the peers.
 	queuedRecordBatchSize = 1024
 
-	// maxWriteDuration is the age at which an unmarked version is no longer a write in flight.
+	// maxWriteDuration is the age at which an unmarked revision is no longer a write in flight.
 	maxWriteDuration    = 10 * time.Second
 	recoveryTimeout     = 5 * time.Second
 	recoveryConcurrency = 32
@@ -92,7 +92,7 @@ func (r *Repairer) repairRecordEntries(ctx context.Context, entries []repairqueu
 		return err
 	}
 	r.removeEntries(entries)
-	// An unmarked version that stays undecodable is no longer in flight.
+	// An unmarked revision that stays undecodable is no longer in flight.
 	slices.Sort(keys)
 	undecided := slices.DeleteFunc(r.Queue.List(repairqueue.Record), func(entry repairqueue.Entry) bool {
 		_, wasAttempted := slices.BinarySearch(keys, entry.Key)
@@ -114,7 +114,7 @@ func (r *Repairer) repairExtentsEntries(ctx context.Context, entries []repairque
 	// The extents of a write that never committed may be gone for good.
 	var abandoned []string
 	for _, job := range jobs {
-		if versions, err := r.Store.Get(job.name); err == nil && job.findFailure() != nil && IsAbandoned(versions) {
+		if revisions, err := r.Store.Get(job.name); err == nil && job.findFailure() != nil && IsAbandoned(revisions) {
 			abandoned = append(abandoned, job.name)
 		}
 	}
@@ -168,18 +168,18 @@ func (r *Repairer) findParent(ctx context.Context, id disk.ExtentID) ([]byte, er
 	return r.Reconstructor.FetchParent(ctx, r.Set.Index, id)
 }
 
-// IsAbandoned reports whether the newest of versions is an unmarked one whose writer has stopped.
+// IsAbandoned reports whether the newest of revisions is an unmarked one whose writer has stopped.
 // A wrong clock only causes or postpones a recovery, which is safe at any time.
-func IsAbandoned(versions []versioned.Record) bool {
-	if len(versions) == 0 || versions[len(versions)-1].Flags&versioned.Marked != 0 {
+func IsAbandoned(revisions []revisioned.Record) bool {
+	if len(revisions) == 0 || revisions[len(revisions)-1].Flags&revisioned.Marked != 0 {
 		return false
 	}
-	value, err := record.ParseValue(versions[len(versions)-1])
+	value, err := record.ParseValue(revisions[len(revisions)-1])
 	return err != nil || time.Since(value.ModTime).Abs() > maxWriteDuration
 }
 
-// RecoverRecords commits or supersedes the unmarked versions of records, under their locks. A read
-// would not suffice, because its lock quorum need not include this disk. An unmarked version reduces
+// RecoverRecords commits or supersedes the unmarked revisions of records, under their locks. A read
+// would not suffice, because its lock quorum need not include this disk. An unmarked revision reduces
 // no redundancy, so a failure is left for the next attempt or sweep.
 func (r *Repairer) RecoverRecords(ctx context.Context, names []string) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)

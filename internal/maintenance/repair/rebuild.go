@@ -10,7 +10,7 @@ import (
 	"skerry/internal/base/worker"
 	"skerry/internal/extent"
 	"skerry/internal/format/diskset"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/kv/replica"
 	"skerry/internal/maintenance/local"
@@ -57,7 +57,7 @@ type Rebuilder struct {
 	Wakeup, PhysicalWakeup worker.Wakeup
 	stepCount              atomic.Uint64
 
-	observeChanges            func([]versioned.Change)
+	observeChanges            func([]revisioned.Change)
 	inspection, repair, saved traversal
 	// backlogEnd is nil until the repair position starts to move.
 	backlogEnd *disk.Cursor
@@ -76,7 +76,7 @@ type Rebuilder struct {
 }
 
 // NewRebuilder returns a Rebuilder that passes each change of the disk's records to observeChanges.
-func NewRebuilder(r *Repairer, observeChanges func([]versioned.Change)) *Rebuilder {
+func NewRebuilder(r *Repairer, observeChanges func([]revisioned.Change)) *Rebuilder {
 	saved := local.LoadState(r.Store, rebuildStateName, decodeTraversal)
 	return &Rebuilder{
 		Repairer: r, observeChanges: observeChanges, Wakeup: worker.NewWakeup(), PhysicalWakeup: worker.NewWakeup(),

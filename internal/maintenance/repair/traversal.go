@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/storage/disk"
 )
@@ -60,8 +60,8 @@ func (t traversal) shorten(store *disk.Store, end disk.Cursor) traversal {
 
 // traversalPage is the result of one step of a traversal.
 type traversalPage struct {
-	names   []string           // of records with extents
-	changes []versioned.Change // of all records; empty during a scan
+	names   []string            // of records with extents
+	changes []revisioned.Change // of all records; empty during a scan
 	next    traversal
 	isLast  bool
 	cost    int64
@@ -88,7 +88,7 @@ func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPa
 		cost:    int64(len(changes)) * changeCost,
 	}
 	for _, change := range changes {
-		if change.Flags&versioned.HasExtents != 0 {
+		if change.Flags&revisioned.HasExtents != 0 {
 			page.names = append(page.names, change.Key)
 		}
 	}
@@ -98,7 +98,7 @@ func (t traversal) readPage(ctx context.Context, store *disk.Store) (traversalPa
 
 func (t traversal) scanIndex(store *disk.Store) (traversalPage, error) {
 	limits := local.PageLimits{MaxScannedCount: traversalPageSize, MaxSelectedCount: traversalPageSize}
-	hasExtents := func(_ string, versions []versioned.Record) bool { return local.HasExtents(versions) }
+	hasExtents := func(_ string, revisions []revisioned.Record) bool { return local.HasExtents(revisions) }
 	names, nextName, err := local.ScanRecordPage(store, t.nextName, limits, hasExtents)
 	page := traversalPage{names: names, next: traversal{cursor: t.cursor, isScanning: nextName != "", nextName: nextName}}
 	if page.next.isScanning {

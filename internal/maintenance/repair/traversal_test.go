@@ -10,7 +10,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/teststore"
 )
@@ -18,15 +18,15 @@ import (
 func TestTraversalResumesAndSeesWritesBehindItsScan(t *testing.T) {
 	store := teststore.Open(t, vfs.NewMem(), format.Newest)
 	var expected, actual []string
-	putRecord := func(name string, flags versioned.Flags) {
-		_, err := store.Put(name, versioned.Record{Version: versioned.Version{Token: 1}, Flags: flags}, nil, nil)
+	putRecord := func(name string, flags revisioned.Flags) {
+		_, err := store.Put(name, revisioned.Record{Revision: revisioned.Revision{Token: 1}, Flags: flags}, nil, nil)
 		require.NoError(t, err)
-		if flags == versioned.HasExtents {
+		if flags == revisioned.HasExtents {
 			expected = append(expected, name)
 		}
 	}
 	for index := range 3 * traversalPageSize {
-		putRecord(fmt.Sprintf("key%05d", index), versioned.HasExtents*versioned.Flags(index%2))
+		putRecord(fmt.Sprintf("key%05d", index), revisioned.HasExtents*revisioned.Flags(index%2))
 	}
 	for page := (traversalPage{}); !page.isLast; {
 		var err error
@@ -34,7 +34,7 @@ func TestTraversalResumesAndSeesWritesBehindItsScan(t *testing.T) {
 		require.NoError(t, err)
 		actual = append(actual, page.names...)
 		if page.next.nextName != "" {
-			putRecord("behind-"+page.next.nextName, versioned.HasExtents)
+			putRecord("behind-"+page.next.nextName, revisioned.HasExtents)
 		}
 	}
 	assert.Equal(t, expected, actual)

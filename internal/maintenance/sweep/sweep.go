@@ -42,7 +42,7 @@ type Sweeper struct {
 	cycle    time.Duration
 	requests *Requests
 
-	// requestMutex guards requestedPasses, and orders the stored versions of the queue.
+	// requestMutex guards requestedPasses, and orders the stored revisions of the queue.
 	requestMutex sync.Mutex
 	// requestedPasses remain of the first of requests.
 	requestedPasses []pass

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/extent"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/maintenance/local"
 	"skerry/internal/maintenance/repair"
@@ -115,12 +115,12 @@ func (v *verifier) verifyLogPage(ctx context.Context, p *pass) error {
 func (v *verifier) verifyInlineShards(ctx context.Context, p *pass, names []string) error {
 	var refs []disk.ShardRef
 	for _, name := range names {
-		versions, err := v.Store.Get(name)
+		revisions, err := v.Store.Get(name)
 		if err != nil {
 			return err
 		}
-		for _, version := range versions {
-			refs = append(refs, disk.ShardRef{Key: name, Record: version})
+		for _, revision := range revisions {
+			refs = append(refs, disk.ShardRef{Key: name, Record: revision})
 		}
 	}
 	var unreadable []string
@@ -152,10 +152,10 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 		pageEnd = min(cmp.Or(pageEnd, p.endName), p.endName)
 	}
 	var names, abandoned []string
-	err = v.Store.Scan(p.nextName, pageEnd, func(name string, versions []versioned.Record) (string, bool) {
+	err = v.Store.Scan(p.nextName, pageEnd, func(name string, revisions []revisioned.Record) (string, bool) {
 		name = strings.Clone(name)
 		names = append(names, name)
-		if repair.IsAbandoned(versions) {
+		if repair.IsAbandoned(revisions) {
 			abandoned = append(abandoned, name)
 		}
 		return "", true
@@ -178,9 +178,9 @@ func (v *verifier) verifyRecordPage(ctx context.Context, p *pass) error {
 // neighbours on the peers too.
 func (v *verifier) listRecordsWithExtents(p *pass) ([]string, error) {
 	positions := map[string]uint64{}
-	err := v.Store.Scan(p.nextName, p.pageEnd, func(name string, versions []versioned.Record) (string, bool) {
-		if local.HasExtents(versions) {
-			positions[strings.Clone(name)] = versions[0].Location.Position
+	err := v.Store.Scan(p.nextName, p.pageEnd, func(name string, revisions []revisioned.Record) (string, bool) {
+		if local.HasExtents(revisions) {
+			positions[strings.Clone(name)] = revisions[0].Location.Position
 		}
 		return "", true
 	})

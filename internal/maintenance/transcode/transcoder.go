@@ -16,7 +16,7 @@ import (
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/kv/record"
@@ -121,9 +121,9 @@ func (t *Transcoder) isSetComplete() bool {
 	return usable == t.Set.AllPositions() && t.IsVoting() && t.Store.FormatVersion() > format.Version1
 }
 
-func (t *Transcoder) isCandidate(name string, versions []versioned.Record) bool {
-	newest := versions[len(versions)-1]
-	if newest.Flags&versioned.HasExtents == 0 || protocol.FindPartition(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
+func (t *Transcoder) isCandidate(name string, revisions []revisioned.Record) bool {
+	newest := revisions[len(revisions)-1]
+	if newest.Flags&revisioned.HasExtents == 0 || protocol.FindPartition(t.Set.Index, name, t.Set.AllPositions()) != t.Set.Position {
 		return false
 	}
 	parsed, _ := recordname.Parse(name)

@@ -172,7 +172,7 @@ func (c *Catalog) closeScopes(ctx context.Context, name string, bucket codec.Buc
 
 func (c *Catalog) checkBucketEmpty(ctx context.Context, name string, isStrict bool) error {
 	entries, _, err := c.records.Scan(ctx, record.ScanRequest{Prefix: recordname.FormatObject(name, ""), Limit: 1, Strict: isStrict})
-	// ErrScopeClosed means that the scan met a live version whose recovery was refused.
+	// ErrScopeClosed means that the scan met a live revision whose recovery was refused.
 	if len(entries) > 0 || errors.Is(err, record.ErrScopeClosed) {
 		return s3error.ErrBucketNotEmpty
 	}

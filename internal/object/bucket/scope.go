@@ -25,7 +25,7 @@ func locateScope(bucket string, set int) record.Key {
 }
 
 // listScopeSets returns the sets whose scopes an operation on key may need. An unmarked
-// version is imported only from an open scope, like the recovery that it replaces.
+// revision is imported only from an open scope, like the recovery that it replaces.
 func (c *Catalog) listScopeSets(bucket, key string) []int {
 	if key == AllKeys {
 		return c.layout.Current().ListServingSets()

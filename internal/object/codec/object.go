@@ -6,7 +6,7 @@ import (
 	"skerry/internal/base/wire"
 	"skerry/internal/extent"
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 )
 
@@ -17,7 +17,7 @@ const maxMetaExtentMapBytes = 96
 // ObjectRecord is the decoded record of an object or of a part.
 type ObjectRecord struct {
 	Info
-	Version      versioned.Version
+	Revision     revisioned.Revision
 	UploadDataID extent.DataID // identifies the upload, if PartCount > 0
 	HasExtentMap bool
 	// Content is the extent map if HasExtentMap, otherwise the body. It is empty if it
@@ -54,7 +54,7 @@ func readSummary(d *wire.Decoder) (size int64, checksum Checksum) {
 
 // DecodeObject decodes the record of an object or of a part.
 func DecodeObject(value record.Value) (ObjectRecord, error) {
-	o := ObjectRecord{Version: value.Version, HasExtentMap: value.HasExtents, Content: value.Data}
+	o := ObjectRecord{Revision: value.Revision, HasExtentMap: value.HasExtents, Content: value.Data}
 	o.ETag, o.ModTime = value.ETag, value.ModTime
 	d := newDecoder(value.Meta)
 	o.Size, o.Checksum = readSummary(d)

@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"skerry/internal/format/recordname"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/storage/disk"
 )
@@ -27,9 +27,9 @@ func (u Usage) Add(other Usage) Usage {
 
 // MeasureRecord is a disk.MeasureFunc with one account for the objects of each bucket, and one for its parts.
 // The name of an account is the beginning of its records' names: their kind and their bucket.
-func MeasureRecord(name string, newest versioned.Record) (account string, size int64) {
+func MeasureRecord(name string, newest revisioned.Record) (account string, size int64) {
 	account, _, hasKey := strings.Cut(name, "\x00")
-	if !hasKey || newest.Flags&versioned.Tombstone != 0 {
+	if !hasKey || newest.Flags&revisioned.Tombstone != 0 {
 		return "", 0
 	}
 	if kind := recordname.Kind(name[0]); kind != recordname.KindObject && kind != recordname.KindPart {

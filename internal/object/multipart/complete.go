@@ -280,7 +280,7 @@ func (c *Coordinator) reencodeParts(ctx context.Context, upload *codec.UploadRec
 			if err != nil {
 				return err
 			}
-			target := reference.Target{Bucket: upload.Bucket, Key: part.RecordKey, Condition: record.Condition{IfVersion: part.Version}, KeepModTime: true}
+			target := reference.Target{Bucket: upload.Bucket, Key: part.RecordKey, Condition: record.Condition{IfRevision: part.Revision}, KeepModTime: true}
 			return recordio.ConvertToConflict(c.writer.CommitExtents(ctx, target, &part.ObjectRecord, extents))
 		})
 	}

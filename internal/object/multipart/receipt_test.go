@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
@@ -72,7 +72,7 @@ func TestRetryOfInterruptedCompletionUndoesNoPurgedDeletion(t *testing.T) {
 		time.Sleep(3 * tombstoneAge)
 		unresolved := completeAndDelete("unresolved")
 		time.Sleep(2 * time.Second)
-		_, err := f.Writer.Replicas.Purge(f.Ctx, 0, func(versioned.Record) bool { return true })
+		_, err := f.Writer.Replicas.Purge(f.Ctx, 0, func(revisioned.Record) bool { return true })
 		require.NoError(f, err)
 
 		require.NoError(f, f.BindCompletion(f.Reader, resolved)())

@@ -10,7 +10,7 @@ import (
 )
 
 // Recommit writes an existing object as a new upload. Its re-encoded extents outlast a conflict,
-// because new tags change the version and keep the extents. It is not safe for concurrent use.
+// because new tags change the revision and keep the extents. It is not safe for concurrent use.
 type Recommit struct {
 	writer *Writer
 	// replacements have the bytes of originals. Garbage collection removes those that are never committed.
@@ -24,7 +24,7 @@ func (w *Writer) BeginRecommit() *Recommit { return &Recommit{writer: w, pins: u
 // End releases the pins of the re-encoded extents.
 func (r *Recommit) End() { r.pins.release() }
 
-// WriteObject writes stored, which has the content of the version in target.Condition, and sets
+// WriteObject writes stored, which has the content of the revision in target.Condition, and sets
 // its ModTime. It confirms the extents, and replaces those that have lost too many disks.
 func (r *Recommit) WriteObject(ctx context.Context, target Target, stored *codec.ObjectRecord) error {
 	w := r.writer

@@ -52,7 +52,7 @@ func TestCopyOntoItsSourceReusesItsExtentsAfterAConflict(t *testing.T) {
 				require.NoError(f, err)
 				stored, err := codec.DecodeObject(value)
 				require.NoError(f, err)
-				target.Condition.IfVersion = stored.Version
+				target.Condition.IfRevision = stored.Revision
 				return &stored
 			}
 			recommit := newWriter(f).BeginRecommit()

@@ -114,7 +114,7 @@ func (r *relocation) swapBatch(ctx context.Context, stored codec.ObjectRecord, e
 	stored.Content = parsed.ReplaceExtents(r.substituteCopies(extents))
 	// The record references the other extents without interruption, so they need no confirmation.
 	target := r.target
-	target.Condition.IfVersion = stored.Version
+	target.Condition.IfRevision = stored.Revision
 	_, err = r.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
 		return r.writer.ConfirmInServingSet(ctx, target, added)
 	})
@@ -160,7 +160,7 @@ func (t *Tracker) RelocateRecord(ctx context.Context, recordName string, admitCo
 	if err := t.yieldToCompletion(ctx, recordName); err != nil {
 		return err
 	}
-	// The copies outlast a conflict, because a recovery or new tags change the version and keep the extents.
+	// The copies outlast a conflict, because a recovery or new tags change the revision and keep the extents.
 	r := t.writer.beginRelocation(t.describeRecord(recordName), admitCopy)
 	r.streamBytes = streamBytes
 	defer r.end()

@@ -102,7 +102,7 @@ func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	return isReferenced, nil
 }
 
-// readExtents returns the extents of the current version of an object or part record.
+// readExtents returns the extents of the current revision of an object or part record.
 func (t *Tracker) readExtents(ctx context.Context, key record.Key, rewrite bool) ([]extent.Extent, error) {
 	if rewrite {
 		stored, err := t.writer.RewriteObject(ctx, key)
@@ -121,7 +121,7 @@ func (t *Tracker) readExtents(ctx context.Context, key record.Key, rewrite bool)
 	return codec.ListExtents(key.Name, value)
 }
 
-// RecoverRecord commits or supersedes the unmarked versions of key. If an interrupted
+// RecoverRecord commits or supersedes the unmarked revisions of key. If an interrupted
 // DeleteBucket has left their scope closed, it first ends that deletion, as a client's write would.
 func (t *Tracker) RecoverRecord(ctx context.Context, key record.Key) error {
 	_, err := t.writer.rewriteRecord(ctx, key, record.KnownData{})

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
@@ -57,12 +57,12 @@ func retryWhileBusy(b *testing.B, mutate func() error) {
 }
 
 // putAndMark waits for fsync at every 16th token.
-func putAndMark(f *testdisk.Fixture, b *testing.B, key string, record versioned.Record, shard []byte) {
+func putAndMark(f *testdisk.Fixture, b *testing.B, key string, record revisioned.Record, shard []byte) {
 	retryWhileBusy(b, func() error {
 		_, err := f.Put(key, record, shard, func(error) {})
-		return errors.Join(err, f.Mark(key, record.Version))
+		return errors.Join(err, f.Mark(key, record.Revision))
 	})
-	if record.Version.Token%16 == 0 {
+	if record.Revision.Token%16 == 0 {
 		require.NoError(b, f.Sync(b.Context()))
 	}
 }
@@ -72,7 +72,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 	for _, shardSize := range []int{1 << 10, 4 << 10} {
 		for _, newKeyPercent := range []int{0, 25, 100} {
 			b.Run(fmt.Sprintf("shard=%d/newKeys=%d%%", shardSize, newKeyPercent), func(b *testing.B) {
-				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), versioned.Record{Header: testbytes.Generate(1, 80)}
+				f, shard, record := newBenchmarkFixture(b), testbytes.Generate(0, shardSize), revisioned.Record{Header: testbytes.Generate(1, 80)}
 				keys := make([]string, b.N)
 				for index := range keys {
 					if keys[index] = testdisk.FormatScatteredKey(index); index%100 >= newKeyPercent {
@@ -83,7 +83,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 				b.ResetTimer()
 				start := getProcessCPUTime(b)
 				for _, key := range keys {
-					record.Version.Token++
+					record.Revision.Token++
 					putAndMark(f, b, key, record, shard)
 				}
 				require.NoError(b, f.Close())
@@ -95,7 +95,7 @@ func BenchmarkPutAndMark(b *testing.B) {
 }
 
 func loadRecords(f *testdisk.Fixture, b *testing.B, firstIndex, count, shardSize int) {
-	shard, record := testbytes.Generate(0, shardSize), versioned.Record{Version: versioned.Version{Token: 1 << 40}, Flags: versioned.Marked, Header: testbytes.Generate(1, *benchmarkHeaderSize)}
+	shard, record := testbytes.Generate(0, shardSize), revisioned.Record{Revision: revisioned.Revision{Token: 1 << 40}, Flags: revisioned.Marked, Header: testbytes.Generate(1, *benchmarkHeaderSize)}
 	for index := range count {
 		retryWhileBusy(b, func() error {
 			_, err := f.Put(testdisk.FormatScatteredKey(firstIndex+index), record, shard, nil)
@@ -125,7 +125,7 @@ func newRecoveredFixture(b *testing.B, recordCount int) *testdisk.Fixture {
 
 func measureScan(f *testdisk.Fixture, pageSize int) time.Duration {
 	firstKey, start := testdisk.FormatScatteredKey(rand.Int()), time.Now()
-	require.NoError(f.T, f.Scan(firstKey, "", func(string, []versioned.Record) (string, bool) {
+	require.NoError(f.T, f.Scan(firstKey, "", func(string, []revisioned.Record) (string, bool) {
 		pageSize--
 		return "", pageSize > 0
 	}))
@@ -179,13 +179,13 @@ func BenchmarkIdle(b *testing.B) {
 // reports the directory's size after 30 idle seconds.
 func BenchmarkSpaceAfterChurn(b *testing.B) {
 	f, data, liveSizes := newBenchmarkFixture(b), testbytes.Generate(0, 8<<10), make([]int, 100_000)
-	liveSize, record := 0, versioned.Record{Header: data[:80]}
+	liveSize, record := 0, revisioned.Record{Header: data[:80]}
 	for b.Loop() {
 		index, shard := rand.IntN(len(liveSizes)), data[:1<<10+rand.IntN(7<<10)]
 		if record.Flags = 0; rand.IntN(5) == 0 {
-			record.Flags, shard = versioned.Tombstone, nil
+			record.Flags, shard = revisioned.Tombstone, nil
 		}
-		record.Version.Token++
+		record.Revision.Token++
 		putAndMark(f, b, testdisk.FormatScatteredKey(index), record, shard)
 		liveSize, liveSizes[index] = liveSize+len(shard)-liveSizes[index], len(shard)
 	}

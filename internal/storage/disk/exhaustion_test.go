@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -47,7 +47,7 @@ func TestReadsAndDeletesContinueWithoutDescriptors(t *testing.T) {
 				require.NoError(t, f.Err())
 				f.Reopen()
 				f.RequireKeys(keyCount/2, 2)
-				require.Equal(t, versioned.Tombstone|versioned.Marked, f.GetRecord(keyCount-1).Flags)
+				require.Equal(t, revisioned.Tombstone|revisioned.Marked, f.GetRecord(keyCount-1).Flags)
 			})
 		})
 	}
@@ -65,7 +65,7 @@ func TestReadWithoutMemoryFailsOnlyTheRequest(t *testing.T) {
 			_, err = f.ReadShard(t.Context(), testdisk.FormatKey(1500), record, disk.Client)
 			require.ErrorIs(t, err, disk.ErrBusy)
 		}
-		require.ErrorIs(t, f.Scan("", "", func(string, []versioned.Record) (string, bool) { return "", true }), disk.ErrBusy)
+		require.ErrorIs(t, f.Scan("", "", func(string, []revisioned.Record) (string, bool) { return "", true }), disk.ErrBusy)
 		testdisk.WaitForMaintenance()
 		clearFault()
 		f.RequireKeys(3000, 1)
@@ -114,7 +114,7 @@ func TestUnannouncedLackOfSpaceMakesTheDiskFullUntilItEnds(t *testing.T) {
 				var acknowledgments sync.WaitGroup
 				for ; f.Stats().FreeBytes > 0 || keyCount == 7; keyCount++ {
 					acknowledgments.Add(1)
-					record := versioned.Record{Version: versioned.Version{Token: 1}}
+					record := revisioned.Record{Revision: revisioned.Revision{Token: 1}}
 					_, err := f.Put(testdisk.FormatKey(keyCount), record, testdisk.GenerateShard(keyCount, 1), func(err error) {
 						assert.NoError(t, err)
 						acknowledgments.Done()

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/testbytes"
@@ -27,7 +27,7 @@ func TestExt4FullOfShards(t *testing.T) {
 	shard, keyCount := testbytes.Generate(0, 100<<10), 100
 	putShard := func() error {
 		keyCount++
-		_, err := f.Put(testdisk.FormatKey(keyCount), versioned.Record{Flags: versioned.Marked}, shard, nil)
+		_, err := f.Put(testdisk.FormatKey(keyCount), revisioned.Record{Flags: revisioned.Marked}, shard, nil)
 		return err
 	}
 	err := putShard()

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/volume"
@@ -34,7 +34,7 @@ const modelKeyCount = 40
 
 type modelRecord struct {
 	Token     uint64
-	Flags     versioned.Flags
+	Flags     revisioned.Flags
 	Header    string
 	ShardHash uint64
 }
@@ -49,7 +49,7 @@ func (m modelState) update(key string, modify func([]modelRecord) []modelRecord)
 	records := modify(slices.Clone(m.Records[key]))
 	slices.SortFunc(records, func(a, b modelRecord) int { return cmp.Compare(a.Token, b.Token) })
 	for index, record := range slices.Backward(records) {
-		if record.Flags&versioned.Marked != 0 {
+		if record.Flags&revisioned.Marked != 0 {
 			records = records[index:]
 			break
 		}
@@ -65,10 +65,10 @@ func (m modelState) put(key string, added modelRecord) modelState {
 	return m.update(key, func(records []modelRecord) []modelRecord {
 		for index, held := range records {
 			if held.Token == added.Token {
-				if added.Flags&versioned.NoShard == 0 {
+				if added.Flags&revisioned.NoShard == 0 {
 					records[index] = added
 				}
-				records[index].Flags |= (held.Flags | added.Flags) & versioned.Marked
+				records[index].Flags |= (held.Flags | added.Flags) & revisioned.Marked
 				return records
 			}
 		}
@@ -80,7 +80,7 @@ func (m modelState) mark(key string, token uint64) modelState {
 	return m.update(key, func(records []modelRecord) []modelRecord {
 		for index := range records {
 			if records[index].Token == token {
-				records[index].Flags |= versioned.Marked
+				records[index].Flags |= revisioned.Marked
 			}
 		}
 		return records
@@ -111,28 +111,28 @@ func (m *modelRun) getCurrentState() modelState { return m.states[len(m.states)-
 func (m *modelRun) applyRandomMutation() (err error) {
 	m.step++
 	state, key := m.getCurrentState(), testdisk.FormatKey(m.random.IntN(1+m.random.IntN(modelKeyCount)))
-	version := versioned.Version{Token: uint64(m.step)}
+	revision := revisioned.Revision{Token: uint64(m.step)}
 	if held := state.Records[key]; len(held) > 0 && m.random.IntN(2) == 0 {
-		version.Token = held[m.random.IntN(len(held))].Token - uint64(m.random.IntN(50)/49)
+		revision.Token = held[m.random.IntN(len(held))].Token - uint64(m.random.IntN(50)/49)
 	}
 	switch choice := m.random.IntN(20); {
 	case choice < 11:
-		flags := []versioned.Flags{0, 0, 0, versioned.Marked, versioned.Marked, versioned.Tombstone, versioned.NoShard, versioned.NoShard | versioned.Marked}[m.random.IntN(8)]
+		flags := []revisioned.Flags{0, 0, 0, revisioned.Marked, revisioned.Marked, revisioned.Tombstone, revisioned.NoShard, revisioned.NoShard | revisioned.Marked}[m.random.IntN(8)]
 		var shard []byte
-		if flags&(versioned.NoShard|versioned.Tombstone) == 0 {
+		if flags&(revisioned.NoShard|revisioned.Tombstone) == 0 {
 			shard = testbytes.Generate(m.step, m.random.IntN(6000))
 		}
 		header, index := fmt.Sprint("header", m.step), int64(len(m.states))
-		_, err = m.Put(key, versioned.Record{Version: version, Flags: flags, Header: []byte(header)}, shard, func(err error) {
+		_, err = m.Put(key, revisioned.Record{Revision: revision, Flags: flags, Header: []byte(header)}, shard, func(err error) {
 			if err == nil {
 				m.durableIndex.Store(index)
 			}
 		})
-		state = state.put(key, modelRecord{version.Token, flags, header, xxh3.Hash(shard)})
+		state = state.put(key, modelRecord{revision.Token, flags, header, xxh3.Hash(shard)})
 	case choice < 17:
-		err, state = m.Mark(key, version), state.mark(key, version.Token)
+		err, state = m.Mark(key, revision), state.mark(key, revision.Token)
 	case choice < 19:
-		err, state = m.Remove(key, version), state.remove(key, version.Token)
+		err, state = m.Remove(key, revision), state.remove(key, revision.Token)
 	default:
 		state.Value = fmt.Sprint("value", m.step)
 		err = m.SetState("name", []byte(state.Value))
@@ -149,23 +149,23 @@ func (m *modelRun) applyRandomMutation() (err error) {
 func (m *modelRun) readActualState() (modelState, error) {
 	actual := modelState{Records: map[string][]modelRecord{}, Value: string(m.State("name"))}
 	var refs []disk.ShardRef
-	err := m.Scan("", "", func(key string, records []versioned.Record) (string, bool) {
+	err := m.Scan("", "", func(key string, records []revisioned.Record) (string, bool) {
 		if fetched, err := m.Get(key); err == nil {
-			require.True(m.T, slices.EqualFunc(records, fetched, func(a, b versioned.Record) bool { return a.Version == b.Version && a.Flags == b.Flags }))
+			require.True(m.T, slices.EqualFunc(records, fetched, func(a, b revisioned.Record) bool { return a.Revision == b.Revision && a.Flags == b.Flags }))
 		}
 		for _, record := range records {
-			actual.Records[key] = append(actual.Records[key], modelRecord{Token: record.Version.Token, Flags: record.Flags, Header: string(record.Header)})
+			actual.Records[key] = append(actual.Records[key], modelRecord{Token: record.Revision.Token, Flags: record.Flags, Header: string(record.Header)})
 			refs = append(refs, disk.ShardRef{Key: key, Record: record})
 		}
 		return "", true
 	})
 	m.ReadShards(m.T.Context(), refs, disk.Heal, func(index int, shard []byte, readErr error) {
-		if refs[index].Record.Flags&versioned.NoShard != 0 {
+		if refs[index].Record.Flags&revisioned.NoShard != 0 {
 			require.ErrorIs(m.T, readErr, disk.ErrNotFound)
 			readErr = nil
 		}
 		records := actual.Records[refs[index].Key]
-		found := slices.IndexFunc(records, func(r modelRecord) bool { return r.Token == refs[index].Record.Version.Token })
+		found := slices.IndexFunc(records, func(r modelRecord) bool { return r.Token == refs[index].Record.Revision.Token })
 		records[found].ShardHash, err = xxh3.Hash(shard), cmp.Or(err, readErr)
 	})
 	return actual, err
@@ -175,21 +175,21 @@ func (m *modelRun) readActualState() (modelState, error) {
 func (m *modelRun) verifyChanges() error {
 	position, ok := m.Resolve(m.cursor)
 	require.True(m.T, ok)
-	reported := map[versioned.Change]bool{}
+	reported := map[revisioned.Change]bool{}
 	for position != m.Head().Position {
 		changes, next, err := m.ReadChanges(m.T.Context(), position, 1+m.random.IntN(50))
 		if err != nil {
 			return err
 		}
 		for _, change := range changes {
-			reported[versioned.Change{Key: change.Key, Version: change.Version}] = true
+			reported[revisioned.Change{Key: change.Key, Revision: change.Revision}] = true
 		}
 		position = next
 	}
 	for key, records := range m.getCurrentState().Records {
 		for _, record := range records {
 			wasHeld := slices.ContainsFunc(m.cursorState.Records[key], func(r modelRecord) bool { return r.Token == record.Token })
-			require.True(m.T, wasHeld || reported[versioned.Change{Key: key, Version: versioned.Version{Token: record.Token}}], "key=%s record=%v", key, record)
+			require.True(m.T, wasHeld || reported[revisioned.Change{Key: key, Revision: revisioned.Revision{Token: record.Token}}], "key=%s record=%v", key, record)
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/migrate"
 	"skerry/internal/storage/shardstore"
@@ -115,7 +115,7 @@ func newStore(options Options) *Store {
 		MaxPendingBytes:    options.MaxPendingBytes,
 		MeasureRecord:      options.MeasureRecord,
 		DescribeExtent:     shardstore.DescribeExtent,
-		ObserveAwaitedPut:  func(flags versioned.Flags) time.Duration { return s.ObserveAwaitedPut(flags) }, // s.Shards is set below
+		ObserveAwaitedPut:  func(flags revisioned.Flags) time.Duration { return s.ObserveAwaitedPut(flags) }, // s.Shards is set below
 		IndexMemoryBytes:   options.IndexMemoryBytes,
 		OnIndexLoad:        options.OnIndexLoad,
 		OnIndexRebuild:     options.OnIndexRebuild,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testdisk"
 )
@@ -14,7 +14,7 @@ import (
 func TestSizeLimits(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		put := func(keySize, headerSize, shardSize int) error {
-			_, err := f.Put(strings.Repeat("k", keySize), versioned.Record{Header: make([]byte, headerSize)}, make([]byte, shardSize), nil)
+			_, err := f.Put(strings.Repeat("k", keySize), revisioned.Record{Header: make([]byte, headerSize)}, make([]byte, shardSize), nil)
 			return err
 		}
 		require.ErrorContains(t, put(disk.MaxKeySize+1, 0, 0), "keySize=")

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/modeldisk"
 	"skerry/internal/testutil/testdisk"
@@ -28,7 +28,7 @@ func runWithHardDisk(t *testing.T, test func(*testing.T, hardDisk)) {
 	model := modeldisk.New()
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		for index := range keyCount {
-			_, err := f.Put(testdisk.FormatScatteredKey(index), versioned.Record{Header: make([]byte, 1000)}, nil, nil)
+			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Header: make([]byte, 1000)}, nil, nil)
 			require.NoError(t, err)
 		}
 		require.NoError(t, f.Checkpoint())

@@ -16,7 +16,7 @@ import (
 
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
@@ -82,7 +82,7 @@ func (f *fixture) emptyDirectory(path string) {
 }
 
 func (f *fixture) putRecord(index int) {
-	_, err := f.ListDisks()[index].Store.Put("key", versioned.Record{Version: versioned.Version{Token: 2}}, []byte("shard"), func(error) {})
+	_, err := f.ListDisks()[index].Store.Put("key", revisioned.Record{Revision: revisioned.Revision{Token: 2}}, []byte("shard"), func(error) {})
 	require.NoError(f.t, err)
 	synctest.Wait()
 }

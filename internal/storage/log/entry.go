@@ -11,7 +11,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/pagecache"
 )
 
@@ -59,15 +59,15 @@ const (
 	// groupStartBit in the kind byte states that all earlier entries were durable before this one
 	// was written.
 	groupStartBit = 0x80
-	// MinEntrySize is the size of an entry with a table, an empty key and the zero Version.
+	// MinEntrySize is the size of an entry with a table, an empty key and the zero Revision.
 	MinEntrySize = PrefixSize + 4
 	// maxFixedEntrySize bounds the size of an entry without its key, Record.Header and shard.
 	maxFixedEntrySize = PrefixSize + 40
 )
 
-// Operation is a change to one key. KindMark and KindRemove use only Version and location.
+// Operation is a change to one key. KindMark and KindRemove use only Revision and location.
 type Operation struct {
-	versioned.Record
+	revisioned.Record
 	Kind Kind
 }
 
@@ -82,10 +82,10 @@ type Entry struct {
 }
 
 // NewPutEntry returns an entry that stores record with shard.
-func NewPutEntry(t Table, key string, record versioned.Record, shard []byte) Entry {
-	if record.Flags&versioned.NoShard != 0 {
+func NewPutEntry(t Table, key string, record revisioned.Record, shard []byte) Entry {
+	if record.Flags&revisioned.NoShard != 0 {
 		shard = nil
-	} else if record.Flags&versioned.HasBody != 0 {
+	} else if record.Flags&revisioned.HasBody != 0 {
 		record.ShardSize = uint32(len(shard) / int(record.DataShards))
 	} else {
 		record.ShardSize = uint32(len(shard))
@@ -93,9 +93,9 @@ func NewPutEntry(t Table, key string, record versioned.Record, shard []byte) Ent
 	return Entry{Operation: Operation{Record: record, Kind: KindPut}, Table: t, Key: key, Shard: shard, ShardChecksum: xxh3.Hash(shard)}
 }
 
-// NewVersionEntry returns a mark or a removal.
-func NewVersionEntry(kind Kind, t Table, key string, version versioned.Version) Entry {
-	return Entry{Operation: Operation{Record: versioned.Record{Version: version}, Kind: kind}, Table: t, Key: key}
+// NewRevisionEntry returns a mark or a removal.
+func NewRevisionEntry(kind Kind, t Table, key string, revision revisioned.Revision) Entry {
+	return Entry{Operation: Operation{Record: revisioned.Record{Revision: revision}, Kind: kind}, Table: t, Key: key}
 }
 
 // paddingBytes are not zero, because zeros denote a sector that was never written.
@@ -105,10 +105,10 @@ var paddingBytes = bytes.Repeat([]byte{0xff}, pagecache.BlockSize)
 func NewPaddingEntry(fileOffset int64, version format.Version) Entry {
 	padding := Entry{Operation: Operation{Kind: KindPadding}}
 	if version == format.Version1 {
-		// That version lacks KindPadding, but ignores the mark of an absent key. The keys differ, because
+		// That revision lacks KindPadding, but ignores the mark of an absent key. The keys differ, because
 		// a replay compares each mark with all earlier operations on its key.
 		key := binary.BigEndian.AppendUint64(nil, uint64(fileOffset))
-		padding = NewVersionEntry(KindMark, StateTable, string(key), versioned.Version{})
+		padding = NewRevisionEntry(KindMark, StateTable, string(key), revisioned.Revision{})
 	}
 	shardOffset := fileOffset + MinEntrySize + int64(len(padding.Key))
 	padding.Shard = paddingBytes[:pagecache.RoundUp(shardOffset)-shardOffset]
@@ -125,26 +125,26 @@ func (e *Entry) GetMaxSize() int {
 }
 
 func (e *Entry) setLocation(position uint64, size int) {
-	e.Location = versioned.Location{Position: position, Size: uint32(size), HasMark: e.Flags&versioned.Marked != 0}
+	e.Location = revisioned.Location{Position: position, Size: uint32(size), HasMark: e.Flags&revisioned.Marked != 0}
 }
 
-func AppendVersion(b []byte, version versioned.Version) []byte {
-	return wire.AppendUvarint(wire.AppendUvarint(b, version.Token), version.Sequence)
+func AppendRevision(b []byte, revision revisioned.Revision) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(b, revision.Token), revision.Sequence)
 }
 
-func DecodeVersion(decoder *wire.Decoder) versioned.Version {
-	return versioned.Version{Token: decoder.Uvarint(), Sequence: decoder.Uvarint()}
+func DecodeRevision(decoder *wire.Decoder) revisioned.Revision {
+	return revisioned.Revision{Token: decoder.Uvarint(), Sequence: decoder.Uvarint()}
 }
 
-func AppendRecord(b []byte, record *versioned.Record) []byte {
-	b = append(AppendVersion(b, record.Version), byte(record.Flags), record.DataShards)
+func AppendRecord(b []byte, record *revisioned.Record) []byte {
+	b = append(AppendRevision(b, record.Revision), byte(record.Flags), record.DataShards)
 	return wire.AppendBytes(wire.AppendInt(b, int(record.ShardSize)), record.Header)
 }
 
-func DecodeRecord(decoder *wire.Decoder) versioned.Record {
-	return versioned.Record{
-		Version:    DecodeVersion(decoder),
-		Flags:      versioned.Flags(decoder.Byte()),
+func DecodeRecord(decoder *wire.Decoder) revisioned.Record {
+	return revisioned.Record{
+		Revision:   DecodeRevision(decoder),
+		Flags:      revisioned.Flags(decoder.Byte()),
 		DataShards: decoder.Byte(),
 		ShardSize:  uint32(decoder.Int(math.MaxUint32)),
 		Header:     decoder.Bytes(),
@@ -152,7 +152,7 @@ func DecodeRecord(decoder *wire.Decoder) versioned.Record {
 }
 
 // computePrefixChecksum covers the other two checksums, which binds a shard to its key, its
-// version, its log position and its disk.
+// revision, its log position and its disk.
 func computePrefixChecksum(prefix []byte, position, salt uint64) uint32 {
 	return uint32(xxh3.HashSeed(prefix[kindOffset:PrefixSize], salt^position))
 }
@@ -165,7 +165,7 @@ func AppendEntry(b []byte, e *Entry, position, salt uint64) []byte {
 	if e.Kind.HasRecord() {
 		b = AppendRecord(b, &e.Record)
 	} else {
-		b = AppendVersion(b, e.Version)
+		b = AppendRevision(b, e.Revision)
 	}
 	prefix, header := b[start:], b[start+PrefixSize:]
 	binary.LittleEndian.PutUint32(prefix[kindOffset:], uint32(e.Kind)|uint32(len(header))<<8)
@@ -218,7 +218,7 @@ func DecodeEntry(data []byte, position, salt uint64) (e Entry, valid bool) {
 	if e.Kind.HasRecord() {
 		e.Record = DecodeRecord(decoder)
 	} else {
-		e.Version = DecodeVersion(decoder)
+		e.Revision = DecodeRevision(decoder)
 	}
 	e.setLocation(position, size)
 	return e, decoder.Err() == nil && e.Kind.IsValid() && e.Table < TableCount

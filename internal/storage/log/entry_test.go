@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 )
 
 func FuzzEntryChecksums(f *testing.F) {
@@ -19,7 +19,7 @@ func FuzzEntryChecksums(f *testing.F) {
 		if len(key) > MaxKeySize || len(header) > MaxHeaderSize {
 			t.Skip("the key or header exceeds its limit")
 		}
-		put := NewPutEntry(RecordTable, key, versioned.Record{Header: header}, shard)
+		put := NewPutEntry(RecordTable, key, revisioned.Record{Header: header}, shard)
 		encoded := AppendEntry(nil, &put, position, salt)
 		require.LessOrEqual(t, len(encoded), put.GetMaxSize())
 		require.True(t, isIntact(encoded, position))

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/testdisk"
 )
@@ -24,7 +24,7 @@ func TestRewritesAfterAQuarantineShareCommitsOnRotatingDisk(t *testing.T) {
 		var rewrites sync.WaitGroup
 		for index := range partCount {
 			rewrites.Add(1)
-			_, err := f.Put(testdisk.FormatKey(index), versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Tombstone | versioned.Essential}, nil, func(err error) {
+			_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{Revision: revisioned.Revision{Token: 2}, Flags: revisioned.Tombstone | revisioned.Essential}, nil, func(err error) {
 				assert.NoError(t, err)
 				rewrites.Done()
 			})

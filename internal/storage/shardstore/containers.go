@@ -136,7 +136,7 @@ func (s *Store) createContainer(minSize int64) error {
 func (s *Store) assignContainerID() (id container.ID, err error) {
 	err = repeatWhileBusy(func() error {
 		return s.tables.Mutate(func(mutation tablestore.Mutation) error {
-			id = container.ID(mutation.GetNextVersion().Token)
+			id = container.ID(mutation.GetNextRevision().Token)
 			return appendMarker(mutation, id)
 		})
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -69,7 +69,7 @@ func TestCreationOfAContainerOutlastsABacklogOfTheLog(t *testing.T) {
 	const maxPendingBytes = 4096
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		time.AfterFunc(100*time.Millisecond, f.Faults.Inject(faultfs.Fault{Operations: hookfs.Sync, Hang: true}))
-		_, err := f.Put("key", versioned.Record{Version: versioned.Version{Token: 1}}, make([]byte, 2*maxPendingBytes), nil)
+		_, err := f.Put("key", revisioned.Record{Revision: revisioned.Revision{Token: 1}}, make([]byte, 2*maxPendingBytes), nil)
 		require.NoError(t, err)
 		require.ErrorIs(t, f.SetState("name", []byte("value")), disk.ErrBusy)
 		shard := f.PutShards(1, testdisk.LargeShardSize)[0]

@@ -100,7 +100,7 @@ func (s *Store) listWritesAfter(start uint64) (writes []containerWrite, err erro
 		return nil, err
 	}
 	// This Open may have moved the segments off flash. A disk that had no flash is spared the scan.
-	hasRecentWrite := len(latest) > 0 && latest[0].Version.Token >= start
+	hasRecentWrite := len(latest) > 0 && latest[0].Revision.Token >= start
 	reader := s.log.NewReader(context.Background(), scheduler.Maintenance)
 	for _, source := range s.log.ListSegments() {
 		if !hasRecentWrite && !s.volume.IsOnFlash(source.Path) {

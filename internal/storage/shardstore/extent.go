@@ -8,7 +8,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/tablestore"
@@ -42,7 +42,7 @@ type storedExtent struct {
 	// file is set only for placedByVersion1, and containerRange only for placedInContainer.
 	file           fileID
 	containerRange container.Range
-	record         versioned.Record
+	record         revisioned.Record
 }
 
 func (x *storedExtent) hasFile() bool { return x.file != fileID{} }
@@ -64,8 +64,8 @@ func (x *storedExtent) encodeHeader() []byte {
 }
 
 // decodeExtent decodes the records of one key, except for the ID. Parent aliases their header.
-func decodeExtent(records []versioned.Record) (storedExtent, error) {
-	if len(records) == 0 || records[0].Version.Token == tablestore.QuarantineToken {
+func decodeExtent(records []revisioned.Record) (storedExtent, error) {
+	if len(records) == 0 || records[0].Revision.Token == tablestore.QuarantineToken {
 		return storedExtent{}, errcode.ShardNotFound
 	}
 	x := storedExtent{record: records[0]}
@@ -112,7 +112,7 @@ type extentBatch struct {
 
 // update calls change with the current shard of id, which may be nil.
 func (b *extentBatch) update(id ExtentID, change func(mutation tablestore.Mutation, current *storedExtent) error) error {
-	apply := func(mutation tablestore.Mutation, records []versioned.Record) error {
+	apply := func(mutation tablestore.Mutation, records []revisioned.Record) error {
 		current, err := decodeExtent(records)
 		if err != nil {
 			return change(mutation, nil)
@@ -217,7 +217,7 @@ func (b *extentBatch) remove(mutation tablestore.Mutation, current *storedExtent
 
 // newRemoval returns the entry that drops the shard of id and its quarantine.
 func newRemoval(id ExtentID) log.Entry {
-	return log.NewVersionEntry(log.KindRemove, log.ExtentTable, string(id[:]), versioned.Version{Token: tablestore.QuarantineToken})
+	return log.NewRevisionEntry(log.KindRemove, log.ExtentTable, string(id[:]), revisioned.Revision{Token: tablestore.QuarantineToken})
 }
 
 // StatExtent describes the durable shard of id, or returns errcode.ShardNotFound. Unlike ScanExtents, it
@@ -245,7 +245,7 @@ func (s *Store) StatExtent(id ExtentID) (ExtentInfo, error) {
 
 // accessExtent repeats access if it returns errcode.ShardNotFound because the shard was just replaced.
 func (s *Store) accessExtent(id ExtentID, access func(*storedExtent) error) (ExtentInfo, error) {
-	for previous := (versioned.Location{}); ; {
+	for previous := (revisioned.Location{}); ; {
 		stored, err := s.getExtent(id)
 		if err != nil {
 			return ExtentInfo{}, err
@@ -272,7 +272,7 @@ func (s *Store) ScanExtents(after ExtentID, limit int) ([]ExtentInfo, error) {
 
 // scanExtentsByID visits the extents whose ID is not below start.
 func (s *Store) scanExtentsByID(start string, visit func(*storedExtent) (more bool)) error {
-	return s.tables.Scan(log.ExtentTable, start, "", func(key string, records []versioned.Record) (string, bool) {
+	return s.tables.Scan(log.ExtentTable, start, "", func(key string, records []revisioned.Record) (string, bool) {
 		stored, err := decodeExtent(records)
 		if err != nil {
 			return "", true

@@ -3,7 +3,7 @@ package shardstore
 import (
 	"testing"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/testutil/testbytes"
 )
 
@@ -11,8 +11,8 @@ func FuzzDecodeExtent(f *testing.F) {
 	f.Add((&storedExtent{}).encodeHeader())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		testbytes.RequireRoundTrip(t, data, func(b []byte) (storedExtent, error) {
-			stored, err := decodeExtent([]versioned.Record{{Header: b}})
-			stored.record = versioned.Record{}
+			stored, err := decodeExtent([]revisioned.Record{{Header: b}})
+			stored.record = revisioned.Record{}
 			return stored, err
 		}, func(stored storedExtent) []byte { return stored.encodeHeader() })
 	})

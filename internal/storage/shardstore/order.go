@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strings"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
@@ -40,7 +40,7 @@ func encodeRangeKey(r container.Range) string {
 // scanExtentOrder visits the shards whose rows are in [start, end).
 func (s *Store) scanExtentOrder(start, end string, visit func(key string, stored *storedExtent) (more bool)) error {
 	var lookupErr error
-	scanErr := s.tables.Scan(log.ParentTable, start, end, func(key string, _ []versioned.Record) (string, bool) {
+	scanErr := s.tables.Scan(log.ParentTable, start, end, func(key string, _ []revisioned.Record) (string, bool) {
 		extentKey := key[len(key)-len(ExtentID{}):]
 		stored, err := s.getExtent(ExtentID([]byte(extentKey)))
 		lookupErr = device.IgnoreNotFound(err)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/tablestore"
@@ -19,7 +19,7 @@ const (
 )
 
 // DescribeExtent is a tablestore.DescribeFunc. It derives an extent's parent row and order row.
-func DescribeExtent(extentKey string, records []versioned.Record) tablestore.ExtentDescription {
+func DescribeExtent(extentKey string, records []revisioned.Record) tablestore.ExtentDescription {
 	var description tablestore.ExtentDescription
 	stored, err := decodeExtent(records)
 	if err != nil {
@@ -41,7 +41,7 @@ func escapeParent(parent string) string { return strings.ReplaceAll(parent, "\x0
 // ScanExtentParents visits the extents whose parent is not below start, ordered by parent and ID.
 func (s *Store) ScanExtentParents(start string, visit func(parent string, id ExtentID) (more bool)) error {
 	var lookupErr error
-	scanErr := s.tables.Scan(log.ParentTable, escapeParent(start), "", func(key string, _ []versioned.Record) (string, bool) {
+	scanErr := s.tables.Scan(log.ParentTable, escapeParent(start), "", func(key string, _ []revisioned.Record) (string, bool) {
 		if strings.HasPrefix(key, orderPrefix) {
 			return orderEnd, true
 		}

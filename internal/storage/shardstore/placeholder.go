@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/storage/tablestore"
@@ -23,9 +23,9 @@ func (s *Store) PutPlaceholder(id ExtentID, parent []byte) error {
 	}
 	s.observeUpload(scheduler.Bulk)
 	stored := storedExtent{ExtentInfo: ExtentInfo{Parent: parent, Created: time.Now()}, placement: placedInLog}
-	put := log.NewPutEntry(log.ExtentTable, string(id[:]), versioned.Record{Flags: versioned.Marked, Header: stored.encodeHeader()}, nil)
+	put := log.NewPutEntry(log.ExtentTable, string(id[:]), revisioned.Record{Flags: revisioned.Marked, Header: stored.encodeHeader()}, nil)
 	return s.tables.Mutate(func(mutation tablestore.Mutation) error {
-		put.Version = mutation.GetNextVersion()
+		put.Revision = mutation.GetNextRevision()
 		return mutation.Append(&put)
 	})
 }

@@ -9,7 +9,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/scheduler"
@@ -36,7 +36,7 @@ func (s *Store) ReadExtent(ctx context.Context, id ExtentID, b []byte, offset in
 			return nil
 		}
 		if stored.isLogged() {
-			return s.tables.FollowRelocation(log.ExtentTable, string(id[:]), stored.record, func(current versioned.Location) error {
+			return s.tables.FollowRelocation(log.ExtentTable, string(id[:]), stored.record, func(current revisioned.Location) error {
 				return s.tables.ReadLog(ctx, b[:size], current.GetEnd()-uint64(stored.Size-offset), priority)
 			})
 		}

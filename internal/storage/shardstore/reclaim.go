@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/hookfs"
@@ -33,7 +33,7 @@ const (
 )
 
 func appendMarker(mutation tablestore.Mutation, id container.ID) error {
-	marker := versioned.Record{Version: mutation.GetNextVersion(), Flags: versioned.Marked}
+	marker := revisioned.Record{Revision: mutation.GetNextRevision(), Flags: revisioned.Marked}
 	return mutation.Append(new(log.NewPutEntry(log.StateTable, markerPrefix+formatContainerName(id), marker, nil)))
 }
 
@@ -75,7 +75,7 @@ func (s *Store) releaseUnreferenced(id container.ID) error {
 
 func (s *Store) releaseMarkedContainers() error {
 	var releaseErr error
-	scanErr := s.tables.Scan(log.StateTable, markerPrefix, markerEnd, func(key string, _ []versioned.Record) (string, bool) {
+	scanErr := s.tables.Scan(log.StateTable, markerPrefix, markerEnd, func(key string, _ []revisioned.Record) (string, bool) {
 		if id, valid := parseContainerName(strings.TrimPrefix(key, markerPrefix)); valid {
 			releaseErr = s.releaseUnreferenced(id)
 		}
@@ -122,7 +122,7 @@ func (s *Store) endReclamation(work container.Reclamation, isComplete bool) {
 			return nil
 		}
 		key := markerPrefix + formatContainerName(work.Container)
-		return mutation.Append(new(log.NewVersionEntry(log.KindRemove, log.StateTable, key, mutation.GetNextVersion())))
+		return mutation.Append(new(log.NewRevisionEntry(log.KindRemove, log.StateTable, key, mutation.GetNextRevision())))
 	})
 }
 

@@ -3,7 +3,7 @@ package shardstore
 import (
 	"time"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/scheduler"
 )
 
@@ -21,8 +21,8 @@ func (s *Store) observeUpload(priority scheduler.Class) (flushDelay time.Duratio
 
 // ObserveAwaitedPut implements tablestore.Options.ObserveAwaitedPut. It delays the commit of a record that belongs
 // to a batch of uploads. Any earlier commit includes the record, so a disk with small writes delays nothing.
-func (s *Store) ObserveAwaitedPut(flags versioned.Flags) (commitDelay time.Duration) {
-	if flags&versioned.HasExtents == 0 {
+func (s *Store) ObserveAwaitedPut(flags revisioned.Flags) (commitDelay time.Duration) {
+	if flags&revisioned.HasExtents == 0 {
 		s.hasSmallWrites.Store(true)
 	}
 	if !isBatchedRecord(flags) || !s.log.CommitsToRotatingDisk() {
@@ -34,9 +34,9 @@ func (s *Store) ObserveAwaitedPut(flags versioned.Flags) (commitDelay time.Durat
 }
 
 // isBatchedRecord selects the records of uploads, and the tombstones that garbage collection rewrites.
-func isBatchedRecord(flags versioned.Flags) bool {
-	const rewrittenTombstone = versioned.Tombstone | versioned.Essential
-	return flags&versioned.HasExtents != 0 || flags&rewrittenTombstone == rewrittenTombstone
+func isBatchedRecord(flags revisioned.Flags) bool {
+	const rewrittenTombstone = revisioned.Tombstone | revisioned.Essential
+	return flags&revisioned.HasExtents != 0 || flags&rewrittenTombstone == rewrittenTombstone
 }
 
 // expectRewrites follows the quarantine of shardCount shards, whose records garbage collection rewrites next.

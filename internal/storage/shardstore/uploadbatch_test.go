@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -22,7 +22,7 @@ func upload(f *testdisk.Fixture, shard disk.WholeShard) time.Duration {
 	startTime := time.Now()
 	assert.NoError(f.T, f.PutExtents(disk.Bulk, shard))
 	result := make(chan error, 1)
-	_, err := f.Put(string(shard.Parent), versioned.Record{Version: versioned.Version{Token: 1}, Flags: versioned.HasExtents}, nil, func(err error) { result <- err })
+	_, err := f.Put(string(shard.Parent), revisioned.Record{Revision: revisioned.Revision{Token: 1}, Flags: revisioned.HasExtents}, nil, func(err error) { result <- err })
 	assert.NoError(f.T, err)
 	assert.NoError(f.T, <-result)
 	return time.Since(startTime)

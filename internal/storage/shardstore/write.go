@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/container"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
@@ -215,12 +215,12 @@ func (w *ExtentWriter) publish(batch *extentBatch) error {
 	if w.stored.isLogged() {
 		data = w.loggedData[:w.stored.Size]
 	}
-	put := log.NewPutEntry(log.ExtentTable, string(w.shard.ID[:]), versioned.Record{Flags: versioned.Marked, Header: w.stored.encodeHeader()}, data)
+	put := log.NewPutEntry(log.ExtentTable, string(w.shard.ID[:]), revisioned.Record{Flags: revisioned.Marked, Header: w.stored.encodeHeader()}, data)
 	return batch.update(w.shard.ID, func(mutation tablestore.Mutation, current *storedExtent) error {
-		if source != nil && (current == nil || current.record.Version != source.record.Version) {
+		if source != nil && (current == nil || current.record.Revision != source.record.Revision) {
 			return nil
 		}
-		put.Version = mutation.GetNextVersion()
+		put.Revision = mutation.GetNextRevision()
 		err := batch.supersede(mutation, current, &put)
 		w.isPublished = err == nil
 		return err

@@ -12,7 +12,7 @@ import (
 
 	"skerry/internal/base/wire"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
@@ -22,9 +22,9 @@ const accountReuseFactor = 20
 // ErrAccountsIncomplete means that the records from before format version 2 are not all counted yet.
 var ErrAccountsIncomplete = errors.New("the disk is still counting its existing records")
 
-// MeasureFunc returns the account to which the newest version of a key belongs, or "" for none, and its
+// MeasureFunc returns the account to which the newest revision of a key belongs, or "" for none, and its
 // size. Its result for a stored record must never change, because it is subtracted when that is replaced.
-type MeasureFunc func(key string, newest versioned.Record) (account string, bytes int64)
+type MeasureFunc func(key string, newest revisioned.Record) (account string, bytes int64)
 
 // Totals describes the keys of one account.
 type Totals struct{ KeyCount, Bytes int64 }
@@ -45,8 +45,8 @@ func (a accounts) clone() accounts {
 	return a
 }
 
-// addKey adds (sign = 1) or subtracts (sign = -1) the versions of one key.
-func (a *accounts) addKey(measure MeasureFunc, key string, records []versioned.Record, sign int64) {
+// addKey adds (sign = 1) or subtracts (sign = -1) the revisions of one key.
+func (a *accounts) addKey(measure MeasureFunc, key string, records []revisioned.Record, sign int64) {
 	if len(records) == 0 {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/tablestore"
 	"skerry/internal/storage/volume"
@@ -19,11 +19,11 @@ import (
 const accountedKeyCount = 600
 
 // measureByLastDigit has ten accounts. The size of a record is its token.
-func measureByLastDigit(key string, newest versioned.Record) (account string, bytes int64) {
-	if newest.Flags&versioned.Tombstone != 0 {
+func measureByLastDigit(key string, newest revisioned.Record) (account string, bytes int64) {
+	if newest.Flags&revisioned.Tombstone != 0 {
 		return "", 0
 	}
-	return key[len(key)-1:], int64(newest.Version.Token)
+	return key[len(key)-1:], int64(newest.Revision.Token)
 }
 
 func enableAccounts(options *disk.Options) { options.MeasureRecord = measureByLastDigit }
@@ -33,7 +33,7 @@ func requireAccountsEqualScan(f *testdisk.Fixture) {
 	actual, err := f.ReadAccounts(f.T.Context())
 	require.NoError(f.T, err)
 	expected := map[string]disk.Totals{}
-	require.NoError(f.T, f.Scan("", "", func(key string, records []versioned.Record) (string, bool) {
+	require.NoError(f.T, f.Scan("", "", func(key string, records []revisioned.Record) (string, bool) {
 		if name, bytes := measureByLastDigit(key, records[len(records)-1]); name != "" {
 			expected[name] = disk.Totals{KeyCount: expected[name].KeyCount + 1, Bytes: expected[name].Bytes + bytes}
 		}
@@ -44,17 +44,17 @@ func requireAccountsEqualScan(f *testdisk.Fixture) {
 
 func changeRandomKey(f *testdisk.Fixture, random *rand.Rand, token int) {
 	index := random.IntN(accountedKeyCount)
-	version := versioned.Version{Token: uint64(token)}
+	revision := revisioned.Revision{Token: uint64(token)}
 	var err error
 	switch choice := random.IntN(100); {
 	case choice < 55:
 		err = f.PutKey(index, token)
 	case choice < 70:
-		_, err = f.Put(testdisk.FormatKey(index), versioned.Record{Version: version}, nil, nil) // stays unmarked
+		_, err = f.Put(testdisk.FormatKey(index), revisioned.Record{Revision: revision}, nil, nil) // stays unmarked
 	case choice < 85:
 		err = f.PutTombstone(index, token)
 	case choice < 99:
-		err = f.Remove(testdisk.FormatKey(index), version)
+		err = f.Remove(testdisk.FormatKey(index), revision)
 	default:
 		f.OpenImage(f.CloneDurableFiles())
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -209,7 +209,7 @@ func TestReadChangesReadsBoundedBytes(t *testing.T) {
 		f.PutKeys(1, 1)
 		f.Reopen()
 		synctest.Wait()
-		var changes []versioned.Change
+		var changes []revisioned.Change
 		for position := uint64(0); position < f.Head().Position; {
 			before := f.Stats().ReadBytes
 			page, next, err := f.ReadChanges(f.T.Context(), position, 1000)

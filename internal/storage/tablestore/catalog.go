@@ -135,7 +135,7 @@ func CreateCatalog(fs vfs.FS, directory string) error {
 	return volume.WriteMetafile(fs, fs.PathJoin(directory, volume.CatalogFile), empty.encode())
 }
 
-// limitToVersion returns c without the fields that version lacks.
+// limitToVersion returns c without the fields that revision lacks.
 func (c *catalog) limitToVersion(version format.Version) *catalog {
 	limited := *c
 	if version < format.Version4 {

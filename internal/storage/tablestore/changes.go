@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
@@ -26,12 +26,12 @@ type Cursor struct{ Run, Position uint64 }
 
 // loggedChange is a Change and the log position just after its entry.
 type loggedChange struct {
-	versioned.Change
+	revisioned.Change
 	end uint64
 }
 
 func newLoggedChange(put *log.Entry) loggedChange {
-	return loggedChange{Change: versioned.Change{Key: put.Key, Version: put.Version, Flags: put.Flags}, end: put.Location.GetEnd()}
+	return loggedChange{Change: revisioned.Change{Key: put.Key, Revision: put.Revision, Flags: put.Flags}, end: put.Location.GetEnd()}
 }
 
 // recentChanges holds every change in its span, which ends at the head of the change log.
@@ -78,7 +78,7 @@ func (s *Store) Resolve(cursor Cursor) (position uint64, ok bool) {
 
 // changePage collects the result of ReadChanges.
 type changePage struct {
-	changes []versioned.Change
+	changes []revisioned.Change
 	next    uint64
 	limit   int
 	// scannedSize is the number of log bytes that were read for the page.
@@ -96,9 +96,9 @@ func (p *changePage) add(change loggedChange) (hasCapacity bool) {
 }
 
 // ReadChanges returns up to limit changes after a position, one per Put, whether durable or not.
-// It may omit versions that the Store no longer holds. At the end, next is Head().Position.
+// It may omit revisions that the Store no longer holds. At the end, next is Head().Position.
 // It reads a bounded number of bytes, so a page before the end may be short or empty.
-func (s *Store) ReadChanges(ctx context.Context, after uint64, limit int) (changes []versioned.Change, next uint64, err error) {
+func (s *Store) ReadChanges(ctx context.Context, after uint64, limit int) (changes []revisioned.Change, next uint64, err error) {
 	page := changePage{next: after, limit: limit}
 	for isAtHead := false; !isAtHead && page.hasCapacity(); {
 		if isAtHead, err = s.extendPage(ctx, &page); err != nil {
@@ -150,7 +150,7 @@ func (s *Store) extendPage(ctx context.Context, page *changePage) (isAtHead bool
 // scanSegmentChanges adds the changes in bounds to page. It returns ErrTrimmed at damaged bytes,
 // which may have held a change.
 func (s *Store) scanSegmentChanges(ctx context.Context, bounds log.Span, page *changePage) error {
-	var damaged versioned.Location
+	var damaged revisioned.Location
 	err := s.log.NewReader(ctx, scheduler.Heal).Scan(bounds, func(e *log.Entry) bool {
 		if !e.Kind.IsValid() {
 			damaged = e.Location

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testdisk"
 )
@@ -20,7 +20,7 @@ func runWithColdIndex(t *testing.T, test func(*testing.T, *testdisk.Fixture)) {
 	defer cache.Unref()
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		for index := range coldKeyCount {
-			_, err := f.Put(testdisk.FormatScatteredKey(index), versioned.Record{Flags: versioned.Marked, Header: make([]byte, 1000)}, testdisk.GenerateShard(index, 0), nil)
+			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Flags: revisioned.Marked, Header: make([]byte, 1000)}, testdisk.GenerateShard(index, 0), nil)
 			require.NoError(t, err)
 		}
 		compactIndex(f)
@@ -71,12 +71,12 @@ func TestIndexCompactionReadsAheadOnRotatingDisk(t *testing.T) {
 			require.NoError(t, err)
 			_, err = f.ReadShard(t.Context(), testdisk.FormatScatteredKey(index), records[0], disk.Client)
 			require.NoError(t, err)
-			require.NoError(t, f.Remove(testdisk.FormatScatteredKey(index), versioned.Version{}))
+			require.NoError(t, f.Remove(testdisk.FormatScatteredKey(index), revisioned.Revision{}))
 		}
 		require.True(t, f.IsRotating())
 		require.Less(t, countIndexReads(f, func() { compactIndex(f) }), 60)
 		keyCount := 0
-		require.NoError(t, f.Scan("", "", func(string, []versioned.Record) (string, bool) {
+		require.NoError(t, f.Scan("", "", func(string, []revisioned.Record) (string, bool) {
 			keyCount++
 			return "", true
 		}))

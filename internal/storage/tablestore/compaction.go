@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/volume"
@@ -290,11 +290,11 @@ func (c *compactor) beginCompaction(start uint64, obsolete []log.Span) segmentCo
 	hasOlderSegment := slices.ContainsFunc(c.store.log.ListSegments(), func(other wal.Segment) bool {
 		return other.Start < start && !slices.Contains(obsolete, other.Span)
 	})
-	return segmentCompaction{compactor: c, source: source, isOldest: !hasOlderSegment, lookups: map[string][]versioned.Record{}}
+	return segmentCompaction{compactor: c, source: source, isOldest: !hasOlderSegment, lookups: map[string][]revisioned.Record{}}
 }
 
 // limitUnsyncedSize waits for fsync after every relocationSyncSize bytes.
-func (c *compactor) limitUnsyncedSize(appended versioned.Location) error {
+func (c *compactor) limitUnsyncedSize(appended revisioned.Location) error {
 	c.unsyncedSize += int(appended.Size)
 	if c.unsyncedSize < relocationSyncSize {
 		return nil

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/tablestore"
@@ -27,7 +27,7 @@ func TestCompactionReclaimsSpace(t *testing.T) {
 		}
 		for index := keyCount; index < 20*keyCount; index++ {
 			require.NoError(t, f.PutTombstone(index, 1))
-			require.NoError(t, f.Remove(testdisk.FormatKey(index), versioned.Version{Token: 1}))
+			require.NoError(t, f.Remove(testdisk.FormatKey(index), revisioned.Revision{Token: 1}))
 			if index%100 == 99 {
 				testdisk.WaitForMaintenance()
 			}
@@ -78,9 +78,9 @@ func TestArchivedChangesAreBounded(t *testing.T) {
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		cursor := f.Head()
 		for index := range keyCount {
-			_, err := f.Put(testdisk.FormatKey(index), versioned.Record{}, nil, nil)
+			_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{}, nil, nil)
 			require.NoError(t, err)
-			require.NoError(t, f.Mark(testdisk.FormatKey(index), versioned.Version{}))
+			require.NoError(t, f.Mark(testdisk.FormatKey(index), revisioned.Revision{}))
 		}
 		testdisk.WaitForMaintenance()
 		f.PutKeys(1, 1)

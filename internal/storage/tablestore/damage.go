@@ -12,7 +12,7 @@ import (
 
 	"skerry/internal/base/clock"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 	"skerry/internal/storage/volume"
@@ -93,7 +93,7 @@ func (d *logDamage) removeSegment(start uint64) {
 // findKeptSegment returns the segment with a lost shard that e may repair or supersede, or nil.
 func (d *logDamage) findKeptSegment(e *log.Entry) *damagedSegment {
 	start, isLost := d.segmentsByKey[tableKey{table: e.Table, key: e.Key}]
-	if !isLost || e.Flags&versioned.NoShard != 0 || e.Kind == log.KindRelocate {
+	if !isLost || e.Flags&revisioned.NoShard != 0 || e.Kind == log.KindRelocate {
 		return nil
 	}
 	return d.findSegment(start)
@@ -196,7 +196,7 @@ func (s *Store) listDamagedSegmentNamesLocked() (names []string) {
 }
 
 // reportLostShard notes that compaction cannot copy the shard of key at location.
-func (s *Store) reportLostShard(t log.Table, key string, location versioned.Location) {
+func (s *Store) reportLostShard(t log.Table, key string, location revisioned.Location) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	kept := s.damage.addSegment(s.log.FindSegment(location.Position).Start)

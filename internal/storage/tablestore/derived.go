@@ -4,21 +4,21 @@ import (
 	"math"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
 // ExtentID names an extent. It is the key of log.ExtentTable.
 type ExtentID [16]byte
 
-// QuarantineToken is the version of an extent's quarantine. The extent itself is a marked record with a lower one.
+// QuarantineToken is the revision of an extent's quarantine. The extent itself is a marked record with a lower one.
 // The quarantine is never marked, and therefore outlives a replacement of the shard.
 const QuarantineToken = math.MaxUint64
 
 // NewQuarantineEntry returns the entry that sets or clears the quarantine of the extent at key.
 func NewQuarantineEntry(key string, isQuarantined bool) log.Entry {
 	// Tombstone permits the use of the reserve: a quarantine precedes every collection.
-	quarantine := versioned.Record{Version: versioned.Version{Token: QuarantineToken}, Flags: versioned.Tombstone, Header: wire.AppendBool(nil, isQuarantined)}
+	quarantine := revisioned.Record{Revision: revisioned.Revision{Token: QuarantineToken}, Flags: revisioned.Tombstone, Header: wire.AppendBool(nil, isQuarantined)}
 	return log.NewPutEntry(log.ExtentTable, key, quarantine, nil)
 }
 
@@ -34,7 +34,7 @@ type ExtentDescription struct {
 }
 
 // DescribeFunc describes the records, which may be none, of a key of log.ExtentTable.
-type DescribeFunc func(key string, records []versioned.Record) ExtentDescription
+type DescribeFunc func(key string, records []revisioned.Record) ExtentDescription
 
 // accountExtent adds (sign = 1) or subtracts (sign = -1) the extent in w.records, and returns its derived keys.
 func (w *indexWriter) accountExtent(t log.Table, key string, sign int64) DerivedKeys {
@@ -47,7 +47,7 @@ func (w *indexWriter) accountExtent(t log.Table, key string, sign int64) Derived
 }
 
 func (o *overlay) addDerivedRows(e *log.Entry, describeExtent DescribeFunc) {
-	for _, key := range describeExtent(e.Key, []versioned.Record{e.Record}).DerivedKeys {
+	for _, key := range describeExtent(e.Key, []revisioned.Record{e.Record}).DerivedKeys {
 		if key != "" {
 			o.addOperation(log.ParentTable, key, log.Operation{Kind: log.KindPut})
 		}
@@ -72,5 +72,5 @@ func (w *indexWriter) replaceDerivedRow(previousKey, currentKey string) error {
 	if currentKey == "" || currentKey == previousKey {
 		return nil
 	}
-	return w.batch.Set(appendIndexKey(nil, log.ParentTable, currentKey), appendIndexValue(nil, []versioned.Record{{}}), nil)
+	return w.batch.Set(appendIndexKey(nil, log.ParentTable, currentKey), appendIndexValue(nil, []revisioned.Record{{}}), nil)
 }

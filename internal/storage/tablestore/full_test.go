@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
@@ -27,8 +27,8 @@ func (r recordSizes) formatKey(index int) string {
 	return fmt.Sprintf("%-*s", r.keySize, testdisk.FormatScatteredKey(index))
 }
 
-func (r recordSizes) putRecord(f *testdisk.Fixture, index int, flags versioned.Flags) error {
-	record := versioned.Record{Version: versioned.Version{Token: 1}, Flags: flags | versioned.Marked, Header: make([]byte, r.headerSize)}
+func (r recordSizes) putRecord(f *testdisk.Fixture, index int, flags revisioned.Flags) error {
+	record := revisioned.Record{Revision: revisioned.Revision{Token: 1}, Flags: flags | revisioned.Marked, Header: make([]byte, r.headerSize)}
 	_, err := f.Put(r.formatKey(index), record, make([]byte, r.shardSize), nil)
 	return err
 }
@@ -50,7 +50,7 @@ func retryMutation(f *testdisk.Fixture, mutate func() error) (err error) {
 }
 
 // fillDisks writes records from index start on until one is refused for good, and returns its index.
-func (r recordSizes) fillDisks(start int, flags versioned.Flags, disks ...*testdisk.Fixture) int {
+func (r recordSizes) fillDisks(start int, flags revisioned.Flags, disks ...*testdisk.Fixture) int {
 	for index := start; ; index++ {
 		for _, f := range disks {
 			if err := retryMutation(f, func() error { return r.putRecord(f, index, flags) }); err != nil {
@@ -71,19 +71,19 @@ func (r recordSizes) deleteRecords(keyCount int, disks ...*testdisk.Fixture) {
 }
 
 func (r recordSizes) deleteRecordsAt(indexes []int, disks ...*testdisk.Fixture) {
-	tombstone := versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Tombstone}
+	tombstone := revisioned.Record{Revision: revisioned.Revision{Token: 2}, Flags: revisioned.Tombstone}
 	for deletedCount, index := range indexes {
 		for _, f := range disks {
 			require.NoError(f.T, retryMutation(f, func() error {
 				_, err := f.Put(r.formatKey(index), tombstone, nil, func(error) {})
 				return err
 			}), "deletedCount=%d, keyCount=%d", deletedCount, len(indexes))
-			require.NoError(f.T, retryMutation(f, func() error { return f.Mark(r.formatKey(index), tombstone.Version) }))
+			require.NoError(f.T, retryMutation(f, func() error { return f.Mark(r.formatKey(index), tombstone.Revision) }))
 		}
 	}
 	for _, index := range indexes {
 		for _, f := range disks {
-			require.NoError(f.T, retryMutation(f, func() error { return f.Remove(r.formatKey(index), tombstone.Version) }))
+			require.NoError(f.T, retryMutation(f, func() error { return f.Remove(r.formatKey(index), tombstone.Revision) }))
 		}
 	}
 	time.Sleep(time.Minute)
@@ -148,7 +148,7 @@ func TestKeptSegmentDoesNotCauseEndlessCompaction(t *testing.T) {
 		f.ReportDamagedSegment(0)
 		synctest.Wait()
 		for index := range 20 {
-			require.NoError(t, f.Remove(recordSizes{keySize: 1000}.formatKey(index), versioned.Version{Token: 1}))
+			require.NoError(t, f.Remove(recordSizes{keySize: 1000}.formatKey(index), revisioned.Revision{Token: 1}))
 		}
 		testdisk.WaitForMaintenance()
 		require.Less(t, f.Stats().ReclaimedBytes, uint64(200_000))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/log"
 	"skerry/internal/testutil/faultfs"
@@ -20,7 +20,7 @@ import (
 
 var damagedSizes = recordSizes{keySize: 100, headerSize: 60, shardSize: 32 << 10}
 
-func (r recordSizes) getRecord(f *testdisk.Fixture, index int) versioned.Record {
+func (r recordSizes) getRecord(f *testdisk.Fixture, index int) revisioned.Record {
 	records, err := f.Get(r.formatKey(index))
 	require.NoError(f.T, err)
 	require.Len(f.T, records, 1, "index=%d", index)
@@ -108,11 +108,11 @@ func TestExhaustedDiskStoresWhatItNeedsToVote(t *testing.T) {
 		require.NoError(t, errors.Join(f.PutKey(0, 1), f.Close()))
 		fs.SetFreeBytes(300 << 10)
 		f.Open()
-		missed := versioned.Record{Version: versioned.Version{Token: 3}, Flags: versioned.Tombstone | versioned.Essential}
+		missed := revisioned.Record{Revision: revisioned.Revision{Token: 3}, Flags: revisioned.Tombstone | revisioned.Essential}
 		_, err := f.Put(testdisk.FormatKey(0), missed, nil, func(error) {})
 		require.ErrorIs(t, err, disk.ErrFull, "the deletion of a client")
 		_, err = f.Put(testdisk.FormatKey(0), missed, nil, nil)
-		require.NoError(t, errors.Join(err, f.Mark(testdisk.FormatKey(0), missed.Version), f.SetRetainedState("membership", []byte("value"))))
+		require.NoError(t, errors.Join(err, f.Mark(testdisk.FormatKey(0), missed.Revision), f.SetRetainedState("membership", []byte("value"))))
 
 		// The allowance ends before the filesystem is full.
 		for index := 0; err == nil; index++ {

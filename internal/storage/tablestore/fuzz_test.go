@@ -3,7 +3,7 @@ package tablestore
 import (
 	"testing"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/testutil/testbytes"
 )
@@ -11,14 +11,14 @@ import (
 func FuzzDecoders(f *testing.F) {
 	f.Add((&catalog{spans: []log.Span{{Start: 1, End: 2}}, history: history{runs: []run{{3, 4}}}}).encode())
 	f.Add((&summary{usage: []segmentUsage{{Span: log.Span{Start: 1, End: 2}}}}).encode())
-	f.Add(appendIndexValue(nil, []versioned.Record{{Header: []byte("header")}}))
-	f.Add(appendChange(nil, loggedChange{versioned.Change{Key: "key"}, 1}))
+	f.Add(appendIndexValue(nil, []revisioned.Record{{Header: []byte("header")}}))
+	f.Add(appendChange(nil, loggedChange{revisioned.Change{Key: "key"}, 1}))
 	f.Add(make([]byte, 16))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		testbytes.RequireRoundTrip(t, data, decodeCatalog, func(c catalog) []byte { return c.encode() })
 		testbytes.RequireRoundTrip(t, data, decodeSummary, func(m summary) []byte { return m.encode() })
 		testbytes.RequireRoundTrip(t, data, decodeChange, func(c loggedChange) []byte { return appendChange(nil, c) })
-		testbytes.RequireRoundTrip(t, data, func(b []byte) ([]versioned.Record, error) { return decodeIndexValue(nil, b) },
-			func(records []versioned.Record) []byte { return appendIndexValue(nil, records) })
+		testbytes.RequireRoundTrip(t, data, func(b []byte) ([]revisioned.Record, error) { return decodeIndexValue(nil, b) },
+			func(records []revisioned.Record) []byte { return appendIndexValue(nil, records) })
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/volume"
@@ -58,22 +58,22 @@ func TestExtentThatIsStoredAfterItsRemovalKeepsTheLogComplete(t *testing.T) {
 	}
 }
 
-func TestVersionThatIsStoredAfterItsRemovalKeepsTheLogComplete(t *testing.T) {
+func TestRevisionThatIsStoredAfterItsRemovalKeepsTheLogComplete(t *testing.T) {
 	runWithRetainedState(t, func(f *testdisk.Fixture) {
 		writeSegment(f, func() error { return f.PutKey(0, 1) })
 		removal := writeSegment(f, func() error {
-			return errors.Join(f.PutTombstone(0, 2), f.Remove(testdisk.FormatKey(0), versioned.Version{Token: 2}))
+			return errors.Join(f.PutTombstone(0, 2), f.Remove(testdisk.FormatKey(0), revisioned.Revision{Token: 2}))
 		})
 		require.NoError(f.T, errors.Join(f.PutTombstone(0, 2), f.CompactSegment(removal)))
 	}, func(f *testdisk.Fixture) {
-		require.NotZero(f.T, f.GetRecord(0).Flags&versioned.Tombstone)
+		require.NotZero(f.T, f.GetRecord(0).Flags&revisioned.Tombstone)
 	})
 }
 
 func TestIdleDiskRewritesALogThatHasLostARemoval(t *testing.T) {
 	runWithRetainedState(t, func(f *testdisk.Fixture) {
 		writeSegment(f, func() error { return errors.Join(f.PutKey(0, 1), f.PutKey(1, 1)) })
-		removal := writeSegment(f, func() error { return f.Remove(testdisk.FormatKey(0), versioned.Version{Token: 1}) })
+		removal := writeSegment(f, func() error { return f.Remove(testdisk.FormatKey(0), revisioned.Revision{Token: 1}) })
 		require.NoError(f.T, errors.Join(f.Checkpoint(), faultfs.FlipByte(f.Memory, f.Log.FindSegment(removal.Start).Path, log.PrefixSize)))
 		require.NoError(f.T, f.CompactSegment(removal))
 		f.Reopen()

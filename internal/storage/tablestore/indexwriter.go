@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
@@ -30,7 +30,7 @@ type indexWriter struct {
 	dropsChanges bool
 	// key, value and records are reused between rows.
 	key, value []byte
-	records    []versioned.Record
+	records    []revisioned.Record
 }
 
 // applyOverlay writes changes as one atomic, sorted batch and flushes it. spans describes the log

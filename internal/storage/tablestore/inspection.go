@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 )
@@ -24,11 +24,11 @@ func (s *Store) reportLostShards(source log.Span) error {
 		case !e.Kind.IsValid():
 			invalidSpans = append(invalidSpans, log.Span{Start: e.Location.Position, End: e.Location.GetEnd()})
 		case e.Kind.HasRecord() && !e.IsShardValid():
-			corruptEntries = append(corruptEntries, log.Entry{Table: e.Table, Key: e.Key, Operation: log.Operation{Record: versioned.Record{Location: e.Location}}})
+			corruptEntries = append(corruptEntries, log.Entry{Table: e.Table, Key: e.Key, Operation: log.Operation{Record: revisioned.Record{Location: e.Location}}})
 		}
 		return true
 	})
-	report := func(t log.Table, key string, records []versioned.Record, isInvalid func(position uint64) bool) {
+	report := func(t log.Table, key string, records []revisioned.Record, isInvalid func(position uint64) bool) {
 		for _, record := range records {
 			if needsLogEntry(t, record) && isInvalid(record.Location.Position) {
 				lostCount++
@@ -46,7 +46,7 @@ func (s *Store) reportLostShards(source log.Span) error {
 	}
 	// Only the index knows the keys of invalid entries.
 	for t := log.Table(0); t < log.TableCount && len(invalidSpans) > 0 && err == nil; t++ {
-		err = s.scanTable(t, "", "", func(key string, records []versioned.Record) (string, bool) {
+		err = s.scanTable(t, "", "", func(key string, records []revisioned.Record) (string, bool) {
 			report(t, key, records, isInInvalidSpan)
 			return "", true
 		})
@@ -63,6 +63,6 @@ func (s *Store) countLostShards(lostCount int) error {
 }
 
 // needsLogEntry reports whether record, of table t, has a shard that neither the index nor memory holds.
-func needsLogEntry(t log.Table, record versioned.Record) bool {
-	return t != log.StateTable && record.ShardSize > 0 && record.Flags&versioned.NoShard == 0
+func needsLogEntry(t log.Table, record revisioned.Record) bool {
+	return t != log.StateTable && record.ShardSize > 0 && record.Flags&revisioned.NoShard == 0
 }

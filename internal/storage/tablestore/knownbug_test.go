@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/testutil/faultfs"
 	"skerry/internal/testutil/knownbug"
@@ -17,7 +17,7 @@ import (
 )
 
 func (r recordSizes) putTombstone(f *testdisk.Fixture, index int) error {
-	tombstone := versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Tombstone | versioned.Marked}
+	tombstone := revisioned.Record{Revision: revisioned.Revision{Token: 2}, Flags: revisioned.Tombstone | revisioned.Marked}
 	_, err := f.Put(r.formatKey(index), tombstone, nil, func(error) {})
 	return err
 }

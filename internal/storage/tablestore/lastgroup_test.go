@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
@@ -29,7 +29,7 @@ func writeLastGroup(f *testdisk.Fixture, sectorIndex int64) (*vfs.MemFS, faultfs
 	f.PutKeys(1, 1)
 	active := f.Log.FindSegment(f.Log.GetEnd())
 	shard := testbytes.Generate(1, (lastGroupSectorCount-1)*pagecache.BlockSize)
-	_, err := f.Put(testdisk.FormatKey(0), versioned.Record{Version: versioned.Version{Token: 2}}, shard, nil)
+	_, err := f.Put(testdisk.FormatKey(0), revisioned.Record{Revision: revisioned.Revision{Token: 2}}, shard, nil)
 	require.NoError(f.T, errors.Join(err, f.SetRetainedState("epoch", []byte("new")), f.Sync(f.T.Context())))
 	return f.CloneDurableFiles(), faultfs.Sector{Path: active.Path, Offset: active.Size() + sectorIndex*pagecache.BlockSize}
 }

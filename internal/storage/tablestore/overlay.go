@@ -5,46 +5,46 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
-func findVersion(records []versioned.Record, version versioned.Version) (index int, found bool) {
-	return slices.BinarySearchFunc(records, version, func(r versioned.Record, v versioned.Version) int { return r.Version.Compare(v) })
+func findRevision(records []revisioned.Record, revision revisioned.Revision) (index int, found bool) {
+	return slices.BinarySearchFunc(records, revision, func(r revisioned.Record, v revisioned.Revision) int { return r.Revision.Compare(v) })
 }
 
 // applyOperation returns the effect of o on a key's records, which it modifies. Records are sorted by
-// version, and only the first can be marked.
-func applyOperation(records []versioned.Record, o *log.Operation) []versioned.Record {
-	index, found := findVersion(records, o.Version)
+// revision, and only the first can be marked.
+func applyOperation(records []revisioned.Record, o *log.Operation) []revisioned.Record {
+	index, found := findRevision(records, o.Revision)
 	switch {
 	case o.Kind == log.KindRemove && found:
 		return records[index+1:]
 	case o.Kind == log.KindRemove:
 		return records[index:]
 	case o.Kind == log.KindMark && found:
-		records[index].Flags |= versioned.Marked
+		records[index].Flags |= revisioned.Marked
 	case o.Kind == log.KindMark:
 		return records
 	case found:
 		held := &records[index]
-		mark := (held.Flags | o.Flags) & versioned.Marked
-		if o.Flags&versioned.NoShard == 0 || o.Kind == log.KindRelocate {
+		mark := (held.Flags | o.Flags) & revisioned.Marked
+		if o.Flags&revisioned.NoShard == 0 || o.Kind == log.KindRelocate {
 			*held = o.Record
 		}
 		held.Flags |= mark
-	case index < len(records) && records[index].Flags&versioned.Marked != 0:
+	case index < len(records) && records[index].Flags&revisioned.Marked != 0:
 		return records
 	default:
 		records = slices.Insert(records, index, o.Record)
 	}
-	if records[index].Flags&versioned.Marked != 0 {
+	if records[index].Flags&revisioned.Marked != 0 {
 		return records[index:]
 	}
 	return records
 }
 
-func applyOperations(records []versioned.Record, operations []log.Operation) []versioned.Record {
+func applyOperations(records []revisioned.Record, operations []log.Operation) []revisioned.Record {
 	for index := range operations {
 		records = applyOperation(records, &operations[index])
 	}
@@ -64,15 +64,15 @@ func (d *delta) add(next log.Operation) {
 	merged := false
 	if next.Kind == log.KindMark {
 		for index := range d.operations {
-			if put := &d.operations[index]; put.Kind.HasRecord() && put.Version == next.Version {
-				put.Flags |= versioned.Marked
+			if put := &d.operations[index]; put.Kind.HasRecord() && put.Revision == next.Revision {
+				put.Flags |= revisioned.Marked
 				merged = true
 			}
 		}
 	}
-	if merged || next.Kind == log.KindRemove || next.Flags&versioned.Marked != 0 {
+	if merged || next.Kind == log.KindRemove || next.Flags&revisioned.Marked != 0 {
 		d.operations = slices.DeleteFunc(d.operations, func(earlier log.Operation) bool {
-			order := earlier.Version.Compare(next.Version)
+			order := earlier.Revision.Compare(next.Revision)
 			return order < 0 || order == 0 && next.Kind == log.KindRemove
 		})
 	}
@@ -131,7 +131,7 @@ type overlay struct {
 	// liveBytes is the size of the entries among them that no later one has replaced.
 	liveBytes int64
 	// removals locates the KindRemove entries, for space accounting.
-	removals []versioned.Location
+	removals []revisioned.Location
 	// archivedChanges are the change log entries of segments under compaction.
 	archivedChanges []loggedChange
 }

@@ -295,7 +295,7 @@ func (r *recovery) replayEntry(e *log.Entry) error {
 		return nil
 	}
 	// A disk that reported an interrupted write would count as a possible acknowledgment. With enough such
-	// disks, the version could be neither decoded nor ruled out.
+	// disks, the revision could be neither decoded nor ruled out.
 	isInLastGroup := r.lastGroup.Contains(e.Location.Position)
 	if !e.Kind.IsValid() || isInLastGroup && e.Kind.HasRecord() && !e.IsShardValid() {
 		return r.skipDamagedEntry(e)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -14,7 +14,7 @@ import (
 func checkRestartOfFullDisk(t *testing.T, sizes recordSizes) {
 	f, fs := openLimitedDisk(t)
 	keyCount := sizes.fillDisks(0, 0, f)
-	keyCount = sizes.fillDisks(keyCount, versioned.HasExtents, f)
+	keyCount = sizes.fillDisks(keyCount, revisioned.HasExtents, f)
 	f.Reopen()
 	records, err := f.Get(sizes.formatKey(keyCount - 1))
 	require.NoError(t, err)

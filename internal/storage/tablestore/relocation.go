@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
@@ -31,7 +31,7 @@ type segmentCompaction struct {
 	lostShardCount int
 	// lookups caches records for frequently overwritten keys. A stale result is safe: it can only
 	// overstate what must be copied, and relocateRecord checks again.
-	lookups map[string][]versioned.Record
+	lookups map[string][]revisioned.Record
 	// batch holds the entries that wait for copyBatch, and batchSize their size in the log.
 	batch     []*log.Entry
 	batchSize int
@@ -95,7 +95,7 @@ func (c *segmentCompaction) copyBatch() error {
 		return cmp.Or(cmp.Compare(a.Table, b.Table), strings.Compare(a.Key, b.Key), cmp.Compare(a.Location.Position, b.Location.Position))
 	})
 	for _, e := range c.batch {
-		copyEntry := c.copyVersion
+		copyEntry := c.copyRevision
 		if e.Kind == log.KindRemove {
 			copyEntry = c.copyRemoval
 		}
@@ -123,7 +123,7 @@ func (s *Store) paceIndexLookup(duration time.Duration) {
 // entries were copied. Only the index knows their keys, and it is not ordered by position.
 func (c *segmentCompaction) restoreRecords(t log.Table) error {
 	var restoreErr error
-	scanErr := c.store.scanTable(t, "", "", func(key string, records []versioned.Record) (string, bool) {
+	scanErr := c.store.scanTable(t, "", "", func(key string, records []revisioned.Record) (string, bool) {
 		for _, record := range records {
 			if restoreErr == nil && record.Location.Size > 0 && c.source.Contains(record.Location.Position) {
 				restoreErr = c.restoreRecord(t, key, record)
@@ -136,7 +136,7 @@ func (c *segmentCompaction) restoreRecords(t log.Table) error {
 
 // restoreRecord replaces the damaged entry of record from the index and from memory, or else reports
 // its shard as lost.
-func (c *segmentCompaction) restoreRecord(t log.Table, key string, record versioned.Record) error {
+func (c *segmentCompaction) restoreRecord(t log.Table, key string, record revisioned.Record) error {
 	s := c.store
 	if needsLogEntry(t, record) {
 		c.lostShardCount++
@@ -174,17 +174,17 @@ func (s *Store) isSkipped(e *log.Entry) bool {
 	return s.history.isSkipped(e)
 }
 
-// copyRemoval keeps a removal while an earlier segment may hold a version that it dropped.
+// copyRemoval keeps a removal while an earlier segment may hold a revision that it dropped.
 func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
 	if c.isOldest {
 		return nil
 	}
-	s, removal := c.store, log.NewVersionEntry(log.KindRemove, e.Table, e.Key, e.Version)
-	err := s.updateKey(e.Table, e.Key, func(records []versioned.Record) error {
+	s, removal := c.store, log.NewRevisionEntry(log.KindRemove, e.Table, e.Key, e.Revision)
+	err := s.updateKey(e.Table, e.Key, func(records []revisioned.Record) error {
 		switch {
 		case s.history.isDiscarded(e):
 			return nil
-		case len(records) > 0 && records[0].Version.Compare(e.Version) <= 0:
+		case len(records) > 0 && records[0].Revision.Compare(e.Revision) <= 0:
 			// The key was put again, and a copy of the removal would drop it.
 			return s.replaceRemovalLocked(e, records)
 		default:
@@ -195,15 +195,15 @@ func (c *segmentCompaction) copyRemoval(e *log.Entry) error {
 }
 
 // replaceRemovalLocked makes a replay yield records, which were put after removal, without that entry. A marked
-// version with its shard replaces all earlier entries up to its own version, so only higher ones could reappear.
-func (s *Store) replaceRemovalLocked(removal *log.Entry, records []versioned.Record) error {
-	replacesOlderEntries := records[0].Flags&(versioned.Marked|versioned.NoShard) == versioned.Marked
+// revision with its shard replaces all earlier entries up to its own revision, so only higher ones could reappear.
+func (s *Store) replaceRemovalLocked(removal *log.Entry, records []revisioned.Record) error {
+	replacesOlderEntries := records[0].Flags&(revisioned.Marked|revisioned.NoShard) == revisioned.Marked
 	switch {
-	case replacesOlderEntries && records[0].Version == removal.Version:
+	case replacesOlderEntries && records[0].Revision == removal.Revision:
 		return nil
 	case replacesOlderEntries && removal.Table == log.ExtentTable:
-		// The shards of an extent have increasing versions, so only its quarantine is higher.
-		if _, hasQuarantine := findVersion(records, removal.Version); hasQuarantine {
+		// The shards of an extent have increasing revisions, so only its quarantine is higher.
+		if _, hasQuarantine := findRevision(records, removal.Revision); hasQuarantine {
 			return nil
 		}
 		return s.appendInClassLocked(new(NewQuarantineEntry(removal.Key, false)), volume.Compaction, nil)
@@ -213,8 +213,8 @@ func (s *Store) replaceRemovalLocked(removal *log.Entry, records []versioned.Rec
 	}
 }
 
-// copyVersion handles a put or a mark of a version that the Store may still hold.
-func (c *segmentCompaction) copyVersion(e *log.Entry) error {
+// copyRevision handles a put or a mark of a revision that the Store may still hold.
+func (c *segmentCompaction) copyRevision(e *log.Entry) error {
 	s := c.store
 	records, isCached := c.lookups[e.Key]
 	if !isCached || e.Table != log.RecordTable {
@@ -229,7 +229,7 @@ func (c *segmentCompaction) copyVersion(e *log.Entry) error {
 			c.lookups[e.Key] = records
 		}
 	}
-	index, found := findVersion(records, e.Version)
+	index, found := findRevision(records, e.Revision)
 	if !found {
 		return nil
 	}
@@ -249,26 +249,26 @@ func (c *segmentCompaction) copyVersion(e *log.Entry) error {
 }
 
 // dependsOnSource reports whether the source holds record, or may hold its only mark.
-func (c *segmentCompaction) dependsOnSource(record *versioned.Record) bool {
+func (c *segmentCompaction) dependsOnSource(record *revisioned.Record) bool {
 	return record.Location.Size > 0 &&
-		(c.source.Contains(record.Location.Position) || record.Flags&versioned.Marked != 0 && !record.Location.HasMark)
+		(c.source.Contains(record.Location.Position) || record.Flags&revisioned.Marked != 0 && !record.Location.HasMark)
 }
 
-// relocateRecord copies held, a version of e's key. It returns the current record of that version, or
+// relocateRecord copies held, a revision of e's key. It returns the current record of that revision, or
 // the zero Record if nothing is left to copy.
-func (c *segmentCompaction) relocateRecord(e *log.Entry, held versioned.Record) (versioned.Record, error) {
+func (c *segmentCompaction) relocateRecord(e *log.Entry, held revisioned.Record) (revisioned.Record, error) {
 	s := c.store
 	stored := *e
 	isValid := true
 	// No budget covers a shard outside the source, and a copy that fails halfway keeps the space that it has taken.
 	if !c.source.Contains(held.Location.Position) && held.Location.Size > pagecache.BlockSize && s.volume.Space.IsCritical() {
-		return versioned.Record{}, c.copyMark(e, held)
+		return revisioned.Record{}, c.copyMark(e, held)
 	}
 	if held.Location != e.Location {
 		data := make([]byte, held.Location.Size)
 		err := s.readLog(context.Background(), data, held.Location.Position, scheduler.Maintenance)
 		if device.IgnoreNotFound(err) != nil && !errors.Is(err, errcode.ShardCorrupt) {
-			return versioned.Record{}, err
+			return revisioned.Record{}, err
 		}
 		stored, isValid = log.DecodeEntry(data, held.Location.Position, s.volume.Salt())
 	}
@@ -276,25 +276,25 @@ func (c *segmentCompaction) relocateRecord(e *log.Entry, held versioned.Record) 
 	case isValid && stored.IsShardValid():
 		return c.appendCopy(stored, held)
 	case c.source.Contains(held.Location.Position):
-		return versioned.Record{}, c.restoreRecord(e.Table, e.Key, held)
+		return revisioned.Record{}, c.restoreRecord(e.Table, e.Key, held)
 	default:
 		s.reportDamagedSegment(held.Location.Position)
-		return versioned.Record{}, c.copyMark(e, held)
+		return revisioned.Record{}, c.copyMark(e, held)
 	}
 }
 
 // copyMark marks held again, and leaves its entry where it is.
-func (c *segmentCompaction) copyMark(e *log.Entry, held versioned.Record) error {
-	mark := log.NewVersionEntry(log.KindMark, e.Table, e.Key, held.Version)
-	return c.store.updateKey(e.Table, e.Key, func([]versioned.Record) error { return c.store.appendInClassLocked(&mark, volume.Compaction, nil) })
+func (c *segmentCompaction) copyMark(e *log.Entry, held revisioned.Record) error {
+	mark := log.NewRevisionEntry(log.KindMark, e.Table, e.Key, held.Revision)
+	return c.store.updateKey(e.Table, e.Key, func([]revisioned.Record) error { return c.store.appendInClassLocked(&mark, volume.Compaction, nil) })
 }
 
 // appendCopy appends copied as the new entry of expected, unless that record has moved. It returns
-// the current record of the version, or the zero Record if the Store no longer holds it.
-func (c *segmentCompaction) appendCopy(copied log.Entry, expected versioned.Record) (current versioned.Record, err error) {
+// the current record of the revision, or the zero Record if the Store no longer holds it.
+func (c *segmentCompaction) appendCopy(copied log.Entry, expected revisioned.Record) (current revisioned.Record, err error) {
 	s := c.store
-	err = s.updateKey(copied.Table, copied.Key, func(records []versioned.Record) error {
-		index, found := findVersion(records, expected.Version)
+	err = s.updateKey(copied.Table, copied.Key, func(records []revisioned.Record) error {
+		index, found := findRevision(records, expected.Revision)
 		if !found {
 			return nil
 		}

@@ -5,18 +5,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
 // Scan visits the keys in [start, end) in order; an empty end is unbounded. It reflects every
 // mutation that returned before the call. records is valid only during visit. The scan continues
 // at seekTo if that is above key, and otherwise at the next key. visit may call the Store.
-func (s *Store) Scan(start, end string, visit func(key string, records []versioned.Record) (seekTo string, more bool)) error {
+func (s *Store) Scan(start, end string, visit func(key string, records []revisioned.Record) (seekTo string, more bool)) error {
 	return s.scanTable(log.RecordTable, start, end, visit)
 }
 
-func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []versioned.Record) (string, bool)) error {
+func (s *Store) scanTable(t log.Table, start, end string, visit func(string, []revisioned.Record) (string, bool)) error {
 	if end != "" && start >= end {
 		return s.device.GetError()
 	}
@@ -68,7 +68,7 @@ type mergingIterator struct {
 	hasOverlayKey bool
 
 	seekKey          []byte
-	decoded, records []versioned.Record
+	decoded, records []revisioned.Record
 	err              error
 }
 

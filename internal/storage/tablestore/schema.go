@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"skerry/internal/base/wire"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
@@ -21,7 +21,7 @@ func appendIndexKey(b []byte, t log.Table, key string) []byte {
 	return append(append(b, firstTablePrefix+byte(t)), key...)
 }
 
-func appendIndexValue(b []byte, records []versioned.Record) []byte {
+func appendIndexValue(b []byte, records []revisioned.Record) []byte {
 	for index := range records {
 		record := &records[index]
 		b = wire.AppendUvarint(log.AppendRecord(b, record), record.Location.Position)
@@ -31,11 +31,11 @@ func appendIndexValue(b []byte, records []versioned.Record) []byte {
 }
 
 // decodeIndexValue appends to records. Their headers alias value.
-func decodeIndexValue(records []versioned.Record, value []byte) ([]versioned.Record, error) {
+func decodeIndexValue(records []revisioned.Record, value []byte) ([]revisioned.Record, error) {
 	decoder := wire.NewDecoder(value)
 	for decoder.Len() > 0 {
 		record := log.DecodeRecord(decoder)
-		record.Location = versioned.Location{Position: decoder.Uvarint(), Size: uint32(decoder.Int(math.MaxUint32)), HasMark: decoder.Bool()}
+		record.Location = revisioned.Location{Position: decoder.Uvarint(), Size: uint32(decoder.Int(math.MaxUint32)), HasMark: decoder.Bool()}
 		records = append(records, record)
 	}
 	return records, decoder.Err()
@@ -47,13 +47,13 @@ func encodeChangeKey(end uint64) []byte {
 
 func appendChange(b []byte, change loggedChange) []byte {
 	b = wire.AppendString(wire.AppendUvarint(b, change.end), change.Key)
-	return append(log.AppendVersion(b, change.Version), byte(change.Flags))
+	return append(log.AppendRevision(b, change.Revision), byte(change.Flags))
 }
 
 func decodeChange(value []byte) (loggedChange, error) {
 	decoder := wire.NewDecoder(value)
 	change := loggedChange{end: decoder.Uvarint()}
-	change.Change = versioned.Change{Key: decoder.Text(), Version: log.DecodeVersion(decoder), Flags: versioned.Flags(decoder.Byte())}
+	change.Change = revisioned.Change{Key: decoder.Text(), Revision: log.DecodeRevision(decoder), Flags: revisioned.Flags(decoder.Byte())}
 	return change, decoder.Err()
 }
 
@@ -102,7 +102,7 @@ func (m *summary) findUsage(position uint64) *segmentUsage {
 }
 
 // accountRecords adds (sign = 1) or subtracts (sign = -1) the records of one key.
-func (m *summary) accountRecords(t log.Table, records []versioned.Record, sign int64) {
+func (m *summary) accountRecords(t log.Table, records []revisioned.Record, sign int64) {
 	if t == log.RecordTable && len(records) > 0 {
 		m.recordCount += sign
 	}

@@ -9,7 +9,7 @@ import (
 
 	"skerry/internal/base/buffer"
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
@@ -31,28 +31,28 @@ const (
 // ShardRef names a shard for ReadShards.
 type ShardRef struct {
 	Key    string
-	Record versioned.Record
+	Record revisioned.Record
 }
 
 // ReadShard returns the verified shard of a record from Get or Scan. It returns errcode.ShardNotFound for
 // a NoShard record, and for a superseded record whose space was reclaimed.
-func (s *Store) ReadShard(ctx context.Context, key string, record versioned.Record, priority scheduler.Class) ([]byte, error) {
+func (s *Store) ReadShard(ctx context.Context, key string, record revisioned.Record, priority scheduler.Class) ([]byte, error) {
 	return s.readShard(ctx, log.RecordTable, key, record, priority)
 }
 
-func (s *Store) readShard(ctx context.Context, t log.Table, key string, record versioned.Record, priority scheduler.Class) (shard []byte, err error) {
-	if record.Flags&versioned.NoShard != 0 {
+func (s *Store) readShard(ctx context.Context, t log.Table, key string, record revisioned.Record, priority scheduler.Class) (shard []byte, err error) {
+	if record.Flags&revisioned.NoShard != 0 {
 		return nil, errcode.ShardNotFound
 	}
 	if record.ShardSize == 0 {
 		return nil, s.device.GetError()
 	}
-	err = s.followRelocation(t, key, record, func(current versioned.Location) error {
+	err = s.followRelocation(t, key, record, func(current revisioned.Location) error {
 		data := make([]byte, current.Size)
 		if err := s.readLog(ctx, data, current.Position, priority); err != nil {
 			return err
 		}
-		shard, err = s.verifyShard(data, current.Position, key, record.Version)
+		shard, err = s.verifyShard(data, current.Position, key, record.Revision)
 		return err
 	})
 	return shard, err
@@ -60,7 +60,7 @@ func (s *Store) readShard(ctx context.Context, t log.Table, key string, record v
 
 // followRelocation calls read with the location of record, and again with its new location while
 // read returns errcode.ShardNotFound.
-func (s *Store) followRelocation(t log.Table, key string, record versioned.Record, read func(versioned.Location) error) error {
+func (s *Store) followRelocation(t log.Table, key string, record revisioned.Record, read func(revisioned.Location) error) error {
 	for current := record.Location; ; {
 		if err := read(current); !errors.Is(err, errcode.ShardNotFound) {
 			return err
@@ -69,8 +69,8 @@ func (s *Store) followRelocation(t log.Table, key string, record versioned.Recor
 		if err != nil {
 			return err
 		}
-		index, found := findVersion(records, record.Version)
-		if !found || records[index].Flags&versioned.NoShard != 0 {
+		index, found := findRevision(records, record.Revision)
+		if !found || records[index].Flags&revisioned.NoShard != 0 {
 			return errcode.ShardNotFound
 		}
 		if records[index].Location == current {
@@ -80,9 +80,9 @@ func (s *Store) followRelocation(t log.Table, key string, record versioned.Recor
 	}
 }
 
-func (s *Store) verifyShard(data []byte, position uint64, key string, version versioned.Version) ([]byte, error) {
+func (s *Store) verifyShard(data []byte, position uint64, key string, revision revisioned.Revision) ([]byte, error) {
 	decoded, valid := log.DecodeEntry(data, position, s.volume.Salt())
-	if !valid || decoded.Key != key || decoded.Version != version || !decoded.IsShardValid() {
+	if !valid || decoded.Key != key || decoded.Revision != revision || !decoded.IsShardValid() {
 		if s.volume.IsLogSpaceLow() {
 			s.reportDamagedSegment(position) // A full disk accepts only the repairs for which a segment waits.
 		}
@@ -100,7 +100,7 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority schedu
 	}
 	reads := make([]shardRead, 0, len(refs))
 	for index := range refs {
-		if record := &refs[index].Record; record.Flags&versioned.NoShard != 0 || record.ShardSize == 0 {
+		if record := &refs[index].Record; record.Flags&revisioned.NoShard != 0 || record.ShardSize == 0 {
 			readSingle(index)
 		} else {
 			reads = append(reads, shardRead{Location: record.Location, index: index})
@@ -121,7 +121,7 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority schedu
 				continue
 			}
 			ref := &refs[read.index]
-			shard, err := s.verifyShard(data[read.Position-bounds.Start:], read.Position, ref.Key, ref.Record.Version)
+			shard, err := s.verifyShard(data[read.Position-bounds.Start:], read.Position, ref.Key, ref.Record.Revision)
 			visit(read.index, shard, err)
 		}
 		buffer.Put(data)
@@ -130,7 +130,7 @@ func (s *Store) ReadShards(ctx context.Context, refs []ShardRef, priority schedu
 }
 
 type shardRead struct {
-	versioned.Location
+	revisioned.Location
 	index int
 }
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/pagecache"
 	"skerry/internal/storage/volume"
@@ -26,7 +26,7 @@ func (s *Store) takeStartAllowanceLocked(e *log.Entry) bool {
 	switch {
 	case e.Table == log.StateTable:
 		size += pagecache.BlockSize // It may be alone in its group.
-	case e.Kind != log.KindMark && e.Flags&versioned.Tombstone == 0:
+	case e.Kind != log.KindMark && e.Flags&revisioned.Tombstone == 0:
 		return false
 	}
 	if s.usedStartAllowance+size > startAllowance || s.volume.GetAvailableLogSpace(volume.Compaction) < size {
@@ -38,15 +38,15 @@ func (s *Store) takeStartAllowanceLocked(e *log.Entry) bool {
 
 // classifyEntry returns the part of the reserve that e may use, unless compaction writes it.
 func classifyEntry(e *log.Entry) volume.SpaceClass {
-	isTombstone := e.Flags&versioned.Tombstone != 0
+	isTombstone := e.Flags&revisioned.Tombstone != 0
 	switch {
 	case e.Kind != log.KindPut, e.Table == log.StateTable, e.Table == log.ExtentTable && isTombstone:
 		return volume.Reclamation
 	case isTombstone:
 		return volume.Deletion
-	case e.Flags&versioned.Essential != 0:
+	case e.Flags&revisioned.Essential != 0:
 		return volume.Rewrite
-	case e.Flags&versioned.HasExtents != 0:
+	case e.Flags&revisioned.HasExtents != 0:
 		return volume.UploadRecord
 	default:
 		return volume.NewData

@@ -6,7 +6,7 @@ import (
 	"errors"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
@@ -18,7 +18,7 @@ func (s *Store) SetState(name string, value []byte) error {
 	if len(value) > MaxStateSize {
 		return log.NewSizeError("valueSize", len(value), MaxStateSize)
 	}
-	return s.putState(name, versioned.Record{Flags: versioned.Marked}, bytes.Clone(value))
+	return s.putState(name, revisioned.Record{Flags: revisioned.Marked}, bytes.Clone(value))
 }
 
 // SetRetainedState is SetState for a small value that survives damage to the log: Open then restores
@@ -33,14 +33,14 @@ func (s *Store) SetRetainedState(name string, value []byte) error {
 	}
 	// The header puts a copy into the index. The shard is what SetState stores.
 	value = bytes.Clone(value)
-	return s.putState(name, versioned.Record{Flags: versioned.Marked, Header: value}, value)
+	return s.putState(name, revisioned.Record{Flags: revisioned.Marked, Header: value}, value)
 }
 
-func (s *Store) putState(name string, record versioned.Record, value []byte) error {
+func (s *Store) putState(name string, record revisioned.Record, value []byte) error {
 	put := log.NewPutEntry(log.StateTable, name, record, value)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	put.Version = s.getNextVersionLocked()
+	put.Revision = s.getNextRevisionLocked()
 	if err := s.appendLocked(&put, nil); err != nil {
 		return err
 	}
@@ -62,14 +62,14 @@ func (r *recovery) recoverState() error {
 	}
 	retained := map[string][]byte{}
 	var readErr error
-	err := r.scanTable(log.StateTable, "", "", func(name string, records []versioned.Record) (string, bool) {
+	err := r.scanTable(log.StateTable, "", "", func(name string, records []revisioned.Record) (string, bool) {
 		record := records[0]
 		isRetained := len(record.Header) > 0
 		switch {
-		case isRetained && record.Version.Token >= r.history.retainedStateFloor:
+		case isRetained && record.Revision.Token >= r.history.retainedStateFloor:
 			retained[name] = bytes.Clone(record.Header)
 			r.state[name] = retained[name]
-		case record.Version.Token >= r.history.stateFloor && record.ShardSize > 0 && readErr == nil:
+		case record.Revision.Token >= r.history.stateFloor && record.ShardSize > 0 && readErr == nil:
 			r.state[name], readErr = r.readStateValue(name, record)
 		}
 		return "", true
@@ -83,11 +83,11 @@ func (r *recovery) recoverState() error {
 	return errors.Join(err, readErr)
 }
 
-func (r *recovery) readStateValue(name string, record versioned.Record) ([]byte, error) {
+func (r *recovery) readStateValue(name string, record revisioned.Record) ([]byte, error) {
 	data := make([]byte, record.Location.Size)
 	// The segment is absent if compaction could not read the entry, which verifyShard then reports.
 	if err := r.log.ReadAroundBadBlocks(context.Background(), data, record.Location.Position, scheduler.Maintenance); device.IgnoreNotFound(err) != nil {
 		return nil, err
 	}
-	return r.verifyShard(data, record.Location.Position, name, record.Version)
+	return r.verifyShard(data, record.Location.Position, name, record.Revision)
 }

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"skerry/internal/base/worker"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/index"
 	"skerry/internal/storage/log"
@@ -44,7 +44,7 @@ type Options struct {
 	MeasureRecord      MeasureFunc
 	DescribeExtent     DescribeFunc
 	// ObserveAwaitedPut follows each Put that has a callback, and returns how long its commit may be delayed.
-	ObserveAwaitedPut           func(versioned.Flags) time.Duration
+	ObserveAwaitedPut           func(revisioned.Flags) time.Duration
 	OnIndexLoad, OnIndexRebuild func(fraction float64)
 }
 

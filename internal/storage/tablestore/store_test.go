@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/device"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
@@ -23,14 +23,14 @@ func TestScanMergesIndexAndOverlay(t *testing.T) {
 		for _, keys := range []string{"a b/1 b/3 c e g", "b/2 b/4 c d f h"} {
 			f.Reopen()
 			for key := range strings.FieldsSeq(keys) {
-				_, err := f.Put(key, versioned.Record{}, nil, nil)
+				_, err := f.Put(key, revisioned.Record{}, nil, nil)
 				require.NoError(t, err)
 			}
 		}
-		require.NoError(t, f.Remove("e", versioned.Version{}))
+		require.NoError(t, f.Remove("e", revisioned.Revision{}))
 		listKeys := func(start, end, last string) string {
 			var keys []string
-			require.NoError(t, f.Scan(start, end, func(key string, _ []versioned.Record) (string, bool) {
+			require.NoError(t, f.Scan(start, end, func(key string, _ []revisioned.Record) (string, bool) {
 				keys = append(keys, key)
 				return map[string]string{"b/1": "b0", "d": "a"}[key], key != last
 			}))
@@ -125,7 +125,7 @@ func TestRotatingDiskPostponesOnlySmallCheckpoints(t *testing.T) {
 		require.EqualValues(t, 1, checkpointCount.Load())
 
 		for index := range options.CheckpointKeyCount / tablestore.PostponedBacklogDivisor {
-			require.NoError(t, f.Remove(testdisk.FormatKey(index), versioned.Version{Token: 1}))
+			require.NoError(t, f.Remove(testdisk.FormatKey(index), revisioned.Revision{Token: 1}))
 		}
 		time.Sleep(5 * options.CheckpointInterval)
 		require.EqualValues(t, 2, checkpointCount.Load())

@@ -3,7 +3,7 @@ package tablestore
 import (
 	"context"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/scheduler"
 )
@@ -15,12 +15,12 @@ type Tables struct{ store *Store }
 func NewTables(store *Store) Tables { return Tables{store: store} }
 
 // Get is Store.Get for table t.
-func (a Tables) Get(t log.Table, key string) ([]versioned.Record, error) {
+func (a Tables) Get(t log.Table, key string) ([]revisioned.Record, error) {
 	return a.store.getRecords(t, key)
 }
 
 // Scan is Store.Scan for table t.
-func (a Tables) Scan(t log.Table, start, end string, visit func(key string, records []versioned.Record) (seekTo string, more bool)) error {
+func (a Tables) Scan(t log.Table, start, end string, visit func(key string, records []revisioned.Record) (seekTo string, more bool)) error {
 	return a.store.scanTable(t, start, end, visit)
 }
 
@@ -45,7 +45,7 @@ func (a Tables) ReadLog(ctx context.Context, b []byte, position uint64, priority
 }
 
 // FollowRelocation calls read with the location of record, and again if compaction has moved it meanwhile.
-func (a Tables) FollowRelocation(t log.Table, key string, record versioned.Record, read func(versioned.Location) error) error {
+func (a Tables) FollowRelocation(t log.Table, key string, record revisioned.Record, read func(revisioned.Location) error) error {
 	return a.store.followRelocation(t, key, record, read)
 }
 
@@ -57,8 +57,8 @@ func (a Tables) Mutate(mutate func(Mutation) error) error {
 }
 
 // UpdateKey is Mutate with the current records of key. It returns errcode.DiskBusy if a checkpoint has interfered.
-func (a Tables) UpdateKey(t log.Table, key string, update func(Mutation, []versioned.Record) error) error {
-	return a.store.tryUpdateKey(t, key, func(records []versioned.Record) error { return update(Mutation(a), records) })
+func (a Tables) UpdateKey(t log.Table, key string, update func(Mutation, []revisioned.Record) error) error {
+	return a.store.tryUpdateKey(t, key, func(records []revisioned.Record) error { return update(Mutation(a), records) })
 }
 
 // Mutation appends entries. It is valid only during the callback that has received it.
@@ -67,5 +67,5 @@ type Mutation struct{ store *Store }
 // Append makes e visible. It shares a later commit.
 func (m Mutation) Append(e *log.Entry) error { return m.store.appendLocked(e, nil) }
 
-// GetNextVersion returns a version above all that it returned for earlier entries.
-func (m Mutation) GetNextVersion() versioned.Version { return m.store.getNextVersionLocked() }
+// GetNextRevision returns a revision above all that it returned for earlier entries.
+func (m Mutation) GetNextRevision() revisioned.Revision { return m.store.getNextRevisionLocked() }

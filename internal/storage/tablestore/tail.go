@@ -58,7 +58,7 @@ func (c *compactor) measureTail(window log.Span) (tail log.Span, gain int64, err
 		isRetained := e.Kind == log.KindRemove
 		if e.Kind.HasRecord() {
 			records, err := s.getRecords(e.Table, e.Key)
-			index, found := findVersion(records, e.Version)
+			index, found := findRevision(records, e.Revision)
 			isRetained, lookupErr = found && records[index].Location.Position == e.Location.Position, err
 		}
 		if isRetained {

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
@@ -29,7 +29,7 @@ func writeSegmentWithTail(f *testdisk.Fixture) log.Span {
 	f.UseDefaultThresholds()
 	f.Reopen()
 	f.PutAdjacentKeys(tailKeyCount, 1)
-	require.NoError(f.T, errors.Join(f.Remove(testdisk.FormatKey(0), versioned.Version{Token: 1}), f.Sync(f.T.Context())))
+	require.NoError(f.T, errors.Join(f.Remove(testdisk.FormatKey(0), revisioned.Revision{Token: 1}), f.Sync(f.T.Context())))
 	return f.Log.SealForCompaction(f.Log.FindSegment(f.GetRecord(1).Location.Position).Start)
 }
 
@@ -39,7 +39,7 @@ func requireKeysOfSegmentWithTail(f *testdisk.Fixture) {
 	require.Empty(f.T, records)
 	for index := 1; index < tailKeyCount; index++ {
 		f.RequireKey(index, 1)
-		require.NotZero(f.T, f.GetRecord(index).Flags&versioned.Marked)
+		require.NotZero(f.T, f.GetRecord(index).Flags&revisioned.Marked)
 	}
 }
 
@@ -121,15 +121,15 @@ func TestReadDuringTruncationFollowsTheCopy(t *testing.T) {
 func TestExhaustedDiskCopiesAMarkWithoutItsShard(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const keyCount, shardSize = 8, 128 << 10
-		version := versioned.Version{Token: 1}
+		revision := revisioned.Revision{Token: 1}
 		f, fs := openDiskWithCapacity(t, 64<<20)
 		for index := range keyCount {
-			_, err := f.Put(testdisk.FormatKey(index), versioned.Record{Version: version}, make([]byte, shardSize), nil)
+			_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{Revision: revision}, make([]byte, shardSize), nil)
 			require.NoError(t, errors.Join(err, f.Sync(t.Context())))
 		}
 		shards := f.Log.SealForCompaction(f.Log.FindSegment(f.GetRecord(keyCount - 1).Location.Position).Start)
 		for index := range keyCount {
-			require.NoError(t, f.Mark(testdisk.FormatKey(index), version))
+			require.NoError(t, f.Mark(testdisk.FormatKey(index), revision))
 		}
 		require.NoError(t, errors.Join(f.Sync(t.Context()), f.Close()))
 		fs.SetFreeBytes(4 * shardSize)
@@ -139,7 +139,7 @@ func TestExhaustedDiskCopiesAMarkWithoutItsShard(t *testing.T) {
 		require.NoError(t, fs.RemoveAll(f.Volume.ResolvePath(volume.IndexDirectory)))
 		f.Open()
 		for index := range keyCount {
-			require.NotZero(t, f.GetRecord(index).Flags&versioned.Marked)
+			require.NotZero(t, f.GetRecord(index).Flags&revisioned.Marked)
 		}
 	})
 }

@@ -1,7 +1,7 @@
 package tablestore
 
 import (
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/index"
 	"skerry/internal/storage/log"
 )
@@ -31,7 +31,7 @@ func (s *Store) acquireViewLocked() (view, error) {
 
 func (v *view) isHidden(t log.Table) bool { return v.hidesRecords && t == log.RecordTable }
 
-func (v *view) getIndexed(t log.Table, key string) ([]versioned.Record, error) {
+func (v *view) getIndexed(t log.Table, key string) ([]revisioned.Record, error) {
 	if v.isHidden(t) {
 		return nil, nil
 	}
@@ -43,17 +43,17 @@ func (v *view) getIndexed(t log.Table, key string) ([]versioned.Record, error) {
 	return records, v.Index.CheckError(err)
 }
 
-func (v *view) applyOverlaysLocked(t log.Table, key string, records []versioned.Record) []versioned.Record {
+func (v *view) applyOverlaysLocked(t log.Table, key string, records []revisioned.Record) []revisioned.Record {
 	records = applyOperations(records, v.frozen.getOperations(t, key))
 	return applyOperations(records, v.active.getOperations(t, key))
 }
 
-// Get returns the versions of key, oldest first. It may block on the index.
-func (s *Store) Get(key string) ([]versioned.Record, error) {
+// Get returns the revisions of key, oldest first. It may block on the index.
+func (s *Store) Get(key string) ([]revisioned.Record, error) {
 	return s.getRecords(log.RecordTable, key)
 }
 
-func (s *Store) getRecords(t log.Table, key string) ([]versioned.Record, error) {
+func (s *Store) getRecords(t log.Table, key string) ([]revisioned.Record, error) {
 	v, err := s.acquireView()
 	if err != nil {
 		return nil, err

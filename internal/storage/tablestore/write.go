@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"skerry/internal/format/errcode"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 	"skerry/internal/storage/volume"
 )
@@ -18,15 +18,15 @@ const (
 	BusyRetryDelay = 5 * time.Millisecond
 )
 
-// Put adds a version of key, unless a newer marked version exists. Repeating a version replaces
-// its shard and keeps its mark, except that a NoShard record replaces nothing. A Marked version
+// Put adds a revision of key, unless a newer marked revision exists. Repeating a revision replaces
+// its shard and keeps its mark, except that a NoShard record replaces nothing. A Marked revision
 // drops older ones. Put returns the change log position just after its entry.
 //
 // Like Mark, Remove and SetState, Put never blocks, copies its arguments and is visible on return.
 // Mutations become durable in call order. Unless Put returns an error, done (optional) runs once
 // on another goroutine, after fsync or after the disk has failed. It must not block.
 // Without done, the entry shares a later fsync.
-func (s *Store) Put(key string, record versioned.Record, shard []byte, done func(error)) (position uint64, err error) {
+func (s *Store) Put(key string, record revisioned.Record, shard []byte, done func(error)) (position uint64, err error) {
 	if len(shard) > MaxShardSize {
 		return 0, log.NewSizeError("shardSize", len(shard), MaxShardSize)
 	}
@@ -55,15 +55,15 @@ func (s *Store) appendChange(put *log.Entry, done func(error)) error {
 	return nil
 }
 
-// Mark sets the Marked flag of version and drops older versions. It has no effect unless the
-// Store holds version. It shares a later fsync.
-func (s *Store) Mark(key string, version versioned.Version) error {
-	return s.appendLazily(log.NewVersionEntry(log.KindMark, log.RecordTable, key, version))
+// Mark sets the Marked flag of revision and drops older revisions. It has no effect unless the
+// Store holds revision. It shares a later fsync.
+func (s *Store) Mark(key string, revision revisioned.Revision) error {
+	return s.appendLazily(log.NewRevisionEntry(log.KindMark, log.RecordTable, key, revision))
 }
 
-// Remove drops the versions of key up to and including upTo. It shares a later fsync.
-func (s *Store) Remove(key string, upTo versioned.Version) error {
-	return s.appendLazily(log.NewVersionEntry(log.KindRemove, log.RecordTable, key, upTo))
+// Remove drops the revisions of key up to and including upTo. It shares a later fsync.
+func (s *Store) Remove(key string, upTo revisioned.Revision) error {
+	return s.appendLazily(log.NewRevisionEntry(log.KindRemove, log.RecordTable, key, upTo))
 }
 
 // DiscardRecords durably drops every record. It keeps state values and extents.
@@ -98,7 +98,7 @@ func (s *Store) appendInClassLocked(e *log.Entry, class volume.SpaceClass, done 
 	if err := s.admitLocked(e, class); err != nil {
 		return err
 	}
-	e.Flags &^= versioned.Essential
+	e.Flags &^= revisioned.Essential
 	if err := s.log.Append(e, done); err != nil {
 		return err
 	}
@@ -155,14 +155,14 @@ func (s *Store) hasBacklogLocked(factor int) bool {
 		int64(s.log.GetEnd()-s.activeStart) >= int64(factor)*s.options.CheckpointBytes
 }
 
-// getNextVersionLocked returns a version above all that it returned for earlier entries.
-func (s *Store) getNextVersionLocked() versioned.Version {
-	return versioned.Version{Token: s.log.GetEnd()}
+// getNextRevisionLocked returns a revision above all that it returned for earlier entries.
+func (s *Store) getNextRevisionLocked() revisioned.Revision {
+	return revisioned.Revision{Token: s.log.GetEnd()}
 }
 
 // updateKey calls update with s.mutex held and with the current records of key. It repeats the
 // call while update returns errcode.DiskBusy.
-func (s *Store) updateKey(t log.Table, key string, update func(records []versioned.Record) error) error {
+func (s *Store) updateKey(t log.Table, key string, update func(records []revisioned.Record) error) error {
 	for {
 		err := s.tryUpdateKey(t, key, update)
 		if !errors.Is(err, errcode.DiskBusy) {
@@ -172,7 +172,7 @@ func (s *Store) updateKey(t log.Table, key string, update func(records []version
 	}
 }
 
-func (s *Store) tryUpdateKey(t log.Table, key string, update func(records []versioned.Record) error) error {
+func (s *Store) tryUpdateKey(t log.Table, key string, update func(records []revisioned.Record) error) error {
 	v, err := s.acquireView()
 	if err != nil {
 		return err

@@ -1,7 +1,7 @@
 package wal
 
 import (
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/log"
 )
 
@@ -45,7 +45,7 @@ func (l *Log) SealForCompaction(start uint64) log.Span {
 	if l.state.getActiveSegment().Start == start {
 		l.sealSegmentLocked()
 		// An entry without effect creates the next file now, while descriptors are available.
-		l.bufferEntryLocked(new(log.NewVersionEntry(log.KindMark, log.StateTable, "", versioned.Version{})))
+		l.bufferEntryLocked(new(log.NewRevisionEntry(log.KindMark, log.StateTable, "", revisioned.Revision{})))
 	}
 	return l.state.findSegment(start).Span
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/wal"
@@ -23,7 +23,7 @@ func TestGroupCommit(t *testing.T) {
 		clearFault := f.Faults.Inject(faultfs.Fault{Operations: hookfs.Sync, Hang: true})
 		acknowledgedCount := 0
 		for index := range 20 {
-			_, err := f.Put(testdisk.FormatKey(index), versioned.Record{Version: versioned.Version{Token: 2}, Flags: versioned.Marked}, testdisk.GenerateShard(index, 2), func(err error) {
+			_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{Revision: revisioned.Revision{Token: 2}, Flags: revisioned.Marked}, testdisk.GenerateShard(index, 2), func(err error) {
 				assert.NoError(t, err)
 				acknowledgedCount++
 			})

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
@@ -115,7 +115,7 @@ func TestLastGroupOfPrewrittenSegment(t *testing.T) {
 				f.StartPrewriting()
 				require.NoError(t, f.SetState("name", []byte("value")))
 				for index := range 4 {
-					_, err := f.Put(testdisk.FormatKey(index), versioned.Record{}, testdisk.GenerateShard(index, 0), nil)
+					_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{}, testdisk.GenerateShard(index, 0), nil)
 					require.NoError(t, err)
 					require.NoError(t, f.Sync(t.Context()))
 					time.Sleep(time.Millisecond)

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/wal"
 	"skerry/internal/testutil/faultfs"
@@ -41,7 +41,7 @@ func TestRotatingDiskCachesOnlySmallReads(t *testing.T) {
 	f.MakeRotating(5 * time.Millisecond)
 	isCachedAfterRead := func(size int, priority disk.Priority) bool {
 		expected := bytes.Repeat([]byte{1}, size)
-		_, err := f.Put("key", versioned.Record{Version: versioned.Version{Token: 1}, Flags: versioned.Marked}, expected, nil)
+		_, err := f.Put("key", revisioned.Record{Revision: revisioned.Revision{Token: 1}, Flags: revisioned.Marked}, expected, nil)
 		require.NoError(t, err)
 		require.NoError(t, f.Sync(t.Context()))
 		records, err := f.Get("key")

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/log"
@@ -36,7 +36,7 @@ func TestTornTailVersusDamage(t *testing.T) {
 			testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 				require.NoError(t, f.SetState("name", []byte("value")))
 				for index := range 3 {
-					_, err := f.Put(testdisk.FormatKey(index), versioned.Record{}, testdisk.GenerateShard(index, 0), nil)
+					_, err := f.Put(testdisk.FormatKey(index), revisioned.Record{}, testdisk.GenerateShard(index, 0), nil)
 					require.NoError(t, errors.Join(err, f.Sync(t.Context())))
 				}
 				image, path, cursor := f.CloneDurableFiles(), f.Log.FindSegment(0).Path, f.Head()
@@ -65,7 +65,7 @@ func TestUnknownEntryKindFailsOpen(t *testing.T) {
 		data, err := testdisk.ReadFile(image, path)
 		require.NoError(t, err)
 		const unknownKind = 0x7f
-		data = log.AppendEntry(data, new(log.NewVersionEntry(unknownKind, log.RecordTable, "key", versioned.Version{})), uint64(len(data)), f.Volume.Salt())
+		data = log.AppendEntry(data, new(log.NewRevisionEntry(unknownKind, log.RecordTable, "key", revisioned.Revision{})), uint64(len(data)), f.Volume.Salt())
 		testdisk.WriteTestFile(t, image, path, data)
 		f.SetFilesystem(image)
 		_, err = disk.Open(f.Options)

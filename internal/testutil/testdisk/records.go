@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/testbytes"
 )
@@ -18,14 +18,14 @@ func GenerateShard(index, token int) []byte { return testbytes.Generate(index*10
 
 // PutKey durably writes a version of key number index, and then marks it.
 func (f *Fixture) PutKey(index, token int) error {
-	record, result := versioned.Record{Version: versioned.Version{Token: uint64(token)}, Header: []byte("header")}, make(chan error, 1)
+	record, result := revisioned.Record{Revision: revisioned.Revision{Token: uint64(token)}, Header: []byte("header")}, make(chan error, 1)
 	if _, err := f.Put(FormatKey(index), record, GenerateShard(index, token), func(err error) { result <- err }); err != nil {
 		return err
 	}
 	if err := <-result; err != nil {
 		return err
 	}
-	return f.Mark(FormatKey(index), record.Version)
+	return f.Mark(FormatKey(index), record.Revision)
 }
 
 func (f *Fixture) PutKeys(keyCount, token int) {
@@ -39,19 +39,19 @@ func (f *Fixture) PutKeys(keyCount, token int) {
 // PutAdjacentKeys is PutKeys with one group per segment, so that no padding separates the entries.
 func (f *Fixture) PutAdjacentKeys(keyCount, token int) {
 	for index := range keyCount {
-		record := versioned.Record{Version: versioned.Version{Token: uint64(token)}, Header: []byte("header")}
+		record := revisioned.Record{Revision: revisioned.Revision{Token: uint64(token)}, Header: []byte("header")}
 		_, err := f.Put(FormatKey(index), record, GenerateShard(index, token), nil)
-		require.NoError(f.T, errors.Join(err, f.Mark(FormatKey(index), record.Version)))
+		require.NoError(f.T, errors.Join(err, f.Mark(FormatKey(index), record.Revision)))
 	}
 	require.NoError(f.T, f.Sync(f.T.Context()))
 }
 
 func (f *Fixture) PutTombstone(index, token int) error {
-	_, err := f.Put(FormatKey(index), versioned.Record{Version: versioned.Version{Token: uint64(token)}, Flags: versioned.Tombstone | versioned.Marked}, nil, nil)
+	_, err := f.Put(FormatKey(index), revisioned.Record{Revision: revisioned.Revision{Token: uint64(token)}, Flags: revisioned.Tombstone | revisioned.Marked}, nil, nil)
 	return errors.Join(err, f.Sync(f.T.Context()))
 }
 
-func (f *Fixture) GetRecord(index int) versioned.Record {
+func (f *Fixture) GetRecord(index int) revisioned.Record {
 	records, err := f.Get(FormatKey(index))
 	require.NoError(f.T, err)
 	require.Len(f.T, records, 1, "key index=%d", index)

@@ -15,7 +15,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/format"
-	"skerry/internal/format/versioned"
+	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/catchup"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/message"
@@ -56,8 +56,8 @@ func OpenJoined(t *testing.T, options voter.Options) *voter.Voter {
 	return v
 }
 
-// StoreVersion stores a version of key without data, which no peer has acknowledged.
-func StoreVersion(ctx context.Context, v *voter.Voter, key string, token uint64, flags versioned.Flags) error {
-	record := versioned.Record{Version: versioned.Version{Token: token, Sequence: 1}, Flags: flags}
+// StoreRevision stores a revision of key without data, which no peer has acknowledged.
+func StoreRevision(ctx context.Context, v *voter.Voter, key string, token uint64, flags revisioned.Flags) error {
+	record := revisioned.Record{Revision: revisioned.Revision{Token: token, Sequence: 1}, Flags: flags}
 	return v.StoreCopy(ctx, &message.WriteRequest{Key: key, PurgeEpoch: v.GetEpochs().PurgeEpoch, Record: record}, nil, 0)
 }

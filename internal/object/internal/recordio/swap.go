@@ -12,7 +12,7 @@ import (
 
 // Swap replaces a bucket, scope or upload record if its revision is
 // unchanged; the empty revision requires absence. A revision is a random ETag,
-// which a recovery or rewrite preserves, unlike the record's version.
+// which a recovery or rewrite preserves, unlike the record's revision.
 func Swap(ctx context.Context, records *kv.Store, key record.Key, revision string, meta, data []byte) (nextRevision string, err error) {
 	write := record.Write{ETag: NewRevision(), Meta: meta, Data: data}
 	return write.ETag, WriteIfRevision(ctx, records, key, revision, write)

@@ -117,11 +117,11 @@ var lateWriteMutations = []mutation{
 		original: "newUnknownOutcome(failure.Err)", replacement: "failure", violations: "linearizability", schedule: "fullSet",
 	},
 	{
-		name: "recovery-of-uncommitted-versions", directory: "kv/protocol", function: "RecoverVersion",
+		name: "recovery-of-uncommitted-revisions", directory: "kv/protocol", function: "RecoverRevision",
 		original: "!canCommit:", replacement: "!canCommit && !report.IsDecodable:", violations: "finality", schedule: "returningFailedWrite",
 	},
 	{
-		name: "copy-of-uncommitted-versions", directory: "kv/protocol", function: "MayBeCommitted",
+		name: "copy-of-uncommitted-revisions", directory: "kv/protocol", function: "MayBeCommitted",
 		replacement: "return true", violations: "finality", schedule: "returningFailedWrite",
 	},
 }

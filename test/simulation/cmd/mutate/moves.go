@@ -19,8 +19,8 @@ func listAllMutations() []mutation {
 // moveMutations remove the rules of slot moves, handovers and hardware moves. ../../README.md states each rule.
 var moveMutations = []mutation{
 	{
-		name: "import", directory: "kv/holder", function: "adoptVersion",
-		original: "found.hasNoVersion()", replacement: "false", violations: "linearizability",
+		name: "import", directory: "kv/holder", function: "adoptRevision",
+		original: "found.hasNoRevision()", replacement: "false", violations: "linearizability",
 	},
 	{
 		name: "source-fence", directory: "kv/replica", function: "FenceMove",
@@ -48,11 +48,11 @@ var moveMutations = []mutation{
 		replacement: "return role.IsServing()", violations: "linearizability", schedule: "purgeDuringImport",
 	},
 	{
-		name: "listing-of-exported-keys", directory: "kv/client", function: "readImportedVersions",
+		name: "listing-of-exported-keys", directory: "kv/client", function: "readImportedRevisions",
 		replacement: "return nil", violations: "linearizability", schedule: "purgeDuringImport",
 	},
 	{
-		name: "imported-request-list", directory: "kv/holder", function: "importVersion",
+		name: "imported-request-list", directory: "kv/holder", function: "importRevision",
 		original: "return found, nil", replacement: "if found.state != nil { found.state.Requests.IDs = nil }; return found, nil",
 		violations: "linearizability", schedule: "unansweredWrite",
 	},
@@ -83,7 +83,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "relocation-condition", directory: "object/reference", function: "swapBatch",
-		original: "target.Condition.IfVersion = stored.Version", replacement: "", violations: "linearizability",
+		original: "target.Condition.IfRevision = stored.Revision", replacement: "", violations: "linearizability",
 	},
 	{
 		name: "epoch-check-of-disks", directory: "kv/voter", function: "FindRole",
@@ -91,7 +91,7 @@ var moveMutations = []mutation{
 		test: "kv:TestDiskWithoutTheFencedLayoutGrantsNoLock",
 	},
 	{
-		name: "epoch-check-of-holders", directory: "kv/holder", function: "adoptVersion",
+		name: "epoch-check-of-holders", directory: "kv/holder", function: "adoptRevision",
 		original: "!role.IsCurrent(", replacement: "false && !role.IsCurrent(",
 		test: "kv:TestHolderThatMissedTwoMovesAsksTheSource",
 	},
@@ -131,14 +131,14 @@ var moveMutations = []mutation{
 		test:        "kv:TestSourceExportsNothingAfterTheImport",
 	},
 	{
-		name: "rewrite-of-unmarked-imports", directory: "kv/holder", function: "importVersion",
+		name: "rewrite-of-unmarked-imports", directory: "kv/holder", function: "importRevision",
 		original: "return found, nil", replacement: "if found.chosen != nil { found.action = protocol.Use }; return found, nil",
-		test: "kv:TestReadCommitsAnUnmarkedVersionOfTheSource",
+		test: "kv:TestReadCommitsAnUnmarkedRevisionOfTheSource",
 	},
 	{
-		name: "scope-of-unmarked-imports", directory: "kv/holder", function: "importVersion",
+		name: "scope-of-unmarked-imports", directory: "kv/holder", function: "importRevision",
 		original: "e.hasClosedScope", replacement: "false",
-		test: "kv:TestUnmarkedVersionIsNotImportedFromAClosedScope",
+		test: "kv:TestUnmarkedRevisionIsNotImportedFromAClosedScope",
 	},
 	{
 		name: "import-by-hedged-reads", directory: "kv/holder", function: "readUnlocked",

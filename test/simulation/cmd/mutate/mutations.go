@@ -20,10 +20,10 @@ type mutation struct {
 var mutations = []mutation{
 	{
 		name: "fencing", directory: "kv/lock", function: "AcceptWrite",
-		original: "version.Token < e.Token", replacement: "false", test: "kv:TestWriteOfAFormerHolderIsFenced",
+		original: "revision.Token < e.Token", replacement: "false", test: "kv:TestWriteOfAFormerHolderIsFenced",
 	},
 	{
-		name: "read-validation", directory: "kv/protocol", function: "IsCachedVersionValid",
+		name: "read-validation", directory: "kv/protocol", function: "IsCachedRevisionValid",
 		replacement: "return true", violations: "linearizability",
 	},
 	{
@@ -34,7 +34,7 @@ var mutations = []mutation{
 		violations: "linearizability", schedule: "hotKey",
 	},
 	{
-		name: "recovery-rewrite", directory: "kv/protocol", function: "RecoverVersion",
+		name: "recovery-rewrite", directory: "kv/protocol", function: "RecoverRevision",
 		original: "case report.IsDecodable:", replacement: "case report.IsDecodable: return Choice{Action: Use, Index: index}",
 		violations: "linearizability",
 	},
@@ -105,7 +105,7 @@ var mutations = []mutation{
 		original: "case !scope.IsOpen:", replacement: "case !scope.IsKnown:", test: "kv:TestDelayedWriteOfAHolderDoesNotEnterADeletedBucket",
 	},
 	{
-		name: "listing-of-unmarked-versions", directory: "kv/client", function: "needsHolder",
+		name: "listing-of-unmarked-revisions", directory: "kv/client", function: "needsHolder",
 		original: "!key.Candidates[0].IsMarked()", replacement: "false", violations: "linearizability",
 	},
 	{

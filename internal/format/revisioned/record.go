@@ -1,21 +1,21 @@
-// Package versioned defines the versions of a record as a disk stores them and as its replies report them.
-package versioned
+// Package revisioned defines the revisions of a record as a disk stores them and as its replies report them.
+package revisioned
 
 import "cmp"
 
-// Version orders the writes of one key.
-type Version struct{ Token, Sequence uint64 }
+// Revision orders the writes of one key.
+type Revision struct{ Token, Sequence uint64 }
 
 // Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
-func (v Version) Compare(other Version) int {
+func (v Revision) Compare(other Revision) int {
 	if v.Token != other.Token {
 		return cmp.Compare(v.Token, other.Token)
 	}
 	return cmp.Compare(v.Sequence, other.Sequence)
 }
 
-// IsZero reports whether v is the zero Version.
-func (v Version) IsZero() bool { return v == Version{} }
+// IsZero reports whether v is the zero Revision.
+func (v Revision) IsZero() bool { return v == Revision{} }
 
 // Flags is a bit set of record properties.
 type Flags uint8
@@ -23,21 +23,21 @@ type Flags uint8
 const (
 	// Tombstone denotes a deletion.
 	Tombstone Flags = 1 << iota
-	// Marked denotes a version that is known to be committed.
+	// Marked denotes a revision that is known to be committed.
 	Marked
 	// HasExtents denotes a record that references extents.
 	HasExtents
-	// NoShard denotes a version whose shard this disk does not hold.
+	// NoShard denotes a revision whose shard this disk does not hold.
 	NoShard
 	// Essential lets a Put use the reserve, for a copy that reads or votes depend on. It is not stored.
 	Essential
-	// HasBody denotes a version whose stored bytes are all its data shards, not one shard. It needs format.Version2.
+	// HasBody denotes a revision whose stored bytes are all its data shards, not one shard. It needs format.Version2.
 	HasBody
 )
 
-// Record is one version of a key.
+// Record is one revision of a key.
 type Record struct {
-	Version    Version
+	Revision   Revision
 	Flags      Flags
 	DataShards uint8
 	// ShardSize is set by Put to the length of the shard, unless Flags has NoShard.
@@ -59,9 +59,9 @@ type Location struct {
 
 func (l Location) GetEnd() uint64 { return l.Position + uint64(l.Size) }
 
-// Change identifies a version that was stored under Key.
+// Change identifies a revision that was stored under Key.
 type Change struct {
-	Key     string
-	Version Version
-	Flags   Flags
+	Key      string
+	Revision Revision
+	Flags    Flags
 }
