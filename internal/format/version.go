@@ -21,11 +21,13 @@ const (
 	// the catalog's skipped entries and damaged segments, the authors of lifecycle rules, the paths of peers' disks,
 	// objects with several data IDs, and the confirmation that all servers require encryption.
 	Version4 Version = 4
+	// Version5 is unreleased, so its encodings may still change. docs/upgrading.md lists them.
+	Version5 Version = 5
 
 	// Oldest is the lowest version that this binary supports.
 	Oldest = Version1
 	// Newest is the version of a new cluster, and the result of finalizing an upgrade.
-	Newest = Version4
+	Newest = Version5
 )
 
 // ErrUnsupported means that a format version is outside the range from Oldest to Newest.
