@@ -4,12 +4,13 @@
 #   simulate.sh run [COUNT=1000] [FIRST=0]    run seeds; keep the trace of each that fails
 #   simulate.sh replay SEED                   run one seed and keep its trace
 #   simulate.sh verify [COUNT=100] [FIRST=0]  run each seed twice and compare the trace hashes
-#   simulate.sh mutate [NAME...]              remove each safety rule, and require a seed to fail
-#   simulate.sh mutate moves                  the same for the rules of moves, some of which a Go test must detect
+#   simulate.sh mutate [NAME...]              remove each safety rule, and require its Go test or a seed to fail
+#   simulate.sh mutate tests|seeds|moves      the same for the mutations that tests detect, that seeds detect, or of moves
+#   simulate.sh build                         only fill Go's build cache
 #
 # Environment:
 #   JOBS              number of parallel processes (the number of cores)
-#   OUTPUT_DIRECTORY  directory for the binary, results and traces (a new temporary one)
+#   OUTPUT_DIRECTORY  directory for the binary, results and traces (a temporary one, kept after a failure)
 #   SCHEDULE          directed schedule that every seed runs (a random one or none)
 set -euo pipefail
 
@@ -23,36 +24,46 @@ exit_with_usage() {
   exit 2
 }
 
-# The overlay replaces files of the standard library for this build only. Argument: an optional mutation.
-build_binary() {
-  local sources=test/simulation/testdata/runtime overlay=$OUTPUT_DIRECTORY/overlay library file replacements
+# Writes the changed files of the standard library to the overlay.
+write_runtime_overlay() {
+  local sources=test/simulation/testdata/runtime library file
   library=$(go env GOROOT)/src
-  replacements="\"$library/runtime/simulation.go\": \"$PWD/$sources/simulation.go\""
+  install -D -m 644 "$sources/simulation.go" "$overlay$library/runtime/simulation.go"
   while read -r file; do
-    install -D -m 644 "$library/$file" "$overlay/$file"
-    replacements+=", \"$library/$file\": \"$overlay/$file\""
+    install -D -m 644 "$library/$file" "$overlay$library/$file"
   done < <(sed -n 's|^+++ b/||p' "$sources/hooks.patch")
-  patch --silent --strip=1 --fuzz=0 --directory="$overlay" <"$sources/hooks.patch"
-  if [[ $# -eq 1 ]]; then
-    file=$(go run ./test/simulation/cmd/mutate "$1" "$overlay/mutation.go")
-    replacements+=", \"$PWD/$file\": \"$overlay/mutation.go\""
+  patch --silent --strip=1 --fuzz=0 --no-backup-if-mismatch --directory="$overlay$library" <"$sources/hooks.patch"
+}
+
+# Runs `go test` with the given arguments, as if each file under $overlay were at the same path under /.
+run_go_test_with_overlay() {
+  echo "{\"Replace\": {$(find "$overlay" -type f -printf '"/%P": "%p"\n' | paste -s -d ,)}}" >"$overlay.json"
+  go test -vet=off -overlay "$overlay.json" "$@"
+}
+
+# Arguments: the mutations to include.
+build_simulation() {
+  local overlay=$OUTPUT_DIRECTORY/simulation-overlay
+  rm -rf "$overlay"
+  write_runtime_overlay
+  if [[ $# -gt 0 ]]; then
+    go run ./test/simulation/cmd/mutate write "$overlay$PWD" "$@"
   fi
-  echo "{\"Replace\": {$replacements}}" >"$overlay/overlay.json"
-  CGO_ENABLED=0 go test -c -vet=off -tags runtimeoverlay -overlay "$overlay/overlay.json" \
-    -o "$OUTPUT_DIRECTORY/simulation.test" ./test/simulation
+  CGO_ENABLED=0 run_go_test_with_overlay -c -tags runtimeoverlay -o "$OUTPUT_DIRECTORY/simulation.test" ./test/simulation
 }
 
 # The garbage collector is not deterministic, so it runs only at the memory limit.
+# Arguments: seed, path of the log and the trace without their extensions.
 execute_seed() {
   GOMAXPROCS=1 GOGC=off GOMEMLIMIT=4GiB GODEBUG=asyncpreemptoff=1 timeout --signal=QUIT "$SEED_TIMEOUT_SECONDS" \
     "$OUTPUT_DIRECTORY/simulation.test" -test.v -test.run='^TestSimulation$' -seed="$1" -seeds=1 -schedule="${SCHEDULE:-}" \
-    -trace-file="$OUTPUT_DIRECTORY/$1.trace" >"$OUTPUT_DIRECTORY/$1.log" 2>&1
+    -trace-file="$2.trace" >"$2.log" 2>&1
 }
 
 # Prints the summary of a seed that passes, and reports one that fails on stderr.
 check_seed() {
   local prefix=$OUTPUT_DIRECTORY/$1
-  if execute_seed "$1"; then
+  if execute_seed "$1" "$prefix"; then
     grep -o 'summary .*' "$prefix.log"
     rm "$prefix.log" "$prefix.trace"
   else
@@ -67,116 +78,118 @@ run_seeds() {
   seq "$2" $(($2 + $1 - 1)) | xargs -P "$JOBS" -I {} bash -c 'check_seed {}' >"$results"
   awk '{ for (i = 5; i <= NF; i++) { split($i, pair, "="); totals[pair[1]] += pair[2] } }
     END { for (name in totals) printf "%12d %s\n", totals[name], name }' "$results" | sort -k 2
-  echo "$(wc -l <"$results") of $1 seeds passed; output is in $OUTPUT_DIRECTORY"
+  echo "$(wc -l <"$results") of $1 seeds passed"
   [[ $(wc -l <"$results") -eq $1 ]]
 }
 
-# Arguments: seed, pattern of the expected violations. The exit status 255 stops xargs.
+# Arguments: name of a mutation, pattern of the violations that detect it, seed, optional schedule.
 search_violation() {
-  local prefix=$OUTPUT_DIRECTORY/$1 violation
-  if execute_seed "$1"; then
+  local -x SKERRY_MUTATION=$1 SCHEDULE=${4:-}
+  local prefix=$OUTPUT_DIRECTORY/$1-$3 detections=$OUTPUT_DIRECTORY/$1.detections violation
+  [[ ! -e $detections ]] || return 0
+  if execute_seed "$3" "$prefix"; then
     rm "$prefix.log" "$prefix.trace"
   elif violation=$(grep -m 1 -oE "VIOLATION ($2)" "$prefix.log"); then
-    echo "$(($1 % FIRST_MOVE_SEED / MUTATION_SEED_STEP + 1)) seeds: $violation" >>"$OUTPUT_DIRECTORY/detections"
-    return 255
+    echo "after $(($3 % FIRST_MOVE_SEED / MUTATION_SEED_STEP + 1)) seeds: $violation" >>"$detections"
   fi
 }
 
-# Arguments: name of a mutation, pattern of the violations that detect it, first seed.
-check_mutation() {
-  local -x OUTPUT_DIRECTORY=$OUTPUT_DIRECTORY/$1
-  build_binary "$1"
-  : >"$OUTPUT_DIRECTORY/detections"
+# Prints arguments for search_violation. The undetected mutations take turns, so that few seeds run after a detection.
+# Arguments: rows of the table of mutations.
+list_searches() {
+  local index name row violations first_seed schedule
+  local -A pending
+  for row; do pending[${row%% *}]=$row; done
+  for ((index = 0; index < MAX_MUTATION_SEED_COUNT && ${#pending[@]} > 0; index++)); do
+    for name in "${!pending[@]}"; do
+      read -r _ violations first_seed schedule <<<"${pending[$name]}"
+      echo "$name $violations $((first_seed + index * MUTATION_SEED_STEP))${schedule:+ $schedule}"
+      [[ ! -e $OUTPUT_DIRECTORY/$name.detections ]] || unset "pending[$name]"
+    done
+  done
+}
+
+# Arguments: rows of the table of mutations.
+check_mutations_by_seeds() {
+  build_simulation "${@%% *}"
   export -f execute_seed search_violation
-  seq "$3" "$MUTATION_SEED_STEP" $(($3 + MUTATION_SEED_STEP * MAX_MUTATION_SEED_COUNT - 1)) |
-    xargs -P "$JOBS" -I {} bash -c "search_violation {} '$2'" 2>"$OUTPUT_DIRECTORY/errors" || true
-  rm "$OUTPUT_DIRECTORY/simulation.test"
-  if [[ -s $OUTPUT_DIRECTORY/detections ]]; then
-    echo "detected $1 after $(sort -n "$OUTPUT_DIRECTORY/detections" | head -n 1)"
-  else
-    echo "MISSED $1 in $MAX_MUTATION_SEED_COUNT seeds" >&2
-    return 1
-  fi
+  list_searches "$@" | xargs -P "$JOBS" -L 1 bash -c 'search_violation "$@"' _
 }
 
 # Arguments: name of a mutation, and DIRECTORY:NAME of the Go test that detects it.
-check_mutation_by_test() {
-  local prefix=$OUTPUT_DIRECTORY/$1 test_name=${2#*:} file
-  mkdir -p "$OUTPUT_DIRECTORY"
-  file=$(go run ./test/simulation/cmd/mutate "$1" "$prefix.go")
-  echo "{\"Replace\": {\"$PWD/$file\": \"$prefix.go\"}}" >"$prefix.json"
-  go test -count=1 -vet=off -overlay "$prefix.json" -run "^$test_name\$" "./internal/${2%:*}" >"$prefix.log" 2>&1 || true
-  # A failed build is no detection.
+run_mutation_test() {
+  local prefix=$OUTPUT_DIRECTORY/$1 test_name=${2#*:}
+  cd "internal/${2%:*}"
+  SKERRY_MUTATION=$1 "$OUTPUT_DIRECTORY/binaries$PWD/package.test" -test.run "^$test_name\$" -test.timeout 30m >"$prefix.log" 2>&1 || true
   if grep -q "^--- FAIL: $test_name " "$prefix.log"; then
-    echo "detected $1 by $test_name"
-  else
-    echo "MISSED $1; see $prefix.log" >&2
-    return 1
+    echo "by $test_name" >"$prefix.detections"
   fi
 }
 
-# Runs the given command with a temporary Go build cache that links to the entries of the shared one.
-# A mutation recompiles every dependent package, and all mutations together would leave tens of gigabytes in the shared cache.
-run_with_temporary_cache() {
-  local shared_cache
-  shared_cache=$(go env GOCACHE)
-  local -x GOCACHE
-  GOCACHE=$(mktemp -d)
-  # An entry that a concurrent build removes is compiled again.
-  cp --recursive --symbolic-link "$shared_cache/." "$GOCACHE" || true
-  (
-    trap 'rm -rf "$GOCACHE"' EXIT
-    "$@"
-  )
+# Arguments: rows of the table of mutations.
+check_mutations_by_tests() {
+  local overlay=$OUTPUT_DIRECTORY/test-overlay packages
+  rm -rf "$overlay"
+  go run ./test/simulation/cmd/mutate write "$overlay$PWD" "${@%% *}"
+  mapfile -t packages < <(printf '%s\n' "$@" | sed -E 's|^\S+ ([^:]+):.*|./internal/\1|' | sort -u)
+  # `go test -c` refuses packages with equal names, so each binary is copied instead of run.
+  run_go_test_with_overlay -exec "bash -c 'install -D \"\$0\" \"\$OUTPUT_DIRECTORY/binaries\$PWD/package.test\"'" "${packages[@]}" >/dev/null
+  export -f run_mutation_test
+  # The tests of test/load take the longest, and sort first.
+  printf '%s\n' "$@" | cut -d ' ' -f 1,2 | LC_ALL=C sort -k 2 | xargs -P "$JOBS" -L 1 bash -c 'run_mutation_test "$@"' _
 }
 
-# Arguments: names of mutations, or none for all.
+# Arguments: names of mutations or of their groups.
 check_mutations() {
-  local table names name violations first_seed detected=$OUTPUT_DIRECTORY/detected-mutations
-  # A build leaves most cores idle, so mutations overlap.
-  local parallel_count=$(((JOBS + 7) / 8))
-  local JOBS=$((parallel_count > 1 ? JOBS / 2 : JOBS))
-  local -x SCHEDULE
-  table=$(go run ./test/simulation/cmd/mutate)
-  case $* in
-  '') names=$(awk "\$3 < $FIRST_MOVE_SEED { print \$1 }" <<<"$table") ;;
-  moves) names=$(awk "\$3 >= $FIRST_MOVE_SEED { print \$1 }" <<<"$table") ;;
-  *) names=$* ;;
-  esac
-  # A file collects the results, because Bash forgets the exit statuses of old jobs.
-  mkdir -p "$OUTPUT_DIRECTORY"
-  : >"$detected"
-  for name in $names; do
-    read -r _ violations first_seed SCHEDULE <<<"$(awk -v name="$name" '$1 == name' <<<"$table")"
-    while [[ $(jobs -pr | wc -l) -ge $parallel_count ]]; do sleep 0.2; done
-    {
-      if [[ $violations == *:Test* ]]; then
-        run_with_temporary_cache check_mutation_by_test "$name" "$violations"
-      else
-        run_with_temporary_cache check_mutation "$name" "$violations" "$first_seed"
-      fi
-      echo "$name" >>"$detected"
-    } &
-  done
-  wait
-  [[ $(wc -l <"$detected") -eq $(wc -w <<<"$names") ]]
+  local table rows name missed_count=0
+  table=$(go run ./test/simulation/cmd/mutate list "$@")
+  rm -f "$OUTPUT_DIRECTORY"/*.detections
+  mapfile -t rows < <(grep ':Test' <<<"$table")
+  [[ ${#rows[@]} -eq 0 ]] || check_mutations_by_tests "${rows[@]}"
+  mapfile -t rows < <(grep -v ':Test' <<<"$table")
+  [[ ${#rows[@]} -eq 0 ]] || check_mutations_by_seeds "${rows[@]}"
+  while read -r name _; do
+    if [[ -e $OUTPUT_DIRECTORY/$name.detections ]]; then
+      echo "detected $name $(sort -n -k 2 "$OUTPUT_DIRECTORY/$name.detections" | head -n 1)"
+    else
+      echo "MISSED $name" >&2
+      missed_count=$((missed_count + 1))
+    fi
+  done <<<"$table"
+  [[ $missed_count -eq 0 ]]
 }
 
-[[ ${1:-} == mutate || ${1:-} == run || ${1:-} == verify || ${1:-} == replay && $# -eq 2 ]] || exit_with_usage
-OUTPUT_DIRECTORY=$(realpath -m "${OUTPUT_DIRECTORY:-$(mktemp -d)}")
-export OUTPUT_DIRECTORY
-JOBS=${JOBS:-$(nproc)}
-cd "$(dirname "$0")/.."
-# For the mutations, this fills the shared build cache with the packages that they do not change.
-build_binary
+clean_temporary_directory() {
+  if [[ $? -eq 0 && $command != replay ]]; then
+    rm -rf "$OUTPUT_DIRECTORY"
+  else
+    rm -rf "$OUTPUT_DIRECTORY"/{binaries,simulation.test,*-overlay}
+    echo "the logs and traces are in $OUTPUT_DIRECTORY" >&2
+  fi
+}
 
-case $1 in
+command=${1:-}
+[[ $command =~ ^(build|mutate|run|verify)$ || $command == replay && $# -eq 2 ]] || exit_with_usage
+if [[ -z ${OUTPUT_DIRECTORY:-} ]]; then
+  OUTPUT_DIRECTORY=$(mktemp -d)
+  trap clean_temporary_directory EXIT
+fi
+OUTPUT_DIRECTORY=$(realpath -m "$OUTPUT_DIRECTORY")
+export OUTPUT_DIRECTORY
+mkdir -p "$OUTPUT_DIRECTORY"
+JOBS=${JOBS:-$(nproc)}
+cd -P "$(dirname "$0")/.."
+[[ $command == mutate ]] || build_simulation
+
+case $command in
 run)
   run_seeds "${2:-1000}" "${3:-0}" results
   ;;
 replay)
-  trap 'cat "$OUTPUT_DIRECTORY/$2.log"; echo "the trace is in $OUTPUT_DIRECTORY/$2.trace"' EXIT
-  execute_seed "$2" || exit
+  status=0
+  execute_seed "$2" "$OUTPUT_DIRECTORY/$2" || status=$?
+  cat "$OUTPUT_DIRECTORY/$2.log"
+  exit "$status"
   ;;
 mutate)
   check_mutations "${@:2}"

@@ -1,22 +1,19 @@
-// Command mutate removes one safety rule from a copy of a source file, for `scripts/simulate.sh mutate`.
-// Run it in the module's root directory.
+// Command mutate prepares the mutations of safety rules for `scripts/simulate.sh mutate`. Run it in the module's root directory.
 //
-//	mutate                   prints each mutation's name, the violations or the test that detect it, and its first seed
-//	mutate NAME OUTPUT_FILE  writes the changed copy, and prints the path of the original
+//	mutate list [SELECTOR...]               prints each mutation's name, the violations or the test that detect it, its first seed and its schedule
+//	mutate write DIRECTORY [SELECTOR...]    writes the files of a build overlay, in which $SKERRY_MUTATION selects a mutation at run time
+//
+// A selector is the name of a mutation or of a group: tests, seeds or moves. The default is all mutations.
 package main
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"go/ast"
-	"go/parser"
-	"go/token"
 	"log"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 func main() {
@@ -27,79 +24,65 @@ func main() {
 }
 
 func runCommand(arguments []string) error {
-	mutations := listAllMutations()
-	if len(arguments) == 0 {
-		for _, m := range mutations {
-			fmt.Println(m.name, cmp.Or(m.test, m.violations), m.firstSeed, m.schedule)
-		}
-		return nil
+	switch {
+	case len(arguments) >= 1 && arguments[0] == "list":
+		return printMutations(arguments[1:])
+	case len(arguments) >= 2 && arguments[0] == "write":
+		return writeOverlay(arguments[1], arguments[2:])
 	}
-	if len(arguments) != 2 {
-		return errors.New("usage: mutate [NAME OUTPUT_FILE]")
-	}
-	name := arguments[0]
-	index := slices.IndexFunc(mutations, func(m mutation) bool { return m.name == name })
-	if index < 0 {
-		return fmt.Errorf("no mutation has name=%q", name)
-	}
-	path, source, err := mutations[index].mutateSource(".")
-	if err != nil {
-		return fmt.Errorf("mutation %s: %w", name, err)
-	}
-	fmt.Println(path)
-	return os.WriteFile(arguments[1], []byte(source), 0o600)
+	return errors.New("usage: mutate list [SELECTOR...] | mutate write DIRECTORY [SELECTOR...]")
 }
 
-// functionBody is the text between the braces of a function, and the rest of its file.
-type functionBody struct {
-	path                string
-	before, text, after string
+func printMutations(selectors []string) error {
+	selected, err := selectMutations(selectors)
+	for _, m := range selected {
+		fmt.Println(m.name, cmp.Or(m.test, m.violations), m.firstSeed, m.schedule)
+	}
+	return err
 }
 
-// mutateSource returns the changed content of the file at path.
-func (m mutation) mutateSource(moduleDirectory string) (path, source string, err error) {
-	body, err := findFunction(filepath.Join(moduleDirectory, "internal", m.directory), m.function)
+func writeOverlay(outputDirectory string, selectors []string) error {
+	selected, err := selectMutations(selectors)
 	if err != nil {
-		return "", "", err
+		return err
 	}
-	// The unreachable original keeps the file's imports in use.
-	text := "\n" + m.replacement + "\n" + body.text
-	if m.original != "" {
-		if count := strings.Count(body.text, m.original); count != 1 {
-			return "", "", fmt.Errorf("function %s contains %q %d times, expected once", m.function, m.original, count)
+	sources, err := mutateSources(selected)
+	if err != nil {
+		return err
+	}
+	for path, source := range sources {
+		outputPath := filepath.Join(outputDirectory, path)
+		if err := os.MkdirAll(filepath.Dir(outputPath), 0o700); err != nil {
+			return err
 		}
-		text = strings.Replace(body.text, m.original, m.replacement, 1)
+		if err := os.WriteFile(outputPath, []byte(source), 0o600); err != nil {
+			return err
+		}
 	}
-	return body.path, body.before + text + body.after, nil
+	return nil
 }
 
-// findFunction returns the only function or method of a package that has the given name.
-func findFunction(directory, name string) (functionBody, error) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*.go"))
-	if err != nil {
-		return functionBody{}, err
+func selectMutations(selectors []string) ([]mutation, error) {
+	all := listAllMutations()
+	if len(selectors) == 0 {
+		return all, nil
 	}
-	var matches []functionBody
-	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return functionBody{}, err
-		}
-		source := string(content)
-		file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution)
-		if err != nil {
-			return functionBody{}, err
-		}
-		for _, declaration := range file.Decls {
-			if function, ok := declaration.(*ast.FuncDecl); ok && function.Name.Name == name {
-				start := function.Body.Lbrace - file.FileStart + 1
-				end := function.Body.Rbrace - file.FileStart
-				matches = append(matches, functionBody{path: path, before: source[:start], text: source[start:end], after: source[end:]})
-			}
+	for _, selector := range selectors {
+		if !slices.ContainsFunc(all, func(m mutation) bool { return m.matchesSelector(selector) }) {
+			return nil, fmt.Errorf("no mutation matches selector=%q", selector)
 		}
 	}
-	if len(matches) != 1 {
-		return functionBody{}, fmt.Errorf("directory=%s has %d functions named %s, expected 1", directory, len(matches), name)
+	return slices.DeleteFunc(all, func(m mutation) bool { return !slices.ContainsFunc(selectors, m.matchesSelector) }), nil
+}
+
+func (m mutation) matchesSelector(selector string) bool {
+	switch selector {
+	case "tests":
+		return m.test != ""
+	case "seeds":
+		return m.test == ""
+	case "moves":
+		return m.firstSeed >= firstMoveSeed
 	}
-	return matches[0], nil
+	return m.name == selector
 }
