@@ -96,7 +96,7 @@ func (m *slotMove) finishMove() {
 // requireETags checks the listing of the bucket.
 func (m *slotMove) requireETags(expected ...string) {
 	m.t.Helper()
-	entries, _, err := m.Nodes[0].Records.Scan(m.t.Context(), record.ScanRequest{Prefix: recordname.ScopedKeyPrefix, Limit: 10})
+	entries, _, err := m.Nodes[0].Records.Scan(m.t.Context(), record.ScanRequest{Prefix: recordname.KindObject.FormatPrefix(), Limit: 10})
 	require.NoError(m.t, err)
 	var actual []string
 	for _, entry := range entries {

@@ -83,10 +83,6 @@ func (s *CommandServer) listLocalLocks(_ context.Context, request LockRequest) (
 		}
 		if name, ok := recordname.Parse(held.Key.Name); ok {
 			entry.Resource, entry.Bucket, entry.Key = name.String(), name.Bucket, name.Key
-		} else if held.Key.Name == recordname.KeyTable {
-			entry.Resource = "access key table"
-		} else if held.Key.Name == recordname.Layout {
-			entry.Resource = "cluster layout"
 		}
 		report.Locks = append(report.Locks, entry)
 	}

@@ -7,23 +7,6 @@ import (
 	"strings"
 )
 
-// Kind is the first byte of a record name. Only object records are scoped, which
-// the lowercase letter signifies.
-type Kind byte
-
-// The kinds of record that belong to a bucket.
-const (
-	KindBucket Kind = 'B'
-	KindScope  Kind = 'S'
-	KindObject Kind = 'o'
-	KindUpload Kind = 'U'
-	KindPart   Kind = 'P'
-
-	KindCORS      Kind = 'C'
-	KindLifecycle Kind = 'L'
-	KindQuota     Kind = 'Q'
-)
-
 const (
 	// UploadIDLength is the length of every upload ID.
 	UploadIDLength  = 32
@@ -50,51 +33,49 @@ type Name struct {
 // Parse parses a record name or the owner bytes of an extent. It reports
 // false for names that this package does not produce.
 func Parse(recordName string) (Name, bool) {
-	if recordName == "" {
+	kind := GetKind(recordName)
+	fields := kind.GetProperties().Fields
+	if fields == 0 {
 		return Name{}, false
 	}
 	bucket, rest, hasKey := strings.Cut(recordName[1:], "\x00")
-	name := Name{Kind: Kind(recordName[0]), UploadRef: UploadRef{Bucket: bucket}}
-	switch name.Kind {
-	case KindBucket, KindScope, KindCORS, KindLifecycle, KindQuota:
+	name := Name{Kind: kind, UploadRef: UploadRef{Bucket: bucket}}
+	switch fields {
+	case NoFields:
+		return Name{Kind: kind}, len(recordName) == 1
+	case BucketField:
 		return name, !hasKey
-	case KindObject:
+	case ObjectFields:
 		name.Key = rest
 		return name, hasKey
-	case KindUpload, KindPart:
+	default:
 		escapedKey, suffix, _ := strings.Cut(rest, KeyTerminator)
 		name.Key = strings.ReplaceAll(escapedKey, EscapedNUL, "\x00")
-		if name.Kind == KindPart && len(suffix) >= partNumberBytes {
+		if fields == PartFields && len(suffix) >= partNumberBytes {
 			numberOffset := len(suffix) - partNumberBytes
 			suffix, name.PartNumber = suffix[:numberOffset], int(binary.BigEndian.Uint16([]byte(suffix[numberOffset:])))
 		}
 		name.UploadID = suffix
 		return name, len(suffix) == UploadIDLength
-	default:
-		return Name{}, false
 	}
 }
 
 // String describes n for logs and reports, with client-supplied text quoted.
 func (n Name) String() string {
-	path := n.Bucket + "/" + n.Key
-	switch n.Kind {
-	case KindBucket:
-		return fmt.Sprintf("bucket %q", n.Bucket)
-	case KindScope:
-		return fmt.Sprintf("scope of bucket %q", n.Bucket)
-	case KindCORS:
-		return fmt.Sprintf("CORS rules of bucket %q", n.Bucket)
-	case KindLifecycle:
-		return fmt.Sprintf("lifecycle rules of bucket %q", n.Bucket)
-	case KindQuota:
-		return fmt.Sprintf("quota of bucket %q", n.Bucket)
-	case KindUpload:
-		return fmt.Sprintf("upload %q of %q", n.UploadID, path)
-	case KindPart:
-		return fmt.Sprintf("part %d of upload %q of %q", n.PartNumber, n.UploadID, path)
+	properties, path := n.Kind.GetProperties(), n.Bucket+"/"+n.Key
+	switch properties.Fields {
+	case NoFields:
+		return properties.Description
+	case BucketField:
+		return fmt.Sprintf("%s %q", properties.Description, n.Bucket)
+	case ObjectFields:
+		return fmt.Sprintf("%s %q", properties.Description, path)
+	case UploadFields:
+		return fmt.Sprintf("%s %q of %q", properties.Description, n.UploadID, path)
+	case PartFields:
+		return fmt.Sprintf("%s %d of upload %q of %q", properties.Description, n.PartNumber, n.UploadID, path)
 	default:
-		return fmt.Sprintf("object %q", path)
+		return fmt.Sprintf("record of unlisted kind %q", byte(n.Kind))
 	}
 }
 
@@ -108,12 +89,15 @@ func ListPrefixes(bucket, keyPrefix string) []string {
 	}
 }
 
+// FormatBucketRecord returns the name of the record of bucket whose kind has BucketField.
+func FormatBucketRecord(kind Kind, bucket string) string { return kind.FormatPrefix() + bucket }
+
 // FormatObject returns the name of an object's record.
 func FormatObject(bucket, key string) string { return string(KindObject) + bucket + "\x00" + key }
 
 // FormatEscapedPrefix returns the name prefix of the upload or part records whose keys start with key.
 func FormatEscapedPrefix(kind Kind, bucket, key string) string {
-	return string(kind) + bucket + "\x00" + strings.ReplaceAll(key, "\x00", EscapedNUL)
+	return kind.FormatPrefix() + bucket + "\x00" + strings.ReplaceAll(key, "\x00", EscapedNUL)
 }
 
 // FormatPartPrefix returns the name prefix of the part records of all uploads of key.

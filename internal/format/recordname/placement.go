@@ -2,49 +2,43 @@ package recordname
 
 import "strings"
 
-// The records that describe the cluster itself. The layout names their sets.
+// The names of the records that describe the cluster itself. The layout names their sets.
 const (
-	Layout   = "T"
-	KeyTable = "K"
+	Layout     = string(KindLayout)
+	KeyTable   = string(KindKeyTable)
+	MoveCursor = string(KindMoveCursor)
 )
 
-// A scoped key can be written, other than deleted, only while the record of its scope in the same
-// set is open. This is how a bucket's deletion excludes writes without a bucket lookup per write.
-const (
-	// ScopedKeyPrefix starts the name of a scoped key. The scope and a NUL byte follow.
-	ScopedKeyPrefix = string(KindObject)
-	// ScopeRecordPrefix precedes a scope in the name of its record.
-	ScopeRecordPrefix = string(KindScope)
-)
+// ScopeRecordPrefix precedes a scope in the name of its record.
+const ScopeRecordPrefix = string(KindScope)
 
 // FormatScope returns the name of the record of scope.
 func FormatScope(scope string) string { return ScopeRecordPrefix + scope }
 
 // FindScope returns the scope of name, or "" if it has none.
 func FindScope(name string) string {
-	rest, isScoped := strings.CutPrefix(name, ScopedKeyPrefix)
-	if !isScoped {
+	if !GetKind(name).GetProperties().IsScoped {
 		return ""
 	}
-	scope, _, _ := strings.Cut(rest, "\x00")
+	scope, _, _ := strings.Cut(name[1:], "\x00")
 	return scope
 }
 
 // FindSlotKey returns the bucket and the object key that select the slot of name.
 // Unlike Parse, it accepts a prefix of a name that includes the whole key.
 func FindSlotKey(name string) (bucket, key string, hasSlot bool) {
-	if name == "" {
+	properties := GetKind(name).GetProperties()
+	if !properties.HasSlot {
 		return "", "", false
 	}
 	bucket, key, hasKey := strings.Cut(name[1:], "\x00")
-	switch Kind(name[0]) {
-	case KindObject:
-		hasSlot = hasKey
-	case KindUpload, KindPart:
+	switch properties.Fields {
+	case BucketField:
+		return bucket, key, !hasKey
+	case ObjectFields:
+		return bucket, key, hasKey
+	default:
 		key, _, hasSlot = strings.Cut(key, KeyTerminator)
-		key = strings.ReplaceAll(key, EscapedNUL, "\x00")
-	case KindBucket, KindCORS, KindLifecycle, KindQuota:
-		hasSlot = !hasKey
+		return bucket, strings.ReplaceAll(key, EscapedNUL, "\x00"), hasSlot
 	}
-	return bucket, key, hasSlot
 }

@@ -4,24 +4,13 @@ import (
 	"skerry/internal/format/recordname"
 )
 
-// MayUseReserve reports whether w, a write of key, may use the reserve of a full disk. That holds
-// for each step by which a full cluster gets space: adding servers, deleting objects, uploads and
-// buckets, and setting rules and quotas. Such a record is small, and replaces one or is one per bucket.
+// MayUseReserve reports whether w, a write of key, may use the reserve of a full disk.
 func (w *Write) MayUseReserve(key Key) bool {
-	if w.Delete || key.Name == recordname.Layout || key.Name == recordname.KeyTable {
-		return true
+	use := recordname.GetKind(key.Name).GetProperties().Reserve
+	isPermitted := use == recordname.ReserveForAllWrites || use == recordname.ReserveForReplacements && w.Condition.IfMatch != ""
+	if w.Delete || !isPermitted {
+		return w.Delete
 	}
-	name, isBucketRecord := recordname.Parse(key.Name)
-	if !isBucketRecord {
-		return false
-	}
-	switch name.Kind {
-	case recordname.KindObject, recordname.KindPart:
-		return false
-	case recordname.KindBucket, recordname.KindUpload:
-		replacesRecord := w.Condition.IfMatch != ""
-		return replacesRecord
-	default:
-		return true
-	}
+	_, isValid := recordname.Parse(key.Name)
+	return isValid
 }

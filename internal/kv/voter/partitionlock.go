@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"strings"
 	"sync"
 	"time"
 
@@ -71,7 +70,7 @@ func (v *Voter) handleGrantPartition(c Call, body []byte) error {
 // checkPartition refuses a token for key that a partition lock reserves for another process.
 // The reply then makes the sender skip the lock's tokens.
 func (v *Voter) checkPartition(key string, sender int, process, token uint64) error {
-	if !strings.HasPrefix(key, recordname.ScopedKeyPrefix) {
+	if !recordname.GetKind(key).GetProperties().IsScoped {
 		return nil
 	}
 	index := protocol.FindPartition(v.set.Index, key, v.set.AllPositions())

@@ -111,7 +111,7 @@ func (d *Disk) FindObjectName(name string) (objectName string, canOwnExtents boo
 	if isValid && parsed.Kind == recordname.KindPart {
 		return d.References.LocateObject(parsed.Bucket, parsed.Key).Name, true
 	}
-	return name, isValid && parsed.Kind == recordname.KindObject
+	return name, isValid && parsed.Kind.GetProperties().HoldsData
 }
 
 // ListReferrers returns the names of the records that may reference an extent of parent.

@@ -9,17 +9,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"skerry/internal/base/wire"
+	"skerry/internal/format/recordname"
 	"skerry/internal/kv/record"
 	"skerry/internal/maintenance/health"
 	"skerry/internal/maintenance/rebalance/rebalancepb"
 )
 
-// cursorRecordName names the record, in a source, that holds the rebalancepb.Cursor of each of its moves. It belongs to no slot.
-const cursorRecordName = "M"
-
-// loadCursors returns the stored cursors, which any mover may have written, by the numbers of their moves.
+// loadCursors returns the cursors that any mover has stored in the source, by the numbers of their moves.
 func (m *mover) loadCursors(ctx context.Context) (map[uint64]*rebalancepb.Cursor, error) {
-	value, err := m.Records.Get(ctx, m.MakeKey(cursorRecordName), true)
+	value, err := m.Records.Get(ctx, m.MakeKey(recordname.MoveCursor), true)
 	if err != nil && !errors.Is(err, record.ErrNotFound) {
 		return nil, err
 	}
@@ -48,7 +46,7 @@ func (p *importPass) saveCursors(ctx context.Context) {
 			stored.OtherMoves = append(stored.OtherMoves, p.passes[number].cursor)
 		}
 	}
-	if _, err := p.Records.Write(ctx, p.MakeKey(cursorRecordName), record.Write{Data: wire.AppendMessage(nil, stored)}); err != nil {
+	if _, err := p.Records.Write(ctx, p.MakeKey(recordname.MoveCursor), record.Write{Data: wire.AppendMessage(nil, stored)}); err != nil {
 		p.Logger.Debug("the cursor of a move was not stored", "move", p.move.Number, "cause", err)
 	}
 }

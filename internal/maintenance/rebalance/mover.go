@@ -13,6 +13,7 @@ import (
 
 	"skerry/internal/base/worker"
 	"skerry/internal/cluster/topology"
+	"skerry/internal/format/recordname"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/protocol"
 	"skerry/internal/maintenance/local"
@@ -113,7 +114,7 @@ func (m *mover) isSource(move topology.Move) bool { return move.Source == m.Set.
 // isElected reports whether this disk runs the moves of its set. The sets of a group choose different servers.
 func (m *mover) isElected() bool {
 	candidates := m.FindServingDisks()
-	return candidates.Has(m.Set.Position) && protocol.SelectHolder(protocol.HashKey(m.Set.Index, cursorRecordName), candidates) == m.Set.Position
+	return candidates.Has(m.Set.Position) && protocol.SelectHolder(protocol.HashKey(m.Set.Index, recordname.MoveCursor), candidates) == m.Set.Position
 }
 
 // runMoveStep advances one of the set's moves, or starts the next.

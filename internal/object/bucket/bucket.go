@@ -214,5 +214,5 @@ func (c *Catalog) SetBucketTags(ctx context.Context, name string, tags []codec.P
 }
 
 func (c *Catalog) locateBucket(bucket string) record.Key {
-	return record.Key{Set: c.layout.Current().LocateSet(bucket, ""), Name: string(recordname.KindBucket) + bucket}
+	return record.Key{Set: c.layout.Current().LocateSet(bucket, ""), Name: recordname.FormatBucketRecord(recordname.KindBucket, bucket)}
 }

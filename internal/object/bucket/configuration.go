@@ -15,7 +15,7 @@ import (
 )
 
 func (c *Catalog) locateConfiguration(bucket string, kind recordname.Kind) record.Key {
-	return record.Key{Set: c.locateBucket(bucket).Set, Name: string(kind) + bucket}
+	return record.Key{Set: c.locateBucket(bucket).Set, Name: recordname.FormatBucketRecord(kind, bucket)}
 }
 
 // readConfiguration returns the stored record, and the bucket's generation at a later time. In this
@@ -81,7 +81,7 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 // The result may include deleted buckets.
 func (c *Catalog) ListConfigurations(ctx context.Context, kind recordname.Kind) (map[string]string, error) {
 	revisions := map[string]string{}
-	for entry, err := range recordio.Scan(ctx, c.records, record.ScanRequest{Prefix: string(kind), Limit: codec.MaxPageEntries}) {
+	for entry, err := range recordio.Scan(ctx, c.records, record.ScanRequest{Prefix: kind.FormatPrefix(), Limit: codec.MaxPageEntries}) {
 		if err != nil {
 			return nil, err
 		}

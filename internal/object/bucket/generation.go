@@ -67,7 +67,9 @@ func (c *Catalog) checkContentTimes(ctx context.Context, name string) error {
 	if c.records.IsRequestFresh(ctx, key) {
 		return nil
 	}
-	for _, kind := range []recordname.Kind{recordname.KindCORS, recordname.KindLifecycle} {
+	for _, kind := range recordname.ListKinds(func(p recordname.Properties) bool {
+		return p.IsDiscardedWithBucket && p.Fields == recordname.BucketField
+	}) {
 		rules, err := c.records.Get(ctx, c.locateConfiguration(name, kind), false)
 		if err == nil {
 			err = c.records.CheckReplacement(ctx, key, rules.ModTime)
@@ -76,7 +78,9 @@ func (c *Catalog) checkContentTimes(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	for _, kind := range []recordname.Kind{recordname.KindUpload, recordname.KindPart} {
+	for _, kind := range recordname.ListKinds(func(p recordname.Properties) bool {
+		return p.IsDiscardedWithBucket && p.Fields != recordname.BucketField
+	}) {
 		scan := record.ScanRequest{Prefix: recordname.FormatEscapedPrefix(kind, name, ""), Limit: codec.MaxPageEntries}
 		for entry, err := range recordio.Scan(ctx, c.records, scan) {
 			if err == nil {

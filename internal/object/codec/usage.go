@@ -29,10 +29,7 @@ func (u Usage) Add(other Usage) Usage {
 // The name of an account is the beginning of its records' names: their kind and their bucket.
 func MeasureRecord(name string, newest revisioned.Record) (account string, size int64) {
 	account, _, hasKey := strings.Cut(name, "\x00")
-	if !hasKey || newest.Flags&revisioned.Tombstone != 0 {
-		return "", 0
-	}
-	if kind := recordname.Kind(name[0]); kind != recordname.KindObject && kind != recordname.KindPart {
+	if !hasKey || newest.Flags&revisioned.Tombstone != 0 || !recordname.GetKind(name).GetProperties().HoldsData {
 		return "", 0
 	}
 	// An undecodable record counts as empty. Reads of it report the error.

@@ -61,7 +61,7 @@ func (t *Tracker) CheckReferences(ctx context.Context, shards []disk.ExtentInfo,
 	var partNames []string
 	for _, shard := range shards {
 		name, isValid := recordname.Parse(string(shard.Parent))
-		if !isValid || name.Kind != recordname.KindObject && name.Kind != recordname.KindPart || name.Bucket != parent.Bucket || name.Key != parent.Key {
+		if !isValid || !name.Kind.GetProperties().HoldsData || name.Bucket != parent.Bucket || name.Key != parent.Key {
 			return nil, fmt.Errorf("parent %q is not record %q or one of its parts: %w", shard.Parent, objectKey.Name, wire.ErrMalformed)
 		}
 		if name.Kind == recordname.KindPart {

@@ -59,7 +59,7 @@ type Target struct {
 }
 
 // GetKind returns KindObject or KindPart.
-func (t *Target) GetKind() recordname.Kind { return recordname.Kind(t.Key.Name[0]) }
+func (t *Target) GetKind() recordname.Kind { return recordname.GetKind(t.Key.Name) }
 
 func (t *Target) getObjectKey() string {
 	name, _ := recordname.Parse(t.Key.Name)
