@@ -19,7 +19,7 @@ func beginUpload(t *testing.T, gateway *server.Node, key record.Key) (finish fun
 	stalls := gateway.Transport.Clock().Stalls()
 	arrival := stalls.BeginArrival(stalls.Now())
 	request := sendtime.NewRequest(arrival, sendtime.Signature{})
-	ctx := gateway.Records.BeginClientWrite(sendtime.WithRequest(t.Context(), request), client.ClientWrite{Key: key})
+	write := gateway.Records.BeginWrite(sendtime.WithRequest(t.Context(), request), client.WriteRules{Key: key})
 	for range 10 {
 		time.Sleep(readInterval)
 		request.RecordBodyWait(readInterval, readBytes)
@@ -29,7 +29,7 @@ func beginUpload(t *testing.T, gateway *server.Node, key record.Key) (finish fun
 			request.RecordBodyWait(0, readBytes)
 		}
 		arrival.Complete(0)
-		_, err := gateway.Records.Write(ctx, key, record.Write{ETag: "upload", Data: []byte("upload")})
+		_, err := write.Write(t.Context(), key, record.Write{ETag: "upload", Data: []byte("upload")})
 		return err
 	}
 }

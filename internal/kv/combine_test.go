@@ -52,26 +52,26 @@ func TestGatewayCombinesTheRequestsOfAHotKey(t *testing.T) {
 func TestLateWriteIsNotCombinedWithNewerOnes(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key, records := record.Key{Name: "Key"}, c.Nodes[0].Records
-		ctx := records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		late := records.BeginWrite(t.Context(), client.WriteRules{Key: key})
 		time.Sleep(record.ReorderingLimit)
 		var writers sync.WaitGroup
-		startWrite := func(ctx context.Context, text string, expected error) {
+		startWrite := func(write func(context.Context, record.Key, record.Write) (time.Time, error), text string, expected error) {
 			writers.Go(func() {
-				_, err := records.Write(ctx, key, record.Write{Data: []byte(text)})
+				_, err := write(t.Context(), key, record.Write{Data: []byte(text)})
 				assert.ErrorIs(t, err, expected)
 			})
 			time.Sleep(time.Microsecond)
 		}
 
 		startOverwrites(t, &writers, records, key, 4)
-		startWrite(t.Context(), "waits before", nil)
-		startWrite(ctx, "late", record.ErrTooLate)
+		startWrite(records.Write, "waits before", nil)
+		startWrite(late.Write, "late", record.ErrTooLate)
 		writers.Wait()
 		requireText(t, c, key, "waits before")
 
 		startOverwrites(t, &writers, records, key, 4)
-		startWrite(ctx, "late", record.ErrTooLate)
-		startWrite(t.Context(), "waits after", nil)
+		startWrite(late.Write, "late", record.ErrTooLate)
+		startWrite(records.Write, "waits after", nil)
 		writers.Wait()
 		requireText(t, c, key, "waits after")
 	})

@@ -1,7 +1,6 @@
 package kv_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -21,22 +20,21 @@ func TestSlowWriteReplacesOnlyItsPredecessor(t *testing.T) {
 		records := c.Nodes[0].Records
 		for name, writes := range initialWrites {
 			unchanged, overwritten := record.Key{Name: "Unchanged " + name}, record.Key{Name: "Overwritten " + name}
-			contexts := map[record.Key]context.Context{}
+			slowWrites := map[record.Key]*client.ClientWrite{}
 			for _, key := range []record.Key{unchanged, overwritten} {
 				for _, write := range writes {
 					_, err := records.Write(t.Context(), key, write)
 					require.NoError(t, err)
 				}
-				ctx := records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
-				contexts[key] = ctx
+				slowWrites[key] = records.BeginWrite(t.Context(), client.WriteRules{Key: key})
 			}
 			time.Sleep(record.ReorderingLimit)
 			writeText(t, c.Nodes[1].Records, overwritten, "newer")
 
-			_, err := records.Write(contexts[unchanged], unchanged, late)
+			_, err := slowWrites[unchanged].Write(t.Context(), unchanged, late)
 			require.NoError(t, err)
 			requireText(t, c, unchanged, "late")
-			_, err = records.Write(contexts[overwritten], overwritten, late)
+			_, err = slowWrites[overwritten].Write(t.Context(), overwritten, late)
 			require.ErrorIs(t, err, record.ErrTooLate)
 			requireText(t, c, overwritten, "newer")
 		}
@@ -52,11 +50,11 @@ func TestWriteFromBeforeAFreezeIsRefused(t *testing.T) {
 func requireRefusalAfterFreeze(t *testing.T, duration time.Duration) {
 	runCluster(t, 4, func(t *testing.T, c *testnode.Cluster) {
 		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
-		ctx := gateway.Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		write := gateway.Records.BeginWrite(t.Context(), client.WriteRules{Key: key})
 		writeText(t, c.Nodes[1].Records, key, "newer")
 		stalls := gateway.Transport.Clock().Stalls()
 		stalls.AdvanceTo(stalls.Now() + duration)
-		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")
 	})
@@ -68,10 +66,10 @@ func TestWriteThatMeetsAFreezeAtItsStartIsRefusedWhateverItsKeyHolds(t *testing.
 		key, gateway := record.Key{Name: "Key"}, c.Nodes[0]
 		writeText(t, c.Nodes[1].Records, key, "older")
 		time.Sleep(time.Minute)
-		ctx := gateway.Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		write := gateway.Records.BeginWrite(t.Context(), client.WriteRules{Key: key})
 		stalls := gateway.Transport.Clock().Stalls()
 		stalls.AdvanceTo(stalls.Now() + 6*time.Second)
-		_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "older")
 	})
@@ -83,11 +81,11 @@ func TestHolderEnforcesTheAgeOfARequest(t *testing.T) {
 		key := record.Key{Name: "Key"}
 		holder := c.Nodes[0].Records.FindHolder(key)
 		gateway := (holder + 1) % 4
-		ctx := c.Nodes[gateway].Records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		write := c.Nodes[gateway].Records.BeginWrite(t.Context(), client.WriteRules{Key: key})
 		time.Sleep(protocol.FreshnessLimit - 100*time.Millisecond)
 		writeText(t, c.Nodes[gateway].Records, key, "newer")
 		c.Network.SetLink(c.Address(gateway), c.Address(holder), memnet.Link{Delay: 150 * time.Millisecond})
-		_, err := c.Nodes[gateway].Records.Write(ctx, key, record.Write{Delete: true})
+		_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")
 	})

@@ -24,13 +24,13 @@ func writeAfterPause(t *testing.T, gateway *server.Node, key record.Key, duringP
 	startTime := time.Now()
 	arrival := stalls.BeginArrival(stalls.Now())
 	request := sendtime.NewRequest(arrival, sendtime.Signature{})
-	ctx := gateway.Records.BeginClientWrite(sendtime.WithRequest(t.Context(), request), client.ClientWrite{Key: key})
-	defer gateway.Records.WatchKey(ctx, key)()
+	write := gateway.Records.BeginWrite(sendtime.WithRequest(t.Context(), request), client.WriteRules{Key: key})
+	defer write.Watch.Start(t.Context())()
 	time.Sleep(record.ReorderingLimit + time.Second)
 	duringPause()
 	request.RecordBodyWait(time.Since(startTime), 1)
 	arrival.Complete(0)
-	_, err := gateway.Records.Write(ctx, key, record.Write{Delete: true})
+	_, err := write.Write(t.Context(), key, record.Write{Delete: true})
 	return err
 }
 
@@ -87,12 +87,11 @@ func TestBodyThatIsReadBeforeItsUploadBeginsIsLateAfterAMoveOnlyIfItsKeyWasDelet
 			arrival := stalls.BeginArrival(stalls.Now())
 			request := sendtime.NewRequest(arrival, sendtime.Signature{})
 			ctx := sendtime.WithRequest(t.Context(), request)
-			var stopWatch func()
+			watch := gateway.Objects.WatchObject(moveBucket, key)
 			if name == "part" {
-				ctx, stopWatch = gateway.Uploads.WatchPart(ctx, upload.UploadRef, 1)
-			} else {
-				ctx, stopWatch = gateway.Objects.WatchObject(ctx, moveBucket, key)
+				watch = gateway.Uploads.WatchPart(upload.UploadRef, 1)
 			}
+			stopWatch := watch.Start(ctx)
 			time.Sleep(record.ReorderingLimit + time.Second)
 			if name == "deleted object" {
 				deleteKey(t, m.Cluster, gateway.Objects.LocateObject(moveBucket, key))
@@ -111,7 +110,7 @@ func TestBodyThatIsReadBeforeItsUploadBeginsIsLateAfterAMoveOnlyIfItsKeyWasDelet
 				m.Network.Resume(m.Address(server))
 			}
 			time.Sleep(time.Second)
-			if body := (object.Body{Reader: strings.NewReader("x"), Size: 1}); name == "part" {
+			if body := (object.Body{Reader: strings.NewReader("x"), Size: 1, Watch: watch}); name == "part" {
 				_, err = gateway.Uploads.PutPart(ctx, upload.UploadRef, 1, body)
 			} else {
 				_, err = gateway.Objects.PutObject(ctx, object.PutRequest{Bucket: moveBucket, Key: key, Body: body})

@@ -58,7 +58,7 @@ func (d hiddenDelay) sendOvertakenWrite(t *testing.T, c *testnode.Cluster, disco
 	if disconnects {
 		time.AfterFunc(100*time.Millisecond, disconnect)
 	}
-	_, err := gateway.Records.Write(gateway.Records.BeginClientWrite(ctx, client.ClientWrite{Key: key}), key, record.Write{Delete: true})
+	_, err := gateway.Records.BeginWrite(ctx, client.WriteRules{Key: key}).Write(ctx, key, record.Write{Delete: true})
 	return err
 }
 
@@ -107,7 +107,7 @@ func TestFreezeIsNotTakenForTheLeadOfAClientsClock(t *testing.T) {
 			ctx := sendtime.WithRequest(t.Context(), sendtime.NewRequest(arrival, sendtime.Signature{Time: time.Now(), IsProxied: true}))
 			stalls.AdvanceTo(stalls.Now() + freezeDuration)
 			arrival.Complete(0)
-			_, err := gateway.Records.Write(gateway.Records.BeginClientWrite(ctx, client.ClientWrite{Key: key}), key, record.Write{})
+			_, err := gateway.Records.BeginWrite(ctx, client.WriteRules{Key: key}).Write(ctx, key, record.Write{})
 			return err
 		}
 		require.ErrorIs(t, overwrite(5*time.Second), record.ErrTooLate)

@@ -28,12 +28,12 @@ func TestLateWriteIsRefusedIfItsHolderSeesAnEarlierMedian(t *testing.T) {
 		}
 		gateway := c.Nodes[0].Records
 		key := findKeyOfHolder(c, holder)
-		delayed := gateway.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		delayed := gateway.BeginWrite(t.Context(), client.WriteRules{Key: key})
 		time.Sleep(3 * record.ReorderingLimit)
 		modTime, err := gateway.Write(t.Context(), key, record.Write{Data: []byte("newer")})
 		require.NoError(t, err)
 		require.Greater(t, gateway.GetSetTime(key.Set).Sub(modTime), 20*time.Second)
-		_, err = gateway.Write(delayed, key, record.Write{Delete: true})
+		_, err = delayed.Write(t.Context(), key, record.Write{Delete: true})
 		require.ErrorIs(t, err, record.ErrTooLate)
 	})
 }

@@ -22,7 +22,7 @@ import (
 
 // signedWrite is a client's write that reaches a gateway now.
 type signedWrite struct {
-	client.ClientWrite
+	client.WriteRules
 	text string
 	// lag is the delay of the request, plus the amount by which the client's clock is behind.
 	lag       time.Duration
@@ -30,7 +30,7 @@ type signedWrite struct {
 }
 
 func newSignedWrite(key record.Key, text string, lag time.Duration) signedWrite {
-	return signedWrite{ClientWrite: client.ClientWrite{Key: key}, text: text, lag: lag}
+	return signedWrite{WriteRules: client.WriteRules{Key: key}, text: text, lag: lag}
 }
 
 func (w signedWrite) send(ctx context.Context, gateway *server.Node) error {
@@ -41,8 +41,8 @@ func (w signedWrite) send(ctx context.Context, gateway *server.Node) error {
 	time.Sleep(w.bodyPause)
 	request.RecordBodyWait(w.bodyPause, len(w.text))
 	arrival.Complete(0)
-	ctx = gateway.Records.BeginClientWrite(sendtime.WithRequest(ctx, request), w.ClientWrite)
-	_, err := gateway.Records.Write(ctx, w.Key, record.Write{ETag: w.text, Data: []byte(w.text)})
+	write := gateway.Records.BeginWrite(sendtime.WithRequest(ctx, request), w.WriteRules)
+	_, err := write.Write(ctx, w.Key, record.Write{ETag: w.text, Data: []byte(w.text)})
 	return err
 }
 
@@ -267,9 +267,9 @@ func TestLateWriteSucceedsWhileOtherLocksOvertakeItsToken(t *testing.T) {
 		writeText(t, records, key, "old")
 		time.Sleep(time.Minute)
 		lockCount := 0
-		ctx := records.BeginClientWrite(t.Context(), client.ClientWrite{Key: key})
+		write := records.BeginWrite(t.Context(), client.WriteRules{Key: key})
 		time.Sleep(2 * record.ReorderingLimit)
-		_, err := records.Write(lockingContext{Context: ctx, takeLock: func() {
+		_, err := write.Write(lockingContext{Context: t.Context(), takeLock: func() {
 			lockCount++
 			writeText(t, records, record.Key{Name: fmt.Sprint("Key", lockCount)}, "other")
 			time.Sleep(10 * time.Millisecond)

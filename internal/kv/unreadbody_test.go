@@ -24,7 +24,7 @@ func TestPredecessorIsJudgedByTheAgeOfAnUnreadBody(t *testing.T) {
 		startTime := time.Now()
 		arrival := stalls.BeginArrival(stalls.Now())
 		ctx := sendtime.WithRequest(t.Context(), sendtime.NewRequest(arrival, sendtime.Signature{}))
-		ctx = gateway.Records.BeginClientWrite(ctx, client.ClientWrite{Key: key})
+		write := gateway.Records.BeginWrite(ctx, client.WriteRules{Key: key})
 
 		c.Network.Pause(c.Address(gatewayIndex))
 		time.Sleep(record.ReorderingLimit + 300*time.Millisecond)
@@ -33,7 +33,7 @@ func TestPredecessorIsJudgedByTheAgeOfAnUnreadBody(t *testing.T) {
 		time.Sleep(time.Second)
 
 		arrival.Complete(time.Since(startTime))
-		_, err := gateway.Records.Write(ctx, key, record.Write{ETag: "late", Data: []byte("late")})
+		_, err := write.Write(ctx, key, record.Write{ETag: "late", Data: []byte("late")})
 		require.ErrorIs(t, err, record.ErrTooLate)
 		requireText(t, c, key, "newer")
 	})

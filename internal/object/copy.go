@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -23,21 +24,22 @@ var errChecksumChanges = errors.New("copy changes the checksum algorithm")
 // CopyObject copies one version of the source. A copy onto the source replaces
 // only its metadata, moves no data and keeps the ETag.
 func (s *Store) CopyObject(ctx context.Context, request CopyRequest) (codec.Info, error) {
-	ctx, err := s.records.BeginSlowClientWrite(ctx, s.buckets.NewObjectWrite(request.Bucket, request.Key))
-	if err != nil {
+	ctx = s.records.BeginRequest(ctx)
+	write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(request.Bucket, request.Key))
+	if err := write.CheckAge(ctx); err != nil {
 		return codec.Info{}, err
 	}
 	if !request.isOntoSource() {
-		return s.copyData(ctx, request)
+		return s.copyData(ctx, request, write.Watch)
 	}
 	mayPrecedeOverwrite := func(source codec.Info) bool { return s.mayPrecedeOverwrite(&request, source) }
 	var info codec.Info
-	err = recordio.RetryOnConflict(ctx, func() (err error) {
-		info, err = s.updateObject(ctx, request.Bucket, request.Key, false, mayPrecedeOverwrite, request.applyToSource)
+	err := recordio.RetryOnConflict(ctx, func() (err error) {
+		info, err = s.updateObject(ctx, write, request.Bucket, request.Key, false, mayPrecedeOverwrite, request.applyToSource)
 		if !errors.Is(err, errChecksumChanges) {
 			return err
 		}
-		info, err = s.copyData(ctx, request)
+		info, err = s.copyData(ctx, request, write.Watch)
 		if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
 			return recordio.ErrConflict // The next attempt evaluates the request against the new version.
 		}
@@ -59,7 +61,7 @@ func (s *Store) mayPrecedeOverwrite(request *CopyRequest, source codec.Info) boo
 	return request.checkConditions(&source) == nil && request.checkConditions(&renewed) == nil
 }
 
-func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, error) {
+func (s *Store) copyData(ctx context.Context, request CopyRequest, watch *client.KeyWatch) (codec.Info, error) {
 	source, err := s.getCopySource(ctx, request.Source, nil)
 	if err != nil {
 		return codec.Info{}, err
@@ -69,6 +71,7 @@ func (s *Store) copyData(ctx context.Context, request CopyRequest) (codec.Info, 
 	}
 	body, closeBody := source.openBody(ctx)
 	defer closeBody()
+	body.Watch = watch
 	body.Algorithm = cmp.Or(request.Algorithm, source.Checksum.Algorithm)
 	put := PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Body: body,

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"skerry/internal/base/growing"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -15,10 +16,10 @@ import (
 
 // DeleteObject deletes an object. An absent key is an error only with Condition.IfMatch.
 func (s *Store) DeleteObject(ctx context.Context, bucket, key string, condition Condition) error {
-	ctx = s.records.BeginClientWrite(ctx, s.buckets.NewObjectWrite(bucket, key))
+	write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucket, key))
 	// An object proves that its bucket exists, so its deletion needs no other request.
 	entry := DeleteEntry{Key: key, Condition: condition}
-	if err := s.writeTombstone(ctx, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
+	if err := s.writeTombstone(ctx, write, bucket, entry, true); !errors.Is(err, record.ErrNotFound) {
 		return s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, key), err)
 	}
 	// An absent key gets a tombstone too, which supersedes any unanswered write. A closed
@@ -26,7 +27,7 @@ func (s *Store) DeleteObject(ctx context.Context, bucket, key string, condition 
 	if _, err := s.buckets.FindBucket(ctx, bucket, s.layout.Current().LocateSet(bucket, key)); err != nil {
 		return err
 	}
-	return s.deleteEntry(ctx, bucket, entry)
+	return s.deleteEntry(ctx, write, bucket, entry)
 }
 
 // StepRunner calls step, which writes one key of set, when the load of the cluster allows it.
@@ -43,7 +44,7 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 	}
 	var outages growing.Array[growing.Array[atomic.Pointer[error]]] // by the sets that a key needs, which differ while it moves
 	return recordio.RunConcurrently(len(entries), func(index int) error {
-		write := s.buckets.NewObjectWrite(bucket, entries[index].Key)
+		write := s.records.BeginWrite(ctx, s.buckets.NewWriteRules(bucket, entries[index].Key))
 		return runStep(ctx, write.Key.Set, func(ctx context.Context) error {
 			// Each further key of an unavailable set would wait for its own timeout.
 			sets := codec.ListKeySets(s.layout.Current(), bucket, entries[index].Key)
@@ -51,7 +52,7 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 			if cause := outage.Load(); cause != nil {
 				return *cause
 			}
-			err := s.deleteEntry(s.records.BeginClientWrite(ctx, write), bucket, entries[index])
+			err := s.deleteEntry(ctx, write, bucket, entries[index])
 			if errors.Is(err, record.ErrUnavailable) && !errors.Is(err, record.ErrTooLate) {
 				outage.Store(&err)
 			}
@@ -60,17 +61,18 @@ func (s *Store) DeleteObjects(ctx context.Context, bucket string, entries []Dele
 	}), nil
 }
 
-func (s *Store) deleteEntry(ctx context.Context, bucket string, entry DeleteEntry) error {
-	return s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, entry.Key), s.writeTombstone(ctx, bucket, entry, false))
+func (s *Store) deleteEntry(ctx context.Context, write *client.ClientWrite, bucket string, entry DeleteEntry) error {
+	err := s.writeTombstone(ctx, write, bucket, entry, false)
+	return s.buckets.TranslateObjectError(ctx, bucket, s.layout.Current().LocateSet(bucket, entry.Key), err)
 }
 
-func (s *Store) writeTombstone(ctx context.Context, bucket string, entry DeleteEntry, skipsAbsentKey bool) error {
+func (s *Store) writeTombstone(ctx context.Context, write *client.ClientWrite, bucket string, entry DeleteEntry, skipsAbsentKey bool) error {
 	if err := codec.ValidateObjectName(bucket, entry.Key); err != nil {
 		return err
 	}
 	key := s.LocateObject(bucket, entry.Key)
 	return s.buckets.RunInScope(ctx, bucket, entry.Key, func() error {
-		_, err := s.records.Write(ctx, key, record.Write{Delete: true, SkipsAbsentKey: skipsAbsentKey, Condition: entry.Condition.Convert()})
+		_, err := write.Write(ctx, key, record.Write{Delete: true, SkipsAbsentKey: skipsAbsentKey, Condition: entry.Condition.Convert()})
 		return err
 	})
 }

@@ -182,9 +182,9 @@ func (p *LifecyclePass) findExpiry(entry record.ScanEntry) (lifecycle.Expiry, er
 func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry) (deleted []LifecycleDeletion, err error) {
 	// The age limit of a client's write starts before the rules are read. A server
 	// that stalls after the read therefore cannot apply rules that were removed meanwhile.
-	contexts := make([]context.Context, len(entries))
+	clientWrites := make([]*client.ClientWrite, len(entries))
 	for index, entry := range entries {
-		contexts[index] = p.store.records.BeginClientWrite(ctx, client.ClientWrite{Key: entry.Key, MustBeFresh: true})
+		clientWrites[index] = p.store.records.BeginWrite(ctx, client.WriteRules{Key: entry.Key, MustBeFresh: true})
 	}
 	document, err := p.readDocument(ctx)
 	if err != nil {
@@ -203,7 +203,7 @@ func (p *LifecyclePass) deleteBatch(ctx context.Context, entries []expiredEntry)
 		// The version, unlike the ETag, also changes with the tags and with an overwrite by equal content.
 		// ExpireUploads deletes the parts of a deleted upload.
 		write := record.Write{Delete: true, Condition: record.Condition{IfRevision: entries[index].Value.Revision}}
-		_, err := p.store.records.Write(contexts[index], entries[index].Key, write)
+		_, err := clientWrites[index].Write(ctx, entries[index].Key, write)
 		name, _ := recordname.Parse(entries[index].Key.Name)
 		deletions[index] = LifecycleDeletion{Name: name, RuleID: entries[index].ruleID, IsUncertain: err != nil}
 		if p.ObserveDeletion != nil && !recordio.IsConditionFailure(err) {

@@ -10,6 +10,7 @@ import (
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
 	"skerry/internal/format/recordname"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/internal/recordio"
@@ -31,29 +32,31 @@ func (s *Store) PutObject(ctx context.Context, request PutRequest) (codec.Info, 
 		Condition: request.Condition.Convert(),
 	}
 	ctx = s.records.BeginRequest(ctx)
-	write := s.buckets.NewObjectWrite(request.Bucket, request.Key)
+	rules := s.buckets.NewWriteRules(request.Bucket, request.Key)
+	rules.Watch = request.Body.Watch
 	if request.Body.Size < 0 || request.Body.Size > MaxInlineBytes {
 		// Do not receive gigabytes for a bucket that does not exist.
 		identity, err := s.buckets.FindBucket(ctx, request.Bucket, target.Key.Set)
 		if err != nil {
 			return codec.Info{}, err
 		}
-		write.CheckScope = s.buckets.NewGenerationCheck(request.Bucket, request.Key, identity.Generation)
+		rules.CheckScope = s.buckets.NewGenerationCheck(request.Bucket, request.Key, identity.Generation)
 		target.DataID = extent.NewDataID()
 	}
-	info, err := s.storeBody(s.records.BeginClientWrite(ctx, write), target, request.Body, request.Metadata)
+	target.ClientWrite = s.records.BeginWrite(ctx, rules)
+	info, err := s.storeBody(ctx, target, request.Body, request.Metadata)
 	if err != nil {
 		return info, s.buckets.TranslateObjectError(ctx, request.Bucket, s.writer.LocateServingSet(target), err)
 	}
 	return info, nil
 }
 
-// WatchObject precedes the reading of a body that is complete before PutObject is called with the returned context.
-func (s *Store) WatchObject(ctx context.Context, bucket, key string) (_ context.Context, stop func()) {
+// WatchObject returns the Body.Watch of a body that is read before PutObject is called, or nil if the name is invalid.
+func (s *Store) WatchObject(bucket, key string) *client.KeyWatch {
 	if codec.ValidateObjectName(bucket, key) != nil {
-		return ctx, func() {}
+		return nil
 	}
-	return s.records.WatchKeyBeforeWrite(ctx, s.LocateObject(bucket, key))
+	return s.records.NewKeyWatch(s.LocateObject(bucket, key))
 }
 
 // Convert returns the condition of the record write that c guards.
@@ -76,7 +79,7 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 		return codec.Info{}, err
 	}
 	defer endWrite()
-	defer s.records.WatchKey(ctx, target.Key)()
+	defer target.ClientWrite.Watch.Start(ctx)()
 	if body.Size > MaxInlineBytes {
 		// The body cannot be inline, and a slow upload would hold the head buffer to its end.
 		return s.storeExtents(ctx, target, newHashingReader(bodyReader{Body: body}, nil, false), metadata, confirmQuota)
@@ -114,7 +117,7 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 		Set: target.Key.Set, DataID: target.DataID, Parent: []byte(target.Key.Name), PartNumber: target.PartNumber,
 		Body: reader, Size: reader.body.Size,
 		ConfirmEarly: func(ctx context.Context, confirm func(context.Context) error) (err error) {
-			target.ConfirmedToken, err = s.records.ConfirmEarly(ctx, target.Key, confirm)
+			target.ConfirmedToken, err = target.ClientWrite.ConfirmEarly(ctx, target.Key, confirm)
 			return err
 		},
 	})
@@ -136,16 +139,9 @@ func (s *Store) storeExtents(ctx context.Context, target reference.Target, reade
 // updateObject applies modify to an object's record by compare-and-swap. Without keepModTime,
 // the result counts as a new upload, whose data must have full redundancy.
 // record.ErrOverwritten is a success if mayPrecedeOverwrite holds for the version that was read.
-func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTime bool,
+func (s *Store) updateObject(ctx context.Context, write *client.ClientWrite, bucket, key string, keepModTime bool,
 	mayPrecedeOverwrite func(codec.Info) bool, modify func(*codec.Info) error,
 ) (info codec.Info, err error) {
-	write := s.buckets.NewObjectWrite(bucket, key)
-	// An earlier change of tags has left its time only if it met format.Version4.
-	write.MustBeFresh = keepModTime && s.gate.Version() < format.Version4
-	if raiseAge, isRaised := s.gate.GetRaiseAge(); keepModTime && isRaised {
-		write.ChangedAt = s.records.GetSetTime(write.Key.Set).Add(-raiseAge)
-	}
-	ctx = s.records.BeginClientWrite(ctx, write)
 	recommit := s.writer.BeginRecommit()
 	defer recommit.End()
 	err = recordio.RetryOnConflict(ctx, func() error {
@@ -157,7 +153,7 @@ func (s *Store) updateObject(ctx context.Context, bucket, key string, keepModTim
 		if err := modify(&stored.Info); err != nil {
 			return err
 		}
-		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), KeepModTime: keepModTime}
+		target := reference.Target{Bucket: bucket, Key: s.LocateObject(bucket, key), ClientWrite: write, KeepModTime: keepModTime}
 		target.Condition.IfRevision = stored.Revision
 		if keepModTime {
 			stored.ModTime, err = s.writer.WriteObject(ctx, target, &stored, nil)
@@ -177,7 +173,13 @@ func (s *Store) SetObjectTags(ctx context.Context, bucket, key string, tags []co
 	if err := codec.ValidateTags(tags, codec.MaxObjectTagCount); err != nil {
 		return err
 	}
-	_, err := s.updateObject(ctx, bucket, key, true, func(codec.Info) bool { return true }, func(info *codec.Info) error {
+	rules := s.buckets.NewWriteRules(bucket, key)
+	// An earlier change of tags has left its time only if it met format.Version4.
+	rules.MustBeFresh = s.gate.Version() < format.Version4
+	if raiseAge, isRaised := s.gate.GetRaiseAge(); isRaised {
+		rules.ChangedAt = s.records.GetSetTime(rules.Key.Set).Add(-raiseAge)
+	}
+	_, err := s.updateObject(ctx, s.records.BeginWrite(ctx, rules), bucket, key, true, func(codec.Info) bool { return true }, func(info *codec.Info) error {
 		info.Tags = tags
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"skerry/internal/format/revisioned"
+	"skerry/internal/kv/client"
 	"skerry/internal/object/codec"
 )
 
@@ -22,6 +23,8 @@ type Body struct {
 	// GetExpectedChecksum is optional. It is called after io.EOF, when a trailer
 	// is available, and returns the expected binary value of Algorithm or nil.
 	GetExpectedChecksum func() ([]byte, error)
+	// Watch is nil, or the result of Store.WatchObject or multipart.Coordinator.WatchPart.
+	Watch *client.KeyWatch
 
 	// knownMD5, if set, comes from the source of a copy and need not be computed.
 	knownMD5 []byte

@@ -45,16 +45,18 @@ func (r *request) prefetchBody(size int) error {
 
 // watchUploadedKey keeps a move that ends during a small body from making its upload late.
 func (r *request) watchUploadedKey() (stop func()) {
-	stop = func() {}
 	switch r.observation.Operation {
 	case "PutObject":
-		r.ctx, stop = r.objects.WatchObject(r.ctx, r.bucket, r.key)
+		r.body.watch = r.objects.WatchObject(r.bucket, r.key)
 	case "UploadPart":
 		if partNumber, err := r.parsePartNumber(); err == nil {
-			r.ctx, stop = r.uploads.WatchPart(r.ctx, r.getUploadRef(), partNumber)
+			r.body.watch = r.uploads.WatchPart(r.getUploadRef(), partNumber)
 		}
 	}
-	return stop
+	if r.body.watch == nil {
+		return func() {}
+	}
+	return r.body.watch.Start(r.ctx)
 }
 
 // reserveBuffers replaces what the request holds with byteCount bytes of pool.

@@ -13,6 +13,7 @@ import (
 	"skerry/internal/api/httpserver"
 	"skerry/internal/base/buffer"
 	"skerry/internal/base/stall"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/sendtime"
 	"skerry/internal/object/s3error"
 )
@@ -33,6 +34,7 @@ type bodyReader struct {
 
 	arrival       *stall.Arrival    // of a mutating request, until the body has been read
 	sendTime      *sendtime.Request // set together with arrival
+	watch         *client.KeyWatch  // set if an upload is read before its write begins
 	expectedBytes int64
 }
 

@@ -10,7 +10,6 @@ import (
 	"skerry/internal/api/audit"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/s3xml"
-	"skerry/internal/kv/sendtime"
 	"skerry/internal/object"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
@@ -131,7 +130,7 @@ func (r *request) deleteObjects() error {
 		addOutcome(validTargets[i], err)
 	}
 	// Clients retry only a failure of the whole request.
-	if err := sendtime.CheckRefusal(r.ctx); err != nil {
+	if err := r.body.sendTime.CheckRefusal(); err != nil {
 		return err
 	}
 	if retryableCount > 0 {

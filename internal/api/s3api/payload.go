@@ -47,6 +47,7 @@ func (r *request) openPayload() (body object.Body, trailer http.Header, err erro
 			return body, nil, apierror.New(http.StatusBadRequest, "InvalidDigest", "Content-MD5 %q is not a base64 MD5 digest", text)
 		}
 	}
+	body.Watch = r.body.watch
 	var source io.Reader = &r.body
 	if r.body.prefetched != nil {
 		source = bytes.NewReader(r.body.prefetched)

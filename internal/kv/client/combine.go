@@ -46,19 +46,19 @@ func (c *Client) combineRead(ctx context.Context, key record.Key, withData bool)
 // combineOverwrite sends write, or lets a concurrent overwrite of the key supersede it. A superseded
 // write is ordered immediately before the one that was sent, where no read can observe it. It is
 // answered only once that one is durable, like the earlier writes of a holder's batch.
-func (c *Client) combineOverwrite(ctx context.Context, key record.Key, write record.Write) (time.Time, error) {
+func (c *Client) combineOverwrite(ctx context.Context, key record.Key, write record.Write, clientWrite *ClientWrite) (time.Time, error) {
 	isSuperseded := true
 	result, err := c.overwrites.Do(ctx, key, func() (writeResult, bool) {
 		isSuperseded = false
-		modTime, err := c.sendWrite(ctx, key, write)
+		modTime, err := c.sendWrite(ctx, key, write, clientWrite)
 		// A write that is no longer fresh must not replace the newer ones that wait for it.
-		isShareable := ctx.Err() == nil && isWriteFresh(ctx, key)
+		isShareable := ctx.Err() == nil && clientWrite.isFresh()
 		return writeResult{modTime: modTime, err: err}, isShareable
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
-	if isSuperseded && !isWriteFresh(ctx, key) {
+	if isSuperseded && !clientWrite.isFresh() {
 		return time.Time{}, record.ErrTooLate
 	}
 	return result.modTime, result.err

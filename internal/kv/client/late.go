@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"fmt"
 	"time"
 
 	"skerry/internal/format"
@@ -16,9 +16,9 @@ import (
 // ticketLifetime is how long a write can apply after its client was last seen connected.
 const ticketLifetime = 3 * time.Second
 
-// ClientWrite is the change of one key that a client has asked for. Its
-// request may write further records, such as an upload's, without a time limit.
-type ClientWrite struct {
+// WriteRules limit the change of one key that a client has asked for. Its request may
+// write further records, such as an upload's, without a time limit.
+type WriteRules struct {
 	Key record.Key
 	// MustBeFresh is for a write that can be outdated although the key has no newer ModTime.
 	MustBeFresh bool
@@ -33,17 +33,16 @@ type ClientWrite struct {
 	CheckScope func(context.Context) error
 	// Tracker is nil unless another gateway may have to resolve the write.
 	Tracker *WriteTracker
+	// Watch is nil, or has what earlier reads of the same request have shown about Key.
+	Watch *KeyWatch
 }
 
-// timedWrite applies the rules for late writes in package protocol to a ClientWrite.
-type timedWrite struct {
-	ClientWrite
-	client            *Client
-	request           *sendtime.Request
-	latestObservation atomic.Pointer[observation]
+// ClientWrite applies WriteRules and the rules for late writes in package protocol to all attempts to write one key.
+type ClientWrite struct {
+	WriteRules
+	client  *Client
+	request *sendtime.Request
 }
-
-type timedWriteKey struct{}
 
 // BeginRequest returns ctx if it has a sendtime.Request, and otherwise a context for a request that is sent now.
 func (c *Client) BeginRequest(ctx context.Context) context.Context {
@@ -55,22 +54,25 @@ func (c *Client) BeginRequest(ctx context.Context) context.Context {
 	return sendtime.WithRequest(ctx, sendtime.NewRequest(arrival, sendtime.Signature{}))
 }
 
-// BeginClientWrite subjects every Write of write.Key under the returned context to record.ReorderingLimit.
-func (c *Client) BeginClientWrite(ctx context.Context, write ClientWrite) context.Context {
-	ctx = c.BeginRequest(ctx)
-	timed := &timedWrite{ClientWrite: write, client: c, request: sendtime.FindRequest(ctx)}
-	if earlier := findTimedWrite(ctx, write.Key); earlier != nil {
-		timed.latestObservation.Store(earlier.latestObservation.Load())
+// BeginWrite returns a write for the request of ctx that obeys rules and record.ReorderingLimit.
+func (c *Client) BeginWrite(ctx context.Context, rules WriteRules) *ClientWrite {
+	if rules.Watch == nil {
+		rules.Watch = c.NewKeyWatch(rules.Key)
 	}
-	return context.WithValue(ctx, timedWriteKey{}, timed)
+	assertSameName(rules.Watch.key, rules.Key)
+	return &ClientWrite{WriteRules: rules, client: c, request: sendtime.FindRequest(c.BeginRequest(ctx))}
 }
 
-func findTimedWrite(ctx context.Context, key record.Key) *timedWrite {
-	write, _ := ctx.Value(timedWriteKey{}).(*timedWrite)
-	if write == nil || write.Key.Name != key.Name { // The key's set changes when its slot moves.
-		return nil
+// Write is Client.Write under the rules of w. key may differ from w.Key only in its set, which changes when its slot moves.
+func (w *ClientWrite) Write(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
+	assertSameName(key, w.Key)
+	return w.client.writeRecord(ctx, key, write, w)
+}
+
+func assertSameName(actual, expected record.Key) {
+	if actual.Name != expected.Name {
+		panic(fmt.Sprintf("rules of a write applied to key=%q, expected %q", actual.Name, expected.Name))
 	}
-	return write
 }
 
 // CheckArrivalAge returns record.ErrTooLate if the request of ctx has waited too long in this server to start a change.
@@ -81,24 +83,22 @@ func CheckArrivalAge(ctx context.Context) error {
 	return nil
 }
 
-// BeginSlowClientWrite is BeginClientWrite, and fails if the write is already too late. An operation
-// that takes long after its last byte needs this, because only the retry of a prompt refusal can be recognized.
-func (c *Client) BeginSlowClientWrite(ctx context.Context, write ClientWrite) (context.Context, error) {
-	ctx = c.BeginClientWrite(ctx, write)
-	route := c.newRoute(write.Key)
-	err := route.limitWriteTime(ctx, &forward.Request{Key: write.Key, Write: &record.Write{}})
-	if errors.Is(err, record.ErrTooLate) {
-		return nil, err
+// CheckAge returns record.ErrTooLate if the write is already too late. An operation that takes long
+// after its last byte needs this, because only the retry of a prompt refusal can be recognized.
+func (w *ClientWrite) CheckAge(ctx context.Context) error {
+	route := w.client.newRoute(w.Key)
+	if err := w.limitRequest(ctx, &route, &forward.Request{Key: w.Key, Write: &record.Write{}}); errors.Is(err, record.ErrTooLate) {
+		return err
 	}
-	return ctx, nil // The write itself reports any other failure.
+	return nil // The write itself reports any other failure.
 }
 
 // CheckReplacement returns record.ErrTooLate unless the request of ctx may replace the revision of key
 // with modTime. A compare-and-swap of that revision can then replace nothing newer, however late it is.
 func (c *Client) CheckReplacement(ctx context.Context, key record.Key, modTime time.Time) error {
-	write := findTimedWrite(c.BeginClientWrite(ctx, ClientWrite{Key: key}), key)
+	write := c.BeginWrite(ctx, WriteRules{Key: key})
 	return write.checkAllowingRetry(ctx, "", func() error {
-		if write.getRemainingFreshness() > 0 {
+		if write.isFresh() {
 			return nil
 		}
 		return write.checkModTime(modTime)
@@ -107,26 +107,23 @@ func (c *Client) CheckReplacement(ctx context.Context, key record.Key, modTime t
 
 // IsRequestFresh reports whether the request of ctx may replace any revision of key.
 func (c *Client) IsRequestFresh(ctx context.Context, key record.Key) bool {
-	return isWriteFresh(c.BeginClientWrite(ctx, ClientWrite{Key: key}), key)
+	return c.BeginWrite(ctx, WriteRules{Key: key}).isFresh()
 }
 
-// isWriteFresh reports whether a write of key under ctx may replace any revision.
-func isWriteFresh(ctx context.Context, key record.Key) bool {
-	write := findTimedWrite(ctx, key)
-	return write == nil || write.getRemainingFreshness() > 0
-}
+// isFresh reports whether w may replace any revision. It accepts a nil receiver.
+func (w *ClientWrite) isFresh() bool { return w == nil || w.getRemainingFreshness() > 0 }
 
 // limitWriteTime sets when request expires, and what it may replace. The holder
 // enforces both, because this server can stall right after this check.
 func (r *route) limitWriteTime(ctx context.Context, request *forward.Request) error {
-	if write := findTimedWrite(ctx, request.Key); write != nil {
-		return write.limitRequest(ctx, r, request)
+	if r.write != nil {
+		return r.write.limitRequest(ctx, r, request)
 	}
 	request.ExpiresAt = r.client.clock.Now() + ticketLifetime
 	return nil
 }
 
-func (w *timedWrite) limitRequest(ctx context.Context, writeRoute *route, request *forward.Request) error {
+func (w *ClientWrite) limitRequest(ctx context.Context, writeRoute *route, request *forward.Request) error {
 	if err := w.waitIfOvertaken(ctx); err != nil {
 		return err
 	}
@@ -153,7 +150,7 @@ func (w *timedWrite) limitRequest(ctx context.Context, writeRoute *route, reques
 
 // waitIfOvertaken fails if the key may have been written since the request was sent, and the client has left.
 // A slow client and a delayed request look alike, but only the latter is followed by the end of its connection.
-func (w *timedWrite) waitIfOvertaken(ctx context.Context) error {
+func (w *ClientWrite) waitIfOvertaken(ctx context.Context) error {
 	headerAge := w.request.GetHeaderAge()
 	now := w.getSetTime()
 	age, mayBeAbandoned := w.client.refusals.FindPossibleAge(w.request, headerAge, now)
@@ -174,15 +171,15 @@ func (w *timedWrite) waitIfOvertaken(ctx context.Context) error {
 
 // checkAllowingRetry runs check. If that finds the request too late, but it is
 // the retry of a client with a wrong clock, check runs again without the signing time.
-func (w *timedWrite) checkAllowingRetry(ctx context.Context, content string, check func() error) error {
+func (w *ClientWrite) checkAllowingRetry(ctx context.Context, content string, check func() error) error {
 	// A request with many keys must end promptly after its refusal.
-	if err := sendtime.CheckRefusal(ctx); err != nil {
+	if err := w.request.CheckRefusal(); err != nil {
 		return err
 	}
 	if err := check(); !errors.Is(err, record.ErrTooLate) {
 		return err
 	}
-	if err := w.client.refusals.RefuseUnlessRetry(ctx, w.getSetTime(), content); err != nil {
+	if err := w.client.refusals.RefuseUnlessRetry(ctx, w.request, w.getSetTime(), content); err != nil {
 		return err
 	}
 	return check()
@@ -190,11 +187,11 @@ func (w *timedWrite) checkAllowingRetry(ctx context.Context, content string, che
 
 // readPredecessor returns the key's current revision, if a write that is not fresh may replace it.
 // route is a copy of the write's, so that both share one retryTimeout.
-func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protocol.Predecessor, error) {
+func (w *ClientWrite) readPredecessor(ctx context.Context, route route) (*protocol.Predecessor, error) {
 	if w.MustBeFresh || w.request.HasEarlyStall() || w.request.HasLongStall() {
 		return nil, record.ErrTooLate
 	}
-	reply, modTime, err := w.observeKey(ctx, &route)
+	reply, modTime, err := w.Watch.observeKey(ctx, &route)
 	if err == nil {
 		modTime, err = w.includeChangeTime(ctx, reply.Value, modTime)
 	}
@@ -205,7 +202,7 @@ func (w *timedWrite) readPredecessor(ctx context.Context, route route) (*protoco
 }
 
 // includeChangeTime returns the latest of modTime, ChangedAt and the FindChangeTime of current.
-func (w *timedWrite) includeChangeTime(ctx context.Context, current record.Value, modTime time.Time) (time.Time, error) {
+func (w *ClientWrite) includeChangeTime(ctx context.Context, current record.Value, modTime time.Time) (time.Time, error) {
 	if w.ChangedAt.After(modTime) {
 		modTime = w.ChangedAt
 	}
@@ -219,7 +216,7 @@ func (w *timedWrite) includeChangeTime(ctx context.Context, current record.Value
 	return modTime, err
 }
 
-func (w *timedWrite) checkModTime(modTime time.Time) error {
+func (w *ClientWrite) checkModTime(modTime time.Time) error {
 	// modTime is by another server's time of the set.
 	sendTime := w.client.sets.Get(w.Key.Set).EarliestNow().Add(-w.request.EstimateAge(w.getSetTime()))
 	if w.SentAfter.After(sendTime) {
@@ -233,21 +230,21 @@ func (w *timedWrite) checkModTime(modTime time.Time) error {
 
 // isCoveredBy reports whether the start time of overwrite also protects w from late writes, so that w may count
 // as applied before it. A slow upload may have begun long before w. It accepts a nil receiver.
-func (w *timedWrite) isCoveredBy(overwrite record.Value) bool {
+func (w *ClientWrite) isCoveredBy(overwrite record.Value) bool {
 	// w began before overwrite.ModTime. This bound needs no agreement of two clocks, and has no more error than they do.
 	const maxPromptDuration = time.Second
 	startTime := overwrite.GetStartTime()
 	return w == nil || overwrite.ModTime.Sub(startTime) <= maxPromptDuration || !startTime.Before(w.getSetTime().Add(-w.request.GetHeaderAge()))
 }
 
-func (w *timedWrite) getRemainingFreshness() time.Duration {
+func (w *ClientWrite) getRemainingFreshness() time.Duration {
 	return protocol.FreshnessLimit - w.request.EstimateAge(w.getSetTime())
 }
 
-func (w *timedWrite) getSetTime() time.Time { return w.client.GetSetTime(w.Key.Set) }
+func (w *ClientWrite) getSetTime() time.Time { return w.client.GetSetTime(w.Key.Set) }
 
 // prepareConfirmation precedes the Confirm step of a write under ticket. It accepts a nil receiver.
-func (w *timedWrite) prepareConfirmation(ctx context.Context, ticket protocol.Ticket) error {
+func (w *ClientWrite) prepareConfirmation(ctx context.Context, ticket protocol.Ticket) error {
 	if w == nil {
 		return nil
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"skerry/internal/base/fair"
@@ -18,7 +19,7 @@ const (
 	minReturnEpochCount = 4
 )
 
-// observation is what one read has shown about the key of a timedWrite.
+// observation is what one read has shown about the key of a KeyWatch.
 type observation struct {
 	// These fields describe the moment before the read.
 	clockTime time.Duration
@@ -30,20 +31,27 @@ type observation struct {
 	changeTime time.Time
 }
 
-// WatchKey reads the key of the client write of ctx before any purge or move can hide a change, until stop
-// is called. An absent key then counts as unchanged, however long the body takes.
-func (c *Client) WatchKey(ctx context.Context, key record.Key) (stop func()) {
-	write := findTimedWrite(ctx, key)
-	if write == nil {
-		return func() {}
-	}
+// KeyWatch holds what the reads of one request have shown about the key that it will write. It is safe for concurrent use.
+type KeyWatch struct {
+	client *Client
+	key    record.Key
+	latest atomic.Pointer[observation]
+}
+
+// NewKeyWatch returns a WriteRules.Watch that has not read key yet.
+func (c *Client) NewKeyWatch(key record.Key) *KeyWatch { return &KeyWatch{client: c, key: key} }
+
+// Start reads the key before any purge or move can hide a change, until stop is called.
+// An absent key then counts as unchanged, however long the body takes.
+func (w *KeyWatch) Start(ctx context.Context) (stop func()) {
+	c := w.client
 	// The reads must not give up the request's permit.
 	ctx, cancel := context.WithCancel(fair.WithOwner(context.Background(), fair.GetOwner(ctx)))
 	timer := time.AfterFunc(firstObservationDelay, func() {
 		for {
 			_, superseded := c.sets.Layout.Watch()
-			route := c.newRoute(key)
-			_, _, _ = write.observeKey(ctx, &route) // A failure only leaves a gap, which observeKey notices.
+			route := c.newRoute(w.key)
+			_, _, _ = w.observeKey(ctx, &route) // A failure only leaves a gap, which observeKey notices.
 			select {
 			case <-ctx.Done():
 				return
@@ -58,17 +66,10 @@ func (c *Client) WatchKey(ctx context.Context, key record.Key) (stop func()) {
 	}
 }
 
-// WatchKeyBeforeWrite is WatchKey for a body that is read before its write begins.
-// A client write of key that begins under the returned context keeps what the reads have shown.
-func (c *Client) WatchKeyBeforeWrite(ctx context.Context, key record.Key) (_ context.Context, stop func()) {
-	ctx = c.BeginClientWrite(ctx, ClientWrite{Key: key})
-	return ctx, c.WatchKey(ctx, key)
-}
-
 // observeKey reads the key under its write lock, and returns the latest time at which a write of it may have begun.
-func (w *timedWrite) observeKey(ctx context.Context, route *route) (reply forward.Reply, changeTime time.Time, err error) {
-	c, previous := w.client, w.latestObservation.Load()
-	current := &observation{clockTime: c.clock.Now(), setTime: w.client.sets.Get(w.Key.Set).EarliestNow(), epoch: c.sets.Layout.Current().Epoch}
+func (w *KeyWatch) observeKey(ctx context.Context, route *route) (reply forward.Reply, changeTime time.Time, err error) {
+	c, previous := w.client, w.latest.Load()
+	current := &observation{clockTime: c.clock.Now(), setTime: c.sets.Get(w.key.Set).EarliestNow(), epoch: c.sets.Layout.Current().Epoch}
 	reply = route.call(ctx, &forward.Request{Kind: forward.ReadPredecessor})
 	if reply.Err != nil && !errors.Is(reply.Err, record.ErrNotFound) {
 		return reply, changeTime, reply.Err
@@ -79,12 +80,12 @@ func (w *timedWrite) observeKey(ctx context.Context, route *route) (reply forwar
 		current.changeTime = protocol.EstimateAbsenceTime(reply.Value.Revision.Token, current.changeTime, c.tombstoneAge, importedAt)
 	} else if isAbsent = reply.Value.Revision.IsZero(); isAbsent {
 		importedAt = time.UnixMilli(reply.ImportedAt)
-		current.changeTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, w.getSetTime(), c.tombstoneAge, importedAt)
+		current.changeTime = protocol.EstimateAbsenceTime(reply.AbsenceToken, c.GetSetTime(w.key.Set), c.tombstoneAge, importedAt)
 	}
 	if isAbsent && previous != nil && previous.changeTime.Before(current.changeTime) && c.keepsDeletionsSince(previous, current.set, importedAt) {
 		current.changeTime = previous.changeTime
 	}
-	w.latestObservation.Store(current)
+	w.latest.Store(current)
 	return reply, current.changeTime, nil
 }
 

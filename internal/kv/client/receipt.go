@@ -19,7 +19,7 @@ type WriteTracker struct {
 	ticket   protocol.Ticket
 }
 
-// TrackWrite returns the ClientWrite.Tracker of one write of key. The caller must call End.
+// TrackWrite returns the WriteRules.Tracker of one write of key. The caller must call End.
 func (c *Client) TrackWrite(key record.Key) *WriteTracker {
 	pending := c.pending.Load()
 	// The hash omits the set, so that a write still finds those that began before its slot moved.
@@ -49,9 +49,10 @@ func (c *Client) ResolveReceipt(ctx context.Context, key record.Key, receipt rec
 	return reply.Outcome, reply.Err
 }
 
-func findTracker(ctx context.Context, key record.Key) *WriteTracker {
-	if write := findTimedWrite(ctx, key); write != nil {
-		return write.Tracker
+// getTracker accepts a nil receiver.
+func (w *ClientWrite) getTracker() *WriteTracker {
+	if w == nil {
+		return nil
 	}
-	return nil
+	return w.Tracker
 }

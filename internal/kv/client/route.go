@@ -29,6 +29,7 @@ const (
 
 // route tracks the attempts of one call.
 type route struct {
+	write   *ClientWrite // nil unless the requests belong to one
 	client  *Client
 	key     record.Key
 	set     *quorum.Set

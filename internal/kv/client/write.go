@@ -18,20 +18,27 @@ var errNotListed = errors.New("the record no longer lists the requests of the wr
 
 // Write applies write at most once. After record.ErrUnavailable or an error
 // of ctx the outcome is unknown; after any other error, and record.ErrTooLate, it was not applied.
+// It may replace any revision, so a change that a client has asked for needs BeginWrite instead.
 func (c *Client) Write(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
+	return c.writeRecord(ctx, key, write, nil)
+}
+
+// writeRecord accepts a nil clientWrite.
+func (c *Client) writeRecord(ctx context.Context, key record.Key, write record.Write, clientWrite *ClientWrite) (modTime time.Time, err error) {
 	if len(write.Meta) > record.MaxMetaSize || len(write.Data) > record.MaxDataSize {
 		return modTime, fmt.Errorf("record has metaSize=%d dataSize=%d, limits are %d and %d",
 			len(write.Meta), len(write.Data), record.MaxMetaSize, record.MaxDataSize)
 	}
-	if write.IsPlainOverwrite() && isWriteFresh(ctx, key) {
-		return c.combineOverwrite(ctx, key, write)
+	if write.IsPlainOverwrite() && clientWrite.isFresh() {
+		return c.combineOverwrite(ctx, key, write, clientWrite)
 	}
-	return c.sendWrite(ctx, key, write)
+	return c.sendWrite(ctx, key, write, clientWrite)
 }
 
-func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error) {
+func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Write, clientWrite *ClientWrite) (modTime time.Time, err error) {
 	route := c.newRoute(key)
-	tracker := findTracker(ctx, key)
+	route.write = clientWrite
+	tracker := clientWrite.getTracker()
 	if tracker == nil {
 		tracker = c.TrackWrite(key)
 		defer tracker.End(false)
@@ -52,7 +59,7 @@ func (c *Client) sendWrite(ctx context.Context, key record.Key, write record.Wri
 			}
 			return reply.Value.ModTime, reply.Err
 		case errors.Is(reply.Err, errcode.RevisionOverwritten):
-			if !findTimedWrite(ctx, key).isCoveredBy(reply.Value) {
+			if !clientWrite.isCoveredBy(reply.Value) {
 				return modTime, record.ErrPreconditionFailed
 			}
 			return reply.Value.ModTime, record.ErrOverwritten
@@ -103,10 +110,12 @@ func (r *route) authorizeWrite(ctx context.Context, request *forward.Request) er
 	return ctx.Err()
 }
 
-// ConfirmEarly takes the key's write lock and runs confirm under its token, which it returns for
+// ConfirmEarly takes the write lock of key and runs confirm under its token, which it returns for
 // record.Write.ConfirmedToken. It returns 0 with any error, or if key has left its set.
-func (c *Client) ConfirmEarly(ctx context.Context, key record.Key, confirm func(context.Context) error) (token uint64, err error) {
-	route := c.newRoute(key)
+func (w *ClientWrite) ConfirmEarly(ctx context.Context, key record.Key, confirm func(context.Context) error) (token uint64, err error) {
+	assertSameName(key, w.Key)
+	route := w.client.newRoute(key)
+	route.write = w
 	request := forward.Request{Key: key, Write: &record.Write{Confirm: confirm}}
 	if err := route.confirmWrite(ctx, &request); err != nil || route.key != key {
 		return 0, err
@@ -123,7 +132,7 @@ func (r *route) confirmWrite(ctx context.Context, request *forward.Request) erro
 			return reply.Err
 		}
 		request.Ticket = ticket
-		if err := findTimedWrite(ctx, request.Key).prepareConfirmation(ctx, ticket); err != nil {
+		if err := r.write.prepareConfirmation(ctx, ticket); err != nil {
 			return err
 		}
 		// The step may have confirmed for the key's next set, where the token means nothing.

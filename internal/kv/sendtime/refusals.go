@@ -91,8 +91,7 @@ func NewRefusals(t *transport.Transport, clock *stall.Monitor) *Refusals {
 // RefuseUnlessRetry decides about the request of ctx, which is too late by Request.EstimateAge. If it is the
 // retry of a refused one, the result is nil, and its signing time no longer counts. Otherwise the
 // result wraps record.ErrTooLate. content identifies what the request writes, if its fingerprint does not.
-func (r *Refusals) RefuseUnlessRetry(ctx context.Context, now time.Time, content string) error {
-	request := FindRequest(ctx)
+func (r *Refusals) RefuseUnlessRetry(ctx context.Context, request *Request, now time.Time, content string) error {
 	lag := request.computeLag(now)
 	if lag.Abs() <= lagTolerance {
 		return record.ErrTooLate
@@ -111,7 +110,7 @@ func (r *Refusals) RefuseUnlessRetry(ctx context.Context, now time.Time, content
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return CheckRefusal(ctx)
+	return request.CheckRefusal()
 }
 
 // recordAttempt reports false after any failure, which costs the client another retry.

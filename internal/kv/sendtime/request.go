@@ -129,10 +129,10 @@ func (r *Request) computeLag(now time.Time) time.Duration {
 	return now.Sub(r.signature.Time) - r.arrival.GetHeaderAge()
 }
 
-// CheckRefusal returns the LagError with which Refusals has refused the request of ctx, if any.
-func CheckRefusal(ctx context.Context) error {
-	if request := FindRequest(ctx); request != nil && request.refusal.Load() != nil {
-		return request.refusal.Load()
+// CheckRefusal returns the LagError with which Refusals has refused r, if any. It accepts a nil receiver.
+func (r *Request) CheckRefusal() error {
+	if r != nil && r.refusal.Load() != nil {
+		return r.refusal.Load()
 	}
 	return nil
 }

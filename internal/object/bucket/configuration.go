@@ -52,7 +52,7 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 		}
 	}
 	key := c.locateConfiguration(bucket, kind)
-	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{
+	write := c.records.BeginWrite(ctx, client.WriteRules{
 		Key: key, FindChangeTime: func(ctx context.Context, _ record.Value) (time.Time, error) {
 			return c.findRecreationTime(ctx, bucket, "")
 		},
@@ -64,13 +64,13 @@ func (c *Catalog) SetBucketConfiguration(ctx context.Context, bucket string, kin
 			return err
 		case document != nil:
 			meta := codec.EncodeConfigurationMeta(generation)
-			if _, err := recordio.Swap(ctx, c.records, key, stored.Revision, meta, document); err != nil {
+			if _, err := recordio.Swap(ctx, write, key, stored.Revision, meta, document); err != nil {
 				return err
 			}
 			return c.ConfirmContent(ctx, bucket, key.Set, generation)
 		case stored.Revision != "", c.gate.Version() >= format.Version2:
 			// An absent document gets a tombstone too, which supersedes any unanswered write.
-			return recordio.WriteIfRevision(ctx, c.records, key, stored.Revision, record.Write{Delete: true})
+			return recordio.WriteIfRevision(ctx, write, key, stored.Revision, record.Write{Delete: true})
 		default:
 			return nil
 		}

@@ -14,10 +14,10 @@ import (
 	"skerry/internal/object/s3error"
 )
 
-// NewObjectWrite describes a client's change of the object key. If it is late,
+// NewWriteRules describes a client's change of the object key. If it is late,
 // it does not enter a later bucket of the same name.
-func (c *Catalog) NewObjectWrite(bucket, key string) client.ClientWrite {
-	return client.ClientWrite{
+func (c *Catalog) NewWriteRules(bucket, key string) client.WriteRules {
+	return client.WriteRules{
 		Key: codec.LocateObject(c.layout.Current(), bucket, key),
 		FindChangeTime: func(ctx context.Context, current record.Value) (time.Time, error) {
 			if _, err := codec.DecodeObject(current); err == nil && !current.GetStartTime().Before(current.ModTime) {
@@ -33,7 +33,7 @@ func (c *Catalog) findRecreationTime(ctx context.Context, bucket, key string) (t
 	return identity.GetRecreationTime(), err
 }
 
-// NewGenerationCheck returns the client.ClientWrite.CheckScope of a write of key that began in generation.
+// NewGenerationCheck returns the client.WriteRules.CheckScope of a write of key that began in generation.
 // The scope of a later generation refuses every token that was taken before the check.
 func (c *Catalog) NewGenerationCheck(bucket, key string, generation uint64) func(context.Context) error {
 	return func(ctx context.Context) error {

@@ -18,7 +18,7 @@ func (c *Catalog) SetQuota(ctx context.Context, bucket string, maxBytes *int64) 
 		return err
 	}
 	key := c.locateConfiguration(bucket, recordname.KindQuota)
-	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{Key: key})
+	clientWrite := c.records.BeginWrite(ctx, client.WriteRules{Key: key})
 	if _, err := c.readBucket(ctx, bucket); err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (c *Catalog) SetQuota(ctx context.Context, bucket string, maxBytes *int64) 
 	if maxBytes != nil {
 		write = record.Write{Meta: codec.EncodeQuotaMeta(*maxBytes)}
 	}
-	_, err := c.records.Write(ctx, key, write)
+	_, err := clientWrite.Write(ctx, key, write)
 	return err
 }
 

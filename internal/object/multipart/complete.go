@@ -53,11 +53,11 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 	if !upload.Receipt.IsZero() {
 		return codec.Info{}, fmt.Errorf("%w: %w", record.ErrUnavailable, s3error.ErrCompletionUndecidable)
 	}
-	write := c.newObjectWrite(&upload)
+	ctx = c.records.BeginRequest(ctx)
+	write := c.beginObjectWrite(ctx, &upload)
 	isReceiptNeeded := false
 	defer func() { write.Tracker.End(isReceiptNeeded) }()
-	ctx, err := c.records.BeginSlowClientWrite(ctx, write)
-	if err != nil {
+	if err := write.CheckAge(ctx); err != nil {
 		return codec.Info{}, err
 	}
 	release := c.extents.Protect(upload.RecordKey.Set, upload.DataID)
@@ -65,7 +65,7 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 	if err := c.changeUploadState(ctx, &upload, codec.UploadCompleting); err != nil {
 		return codec.Info{}, err
 	}
-	info, mayBeApplied, err := c.commitParts(ctx, &upload, request, etag, write.Tracker)
+	info, mayBeApplied, err := c.commitParts(ctx, &upload, request, etag, write)
 	cleanupContext, cancel := recordio.NewCleanupContext(ctx)
 	defer cancel()
 	if err == nil {
@@ -92,18 +92,18 @@ func (c *Coordinator) attemptCompletion(ctx context.Context, upload codec.Upload
 	return codec.Info{}, c.buckets.TranslateObjectError(ctx, upload.Bucket, upload.RecordKey.Set, err)
 }
 
-// newObjectWrite describes the write that completes upload. The caller must end its Tracker.
-func (c *Coordinator) newObjectWrite(upload *codec.UploadRecord) client.ClientWrite {
-	write := c.buckets.NewObjectWrite(upload.Bucket, upload.Key)
-	write.SentAfter = upload.GetCreationTime()
-	write.CheckScope = c.buckets.NewGenerationCheck(upload.Bucket, upload.Key, upload.Generation)
-	write.Tracker = c.records.TrackWrite(write.Key)
-	return write
+// beginObjectWrite returns the write that completes upload. The caller must end its Tracker.
+func (c *Coordinator) beginObjectWrite(ctx context.Context, upload *codec.UploadRecord) *client.ClientWrite {
+	rules := c.buckets.NewWriteRules(upload.Bucket, upload.Key)
+	rules.SentAfter = upload.GetCreationTime()
+	rules.CheckScope = c.buckets.NewGenerationCheck(upload.Bucket, upload.Key, upload.Generation)
+	rules.Tracker = c.records.TrackWrite(rules.Key)
+	return c.records.BeginWrite(ctx, rules)
 }
 
 // commitParts writes the object record, unless another request has taken over the upload.
 func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecord, request *CompleteRequest, etag string,
-	tracker *client.WriteTracker,
+	write *client.ClientWrite,
 ) (info codec.Info, mayBeApplied bool, err error) {
 	parts, err := c.readParts(ctx, upload.UploadRef, 0, codec.MaxPartCount)
 	if err == nil {
@@ -126,9 +126,9 @@ func (c *Coordinator) commitParts(ctx context.Context, upload *codec.UploadRecor
 	if err != nil {
 		return info, false, err
 	}
-	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), Condition: condition}
+	target := reference.Target{Bucket: upload.Bucket, Key: c.objects.LocateObject(upload.Bucket, upload.Key), ClientWrite: write, Condition: condition}
 	stored.ModTime, err = c.writer.WriteObject(ctx, target, &stored, func(ctx context.Context) error {
-		if err := c.storeReceipt(ctx, upload, tracker.GetReceipt(), stored.Info); err != nil {
+		if err := c.storeReceipt(ctx, upload, write.Tracker.GetReceipt(), stored.Info); err != nil {
 			return err
 		}
 		err := c.writer.ConfirmInServingSet(ctx, target, extents)

@@ -18,9 +18,9 @@ func (c *Coordinator) BeginCompletion(ctx context.Context, request CompleteReque
 		return nil, err
 	}
 	return func() error {
-		write := c.newObjectWrite(&upload)
+		write := c.beginObjectWrite(ctx, &upload)
 		defer write.Tracker.End(true)
-		_, _, err := c.commitParts(c.records.BeginClientWrite(ctx, write), &upload, &request, etag, write.Tracker)
+		_, _, err := c.commitParts(ctx, &upload, &request, etag, write)
 		return err
 	}, c.changeUploadState(ctx, &upload, codec.UploadCompleting)
 }

@@ -30,8 +30,8 @@ func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, par
 		return codec.Part{}, fmt.Errorf("%w: checksum algorithm %v, expected the upload's %v", s3error.ErrInvalidRequest, body.Algorithm, upload.Algorithm)
 	}
 	key := record.Key{Set: upload.RecordKey.Set, Name: ref.FormatPartName(partNumber)}
-	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{Key: key, SentAfter: upload.GetCreationTime()})
-	target := reference.Target{Bucket: ref.Bucket, Key: key, DataID: upload.DataID, PartNumber: partNumber}
+	write := c.records.BeginWrite(ctx, client.WriteRules{Key: key, SentAfter: upload.GetCreationTime(), Watch: body.Watch})
+	target := reference.Target{Bucket: ref.Bucket, Key: key, ClientWrite: write, DataID: upload.DataID, PartNumber: partNumber}
 	info, err := c.objects.StorePart(ctx, target, body)
 	if err != nil {
 		return codec.Part{}, err
@@ -39,12 +39,12 @@ func (c *Coordinator) PutPart(ctx context.Context, ref recordname.UploadRef, par
 	return codec.NewPart(partNumber, &info), c.confirmPart(ctx, ref, key)
 }
 
-// WatchPart precedes the reading of a body that is complete before PutPart is called with the returned context.
-func (c *Coordinator) WatchPart(ctx context.Context, ref recordname.UploadRef, partNumber int) (_ context.Context, stop func()) {
+// WatchPart returns the Body.Watch of a body that is read before PutPart is called, or nil if an argument is invalid.
+func (c *Coordinator) WatchPart(ref recordname.UploadRef, partNumber int) *client.KeyWatch {
 	if _, _, err := codec.ParseUploadID(ref.UploadID); cmp.Or(err, codec.ValidateObjectName(ref.Bucket, ref.Key), codec.ValidatePartNumber(partNumber)) != nil {
-		return ctx, func() {}
+		return nil
 	}
-	return c.records.WatchKeyBeforeWrite(ctx, record.Key{Set: codec.LocateUpload(c.layout.Current(), ref).Set, Name: ref.FormatPartName(partNumber)})
+	return c.records.NewKeyWatch(record.Key{Set: codec.LocateUpload(c.layout.Current(), ref).Set, Name: ref.FormatPartName(partNumber)})
 }
 
 // confirmPart follows the write of the part at key. A completion scans the parts after it leaves
@@ -113,7 +113,7 @@ func (c *Coordinator) CopyPart(ctx context.Context, ref recordname.UploadRef, pa
 	if sourceRange != nil && (sourceRange.First < 0 || sourceRange.Last < sourceRange.First) {
 		return codec.Part{}, fmt.Errorf("%w: a copy range needs a first and a last offset in ascending order", s3error.ErrInvalidArgument)
 	}
-	ctx = c.records.BeginClientWrite(ctx, client.ClientWrite{Key: record.Key{Set: codec.LocateUpload(c.layout.Current(), ref).Set, Name: ref.FormatPartName(partNumber)}})
+	ctx = c.records.BeginRequest(ctx)
 	body, closeBody, err := c.objects.OpenCopySource(ctx, source, sourceRange)
 	if err != nil {
 		return codec.Part{}, err

@@ -12,6 +12,7 @@ import (
 
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/kv/client"
 	"skerry/internal/object"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/reference"
@@ -59,6 +60,7 @@ func TestCommitRefusesExtentsThatLackBytesOfTheObject(t *testing.T) {
 	testobject.Run(t, func(f *testobject.Fixture) {
 		data := f.GenerateData(testobject.ExtentSize)
 		target := reference.Target{Bucket: testobject.Bucket, Key: f.Writer.References.LocateObject(testobject.Bucket, "key")}
+		target.ClientWrite = f.Writer.Records.BeginWrite(f.Ctx, client.WriteRules{Key: target.Key})
 		extents, err := f.Writer.Extents.Write(f.Ctx, extentclient.WriteRequest{
 			Set: target.Key.Set, DataID: extent.NewDataID(), Parent: []byte(target.Key.Name), Body: bytes.NewReader(data), Size: int64(len(data)),
 		})

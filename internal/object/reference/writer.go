@@ -18,6 +18,7 @@ import (
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/recordname"
 	"skerry/internal/kv"
+	"skerry/internal/kv/client"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
@@ -48,8 +49,10 @@ func NewWriter(options Options) *Writer {
 
 // Target is the object or part record that a write replaces.
 type Target struct {
-	Bucket      string
-	Key         record.Key
+	Bucket string
+	Key    record.Key
+	// ClientWrite is nil for a background task, which must then use Condition.IfRevision.
+	ClientWrite *client.ClientWrite
 	Condition   record.Condition
 	KeepModTime bool
 	DataID      extent.DataID // for new extents
@@ -125,12 +128,18 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 	if err := stored.CheckExtentSizes(); err != nil {
 		return time.Time{}, fmt.Errorf("write record %q: %w", target.Key.Name, err)
 	}
+	var records recordio.Writer = w.records
+	if target.ClientWrite != nil {
+		records = target.ClientWrite
+	} else if target.Condition.IfRevision.IsZero() {
+		panic(fmt.Sprintf("write of key=%q has neither a ClientWrite nor an IfRevision, and could undo a newer write", target.Key.Name))
+	}
 	write := stored.Encode(target.GetKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.Condition, target.KeepModTime, confirm
 	write.ConfirmedToken = target.ConfirmedToken
 	write.OpenScope = w.buckets.NewScopeOpener(target.Bucket, target.getObjectKey())
 	err = w.buckets.RunInScope(ctx, target.Bucket, target.getObjectKey(), func() (err error) {
-		modTime, err = w.records.Write(ctx, target.Key, write)
+		modTime, err = records.Write(ctx, target.Key, write)
 		return err
 	})
 	return modTime, err

@@ -9,6 +9,7 @@ import (
 
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
+	"skerry/internal/kv/client"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/reference"
 	"skerry/internal/testutil/testobject"
@@ -24,6 +25,7 @@ func TestWriterReferencesOnlyExtentsInTheKeysSet(t *testing.T) {
 		node := f.Writer
 		writer := newWriter(f)
 		target := reference.Target{Bucket: testobject.Bucket, Key: node.References.LocateObject(testobject.Bucket, "key")}
+		target.ClientWrite = node.Records.BeginWrite(f.Ctx, client.WriteRules{Key: target.Key})
 		otherSet := 1 - target.Key.Set
 		data := f.GenerateData(testobject.ExtentSize)
 		stored := codec.ObjectRecord{Info: codec.Info{Size: int64(len(data))}, HasExtentMap: true}

@@ -5,15 +5,19 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"time"
 
-	"skerry/internal/kv"
 	"skerry/internal/kv/record"
 )
 
-// Swap replaces a bucket, scope or upload record if its revision is
-// unchanged; the empty revision requires absence. A revision is a random ETag,
-// which a recovery or rewrite preserves, unlike the record's revision.
-func Swap(ctx context.Context, records *kv.Store, key record.Key, revision string, meta, data []byte) (nextRevision string, err error) {
+// Writer is a kv.Store, or a client.ClientWrite for a change that a client has asked for.
+type Writer interface {
+	Write(ctx context.Context, key record.Key, write record.Write) (modTime time.Time, err error)
+}
+
+// Swap replaces a bucket, scope or upload record if its ETag is still revision;
+// the empty one requires absence. Unlike a record.Value.Revision, that random ETag outlasts a recovery or rewrite.
+func Swap(ctx context.Context, records Writer, key record.Key, revision string, meta, data []byte) (nextRevision string, err error) {
 	write := record.Write{ETag: NewRevision(), Meta: meta, Data: data}
 	return write.ETag, WriteIfRevision(ctx, records, key, revision, write)
 }
@@ -22,7 +26,7 @@ func Swap(ctx context.Context, records *kv.Store, key record.Key, revision strin
 func NewRevision() string { return strconv.FormatUint(rand.Uint64(), 36) }
 
 // WriteIfRevision applies write if the record at key has revision, and returns ErrConflict otherwise.
-func WriteIfRevision(ctx context.Context, records *kv.Store, key record.Key, revision string, write record.Write) error {
+func WriteIfRevision(ctx context.Context, records Writer, key record.Key, revision string, write record.Write) error {
 	write.Condition.IfMatch = revision
 	if revision == "" {
 		write.Condition.IfNoneMatch = "*"
