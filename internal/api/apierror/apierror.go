@@ -60,6 +60,7 @@ var errorCodes = [...]struct {
 	{s3error.ErrNotModified, http.StatusPreconditionFailed, "PreconditionFailed"}, // of a copy source
 	{s3error.ErrInvalidRange, http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	{s3error.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{s3error.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
 	{quota.ErrExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{s3error.ErrBadDigest, http.StatusBadRequest, "BadDigest"},
 	{s3error.ErrEntityTooLarge, http.StatusBadRequest, "EntityTooLarge"},
@@ -128,7 +129,7 @@ func ClassifyError(err error) Error {
 		if entry.status == http.StatusPreconditionFailed {
 			return Error{entry.status, entry.code, preconditionMessage}
 		}
-		if entry.status >= http.StatusInternalServerError {
+		if entry.status >= http.StatusInternalServerError && entry.status != http.StatusNotImplemented {
 			err = entry.cause
 		}
 		return Error{entry.status, entry.code, err.Error()}

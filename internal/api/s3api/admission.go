@@ -26,8 +26,8 @@ func (r *request) admit() (err error) {
 	if err := r.prefetchBody(int(size)); err != nil {
 		return err
 	}
-	switch r.observation.Operation {
-	case "PutObject", "DeleteObject":
+	switch r.operation.class {
+	case objectUpload, objectDeletion:
 		r.ctx, err = r.ticket.AdmitWrite(r.ctx, r.objects.LocateObject(r.bucket, r.key).Set, size)
 	default:
 		r.ctx, err = r.ticket.AdmitRequest(r.ctx)
@@ -45,10 +45,10 @@ func (r *request) prefetchBody(size int) error {
 
 // watchUploadedKey keeps a move that ends during a small body from making its upload late.
 func (r *request) watchUploadedKey() (stop func()) {
-	switch r.observation.Operation {
-	case "PutObject":
+	switch r.operation.class {
+	case objectUpload:
 		r.body.watch = r.objects.WatchObject(r.bucket, r.key)
-	case "UploadPart":
+	case partUpload:
 		if partNumber, err := r.parsePartNumber(); err == nil {
 			r.body.watch = r.uploads.WatchPart(r.getUploadRef(), partNumber)
 		}

@@ -38,8 +38,7 @@ func (r *request) trackArrival(arrival *stall.Arrival) {
 
 // checkArrivalAge leaves an upload whose small body has met a stall to the comparison with its key's version.
 func (r *request) checkArrivalAge() error {
-	isUpload := r.observation.Operation == "PutObject" || r.observation.Operation == "UploadPart"
-	if isUpload && r.body.prefetched != nil && r.body.sendTime != nil && !r.body.sendTime.HasUploadWaitedTooLong() {
+	if r.operation.class.isUpload() && r.body.prefetched != nil && r.body.sendTime != nil && !r.body.sendTime.HasUploadWaitedTooLong() {
 		return nil
 	}
 	return client.CheckArrivalAge(r.ctx)

@@ -45,7 +45,7 @@ func (r *request) buildAuditEntry() *audit.Entry {
 		RequestID:     r.id,
 		AccessKey:     cmp.Or(r.audit.claimedKey, accessKey),
 		IsPresigned:   isPresigned,
-		Operation:     r.observation.Operation,
+		Operation:     r.operation.name,
 		Bucket:        r.bucket,
 		Key:           r.key,
 		Prefix:        r.query.Get("prefix"),
@@ -67,8 +67,8 @@ func (r *request) buildAuditEntry() *audit.Entry {
 
 // getRequestedRange selects the header by the operation, so that the other one cannot mislead the log.
 func (r *request) getRequestedRange() string {
-	if r.header[copySourceHeader] != nil {
-		return r.header.Get(copySourceHeader + "-Range")
+	if r.operation.isCopy {
+		return r.header.Get(copyRangeHeader)
 	}
 	return r.header.Get("Range")
 }

@@ -5,12 +5,13 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 
 	"skerry/internal/api/apierror"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/api/sigv4"
-	"skerry/internal/object/access"
+	"skerry/internal/object/access/policy"
 	"skerry/internal/object/bucket"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -30,18 +31,20 @@ type listBucketsResult struct {
 }
 
 type createBucketDocument struct {
-	XMLName            xml.Name            `xml:"CreateBucketConfiguration"`
-	LocationConstraint string              // every region names this cluster
+	XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+	LocationConstraint string   // every region names this cluster
+	Tags               tagSet
 	Unsupported        []s3xml.TextElement `xml:",any"`
 }
 
 func (r *request) listBuckets() error {
-	limit, limitErr := parseCount("max-buckets", r.query.Get("max-buckets"), maxBucketsPerPage)
+	const noLimit = math.MaxInt - 1 // A client that sends no limit may not know continuation tokens.
+	limit, limitErr := parseCount("max-buckets", r.query.Get("max-buckets"), noLimit)
 	after, tokenErr := decodeContinuationToken(r.query.Get("continuation-token"))
 	if err := cmp.Or(limitErr, tokenErr); err != nil {
 		return err
 	}
-	if limit < 1 || limit > maxBucketsPerPage {
+	if r.query.Get("max-buckets") != "" && (limit < 1 || limit > maxBucketsPerPage) {
 		return fmt.Errorf("%w: max-buckets=%d, expected 1 to %d", s3error.ErrInvalidArgument, limit, maxBucketsPerPage)
 	}
 	result := listBucketsResult{Owner: newOwner(), Prefix: r.query.Get("prefix")}
@@ -68,7 +71,7 @@ func (r *request) listReadableBuckets(prefix, after string, minCount int) (entri
 		}
 		for _, bucket := range buckets {
 			after = bucket.Name
-			if r.accessKey.Allows(access.ReadOnly, bucket.Name) {
+			if r.authorize(permission{action: policy.ListAllMyBuckets, bucket: bucket.Name, coverage: someKey}) == nil {
 				entries = append(entries, bucketEntry{bucket.Name, s3xml.FormatTime(bucket.Created), r.options.Region})
 			}
 		}
@@ -84,8 +87,15 @@ func (r *request) createBucket() error {
 	if len(document.Unsupported) > 0 {
 		return apierror.NewUnsupported("the bucket configuration element %s", document.Unsupported[0].XMLName.Local)
 	}
+	tags, err := document.Tags.convertToPairs()
+	if err == nil && len(tags) > 0 {
+		err = r.authorizeAction(policy.PutBucketTagging, r.bucket, "")
+	}
+	if err != nil {
+		return err
+	}
 	r.setHeader("Location", "/"+r.bucket)
-	return r.writeEmpty(http.StatusOK, r.buckets.CreateBucket(r.ctx, r.bucket))
+	return r.writeEmpty(http.StatusOK, r.buckets.CreateBucket(r.ctx, r.bucket, tags...))
 }
 
 func (r *request) headBucket() error {

@@ -8,8 +8,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"skerry/internal/api/s3api"
+	"skerry/internal/format/recordname"
+	"skerry/internal/kv/record"
+	"skerry/internal/object/codec"
 )
 
 func TestBucketLifecycle(t *testing.T) {
@@ -30,6 +35,40 @@ func TestBucketLifecycle(t *testing.T) {
 	}
 	f.putObject("key", "")
 	f.sendRequest("DELETE /bucket", "").expectStatus("409 BucketNotEmpty")
+}
+
+func TestCreateBucketStoresTags(t *testing.T) {
+	const document = "<CreateBucketConfiguration><Tags><Tag><Key>project</Key><Value>p1</Value></Tag></Tags></CreateBucketConfiguration>"
+	f := newFixture(t, s3api.Options{})
+	f.withPolicy(`{"Effect": "Allow", "Action": "s3:CreateBucket", "Resource": "*"}`).sendRequest("PUT /tagged", document).expectStatus("403 AccessDenied")
+	f.sendRequest("PUT /tagged", strings.Replace(document, "project", "", 1)).expectStatus("400 InvalidTag")
+	f.sendRequest("PUT /tagged", strings.ReplaceAll(document, "Tag>", "tag>")).expectStatus("400 MalformedXML")
+	f.sendRequest("HEAD /tagged", "").expectStatus("404")
+
+	f.sendRequest("PUT /tagged", document).expectStatus("200")
+	f.sendRequest("PUT /tagged", document).expectStatus("200")
+	f.sendRequest("PUT /tagged", "").expectStatus("200")
+	f.sendRequest("PUT /tagged", strings.Replace(document, "p1", "p2", 1)).expectStatus("409 BucketAlreadyOwnedByYou")
+	f.sendRequest("GET /tagged?tagging", "").expectTexts("Tag/Key", "project").expectTexts("Tag/Value", "p1")
+}
+
+func TestListBucketsWithoutALimitReturnsEveryBucket(t *testing.T) {
+	const bucketCount = 10_001
+	f := newFixture(t, s3api.Options{})
+	node := f.cluster.Nodes[0]
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for index := range bucketCount - 1 {
+		writers.Go(func() error {
+			name, bucket := fmt.Sprint("run-", index), codec.BucketRecord{State: codec.BucketActive, Epoch: 1}
+			key := record.Key{Set: node.Layout.Current().LocateSet(name, ""), Name: string(recordname.KindBucket) + name}
+			_, err := node.Records.Write(t.Context(), key, record.Write{ETag: "revision", Meta: bucket.EncodeMeta()})
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+	assert.Equal(t, bucketCount, len(f.sendRequest("GET /", "").expectTexts("ContinuationToken").findTexts("Bucket/Name")))
+	f.sendRequest("GET /?max-buckets=10001", "").expectStatus("400 InvalidArgument")
 }
 
 func TestFixedAnswers(t *testing.T) {

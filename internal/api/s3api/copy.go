@@ -8,7 +8,6 @@ import (
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/s3xml"
 	"skerry/internal/object"
-	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
@@ -16,9 +15,14 @@ import (
 
 const (
 	copySourceHeader        = "X-Amz-Copy-Source"
+	copyRangeHeader         = copySourceHeader + "-Range"
 	metadataDirectiveHeader = "X-Amz-Metadata-Directive"
 	taggingDirectiveHeader  = "X-Amz-Tagging-Directive"
 )
+
+var copyConditionHeaders = []string{
+	copySourceHeader + "-If-Match", copySourceHeader + "-If-None-Match", copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since",
+}
 
 type copyResult struct {
 	LastModified string
@@ -41,7 +45,8 @@ func (r *request) copyObject() error {
 	}
 	copyRequest := object.CopyRequest{
 		Bucket: r.bucket, Key: r.key, Source: source, Condition: condition, Algorithm: algorithm,
-		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags, TagDenial: r.authorizeCopiedTags(source),
+		Metadata: metadata, ReplaceMetadata: replaceMetadata, ReplaceTags: replaceTags,
+		TagDenial: cmp.Or(r.authorizeAction(policy.GetObjectTagging, source.Bucket, source.Key), r.authorizeAction(policy.PutObjectTagging, r.bucket, r.key)),
 	}
 	info, err := runWithKeepAlive(r, func() (codec.Info, error) { return r.objects.CopyObject(r.ctx, copyRequest) })
 	if err != nil {
@@ -56,7 +61,7 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
-	rangeText := r.header.Get(copySourceHeader + "-Range")
+	rangeText := r.header.Get(copyRangeHeader)
 	sourceRange := s3header.ParseRange(rangeText)
 	if rangeText != "" && (sourceRange == nil || sourceRange.First < 0 || sourceRange.Last < 0) {
 		return fmt.Errorf("%w: x-amz-copy-source-range %q is not bytes=FIRST-LAST", s3error.ErrInvalidArgument, rangeText)
@@ -81,10 +86,7 @@ func (r *request) admitCopy() (object.CopySource, error) {
 		return source, err
 	}
 	source.Condition = s3header.ParseReadCondition(r.header, copySourceHeader+"-")
-	if err := r.checkAction(policy.GetObject, source.Bucket, source.Key); err != nil {
-		return source, err
-	}
-	if err := r.authorize(access.ReadOnly, source.Bucket); err != nil {
+	if err := r.authorizeAction(policy.GetObject, source.Bucket, source.Key); err != nil {
 		return source, err
 	}
 	return source, r.reserveBuffers(admission.Uploads, admission.TransferReservationBytes)

@@ -39,8 +39,6 @@ func (r *request) deleteCORSRules() error {
 
 // servePreflight answers the unsigned OPTIONS request with which a browser asks for permission.
 func (r *request) servePreflight() error {
-	r.observation.Operation = "Preflight"
-	r.vary = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method"
 	announced := cors.Request{
 		Origin:      r.header.Get("Origin"),
 		Method:      r.header.Get("Access-Control-Request-Method"),

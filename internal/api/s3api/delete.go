@@ -88,8 +88,8 @@ func (r *request) deleteObjects() error {
 	if count := len(document.Objects); count == 0 || count > codec.MaxPageEntries {
 		return fmt.Errorf("%w: %d objects, expected 1 to %d", s3xml.ErrMalformed, count, codec.MaxPageEntries)
 	}
-	if document.Unsupported != nil {
-		return fmt.Errorf("%w: unknown element %s", s3xml.ErrMalformed, document.Unsupported.XMLName.Local)
+	if err := refuseElement(document.Unsupported); err != nil {
+		return err
 	}
 	var result deleteResult
 	retryableCount := 0
@@ -110,7 +110,7 @@ func (r *request) deleteObjects() error {
 	var validTargets []deleteTarget
 	var entries []object.DeleteEntry
 	for _, target := range document.Objects {
-		if err := cmp.Or(r.checkAction(policy.DeleteObject, r.bucket, target.Key), target.validate()); err != nil {
+		if err := cmp.Or(r.authorizeAction(policy.DeleteObject, r.bucket, target.Key), target.validate()); err != nil {
 			addOutcome(target, err)
 			continue
 		}

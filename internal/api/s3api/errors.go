@@ -32,7 +32,7 @@ func (r *request) reportError(err error) apierror.Error {
 		return apierror.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: "the access key was revoked or expired during the request"}
 	}
 	if second := time.Now().Unix(); r.lastErrorLogSecond.Swap(second) != second {
-		r.options.Logger.Warn("S3 request failed", "request_id", r.id, "operation", r.observation.Operation,
+		r.options.Logger.Warn("S3 request failed", "request_id", r.id, "operation", r.operation.name,
 			"bucket", r.bucket, "key", r.key, "status", failure.Status, "error", err)
 	}
 	return failure
@@ -71,7 +71,12 @@ func (r *request) writeError(err error) {
 		maps.DeleteFunc(r.writer.Header(), func(name string, _ []string) bool { return name != "Connection" })
 	}
 	encoded := bytes.NewBuffer(make([]byte, 0, 384))
-	encoded.WriteString(xml.Header + "<Error>")
+	start, end := "<Error>", "</Error>"
+	if r.operation.name == queryAPIName {
+		start, end = "<ErrorResponse><Error>", "</Error></ErrorResponse>"
+	}
+	encoded.WriteString(xml.Header)
+	encoded.WriteString(start)
 	for _, field := range [...]struct{ name, text string }{
 		{"Code", failure.Code}, {"Message", failure.Message}, {"Condition", r.findFailedCondition(failure.Status)},
 		{"BucketName", r.bucket}, {"Key", r.key}, {"RequestId", r.id},
@@ -82,6 +87,6 @@ func (r *request) writeError(err error) {
 			encoded.WriteString("</" + field.name + ">")
 		}
 	}
-	encoded.WriteString("</Error>")
+	encoded.WriteString(end)
 	_ = r.writeEncodedXML(failure.Status, encoded.Bytes()) // fails only if the client has disconnected
 }

@@ -52,8 +52,8 @@ func (r *request) selectBytes(readObject func(context.Context, object.GetRequest
 	}
 	result, err := readObject(r.ctx, read)
 	hasInfo := err == nil || errors.Is(err, s3error.ErrInvalidRange)
-	if (read.Range != nil || read.PartNumber > 0) && hasInfo && !r.matchesIfRange(&result.Info) {
-		read.Range, read.PartNumber = nil, 0
+	if read.Range != nil && hasInfo && !r.matchesIfRange(&result.Info) {
+		read.Range = nil
 		return readObject(r.ctx, read)
 	}
 	return result, err
@@ -178,7 +178,7 @@ func (r *request) setTagHeaders(tags []codec.Pair) error {
 	if directive == "" {
 		return nil
 	}
-	if err := r.checkAction(policy.GetObjectTagging, r.bucket, r.key); err != nil {
+	if err := r.authorizeAction(policy.GetObjectTagging, r.bucket, r.key); err != nil {
 		return err
 	}
 	r.setHeader(s3header.TaggingHeader, s3header.FormatTaggingHeader(tags))

@@ -120,6 +120,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	}
 	r.recordAuditEntry()
 	if h.options.Observe != nil {
+		r.observation.Operation = r.operation.name
 		r.observation.Duration = time.Since(r.started)
 		r.observation.BytesReceived = r.body.receivedBytes
 		h.options.Observe(r.observation)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -19,12 +20,14 @@ const (
 	securityTokenHeader     = "X-Amz-Security-Token"
 )
 
-// inputs names the parts of a request that an operation honours. A request with any other is
-// refused: to ignore a condition, a range or a checksum would change data against the client's intent.
+// inputs names the parts of a request that an operation honours. Apart from the headers of ignored.go, a request with any
+// other is refused: to ignore a condition, a range or a checksum would change data against the client's intent.
 type inputs struct {
-	headers    map[string]bool // by canonical name; s3header.UserMetadataPrefix stands for all user metadata
-	parameters map[string]bool
-	hasBody    bool
+	headers map[string]bool // by the result of getHeaderFamily
+	// refusedHeaders must not be ignored here, although other operations ignore them.
+	refusedHeaders map[string]bool
+	parameters     map[string]bool
+	hasBody        bool
 }
 
 // commonHeaders describe the signature, the payload or the client, and apply to every operation.
@@ -46,12 +49,15 @@ func newNameSet(names ...string) map[string]bool {
 
 func acceptHeaders(names ...string) inputs { return inputs{headers: newNameSet(names...)} }
 
+func refuseHeaders(names ...string) inputs { return inputs{refusedHeaders: newNameSet(names...)} }
+
 func acceptParameters(names ...string) inputs { return inputs{parameters: newNameSet(names...)} }
 
 func mergeInputs(groups ...inputs) inputs {
-	merged := inputs{headers: newNameSet(), parameters: newNameSet()}
+	merged := inputs{headers: newNameSet(), refusedHeaders: newNameSet(), parameters: newNameSet()}
 	for _, group := range groups {
 		maps.Copy(merged.headers, group.headers)
+		maps.Copy(merged.refusedHeaders, group.refusedHeaders)
 		maps.Copy(merged.parameters, group.parameters)
 		merged.hasBody = merged.hasBody || group.hasBody
 	}
@@ -59,13 +65,13 @@ func mergeInputs(groups ...inputs) inputs {
 }
 
 // checkInputs refuses the headers and query parameters that op would ignore. It must follow
-// authentication, which turns x-amz-* parameters into headers.
-func (r *request) checkInputs(op *operation) error {
-	if r.authorization.IsVersion2 && !op.acceptsVersion2() {
+// authentication, which turns x-amz-* parameters into headers, and removeIgnoredHeaders.
+func (op *operation) checkInputs(header http.Header, query url.Values, isVersion2 bool) error {
+	if isVersion2 && !op.acceptsVersion2() {
 		return fmt.Errorf(`%w: Signature Version 2 does not sign the parameters of %s; in boto3, set Config(signature_version="s3v4")`,
 			sigv4.ErrUnsupportedScheme, op.name)
 	}
-	for name, values := range r.header {
+	for name, values := range header {
 		if !isS3Header(name) {
 			continue
 		}
@@ -73,8 +79,8 @@ func (r *request) checkInputs(op *operation) error {
 			return err
 		}
 	}
-	for name, values := range r.query {
-		if err := op.checkParameter(name, values, r.header); err != nil {
+	for name, values := range query {
+		if err := op.checkParameter(name, values, header); err != nil {
 			return err
 		}
 	}
@@ -112,7 +118,7 @@ func isS3Header(name string) bool {
 }
 
 func (op *operation) checkHeader(name string, values []string) error {
-	if strings.HasPrefix(name, s3header.UserMetadataPrefix) && op.headers[s3header.UserMetadataPrefix] {
+	if strings.HasPrefix(name, s3header.UserMetadataPrefix) {
 		return nil
 	}
 	if !commonHeaders[name] && !op.headers[name] {

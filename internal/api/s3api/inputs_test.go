@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"skerry/internal/api/s3api"
 )
 
@@ -51,7 +53,9 @@ func TestInputsThatWouldBeIgnoredAreRefused(t *testing.T) {
 
 	expectRefusal(unsupported, "PUT /bucket/key", "", copySource, "x-amz-copy-source-range: bytes=0-1")
 	expectRefusal(unsupported, "PUT /bucket/key", "", copySource, "x-amz-checksum-crc32: AAAAAA==")
-	expectRefusal(unsupported, "PUT /bucket/key", "", "x-amz-metadata-directive: REPLACE")
+	expectRefusal("405 MethodNotAllowed", "PUT /bucket/", "", copySource)
+	expectRefusal(unsupported, "PUT /bucket/key", "", "x-amz-copy-source-if-match: *")
+	expectRefusal(unsupported, "PUT /bucket/key", "", "x-amz-website-redirect-location: /other")
 	expectRefusal(invalid, "PUT /bucket/key", "", copySource+"?versionId=")
 	expectRefusal(invalid, "PUT /bucket/key", "", copySource, "x-amz-copy-source-if-unmodified-since: yesterday")
 	expectRefusal("400 MaxMessageLengthExceeded", "PUT /bucket/key", "new", copySource)
@@ -78,4 +82,47 @@ func TestParametersAndHeadersOfClientsAreHonoured(t *testing.T) {
 	f.sendRequest("HEAD /bucket/key", "", "Range: bytes=1-", `If-Range: "other"`).expectStatus("200")
 	uploadID := f.sendRequest("POST /bucket/key?uploads", "").findText("UploadId")
 	f.sendRequest("DELETE /bucket/key?uploadId="+uploadID, "", "x-amz-sdk-checksum-algorithm: CRC32").expectStatus("204")
+}
+
+func TestHeadersOfOtherOperationsAreIgnored(t *testing.T) {
+	owner := newFixture(t, s3api.Options{})
+	// An ignored x-amz-tagging needs no permission.
+	f := owner.withPolicy(`{"Effect": "Allow", "Action": "s3:*", "Resource": "*"}, {"Effect": "Deny", "Action": "s3:PutObjectTagging", "Resource": "*"}`)
+	copyHeaders := []string{"x-amz-metadata-directive: REPLACE", "x-amz-tagging-directive: COPY", "x-amz-checksum-mode: ENABLED"}
+	objectHeaders := append([]string{
+		"x-amz-meta-a: 1", "x-amz-tagging: a=1", "x-amz-storage-class: GLACIER", "x-amz-acl: private", "x-amz-grant-read: id=other",
+		"x-amz-website-redirect-location: /other", "x-amz-metadata-directive: REPLACE",
+	}, copyHeaders[2])
+
+	f.putObject("key", "data", copyHeaders...)
+	uploadID := f.sendRequest("POST /bucket/key?uploads", "", append(copyHeaders, "x-amz-copy-source: bucket/absent")...).findText("UploadId")
+	upload := " /bucket/key?uploadId=" + uploadID
+	f.sendRequest("PUT"+upload+"&partNumber=1", "part", objectHeaders...).expectStatus("200")
+	etag := f.sendRequest("PUT"+upload+"&partNumber=1", "", append(objectHeaders, "x-amz-copy-source: bucket/key")...).findText("ETag")
+	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+	f.sendRequest("POST"+upload, completion, objectHeaders...).expectStatus("200")
+	f.sendRequest("GET /bucket/key", "", objectHeaders...).expectBody("data").expectHeaders("x-amz-meta-a: ", "x-amz-tagging-count: ")
+
+	for _, requestLine := range []string{"GET /", "GET /bucket", "HEAD /bucket", "GET /bucket/key?tagging"} {
+		f.sendRequest(requestLine, "", append(objectHeaders, "Range: bytes=0-0", `If-None-Match: "a"`, "x-amz-object-lock-mode: COMPLIANCE")...).expectStatus("200")
+	}
+	for _, promise := range []string{`If-Match: "a"`, "x-amz-server-side-encryption-customer-key: key", "x-amz-expected-bucket-owner: 1", "x-amz-future-feature: on"} {
+		f.sendRequest("GET /bucket/key?tagging", "", promise).expectStatus("501 NotImplemented")
+	}
+	f.sendRequest("PUT"+upload+"&partNumber=1", "", "x-amz-object-lock-mode: COMPLIANCE").expectStatus("501 NotImplemented")
+	f.sendRequest("DELETE /bucket/key", "", objectHeaders...).expectStatus("204")
+}
+
+func TestRefusalsNameTheUnsupportedFeature(t *testing.T) {
+	f := newFixture(t, s3api.Options{})
+	expectCause := func(r *response, cause string) {
+		t.Helper()
+		assert.Contains(t, r.expectStatus("501 NotImplemented").findText("Message"), cause)
+	}
+	unsigned := f.withSigner(nil)
+	expectCause(unsigned.sendRequest("POST /bucket", "form", "Content-Type: multipart/form-data; boundary=a"), "form upload")
+	expectCause(unsigned.sendRequest("GET /bucket?events=b&events=a&ping=10&prefix=&suffix=", ""), "events")
+	expectCause(unsigned.sendRequest("POST /", "Action=AssumeRole").expectTexts("ErrorResponse/Error/Code", "NotImplemented"), "STS")
+	expectCause(f.sendRequest("PUT /bucket?lifecycle", "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
+		"<NoncurrentVersionExpiration/></Rule></LifecycleConfiguration>"), "Rule/NoncurrentVersionExpiration")
 }

@@ -45,7 +45,7 @@ func (r *request) putLifecycleRules() error {
 	if err != nil {
 		return err
 	}
-	if err := r.authorizeLifecycleRules(rules); err != nil {
+	if err := r.authorizeLifecycleRules(r.bucket, rules); err != nil {
 		return err
 	}
 	if authorID := r.options.Keys.GetAuthorID(r.accessKey); authorID != "" {

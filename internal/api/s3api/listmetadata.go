@@ -28,10 +28,10 @@ type listedMetadata struct {
 func (r *request) addListedMetadata(entry *objectEntry, summary *codec.Summary) {
 	// This listing has milliseconds, as in MinIO. With whole seconds, mc takes a fresh copy for older than its source.
 	entry.LastModified = summary.ModTime.UTC().Format(s3xml.TimeFormat)
-	if r.checkAction(policy.GetObject, r.bucket, summary.Key) == nil {
+	if r.authorizeAction(policy.GetObject, r.bucket, summary.Key) == nil {
 		entry.UserMetadata = newListedMetadata(*summary.Metadata)
 	}
-	if r.checkAction(policy.GetObjectTagging, r.bucket, summary.Key) == nil {
+	if r.authorizeAction(policy.GetObjectTagging, r.bucket, summary.Key) == nil {
 		entry.UserTags = s3header.FormatTaggingHeader(summary.Metadata.Tags)
 	}
 }

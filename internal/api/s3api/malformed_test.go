@@ -46,7 +46,7 @@ func TestAmbiguousElementsAreRefused(t *testing.T) {
 func TestUnusualRequestForms(t *testing.T) {
 	f := newFixture(t, s3api.Options{})
 	f.putObject("key", "data")
-	f.sendRequest("GET /bucket/key?partNumber=1", "", `If-Range: "other"`).expectStatus("200")
+	f.sendRequest("GET /bucket/key?partNumber=1", "", `If-Range: "other"`).expectStatus("206")
 	f.sendRequest("GET /bucket/key?unknown", "").expectHeaders("Vary: Origin")
 	creation := f.buildRequest("PUT /other", "")
 	creation.TransferEncoding, creation.Body = []string{"chunked"}, io.NopCloser(strings.NewReader(""))

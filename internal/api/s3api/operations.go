@@ -1,132 +1,146 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 
+	"skerry/internal/api/apierror"
 	"skerry/internal/api/s3header"
+	"skerry/internal/object/access/policy"
 )
-
-// buildRouter lists every operation with the headers and query parameters that it honours.
-// checkInputs refuses all others, so add a name here only with the code that reads it.
-func buildRouter() *router {
-	routes := newRouter()
-	addBucketOperations(routes)
-	addRuleOperations(routes)
-	addFixedConfigurations(routes)
-	addObjectOperations(routes)
-	addMultipartOperations(routes)
-	return routes
-}
 
 // Inputs that several operations share.
 var (
 	versionInputs = acceptParameters("versionId")
 	listInputs    = acceptParameters("prefix", "delimiter", "encoding-type")
-	// The only optional attribute describes archived objects, of which there are none.
-	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"), acceptHeaders("X-Amz-Optional-Object-Attributes"))
-
-	aclInputs            = acceptHeaders(cannedACLHeader)
-	metadataInputs       = acceptHeaders(s3header.UserMetadataPrefix, s3header.TaggingHeader, storageClassHeader, cannedACLHeader, encryptionHeader)
-	writeConditionInputs = acceptHeaders("If-Match", "If-None-Match")
-	copySourceInputs     = acceptHeaders(copySourceHeader, copySourceHeader+"-If-Match", copySourceHeader+"-If-None-Match",
-		copySourceHeader+"-If-Modified-Since", copySourceHeader+"-If-Unmodified-Since")
-	// No object has a retention period to bypass.
-	deleteInputs = acceptHeaders("X-Amz-Bypass-Governance-Retention")
-
-	algorithmInputs = acceptHeaders(s3header.ChecksumAlgorithmHeader)
-	checksumInputs  = acceptHeaders(s3header.ListChecksumHeaders()...)
-	// bodyInputs are those of request.openBody.
-	bodyInputs = mergeInputs(inputs{hasBody: true}, algorithmInputs, checksumInputs, acceptHeaders(trailerHeader))
-)
-
-func addBucketOperations(routes *router) {
-	addOperation := func(method, subresource, name string, serve func(*request) error, accepted ...inputs) {
-		routes.addOperation(route{method: method, kind: bucketResource, subresource: subresource}, name, serve, accepted...)
-	}
-	routes.addOperation(route{method: http.MethodGet, kind: serviceResource}, "ListBuckets", (*request).listBuckets,
-		acceptParameters("prefix", "max-buckets", "continuation-token", "bucket-region"))
-
-	// With one owner, every ownership setting has the same effect.
-	addOperation(http.MethodPut, "", "CreateBucket", (*request).createBucket,
-		bodyInputs, aclInputs, acceptHeaders(objectLockEnabledHeader, "X-Amz-Object-Ownership"))
-	addOperation(http.MethodHead, "", "HeadBucket", (*request).headBucket)
-	addOperation(http.MethodDelete, "", "DeleteBucket", (*request).deleteBucket)
-	addOperation(http.MethodGet, "location", "GetBucketLocation", (*request).getBucketLocation)
-	addOperation(http.MethodGet, "tagging", "GetBucketTagging", (*request).getTagging)
-	addOperation(http.MethodPut, "tagging", "PutBucketTagging", (*request).putTagging, bodyInputs)
-	addOperation(http.MethodDelete, "tagging", "DeleteBucketTagging", (*request).deleteTagging)
-	addOperation(http.MethodGet, "acl", "GetBucketAcl", (*request).getACL)
-	addOperation(http.MethodPut, "acl", "PutBucketAcl", (*request).putACL, bodyInputs, aclInputs)
-	addOperation(http.MethodGet, "encryption", "GetBucketEncryption", (*request).getBucketEncryption)
-	addOperation(http.MethodPut, "encryption", "PutBucketEncryption", (*request).putBucketEncryption, bodyInputs)
-	addOperation(http.MethodDelete, "encryption", "DeleteBucketEncryption", (*request).deleteBucketEncryption)
-
-	addOperation(http.MethodGet, "", "ListObjects", (*request).listObjectsV1, objectListInputs, acceptParameters("marker"))
-	addOperation(http.MethodGet, "list-type", "ListObjectsV2", (*request).listObjectsV2,
-		objectListInputs, acceptParameters("continuation-token", "start-after", "fetch-owner", metadataParameter))
-	addOperation(http.MethodGet, "versions", "ListObjectVersions", (*request).listObjectVersions,
-		objectListInputs, acceptParameters("key-marker", "version-id-marker", metadataParameter))
-	addOperation(http.MethodGet, "uploads", "ListMultipartUploads", (*request).listUploads,
-		listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker"))
-	addOperation(http.MethodPost, "delete", "DeleteObjects", (*request).deleteObjects, bodyInputs, deleteInputs)
-}
-
-func addRuleOperations(routes *router) {
-	newRoute := func(method, subresource string) route {
-		return route{method: method, kind: bucketResource, subresource: subresource}
-	}
-	routes.addOperation(newRoute(http.MethodGet, "cors"), "GetBucketCors", (*request).getCORSRules)
-	routes.addOperation(newRoute(http.MethodPut, "cors"), "PutBucketCors", (*request).putCORSRules, bodyInputs)
-	routes.addOperation(newRoute(http.MethodDelete, "cors"), "DeleteBucketCors", (*request).deleteCORSRules)
-	// mc always asks for the time of the last change, and accepts a response without it.
-	routes.addOperation(newRoute(http.MethodGet, "lifecycle"), "GetBucketLifecycleConfiguration", (*request).getLifecycleRules,
-		acceptParameters("withUpdatedAt"))
-	routes.addOperation(newRoute(http.MethodPut, "lifecycle"), "PutBucketLifecycleConfiguration", (*request).putLifecycleRules,
-		bodyInputs, acceptHeaders(minimumSizeHeader))
-	routes.addOperation(newRoute(http.MethodDelete, "lifecycle"), "DeleteBucketLifecycle", (*request).deleteLifecycleRules)
-}
-
-func addObjectOperations(routes *router) {
-	readInputs := mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(s3header.ListOverrideParameters()...),
+	// objectListInputs are those of request.readObjectPage.
+	objectListInputs = mergeInputs(listInputs, acceptParameters("max-keys"))
+	readInputs       = mergeInputs(versionInputs, acceptParameters("partNumber"), acceptParameters(s3header.ListOverrideParameters()...),
 		acceptHeaders("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"),
 		acceptHeaders(s3header.ChecksumModeHeader, taggingDirectiveHeader))
-	routes.addOperation(newObjectRoute(http.MethodGet, ""), "GetObject", (*request).getObject, readInputs)
-	routes.addOperation(newObjectRoute(http.MethodHead, ""), "HeadObject", (*request).headObject, readInputs)
-	routes.addOperation(newObjectRoute(http.MethodPut, ""), "PutObject", (*request).putObject,
-		bodyInputs, metadataInputs, writeConditionInputs, acceptHeaders(s3header.ChecksumTypeHeader))
-	// No object has annotations to copy or to exclude.
-	routes.addOperation(newCopyRoute(""), "CopyObject", (*request).copyObject,
-		copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs,
-		acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader, "X-Amz-Object-Annotation-Directive"))
-	routes.addOperation(newObjectRoute(http.MethodDelete, ""), "DeleteObject", (*request).deleteObject,
-		versionInputs, writeConditionInputs, deleteInputs)
-	routes.addOperation(newObjectRoute(http.MethodGet, "attributes"), "GetObjectAttributes", (*request).getObjectAttributes,
-		versionInputs, acceptHeaders(objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker"))
-	routes.addOperation(newObjectRoute(http.MethodGet, "tagging"), "GetObjectTagging", (*request).getTagging, versionInputs)
-	routes.addOperation(newObjectRoute(http.MethodPut, "tagging"), "PutObjectTagging", (*request).putTagging, versionInputs, bodyInputs)
-	routes.addOperation(newObjectRoute(http.MethodDelete, "tagging"), "DeleteObjectTagging", (*request).deleteTagging, versionInputs)
-	routes.addOperation(newObjectRoute(http.MethodGet, "acl"), "GetObjectAcl", (*request).getACL, versionInputs)
-	routes.addOperation(newObjectRoute(http.MethodPut, "acl"), "PutObjectAcl", (*request).putACL, versionInputs, bodyInputs, aclInputs)
+
+	aclInputs      = mergeInputs(acceptHeaders(cannedACLHeader), refuseHeaders(grantHeaderPrefix))
+	metadataInputs = mergeInputs(aclInputs, refuseHeaders(redirectHeader),
+		acceptHeaders(s3header.UserMetadataPrefix, s3header.TaggingHeader, storageClassHeader, encryptionHeader))
+	writeConditionInputs = acceptHeaders("If-Match", "If-None-Match")
+	copySourceInputs     = mergeInputs(refuseHeaders(copyRangeHeader), acceptHeaders(copySourceHeader), acceptHeaders(copyConditionHeaders...))
+
+	algorithmInputs    = acceptHeaders(s3header.ChecksumAlgorithmHeader)
+	checksumTypeInputs = acceptHeaders(s3header.ChecksumTypeHeader)
+	checksumInputs     = acceptHeaders(s3header.ListChecksumHeaders()...)
+	// bodyInputs are those of request.openBody.
+	bodyInputs = mergeInputs(inputs{hasBody: true}, algorithmInputs, checksumInputs, acceptHeaders(trailerHeader))
+	// dataInputs refuse the options of a copy without a source, which would store an empty body.
+	dataInputs = mergeInputs(bodyInputs, refuseHeaders(copyRangeHeader), refuseHeaders(copyConditionHeaders...))
+)
+
+func listBucketOperations() []*operation {
+	return []*operation{
+		newOperation("GET /", "ListBuckets", policy.ListAllMyBuckets, (*request).listBuckets,
+			acceptParameters("prefix", "max-buckets", "continuation-token", "bucket-region")),
+		newOperation("PUT /bucket", "CreateBucket", policy.CreateBucket, (*request).createBucket, bodyInputs, aclInputs, acceptHeaders(objectLockEnabledHeader)),
+		newOperation("HEAD /bucket", "HeadBucket", policy.ListBucket, (*request).headBucket),
+		newOperation("DELETE /bucket", "DeleteBucket", policy.DeleteBucket, (*request).deleteBucket),
+		newOperation("GET /bucket?location", "GetBucketLocation", policy.GetBucketLocation, (*request).getBucketLocation),
+
+		newOperation("GET /bucket", "ListObjects", policy.ListBucket, (*request).listObjectsV1, objectListInputs, acceptParameters("marker")),
+		newOperation("GET /bucket?list-type", "ListObjectsV2", policy.ListBucket, (*request).listObjectsV2,
+			objectListInputs, acceptParameters("continuation-token", "start-after", "fetch-owner", metadataParameter)),
+		newOperation("GET /bucket?versions", "ListObjectVersions", policy.ListBucketVersions, (*request).listObjectVersions,
+			objectListInputs, acceptParameters("key-marker", "version-id-marker", metadataParameter)),
+		newOperation("GET /bucket?uploads", "ListMultipartUploads", policy.ListBucketMultipartUploads, (*request).listUploads,
+			listInputs, acceptParameters("max-uploads", "key-marker", "upload-id-marker")),
+		newOperation("POST /bucket?delete", "DeleteObjects", policy.DeleteObject, (*request).deleteObjects, bodyInputs).withKeysInBody(),
+	}
 }
 
-func addMultipartOperations(routes *router) {
-	routes.addOperation(newObjectRoute(http.MethodPost, "uploads"), "CreateMultipartUpload", (*request).createUpload,
-		metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(s3header.ChecksumTypeHeader))
-	routes.addOperation(newObjectRoute(http.MethodPut, "uploadId"), "UploadPart", (*request).uploadPart,
-		bodyInputs, acceptParameters("partNumber"))
-	routes.addOperation(newCopyRoute("uploadId"), "UploadPartCopy", (*request).copyPart,
-		copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copySourceHeader+"-Range"))
-	routes.addOperation(newObjectRoute(http.MethodPost, "uploadId"), "CompleteMultipartUpload", (*request).completeUpload,
-		inputs{hasBody: true}, checksumInputs, writeConditionInputs, acceptHeaders(s3header.ChecksumTypeHeader, objectSizeHeader, encryptionHeader))
-	routes.addOperation(newObjectRoute(http.MethodDelete, "uploadId"), "AbortMultipartUpload", (*request).abortUpload)
-	routes.addOperation(newObjectRoute(http.MethodGet, "uploadId"), "ListParts", (*request).listParts,
-		acceptParameters("max-parts", "part-number-marker"))
+func listConfigurationOperations() []*operation {
+	return []*operation{
+		newOperation("GET /bucket?tagging", "GetBucketTagging", policy.GetBucketTagging, (*request).getTagging),
+		newOperation("PUT /bucket?tagging", "PutBucketTagging", policy.PutBucketTagging, (*request).putTagging, bodyInputs),
+		newOperation("DELETE /bucket?tagging", "DeleteBucketTagging", policy.PutBucketTagging, (*request).deleteTagging),
+		newOperation("GET /bucket?acl", "GetBucketAcl", policy.GetBucketACL, (*request).getACL),
+		newOperation("PUT /bucket?acl", "PutBucketAcl", policy.PutBucketACL, (*request).putACL, bodyInputs, aclInputs),
+		newOperation("GET /bucket?encryption", "GetBucketEncryption", policy.GetEncryptionConfiguration, (*request).getBucketEncryption),
+		newOperation("PUT /bucket?encryption", "PutBucketEncryption", policy.PutEncryptionConfiguration, (*request).putBucketEncryption, bodyInputs),
+		newOperation("DELETE /bucket?encryption", "DeleteBucketEncryption", policy.PutEncryptionConfiguration, (*request).deleteBucketEncryption),
+		newOperation("GET /bucket?cors", "GetBucketCors", policy.GetBucketCORS, (*request).getCORSRules),
+		newOperation("PUT /bucket?cors", "PutBucketCors", policy.PutBucketCORS, (*request).putCORSRules, bodyInputs),
+		newOperation("DELETE /bucket?cors", "DeleteBucketCors", policy.PutBucketCORS, (*request).deleteCORSRules),
+		// mc always asks for the time of the last change, and accepts a response without it.
+		newOperation("GET /bucket?lifecycle", "GetBucketLifecycleConfiguration", policy.GetLifecycleConfiguration, (*request).getLifecycleRules,
+			acceptParameters("withUpdatedAt")),
+		newOperation("PUT /bucket?lifecycle", "PutBucketLifecycleConfiguration", policy.PutLifecycleConfiguration, (*request).putLifecycleRules,
+			bodyInputs, acceptHeaders(minimumSizeHeader)),
+		newOperation("DELETE /bucket?lifecycle", "DeleteBucketLifecycle", policy.PutLifecycleConfiguration, (*request).deleteLifecycleRules),
+	}
 }
 
-func newObjectRoute(method, subresource string) route {
-	return route{method: method, kind: objectResource, subresource: subresource}
+// listFixedOperations answers for the bucket features that cannot be enabled as S3 does for a
+// bucket without them. Clients do not read 501 as "absent": mc, for one, shows the bucket as public.
+func listFixedOperations() []*operation {
+	reportAbsence := func(code string) func(*request) error {
+		return func(r *request) error {
+			return cmp.Or(r.checkResourceExists(), apierror.New(http.StatusNotFound, code, "the bucket has no %s configuration", r.operation.subresource))
+		}
+	}
+	reportDocument := func(rootName string, document any) func(*request) error {
+		return func(r *request) error { return writeFixedXML(r, rootName, document) }
+	}
+	return []*operation{
+		newOperation("GET /bucket?policy", "GetBucketPolicy", policy.GetBucketPolicy, reportAbsence("NoSuchBucketPolicy")),
+		newOperation("GET /bucket?policyStatus", "GetBucketPolicyStatus", policy.GetBucketPolicyStatus, reportAbsence("NoSuchBucketPolicy")),
+		newOperation("GET /bucket?object-lock", "GetObjectLockConfiguration", policy.GetBucketObjectLockConfiguration, reportAbsence("ObjectLockConfigurationNotFoundError")),
+		newOperation("GET /bucket?replication", "GetBucketReplication", policy.GetReplicationConfiguration, reportAbsence("ReplicationConfigurationNotFoundError")),
+		newOperation("GET /bucket?website", "GetBucketWebsite", policy.GetBucketWebsite, reportAbsence("NoSuchWebsiteConfiguration")),
+		newOperation("GET /bucket?ownershipControls", "GetBucketOwnershipControls", policy.GetBucketOwnershipControls, reportAbsence("OwnershipControlsNotFoundError")),
+		newOperation("GET /bucket?publicAccessBlock", "GetPublicAccessBlock", policy.GetBucketPublicAccessBlock, reportAbsence("NoSuchPublicAccessBlockConfiguration")),
+		newOperation("GET /bucket?versioning", "GetBucketVersioning", policy.GetBucketVersioning, reportDocument("VersioningConfiguration", "")),
+		newOperation("GET /bucket?notification", "GetBucketNotificationConfiguration", policy.GetBucketNotification, reportDocument("NotificationConfiguration", "")),
+		newOperation("GET /bucket?logging", "GetBucketLogging", policy.GetBucketLogging, reportDocument("BucketLoggingStatus", "")),
+		newOperation("GET /bucket?accelerate", "GetBucketAccelerateConfiguration", policy.GetAccelerateConfiguration, reportDocument("AccelerateConfiguration", "")),
+		newOperation("GET /bucket?requestPayment", "GetBucketRequestPayment", policy.GetBucketRequestPayment,
+			reportDocument("RequestPaymentConfiguration", struct{ Payer string }{"BucketOwner"})),
+	}
 }
 
-func newCopyRoute(subresource string) route {
-	return route{method: http.MethodPut, kind: objectResource, subresource: subresource, isCopy: true}
+func listObjectOperations() []*operation {
+	return []*operation{
+		newOperation("GET /bucket/key", "GetObject", policy.GetObject, (*request).getObject, readInputs),
+		newOperation("HEAD /bucket/key", "HeadObject", policy.GetObject, (*request).headObject, readInputs),
+		newOperation("PUT /bucket/key", "PutObject", policy.PutObject, (*request).putObject,
+			dataInputs, metadataInputs, writeConditionInputs, checksumTypeInputs).withClass(objectUpload),
+		newOperation("COPY /bucket/key", "CopyObject", policy.PutObject, (*request).copyObject,
+			copySourceInputs, metadataInputs, writeConditionInputs, algorithmInputs, acceptHeaders(metadataDirectiveHeader, taggingDirectiveHeader)),
+		newOperation("DELETE /bucket/key", "DeleteObject", policy.DeleteObject, (*request).deleteObject, versionInputs, writeConditionInputs).withClass(objectDeletion),
+		newOperation("GET /bucket/key?attributes", "GetObjectAttributes", policy.GetObject, (*request).getObjectAttributes,
+			versionInputs, acceptHeaders(objectAttributesHeader, "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker")).withAction(policy.GetObjectAttributes),
+		newOperation("GET /bucket/key?tagging", "GetObjectTagging", policy.GetObjectTagging, (*request).getTagging, versionInputs),
+		newOperation("PUT /bucket/key?tagging", "PutObjectTagging", policy.PutObjectTagging, (*request).putTagging, versionInputs, bodyInputs),
+		newOperation("DELETE /bucket/key?tagging", "DeleteObjectTagging", policy.DeleteObjectTagging, (*request).deleteTagging, versionInputs),
+		newOperation("GET /bucket/key?acl", "GetObjectAcl", policy.GetObjectACL, (*request).getACL, versionInputs),
+		newOperation("PUT /bucket/key?acl", "PutObjectAcl", policy.PutObjectACL, (*request).putACL, versionInputs, bodyInputs, aclInputs),
+
+		newOperation("POST /bucket/key?uploads", "CreateMultipartUpload", policy.PutObject, (*request).createUpload,
+			metadataInputs, writeConditionInputs, algorithmInputs, checksumTypeInputs),
+		newOperation("PUT /bucket/key?uploadId", "UploadPart", policy.PutObject, (*request).uploadPart, dataInputs, acceptParameters("partNumber")).withClass(partUpload),
+		newOperation("COPY /bucket/key?uploadId", "UploadPartCopy", policy.PutObject, (*request).copyPart,
+			copySourceInputs, acceptParameters("partNumber"), acceptHeaders(copyRangeHeader)),
+		newOperation("POST /bucket/key?uploadId", "CompleteMultipartUpload", policy.PutObject, (*request).completeUpload,
+			inputs{hasBody: true}, checksumInputs, checksumTypeInputs, writeConditionInputs, acceptHeaders(objectSizeHeader, encryptionHeader)),
+		newOperation("DELETE /bucket/key?uploadId", "AbortMultipartUpload", policy.AbortMultipartUpload, (*request).abortUpload),
+		newOperation("GET /bucket/key?uploadId", "ListParts", policy.ListMultipartUploadParts, (*request).listParts, acceptParameters("max-parts", "part-number-marker")),
+	}
+}
+
+// listUnsupportedOperations has those that clients sign in another way than S3 requests, or not at all.
+// They are refused before the authentication, whose error would name the wrong cause.
+func listUnsupportedOperations() []*operation {
+	listenInputs := acceptParameters("prefix", "suffix", "ping")
+	return []*operation{
+		newUnsupportedOperation("POST /bucket", "PostObject", "an HTML form upload"),
+		newUnsupportedOperation("POST /", queryAPIName, "a request to STS, IAM or another service than S3"),
+		newUnsupportedOperation("GET /?events", "ListenNotification", "listening for events", listenInputs),
+		newUnsupportedOperation("GET /bucket?events", "ListenBucketNotification", "listening for events", listenInputs),
+	}
 }

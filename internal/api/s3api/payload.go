@@ -141,8 +141,7 @@ func (r *request) checkEmptyBody() error {
 
 // checkBodyFraming refuses an upload without Content-Length and Transfer-Encoding, whose body HTTP takes to be empty.
 func (r *request) checkBodyFraming() error {
-	isUpload := r.observation.Operation == "PutObject" || r.observation.Operation == "UploadPart"
-	if isUpload && r.connection != nil && r.http.ContentLength == 0 && r.header["Content-Length"] == nil {
+	if r.operation.class.isUpload() && r.connection != nil && r.http.ContentLength == 0 && r.header["Content-Length"] == nil {
 		return apierror.New(http.StatusLengthRequired, "MissingContentLength", "an upload needs Content-Length or Transfer-Encoding: chunked")
 	}
 	return nil

@@ -3,135 +3,103 @@ package s3api
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 
 	"skerry/internal/api/apierror"
-	"skerry/internal/object"
+	"skerry/internal/api/s3header"
+	"skerry/internal/object/access"
 	"skerry/internal/object/access/policy"
 	"skerry/internal/object/lifecycle"
 )
 
-// operationActions lists the policy actions that each operation needs on its bucket or object.
-// A key with a policy cannot use an operation that is missing here.
-var operationActions = map[string][]policy.Action{
-	"ListBuckets":          {policy.ListAllMyBuckets},
-	"ListObjects":          {policy.ListBucket},
-	"ListObjectsV2":        {policy.ListBucket},
-	"ListObjectVersions":   {policy.ListBucketVersions},
-	"ListMultipartUploads": {policy.ListBucketMultipartUploads},
+// coverage says to which object keys a permission refers.
+type coverage uint8
 
-	"CreateBucket":               {policy.CreateBucket},
-	"HeadBucket":                 {policy.ListBucket},
-	"DeleteBucket":               {policy.DeleteBucket},
-	"GetBucketLocation":          {policy.GetBucketLocation},
-	"GetBucketVersioning":        {policy.GetBucketVersioning},
-	"GetObjectLockConfiguration": {policy.GetBucketObjectLockConfiguration},
-	"GetBucketTagging":           {policy.GetBucketTagging},
-	"PutBucketTagging":           {policy.PutBucketTagging},
-	"DeleteBucketTagging":        {policy.PutBucketTagging},
-	"GetBucketAcl":               {policy.GetBucketACL},
-	"PutBucketAcl":               {policy.PutBucketACL},
+const (
+	// exactKey is the key itself, or the bucket if the key is empty.
+	exactKey coverage = iota
+	// everyKeyWithPrefix is every possible key that starts with the key.
+	everyKeyWithPrefix
+	// someKey checks only what holds for the whole bucket. Each key needs its own permission afterwards.
+	someKey
+)
 
-	"GetBucketCors":                   {policy.GetBucketCORS},
-	"PutBucketCors":                   {policy.PutBucketCORS},
-	"DeleteBucketCors":                {policy.PutBucketCORS},
-	"GetBucketLifecycleConfiguration": {policy.GetLifecycleConfiguration},
-	"PutBucketLifecycleConfiguration": {policy.PutLifecycleConfiguration},
-	"DeleteBucketLifecycle":           {policy.PutLifecycleConfiguration},
-
-	"GetBucketPolicy":                    {policy.GetBucketPolicy},
-	"GetBucketPolicyStatus":              {policy.GetBucketPolicyStatus},
-	"GetBucketEncryption":                {policy.GetEncryptionConfiguration},
-	"PutBucketEncryption":                {policy.PutEncryptionConfiguration},
-	"DeleteBucketEncryption":             {policy.PutEncryptionConfiguration},
-	"GetBucketReplication":               {policy.GetReplicationConfiguration},
-	"GetBucketWebsite":                   {policy.GetBucketWebsite},
-	"GetBucketOwnershipControls":         {policy.GetBucketOwnershipControls},
-	"GetPublicAccessBlock":               {policy.GetBucketPublicAccessBlock},
-	"GetBucketNotificationConfiguration": {policy.GetBucketNotification},
-	"GetBucketLogging":                   {policy.GetBucketLogging},
-	"GetBucketAccelerateConfiguration":   {policy.GetAccelerateConfiguration},
-	"GetBucketRequestPayment":            {policy.GetBucketRequestPayment},
-
-	"GetObject":           {policy.GetObject},
-	"HeadObject":          {policy.GetObject},
-	"GetObjectAttributes": {policy.GetObject, policy.GetObjectAttributes},
-	"PutObject":           {policy.PutObject},
-	"DeleteObject":        {policy.DeleteObject},
-	"GetObjectTagging":    {policy.GetObjectTagging},
-	"PutObjectTagging":    {policy.PutObjectTagging},
-	"DeleteObjectTagging": {policy.DeleteObjectTagging},
-	"GetObjectAcl":        {policy.GetObjectACL},
-	"PutObjectAcl":        {policy.PutObjectACL},
-
-	"CreateMultipartUpload":   {policy.PutObject},
-	"UploadPart":              {policy.PutObject},
-	"CompleteMultipartUpload": {policy.PutObject},
-	"AbortMultipartUpload":    {policy.AbortMultipartUpload},
-	"ListParts":               {policy.ListMultipartUploadParts},
-
-	// These operations check their other objects once they have parsed the names.
-	"CopyObject":     {policy.PutObject},
-	"UploadPartCopy": {policy.PutObject},
-	"DeleteObjects":  {},
+// permission is one action that a request needs.
+type permission struct {
+	action      policy.Action
+	bucket, key string
+	coverage    coverage
 }
 
-// checkPolicy applies the access key's policy, if it has one, to the resource in the request's URL.
-func (r *request) checkPolicy(operationName string) error {
-	if r.accessKey.Policy == nil {
+// authorizer decides what one authenticated request may do.
+type authorizer struct {
+	accessKey *access.Key
+	query     url.Values // has the values of conditions
+}
+
+// authorize is the only function that grants access.
+func (a authorizer) authorize(needed permission) error {
+	role := access.ReadWrite
+	if needed.action.IsRead() {
+		role = access.ReadOnly
+	}
+	switch {
+	case !a.accessKey.Role.Includes(access.ReadOnly):
+		return newDenial("access key %s has role %v, which cannot use S3", a.accessKey.ID, a.accessKey.Role)
+	case needed.bucket != "" && !a.accessKey.Allows(role, needed.bucket):
+		return newDenial("access key %s has no %s access to bucket %q", a.accessKey.ID, role, needed.bucket)
+	case a.accessKey.Policy == nil, needed.coverage == someKey:
 		return nil
-	}
-	actions, found := operationActions[operationName]
-	if !found {
-		return apierror.New(http.StatusForbidden, "AccessDenied", "no policy can allow %s", operationName)
-	}
-	for _, action := range actions {
-		if err := r.checkAction(action, r.bucket, r.key); err != nil {
-			return err
+	case needed.coverage == everyKeyWithPrefix:
+		if a.accessKey.Policy.AllowsPrefix(needed.action, needed.bucket, needed.key) {
+			return nil
 		}
+		return newDenial("the policy of access key %s does not allow %s on every key that starts with %q", a.accessKey.ID, needed.action, needed.bucket+"/"+needed.key)
 	}
-	if r.header.Get("X-Amz-Tagging") != "" {
-		return r.checkAction(policy.PutObjectTagging, r.bucket, r.key)
-	}
-	return nil
-}
-
-func (r *request) checkAction(action policy.Action, bucket, key string) error {
-	permission := policy.Request{Action: action, Bucket: bucket, Key: key, Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter")}
-	if r.accessKey.Policy == nil || r.accessKey.Policy.Allows(permission) {
+	evaluated := policy.Request{Action: needed.action, Bucket: needed.bucket, Key: needed.key, Prefix: a.query.Get("prefix"), Delimiter: a.query.Get("delimiter")}
+	if a.accessKey.Policy.Allows(evaluated) {
 		return nil
 	}
-	return apierror.New(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on %q",
-		r.accessKey.ID, action, bucket+"/"+cmp.Or(key, permission.Prefix))
+	return newDenial("the policy of access key %s does not allow %s on %q", a.accessKey.ID, needed.action, needed.bucket+"/"+cmp.Or(needed.key, evaluated.Prefix))
 }
 
-// authorizeCopiedTags returns the error of a copy that would read or write the tags of source against the policy.
-func (r *request) authorizeCopiedTags(source object.CopySource) error {
-	return cmp.Or(
-		r.checkAction(policy.GetObjectTagging, source.Bucket, source.Key),
-		r.checkAction(policy.PutObjectTagging, r.bucket, r.key))
+func newDenial(format string, arguments ...any) error {
+	return apierror.New(http.StatusForbidden, "AccessDenied", format, arguments...)
+}
+
+func (a authorizer) authorizeAction(action policy.Action, bucket, key string) error {
+	return a.authorize(permission{action: action, bucket: bucket, key: key, coverage: exactKey})
+}
+
+// authorizeOperation covers the resource of the URL. header must have no ignored entries.
+func (a authorizer) authorizeOperation(op *operation, bucket, key string, header http.Header) (err error) {
+	for _, action := range op.actions {
+		err = cmp.Or(err, a.authorize(permission{action: action, bucket: bucket, key: key, coverage: op.coverage}))
+	}
+	if err == nil && header.Get(s3header.TaggingHeader) != "" {
+		return a.authorizeAction(policy.PutObjectTagging, bucket, key)
+	}
+	return err
 }
 
 // authorizeLifecycleRules keeps a key from deleting through a rule what it may not delete itself.
-func (r *request) authorizeLifecycleRules(rules *lifecycle.Configuration) error {
-	return cmp.Or(
-		r.checkPrefixes(policy.DeleteObject, rules.ListObjectPrefixes()),
-		r.checkPrefixes(policy.AbortMultipartUpload, rules.ListUploadPrefixes()))
-}
-
-func (r *request) checkPrefixes(action policy.Action, prefixes []string) error {
-	for _, prefix := range prefixes {
-		if r.accessKey.Policy != nil && !r.accessKey.Policy.AllowsPrefix(action, r.bucket, prefix) {
-			return apierror.New(http.StatusForbidden, "AccessDenied", "the policy of access key %s does not allow %s on every key that starts with %q",
-				r.accessKey.ID, action, r.bucket+"/"+prefix)
+func (a authorizer) authorizeLifecycleRules(bucket string, rules *lifecycle.Configuration) error {
+	authorizePrefixes := func(action policy.Action, prefixes []string) error {
+		for _, prefix := range prefixes {
+			if err := a.authorize(permission{action: action, bucket: bucket, key: prefix, coverage: everyKeyWithPrefix}); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return nil
+	return cmp.Or(authorizePrefixes(policy.DeleteObject, rules.ListObjectPrefixes()), authorizePrefixes(policy.AbortMultipartUpload, rules.ListUploadPrefixes()))
 }
 
 // authorizeObjectTags keeps a key that may neither delete nor overwrite an object from making it expire.
+// It reads the stored rules, because the expiry does.
 func (r *request) authorizeObjectTags(tags []tag) error {
-	denial := r.checkAction(policy.DeleteObject, r.bucket, r.key)
-	if denial == nil || r.checkAction(policy.PutObject, r.bucket, r.key) == nil {
+	denial := r.authorizeAction(policy.DeleteObject, r.bucket, r.key)
+	if denial == nil || r.authorizeAction(policy.PutObject, r.bucket, r.key) == nil {
 		return nil
 	}
 	rules, err := lifecycleConfiguration.loadDocument(r.ctx, r.buckets, r.bucket)
@@ -140,7 +108,7 @@ func (r *request) authorizeObjectTags(tags []tag) error {
 	}
 	for _, added := range tags {
 		if rules.IsExpiryTag(r.key, lifecycle.Tag(added)) {
-			return apierror.New(http.StatusForbidden, "AccessDenied", "a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
+			return newDenial("a lifecycle rule deletes objects with the tag %q, and %v", added.Name, denial)
 		}
 	}
 	return nil

@@ -6,9 +6,16 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestEveryOperationHasPolicyActions(t *testing.T) {
+func TestEveryOperationHasActionsThatMatchItsMethod(t *testing.T) {
 	for _, op := range buildRouter().operations {
-		_, found := operationActions[op.name]
-		assert.True(t, found, "add %s to operationActions", op.name)
+		if op.refusal != nil {
+			continue
+		}
+		assert.Contains(t, []string{serviceResource, bucketResource, objectResource}, op.resource, op.name)
+		assert.NotEmpty(t, op.actions, op.name)
+		for _, action := range op.actions {
+			assert.NotEmpty(t, action, op.name)
+			assert.Equal(t, op.isRead(), action.IsRead(), "%s needs %s", op.name, action)
+		}
 	}
 }

@@ -14,12 +14,10 @@ import (
 	"time"
 
 	"skerry/internal/api/admission"
-	"skerry/internal/api/apierror"
 	"skerry/internal/api/httpserver"
 	"skerry/internal/api/s3header"
 	"skerry/internal/api/sigv4"
 	"skerry/internal/base/stall"
-	"skerry/internal/object/access"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
@@ -36,8 +34,10 @@ type request struct {
 	started     time.Time
 	sentAfter   time.Duration // see httpserver.Connection.StartRequest
 
+	operation *operation
+
 	authorization sigv4.Authorization
-	accessKey     *access.Key
+	authorizer
 	// hasUnconfirmedKey is true while a read has not passed confirmAccessKey.
 	hasUnconfirmedKey bool
 
@@ -51,7 +51,6 @@ type request struct {
 	isConnectionActive    bool
 	isConnectionStreaming bool
 	headerValues          []string    // backs the response header's value slices
-	vary                  string      // sent with any response
 	corsHeaders           http.Header // sent with any response
 	isKeptAlive           bool        // sendKeepAlive has sent the response header
 	bodyStatus            int         // sent with the first body bytes
@@ -82,13 +81,14 @@ func newRequest(h *Handler, w http.ResponseWriter, httpRequest *http.Request) *r
 		writer:       w,
 		connection:   conn,
 		headerValues: make([]string, 0, 8),
-		observation:  Observation{Operation: "Unknown"},
+		operation:    unknownOperation,
 	}
 }
 
 func (r *request) serve(hostBucket string) error {
 	r.bucket, r.key = s3header.SplitPath(r.http.URL.Path, hostBucket)
 	if r.http.Method == http.MethodOptions {
+		r.operation = preflightOperation
 		return r.servePreflight()
 	}
 	r.prepareCORSHeaders()
@@ -96,15 +96,12 @@ func (r *request) serve(hostBucket string) error {
 		r.query = r.http.URL.Query() // authenticate rejects a malformed query
 	}
 	// The operation is found first so that refused requests are counted under its name.
-	op, routeErr := r.findOperation()
-	if routeErr == nil {
-		r.observation.Operation = op.name
-		r.vary = op.vary
-	} else {
-		r.vary = "Origin"
+	op, routeErr := r.routes.findOperation(r.http, r.bucket, r.key, r.query)
+	if r.operation = op; op.refusal != nil {
+		return op.refusal
 	}
 	var arrival *stall.Arrival
-	if routeErr == nil && op.role != access.ReadOnly && r.connection != nil {
+	if routeErr == nil && !op.isRead() && r.connection != nil {
 		arrival = r.connection.Stalls().BeginArrival(r.sentAfter)
 	}
 	if err := r.authenticate(hostBucket); err != nil {
@@ -113,21 +110,14 @@ func (r *request) serve(hostBucket string) error {
 	r.removeImpliedCacheControl()
 	defer r.watchAccessKey()()
 	r.ctx = r.options.Admission.WithAccessKey(r.ctx, r.accessKey.ID)
-	if !r.accessKey.Role.Includes(access.ReadOnly) {
-		return apierror.New(http.StatusForbidden, "AccessDenied", "access key %s has role %v, which cannot use S3", r.accessKey.ID, r.accessKey.Role)
-	}
 	if routeErr != nil {
 		return routeErr
 	}
-	if err := r.checkPolicy(op.name); err != nil {
+	op.removeIgnoredHeaders(r.header)
+	if err := r.authorizeOperation(op, r.bucket, r.key, r.header); err != nil {
 		return err
 	}
-	if r.bucket != "" {
-		if err := r.authorize(op.role, r.bucket); err != nil {
-			return err
-		}
-	}
-	if err := r.checkInputs(op); err != nil {
+	if err := op.checkInputs(r.header, r.query, r.authorization.IsVersion2); err != nil {
 		return err
 	}
 	if err := r.checkBodyFraming(); err != nil {
@@ -148,7 +138,7 @@ func (r *request) serve(hostBucket string) error {
 			return err
 		}
 	}
-	if op.role != access.ReadOnly {
+	if !op.isRead() {
 		if err := r.checkAccessKey(); err != nil {
 			return err
 		}
@@ -156,7 +146,7 @@ func (r *request) serve(hostBucket string) error {
 	if err := r.checkArrivalAge(); err != nil {
 		return err
 	}
-	r.hasUnconfirmedKey = op.role == access.ReadOnly
+	r.hasUnconfirmedKey = op.isRead()
 	err := op.serve(r)
 	return cmp.Or(r.confirmAccessKey(), err) // An error such as NoSuchKey also describes the bucket.
 }
@@ -168,7 +158,7 @@ func (r *request) authenticate(hostBucket string) (err error) {
 		if err != nil {
 			return "", err
 		}
-		r.accessKey = key
+		r.authorizer = authorizer{accessKey: key, query: r.query}
 		return string(key.Secret), nil
 	})
 	if r.accessKey != nil {
@@ -203,13 +193,6 @@ func (r *request) confirmAccessKey() error {
 		return sigv4.ErrExpired
 	}
 	return r.checkAccessKey()
-}
-
-func (r *request) authorize(role access.Role, bucket string) error {
-	if r.accessKey.Allows(role, bucket) {
-		return nil
-	}
-	return apierror.New(http.StatusForbidden, "AccessDenied", "access key %s has no %s access to bucket %q", r.accessKey.ID, role, bucket)
 }
 
 func (r *request) releaseResources() {

@@ -31,7 +31,7 @@ func (r *request) writeHeader(status int) {
 	r.observation.Status = status
 	r.observation.FirstByte = time.Since(r.started)
 	r.setHeader("X-Amz-Request-Id", r.id)
-	r.setHeader("Vary", r.vary)
+	r.setHeader("Vary", r.operation.vary)
 	maps.Copy(r.writer.Header(), r.corsHeaders)
 	if r.connection != nil && r.connection.IsListenerFull() {
 		r.setHeader("Connection", "close")

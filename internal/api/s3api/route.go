@@ -4,36 +4,107 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 
 	"skerry/internal/api/apierror"
-	"skerry/internal/object/access"
+	"skerry/internal/object/access/policy"
 	"skerry/internal/object/s3error"
 )
 
-type resourceKind uint8
-
+// The resources of a route.
 const (
-	serviceResource resourceKind = iota
-	bucketResource
-	objectResource
+	serviceResource = "/"
+	bucketResource  = "/bucket"
+	objectResource  = "/bucket/key"
 )
+
+// queryAPIName stands for all operations of AWS's query protocol, which names them in a form.
+const queryAPIName = "QueryAPI"
 
 // route selects an operation.
 type route struct {
 	method      string
-	kind        resourceKind
+	resource    string
 	subresource string // the query parameter that names the operation
 	isCopy      bool
 }
 
+// admissionClass selects how an operation is admitted.
+type admissionClass uint8
+
+const (
+	generalRequest admissionClass = iota
+	objectDeletion
+	objectUpload
+	partUpload
+)
+
+// isUpload reports whether the body is the data of an object.
+func (c admissionClass) isUpload() bool { return c == objectUpload || c == partUpload }
+
+// operation is the only description of an S3 operation. operations.go lists them.
 type operation struct {
-	name        string
-	subresource string
-	role        access.Role
-	vary        string // the Vary header; empty if responses are not cacheable
-	serve       func(*request) error
+	route
 	inputs
+	// name is that of the S3 API, for the metrics and the audit log.
+	name string
+	// actions are needed on the resource of the URL. serve authorizes any resource that the headers or the body name.
+	actions []policy.Action
+	// coverage is someKey if only the body names the objects.
+	coverage coverage
+	class    admissionClass
+	vary     string // the Vary header; empty if responses are not cacheable
+	serve    func(*request) error
+	// refusal, if set, is the answer to every request, and replaces serve.
+	refusal error
+}
+
+// Requests without a route have these descriptions.
+var (
+	unknownOperation   = &operation{name: "Unknown", vary: "Origin"}
+	preflightOperation = &operation{name: "Preflight", vary: "Origin, Access-Control-Request-Headers, Access-Control-Request-Method"}
+)
+
+// newOperation takes a pattern such as "GET /bucket/key?acl". The method COPY stands for PUT with x-amz-copy-source.
+// Accept a header or parameter only together with the code that reads it.
+func newOperation(pattern, name string, action policy.Action, serve func(*request) error, accepted ...inputs) *operation {
+	op := &operation{name: name, actions: []policy.Action{action}, serve: serve, inputs: mergeInputs(accepted...)}
+	method, target, _ := strings.Cut(pattern, " ")
+	op.resource, op.subresource, _ = strings.Cut(target, "?")
+	if op.method = method; method == "COPY" {
+		op.method, op.isCopy = http.MethodPut, true
+	}
+	if op.isRead() {
+		op.vary = op.formatVary()
+	}
+	return op
+}
+
+func newUnsupportedOperation(pattern, name, description string, accepted ...inputs) *operation {
+	op := newOperation(pattern, name, "", nil, accepted...)
+	op.refusal = apierror.NewUnsupported("%s", description)
+	return op
+}
+
+func (op *operation) withAction(action policy.Action) *operation {
+	op.actions = append(op.actions, action)
+	return op
+}
+
+func (op *operation) withClass(class admissionClass) *operation {
+	op.class = class
+	return op
+}
+
+func (op *operation) withKeysInBody() *operation {
+	op.coverage = someKey
+	return op
+}
+
+func (op *operation) isRead() bool {
+	return op.method == http.MethodGet || op.method == http.MethodHead
 }
 
 // router is the table of operations. It is read-only after buildRouter.
@@ -43,52 +114,49 @@ type router struct {
 	parameters map[string]bool
 }
 
-func newRouter() *router {
-	return &router{operations: make(map[route]*operation), parameters: newNameSet()}
-}
-
-func (r *router) addOperation(selector route, name string, serve func(*request) error, accepted ...inputs) {
-	op := &operation{name: name, subresource: selector.subresource, role: access.ReadWrite, serve: serve, inputs: mergeInputs(accepted...)}
-	if selector.method == http.MethodGet || selector.method == http.MethodHead {
-		op.role = access.ReadOnly
-		op.vary = op.formatVary()
+func buildRouter() *router {
+	routes := &router{operations: make(map[route]*operation), parameters: newNameSet()}
+	for _, op := range slices.Concat(listBucketOperations(), listConfigurationOperations(), listFixedOperations(), listObjectOperations(), listUnsupportedOperations()) {
+		if other := routes.operations[op.route]; other != nil {
+			panic(fmt.Sprintf("operations %s and %s have the same route", op.name, other.name))
+		}
+		routes.operations[op.route] = op
+		maps.Copy(routes.parameters, op.parameters)
 	}
-	r.operations[selector] = op
-	maps.Copy(r.parameters, op.parameters)
+	return routes
 }
 
-// findOperation refuses unknown query parameters: ignoring one could turn
-// PUT ?retention into an overwrite, or DELETE ?policy into DeleteBucket.
-func (r *request) findOperation() (*operation, error) {
-	selected := route{method: r.http.Method, isCopy: r.header[copySourceHeader] != nil}
+// findOperation returns unknownOperation with any error. It refuses unknown query parameters: ignoring
+// one could turn PUT ?retention into an overwrite, or DELETE ?policy into DeleteBucket.
+func (routes *router) findOperation(httpRequest *http.Request, bucket, key string, query url.Values) (*operation, error) {
+	selected := route{method: httpRequest.Method, resource: serviceResource, isCopy: httpRequest.Header[copySourceHeader] != nil}
 	switch {
-	case r.bucket == "" && r.key != "":
-		return nil, fmt.Errorf("%w: the name is empty", s3error.ErrInvalidBucketName)
-	case r.key != "":
-		selected.kind = objectResource
-	case r.bucket != "":
-		selected.kind = bucketResource
+	case bucket == "" && key != "":
+		return unknownOperation, fmt.Errorf("%w: the name is empty", s3error.ErrInvalidBucketName)
+	case key != "":
+		selected.resource = objectResource
+	case bucket != "":
+		selected.resource = bucketResource
 	}
-	for name := range r.query {
+	for name := range query {
 		switch {
 		case strings.EqualFold(name, copySourceHeader):
 			selected.isCopy = true
-		case r.routes.parameters[name], isCommonParameter(name):
+		case routes.parameters[name], isCommonParameter(name):
 		case selected.subresource == "":
 			selected.subresource = name
 		default:
-			return nil, apierror.NewUnsupported("a request with both ?%s and ?%s", selected.subresource, name)
+			return unknownOperation, apierror.NewUnsupported("a request with both ?%s and ?%s", selected.subresource, name)
 		}
 	}
-	op, found := r.routes.operations[selected]
-	switch {
-	case found:
+	// Other methods ignore the source. A PUT must not, or a copy to the empty key would succeed as CreateBucket.
+	selected.isCopy = selected.isCopy && selected.method == http.MethodPut
+	switch op := routes.operations[selected]; {
+	case op != nil:
 		return op, nil
 	case selected.subresource != "":
-		return nil, apierror.NewUnsupported("%s ?%s", selected.method, selected.subresource)
-	case selected.method == http.MethodPost && selected.kind == bucketResource:
-		return nil, apierror.NewUnsupported("an HTML form upload")
+		return unknownOperation, apierror.NewUnsupported("%s ?%s", selected.method, selected.subresource)
 	default:
-		return nil, apierror.New(http.StatusMethodNotAllowed, "MethodNotAllowed", "method %s is not allowed on this resource", selected.method)
+		return unknownOperation, apierror.New(http.StatusMethodNotAllowed, "MethodNotAllowed", "method %s is not allowed on this resource", selected.method)
 	}
 }

@@ -33,12 +33,29 @@ func (t *tag) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
 	return nil
 }
 
-type taggingDocument struct {
-	XMLName xml.Name `xml:"Tagging"`
-	TagSet  struct {
-		Tag         []tag
-		Unsupported *s3xml.TextElement `xml:",any"`
+type tagSet struct {
+	Tag         []tag
+	Unsupported *s3xml.TextElement `xml:",any"`
+}
+
+// convertToPairs refuses a misspelled element, which would otherwise mean an empty set.
+func (s tagSet) convertToPairs() (pairs []codec.Pair, err error) {
+	for _, element := range s.Tag {
+		pairs = append(pairs, codec.Pair(element))
 	}
+	return pairs, refuseElement(s.Unsupported)
+}
+
+func refuseElement(unknown *s3xml.TextElement) error {
+	if unknown == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: unknown element %s", s3xml.ErrMalformed, unknown.XMLName.Local)
+}
+
+type taggingDocument struct {
+	XMLName     xml.Name `xml:"Tagging"`
+	TagSet      tagSet
 	Unsupported *s3xml.TextElement `xml:",any"`
 }
 
@@ -59,13 +76,9 @@ func (r *request) putTagging() error {
 	if err := readXML(r, &document); err != nil {
 		return err
 	}
-	// A misspelled element would otherwise mean an empty set, which deletes the tags.
-	if unknown := cmp.Or(document.Unsupported, document.TagSet.Unsupported); unknown != nil {
-		return fmt.Errorf("%w: unknown element %s", s3xml.ErrMalformed, unknown.XMLName.Local)
-	}
-	var tags []codec.Pair
-	for _, element := range document.TagSet.Tag {
-		tags = append(tags, codec.Pair(element))
+	tags, err := document.TagSet.convertToPairs()
+	if err := cmp.Or(refuseElement(document.Unsupported), err); err != nil {
+		return err
 	}
 	if r.key == "" {
 		return r.writeEmpty(http.StatusNoContent, r.storeTags(tags))

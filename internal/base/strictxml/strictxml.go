@@ -25,7 +25,7 @@ const (
 // Errors of Unmarshal.
 var (
 	ErrMalformed      = errors.New("malformed XML document")
-	ErrUnknownElement = errors.New("unknown XML element")
+	ErrUnknownElement = errors.New("unsupported XML element")
 )
 
 // Unmarshal is xml.Unmarshal that fails unless encoding document again reproduces every element

@@ -7,7 +7,16 @@ import (
 
 	"skerry/internal/api/admin"
 	"skerry/internal/object/access"
+	"skerry/internal/object/access/policy"
 )
+
+// describeRole returns what the role and the policy allow together.
+func describeRole(key admin.Key) string {
+	if restriction := policy.Load(key.Policy); restriction != nil && restriction.IsReadOnly() {
+		return access.ReadOnly.String()
+	}
+	return key.Role
+}
 
 func describeBuckets(key admin.Key) string {
 	if key.Role == access.Monitor.String() {
@@ -24,7 +33,7 @@ func FormatCreatedKey(key admin.Key) string {
 	var d document
 	d.addRow("Access key:", key.AccessKey)
 	d.addRow("Secret key:", key.SecretKey)
-	d.addRow("Role:", key.Role)
+	d.addRow("Role:", describeRole(key))
 	d.addRow("Buckets:", describeBuckets(key))
 	if !key.Expires.IsZero() {
 		d.addRow("Expires:", formatTime(key.Expires))
@@ -41,7 +50,7 @@ func FormatKeys(keys []admin.Key) string {
 		if key.Root {
 			key.Description = "root key, from the configuration"
 		}
-		d.addRow(key.AccessKey, key.Role, describeBuckets(key), formatTime(key.Created), formatTime(key.Expires), cmp.Or(key.Description, "-"))
+		d.addRow(key.AccessKey, describeRole(key), describeBuckets(key), formatTime(key.Created), formatTime(key.Expires), cmp.Or(key.Description, "-"))
 	}
 	var warnings strings.Builder
 	for _, key := range keys {

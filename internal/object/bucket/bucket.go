@@ -1,8 +1,11 @@
 package bucket
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"skerry/internal/format/recordname"
@@ -74,13 +77,17 @@ func (c *Catalog) changeBucketState(ctx context.Context, name string, bucket *co
 	return c.swapBucket(ctx, name, bucket)
 }
 
-// CreateBucket creates a bucket. It succeeds without effect if the bucket exists.
-func (c *Catalog) CreateBucket(ctx context.Context, name string) error {
-	if err := codec.ValidateBucketName(name); err != nil {
+// CreateBucket creates a bucket. It succeeds without effect if the bucket exists, unless that has other tags than the given ones.
+func (c *Catalog) CreateBucket(ctx context.Context, name string, tags ...codec.Pair) error {
+	if err := cmp.Or(codec.ValidateBucketName(name), codec.ValidateTags(tags, codec.MaxBucketTagCount)); err != nil {
 		return err
 	}
+	encodedTags := codec.EncodeBucketTags(tags)
 	return recordio.RetryOnConflict(ctx, func() error {
 		bucket, err := c.readActiveBucket(ctx, name)
+		if err == nil && encodedTags != nil && !bytes.Equal(encodedTags, bucket.EncodedTags) {
+			return fmt.Errorf("%w with other tags", s3error.ErrBucketExists)
+		}
 		if err == nil {
 			return c.updateModTime(ctx, name, &bucket)
 		}
@@ -91,7 +98,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string) error {
 			return err
 		}
 		identity := codec.BucketIdentity{Generation: bucket.Epoch + 1, Created: c.records.GetSetTime(c.locateBucket(name).Set)}
-		return c.activateBucket(ctx, name, codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, Revision: bucket.Revision})
+		return c.activateBucket(ctx, name, codec.BucketRecord{BucketIdentity: identity, Epoch: bucket.Epoch, EncodedTags: encodedTags, Revision: bucket.Revision})
 	})
 }
 

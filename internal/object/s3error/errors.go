@@ -10,6 +10,7 @@ import (
 // Callers classify all of them with errors.Is.
 var (
 	ErrBadDigest         = errors.New("checksum does not match the data")
+	ErrBucketExists      = errors.New("the bucket already exists")
 	ErrBucketNotEmpty    = errors.New("bucket is not empty")
 	ErrEntityTooLarge    = errors.New("size exceeds the maximum")
 	ErrEntityTooSmall    = errors.New("part size is below the minimum")

@@ -1,9 +1,17 @@
 package policy
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Action is the IAM name of a permission.
 type Action string
+
+// IsRead reports whether a changes nothing.
+func (a Action) IsRead() bool {
+	return strings.HasPrefix(string(a), "s3:Get") || strings.HasPrefix(string(a), "s3:List")
+}
 
 // The actions that Skerry implements.
 const (

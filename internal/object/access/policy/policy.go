@@ -74,6 +74,13 @@ func (p *Policy) NeedsFormatVersion3() bool {
 	return slices.ContainsFunc(p.statements, func(s statement) bool { return s.needsVersion3 })
 }
 
+// IsReadOnly reports whether no statement of p allows a change.
+func (p *Policy) IsReadOnly() bool {
+	return !slices.ContainsFunc(p.statements, func(s statement) bool {
+		return !s.isDeny && slices.ContainsFunc(s.actions, func(action Action) bool { return !action.IsRead() })
+	})
+}
+
 // Document returns the policy as compact JSON, or nil for a nil Policy. The result is read-only.
 func (p *Policy) Document() []byte {
 	if p == nil {
