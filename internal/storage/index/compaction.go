@@ -168,7 +168,9 @@ func (c *compactionFiles) setCancelFunc(cancel context.CancelCauseFunc) {
 }
 
 // Compact drops all obsolete rows, or returns errcode.DiskFull. Only one goroutine may call it.
-func (x *Index) Compact() error {
+func (x *Index) Compact() error { return x.compactRange([]byte{0}, []byte{0xff}) }
+
+func (x *Index) compactRange(first, last []byte) error {
 	// An automatic compaction that is repeated for lack of space would delay this one indefinitely.
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
@@ -180,7 +182,7 @@ func (x *Index) Compact() error {
 		case <-ctx.Done():
 		}
 	}()
-	err := x.DB.Compact(ctx, []byte{0}, []byte{0xff}, false)
+	err := x.DB.Compact(ctx, first, last, false)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"skerry/internal/base/wire"
@@ -53,39 +51,27 @@ type Options struct {
 func Open(settings Options) (*Index, error) {
 	x := &Index{device: settings.Device, logger: settings.Logger, damagedPath: settings.DamagedPath}
 	x.compactions = &compactionFiles{space: settings.Space, outputSizes: map[string]int64{}, obsoleteSizes: map[string]int64{}}
-	options := &pebble.Options{
-		FS:                 &indexFS{FS: hookfs.Wrap(x.device.MaintenanceFS, x.containCall), device: x.device, compactions: x.compactions, memory: vfs.NewMem()},
-		Cache:              settings.Cache,
-		Logger:             x,
-		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatTableFormatV6, // the first with a footer checksum
-		// The overlay is the write buffer. A batch larger than this bypasses the memtable.
-		MemTableSize:          64 << 10,
-		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: math.MaxInt32, // WaitForCompactions replaces it
-		MaxManifestFileSize:   4 << 20,
-		BytesPerSync:          device.MaintenanceWriteSize,
-		MaxOpenFiles:          settings.MaxOpenFiles,
-		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.ReportDamage(info.Details) },
-			BackgroundError: func(err error) { _ = x.CheckError(err) },
-			FlushEnd:        func(info pebble.FlushInfo) { x.addNewTables(info.Output) },
-			CompactionEnd: func(info pebble.CompactionInfo) {
-				x.compactions.finish(info)
-				x.addNewTables(info.Output.Tables)
-			},
+	options := NewTableOptions(func() bool { return x.device.IsFileRotating(settings.Directory) })
+	options.FS = &indexFS{FS: hookfs.Wrap(x.device.MaintenanceFS, x.containCall), device: x.device, compactions: x.compactions, memory: vfs.NewMem()}
+	options.Cache = settings.Cache
+	options.Logger = x
+	options.MemTableSize = 64 << 10 // The overlay is the write buffer. A batch larger than this bypasses the memtable.
+	options.L0CompactionThreshold = 8
+	options.L0StopWritesThreshold = math.MaxInt32 // WaitForCompactions replaces it
+	options.MaxManifestFileSize = 4 << 20
+	options.BytesPerSync = device.MaintenanceWriteSize
+	options.MaxOpenFiles = settings.MaxOpenFiles
+	options.EventListener = &pebble.EventListener{
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { x.ReportDamage(info.Details) },
+		BackgroundError: func(err error) { _ = x.CheckError(err) },
+		FlushEnd:        func(info pebble.FlushInfo) { x.addNewTables(info.Output) },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			x.compactions.finish(info)
+			x.addNewTables(info.Output.Tables)
 		},
 	}
 	options.Experimental.FileCacheShards = 1
-	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.CompactionScheduler = newCompactionScheduler()
-	for level := range options.Levels {
-		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
-		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-		// With these sizes the index blocks of 50 million records fit in the block cache.
-		options.Levels[level].BlockSize, options.Levels[level].IndexBlockSize = 16<<10, 64<<10
-		options.TargetFileSizes[level] = 8 << 20 // a cache miss reads a table's whole filter
-	}
 	options.EnsureDefaults()
 	x.Options = options
 	if settings.IsSpaceLow {

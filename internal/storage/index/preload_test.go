@@ -10,6 +10,7 @@ import (
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
 	"skerry/internal/testutil/modeldisk"
+	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
 )
 
@@ -28,7 +29,7 @@ func runWithHardDisk(t *testing.T, test func(*testing.T, hardDisk)) {
 	model := modeldisk.New()
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		for index := range keyCount {
-			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Header: make([]byte, 1000)}, nil, nil)
+			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Header: testbytes.Generate(index, 1000)}, nil, nil)
 			require.NoError(t, err)
 		}
 		require.NoError(t, f.Checkpoint())

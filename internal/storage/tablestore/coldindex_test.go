@@ -8,6 +8,7 @@ import (
 
 	"skerry/internal/format/revisioned"
 	"skerry/internal/storage/disk"
+	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
 )
 
@@ -20,7 +21,7 @@ func runWithColdIndex(t *testing.T, test func(*testing.T, *testdisk.Fixture)) {
 	defer cache.Unref()
 	testdisk.Run(t, func(t *testing.T, f *testdisk.Fixture) {
 		for index := range coldKeyCount {
-			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Flags: revisioned.Marked, Header: make([]byte, 1000)}, testdisk.GenerateShard(index, 0), nil)
+			_, err := f.Put(testdisk.FormatScatteredKey(index), revisioned.Record{Flags: revisioned.Marked, Header: testbytes.Generate(index, 1000)}, testdisk.GenerateShard(index, 0), nil)
 			require.NoError(t, err)
 		}
 		compactIndex(f)

@@ -38,6 +38,8 @@ type compactor struct {
 	lastActiveTime time.Time
 	lastActiveHead uint64
 	unsyncedSize   int
+	// nextRecompressionTime paces recompressIndex.
+	nextRecompressionTime time.Time
 }
 
 func (s *Store) runCompactor() {
@@ -60,8 +62,8 @@ func (s *Store) runCompactor() {
 // runRound reclaims some space. Its checkpoint starts another round.
 func (c *compactor) runRound() error {
 	s := c.store
+	s.measureIndex()
 	if s.volume.IsLogSpaceLow() {
-		s.measureIndex()
 		s.measureSpace()
 	}
 	previousReclaimedBytes := s.device.ReclaimedBytes.Load()
@@ -83,7 +85,19 @@ func (c *compactor) runRound() error {
 			s.volume.FlashSpace.ShrinkReserve()
 		}
 	}
-	return errors.Join(indexErr, reclaimErr, replaceErr, rewriteErr, moveErr)
+	return errors.Join(indexErr, reclaimErr, replaceErr, rewriteErr, moveErr, c.recompressIndex())
+}
+
+// recompressIndex takes at most a fifth of the compactor's time, and none while its copies could lack space.
+func (c *compactor) recompressIndex() error {
+	const pauseFactor = 4
+	s, startTime := c.store, time.Now()
+	if startTime.Before(c.nextRecompressionTime) || s.volume.GetIndexSpace().IsLow() {
+		return nil
+	}
+	err := s.index.RecompressTables()
+	c.nextRecompressionTime = time.Now().Add(pauseFactor * time.Since(startTime))
+	return err
 }
 
 // hasUnexaminedLog reports whether the next checkpoint may reveal a significant part of the reserve as garbage.

@@ -14,21 +14,23 @@ import (
 	"skerry/internal/storage/disk"
 	"skerry/internal/storage/volume"
 	"skerry/internal/testutil/faultfs"
+	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testdisk"
 	"skerry/internal/testutil/virtualtime"
 )
 
 const limitedCapacity = 24 << 20
 
-// recordSizes describes the records that fill a disk.
+// recordSizes describes the records that fill a disk. Their index rows are incompressible.
 type recordSizes struct{ keySize, headerSize, shardSize int }
 
 func (r recordSizes) formatKey(index int) string {
-	return fmt.Sprintf("%-*s", r.keySize, testdisk.FormatScatteredKey(index))
+	key := testdisk.FormatScatteredKey(index)
+	return key + string(testbytes.Generate(index, max(0, r.keySize-len(key))))
 }
 
 func (r recordSizes) putRecord(f *testdisk.Fixture, index int, flags revisioned.Flags) error {
-	record := revisioned.Record{Revision: revisioned.Revision{Token: 1}, Flags: flags | revisioned.Marked, Header: make([]byte, r.headerSize)}
+	record := revisioned.Record{Revision: revisioned.Revision{Token: 1}, Flags: flags | revisioned.Marked, Header: testbytes.Generate(-index, r.headerSize)}
 	_, err := f.Put(r.formatKey(index), record, make([]byte, r.shardSize), nil)
 	return err
 }
