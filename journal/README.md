@@ -96,6 +96,7 @@ The first line of an entry says whether its decision is current, superseded or r
 
 ## Upgrades and operations
 
+- [Fencing the earlier runs of skerry-copy](copy-leases.md)
 - [Cluster-wide views without a collector](console-and-metrics.md)
 - [Encryption at rest](disk-encryption.md)
 - [Draining, and testing the manual](drain-and-procedures.md)

@@ -27,7 +27,7 @@ import threading
 import time
 import uuid
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
@@ -38,14 +38,17 @@ from xml.etree import ElementTree
 
 import boto3
 import botocore.session
+from botocore.auth import AUTH_TYPE_MAPS, S3SigV4QueryAuth
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
-from botocore.utils import parse_timestamp
+from botocore.utils import determine_content_length, parse_timestamp
 from urllib3.exceptions import HTTPError
 
 if TYPE_CHECKING:
-    from botocore.awsrequest import AWSResponse
+    from ctypes import c_double
+
+    from botocore.awsrequest import AWSRequest, AWSResponse
     from mypy_boto3_s3 import S3Client
     from mypy_boto3_s3.literals import BucketLocationConstraintType
     from mypy_boto3_s3.type_defs import GetObjectOutputTypeDef, HeadObjectOutputTypeDef
@@ -59,6 +62,11 @@ MAX_PENDING_RESULTS = 50_000
 MIN_CHECKPOINT_SECONDS, MAX_CHECKPOINT_SECONDS = 0.5, 60
 # A backup announces the new keys among this many entries of its plan in one checkpoint.
 ANNOUNCEMENT_BATCH_SIZE = 10_000
+# The store refuses a write that arrives this long after the last check of its run's lease.
+SIGNATURE_SECONDS = 20
+LEASE_CHECK_SECONDS = 5
+# No write applies this long after that check: Skerry and MinIO wait 60 s for the rest of a body, and Skerry decides a write within 15 s.
+FENCE_SECONDS = SIGNATURE_SECONDS + 60 + 15
 
 BACKUP_PREFIX = ".skerry-backup/"
 MANIFEST_KEY = BACKUP_PREFIX + "manifest.jsonl.gz"
@@ -67,6 +75,7 @@ FIRST_RUN_KEY = BACKUP_PREFIX + "first-run"
 CHECKPOINT_PREFIX = BACKUP_PREFIX + "checkpoints/"
 RENAMED_PREFIX = BACKUP_PREFIX + "objects/"
 MIGRATION_MARKER_PREFIX = ".skerry-migration/"
+LEASE_PREFIX = MIGRATION_MARKER_PREFIX + "run-"
 
 METADATA_PREFIX = "x-amz-meta-"
 STORED_HEADERS = {"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
@@ -78,6 +87,10 @@ class CopyError(Exception):
 
 class ConcurrentWriteError(CopyError):
     """The object was replaced between two requests."""
+
+
+class LeaseRevokedError(Exception):
+    """A later run has taken over the destination. This ends the run, so it is not among EXPECTED_ERRORS."""
 
 
 EXPECTED_ERRORS = (CopyError, BotoCoreError, ClientError, HTTPError, OSError, EOFError)
@@ -98,6 +111,12 @@ def extract_headers(params: dict[str, dict[str, str]], context: dict[str, dict[s
 
 def insert_headers(params: SerializedRequest, context: dict[str, dict[str, str]], **_: object) -> None:
     params["headers"].update(context["literal_headers"])
+
+
+def omit_expect_of_empty_body(request: AWSRequest, **_: object) -> None:
+    """MinIO answers such a PUT without a status 100, after which older releases of botocore lose the headers of the connection's next response."""
+    if not determine_content_length(request.data):
+        del request.headers["Expect"]
 
 
 def request_tags(params: SerializedRequest, **_: object) -> None:
@@ -146,7 +165,8 @@ def call_with_retries(function: Callable[Parameters, ReturnValue], *args: Parame
             return function(*args, **kwargs)
         except EXPECTED_ERRORS as error:
             status = get_http_status(error) or 500
-            if type(error) is CopyError or (status < 500 and status != 412):
+            has_expired = status == 403 and "has expired" in str(error)  # See ExpiringSigner.
+            if type(error) is CopyError or (status < 500 and status != 412 and not has_expired):
                 raise
             time.sleep(0.02 * 2**attempt)
     return function(*args, **kwargs)
@@ -174,9 +194,10 @@ def get_client(profile: str) -> S3Client:
         raise CopyError(f"the AWS profile {profile!r} has no endpoint_url")
     config = Config(retries={"mode": "standard", "max_attempts": 5}, read_timeout=300)
     client: S3Client = boto3.Session(botocore_session=session).client("s3", endpoint_url=endpoint, config=config)
-    for operation in "PutObject", "CreateMultipartUpload":
+    for operation in "PutObject", "CreateMultipartUpload", "CompleteMultipartUpload":
         client.meta.events.register(f"provide-client-params.s3.{operation}", extract_headers)
         client.meta.events.register(f"before-call.s3.{operation}", insert_headers)
+    client.meta.events.register("before-sign.s3.PutObject", omit_expect_of_empty_body)
     client.meta.events.register("before-call.s3.GetObject", request_tags)
     client.meta.events.register("provide-client-params.s3.ListObjectsV2", extract_listing_option)
     client.meta.events.register("before-call.s3.ListObjectsV2", request_listed_metadata)
@@ -426,7 +447,9 @@ def open_object(bucket: Bucket, key: str, version_id: str | None = None) -> Iter
             download.body.close()
 
 
-def upload_object(bucket: Bucket, key: str, parts: Iterator[bytes], headers: dict[str, str], tags: dict[str, str]) -> str:
+def upload_object(
+    bucket: Bucket, key: str, parts: Iterator[bytes], headers: dict[str, str], tags: dict[str, str], condition: dict[str, str] | None = None
+) -> str:
     """Returns the version ID, if the bucket has versioning."""
 
     def compute_md5(part: bytes) -> str:
@@ -435,22 +458,25 @@ def upload_object(bucket: Bucket, key: str, parts: Iterator[bytes], headers: dic
     def upload_part(number: int, part: bytes) -> str:
         return client.upload_part(Bucket=bucket.name, Key=key, UploadId=upload_id, PartNumber=number, Body=part, ContentMD5=compute_md5(part))["ETag"]
 
-    client = bucket.client
+    client, condition = bucket.client, condition or {}
     if tags:
         headers = headers | {"x-amz-tagging": urlencode(tags, quote_via=quote)}
     first_part = next(parts, b"")
     if len(first_part) < MIN_PART_BYTES:
-        response = client.put_object(Bucket=bucket.name, Key=key, Body=first_part, ContentMD5=compute_md5(first_part), Metadata=headers)
+        response = client.put_object(Bucket=bucket.name, Key=key, Body=first_part, ContentMD5=compute_md5(first_part), Metadata=headers | condition)
         return response.get("VersionId", "")
     upload_id = client.create_multipart_upload(Bucket=bucket.name, Key=key, Metadata=headers)["UploadId"]
     try:
         etags = {number: upload_part(number, part) for number, part in enumerate(itertools.chain([first_part], parts), 1)}
-        return client.complete_multipart_upload(
+        complete_upload: Callable[..., Mapping[str, object]] = client.complete_multipart_upload  # with the parameter of extract_headers
+        completion = complete_upload(
             Bucket=bucket.name,
             Key=key,
             UploadId=upload_id,
             MultipartUpload={"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in etags.items()]},
-        ).get("VersionId", "")
+            Metadata=condition,
+        )
+        return str(completion.get("VersionId", ""))
     except BaseException:
         with contextlib.suppress(*EXPECTED_ERRORS):
             client.abort_multipart_upload(Bucket=bucket.name, Key=key, UploadId=upload_id)
@@ -502,6 +528,168 @@ def copy_and_read_back(original: Download, destination: Bucket, key: str) -> Non
             raise CopyError("the copy has other bytes than were uploaded")
 
 
+def upload_text(bucket: Bucket, key: str, text: str) -> None:
+    call_with_retries(lambda: upload_object(bucket, key, iter([text.encode()]), {}, {}))
+
+
+def delete_object(bucket: Bucket, key: str) -> None:
+    call_with_retries(bucket.client.delete_object, Bucket=bucket.name, Key=key)
+
+
+def read_texts(bucket: Bucket, keys: Iterable[str]) -> dict[str, str]:
+    texts: dict[str, str] = {}
+    for key in keys:
+        with open_object(bucket, key) as download:
+            if download:
+                texts[key] = b"".join(download.read_parts()).decode()
+    return texts
+
+
+# Leases
+#
+# No S3 condition keeps a delayed PUT from recreating a deleted key, and MinIO ignores the conditions of a DELETE. So each run that
+# changes a live bucket has a lease there, and signs its writes with the store's time at which it last saw that lease.
+# FENCE_SECONDS after another run has revoked the lease, none of those writes can apply, wherever the run or its requests are paused.
+
+
+@dataclass(frozen=True)
+class LeaseRecord:
+    step: str
+    prefix: str
+    is_revoked: bool = False  # The record stays for FENCE_SECONDS, in case its revoker is killed.
+
+
+def is_overlapping(prefix: str, other_prefix: str) -> bool:
+    return prefix.startswith(other_prefix) or other_prefix.startswith(prefix)
+
+
+def is_lease(key: str) -> bool:
+    return key.startswith(LEASE_PREFIX) and bool(re.fullmatch("[0-9a-f]{32}", key.removeprefix(LEASE_PREFIX)))
+
+
+class ExpiringSigner(S3SigV4QueryAuth):
+    """Signs in the query, the only form with a chosen lifetime. The base class would use the local clock, and move the body into the query."""
+
+    def _modify_request_before_signing(self, request: AWSRequest) -> None:
+        self._expires = SIGNATURE_SECONDS
+        request.context["timestamp"] = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(request.context["lease_time"]))
+        body, request.data = request.data, b""
+        super()._modify_request_before_signing(request)  # type: ignore[misc]  # The stubs omit private methods.
+        request.data = body
+
+
+class LeasedBody(io.BytesIO):
+    """Ends an upload whose lease is revoked. The store checks a signature's expiry only when the request starts."""
+
+    def __init__(self, content: bytes, lease: Lease) -> None:
+        super().__init__(content)
+        self.lease = lease
+
+    def read(self, size: int | None = -1) -> bytes:
+        if block := super().read(size):
+            self.lease.require_valid()
+        return block
+
+
+class Lease:
+    """The right of one run to change the keys of bucket that start with record.prefix. Each worker process gets a copy."""
+
+    def __init__(self, bucket: Bucket, record: LeaseRecord) -> None:
+        self.bucket, self.record = bucket, record
+        self.key = LEASE_PREFIX + uuid.uuid4().hex
+        self.revoked_keys: list[str] = []
+        # These are values of time.monotonic(). The workers share the last one.
+        self.check_time = self.revocation_end_time = float("-inf")
+        self.unknown_outcome_end_time: c_double = multiprocessing.get_context("spawn").RawValue("d", float("-inf"))
+        self.store_time = 0.0  # at or before the last check
+        self.modified_time: datetime | None = None
+
+    def store_record(self, key: str, record: LeaseRecord) -> None:
+        upload_text(self.bucket, key, json.dumps(vars(record)))
+
+    def require_valid(self, max_age_seconds: float = LEASE_CHECK_SECONDS) -> None:
+        if (start_time := time.monotonic()) - self.check_time >= max_age_seconds:
+            with open_object(self.bucket, self.key) as stored:
+                if stored:
+                    # A delayed retry of the record's upload can undo a revocation, but changes Last-Modified.
+                    self.modified_time = self.modified_time or stored.response["LastModified"]
+                if not stored or stored.response["LastModified"] != self.modified_time or json.loads(stored.body.read()) != vars(self.record):
+                    raise LeaseRevokedError(f"a later run has taken over {self.bucket}, so this `{self.record.step}` has stopped")
+                date = parse_timestamp(stored.response["ResponseMetadata"]["HTTPHeaders"]["date"])
+            # The store may have read the record as soon as the request was sent.
+            self.store_time, self.check_time = date.timestamp() - (time.monotonic() - start_time), start_time
+
+    def prepare_write(self, request: AWSRequest, **_: object) -> None:
+        self.require_valid()
+        request.context["lease_time"] = self.store_time
+
+    def wrap_body(self, params: dict[str, object], **_: object) -> None:
+        params["body"] = LeasedBody(cast("io.BytesIO", params["body"]).getvalue(), self)
+
+    def record_outcome(self, response_dict: dict[str, int] | None, **_: object) -> None:
+        if not response_dict or response_dict["status_code"] >= 500:
+            self.unknown_outcome_end_time.value = time.monotonic() + FENCE_SECONDS
+        elif response_dict["status_code"] == 403:  # The signature may have expired.
+            self.check_time = float("-inf")
+
+    def guard_writes(self) -> contextlib.ExitStack[bool | None]:
+        """Makes this process's writes to self.bucket depend on the lease, until the result is closed. The parts of an upload change no object."""
+        AUTH_TYPE_MAPS["s3v4-expiring"] = ExpiringSigner
+        handlers: dict[str, Callable[..., None]] = {"before-call.s3.PutObject": self.wrap_body}
+        for operation in "PutObject", "CompleteMultipartUpload", "DeleteObject":
+            handlers[f"choose-signer.s3.{operation}"] = cast("Callable[..., None]", lambda **_: "s3v4-expiring")
+            handlers[f"before-sign.s3.{operation}"] = self.prepare_write
+            handlers[f"response-received.s3.{operation}"] = self.record_outcome
+        registrations = contextlib.ExitStack()
+        for event, handler in handlers.items():
+            self.bucket.client.meta.events.register(event, handler)
+            registrations.callback(self.bucket.client.meta.events.unregister, event, handler)
+        return registrations
+
+    def read_other_records(self) -> dict[str, LeaseRecord]:
+        """Returns the records of the other runs that may change this run's keys."""
+        keys = (listed.key for listed in list_objects(self.bucket, LEASE_PREFIX) if is_lease(listed.key) and listed.key != self.key)
+        records = {key: LeaseRecord(**json.loads(text)) for key, text in read_texts(self.bucket, keys).items()}
+        return {key: record for key, record in records.items() if is_overlapping(record.prefix, self.record.prefix)}
+
+    def revoke_others(self, is_selected: Callable[[LeaseRecord], bool]) -> None:
+        for key, record in self.read_other_records().items():
+            if is_selected(record):
+                print(f"Revoking the lease of an earlier `{record.step}` of prefix={record.prefix!r} that has not ended.", file=sys.stderr)
+                self.store_record(key, replace(record, is_revoked=True))
+                self.revoked_keys.append(key)
+                self.revocation_end_time = time.monotonic() + FENCE_SECONDS
+
+    def wait_for_pending_writes(self) -> None:
+        """Returns when no write of a revoked run, and none of this run with an unknown outcome, can apply any more."""
+        if (seconds := max(self.revocation_end_time, self.unknown_outcome_end_time.value) - time.monotonic()) > 0:
+            print(f"Waiting {seconds:.0f} s until no earlier request can change {self.bucket}.", file=sys.stderr)
+            time.sleep(seconds)
+        while self.revoked_keys:
+            delete_object(self.bucket, self.revoked_keys.pop())
+
+    def release(self) -> None:
+        """Keeps the record while a write may still apply, so that the next run waits for it."""
+        if self.unknown_outcome_end_time.value < time.monotonic():
+            delete_object(self.bucket, self.key)
+
+
+@contextlib.contextmanager
+def hold_lease(bucket: Bucket, step: str, prefix: str) -> Iterator[Lease]:
+    """An unexpected exception, such as KeyboardInterrupt, may have interrupted a write, so it leaves the record."""
+    lease = Lease(bucket, LeaseRecord(step, prefix))
+    lease.store_record(lease.key, lease.record)
+    try:
+        call_with_retries(lease.require_valid)
+        with lease.guard_writes():
+            yield lease
+    except (*EXPECTED_ERRORS, LeaseRevokedError):
+        with contextlib.suppress(*EXPECTED_ERRORS):
+            lease.release()
+        raise
+    lease.release()
+
+
 # Parallel execution
 
 
@@ -549,6 +737,8 @@ class Task:
 def run_task(task: Task) -> Result:
     try:
         return call_with_retries(task.execute)
+    except LeaseRevokedError:
+        raise
     except Exception as error:  # One object must not end the run.
         return Result("failed", task.failure_record, f"{task.key!r}: {error if isinstance(error, EXPECTED_ERRORS) else repr(error)}")
 
@@ -562,6 +752,7 @@ class Job:
     may_overwrite: bool
     worker_count: int
     inventory_paths: list[Path]
+    lease: Lease | None = None
     outcome_counts: Counter[str] = field(default_factory=Counter)
 
     def stream_records(self, tasks: Iterable[Task | Result], on_completion: Callable[[Future[Result]], None] = lambda _: None) -> Iterator[Record]:
@@ -570,7 +761,7 @@ class Job:
         on_completion is called in another thread as soon as a Task has ended, in any order.
         """
         pending: deque[Future[Result] | Result] = deque()
-        pool = ProcessPoolExecutor(self.worker_count, multiprocessing.get_context("spawn"), start_parent_monitor)
+        pool = ProcessPoolExecutor(self.worker_count, multiprocessing.get_context("spawn"), initialize_worker, (self.lease,))
         try:
             for task in tasks:
                 pending.append(pool.submit(run_task, task) if isinstance(task, Task) else task)
@@ -601,14 +792,16 @@ class Job:
             raise CopyError(f"the step is incomplete: failure_count={failure_count}")
 
 
-def start_parent_monitor() -> None:
-    """Ends this worker if the main process is killed, so that it cannot write during a later step."""
+def initialize_worker(lease: Lease | None) -> None:
+    """Guards this worker's writes with lease, and ends it if the main process is killed."""
 
     def exit_with_parent() -> None:
         if parent := multiprocessing.parent_process():
             parent.join()
             os._exit(1)
 
+    if lease:
+        lease.guard_writes()
     threading.Thread(target=exit_with_parent, daemon=True).start()
 
 
@@ -774,6 +967,34 @@ def list_unreferenced_keys(backup: Bucket, manifest: Iterator[Record]) -> list[s
     return [version.key for version in list_current_versions(backup, RENAMED_PREFIX) if version.key not in referenced_keys]
 
 
+def fetch_manifest_etag(backup: Bucket) -> str | None:
+    return next((listed.etag for listed in list_objects(backup, MANIFEST_KEY) if listed.key == MANIFEST_KEY), None)
+
+
+def replace_manifest(backup: Bucket, file: IO[bytes], initial_etag: str | None) -> None:
+    """Keeps the manifest of a run that has ended meanwhile. A backup's other writes only add versions, so they need no condition."""
+    conflict_error = CopyError(f"another backup to {backup} ended during this run, and its manifest remains current; run one backup at a time")
+
+    def read_parts() -> Iterator[bytes]:
+        part_size = compute_part_size(file.seek(0, os.SEEK_END))
+        file.seek(0)
+        # These checks are for the stores without conditional writes.
+        if fetch_manifest_etag(backup) != initial_etag:
+            raise conflict_error
+        yield from iter(lambda: file.read(part_size), b"")
+        if fetch_manifest_etag(backup) != initial_etag:  # before a multipart upload is completed
+            raise conflict_error
+
+    try:
+        upload_object(backup, MANIFEST_KEY, read_parts(), {}, {}, {"If-Match": initial_etag} if initial_etag else {"If-None-Match": "*"})
+    except ClientError as error:
+        if get_http_status(error) in (409, 412):
+            raise conflict_error from error
+        if get_http_status(error) != 501:
+            raise
+        upload_object(backup, MANIFEST_KEY, read_parts(), {}, {})
+
+
 def run_backup(job: Job) -> None:
     """Copy the changes since the last run to a bucket with versioning, and write a manifest."""
     backup = job.destination
@@ -783,26 +1004,14 @@ def run_backup(job: Job) -> None:
         backup.client.put_bucket_versioning(Bucket=backup.name, VersioningConfiguration={"Status": "Enabled"})
     if not find_version_id(backup, FIRST_RUN_KEY):
         upload_object(backup, FIRST_RUN_KEY, iter([]), {}, {})
-    initial_version_id = find_version_id(backup, MANIFEST_KEY)
-
-    def require_initial_manifest() -> None:
-        if find_version_id(backup, MANIFEST_KEY) != initial_version_id:
-            raise CopyError(f"another backup to {backup} ended during this run, and its manifest remains current; run one backup at a time")
-
-    def read_manifest_parts(file: IO[bytes]) -> Iterator[bytes]:
-        part_size = compute_part_size(file.seek(0, os.SEEK_END))
-        file.seek(0)
-        require_initial_manifest()
-        yield from iter(lambda: file.read(part_size), b"")
-        require_initial_manifest()  # before a multipart upload is completed
-
+    initial_etag = fetch_manifest_etag(backup)
     checkpoints = Checkpoints(backup)
     with checkpoints.save_periodically(), tempfile.TemporaryFile() as file:
         write_records(file, job.stream_records(checkpoints.announce_keys(plan_backup(job.source, backup, checkpoints)), checkpoints.add_result))
         file.seek(0)
         # After the upload of the manifest, this listing could include the objects of the next run.
         unreferenced_keys = list_unreferenced_keys(backup, read_records(file))
-        upload_object(backup, MANIFEST_KEY, read_manifest_parts(file), {}, {})
+        replace_manifest(backup, file, initial_etag)
     for key in unreferenced_keys:
         call_with_retries(backup.client.delete_object, Bucket=backup.name, Key=key)
     checkpoints.delete_objects()
@@ -834,19 +1043,23 @@ def list_restorable_objects(job: Job) -> Iterator[Record]:
 
 def run_restore(job: Job) -> None:
     """Copy every object of a backup, and compare every byte."""
-    records = list_restorable_objects(job)
+    records: Iterator[Record] = (record for record in list_restorable_objects(job) if not is_lease(record.key))
     if not (first_record := next(records, None)):
         raise CopyError(f"{job.source} has no object with prefix={job.prefix!r} at time={job.restore_time or 'latest'}")
     create_bucket_if_absent(job.destination)
     records = itertools.chain([first_record], records)
-    job.run_tasks(Task(record.key, functools.partial(restore_object, job.source, job.destination, record)) for record in records)
+    with hold_lease(job.destination, "restore", job.prefix) as job.lease:
+        job.lease.revoke_others(lambda record: record.step == "restore")
+        job.lease.wait_for_pending_writes()
+        job.run_tasks(Task(record.key, functools.partial(restore_object, job.source, job.destination, record)) for record in records)
+        job.lease.wait_for_pending_writes()
 
 
 # Migration
 
 
 def list_migrated_objects(bucket: Bucket, prefix: str) -> Iterator[ListedObject]:
-    return (listed for listed in list_objects(bucket, prefix) if not is_marker(listed.key))
+    return (listed for listed in list_objects(bucket, prefix) if not is_marker(listed.key) and not is_lease(listed.key))
 
 
 def is_marker(key: str) -> bool:
@@ -860,12 +1073,7 @@ def get_marker_key(prefix: str) -> str:
 
 def read_markers(destination: Bucket) -> dict[str, str]:
     """Returns the prefix of each marker and each token by its key."""
-    prefixes: dict[str, str] = {}
-    for key in filter(is_marker, (listed.key for listed in list_objects(destination, MIGRATION_MARKER_PREFIX))):
-        with open_object(destination, key) as marker:
-            if marker:
-                prefixes[key] = b"".join(marker.read_parts()).decode()
-    return prefixes
+    return read_texts(destination, filter(is_marker, (listed.key for listed in list_objects(destination, MIGRATION_MARKER_PREFIX))))
 
 
 def has_marker(job: Job) -> bool:
@@ -873,19 +1081,19 @@ def has_marker(job: Job) -> bool:
 
 
 def read_overlapping_markers(job: Job) -> dict[str, str]:
-    return {key: prefix for key, prefix in read_markers(job.destination).items() if prefix.startswith(job.prefix) or job.prefix.startswith(prefix)}
+    return {key: prefix for key, prefix in read_markers(job.destination).items() if is_overlapping(prefix, job.prefix)}
 
 
 def delete_tokens(job: Job) -> None:
     for key, prefix in read_markers(job.destination).items():
         if prefix == job.prefix and key != get_marker_key(prefix):
-            job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
+            delete_object(job.destination, key)
 
 
 def renew_token(job: Job) -> None:
     """A token has a random key, by which the switch recognizes every earlier inventory of the destination as stale. It permits no change."""
     delete_tokens(job)
-    upload_object(job.destination, MIGRATION_MARKER_PREFIX + uuid.uuid4().hex, iter([job.prefix.encode()]), {}, {})
+    upload_text(job.destination, MIGRATION_MARKER_PREFIX + uuid.uuid4().hex, job.prefix)
 
 
 def get_verification_path(job: Job) -> Path:
@@ -917,25 +1125,28 @@ def read_inventory(path: Path, bucket: Bucket) -> Iterator[str]:
 
 
 def require_tokens(job: Job, markers: dict[str, str]) -> set[str]:
-    """Returns the keys of the tokens in markers. Fails if a `copy` runs, which would go on to replace the applications' new objects, or was killed."""
+    """Returns the keys of the tokens in markers. Fails if the last `copy` runs, or was killed."""
     token_keys = {key for key, prefix in markers.items() if key != get_marker_key(prefix)}
     if unfinished_prefixes := set(markers.values()) - {markers[key] for key in token_keys}:
         raise CopyError(f"a `copy` of prefix={min(unfinished_prefixes)!r} to {job.destination} has not ended; wait for it, or run it again to its end")
     return token_keys
 
 
-def end_migration(job: Job) -> None:
-    """A `copy` deletes its token and then reads its marker. This does the reverse, so at least one of the two notices the other."""
+def end_migration(job: Job, lease: Lease) -> None:
+    """Each run stores its lease and then reads the marker. This deletes the marker and then reads the leases, so at least one notices the other."""
+    lease.wait_for_pending_writes()
     markers = read_overlapping_markers(job)
     token_keys = require_tokens(job, markers)
     for key in markers.keys() - token_keys:
-        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
-    if not token_keys <= read_markers(job.destination).keys():
+        delete_object(job.destination, key)
+    has_other_run = bool(lease.read_other_records())
+    lease.require_valid(max_age_seconds=0)
+    if has_other_run:
         for key in markers.keys() - token_keys:
-            upload_object(job.destination, key, iter([markers[key].encode()]), {}, {})
-        raise CopyError(f"a `copy` to {job.destination} started during the switch; wait for it, and repeat the step")
+            upload_text(job.destination, key, markers[key])
+        raise CopyError(f"another run started to change {job.destination} during the switch; wait for it, and repeat the step")
     for key in token_keys:
-        job.destination.client.delete_object(Bucket=job.destination.name, Key=key)
+        delete_object(job.destination, key)
 
 
 def require_current_inventory(job: Job, token_keys: set[str]) -> None:
@@ -961,7 +1172,7 @@ class KeyEvidence:
 
 def list_key_evidence(job: Job, inventory_bucket: Bucket, verifications: Iterator[Record]) -> Iterator[KeyEvidence]:
     keys = heapq.merge(*(read_inventory(path, inventory_bucket) for path in job.inventory_paths))
-    inventory = (Record(key) for key, _ in itertools.groupby(keys) if key.startswith(job.prefix) and not is_marker(key))
+    inventory = (Record(key) for key, _ in itertools.groupby(keys) if key.startswith(job.prefix) and not is_marker(key) and not is_lease(key))
     for key, verification, inventory_entry, _ in join_by_key(verifications, inventory, iter(())):
         yield KeyEvidence(key, verification, inventory_entry is not None)
 
@@ -982,22 +1193,26 @@ def run_copy(job: Job) -> None:
     """Start or continue a migration: copy the objects that are missing or newer."""
     next(list_objects(job.source, job.prefix), None)  # An unreadable source must fail before the destination changes.
     create_bucket_if_absent(job.destination)
-    if not has_marker(job):
-        if not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
-            raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
-        upload_object(job.destination, get_marker_key(job.prefix), iter([job.prefix.encode()]), {}, {})
-    delete_tokens(job)  # No inventory is current while this run adds keys, or after it is killed.
-    if not has_marker(job):
-        raise CopyError(f"a switch has just ended the migration of prefix={job.prefix!r} to {job.destination}")
-    try:
-        job.run_tasks(
-            Task(key, functools.partial(copy_object, job.source, job.destination, key))
-            for key, original, copy, _ in join_buckets(job)
-            if original and not (copy and copy.size == original.size and copy.modified > original.modified)
-        )
-    finally:
-        if has_marker(job):
-            renew_token(job)
+    is_continuation = has_marker(job)
+    with hold_lease(job.destination, "copy", job.prefix) as job.lease:
+        if not has_marker(job):
+            if is_continuation:
+                raise CopyError(f"a switch has just ended the migration of prefix={job.prefix!r} to {job.destination}")
+            if not job.may_overwrite and any(list_migrated_objects(job.destination, job.prefix)):
+                raise CopyError(f"{job.destination} has objects with prefix={job.prefix!r}; pass --overwrite if the migration may replace or delete them")
+            upload_text(job.destination, get_marker_key(job.prefix), job.prefix)
+        job.lease.revoke_others(lambda record: (record.step, record.prefix) == ("copy", job.prefix))
+        delete_tokens(job)  # No inventory is current while this run adds keys, or after it is killed.
+        try:
+            job.run_tasks(
+                Task(key, functools.partial(copy_object, job.source, job.destination, key))
+                for key, original, copy, _ in join_buckets(job)
+                if original and not (copy and copy.size == original.size and copy.modified > original.modified)
+            )
+            job.lease.wait_for_pending_writes()  # The switch would otherwise wait, while the applications are stopped.
+        finally:
+            if has_marker(job):
+                renew_token(job)
 
 
 def verify_object(source: Bucket, destination: Bucket, listed_original: ListedObject, listed_copy: ListedObject) -> Result:
@@ -1037,17 +1252,35 @@ def switch_object(source: Bucket, destination: Bucket, key: str, is_listed: bool
     return Result("deleted")
 
 
-def run_switch(job: Job) -> None:
-    """End a migration: make the destination equal to the source, whose writers must be stopped."""
+def require_marker(job: Job) -> None:
     if not has_marker(job):
         raise CopyError(f"{job.destination} has no migration of prefix={job.prefix!r} in progress: it has ended, or `copy` has not started it")
+
+
+def run_switch(job: Job) -> None:
+    """End a migration: make the destination equal to the source, whose writers must be stopped."""
+    require_marker(job)
     minio = next(filter(is_minio, (job.source, job.destination)), None)
     if minio and not job.inventory_paths:
         raise CopyError(f"{minio} is MinIO, whose listings omit p/q beside an object p; pass --inventory as described in docs/migration.md")
-    inventory_bucket = minio or job.source
-    token_keys = require_tokens(job, read_overlapping_markers(job))
-    if inventory_bucket is job.destination:
-        require_current_inventory(job, token_keys)
+    require_tokens(job, read_overlapping_markers(job))  # A refused switch must not revoke the lease of a `copy`.
+    with hold_lease(job.destination, "switch", job.prefix) as job.lease:
+        job.lease.revoke_others(lambda _: True)
+        has_revoked = bool(job.lease.revoked_keys)
+        job.lease.wait_for_pending_writes()
+        require_marker(job)
+        token_keys = require_tokens(job, read_overlapping_markers(job))
+        if minio is job.destination:
+            if has_revoked:
+                renew_token(job)
+                raise CopyError(f"an earlier run may have added keys to {minio} after the inventory; make it again, and repeat the step")
+            require_current_inventory(job, token_keys)
+        equalize_buckets(job, minio or job.source)
+        end_migration(job, job.lease)
+    print("All objects are equal.")
+
+
+def equalize_buckets(job: Job, inventory_bucket: Bucket) -> None:
     initial_digest, final_digest = hashlib.sha256(), hashlib.sha256()
 
     def plan_switch(records: Iterator[Record]) -> Iterator[Task | Result]:
@@ -1088,8 +1321,6 @@ def run_switch(job: Job) -> None:
                     raise CopyError(f"{job.destination} now lists {key!r}, which {job.source} lacks; repeat the step to delete it")
     if initial_digest.digest() != final_digest.digest():
         raise CopyError(f"{job.source} changed during the switch; stop its writers and repeat the step")
-    end_migration(job)
-    print("All objects are equal.")
 
 
 # Command line
@@ -1133,7 +1364,9 @@ def main() -> None:
         if name != "backup":
             command.add_argument("--prefix", type=parse_prefix, help="select only the keys that start with PREFIX")
         if name == "restore":
-            command.add_argument("--time", type=parse_time, help="use the last backup that had ended at TIME (default: latest)")
+            command.add_argument(
+                "--time", type=parse_time, required=True, help="use the last backup that had ended at TIME, or `latest`, which may hold the damage"
+            )
         if name == "copy":
             command.add_argument("--overwrite", action="store_true", help="let the migration replace or delete the destination's existing objects")
         if name == "switch":
@@ -1147,7 +1380,7 @@ def main() -> None:
         if (job.source.client.meta.endpoint_url, job.source.name) == (job.destination.client.meta.endpoint_url, job.destination.name):
             raise CopyError(f"{job.source} and {job.destination} are the same bucket")
         arguments.run(job)
-    except EXPECTED_ERRORS as error:
+    except (*EXPECTED_ERRORS, LeaseRevokedError) as error:
         sys.exit(f"{parser.prog}: {error}")
 
 

@@ -148,7 +148,7 @@ func TestBackupRestoresEveryKeyHeaderAndTag(t *testing.T) {
 	}
 	assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), fmt.Sprintf("2 copied, 3 deleted, %d unchanged", len(first)-5))
 
-	_, err = skerry.runShell("skerry-copy restore backup:genomes skerry:second; skerry-copy restore backup:genomes skerry:first --time " + firstTime)
+	_, err = skerry.runShell("skerry-copy restore backup:genomes skerry:second --time latest; skerry-copy restore backup:genomes skerry:first --time " + firstTime)
 	require.NoError(t, err)
 	assert.Equal(t, first, skerry.describeBucket("first"))
 	assert.Equal(t, skerry.describeBucket("genomes"), skerry.describeBucket("second"))
@@ -176,7 +176,7 @@ func TestBackupCopiesOneVersionBesideWriters(t *testing.T) {
 	assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), "1 copied, 1 deleted")
 	expected := skerry.describeBucket("genomes")
 	skerry.deleteObject("sample.bam")
-	skerry.runProcedure(backupPage, "Restore")
+	skerry.runProcedure(backupPage, "Restore", latestBackup)
 	assert.Equal(t, expected, skerry.describeBucket("genomes"))
 }
 
@@ -221,7 +221,7 @@ func TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	deleteVersion("lost")
-	_, err := skerry.tryProcedure(backupPage, "Restore")
+	_, err := skerry.tryProcedure(backupPage, "Restore", latestBackup)
 	require.ErrorContains(t, err, "'lost': backup:genomes no longer has version")
 	_, err = skerry.tryProcedure(backupPage, "Restore", "RESTORE_TIME=2001-01-01T00:00:00Z")
 	require.ErrorContains(t, err, "has no object")
@@ -230,7 +230,7 @@ func TestVersionLostFromBackupFailsRestoreAndIsCopiedAgain(t *testing.T) {
 	for range 2 {
 		deleteVersion(".skerry-backup/manifest.jsonl.gz")
 	}
-	_, err = skerry.tryProcedure(backupPage, "Restore")
+	_, err = skerry.tryProcedure(backupPage, "Restore", latestBackup)
 	require.ErrorContains(t, err, "has no manifest")
 }
 
@@ -412,7 +412,7 @@ func TestBackupKeepsTheManifestOfAnOverlappingRun(t *testing.T) {
 	_, err := skerry.tryProcedure(backupPage, "Back up")
 	require.ErrorContains(t, err, "another backup")
 	skerry.deleteObject("sample")
-	skerry.runProcedure(backupPage, "Restore")
+	skerry.runProcedure(backupPage, "Restore", latestBackup)
 	assert.Equal(t, map[string]string{"sample": "new"}, skerry.readBucket())
 }
 
@@ -443,7 +443,7 @@ func TestKilledBackupContinuesFromItsCheckpoint(t *testing.T) {
 			assert.Contains(t, skerry.runProcedure(backupPage, "Back up"), expectedOutput)
 			assert.False(t, hasCheckpoint())
 			skerry.deleteObject("first")
-			skerry.runProcedure(backupPage, "Restore")
+			skerry.runProcedure(backupPage, "Restore", latestBackup)
 			assert.Equal(t, map[string]string{"first": content, "second": "old"}, skerry.readBucket())
 		})
 	}

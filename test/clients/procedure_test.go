@@ -17,6 +17,7 @@ import (
 const (
 	backupPage    = "docs/backup.md"
 	migrationPage = "docs/migration.md"
+	latestBackup  = "RESTORE_TIME=latest"
 	// unusualKey needs quoting in a shell and in a URL.
 	unusualKey = "# a b/é+*'[1].csv "
 )
@@ -139,6 +140,6 @@ func TestDocumentedRestoreReturnsToTheChosenTime(t *testing.T) {
 
 	skerry.runProcedure(backupPage, "Restore", "RESTORE_TIME="+restoreTime)
 	assert.Equal(t, map[string]string{"overwritten": "original", "deleted": "original", unusualKey: "original", "added": "modified"}, skerry.readBucket())
-	skerry.runProcedure(backupPage, "Restore")
+	skerry.runProcedure(backupPage, "Restore", latestBackup)
 	assert.Equal(t, "modified", skerry.readBucket()["overwritten"])
 }

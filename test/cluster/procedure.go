@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -113,6 +114,7 @@ func readProjectFile(t testing.TB, path string) string {
 }
 
 // DefineCopyScript returns shell code that defines the command skerry-copy, with the root key and one profile for each endpoint.
+// The command waits 10 s for a revoked run's signatures to expire, and not for a stalled body. test/scenarios uses the real times.
 func (c *Cluster) DefineCopyScript(endpointsByProfile map[string]string) string {
 	var profiles strings.Builder
 	for name, endpoint := range endpointsByProfile {
@@ -121,6 +123,12 @@ func (c *Cluster) DefineCopyScript(endpointsByProfile map[string]string) string 
 	configPath := filepath.Join(c.t.TempDir(), "config")
 	require.NoError(c.t, os.WriteFile(configPath, []byte(profiles.String()), 0o600))
 	scriptPath := filepath.Join(c.t.TempDir(), "skerry-copy")
-	require.NoError(c.t, os.WriteFile(scriptPath, []byte(readProjectFile(c.t, "packaging/skerry-copy.py")), 0o600))
+	script := readProjectFile(c.t, "packaging/skerry-copy.py")
+	for name, value := range map[string]string{"SIGNATURE_SECONDS": "9", "LEASE_CHECK_SECONDS": "1", "FENCE_SECONDS": "10"} {
+		assignment := regexp.MustCompile("(?m)^" + name + " = .*")
+		require.Regexp(c.t, assignment, script)
+		script = assignment.ReplaceAllString(script, name+" = "+value)
+	}
+	require.NoError(c.t, os.WriteFile(scriptPath, []byte(script), 0o600))
 	return fmt.Sprintf("export AWS_CONFIG_FILE=%s\nskerry-copy() { python3 %s \"$@\" --workers 2; }\n", shellescape.Quote(configPath), shellescape.Quote(scriptPath))
 }

@@ -109,6 +109,6 @@ func TestBackupPage(t *testing.T) {
 	}
 	_, err = f.sdk.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(bucket)})
 	require.NoError(t, err)
-	f.RunProcedure(cluster.Procedure{Page: backUp.Page, Heading: "Restore", Prelude: backUp.Prelude})
+	f.RunProcedure(cluster.Procedure{Page: backUp.Page, Heading: "Restore", Prelude: backUp.Prelude + "RESTORE_TIME=latest"})
 	f.requireObjects()
 }

@@ -74,7 +74,7 @@ def test_overlapping_backup_replaces_newer_manifest(cluster: Cluster) -> None:
         earlier.send_signal(signal.SIGCONT)
         earlier.communicate()
         cluster.delete_keys(keys)
-        require_step(cluster, "restore", "minio:backup", "skerry:genomes")
+        require_step(cluster, "restore", "--time=latest", "minio:backup", "skerry:genomes")
         responses = [cluster.get_object(key) for key in keys]
         check(later_exit_code != 0 or all(response.body == b"new" for response in responses), "b'new' for both keys", list(map(str, responses)))
 
@@ -117,5 +117,5 @@ def test_backup_crashes_with_debian_boto3(cluster: Cluster) -> None:
         cluster.require_success(Request("PUT", "sample", b"data", headers={"expires": value}))
         _, backup_output = run_step(cluster, "backup", "skerry:genomes", f"minio:{bucket}")
         cluster.delete_keys(["other"])
-        _, restore_output = run_step(cluster, "restore", f"minio:{bucket}", "skerry:genomes")
+        _, restore_output = run_step(cluster, "restore", "--time=latest", f"minio:{bucket}", "skerry:genomes")
         check(cluster.get_object("other").status == 200, "the other object to be restored", (backup_output[-70:], restore_output))

@@ -41,13 +41,13 @@ def delay_requests(port: int, request_prefix: bytes, is_delayed: threading.Event
         yield listener.getsockname()[1]
 
 
-def start_copy(cluster: Cluster, server: int, proxy_port: int, *arguments: str) -> subprocess.Popen[bytes]:
-    """Starts `skerry-copy copy` with the profiles of an earlier run_commands, but reaches server through proxy_port."""
+def start_step(cluster: Cluster, server: int, proxy_port: int, *arguments: str) -> subprocess.Popen[bytes]:
+    """Starts skerry-copy with the profiles of an earlier run_commands, but reaches server through proxy_port."""
     config_path = cluster.directory / "proxy-profiles"
     config_path.write_text((cluster.directory / ".aws/config").read_text().replace(f":{cluster.get_port(server)}\n", f":{proxy_port}\n"))
     environment = {"PATH": os.environ["PATH"], "HOME": str(cluster.directory), "AWS_CONFIG_FILE": str(config_path), "AWS_EC2_METADATA_DISABLED": "true"}
     script_path = find_source_file(cluster, "packaging/skerry-copy.py")
-    return subprocess.Popen(["python3", script_path, "copy", *arguments], env=environment, stdout=subprocess.DEVNULL)
+    return subprocess.Popen(["python3", script_path, *arguments], env=environment, cwd=cluster.directory, stdout=subprocess.DEVNULL)
 
 
 def test_delayed_copy_restores_migration_marker(cluster: Cluster) -> None:
@@ -66,7 +66,7 @@ def test_delayed_copy_restores_migration_marker(cluster: Cluster) -> None:
         if not has_delay:
             is_released.set()
         with delay_requests(cluster.get_port(0), b"PUT ", is_delayed, is_released) as proxy_port:
-            copy = start_copy(cluster, 0, proxy_port, "minio:genomes", "skerry:genomes")
+            copy = start_step(cluster, 0, proxy_port, "copy", "minio:genomes", "skerry:genomes")
             wait_until(lambda: (has_delay and is_delayed.is_set()) or copy.poll() is not None, 60)
             write_inventory(cluster)
             result = run_commands(cluster, switch_commands)
@@ -98,12 +98,12 @@ def test_killed_copy_leaves_inventory_valid(cluster: Cluster) -> None:
         cluster.put_object(parent_key, b"parent")
         cluster.put_object(child_key, b"child")
         is_delayed, is_released = threading.Event(), threading.Event()
-        with delay_requests(cluster.get_port(AUXILIARY_SERVER), f"PUT /genomes/{child_key} ".encode(), is_delayed, is_released) as inner_port:
+        with delay_requests(cluster.get_port(AUXILIARY_SERVER), f"PUT /genomes/{child_key}?".encode(), is_delayed, is_released) as inner_port:
             is_last_delayed, is_last_released = threading.Event(), threading.Event()
             last_key = f"{parent_key}z"
             cluster.put_object(last_key, b"last")
-            with delay_requests(inner_port, f"PUT /genomes/{last_key} ".encode(), is_last_delayed, is_last_released) as proxy_port:
-                copy = start_copy(cluster, AUXILIARY_SERVER, proxy_port, "--overwrite", "--workers", "1", "skerry:genomes", "minio:genomes")
+            with delay_requests(inner_port, f"PUT /genomes/{last_key}?".encode(), is_last_delayed, is_last_released) as proxy_port:
+                copy = start_step(cluster, AUXILIARY_SERVER, proxy_port, "copy", "--overwrite", "--workers", "1", "skerry:genomes", "minio:genomes")
                 check_setup(is_delayed.wait(60), f"a PUT of {child_key}", "none")
                 write_inventory(cluster)
                 is_released.set()

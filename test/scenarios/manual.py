@@ -109,7 +109,7 @@ def test_restore_skips_multipart_object(cluster: Cluster) -> None:
     backup = run_commands(cluster, backup_commands)
     check_setup(backup.returncode == 0, "the step Back up to succeed", backup.stderr[-300:])
     cluster.require_success(cluster.upload_parts("sample.bam", [b"X" * 5 * MIB, b"X"]))
-    restore = run_commands(cluster, restore_commands)
+    restore = run_commands(cluster, restore_commands, RESTORE_TIME="latest")
     stored = cluster.get_object("sample.bam")
     check_result(stored.body == b"A" * (5 * MIB + 1), "the original body", f"{stored}; the step Restore exits with {restore.returncode}")
 

@@ -83,7 +83,7 @@ def test_restore_drops_invalid_expires(cluster: Cluster) -> None:
     start_stores(cluster)
     for value, check in ("Thu, 01 Dec 2033 16:00:00 GMT", check_setup), ("never", check_result):
         cluster.require_success(Request("PUT", "sample", b"data", headers={"expires": value}))
-        for arguments in ("backup", "skerry:genomes", "minio:backup"), ("restore", "minio:backup", "skerry:genomes"):
+        for arguments in ("backup", "skerry:genomes", "minio:backup"), ("restore", "--time=latest", "minio:backup", "skerry:genomes"):
             result = run_script(cluster, *arguments)
             check_setup(result.returncode == 0, f"{arguments[0]} to succeed", result.stdout)
         actual = cluster.get_object("sample").headers["expires"]

@@ -50,8 +50,8 @@ def run_manual_step(cluster: Cluster, page: str, heading: str, **variables: str)
     return result
 
 
-def require_manual_step(cluster: Cluster, page: str, heading: str) -> None:
-    result = run_manual_step(cluster, page, heading)
+def require_manual_step(cluster: Cluster, page: str, heading: str, **variables: str) -> None:
+    result = run_manual_step(cluster, page, heading, **variables)
     check_setup(result.returncode == 0, f"the step {heading!r} of docs/{page} to succeed", result.stderr[-300:])
 
 
@@ -198,7 +198,7 @@ def test_backup_mixes_two_versions(cluster: Cluster) -> None:
         check_setup(not backup.done(), "an overwrite during the backup", "the backup had ended")
     if backup.result().returncode != 0:
         return
-    require_manual_step(cluster, "backup.md", "Restore")
+    require_manual_step(cluster, "backup.md", "Restore", RESTORE_TIME="latest")
     restored = count_mebibytes(0)
     check_result(
         total_mebibytes in restored.values(),
@@ -218,7 +218,7 @@ def test_backup_skips_unicode_variant(cluster: Cluster) -> None:
     if run_manual_step(cluster, "backup.md", "Back up").returncode != 0:
         return
     cluster.delete_keys(control_keys + keys)
-    require_manual_step(cluster, "backup.md", "Restore")
+    require_manual_step(cluster, "backup.md", "Restore", RESTORE_TIME="latest")
     check_setup(not list_missing_keys(cluster, control_keys), "the objects whose prefix has one spelling", "404")
     missing_keys = list_missing_keys(cluster, keys)
     check_result(

@@ -6,7 +6,7 @@ import time
 
 from cluster import Cluster, check_result, check_setup, count_responses, map_concurrently
 from host import require_programs
-from inventories import delay_requests, start_copy
+from inventories import delay_requests, start_step
 from manual import extract_commands, run_commands, start_minio, write_inventory
 from moves import add_servers
 from s3 import BUCKET, KIB, MIB, Request, Response, open_connection, read_response, send_request
@@ -28,7 +28,7 @@ def test_running_copy_overwrites_object_after_switch(cluster: Cluster) -> None:
         # The proxy delays the listing of the destination's objects, but not that of its markers.
         with delay_requests(cluster.get_port(0), b"GET /genomes?list-type=2&prefix=&", is_delayed, is_released) as proxy_port:
             if is_overlapping:
-                copy = start_copy(cluster, 0, proxy_port, "minio:genomes", "skerry:genomes")
+                copy = start_step(cluster, 0, proxy_port, "copy", "minio:genomes", "skerry:genomes")
                 check_setup(is_delayed.wait(60), "a listing of the destination", "none")
             write_inventory(cluster)
             if "All objects are equal." not in (result := run_commands(cluster, switch_commands)).stdout:
@@ -38,7 +38,7 @@ def test_running_copy_overwrites_object_after_switch(cluster: Cluster) -> None:
             cluster.require_success(Request("DELETE", "obsolete"))
             is_released.set()
             if not is_overlapping:
-                copy = start_copy(cluster, 0, proxy_port, "minio:genomes", "skerry:genomes")
+                copy = start_step(cluster, 0, proxy_port, "copy", "minio:genomes", "skerry:genomes")
             copy.wait(60)
         manifest, obsolete = cluster.get_object("manifest"), cluster.get_object("obsolete")
         description = f"copy exited with {copy.returncode}; GET manifest: {manifest}; GET obsolete: {obsolete}"
