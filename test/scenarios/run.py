@@ -6,11 +6,11 @@ import collections
 import contextlib
 import enum
 import importlib
-import math
 import multiprocessing
 import os
 import shutil
 import signal
+import socket
 import sys
 import tempfile
 import time
@@ -20,7 +20,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
-from cluster import MAX_SERVER_COUNT, Cluster, Failure, Skip  # noqa: E402 (follows dont_write_bytecode)
+from cluster import MAX_SERVER_COUNT, Cluster, Failure, SetupError, Skip  # noqa: E402 (follows dont_write_bytecode)
 
 # These measure time or saturate the processors.
 EXCLUSIVE_MODULES = {"histories_outage", "load", "scale", "shares", "stress", "throttles"}
@@ -39,19 +39,25 @@ SCENARIO_TIMEOUT = 300
 MIN_FREE_BYTES = 20 << 30
 MAX_MESSAGE_LENGTH = 4000  # A result must fit into the buffer of its pipe.
 EXPECTED_FAILURES_PATH = Path(__file__).with_name("expected_failures.toml")
+REGRESSIONS_PATH = Path(__file__).with_name("regressions.toml")
+# These equal the constants of test/cluster/ports.go, so that the Go tests can run at the same time.
+FIRST_BLOCK_PORT = 10240
+PORT_BLOCK_SIZE = 200
 
 
 class Outcome(enum.StrEnum):
     PASS = "pass"
     SKIP = "skip"
     FAILURE = "FAIL"
+    SETUP_ERROR = "SETUP-ERROR"
     ERROR = "ERROR"
     EXPECTED_FAILURE = "expected-failure"
     UNEXPECTED_PASS = "unexpected-pass"
     INCONCLUSIVE = "inconclusive"
 
 
-OUTCOMES_OF_EXPECTED_FAILURES = {Outcome.PASS: Outcome.UNEXPECTED_PASS, Outcome.FAILURE: Outcome.EXPECTED_FAILURE, Outcome.ERROR: Outcome.INCONCLUSIVE}
+OUTCOMES_OF_EXPECTED_FAILURES = {Outcome.PASS: Outcome.UNEXPECTED_PASS, Outcome.FAILURE: Outcome.EXPECTED_FAILURE, Outcome.SETUP_ERROR: Outcome.INCONCLUSIVE}
+FAILING_OUTCOMES = {Outcome.FAILURE, Outcome.SETUP_ERROR, Outcome.ERROR}
 
 
 def load_scenarios() -> dict[str, Callable[[Cluster], None]]:
@@ -68,8 +74,16 @@ def load_scenarios() -> dict[str, Callable[[Cluster], None]]:
     return scenarios
 
 
+def read_scenario_names(path: Path) -> set[str]:
+    listed_names = {name for names in tomllib.loads(path.read_text()).values() for name in names}
+    if unknown_names := listed_names - set(SCENARIOS):
+        sys.exit(f"unknown scenarios in {path.name}: {' '.join(sorted(unknown_names))}")
+    return listed_names
+
+
 SCENARIOS = load_scenarios()
-EXPECTED_FAILURES = {name for names in tomllib.loads(EXPECTED_FAILURES_PATH.read_text()).values() for name in names}
+EXPECTED_FAILURES = read_scenario_names(EXPECTED_FAILURES_PATH)
+REGRESSIONS = read_scenario_names(REGRESSIONS_PATH)
 
 
 def expand_modules(names: set[str]) -> set[str]:
@@ -88,22 +102,40 @@ def get_max_concurrency(name: str, job_count: int) -> int:
     return 1 if SCENARIOS[name].__module__ in EXCLUSIVE_MODULES else job_count
 
 
+def reserve_ports() -> socket.socket:
+    """Returns a listener on the port that precedes those of one scenario. It excludes other test processes until it is closed."""
+    first_ephemeral_port, last_ephemeral_port = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    # The Go tests start at the first block.
+    for guard_port in reversed(range(FIRST_BLOCK_PORT, (1 << 16) - PORT_BLOCK_SIZE, PORT_BLOCK_SIZE)):
+        if guard_port + PORT_BLOCK_SIZE > first_ephemeral_port and guard_port <= last_ephemeral_port:
+            continue
+        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+            guard = cleanup.enter_context(socket.create_server(("127.0.0.1", guard_port)))
+            for offset in range(2 * MAX_SERVER_COUNT):
+                socket.create_server(("127.0.0.1", guard_port + 1 + offset)).close()
+            cleanup.pop_all()
+            return guard
+    sys.exit(f"no block of free ports from port {FIRST_BLOCK_PORT} outside the ephemeral range")
+
+
 class ScenarioRun:
     """One scenario with its own process group, directory and ports."""
 
-    def __init__(self, name: str, binary: Path, source_directory: Path, base_port: int) -> None:
-        self.name, self.start_time = name, time.monotonic()
+    def __init__(self, name: str, binary: Path, source_directory: Path, other_runs: list["ScenarioRun"]) -> None:
+        self.name, self.start_time, self.port_guard = name, time.monotonic(), reserve_ports()
         self.directory = Path(tempfile.mkdtemp(prefix="skerry-scenario-", dir=select_parent_directory(name)))
-        cluster = Cluster(binary, source_directory, self.directory, base_port)
+        cluster = Cluster(binary, source_directory, self.directory, self.port_guard.getsockname()[1] + 1)
         self.results: multiprocessing.SimpleQueue[tuple[Outcome, str]] = multiprocessing.SimpleQueue()
-        self.process = multiprocessing.get_context("fork").Process(target=self.execute_scenario, args=(cluster,))
+        self.process = multiprocessing.get_context("fork").Process(target=self.execute_scenario, args=(cluster, other_runs))
         self.process.start()
         assert self.process.pid
         self.process_group = self.process.pid
         os.setpgid(self.process_group, 0)
 
-    def execute_scenario(self, cluster: Cluster) -> None:
+    def execute_scenario(self, cluster: Cluster, other_runs: list["ScenarioRun"]) -> None:
         os.setpgid(0, 0)
+        for run in self, *other_runs:
+            run.port_guard.close()  # The parent process holds them.
         try:
             SCENARIOS[self.name](cluster)
             outcome, message = Outcome.PASS, ""
@@ -111,6 +143,8 @@ class ScenarioRun:
             outcome, message = Outcome.SKIP, str(reason)
         except Failure as failure:
             outcome, message = Outcome.FAILURE, str(failure)
+        except SetupError as error:
+            outcome, message = Outcome.SETUP_ERROR, str(error)
         except Exception as error:
             outcome, message = Outcome.ERROR, f"{type(error).__name__}: {error}"
         cluster.stop_servers(list(cluster.processes))
@@ -129,12 +163,13 @@ class ScenarioRun:
             if not self.directory.exists():
                 break
             time.sleep(0.2)
+        self.port_guard.close()
         return (Outcome.ERROR, "no result before the timeout") if self.results.empty() else self.results.get()
 
 
-def run_scenarios(names: list[str], binary: Path, source_directory: Path, base_port: int, job_count: int, timeout: float) -> dict[str, Outcome]:
+def run_scenarios(names: list[str], binary: Path, source_directory: Path, job_count: int) -> dict[str, Outcome]:
     """Prints each result when it arrives, and returns the outcomes by name."""
-    pending, deadline = list(names), time.monotonic() + timeout
+    pending = list(names)
     running: list[ScenarioRun] = []
     outcomes: dict[str, Outcome] = {}
 
@@ -144,14 +179,11 @@ def run_scenarios(names: list[str], binary: Path, source_directory: Path, base_p
 
     try:
         while pending or running:
-            while pending and time.monotonic() > deadline:
-                report_result(pending.pop(0), 0, Outcome.ERROR, "not started before the timeout")
             while pending and len(running) < get_max_concurrency(pending[0], job_count):
-                name = pending.pop(0)
-                running.append(ScenarioRun(name, binary, source_directory, base_port + 2 * MAX_SERVER_COUNT * names.index(name)))
+                running.append(ScenarioRun(pending.pop(0), binary, source_directory, running))
             time.sleep(0.1)
             for run in list(running):
-                if not run.process.is_alive() or run.get_elapsed_seconds() > SCENARIO_TIMEOUT or time.monotonic() > deadline:
+                if not run.process.is_alive() or run.get_elapsed_seconds() > SCENARIO_TIMEOUT:
                     report_result(run.name, run.get_elapsed_seconds(), *run.collect_result())
                     running.remove(run)
     finally:
@@ -164,15 +196,12 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Scenarios: " + " ".join(SCENARIOS))
     parser.add_argument("--binary", required=True, type=Path, metavar="PATH")
     parser.add_argument("--source", type=Path, default=".", metavar="DIRECTORY", help="the repository of the binary (default: the current directory)")
-    parser.add_argument("--base-port", type=int, default=12000, metavar="N", help=f"each scenario uses {2 * MAX_SERVER_COUNT} ports (default: %(default)s)")
     parser.add_argument("--jobs", type=int, default=4, metavar="N", help="number of concurrent scenarios (default: %(default)s)")
-    parser.add_argument("--timeout", type=float, default=math.inf, metavar="SECONDS", help="time limit of the whole run (default: none)")
     parser.add_argument("--expected-failures", action="store_true", help=f"run only the scenarios of {EXPECTED_FAILURES_PATH.name}")
+    parser.add_argument("--regressions", action="store_true", help=f"run only the scenarios of {REGRESSIONS_PATH.name}")
     parser.add_argument("--unattended", action="store_true", help="omit the scenarios that run alone or use loop devices")
     parser.add_argument("names", nargs="*", metavar="NAME", help="scenarios or modules to run (default: all)")
     arguments = parser.parse_args()
-    if unknown_names := EXPECTED_FAILURES - set(SCENARIOS):
-        parser.error(f"unknown scenarios in {EXPECTED_FAILURES_PATH.name}: {' '.join(sorted(unknown_names))}")
     if unknown_names := {name for name in [*arguments.names, *EXCLUSIVE_MODULES, *LOOP_DEVICE_USERS] if not expand_modules({name})}:
         parser.error(f"unknown scenarios: {' '.join(sorted(unknown_names))}")
     if arguments.jobs < 1:
@@ -190,10 +219,12 @@ def main() -> None:
     selected_names = expand_modules(set(arguments.names or SCENARIOS))
     if arguments.expected_failures:
         selected_names &= EXPECTED_FAILURES
+    if arguments.regressions:
+        selected_names &= REGRESSIONS
     if arguments.unattended:
         selected_names -= expand_modules(EXCLUSIVE_MODULES | LOOP_DEVICE_USERS)
     names = [name for name in SCENARIOS if name in selected_names]
-    outcomes = run_scenarios(names, arguments.binary.resolve(), arguments.source.resolve(), arguments.base_port, arguments.jobs, arguments.timeout)
+    outcomes = run_scenarios(names, arguments.binary.resolve(), arguments.source.resolve(), arguments.jobs)
 
     counts = collections.Counter(outcomes.values())
     for outcome, count in counts.items():
@@ -201,7 +232,7 @@ def main() -> None:
         print(f"{outcome}: {count} of {len(names)}", *(name for name in names if outcomes[name] == outcome and not is_expected))
     if arguments.expected_failures and names and not counts[Outcome.EXPECTED_FAILURE]:
         sys.exit(f"no selected scenario of {EXPECTED_FAILURES_PATH.name} reproduced its bug")
-    sys.exit(1 if counts[Outcome.FAILURE] or counts[Outcome.ERROR] else 0)
+    sys.exit(1 if FAILING_OUTCOMES & set(counts) else 0)
 
 
 if __name__ == "__main__":
