@@ -30,6 +30,8 @@ type Space interface {
 	GetTemporaryRoom() int64
 	// AddTemporaryBytes accounts for their growth, or with a negative size for their end.
 	AddTemporaryBytes(size int64)
+	// BeginTemporaryDeletion notes that the filesystem may report size temporary bytes as free before their end is accounted for.
+	BeginTemporaryDeletion(size int64) (endDeletion func())
 }
 
 // compactionFiles limits Pebble's compactions to unused space. One that waited for space instead would
@@ -141,6 +143,13 @@ func (c *compactionFiles) finish(info pebble.CompactionInfo) {
 		}
 	}
 	c.space.AddTemporaryBytes(inputBytes - outputBytes)
+}
+
+// beginDeletion precedes the deletion of the file name, and endDeletion follows its release.
+func (c *compactionFiles) beginDeletion(name string) (endDeletion func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.space.BeginTemporaryDeletion(c.outputSizes[name] + c.obsoleteSizes[name])
 }
 
 // release follows the deletion of the file name.

@@ -162,6 +162,8 @@ func (fs *indexFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (fs *indexFS) Remove(path string) error {
+	endDeletion := fs.compactions.beginDeletion(fs.PathBase(path))
+	defer endDeletion()
 	defer fs.compactions.release(fs.PathBase(path))
 	return fs.FS.Remove(path)
 }

@@ -58,6 +58,8 @@ type Space struct {
 	held atomic.Int64
 	// temporary is the size of the files that count as free, because they are deleted when their space is needed.
 	temporary atomic.Int64
+	// These sum the sizes of the temporary files whose deletion has started, and has ended.
+	startedDeletions, endedDeletions atomic.Int64
 
 	mutex sync.Mutex // orders the updates
 	// demands is indexed by the directory of a disk.
@@ -67,6 +69,8 @@ type Space struct {
 // spaceDemand has the bytes that one disk is about to write to a filesystem, and the size of its index there.
 type spaceDemand struct {
 	pendingBytes, indexBytes int64
+	// uncertainBytes bounds the temporary bytes that the measurement may have counted twice, because they changed during it.
+	uncertainBytes int64
 	// later, if set, has what the disk has charged since, which a measurement by another disk must not discard.
 	later *spaceCharges
 }
@@ -132,6 +136,12 @@ func (s *Space) GetTemporaryRoom() int64 { return s.GetAvailable(indexCompaction
 // AddTemporaryBytes implements index.Space.
 func (s *Space) AddTemporaryBytes(size int64) { s.temporary.Add(size) }
 
+// BeginTemporaryDeletion implements index.Space.
+func (s *Space) BeginTemporaryDeletion(size int64) (endDeletion func()) {
+	s.startedDeletions.Add(size)
+	return func() { s.endedDeletions.Add(size) }
+}
+
 // IsLow reports whether reclaiming space is more urgent than saving seeks.
 func (s *Space) IsLow() bool { return s.GetAvailable(NewData) < s.reserve.Load() }
 
@@ -176,6 +186,8 @@ func (s *Space) update(usage vfs.DiskUsage, directory string, demand spaceDemand
 	free, reserve := int64(unlimitedBytes), int64(maxReserveBytes)
 	if capacity > 0 {
 		free = int64(usage.AvailBytes) - pendingBytes
+		// Within the uncertainty, the previous estimate stands: too low a value would refuse deletions.
+		free = min(free, max(free-demand.uncertainBytes, s.free.Load()))
 		reserve = min(max(capacity/50, minReserveBytes), maxReserveBytes, capacity/4)
 	}
 	indexReserve := computeIndexReserve(indexBytes, maxIndexBytes)
@@ -250,12 +262,14 @@ func (v *Volume) IsLogSpaceLow() bool { return v.Space.IsLow() || v.FlashSpace.I
 
 // measureFilesystem updates space from the filesystem of directory.
 func (v *Volume) measureFilesystem(space *Space, directory string, demand spaceDemand, isFull bool) error {
-	temporaryBytes := space.temporary.Load()
+	endedDeletions, temporaryBefore := space.endedDeletions.Load(), space.temporary.Load()
 	usage, err := v.Device.FS.GetDiskUsage(directory)
 	if err != nil && !errors.Is(err, vfs.ErrUnsupported) {
 		return err
 	}
-	usage.AvailBytes += uint64(max(temporaryBytes, space.temporary.Load()))
+	temporaryAfter := space.temporary.Load()
+	usage.AvailBytes += uint64(max(temporaryBefore, temporaryAfter))
+	demand.uncertainBytes = space.startedDeletions.Load() - endedDeletions + max(temporaryAfter-temporaryBefore, temporaryBefore-temporaryAfter)
 	lacksInodes := err == nil && v.lacksInodes(directory)
 	space.update(usage, v.options.Directory, demand, lacksInodes || isFull)
 	return nil
