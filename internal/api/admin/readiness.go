@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"skerry/internal/base/clock"
 	"skerry/internal/format/rpc"
@@ -28,29 +25,6 @@ const (
 	// readinessTimeout is well below the time after which packaging/haproxy.cfg takes a server for stalled.
 	readinessTimeout = 250 * time.Millisecond
 )
-
-// sharedResult lets concurrent and frequent callers share one evaluation per readinessMaxAge.
-type sharedResult[T any] struct {
-	evaluations singleflight.Group // serializes access to evaluatedAt
-	evaluatedAt time.Time
-	latest      atomic.Pointer[T]
-}
-
-// getResult returns the previous result, or nil, if ctx ends first. The evaluation then continues.
-func (r *sharedResult[T]) getResult(ctx context.Context, evaluate func() T) *T {
-	done := r.evaluations.DoChan("", func() (any, error) {
-		if time.Since(r.evaluatedAt) >= readinessMaxAge {
-			r.latest.Store(new(evaluate()))
-			r.evaluatedAt = time.Now()
-		}
-		return nil, nil
-	})
-	select {
-	case <-done:
-	case <-ctx.Done():
-	}
-	return r.latest.Load()
-}
 
 // CheckReadiness returns nil if this server should get requests, or else the reason. A set without
 // quorum counts only if most peers reach more sets, because a load balancer would otherwise remove

@@ -31,7 +31,7 @@ const (
 )
 
 // StatusTimeout exceeds the longest duration of GetStatus.
-const StatusTimeout = 2*queryTimeout + 2*reconnectTimeout
+const StatusTimeout = maxCombiningDelay + 2*queryTimeout + 2*reconnectTimeout
 
 // errRetired stands for the reply of a server that is not asked, because it was removed.
 var errRetired = errors.New("the server was removed from the cluster")

@@ -19,6 +19,7 @@ import (
 	"skerry/internal/config"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format"
+	"skerry/internal/format/diskset"
 	"skerry/internal/format/rpc"
 	"skerry/internal/kv"
 	"skerry/internal/kv/replica"
@@ -93,6 +94,11 @@ type CommandServer struct {
 	availableSetCount sharedResult[int]
 	hasBeenReady      bool // belongs to evaluateReadiness
 
+	status       combinedResult[*health.ClusterStatus]
+	laggingPeers combinedResult[[]diskset.Mask]
+	description  combinedResult[health.ServerStatus]
+	reports      recentReports
+
 	encryptionCheck       sharedResult[error]
 	isEncryptionConfirmed atomic.Bool
 }
@@ -102,6 +108,9 @@ func NewCommandServer(options Options) *CommandServer {
 	s := &CommandServer{options: options, started: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.requests.running = map[uint64]struct{}{}
+	s.status = newCombinedResult[*health.ClusterStatus]()
+	s.laggingPeers = newCombinedResult[[]diskset.Mask]()
+	s.description = newCombinedResult[health.ServerStatus]()
 	s.calls.SetLimit(maxActiveCalls)
 	handleMethod(s, rpc.DescribeServer, s.describeServer)
 	handleMethod(s, rpc.ListVotingSets, s.listVotingSets)
@@ -120,6 +129,7 @@ func NewCommandServer(options Options) *CommandServer {
 	handleMethod(s, rpc.StartSweep, s.startLocalSweep)
 	handleMethod(s, rpc.ListTraffic, s.listLocalTraffic)
 	handleMethod(s, rpc.FindLaggingPeers, s.findLaggingPeers)
+	handleMethod(s, rpc.GetOverview, s.reportOverview)
 	handleMethod(s, rpc.Drain, s.drainLocalServer)
 	handleMethod(s, rpc.ReadUsage, s.readLocalUsage)
 	handleMethod(s, rpc.RefreshQuotas, s.refreshLocalQuotas)

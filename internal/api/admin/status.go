@@ -18,8 +18,18 @@ import (
 	"skerry/internal/storage/localdisk"
 )
 
-// GetStatus gathers the state of every server, within StatusTimeout.
-func (s *CommandServer) GetStatus(ctx context.Context) (status *health.ClusterStatus) {
+// GetStatus gathers the state of every server, within StatusTimeout. Concurrent callers share the result, and must not modify it.
+func (s *CommandServer) GetStatus(ctx context.Context) *health.ClusterStatus {
+	status, err := s.status.group.Do(ctx, noArguments{}, func() (*health.ClusterStatus, bool) {
+		return s.gatherCurrentStatus(ctx), ctx.Err() == nil
+	})
+	if err != nil {
+		return s.gatherCurrentStatus(ctx) // It reports every server as unreachable.
+	}
+	return status
+}
+
+func (s *CommandServer) gatherCurrentStatus(ctx context.Context) (status *health.ClusterStatus) {
 	s.repeatWhileReconnecting(ctx, func() bool {
 		layout := s.options.Layout.Current()
 		status = s.gatherStatus(ctx)
@@ -123,15 +133,17 @@ func (s *CommandServer) listDuplicatePeers() map[string]string {
 }
 
 func (s *CommandServer) describeServer(ctx context.Context, _ noArguments) (health.ServerStatus, error) {
-	s.options.Healer.AwaitInspection(ctx)
-	status := s.GetLocalStatus()
-	status.ObservedProblems = s.listObservedProblems()
-	status.DisconnectedPeers = s.listDisconnectedPeers()
-	return status, nil
+	return s.description.getResult(ctx, func() health.ServerStatus {
+		s.options.Healer.AwaitInspection(s.ctx)
+		status := s.GetLocalStatus()
+		status.ObservedProblems = s.listObservedProblems()
+		status.DisconnectedPeers = s.listDisconnectedPeers()
+		return status
+	})
 }
 
 func (s *CommandServer) findLaggingPeers(ctx context.Context, _ noArguments) ([]diskset.Mask, error) {
-	return s.options.Replicas.FindLaggingPeers(ctx), nil
+	return s.laggingPeers.getResult(ctx, func() []diskset.Mask { return s.options.Replicas.FindLaggingPeers(s.ctx) })
 }
 
 func (s *CommandServer) describeDisk(local localdisk.Status) health.DiskStatus {

@@ -9,13 +9,11 @@ import (
 	"skerry/internal/api/admin"
 )
 
-const contendedKeyCount = 8
-
 // queryHandler answers the requests that the page polls.
 type queryHandler struct{ admin *admin.CommandServer }
 
-func (q queryHandler) serveStatus(w http.ResponseWriter, r *http.Request) {
-	admin.WriteResult(w, q.admin.GetStatus(r.Context()), nil)
+func (q queryHandler) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	admin.WriteResult(w, q.admin.GetRecentStatus(), nil)
 }
 
 func (q queryHandler) serveTraffic(w http.ResponseWriter, r *http.Request) {
@@ -34,8 +32,8 @@ type loadReply struct {
 	MissingServerCount int                 `json:"missing_server_count"`
 }
 
-func (q queryHandler) serveLoad(w http.ResponseWriter, r *http.Request) {
-	admin.WriteResult(w, newLoadReply(q.admin.GetLoad(r.Context())), nil)
+func (q queryHandler) serveLoad(w http.ResponseWriter, _ *http.Request) {
+	admin.WriteResult(w, newLoadReply(q.admin.GetRecentLoad()), nil)
 }
 
 func newLoadReply(report admin.LoadReport) loadReply {
@@ -48,7 +46,6 @@ func newLoadReply(report admin.LoadReport) loadReply {
 	return reply
 }
 
-func (q queryHandler) serveContention(w http.ResponseWriter, r *http.Request) {
-	report, err := q.admin.ListLocks(r.Context(), admin.LockRequest{Limit: contendedKeyCount, Contended: true})
-	admin.WriteResult(w, report, err)
+func (q queryHandler) serveContention(w http.ResponseWriter, _ *http.Request) {
+	admin.WriteResult(w, q.admin.ListRecentContention(), nil)
 }

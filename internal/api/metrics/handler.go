@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -25,7 +26,7 @@ import (
 // Path is the metrics endpoint on the S3 port.
 const Path = "/-/metrics"
 
-// maxActiveScrapes bounds the peer traffic that scrapes cause.
+// maxActiveScrapes bounds the processor time that scrapes take.
 const maxActiveScrapes = 8
 
 // Sources holds the services of one server.
@@ -65,13 +66,17 @@ func (*collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c *collector) Collect(output chan<- prometheus.Metric) {
 	e := emitter{output: output}
-	status := c.Admin.GetStatus(context.Background())
-	self := c.Transport.Self()
-	collectCluster(e, status)
-	collectLayout(e, status)
-	name := topology.FormatServerName(self)
-	if server := status.FindServer(name); server != nil {
-		collectServer(e, server)
+	overview := c.Admin.GetOverview(context.Background())
+	server, layout, self := c.Admin.GetLocalStatus(), c.Admin.GetLocalLayout(), c.Transport.Self()
+	members := layout.ListMembers()
+	collectLayout(e, layout)
+	if overview != nil {
+		collectCluster(e, overview)
+		collectMoves(e, &overview.Layout)
+		overview.MarkDisks(&server)
+	}
+	if slices.Contains(members, self) {
+		collectServer(e, &server)
 	}
 	e.emitCounter("skerry_audit_dropped_lines_total", c.Audit.GetDroppedCount(), "Audit log lines that could not be written.")
 	collectAdmission(e, c.Admission)
@@ -80,12 +85,11 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	collectLeases(e, c.Locks.Stats())
 	collectExtents(e, c.Extents.Stats(), c.ExtentFetcher.Stats(), c.ExtentServer.Stats(), c.Reconstructor.Stats())
 	for _, peer := range c.Transport.PeerStats() {
-		peerName := topology.FormatServerName(peer.Peer)
-		if peer.Peer != self && status.FindServer(peerName) != nil {
-			collectPeer(e.withLabel("peer", peerName), peer)
+		if peer.Peer != self && slices.Contains(members, peer.Peer) {
+			collectPeer(e.withLabel("peer", topology.FormatServerName(peer.Peer)), peer)
 		}
 	}
-	if isFirstOnlineServer(status, name) {
+	if overview != nil && overview.FirstOnlineServer == server.Name {
 		c.uploads.collectUploads(e, c.Admin)
 	}
 }

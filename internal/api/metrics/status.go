@@ -7,20 +7,21 @@ import (
 	"skerry/internal/storage/media"
 )
 
-func collectCluster(e emitter, status *health.ClusterStatus) {
+func collectCluster(e emitter, status *health.Overview) {
 	for _, state := range health.ListStates() {
 		e.withLabel("state", string(state)).emitBoolean("skerry_cluster_state", status.State == state, "1 for the state that `skerry status` shows.")
 	}
 	serverCounts := map[health.ServerState]int{health.ServerOnline: 0, health.ServerDraining: 0, health.ServerUnreachable: 0}
-	for _, server := range status.Servers {
-		serverCounts[server.State]++
+	for _, state := range status.ServerStates {
+		serverCounts[state]++
 	}
 	for state, count := range serverCounts {
 		e.withLabel("state", string(state)).emitGauge("skerry_cluster_servers", float64(count), "Servers that are online, draining or unreachable.")
 	}
-	for kind, count := range status.CountProblems() {
+	for kind, count := range status.ProblemCounts {
 		e.withLabel("kind", string(kind)).emitGauge("skerry_cluster_problems", float64(count), "Problems that `skerry status` lists.")
 	}
+	e.emitGauge("skerry_cluster_critical_racks", float64(status.CriticalRackCount), "Racks whose loss would now make requests fail.")
 	for _, set := range status.Sets {
 		e := e.withLabel("set", strconv.Itoa(set.Index))
 		e.emitBoolean("skerry_set_has_quorum", set.Outage != health.NoQuorum, "1 if a write quorum of the set's disks votes.")

@@ -2,12 +2,10 @@ package metrics
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"skerry/internal/api/admin"
-	"skerry/internal/maintenance/health"
 )
 
 const (
@@ -24,11 +22,6 @@ type uploadCache struct {
 	refreshAt atomic.Int64
 	// report is nil if the last measurement failed.
 	report atomic.Pointer[admin.UploadReport]
-}
-
-func isFirstOnlineServer(status *health.ClusterStatus, name string) bool {
-	index := slices.IndexFunc(status.Servers, func(server health.ServerStatus) bool { return server.State == health.ServerOnline })
-	return index >= 0 && status.Servers[index].Name == name
 }
 
 func (c *uploadCache) collectUploads(e emitter, service *admin.CommandServer) {

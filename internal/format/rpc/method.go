@@ -79,6 +79,7 @@ const (
 	Drain            Method = 110
 	ReadUsage        Method = 111
 	RefreshQuotas    Method = 112
+	GetOverview      Method = 113
 
 	CountAvailableSets Method = 120
 	GetLoad            Method = 121

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"skerry/internal/base/clock"
@@ -17,43 +18,84 @@ import (
 )
 
 const (
-	// markWaitTime lets the marks of most writes in flight arrive, which saves the queries for them.
-	markWaitTime = 50 * time.Millisecond
+	// The marks of most writes in flight arrive within minMarkWait, which saves the queries for them.
+	// A disk waits up to maxMarkWait while it has more writes without a mark than one query may name.
+	minMarkWait, maxMarkWait = 50 * time.Millisecond, 400 * time.Millisecond
+	// queryInterval separates the queries of one disk, however often it is asked.
+	queryInterval = 200 * time.Millisecond
 	// arrivalTimeout is how long a queried disk waits for a write that is still on its way to it.
 	arrivalTimeout      = 300 * time.Millisecond
 	arrivalPollInterval = 10 * time.Millisecond
 	// confirmTimeout bounds a query, including the queried disk's fsync.
 	confirmTimeout = time.Second
-	// maxConfirmCount bounds a query. A peer with more unconfirmed writes is lagging.
-	maxConfirmCount = 8192
+	// maxConfirmCount bounds a query. A peer with more unconfirmed writes is lagging, and is not asked.
+	maxConfirmCount = 256
 )
+
+// queryHistory describes the queries of FindLaggingPeers.
+type queryHistory struct {
+	mutex    sync.Mutex
+	nextTime time.Time
+	// Each peer has confirmed the writes up to its position, so no write is named twice to a peer that holds it.
+	positions [diskset.MaxDiskCount]uint64
+}
+
+func (h *queryHistory) getState() (nextTime time.Time, positions [diskset.MaxDiskCount]uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.nextTime, h.positions
+}
+
+func (h *queryHistory) addQuery(confirmed diskset.Mask, position uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.nextTime = time.Now().Add(queryInterval)
+	for peer := range confirmed.Positions() {
+		h.positions[peer] = max(h.positions[peer], position)
+	}
+}
 
 // FindLaggingPeers returns the peers that may lack a write that the disk stored before the call.
 //
 // Marks alone cannot tell. A mark omits a disk that is merely slower than the next
 // overwrite of the key, and the mark of a write that a disk missed arrives late or never.
-// So each peer is asked about the writes that neither a mark nor its cursor has confirmed.
+// So a peer is asked about the writes that neither a mark nor its cursor has confirmed, if they are few.
 func (s *Source) FindLaggingPeers(ctx context.Context) diskset.Mask {
-	writes, lagging := s.missed.listRecentWrites()
-	if len(writes) == 0 {
-		return lagging
+	nextQueryTime, queriedPositions := s.queries.getState()
+	recent := s.missed.listRecentWrites(queriedPositions)
+	if recent.targets == 0 {
+		return recent.lagging
 	}
-	clock.Sleep(ctx, markWaitTime)
+	startTime := time.Now()
+	clock.Sleep(ctx, max(minMarkWait, time.Until(nextQueryTime)))
+	for s.missed.dropAcknowledged(&recent) > maxConfirmCount && time.Since(startTime) < maxMarkWait {
+		if !clock.Sleep(ctx, minMarkWait) {
+			break
+		}
+	}
+	unconfirmed, lagging := s.missed.listUnconfirmed(&recent)
+
 	var requests [diskset.MaxDiskCount][]byte
 	var targets diskset.Mask
-	for peer := range (s.peers &^ lagging).Positions() {
-		changes := s.missed.filterUnconfirmed(writes, peer, maxConfirmCount)
-		if len(changes) == maxConfirmCount {
-			lagging |= diskset.MaskOf(peer)
-			continue
-		}
-		changes = slices.DeleteFunc(changes, s.isRemoved)
+	isRemoved := map[revisioned.Change]bool{}
+	for peer, changes := range unconfirmed {
+		changes = slices.DeleteFunc(changes, func(change revisioned.Change) bool {
+			if _, isKnown := isRemoved[change]; !isKnown {
+				isRemoved[change] = s.isRemoved(change)
+			}
+			return isRemoved[change]
+		})
 		if len(changes) > 0 {
 			targets |= diskset.MaskOf(peer)
 			requests[peer] = message.AppendChanges(nil, changes)
 		}
 	}
-	return lagging | targets&^s.queryPeers(ctx, targets, &requests)
+	if targets == 0 {
+		return lagging
+	}
+	confirmed := s.queryPeers(ctx, targets, &requests)
+	s.queries.addQuery(confirmed, recent.endPosition)
+	return lagging | targets&^confirmed
 }
 
 // isRemoved reports whether a purge or a slot move has removed change from this disk. The peers

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -166,39 +165,4 @@ func (m *MissedWrites) getStartPosition() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.startPosition
-}
-
-// listRecentWrites returns the peers that may lack untracked writes, and every
-// write that one of the other peers may lack. A newer revision stands for those it superseded.
-func (m *MissedWrites) listRecentWrites() (writes []*trackedWrite, lagging diskset.Mask) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.advance(time.Now())
-	oldestCursor := m.classifiedPosition
-	for peer := range m.peers.Positions() {
-		if m.hasPolled.Has(peer) && m.confirmed[peer] >= m.lastUntracked[peer] {
-			oldestCursor = min(oldestCursor, m.confirmed[peer])
-		} else {
-			lagging |= diskset.MaskOf(peer)
-		}
-	}
-	writes = slices.Concat(m.findMissedAfter(oldestCursor), m.pending)
-	return slices.DeleteFunc(writes, func(write *trackedWrite) bool { return write.isClassified && write.lacking == 0 }), lagging
-}
-
-// filterUnconfirmed returns up to limit of writes that neither a mark nor the cursor of peer has confirmed.
-func (m *MissedWrites) filterUnconfirmed(writes []*trackedWrite, peer, limit int) (changes []revisioned.Change) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, write := range writes {
-		isAcknowledged := write.isClassified && !write.isSuperseded && !write.lacking.Has(peer)
-		if isAcknowledged || write.position <= m.confirmed[peer] {
-			continue
-		}
-		changes = append(changes, write.Change)
-		if len(changes) == limit {
-			break
-		}
-	}
-	return changes
 }

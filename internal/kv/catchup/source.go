@@ -24,6 +24,7 @@ type Source struct {
 	missed *MissedWrites
 
 	reports atomic.Pointer[DiskReports]
+	queries queryHistory
 }
 
 // NewSource returns the Source of the disk of v, which must store its revisions through missed.

@@ -21,6 +21,7 @@ func (s *Store) Stats() Stats {
 		IndexEvictedBytes: usage.IndexEvictedBytes,
 		Reads:             d.Reads.Load(),
 		ReadBytes:         d.ReadBytes.Load(),
+		IndexLookups:      d.IndexLookups.Load(),
 		IndexReads:        d.IndexReads.Load(),
 		Writes:            d.Writes.Load(),
 		WrittenBytes:      d.WrittenBytes.Load(),

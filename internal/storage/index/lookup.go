@@ -11,6 +11,7 @@ import (
 // Pebble's Get ignores the filters of the last level, so it reads a block for an absent key. Every disk
 // of a set looks up each new key, which would cost them all a seek when that block is not cached.
 func (n *Snapshot) GetValue(key []byte) ([]byte, error) {
+	n.Index.device.IndexLookups.Add(1)
 	iterator := n.idleLookup.take()
 	if iterator == nil {
 		var err error
