@@ -4,6 +4,7 @@
 #   local-cluster.sh start DIR skerry|minio [SERVERS=16] [DISKS=4] [BASE_PORT=9000]
 #   local-cluster.sh bench DIR WORKLOAD [FLAG...]  run `skerry bench`, with the servers' CPU time
 #   local-cluster.sh fault DIR WORKLOAD [FLAG...]  the same, pausing a server and replacing a disk
+#   local-cluster.sh scrape DIR WORKLOAD [FLAG...] the same with a paused server, and then also scrapes of all others
 #   local-cluster.sh rebuild DIR [WORKLOAD [FLAG...]]
 #                                                  replace a Skerry disk; print objects/s, and p99 before and during
 #   local-cluster.sh restart DIR                   restart all servers, which empties their caches
@@ -13,13 +14,14 @@
 #   SKERRY          binary to use; by default `start` builds the working tree
 #   SERVER_FLAGS    additional flags for each server
 #   EXTRA_CONFIG    start: YAML to append to cluster.yaml
-#   PHASE_SECONDS   fault, rebuild: length of the healthy and of the fault window (30)
-#   PAUSED_SERVER   fault: index of the paused server (1), or "holder" for the
+#   PHASE_SECONDS   fault, scrape, rebuild: length of each window (30)
+#   PAUSED_SERVER   fault, scrape: index of the paused server (1), or "holder" for the
 #                   lock holder of the hottest pipeline manifest
 #   WIPED_SERVER    fault, rebuild: index of the server whose disk0 is replaced (the next that shares its sets)
 set -euo pipefail
 
 readonly READY_TIMEOUT_SECONDS=120 EXIT_TIMEOUT_SECONDS=60 REBUILD_TIMEOUT_SECONDS=600 WARM_UP_SECONDS=5 RECOVERY_SECONDS=10
+readonly SCRAPE_INTERVAL_SECONDS=15
 
 exit_with_error() {
   echo "local-cluster.sh: $*" >&2
@@ -181,6 +183,36 @@ run_fault_test() {
   wait $bench_pid
 }
 
+# Scrapes all servers except server $1 at once.
+scrape_servers() {
+  local server urls=()
+  for ((server = 0; server < server_count; server++)); do
+    ((server == $1)) || urls+=("http://$(format_address "$server")/-/metrics")
+  done
+  curl --silent --show-error --fail --noproxy '*' --max-time 10 --no-progress-meter --parallel --parallel-immediate \
+    --config <(echo "user = $SKERRY_ACCESS_KEY:$SKERRY_SECRET_KEY") "${urls[@]}" >/dev/null
+}
+
+run_scrape_test() {
+  local phase=${PHASE_SECONDS:-30} paused=${PAUSED_SERVER:-1} pids start_at second
+  mapfile -t pids <"$directory/pids"
+  paused_pid=${pids[paused]}
+  start_at=$(($(date +%s) + 3))
+  exec_bench "$@" --phase run --start-at $start_at --warm-up ${WARM_UP_SECONDS}s --duration $((2 * phase))s \
+    --window "unobserved=0s-${phase}s" --window "scraped=${phase}s-$((2 * phase))s" &
+  bench_pid=$!
+  trap 'kill -CONT $paused_pid; kill $bench_pid 2>/dev/null' EXIT
+  sleep_until $((start_at + 1))
+  kill -STOP "$paused_pid"
+  for ((second = phase + 1; second < 2 * phase; second += SCRAPE_INTERVAL_SECONDS)); do
+    sleep_until $((start_at + WARM_UP_SECONDS + second))
+    scrape_servers "$paused" || echo "a scrape failed" >&2
+  done
+  wait $bench_pid
+  kill -CONT "$paused_pid"
+  trap - EXIT
+}
+
 sum_cpu_ticks() {
   sed 's|.*|/proc/&/stat|' "$directory/pids" | xargs awk '{ ticks += $14 + $15 } END { print ticks }'
 }
@@ -231,6 +263,7 @@ case $action in
 start) create_cluster "$@" ;;
 bench) load_settings && exec_bench "$@" ;;
 fault) load_settings && run_fault_test "$@" ;;
+scrape) load_settings && run_scrape_test "$@" ;;
 rebuild) load_settings && if (($# > 0)); then run_rebuild_test "$@"; else time_rebuild; fi ;;
 restart) load_settings && stop_servers TERM && start_servers ;;
 stop) load_settings && stop_servers KILL && rm -rf "$directory" ;;
