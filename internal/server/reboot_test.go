@@ -14,6 +14,7 @@ import (
 	"skerry/internal/server"
 	"skerry/internal/storage/hookfs"
 	"skerry/internal/storage/pagecache"
+	"skerry/internal/testutil/testbytes"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -33,7 +34,7 @@ func TestRebootedServerTakesNoLoadUntilItsIndexIsInMemory(t *testing.T) {
 		}})
 		store := c.Nodes[rebooted].Replicas.Store(0)
 		for index := range indexSize / valueSize {
-			require.NoError(t, store.SetRetainedState(fmt.Sprint("name", index), make([]byte, valueSize)))
+			require.NoError(t, store.SetRetainedState(fmt.Sprint("name", index), testbytes.Generate(index, valueSize)))
 		}
 		require.NoError(t, store.Checkpoint())
 		time.Sleep(10 * time.Second)
