@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"skerry/internal/cli/bench"
+	"skerry/internal/cli/bench/seeded"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/config"
 )
@@ -30,7 +32,7 @@ type benchCommand struct {
 }
 
 type benchRunCommand struct {
-	Workload string `arg:"" help:"One of pipeline, put, get, get-once, head, hot-key, counter, range, range-abandon, list, list-one, list-delimiter, bulk-delete, copy, multipart, download."`
+	Workload string `arg:"" help:"One of pipeline, put, get, get-popular, get-once, head, hot-key, counter, range, range-abandon, list, list-one, list-delimiter, bulk-delete, copy, multipart, download."`
 
 	Config        string   `group:"Target" placeholder:"FILE" help:"Cluster configuration. Supplies the endpoints, credentials and erasure sets."`
 	Endpoint      []string `group:"Target" placeholder:"URL" help:"S3 URLs, with ranges such as http://node{0...47}:9000."`
@@ -42,17 +44,19 @@ type benchRunCommand struct {
 	Prefix        string   `group:"Target" default:"bench" help:"First component of every key."`
 	SignPayload   bool     `group:"Target" help:"Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD."`
 
-	Phase     bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
-	Keys      int             `group:"Data" help:"Number of keys (pipeline: of indexes). The default depends on the workload."`
-	Size      bench.SizeRange `group:"Data" placeholder:"SIZE[-MAX]" help:"Object size or log-uniform range, such as 1KiB-64KiB. The default depends on the workload."`
-	Manifests int             `group:"Data" default:"1000" help:"Number of manifests in pipeline."`
-	Files     int             `group:"Data" default:"16" help:"Number of large files in pipeline."`
-	FileSize  bench.Size      `group:"Data" default:"256MiB" help:"Size of each large file in pipeline."`
-	PartSize  bench.Size      `group:"Data" default:"16MiB" help:"Part size of multipart uploads."`
-	RangeSize bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
-	AuditKeys int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
-	Seed      uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
-	OnlyDisk  string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
+	Phase         bench.Phase     `group:"Data" default:"all" enum:"all,load,run" help:"Write the data set (load), use an existing one (run), or both (all)."`
+	Keys          int             `group:"Data" help:"Number of keys (pipeline: of indexes). The default depends on the workload."`
+	Size          bench.SizeRange `group:"Data" placeholder:"SIZE[-MAX]" help:"Object size or log-uniform range, such as 1KiB-64KiB. The default depends on the workload."`
+	Manifests     int             `group:"Data" default:"1000" help:"Number of manifests in pipeline."`
+	Files         int             `group:"Data" default:"16" help:"Number of large files in pipeline."`
+	FileSize      bench.Size      `group:"Data" default:"256MiB" help:"Size of each large file in pipeline."`
+	PartSize      bench.Size      `group:"Data" default:"16MiB" help:"Part size of multipart uploads."`
+	RangeSize     bench.Size      `group:"Data" default:"64KiB" help:"Bytes read by a range request."`
+	AuditKeys     int             `group:"Data" default:"20000" help:"Maximum number of created keys to read back after the run."`
+	Seed          uint64          `group:"Data" help:"Seed of key popularity and operation order; new for each run by default."`
+	SeededObjects int             `group:"Data" placeholder:"INT" help:"Use this many objects that test/harddisk has written to the disks, instead of loaded objects and files."`
+	DataSeed      uint64          `group:"Data" help:"Seed of those objects."`
+	OnlyDisk      string          `group:"Data" placeholder:"SERVER:PATH" help:"With --phase load and --config, write only the keys that have shards on this disk."`
 
 	Rate          float64       `group:"Load" help:"Operations per second of all processes together, in an open loop. Without it, the loop is closed."`
 	Clients       int           `group:"Load" help:"Clients of the closed loop in this process. The default depends on the workload."`
@@ -68,10 +72,11 @@ type benchRunCommand struct {
 
 	Window    []bench.Interval `group:"Report" placeholder:"NAME=START-END" help:"Also report a range of offsets from the end of the warm-up, such as fault=30s-60s."`
 	ServerPID []int            `group:"Report" name:"server-pid" placeholder:"PID" help:"Local processes whose CPU time is reported."`
+	Trace     string           `group:"Report" placeholder:"FILE" help:"Write a line for each operation: start and latency in microseconds, name, result and key."`
 	benchOutput
 }
 
-func (c *benchRunCommand) Run(ctx context.Context) error {
+func (c *benchRunCommand) Run(ctx context.Context) (err error) {
 	options := bench.Options{
 		AccessKey: c.AccessKey, SecretKey: c.SecretKey, Bucket: c.Bucket, Prefix: c.Prefix, SignPayload: c.SignPayload,
 		Workload: c.Workload, Phase: c.Phase, Seed: c.Seed, KeyCount: c.Keys, Sizes: c.Size,
@@ -80,12 +85,22 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		Rate: c.Rate, ClientCount: c.Clients, MaxInFlight: c.MaxInFlight, MaxOperations: c.MaxOperations,
 		WarmUp: c.WarmUp, Duration: c.Duration, AttemptCount: c.Attempts, Timeout: c.Timeout,
 		ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount, Windows: c.Window, ServerPIDs: c.ServerPID,
+		Seeded: seeded.Set{Count: c.SeededObjects, Seed: c.DataSeed},
 	}
 	if c.StartAt != 0 {
 		options.StartTime = time.Unix(c.StartAt, 0)
 	}
 	if err := c.resolveTarget(ctx, &options); err != nil {
 		return err
+	}
+	if c.Trace != "" {
+		file, createErr := os.Create(c.Trace)
+		if createErr != nil {
+			return createErr
+		}
+		trace := bufio.NewWriter(file)
+		options.Trace = trace
+		defer func() { err = errors.Join(err, trace.Flush(), file.Close()) }()
 	}
 	debug.SetGCPercent(benchGCPercent)
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -81,6 +81,24 @@ func (p contentPool) newContent(s stamp) *content {
 	return &content{pool: p, header: s.encode(), size: s.size}
 }
 
+// newObjectContent returns the body of an immutable object.
+func (p contentPool) newObjectContent(key string, size int64) *content {
+	return p.newContent(stamp{keyHash: xxh3.HashString(key), size: size})
+}
+
+// Bodies computes the bytes that Run expects in immutable objects. It is safe for concurrent use.
+type Bodies struct{ pool contentPool }
+
+// NewBodies allocates about 4 MiB.
+func NewBodies() Bodies { return Bodies{pool: newContentPool()} }
+
+// ReadAt fills b from offset in the object at key, which has size bytes.
+func (bodies Bodies) ReadAt(b []byte, key string, size, offset int64) {
+	for _, slice := range bodies.pool.newObjectContent(key, size).listSlices(offset, offset+int64(len(b))) {
+		b = b[copy(b, slice):]
+	}
+}
+
 // getSlice returns the longest contiguous prefix of the bytes in [offset, end).
 func (c *content) getSlice(offset, end int64) []byte {
 	if offset < stampSize {

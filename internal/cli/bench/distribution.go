@@ -30,6 +30,33 @@ func (d distribution) sampleIndex(random *rand.Rand) int {
 	return index
 }
 
+// maxTabulatedRanks bounds the table of a popularity, which would otherwise take 8 bytes for each key.
+const maxTabulatedRanks = 1 << 20
+
+// popularity is a Zipf distribution whose exponent is not 1. Beyond its table it uses the integral of the weights.
+type popularity struct {
+	head     distribution
+	count    int
+	exponent float64
+}
+
+func newPopularity(count int, exponent float64) popularity {
+	return popularity{head: newZipf(min(count, maxTabulatedRanks), exponent), count: count, exponent: exponent}
+}
+
+func (p popularity) sampleRank(random *rand.Rand) int {
+	if len(p.head) == p.count {
+		return p.head.sampleIndex(random)
+	}
+	power := 1 - p.exponent
+	low, high := math.Pow(float64(len(p.head)), power), math.Pow(float64(p.count), power)
+	headWeight, tailWeight := p.head[len(p.head)-1], (high-low)/power
+	if random.Float64()*(headWeight+tailWeight) < headWeight {
+		return p.head.sampleIndex(random)
+	}
+	return min(p.count-1, int(math.Pow(low+random.Float64()*(high-low), 1/power)))
+}
+
 // permuteIndex is a bijection on [0, count) that separates adjacent ranks.
 func permuteIndex(rank, count int, seed uint64) int {
 	const prime = 2654435761 // above maxKeyCount, hence coprime with count

@@ -72,12 +72,12 @@ func (l *ledger) advanceClock() uint64 {
 	return l.clock.Add(1)
 }
 
-func (l *ledger) beginCreate(index int, isCopy bool) (sequence int) {
+func (l *ledger) beginCreate(index, directory int, isCopy bool) (sequence int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	sequence = len(l.entries)
 	l.entries = append(l.entries, ledgerEntry{index: int32(index), isCopy: isCopy})
-	l.byDirectory[index/directorySize] = append(l.byDirectory[index/directorySize], sequence)
+	l.byDirectory[directory] = append(l.byDirectory[directory], sequence)
 	return sequence
 }
 

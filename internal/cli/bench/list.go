@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 )
@@ -50,7 +51,7 @@ func (s *objectSet) listPage(c *client, query url.Values, maxKeys int, verify fu
 
 // listKeys lists the first maxKeys keys of a random directory.
 func (s *objectSet) listKeys(c *client, maxKeys int) error {
-	directory := c.random.IntN(s.count) / directorySize
+	directory := s.findDirectory(c.random.IntN(s.count))
 	return s.listPage(c, url.Values{"prefix": {s.formatDirectory(directory)}}, maxKeys, func(page *listResult, startedAt uint64) error {
 		return s.verifyKeys(page, directory, startedAt)
 	})
@@ -89,8 +90,7 @@ func (s *objectSet) listDirectories(c *client) error {
 // verifyKeys checks the first page of a directory. The keys of other runs and
 // processes may be present or absent; only their names and sizes are checked.
 func (s *objectSet) verifyKeys(page *listResult, directory int, startedAt uint64) error {
-	prefix := s.formatDirectory(directory)
-	nextIndex, endIndex := directory*directorySize, min(s.count, (directory+1)*directorySize)
+	loaded, nextOffset := s.listDirectory(directory), 0
 	var lastKey string
 	var ownKeys []string
 	for _, object := range page.Contents {
@@ -98,26 +98,25 @@ func (s *objectSet) verifyKeys(page *listResult, directory int, startedAt uint64
 			return newWrongAnswer("key=%q is out of order after %q", object.Key, lastKey)
 		}
 		lastKey = object.Key
-		name, hasPrefix := strings.CutPrefix(object.Key, prefix)
-		digits, _, isCreated := strings.Cut(name, ".")
-		offset, err := strconv.ParseUint(digits, 10, 8)
-		index := directory*directorySize + int(offset)
-		if !hasPrefix || err != nil || len(digits) != 2 || index >= endIndex {
+		// A created key is a loaded one with a suffix, and so follows it.
+		offset := sort.Search(len(loaded), func(offset int) bool { return loaded[offset].Key > object.Key }) - 1
+		suffix, hasPrefix := strings.CutPrefix(object.Key, loaded[max(offset, 0)].Key)
+		if !hasPrefix || suffix != "" && suffix[0] != '.' {
 			return newWrongAnswer("key=%q was never written under this prefix", object.Key)
 		}
-		if expected := s.computeSize(index); object.Size != expected {
+		if expected := loaded[offset].Size; object.Size != expected {
 			return newWrongAnswer("key=%q has size=%d, expected %d", object.Key, object.Size, expected)
 		}
-		if !isCreated && index == nextIndex {
-			nextIndex++
+		if suffix == "" && offset == nextOffset {
+			nextOffset++
 		}
-		if strings.Contains(name, s.ownSuffix) {
+		if strings.HasPrefix(suffix, s.ownSuffix) {
 			ownKeys = append(ownKeys, object.Key)
 		}
 	}
 	isCovered := func(key string) bool { return !page.IsTruncated || key <= lastKey }
-	if nextIndex < endIndex && isCovered(s.formatKey(nextIndex)) {
-		return newWrongAnswer("loaded key=%q is missing", s.formatKey(nextIndex))
+	if nextOffset < len(loaded) && isCovered(loaded[nextOffset].Key) {
+		return newWrongAnswer("loaded key=%q is missing", loaded[nextOffset].Key)
 	}
 	return s.verifyOwnKeys(ownKeys, directory, startedAt, isCovered)
 }

@@ -9,18 +9,15 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const (
-	// directorySize is the number of loaded keys under one prefix.
-	directorySize = 100
-	// Larger objects are loaded by multipart upload, as real clients do.
-	maxSingleLoadSize = 64 << 20
-)
+// Larger objects are loaded by multipart upload, as real clients do.
+const maxSingleLoadSize = 64 << 20
 
 // objectSet performs and verifies the operations on immutable objects. It has
-// count loaded objects, named PREFIX/DDDDDD/NN, which every run shares. A run
+// count loaded objects, which every run shares. A run
 // creates further keys by appending a suffix to those names, and deletes only
 // its own keys. The name of a key determines its size and content.
 type objectSet struct {
+	catalog
 	prefix string
 	count  int
 	sizes  SizeRange
@@ -33,21 +30,18 @@ type objectSet struct {
 }
 
 func newObjectSet(options *Options, count int, sizes SizeRange, writer writerID, pool contentPool) *objectSet {
+	prefix := fmt.Sprintf("%s/objects-%d-%d-%d/", options.Prefix, count, sizes.min, sizes.max)
 	return &objectSet{
-		prefix: fmt.Sprintf("%s/objects-%d-%d-%d/", options.Prefix, count, sizes.min, sizes.max),
-		count:  count, sizes: sizes, pool: pool,
+		catalog: numberedCatalog{prefix: prefix, count: count, sizes: sizes},
+		prefix:  prefix, count: count, sizes: sizes, pool: pool,
 		ownSuffix:  fmt.Sprintf(".%08x-%d-", writer.run, writer.process),
 		etagHashes: make([]atomic.Uint32, count),
 		ledger:     ledger{byDirectory: map[int][]int{}},
 	}
 }
 
-func (s *objectSet) formatDirectory(directory int) string {
-	return fmt.Sprintf("%s%06d/", s.prefix, directory)
-}
-
-func (s *objectSet) formatKey(index int) string {
-	return s.formatDirectory(index/directorySize) + strconv.Itoa(directorySize + index%directorySize)[1:]
+func (s *objectSet) replaceCatalog(objects catalog, count int) {
+	s.catalog, s.count, s.etagHashes = objects, count, make([]atomic.Uint32, count)
 }
 
 func (s *objectSet) formatCreatedKey(sequence int) string {
@@ -59,12 +53,8 @@ func (s *objectSet) formatAbsentKey(c *client) string {
 	return s.formatKey(c.random.IntN(s.count)) + "-absent-" + strconv.FormatUint(uint64(c.random.Uint32()), 16)
 }
 
-func (s *objectSet) computeSize(index int) int64 {
-	return s.sizes.selectSize(xxh3.HashStringSeed(s.prefix, uint64(index)))
-}
-
 func (s *objectSet) newContent(key string, index int) *content {
-	return s.pool.newContent(stamp{keyHash: xxh3.HashString(key), size: s.computeSize(index)})
+	return s.pool.newObjectContent(key, s.computeSize(index))
 }
 
 func (s *objectSet) loadObject(c *client, index int) error {
@@ -87,7 +77,7 @@ const (
 
 func (s *objectSet) createObject(c *client, method creationMethod) (err error) {
 	index := c.random.IntN(s.count)
-	sequence := s.ledger.beginCreate(index, method == createByCopy)
+	sequence := s.ledger.beginCreate(index, s.findDirectory(index), method == createByCopy)
 	key := s.formatCreatedKey(sequence)
 	switch method {
 	case createByPut:

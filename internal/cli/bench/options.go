@@ -10,11 +10,13 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"skerry/internal/base/parse"
+	"skerry/internal/cli/bench/seeded"
 )
 
 // Phase selects whether Run writes the data set, runs the workload, or both.
@@ -36,6 +38,9 @@ const (
 // namePattern admits only names that need no escaping in a URL or in XML.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
+// seededWorkloads accept Options.Seeded.
+var seededWorkloads = []string{"pipeline", "get", "get-popular", "head", "list"}
+
 // Options configures Run. KeyCount, Sizes and ClientCount take the workload's
 // default when they are zero.
 type Options struct {
@@ -53,6 +58,8 @@ type Options struct {
 	Seed     uint64
 	KeyCount int
 	Sizes    SizeRange
+	// Seeded, unless its Count is 0, replaces the objects and files that PhaseLoad would write. The cluster must already hold it.
+	Seeded seeded.Set
 	// ManifestCount, FileCount and FileSize apply to the pipeline workload.
 	ManifestCount int
 	FileCount     int
@@ -83,6 +90,8 @@ type Options struct {
 	LocateSet func(bucket, key string) int
 	// OnlySet, if not nil, makes PhaseLoad skip the keys of other sets. It requires LocateSet.
 	OnlySet *int
+	// Trace, if not nil, receives a line for each operation. It needs no lock, and its errors are ignored.
+	Trace io.Writer
 	// ServerPIDs lists local processes whose CPU time is reported.
 	ServerPIDs []int
 
@@ -211,6 +220,10 @@ func (o *Options) validate(w *workload) error {
 		"process-index=%d must be at least 0 and below process-count=%d", o.ProcessIndex, o.ProcessCount)
 	require(o.ProcessCount <= 1 || o.Phase == PhaseLoad || o.Phase == PhaseRun && !o.StartTime.IsZero(),
 		"process-count=%d needs --phase load, or --phase run with --start-at", o.ProcessCount)
+	if o.Seeded.Count != 0 {
+		problems = append(problems, o.Seeded.Validate())
+		require(slices.Contains(seededWorkloads, w.name), "workload %s cannot use seeded objects: expected one of %s", w.name, strings.Join(seededWorkloads, ", "))
+	}
 	for _, window := range o.Windows {
 		require(window.EndSeconds <= o.Duration.Seconds(), "window %s ends after duration=%v", window.Name, o.Duration)
 	}

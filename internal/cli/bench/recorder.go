@@ -24,6 +24,16 @@ type sample struct {
 	sendDelay, latency time.Duration
 }
 
+func (s *sample) describeResult() string {
+	switch {
+	case s.isCaught:
+		return "caught"
+	case s.err != nil:
+		return "failed"
+	}
+	return "completed"
+}
+
 // recorder accumulates samples in a report.
 type recorder struct {
 	options *Options
@@ -91,6 +101,9 @@ func (r *recorder) applySample(s *sample) {
 	if s.err != nil {
 		r.recordError(s.err, endSeconds)
 		latency = max(latency, r.options.Timeout) // Fast failures must not improve percentiles.
+	}
+	if r.options.Trace != nil {
+		fmt.Fprintf(r.options.Trace, "%d\t%d\t%s\t%s\t%s\n", s.scheduled.UnixMicro(), s.latency.Microseconds(), s.operation, s.describeResult(), s.key)
 	}
 	if startSeconds >= 0 && r.options.Rate > 0 {
 		r.report.SendDelay.addLatency(s.sendDelay)

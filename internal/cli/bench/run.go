@@ -32,7 +32,7 @@ type runner struct {
 
 	objects, files     *objectSet
 	manifests          *manifestSet
-	objectPopularity   distribution
+	objectPopularity   popularity
 	manifestPopularity distribution
 	mix                distribution
 
@@ -105,7 +105,6 @@ func newRunner(options *Options, progress io.Writer) (*runner, error) {
 	case pipelineKeys:
 		objectCount, fileCount, manifestCount = options.KeyCount, options.FileCount, options.ManifestCount
 		fileSizes, manifestSizes = NewSizeRange(options.FileSize, options.FileSize), NewSizeRange(1<<10, 16<<10)
-		r.objectPopularity = newZipf(objectCount, indexExponent)
 	case filesOnly:
 		fileCount = options.KeyCount
 	case manifestsOnly:
@@ -116,6 +115,10 @@ func newRunner(options *Options, progress io.Writer) (*runner, error) {
 	pool := newContentPool()
 	r.objects = newObjectSet(options, objectCount, options.Sizes, writer, pool)
 	r.files = newObjectSet(options, fileCount, fileSizes, writer, pool)
+	if options.Seeded.Count != 0 {
+		r.selectSeededObjects(options.Seeded)
+	}
+	r.objectPopularity = newPopularity(r.objects.count, indexExponent)
 	r.manifests = newManifestSet(options, manifestCount, manifestSizes, writer, pool)
 	r.manifestPopularity = newZipf(manifestCount, manifestExponent)
 	r.mix = newDistribution(len(w.operations), func(index int) float64 { return w.operations[index].weight })
@@ -146,10 +149,13 @@ type loadedKeys struct {
 	sizes       SizeRange
 	write, read func(c *client, index int) error
 	formatKey   func(index int) string
+	// isSeeded is set if PhaseLoad does not write the keys.
+	isSeeded bool
 }
 
 func (s *objectSet) describeKeys(name string) loadedKeys {
-	return loadedKeys{name: name, count: s.count, sizes: s.sizes, write: s.loadObject, read: s.headObject, formatKey: s.formatKey}
+	_, isSeeded := s.catalog.(seededCatalog)
+	return loadedKeys{name: name, count: s.count, sizes: s.sizes, write: s.loadObject, read: s.headObject, formatKey: s.formatKey, isSeeded: isSeeded}
 }
 
 func (r *runner) listLoadedKeys() (parts []loadedKeys) {
@@ -183,6 +189,9 @@ func (r *runner) loadDataSet(ctx context.Context) error {
 	}
 	stride, first := r.options.ProcessCount, r.options.ProcessIndex
 	for _, part := range r.listLoadedKeys() {
+		if part.isSeeded {
+			continue
+		}
 		startTime := time.Now()
 		count := (part.count - first + stride - 1) / stride
 		var writtenCount atomic.Int64

@@ -46,7 +46,7 @@ const (
 
 func listPipelineOperations() []operation {
 	return []operation{
-		{"index-get", 45, func(r *runner, c *client) error { return r.objects.getObject(c, r.selectPopularObject(c)) }},
+		{"index-get", 45, getPopularObject},
 		{"index-head", 10, func(r *runner, c *client) error { return r.objects.headObject(c, r.selectPopularObject(c)) }},
 		{"index-head-absent", 2, func(r *runner, c *client) error { return r.objects.headAbsent(c) }},
 		{"index-put", 5, putNewKey},
@@ -80,6 +80,7 @@ func listWorkloads() []workload {
 		pipeline,
 		define("put", small, newKeysOnly, putNewKey),
 		define("get", small, objectsOnly, getRandomObject),
+		define("get-popular", pipeline, objectsOnly, getPopularObject),
 		define("get-once", finite, objectsOnly, getNextObject),
 		define("head", small, objectsOnly, func(r *runner, c *client) error { return r.objects.headObject(c, c.random.IntN(r.objects.count)) }),
 		define("hot-key", singleKey, manifestsOnly, putManifest),
@@ -137,11 +138,15 @@ func EstimateThreadCount(options Options, availableCount int) int {
 }
 
 func (r *runner) selectPopularObject(c *client) int {
-	return permuteIndex(r.objectPopularity.sampleIndex(c.random), r.objects.count, r.options.Seed)
+	return permuteIndex(r.objectPopularity.sampleRank(c.random), r.objects.count, r.options.Seed)
 }
 
 func putNewKey(r *runner, c *client) error {
 	return r.objects.createObject(c, createByPut)
+}
+
+func getPopularObject(r *runner, c *client) error {
+	return r.objects.getObject(c, r.selectPopularObject(c))
 }
 
 func getRandomObject(r *runner, c *client) error {
