@@ -15,7 +15,9 @@ func TestListingOfSeededObjectsIsVerified(t *testing.T) {
 	objects := newObjectSet(&Options{}, 0, SizeRange{}, writerID{}, nil)
 	objects.replaceCatalog(seededCatalog{set: set, findObject: seeded.FindSmall}, set.CountSmall())
 	for directory := 0; directory < set.Count/seeded.DirectorySize; directory += 99 {
-		verifyPage := func(contents []listedObject) error { return objects.verifyKeys(&listResult{Contents: contents}, directory, 0) }
+		verifyPage := func(contents []listedObject) error {
+			return objects.verifyKeys(&listResult{Contents: contents}, directory, 0)
+		}
 		loaded := objects.listDirectory(directory)
 		require.NoError(t, verifyPage(loaded))
 		require.NoError(t, verifyPage(slices.Insert(slices.Clone(loaded), 1, listedObject{Key: loaded[0].Key + ".other-run", Size: loaded[0].Size})))

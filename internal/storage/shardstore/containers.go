@@ -44,9 +44,14 @@ func parseContainerName(name string) (id container.ID, valid bool) {
 	return container.ID(number), hasSuffix && err == nil
 }
 
-func (s *Store) resolveContainerPath(id container.ID) string {
+// FormatContainerPath returns the path of a container relative to its disk.
+func FormatContainerPath(id container.ID) string {
 	name := formatContainerName(id)
-	return s.volume.ResolvePath(volume.FormatExtentDirectory(int(xxh3.HashString(name)%volume.ExtentDirectoryCount)) + "/" + name)
+	return volume.FormatExtentDirectory(int(xxh3.HashString(name)%volume.ExtentDirectoryCount)) + "/" + name
+}
+
+func (s *Store) resolveContainerPath(id container.ID) string {
+	return s.volume.ResolvePath(FormatContainerPath(id))
 }
 
 // reserveContainerSpace returns space for size bytes. The caller must call finishReservation.

@@ -87,8 +87,13 @@ func (s *logState) prepareGroup(size int) *group {
 	return open
 }
 
+// FormatSegmentPath returns the path, relative to its disk, of the segment that begins at start.
+func FormatSegmentPath(start uint64) string {
+	return volume.LogDirectory + "/" + fmt.Sprintf(segmentNameFormat, start)
+}
+
 func (l *Log) newSegment(bounds log.Span) Segment {
-	return Segment{Span: bounds, Path: l.volume.ResolvePath(volume.LogDirectory + "/" + fmt.Sprintf(segmentNameFormat, bounds.Start))}
+	return Segment{Span: bounds, Path: l.volume.ResolvePath(FormatSegmentPath(bounds.Start))}
 }
 
 // FindSegment returns the first segment that ends after position, or else the active segment.

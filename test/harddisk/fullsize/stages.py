@@ -1,0 +1,165 @@
+"""The stages of a run. Every machine goes through all of them, and does its own part of each."""
+
+import argparse
+import contextlib
+import gzip
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from processes import poll_condition
+
+from fullsize.barrier import Barrier
+from fullsize.client import LIFECYCLE_RULE, PIPELINE, Client
+from fullsize.machine import Machine
+from fullsize.setup import PAUSED_SERVER, REPLACED_SERVER
+
+GENERATOR_START_SECONDS, WARM_UP_SECONDS, FAULT_SECONDS = 4, 5, 30
+FIRST_SCRAPE_SECONDS = 7
+# A request has three attempts of 5 s, and an audit follows the run.
+GENERATOR_END_SECONDS = 60
+CATCH_UP_STATE_NAME = "replica/progress"
+
+
+class Stages:
+    def __init__(self, machine: Machine, client: Client | None, barrier: Barrier, options: argparse.Namespace) -> None:
+        self.machine, self.client, self.barrier, self.options, self.events = machine, client, barrier, options, machine.events
+
+    def begin_stage(self, name: str) -> float:
+        self.machine.report_exits()
+        start_time = self.barrier.wait_for_parties()
+        print(f"{time.strftime('%T')} {name}", flush=True)
+        return start_time
+
+    @contextlib.contextmanager
+    def record_window(self, name: str) -> Iterator[None]:
+        before = self.machine.read_counters()
+        yield
+        self.events.add_event("window", name=name, before=before, after=self.machine.read_counters(), clock_offset=self.barrier.clock_offset)
+
+    def seed_cluster(self) -> None:
+        """The empty cluster runs once, so that its disks have joined their set and have the bucket."""
+        self.machine.format_disks()
+        self.begin_stage("first start")
+        self.machine.start_servers()
+        if self.client:
+            self.client.load_manifests()
+        self.begin_stage("seeding")
+        self.machine.stop_servers()
+        self.machine.seed_disks()
+
+    def time_start(self, name: str) -> None:
+        """Starts the stopped servers, whose page caches are empty."""
+        self.machine.set_delay(True)
+        start_time, timeout_seconds = self.begin_stage(name) - self.barrier.clock_offset, self.options.start_timeout
+        with self.record_window(name), ThreadPoolExecutor(1) as executor:
+            self.machine.start_servers()
+            readiness = executor.submit(self.machine.time_readiness, f"{name}: ready", start_time, timeout_seconds)
+            if self.client:
+                is_serving = poll_condition(self.client.can_write, timeout_seconds, interval_seconds=0.5)
+                self.events.add_event("phase", name=f"{name}: first PUT", seconds=time.time() - start_time if is_serving else None)
+            readiness.result()
+
+    def run_closed_loop(self, name: str, arguments: str, seconds: int, is_seeded: bool = True) -> None:
+        self.begin_stage(name)
+        if self.client:
+            generator = self.client.start_generator(name, f"{arguments} --phase run --warm-up 0s --duration {seconds}s --audit-keys 0", is_seeded)
+            self.client.record_report(name, generator, seconds + GENERATOR_END_SECONDS)
+
+    def fill_caches(self) -> None:
+        """Also reads and verifies objects of all sizes. The lifecycle rule comes last, so that its scan has the delays."""
+        self.begin_stage("delays off")
+        self.machine.set_delay(False)
+        self.run_closed_loop("verification", "get --clients 16", 3)
+        self.run_closed_loop("warm-up", "get-popular --clients 256", self.options.warm_up_seconds)
+        self.begin_stage("delays on")
+        self.machine.set_delay(True)
+        if self.client:
+            self.client.fetch_status()
+            self.client.send_s3_request("PUT", "", {"lifecycle": ""}, LIFECYCLE_RULE)
+
+    def measure_pipeline(self, name: str, seconds: int, is_monitored: bool = True, pauses_server: bool = False) -> None:
+        warm_up_time = int(self.begin_stage(name)) + GENERATOR_START_SECONDS
+        start_time, setup = warm_up_time + WARM_UP_SECONDS, self.machine.setup
+        trace_path = setup.work_directory / f"{name}.requests"
+        with contextlib.ExitStack() as monitoring:
+            if self.client:
+                load = f"--rate {self.options.rate} --start-at {warm_up_time} --warm-up {WARM_UP_SECONDS}s --duration {seconds}s"
+                generator = self.client.start_generator(name, f"{PIPELINE} --phase run {load} --audit-keys 100 --trace {trace_path}")
+                if is_monitored:
+                    monitoring.enter_context(self.client.run_monitoring(start_time + FIRST_SCRAPE_SECONDS))
+            self.barrier.sleep_until(start_time)
+            with self.record_window(name):
+                if pauses_server:
+                    self.machine.signal_server(PAUSED_SERVER, signal.SIGSTOP)
+                self.barrier.sleep_until(start_time + seconds)
+            self.machine.signal_server(PAUSED_SERVER, signal.SIGCONT)
+        if self.client:
+            self.client.record_report(name, generator, GENERATOR_END_SECONDS)
+            with (
+                contextlib.suppress(FileNotFoundError),
+                trace_path.open("rb") as trace,
+                gzip.open(setup.output_directory / f"{name}.requests.gz", "wb") as copy,
+            ):
+                shutil.copyfileobj(trace, copy)
+
+    def measure_faults(self, name: str) -> None:
+        for number in range(1, self.options.repeats + 1):
+            self.measure_pipeline(f"{name}-unmonitored-{number}", FAULT_SECONDS, is_monitored=False, pauses_server=True)
+            self.measure_pipeline(f"{name}-{number}", FAULT_SECONDS, pauses_server=True)
+
+    def modify_replaced_disk(self, name: str, command: str, *arguments: str) -> None:
+        """Restarts REPLACED_SERVER around a command of the seeder."""
+        self.begin_stage(name)
+        if REPLACED_SERVER in self.machine.disks:
+            indexes = [REPLACED_SERVER]
+            self.machine.set_delay(False, indexes)
+            self.machine.stop_servers(indexes)
+            self.machine.run_seeder(command, REPLACED_SERVER, *arguments)
+            self.machine.disks[REPLACED_SERVER].remount_filesystem()  # The server's cgroup must pay for its page cache.
+            self.machine.start_servers(indexes)
+            poll_condition(lambda: self.machine.is_ready(REPLACED_SERVER), self.options.start_timeout, interval_seconds=0.2)
+            self.machine.set_delay(True, indexes)
+
+    def run_healthy(self) -> None:
+        self.measure_pipeline("healthy-unmonitored", FAULT_SECONDS, is_monitored=False)
+        self.measure_pipeline("healthy", FAULT_SECONDS)
+
+    def run_extents(self) -> None:
+        """The main job, in the phase that takes most of a rebuild's time."""
+        self.modify_replaced_disk("dropping extents", "drop-extents")
+        self.begin_stage("waiting for the rebuild")
+        if self.client and not self.client.wait_for_status(lambda status: status["replaced"].get("repaired_bytes", 0) > 0, self.options.start_timeout):
+            self.events.add_event("error", text="the rebuild of the extents did not begin")
+        self.measure_faults("fault-extents")
+
+    def run_comparison(self) -> None:
+        self.modify_replaced_disk("deleting cursors", "forget", CATCH_UP_STATE_NAME)
+        self.measure_pipeline("comparison", self.options.healing_seconds)
+
+    def run_records(self) -> None:
+        self.begin_stage("replacing the disk")
+        if REPLACED_SERVER in self.machine.disks:
+            self.machine.replace_disk(REPLACED_SERVER)
+        self.measure_pipeline("records", self.options.healing_seconds)
+        self.measure_faults("fault-records")
+
+    def run_ingest(self) -> None:
+        self.run_closed_loop("ingest", "put --size 64-96 --clients 2000", self.options.healing_seconds, is_seeded=False)
+        self.begin_stage("stopping")
+        self.machine.stop_servers()
+        for disk in self.machine.disks.values():
+            disk.remount_filesystem()
+        self.time_start("restart after the ingest")
+
+
+# In execution order. Each leaves the set with the damage that it has done.
+OPTIONAL_STAGES = {
+    "healthy": Stages.run_healthy,
+    "extents": Stages.run_extents,
+    "comparison": Stages.run_comparison,
+    "records": Stages.run_records,
+    "ingest": Stages.run_ingest,
+}
