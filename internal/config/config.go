@@ -170,7 +170,7 @@ func (m Memory) validate() error {
 		name string
 		size ByteSize
 	}{
-		{"object_cache", m.ObjectCache}, {"index_cache", m.IndexCache},
+		{"object_cache", m.ObjectCache}, {"extent_cache", m.ExtentCache}, {"index_cache", m.IndexCache},
 		{"request_buffers", m.RequestBuffers}, {"stream_buffers", m.StreamBuffers},
 	} {
 		if limit.size != 0 && limit.size < minMemoryLimit {

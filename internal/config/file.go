@@ -70,6 +70,7 @@ type S3 struct {
 // Memory bounds the caches and buffers of each server.
 type Memory struct {
 	ObjectCache    ByteSize `yaml:"object_cache,omitempty"`
+	ExtentCache    ByteSize `yaml:"extent_cache,omitempty"`
 	IndexCache     ByteSize `yaml:"index_cache,omitempty"`
 	RequestBuffers ByteSize `yaml:"request_buffers,omitempty"`
 	StreamBuffers  ByteSize `yaml:"stream_buffers,omitempty"`

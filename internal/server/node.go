@@ -247,7 +247,7 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	if err != nil {
 		return err
 	}
-	n.createExtentServices(int64(cluster.Memory.StreamBuffers), logger)
+	n.createExtentServices(cluster.Memory, logger)
 	n.createObjectLayer(logger)
 	services := local.Services{
 		Replicas: n.Replicas, Records: n.Records, Extents: n.Extents, Reconstructor: n.Reconstructor,
@@ -259,16 +259,16 @@ func (n *Node) createServices(cluster *config.Config, logger *slog.Logger) (err 
 	return nil
 }
 
-func (n *Node) createExtentServices(memoryBytes int64, logger *slog.Logger) {
+func (n *Node) createExtentServices(memory config.Memory, logger *slog.Logger) {
 	sets := n.Sets
 	n.ExtentFetcher = fetch.New(n.Transport, sets)
 	n.Reconstructor = extentrepair.New(n.Transport, sets, n.ExtentFetcher)
 	n.ExtentServer = extentserver.New(extentserver.Options{
-		Transport: n.Transport, Sets: sets, Disks: n.Replicas, Reconstructor: n.Reconstructor,
+		Transport: n.Transport, Sets: sets, Disks: n.Replicas, Reconstructor: n.Reconstructor, CacheBytes: int64(memory.ExtentCache),
 	})
 	n.Extents = extentclient.New(extentclient.Options{
 		Transport: n.Transport, Sets: sets, Locks: n.Locks, Fetcher: n.ExtentFetcher, Gate: n.Gate,
-		MemoryBytes: memoryBytes, Logger: logger,
+		MemoryBytes: int64(memory.StreamBuffers), Logger: logger,
 	})
 }
 

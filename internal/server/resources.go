@@ -86,7 +86,7 @@ func (r hostResources) applyDefaults(options *NodeOptions) {
 // computeIndexMemory returns the bytes of page cache that remain for the indexes of a server.
 func (r hostResources) computeIndexMemory(caches config.Memory, colocatedCount int) int64 {
 	serverBytes := int64(r.computeServerMemory(colocatedCount))
-	cacheBytes := int64(caches.ObjectCache + caches.IndexCache)
+	cacheBytes := int64(caches.ObjectCache + caches.ExtentCache + caches.IndexCache)
 	return max(serverBytes-serverBytes/workingMemoryDivisor-cacheBytes, minIndexMemory)
 }
 
@@ -118,6 +118,7 @@ func (r hostResources) countClientDescriptors(diskCount, peerCount int) (int, er
 func (r hostResources) completeMemoryLimits(configured config.Memory, colocatedCount int) config.Memory {
 	serverBytes := r.computeServerMemory(colocatedCount)
 	configured.ObjectCache = cmp.Or(configured.ObjectCache, max(serverBytes/objectCacheDivisor, minDefaultCache))
+	configured.ExtentCache = cmp.Or(configured.ExtentCache, configured.ObjectCache/2)
 	configured.IndexCache = cmp.Or(configured.IndexCache, max(serverBytes/indexCacheDivisor, minDefaultCache))
 	configured.RequestBuffers = cmp.Or(configured.RequestBuffers, boundDefaultBuffers(serverBytes/requestBufferDivisor))
 	configured.StreamBuffers = cmp.Or(configured.StreamBuffers, boundDefaultBuffers(serverBytes/streamBufferDivisor))

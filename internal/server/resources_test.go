@@ -11,15 +11,15 @@ import (
 
 func TestDefaultLimitsFollowMemory(t *testing.T) {
 	host := hostResources{systemMemoryBytes: 128 << 30}
-	assert.Equal(t, config.Memory{ObjectCache: 8 << 30, IndexCache: 4 << 30, RequestBuffers: 2 << 30, StreamBuffers: 2 << 30},
+	assert.Equal(t, config.Memory{ObjectCache: 8 << 30, ExtentCache: 4 << 30, IndexCache: 4 << 30, RequestBuffers: 2 << 30, StreamBuffers: 2 << 30},
 		host.completeMemoryLimits(config.Memory{}, 1))
-	assert.Equal(t, config.Memory{ObjectCache: 512 << 20, IndexCache: 256 << 20, RequestBuffers: 512 << 20, StreamBuffers: 1 << 30},
+	assert.Equal(t, config.Memory{ObjectCache: 512 << 20, ExtentCache: 256 << 20, IndexCache: 256 << 20, RequestBuffers: 512 << 20, StreamBuffers: 1 << 30},
 		host.completeMemoryLimits(config.Memory{}, 16))
 
 	host.cgroupMemoryBytes = 2 << 30
-	assert.Equal(t, config.Memory{ObjectCache: 8 << 20, IndexCache: 64 << 20, RequestBuffers: 128 << 20, StreamBuffers: 256 << 20},
+	assert.Equal(t, config.Memory{ObjectCache: 8 << 20, ExtentCache: 4 << 20, IndexCache: 64 << 20, RequestBuffers: 128 << 20, StreamBuffers: 256 << 20},
 		host.completeMemoryLimits(config.Memory{ObjectCache: 8 << 20}, 1))
-	assert.Equal(t, config.Memory{ObjectCache: 32 << 20, IndexCache: 32 << 20, RequestBuffers: 16 << 20, StreamBuffers: 32 << 20},
+	assert.Equal(t, config.Memory{ObjectCache: 32 << 20, ExtentCache: 16 << 20, IndexCache: 32 << 20, RequestBuffers: 16 << 20, StreamBuffers: 32 << 20},
 		host.completeMemoryLimits(config.Memory{}, 8))
 }
 

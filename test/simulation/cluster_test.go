@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -88,6 +89,7 @@ func startCluster(t *testing.T, plan *scenario, random generator, events *trace)
 		fsyncStarts: make(chan int), writeStarts: make(chan int), acknowledgments: make(chan int), layoutChanges: make(chan int),
 	}
 	c.config.Memory.ObjectCache = config.ByteSize(plan.cacheBytes)
+	c.config.Memory.ExtentCache = config.ByteSize(cmp.Or(4*plan.cacheBytes, 8<<20))
 	c.layout = topology.NewTracker(c.config.Topology)
 	c.network.SetDefaultLink(plan.link)
 	for index, member := range c.config.Servers {

@@ -14,6 +14,7 @@ import (
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
 	"skerry/internal/extent/message"
+	"skerry/internal/extent/readcache"
 	"skerry/internal/extent/repair"
 	"skerry/internal/kv/repairqueue"
 	"skerry/internal/storage/disk"
@@ -31,6 +32,8 @@ type Options struct {
 	Sets          *quorum.Sets
 	Disks         Disks
 	Reconstructor *repair.Reconstructor
+	// CacheBytes bounds the cached blocks of all disks. With 0, reads are neither cached nor combined.
+	CacheBytes int64
 	// UploadIdleTimeout replaces message.UploadIdleTimeout unless it is 0.
 	UploadIdleTimeout time.Duration
 }
@@ -41,6 +44,7 @@ type Server struct {
 	sets          *quorum.Sets
 	disks         Disks
 	reconstructor *repair.Reconstructor
+	cache         *readcache.Cache
 	states        growing.Array[atomic.Pointer[diskState]] // by set; nil where this server has no disk
 
 	uploadIdleTimeout time.Duration
@@ -56,6 +60,7 @@ type Server struct {
 // New registers the handlers, so it must precede Transport.Start.
 func New(options Options) *Server {
 	s := &Server{transport: options.Transport, sets: options.Sets, disks: options.Disks, reconstructor: options.Reconstructor}
+	s.cache = readcache.New(options.CacheBytes)
 	s.uploadIdleTimeout = cmp.Or(options.UploadIdleTimeout, message.UploadIdleTimeout)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	options.Sets.Layout.AddPreparer(s.addDiskStates)
@@ -77,15 +82,17 @@ func (s *Server) getDiskState(set int) *diskState { return s.states.At(set).Load
 func (s *Server) Close() {
 	s.cancel()
 	s.workers.Close()
+	s.cache.Close()
 }
 
 // Stats holds a Server's counters since its start.
 type Stats struct {
 	DamagedShardCount uint64 // requests that found a local shard missing or corrupt
 	OpenWriterCount   int    // uncommitted shards on local disks
+	Cache             readcache.Stats
 }
 
 // Stats returns the current counters.
 func (s *Server) Stats() Stats {
-	return Stats{DamagedShardCount: s.damagedShards.Load(), OpenWriterCount: int(s.openWriters.Load())}
+	return Stats{DamagedShardCount: s.damagedShards.Load(), OpenWriterCount: int(s.openWriters.Load()), Cache: s.cache.GetStats()}
 }
