@@ -11,6 +11,7 @@ import (
 	"skerry/internal/format"
 	"skerry/internal/kv/client"
 	"skerry/internal/kv/holder"
+	"skerry/internal/kv/intent"
 	"skerry/internal/kv/lock"
 	"skerry/internal/kv/replica"
 	"skerry/internal/kv/sendtime"
@@ -41,6 +42,7 @@ type Store struct {
 	*client.Client
 	*holder.Holder
 	*sendtime.Refusals
+	Intents *intent.Registry
 }
 
 // NewStore registers the holder's methods on the transport.
@@ -56,6 +58,7 @@ func NewStore(options Options) *Store {
 			CacheBytes: clientCacheBytes, ScanBytes: options.ScanBytes, TombstoneAge: options.TombstoneAge,
 		}),
 		Refusals: refusals,
+		Intents:  intent.NewRegistry(options.Transport),
 		Holder:   holder.New(options.Transport, options.Locks, options.Replicas, options.Gate, cacheBytes-clientCacheBytes),
 	}
 }

@@ -111,6 +111,11 @@ func (s *Store) storeBody(ctx context.Context, target reference.Target, body Bod
 func (s *Store) storeExtents(ctx context.Context, target reference.Target, reader *hashingReader, metadata codec.Metadata,
 	confirmQuota func(context.Context) error,
 ) (codec.Info, error) {
+	endIntent, err := s.waitForCondition(ctx, target)
+	if err != nil {
+		return codec.Info{}, err
+	}
+	defer endIntent()
 	release := s.extents.Protect(target.Key.Set, target.DataID)
 	defer release()
 	extents, err := s.extents.Write(ctx, extentclient.WriteRequest{

@@ -85,3 +85,12 @@ func (b *bodyReader) releaseBuffer() {
 	buffer.Put(b.prefetched)
 	b.prefetched = nil
 }
+
+// discardUnreadBody follows a failed condition, which can precede the first read of a large body. Many clients read
+// the response only after they have sent all of it, and would get a reset connection instead of the error.
+func (r *request) discardUnreadBody() {
+	awaitsPermission := r.body.receivedBytes == 0 && r.header.Get("Expect") != ""
+	if r.body.prefetched == nil && !awaitsPermission {
+		_, _ = io.Copy(io.Discard, &r.body) // The condition has failed either way.
+	}
+}

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"bufio"
 	"crypto/md5"
 	"fmt"
 	"io"
@@ -254,4 +255,16 @@ func TestLostQuorumIsNotReportedAsAbsence(t *testing.T) {
 		f.cluster.Crash(server)
 	}
 	f.sendRequest("GET /bucket/key", "").expectStatus("503 ServiceUnavailable")
+}
+
+func TestLargeUploadWithAFailedConditionGetsItsAnswer(t *testing.T) {
+	const size = 40 << 20 // more than the socket buffers hold
+	f := newFixture(t, s3api.Options{})
+	f.putObject("key", "first")
+	body := generateData(size)
+	unread := f.sendPartially(f.buildRequest("PUT /bucket/key", body, "If-None-Match: *"), 0)
+	f.readResponse(http.ReadResponse(bufio.NewReader(unread), nil)).expectStatus("412 PreconditionFailed")
+	unsent := f.sendPartially(f.buildRequest("PUT /bucket/key", body, "If-None-Match: *", "Expect: 100-continue"), size)
+	f.readResponse(http.ReadResponse(bufio.NewReader(unsent), nil)).expectStatus("412 PreconditionFailed")
+	require.Zero(t, f.cluster.Nodes[0].Extents.Stats().WrittenBytes)
 }

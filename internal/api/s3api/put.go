@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"unicode/utf8"
@@ -29,6 +30,9 @@ func (r *request) putObject() error {
 		return err
 	}
 	info, err := r.objects.PutObject(r.ctx, object.PutRequest{Bucket: r.bucket, Key: r.key, Body: body, Metadata: metadata, Condition: condition})
+	if errors.Is(err, s3error.ErrPreconditionFailed) || errors.Is(err, s3error.ErrNoSuchKey) {
+		r.discardUnreadBody()
+	}
 	if err != nil {
 		return err
 	}

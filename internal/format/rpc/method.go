@@ -38,10 +38,12 @@ const (
 	ScanBatch      Method = 27
 )
 
-// A gateway's request to a key's holder, in package kv/forward, and its refusals, in package kv/sendtime.
+// A gateway's request to a key's holder, in package kv/forward, its refusals, in kv/sendtime, and its intents, in kv/intent.
 const (
 	Forward       Method = 40
 	RecordRefusal Method = 41
+	DeclareIntent Method = 42
+	EndIntent     Method = 43
 )
 
 // Reports of faulty disks and peers, in package cluster/quorum.

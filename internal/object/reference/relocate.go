@@ -47,7 +47,7 @@ func (w *Writer) beginRelocation(target Target, admitCopy AdmitCopy) *relocation
 	target.ConfirmedToken = 0
 	return &relocation{
 		writer: w, target: target, admitCopy: admitCopy, copies: map[disk.ExtentID][]extent.Extent{}, failures: map[disk.ExtentID]error{},
-		initialSet: w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey()), pins: uploadPins{},
+		initialSet: w.layout.Current().LocateInitialSet(target.Bucket, target.GetObjectKey()), pins: uploadPins{},
 	}
 }
 

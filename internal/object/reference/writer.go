@@ -64,7 +64,8 @@ type Target struct {
 // GetKind returns KindObject or KindPart.
 func (t *Target) GetKind() recordname.Kind { return recordname.GetKind(t.Key.Name) }
 
-func (t *Target) getObjectKey() string {
+// GetObjectKey returns the S3 key of the object, or of the part's upload.
+func (t *Target) GetObjectKey() string {
 	name, _ := recordname.Parse(t.Key.Name)
 	return name.Key
 }
@@ -137,8 +138,8 @@ func (w *Writer) WriteObject(ctx context.Context, target Target, stored *codec.O
 	write := stored.Encode(target.GetKind())
 	write.Condition, write.KeepModTime, write.Confirm = target.Condition, target.KeepModTime, confirm
 	write.ConfirmedToken = target.ConfirmedToken
-	write.OpenScope = w.buckets.NewScopeOpener(target.Bucket, target.getObjectKey())
-	err = w.buckets.RunInScope(ctx, target.Bucket, target.getObjectKey(), func() (err error) {
+	write.OpenScope = w.buckets.NewScopeOpener(target.Bucket, target.GetObjectKey())
+	err = w.buckets.RunInScope(ctx, target.Bucket, target.GetObjectKey(), func() (err error) {
 		modTime, err = records.Write(ctx, target.Key, write)
 		return err
 	})
@@ -150,12 +151,12 @@ var ErrForeignExtents = errors.New("an extent is not in the set that owns its ke
 
 // LocateServingSet returns the set that owns the key of target now.
 func (w *Writer) LocateServingSet(target Target) int {
-	return w.layout.Current().LocateSet(target.Bucket, target.getObjectKey())
+	return w.layout.Current().LocateSet(target.Bucket, target.GetObjectKey())
 }
 
 // hasForeignExtents reports whether any of extents is outside the set parent.
 func (w *Writer) hasForeignExtents(target Target, parent int, extents []extent.Extent) bool {
-	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey())
+	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.GetObjectKey())
 	return slices.ContainsFunc(extents, func(e extent.Extent) bool { return e.ResolveSet(initialSet) != parent })
 }
 
@@ -170,7 +171,7 @@ func (w *Writer) ConfirmInServingSet(ctx context.Context, target Target, extents
 
 // ConfirmInOwnSets confirms each of the extents of target in the set that stores it.
 func (w *Writer) ConfirmInOwnSets(ctx context.Context, target Target, extents []extent.Extent) error {
-	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.getObjectKey())
+	initialSet := w.layout.Current().LocateInitialSet(target.Bucket, target.GetObjectKey())
 	extentsBySet := map[int][]extent.Extent{}
 	for _, e := range extents {
 		set := e.ResolveSet(initialSet)
