@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/maintenance/heal"
 	"skerry/internal/object"
+	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 )
 
@@ -36,5 +38,18 @@ func TestExtentWithPlaceholdersHasOneCollector(t *testing.T) {
 		time.Sleep(8 * time.Second) // The first scan has ended, and no candidate is due yet.
 		require.EqualValues(f, extentCount, f.sumSpaceStatus().PendingExtents)
 		f.waitForExtentCount(time.Minute, 0)
+	})
+}
+
+// A lock round for each overwrite would take 80 s at this round trip and duty cycle.
+func TestGarbageOfAHotKeyIsCollectedInBatches(t *testing.T) {
+	const overwriteCount, linkDelay = 200, 10 * time.Millisecond
+	runSimulation(t, testnode.Options{Heal: heal.Settings{MinDutyCycle: 0.1, MaxDutyCycle: 0.1, GarbageGrace: time.Second}}, func(f *fixture) {
+		for range overwriteCount {
+			f.putObject("key", loggedExtentSize)
+		}
+		f.cluster.Network.SetDefaultLink(memnet.Link{Delay: linkDelay})
+		f.waitForExtentCount(30*time.Second, 1)
+		f.requireFullRedundancy()
 	})
 }

@@ -203,10 +203,18 @@ func (c *Client) HasUploads(ctx context.Context, set int) (bool, error) {
 	return false, nil
 }
 
-// LockData takes the write pin of dataID for garbage collection. It fails with
-// lock.ErrConflict while an upload or a download is protected.
-func (c *Client) LockData(ctx context.Context, set int, dataID extent.DataID) (release func(), err error) {
-	return c.locks.Pin(ctx, set, formatPinName(dataID), lock.Write)
+// LockData takes the write pins of dataIDs for garbage collection. It omits those that an upload or a download has pinned.
+func (c *Client) LockData(ctx context.Context, set int, dataIDs []extent.DataID) (isLocked map[extent.DataID]bool, release func(), err error) {
+	names := make([]string, len(dataIDs))
+	for index, dataID := range dataIDs {
+		names[index] = formatPinName(dataID)
+	}
+	isGranted, release, err := c.locks.PinForWriting(ctx, set, names)
+	isLocked = make(map[extent.DataID]bool, len(isGranted))
+	for index := range isGranted {
+		isLocked[dataIDs[index]] = isGranted[index]
+	}
+	return isLocked, release, err
 }
 
 // Discard removes extents that certainly were never committed. It does not wait;

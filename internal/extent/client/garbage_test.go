@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -16,9 +17,19 @@ import (
 	"skerry/internal/testutil/testextent"
 )
 
+// lockData is Client.LockData for one data ID, and returns lock.ErrConflict if that is pinned.
+func lockData(ctx context.Context, collector *Client, dataID extent.DataID) (release func(), err error) {
+	isLocked, release, err := collector.LockData(ctx, 0, []extent.DataID{dataID})
+	if err == nil && !isLocked[dataID] {
+		release()
+		return nil, lock.ErrConflict
+	}
+	return release, err
+}
+
 // removeUnlessPinned does what garbage collection does to the extents of an overwritten object.
 func (c *testCluster) removeUnlessPinned(extents []extent.Extent) {
-	release, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(extents[0].ID))
+	release, err := lockData(c.Context(), c.clients[1], extent.GetDataID(extents[0].ID))
 	if errors.Is(err, lock.ErrConflict) {
 		return
 	}
@@ -78,7 +89,7 @@ func TestDownloadSurvivesCollectionIfItsFirstPinFails(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		extents := c.writeData(testbytes.Generate(0, maxEagerSize+1))
 		// The collector pins every new extent while it checks the references.
-		release, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(extents[0].ID))
+		release, err := lockData(c.Context(), c.clients[1], extent.GetDataID(extents[0].ID))
 		require.NoError(c, err)
 		time.AfterFunc(pinDelay/2, release)
 		require.NoError(c, c.readAcrossCollection(extents))
@@ -120,7 +131,7 @@ func TestProtectDownloadPinsEachDataIDOfItsRange(t *testing.T) {
 		require.NoError(c, err)
 		defer release()
 		for index, e := range extents {
-			_, err := c.clients[1].LockData(c.Context(), 0, extent.GetDataID(e.ID))
+			_, err := lockData(c.Context(), c.clients[1], extent.GetDataID(e.ID))
 			require.Equal(c, index > 0, errors.Is(err, lock.ErrConflict), "index=%d, err=%v", index, err)
 		}
 	})

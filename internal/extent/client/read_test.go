@@ -141,7 +141,7 @@ func TestAbandonedDownloadIsPinnedThenStopsReading(t *testing.T) {
 		defer cancel()
 		err := c.gateway.Read(ctx, 0, extents, 0, extent.SumSizes(extents), streamFunc(func(b []byte) (int, error) {
 			time.Sleep(2 * pinDelay)
-			_, err := c.clients[3].LockData(ctx, 0, dataID)
+			_, err := lockData(ctx, c.clients[3], dataID)
 			require.ErrorIs(c, err, lock.ErrConflict)
 			cancel()
 			return len(b), nil
@@ -150,7 +150,7 @@ func TestAbandonedDownloadIsPinnedThenStopsReading(t *testing.T) {
 
 		time.Sleep(time.Second)
 		require.Less(c, c.countReadBytes()-before, 2*testextent.UnitSize)
-		release, err := c.clients[3].LockData(c.Context(), 0, dataID)
+		release, err := lockData(c.Context(), c.clients[3], dataID)
 		require.NoError(c, err)
 		release()
 	})

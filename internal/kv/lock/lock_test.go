@@ -1,15 +1,18 @@
 package lock_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"skerry/internal/format"
 	"skerry/internal/format/diskset"
 	"skerry/internal/format/errcode"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/lock"
+	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
 	"skerry/internal/testutil/virtualtime"
 )
@@ -109,4 +112,39 @@ func TestReadPinOfPausedHolderSurvivesARollingRestart(t *testing.T) {
 		_, err = c.Nodes[1].Locks.Pin(t.Context(), 0, "data", lock.Write)
 		require.NoError(t, err, "a restart must not extend the retention")
 	})
+}
+
+func TestWritePinsOfSeveralNamesOmitThoseInUse(t *testing.T) {
+	for version, expectedRoundCount := range map[format.Version]int{format.Version4: 100, format.Version5: 1} {
+		virtualtime.Test(t, func(t *testing.T) {
+			const delay = 5 * time.Millisecond
+			c := testnode.Start(t, testnode.Options{ServerCount: 4, FormatVersion: version})
+			c.Network.SetDefaultLink(memnet.Link{Delay: delay})
+			var names []string
+			var expected []bool
+			for index := range 100 {
+				names = append(names, fmt.Sprint("data", index))
+				expected = append(expected, index%7 != 3)
+				if !expected[index] {
+					_, err := c.Nodes[0].Locks.Pin(t.Context(), 0, names[index], lock.Read)
+					require.NoError(t, err)
+				}
+			}
+			startTime := time.Now()
+			isGranted, release, err := c.Nodes[1].Locks.PinForWriting(t.Context(), 0, names)
+			require.NoError(t, err)
+			require.Equal(t, expected, isGranted)
+			require.Less(t, time.Since(startTime), time.Duration(expectedRoundCount)*4*delay)
+
+			isGranted, releaseRefused, err := c.Nodes[2].Locks.PinForWriting(t.Context(), 0, names)
+			require.NoError(t, err)
+			require.NotContains(t, isGranted, true)
+			releaseRefused()
+			release()
+			time.Sleep(time.Second)
+			isGranted, _, err = c.Nodes[3].Locks.PinForWriting(t.Context(), 0, names)
+			require.NoError(t, err)
+			require.Equal(t, expected, isGranted)
+		})
+	}
 }

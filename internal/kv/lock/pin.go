@@ -13,6 +13,7 @@ import (
 	"skerry/internal/cluster/quorum"
 	"skerry/internal/cluster/topology"
 	"skerry/internal/cluster/transport"
+	"skerry/internal/format"
 	"skerry/internal/format/rpc"
 )
 
@@ -83,14 +84,22 @@ func (p *pinState) cancelRetention(pin pinGrant) {
 	}
 }
 
-func encodePin(name string, pin pinGrant) []byte {
-	return wire.AppendString(append(wire.AppendUint64(nil, pin.id), byte(pin.mode)), name)
+// encodePin describes a pin of all names. A lock server replies with a bool for each, which is true for a grant.
+func encodePin(pin pinGrant, names ...string) []byte {
+	message := append(wire.AppendUint64(nil, pin.id), byte(pin.mode))
+	for _, name := range names {
+		message = wire.AppendString(message, name)
+	}
+	return message
 }
 
-func decodePin(request *transport.Request) (name string, pin pinGrant) {
+func decodePin(request *transport.Request) (pin pinGrant, names []string) {
 	d := wire.NewDecoder(request.Payload.Bytes)
 	pin = pinGrant{id: d.Uint64(), server: request.From, mode: Mode(d.Int(int(Write)))}
-	return d.Text(), pin
+	for d.Len() > 0 && d.Err() == nil {
+		names = append(names, d.Text())
+	}
+	return pin, names
 }
 
 // Pin wins a lock on name from a majority of the servers of a set. Unlike a key
@@ -98,8 +107,25 @@ func decodePin(request *transport.Request) (name string, pin pinGrant) {
 // request fails with ErrConflict instead of waiting. A write pin conflicts with every granted pin.
 // A read pin is granted even beside a write pin, and excludes only later ones.
 func (m *Manager) Pin(ctx context.Context, setIndex int, name string, mode Mode) (release func(), err error) {
+	isGranted, release, err := m.pinNames(ctx, setIndex, []string{name}, mode)
+	if err == nil && !isGranted[0] {
+		release()
+		return nil, fmt.Errorf("pin name=%q mode=%v in set=%d: %w", name, mode, setIndex, ErrConflict)
+	}
+	return release, err
+}
+
+// PinForWriting requests the write pins of all names in one round, and reports which of them it has won. names must not be empty.
+func (m *Manager) PinForWriting(ctx context.Context, setIndex int, names []string) (isGranted []bool, release func(), err error) {
+	if m.transport.GetFormatVersion() < format.Version5 {
+		return m.pinSingly(ctx, setIndex, names)
+	}
+	return m.pinNames(ctx, setIndex, names, Write)
+}
+
+func (m *Manager) pinNames(ctx context.Context, setIndex int, names []string, mode Mode) (isGranted []bool, release func(), err error) {
 	id, set := rand.Uint64(), &m.layout.Current().Sets[setIndex]
-	message := encodePin(name, pinGrant{id: id, mode: mode})
+	message := encodePin(pinGrant{id: id, mode: mode}, names...)
 	m.pins.mutex.Lock()
 	m.pins.held[id] = heldPin{set, message}
 	m.pins.mutex.Unlock()
@@ -111,72 +137,88 @@ func (m *Manager) Pin(ctx context.Context, setIndex int, name string, mode Mode)
 			m.transport.NotifyLazy(ref.Server, transport.Control, rpc.Unpin, message)
 		}
 	})
-	if err := m.requestPin(ctx, set, message); err != nil {
+	if isGranted, err = m.requestPins(ctx, set, message, len(names)); err != nil {
 		release()
-		return nil, fmt.Errorf("pin name=%q mode=%v in set=%d: %w", name, mode, setIndex, err)
+		return nil, nil, fmt.Errorf("pin nameCount=%d from name=%q, mode=%v in set=%d: %w", len(names), names[0], mode, setIndex, err)
 	}
-	return release, nil
+	return isGranted, release, nil
 }
 
-func (m *Manager) requestPin(ctx context.Context, set *topology.Set, message []byte) error {
-	results := make(chan error, len(set.Disks))
+// requestPins reports the names that a majority has granted, and that no server has refused before.
+func (m *Manager) requestPins(ctx context.Context, set *topology.Set, message []byte, nameCount int) (isGranted []bool, err error) {
+	type pinReply struct {
+		grants []byte
+		err    error
+	}
+	replies := make(chan pinReply, len(set.Disks))
 	for _, ref := range set.Disks {
 		m.transport.Go(ref.Server, transport.Control, rpc.Pin, pinTimeout, func(payload transport.Payload, err error) {
-			if err == nil && !wire.NewDecoder(payload.Bytes).Bool() {
-				err = ErrConflict
-			}
-			results <- err
+			replies <- pinReply{grants: slices.Clone(payload.Bytes), err: err}
 		}, message)
 	}
+	isGranted = slices.Repeat([]bool{true}, nameCount)
 	majority := m.layout.Current().Geometry.LockQuorum()
-	for grantCount, failureCount := 0, 0; grantCount < majority; {
+	for replyCount, failureCount := 0, 0; replyCount < majority && slices.Contains(isGranted, true); {
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
-		case err := <-results:
-			if err == nil {
-				grantCount++
-			} else if errors.Is(err, ErrConflict) {
-				return err
+			return nil, ctx.Err()
+		case reply := <-replies:
+			if reply.err == nil {
+				replyCount++
+				d := wire.NewDecoder(reply.grants)
+				for index := range isGranted {
+					isGranted[index] = d.Bool() && isGranted[index]
+				}
 			} else if failureCount++; failureCount > len(set.Disks)-majority {
-				return fmt.Errorf("failureCount=%d: %w: %w", failureCount, quorum.ErrNoQuorum, err)
+				return nil, fmt.Errorf("failureCount=%d: %w: %w", failureCount, quorum.ErrNoQuorum, reply.err)
 			}
 		}
 	}
-	return nil
+	return isGranted, nil
 }
 
 func (m *Manager) handlePin(request *transport.Request) {
-	name, pin := decodePin(request)
-	var conflicts []pinGrant
-	m.pins.mutex.Lock()
-	m.pins.cancelRetention(pin)
-	grants := m.pins.granted[name]
+	pin, names := decodePin(request)
+	var reply []byte
+	for _, name := range names {
+		conflicts := m.pins.grantPin(name, pin)
+		reply = wire.AppendBool(reply, len(conflicts) == 0)
+		for _, other := range conflicts {
+			m.transport.Notify(other.server, transport.Control, rpc.CheckPin, encodePin(other, name))
+		}
+	}
+	request.Reply(reply)
+}
+
+// grantPin grants pin unless it returns conflicts.
+func (p *pinState) grantPin(name string, pin pinGrant) (conflicts []pinGrant) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancelRetention(pin)
+	grants := p.granted[name]
 	for _, other := range grants {
 		if other != pin && pin.mode == Write {
 			conflicts = append(conflicts, other)
 		}
 	}
 	if len(conflicts) == 0 && !slices.Contains(grants, pin) {
-		m.pins.granted[name] = append(grants, pin)
+		p.granted[name] = append(grants, pin)
 	}
-	m.pins.mutex.Unlock()
-	request.Reply(wire.AppendBool(nil, len(conflicts) == 0))
-	for _, other := range conflicts {
-		m.transport.Notify(other.server, transport.Control, rpc.CheckPin, encodePin(name, other))
-	}
+	return conflicts
 }
 
 func (m *Manager) handleUnpin(request *transport.Request) {
-	name, pin := decodePin(request)
+	pin, names := decodePin(request)
 	m.pins.mutex.Lock()
 	defer m.pins.mutex.Unlock()
-	m.pins.removeGrant(name, pin)
+	for _, name := range names {
+		m.pins.removeGrant(name, pin)
+	}
 }
 
 // handleCheckPin repeats a release that the lock server has not received.
 func (m *Manager) handleCheckPin(request *transport.Request) {
-	_, pin := decodePin(request)
+	pin, _ := decodePin(request)
 	m.pins.mutex.Lock()
 	_, isHeld := m.pins.held[pin.id]
 	m.pins.mutex.Unlock()

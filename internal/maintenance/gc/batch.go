@@ -2,7 +2,7 @@ package gc
 
 import (
 	"context"
-	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 	"skerry/internal/extent"
 	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/diskset"
-	"skerry/internal/kv/lock"
 	"skerry/internal/storage/disk"
 )
 
@@ -23,9 +22,8 @@ const (
 
 // objectCandidates holds the extents of one object that are still part of a batch.
 type objectCandidates struct {
-	candidates  []*candidate
-	releasePins []func()
-	err         error
+	candidates []*candidate
+	err        error
 }
 
 // batch runs the collection protocol for the extents of several objects.
@@ -44,8 +42,11 @@ type batch struct {
 
 // collect fails only if the set is unavailable or every object has failed.
 func (b *batch) collect(ctx context.Context) error {
-	defer b.releasePins()
-	b.forEachObject(ctx, b.pinData)
+	releasePins, err := b.pinData(ctx)
+	if err != nil {
+		return err
+	}
+	defer releasePins()
 	// This read keeps a stale local record from causing a quarantine on live data.
 	b.dropReferenced(ctx, false)
 	if err := b.removeShards(ctx, b.takeProven()); err != nil {
@@ -82,31 +83,18 @@ func (b *batch) listCandidates() (candidates []*candidate) {
 }
 
 // pinData leaves out the candidates whose data an upload or a download has pinned.
-func (b *batch) pinData(ctx context.Context, object *objectCandidates) error {
-	isInUse := map[extent.DataID]bool{}
-	for _, due := range object.candidates {
-		dataID := extent.GetDataID(due.ID)
-		if _, isKnown := isInUse[dataID]; isKnown {
-			continue
-		}
-		release, err := b.Extents.LockData(ctx, b.Set.Index, dataID)
-		isInUse[dataID] = errors.Is(err, lock.ErrConflict)
-		if err == nil {
-			object.releasePins = append(object.releasePins, release)
-		} else if !isInUse[dataID] {
-			return err
-		}
+func (b *batch) pinData(ctx context.Context) (release func(), err error) {
+	dataIDs := map[extent.DataID]bool{}
+	for _, due := range b.listCandidates() {
+		dataIDs[extent.GetDataID(due.ID)] = true
 	}
-	object.candidates = slices.DeleteFunc(object.candidates, func(due *candidate) bool { return isInUse[extent.GetDataID(due.ID)] })
-	return nil
-}
-
-func (b *batch) releasePins() {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
+	isLocked, release, err := b.Extents.LockData(ctx, b.Set.Index, slices.Collect(maps.Keys(dataIDs)))
 	for _, object := range b.objects {
-		for _, release := range object.releasePins {
-			release()
-		}
+		object.candidates = slices.DeleteFunc(object.candidates, func(due *candidate) bool { return !isLocked[extent.GetDataID(due.ID)] })
 	}
+	return release, err
 }
 
 // dropReferenced unquarantines and forgets the candidates that a record references.
