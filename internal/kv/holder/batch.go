@@ -12,9 +12,6 @@ import (
 	"skerry/internal/kv/record"
 )
 
-// maxClockSkew is the lead from which a stored time is attributed to a wrong clock.
-const maxClockSkew = time.Minute
-
 var errUndecidable = wrapUnavailable(errors.New("a revision may be committed, but too few disks have its shards"))
 
 // runBatch has every operation in batch answered, with at most one lock acquisition and one commit.
@@ -125,86 +122,33 @@ func (k *keyState) applyWrites(held *heldLock, batch []*operation) (next *record
 		// The requests in the undecodable revision are unknown.
 		base = &record.State{Requests: protocol.RequestList{FirstToken: held.token}}
 	}
+	history := record.History{AbsenceToken: held.absenceToken, ImportedAt: time.UnixMilli(held.importedAt), IsUndecided: held.isUndecided()}
 	next = base
 	for _, op := range batch {
 		if op.Kind != forward.Write {
 			continue
 		}
 		k.consumeReservation()
-		switch {
-		case op.Write.SkipsAbsentKey && !next.Exists && !held.isUndecided():
-			op.conditionErr = record.ErrNotFound
-		case op.Predecessor != nil && (appliedCount > 0 || !protocol.MayReplace(*op.Predecessor, base.Revision, held.absenceToken)):
-			op.conditionErr = errcode.PredecessorReplaced
-		default:
-			op.conditionErr = op.Write.Condition.Check(next)
-		}
-		if op.conditionErr != nil {
+		var applied record.State
+		if applied, op.conditionErr = record.Apply(next, history, k.newChange(op)); op.conditionErr != nil {
 			continue
 		}
 		if appliedCount == 0 {
-			next = &record.State{Value: base.Value, Exists: base.Exists, ScopeMinToken: base.ScopeMinToken, Overwritten: base.Overwritten}
-			next.Requests = k.holder.ended.listPending(base, batch, held.token)
+			next = &record.State{Requests: k.holder.ended.listPending(base, batch, held.token)}
 		}
-		startTime := k.chooseStartTime(held, next, op)
-		k.applyWrite(next, op)
-		next.StartTime = startTime
+		applied.Requests = next.Requests
+		applied.Requests.IDs = append(applied.Requests.IDs, op.Identity.RequestID)
+		*next = applied
+		history.HasAppliedWrite = true
 		appliedCount++
 	}
 	return next, appliedCount
 }
 
-func (k *keyState) applyWrite(state *record.State, op *operation) {
-	write := op.Write
-	modTime := state.ModTime
-	if !write.KeepModTime || !state.Exists {
-		modTime = chooseModTime(state.ModTime, k.set.Now())
+func (k *keyState) newChange(op *operation) record.Change {
+	change := record.Change{Write: op.Write, Predecessor: op.Predecessor, MinAge: op.MinAge, Now: k.set.Now()}
+	if op.Write.ResetsScope {
+		change.ScopeMinToken = k.set.View.AllocateToken(k.set.Transport.Self())
 	}
-	if op.isOverwrite() {
-		state.Overwritten = state.Overwritten.Extend(state.Revision)
-	} else {
-		state.Overwritten = record.OverwrittenRevisions{}
-	}
-	state.Requests.IDs = append(state.Requests.IDs, op.Identity.RequestID)
-	state.Exists = !write.Delete
-	if write.ResetsScope {
-		state.ScopeMinToken = k.set.View.AllocateToken(k.set.Transport.Self())
-	}
-	if write.Delete {
-		state.Value = record.Value{ModTime: modTime}
-		return
-	}
-	state.Value = record.Value{
-		ModTime: modTime, ETag: write.ETag, Meta: write.Meta, HasExtents: write.HasExtents,
-		Data: write.Data, DataSize: len(write.Data),
-	}
-}
-
-// chooseStartTime returns the record.Value.StartTime after op has replaced previous.
-func (k *keyState) chooseStartTime(held *heldLock, previous *record.State, op *operation) time.Time {
-	if op.MinAge == nil || held.isUndecided() {
-		if op.Write.KeepModTime {
-			return previous.StartTime
-		}
-		return time.Time{}
-	}
-	previousTime := previous.GetStartTime()
-	if previousTime.IsZero() {
-		// A move may have dropped a tombstone. A purged one is older than any MinAge.
-		previousTime = time.UnixMilli(held.importedAt)
-	}
-	now := k.set.Now()
-	if startTime := now.Add(-*op.MinAge); startTime.After(previousTime) || previousTime.Sub(now) >= maxClockSkew {
-		return startTime
-	}
-	return previousTime
-}
-
-// chooseModTime keeps a key's times from going backwards when its holder changes, which would make
-// If-Modified-Since hide a write.
-func chooseModTime(previous, now time.Time) time.Time {
-	if previous.After(now) && previous.Sub(now) < maxClockSkew {
-		return previous
-	}
-	return now
+	return change
 }

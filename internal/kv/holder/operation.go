@@ -60,11 +60,6 @@ func (op *operation) isBlindWrite() bool {
 	return op.Kind == forward.Write && op.Write.Condition == record.Condition{} && op.Predecessor == nil
 }
 
-// isOverwrite reports whether a change of the previous revision's metadata would affect neither the decision nor the result of op.
-func (op *operation) isOverwrite() bool {
-	return op.Write.Condition.IfRevision.IsZero() && op.Predecessor == nil && !op.Write.KeepModTime
-}
-
 // evaluateAsRead reports whether current, once validated, answers op.
 func (op *operation) evaluateAsRead(current *record.State) bool {
 	if op.Kind == forward.Write {

@@ -113,6 +113,6 @@ func recoverSpeculativeState(state *record.State, older message.Candidates, abse
 		previousList = nil
 	}
 	state.Requests = protocol.RecoverRequestList(state.Revision, state.Requests, previousList)
-	state.ModTime = chooseModTime(previous.ModTime, state.ModTime)
+	state.ModTime = record.ChooseModTime(previous.ModTime, state.ModTime)
 	return nil
 }

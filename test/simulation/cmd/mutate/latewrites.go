@@ -81,7 +81,7 @@ var lateWriteMutations = []mutation{
 		original: "request.Write.KeepModTime", replacement: "false", test: "object:TestDelayedRequestUndoesNoLaterTagChange",
 	},
 	{
-		name: "inherited-start-time", directory: "kv/holder", function: "chooseStartTime",
+		name: "inherited-start-time", directory: "kv/record", function: "chooseStartTime",
 		original: "startTime.After(previousTime)", replacement: "true", test: "object:TestSlowUploadHidesNoNewerWriteFromALateOne",
 	},
 	{
