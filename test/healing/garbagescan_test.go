@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"skerry/internal/maintenance/heal"
+	"skerry/internal/maintenance/pace"
 	"skerry/internal/object"
 	"skerry/internal/testutil/memnet"
 	"skerry/internal/testutil/testnode"
@@ -44,7 +45,10 @@ func TestExtentWithPlaceholdersHasOneCollector(t *testing.T) {
 // A lock round for each overwrite would take 80 s at this round trip and duty cycle.
 func TestGarbageOfAHotKeyIsCollectedInBatches(t *testing.T) {
 	const overwriteCount, linkDelay = 200, 10 * time.Millisecond
-	runSimulation(t, testnode.Options{Heal: heal.Settings{MinDutyCycle: 0.1, MaxDutyCycle: 0.1, GarbageGrace: time.Second}}, func(f *fixture) {
+	runSimulation(t, testnode.Options{Heal: heal.Settings{GarbageGrace: time.Second}}, func(f *fixture) {
+		for _, node := range f.cluster.Nodes {
+			require.NoError(f, node.Pacer.SetLimits(pace.Limits{MinDutyCycle: 0.1, MaxDutyCycle: 0.1}))
+		}
 		for range overwriteCount {
 			f.putObject("key", loggedExtentSize)
 		}
