@@ -6,13 +6,19 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"skerry/internal/base/buffer"
+	"skerry/internal/base/clock"
+	extentclient "skerry/internal/extent/client"
 	"skerry/internal/format/revisioned"
 	"skerry/internal/kv/record"
 	"skerry/internal/object/codec"
 	"skerry/internal/object/s3error"
 )
+
+// maxProbeDelay bounds the wait after the first bytes of an open-ended range. It exceeds a round trip within a site.
+const maxProbeDelay = 20 * time.Millisecond
 
 // Object is one version of an object and the bytes of it that a request selected.
 // It holds no resources and blocks no writer.
@@ -24,6 +30,7 @@ type Object struct {
 
 	revision    revisioned.Revision
 	prefetch    *rangePrefetch // nil unless it has read the selected bytes
+	isOpenEnded bool           // the request was for "bytes=N-"
 	body        []byte
 	extentMap   codec.ExtentMap
 	bucket, key string
@@ -66,6 +73,7 @@ func (s *Store) openObject(stored *codec.ObjectRecord, request *GetRequest) (Obj
 	o.bucket = request.Bucket
 	o.key = request.Key
 	o.store = s
+	o.isOpenEnded = request.Range != nil && request.Range.Last < 0
 	o.extentMap, err = stored.ParseExtentMap()
 	return o, err
 }
@@ -112,36 +120,52 @@ func (o *Object) WriteBody(ctx context.Context, w io.Writer) error {
 		_, err := w.Write(data)
 		return err
 	}
-	offset, end := o.Offset, o.Offset+o.Length
 	if o.store == nil {
-		_, err := w.Write(o.body[offset:end])
+		_, err := w.Write(o.body[o.Offset:][:o.Length])
 		return err
 	}
+	return o.writeExtents(ctx, w)
+}
+
+func (o *Object) writeExtents(ctx context.Context, w io.Writer) error {
 	extents := o.store.extents
 	initialSet := o.store.layout.Current().LocateInitialSet(o.bucket, o.key)
-	for offset < end {
+	for offset, end := o.Offset, o.Offset+o.Length; offset < end; {
 		next, err := o.extentMap.FindSpan(offset, end-offset)
 		if err != nil {
 			return err
 		}
+		isProbe := offset == o.Offset && o.isOpenEnded
+		if isProbe {
+			next.Length = extentclient.ChooseProbeLength(next.Extents, next.Offset, next.Length)
+		}
 		if offset == o.Offset && next.Length < o.Length {
-			// Read pins the data only for its own duration.
-			all, err := o.extentMap.ListExtents()
-			if err != nil {
-				return err
-			}
-			release, err := extents.ProtectDownload(ctx, initialSet, all, o.Offset, o.Length)
+			release, err := o.pinRange(ctx, initialSet) // Read pins the data only for its own duration.
 			if err != nil {
 				return err
 			}
 			defer release()
 		}
+		startTime := time.Now()
 		if err := extents.Read(ctx, initialSet, next.Extents, next.Offset, next.Length, w); err != nil {
 			return err
 		}
 		offset += next.Length
+		// Readers of indexed files often close the connection now. Waiting for that as long as
+		// the probe took at most doubles its time for the others, and is short where reads are cheap.
+		if isProbe && offset < end && !clock.Sleep(ctx, min(time.Since(startTime), maxProbeDelay)) {
+			return ctx.Err()
+		}
 	}
 	return nil
+}
+
+func (o *Object) pinRange(ctx context.Context, initialSet int) (release func(), err error) {
+	all, err := o.extentMap.ListExtents()
+	if err != nil {
+		return nil, err
+	}
+	return o.store.extents.ProtectDownload(ctx, initialSet, all, o.Offset, o.Length)
 }
 
 // readObject returns record.ErrNotFound for an absent key.

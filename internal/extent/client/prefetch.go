@@ -61,6 +61,19 @@ func (c *rangeCursor) takeSpan(p *prefetch, targetSize, maxSize int) {
 	p.Spans = append(p.Spans, next)
 }
 
+// ChooseProbeLength returns how much of a range to read for a client that may want only its start: as much
+// as one small read supplies, and at least one block. The parameters are those of Client.Read.
+func ChooseProbeLength(extents []extent.Extent, offset, length int64) int64 {
+	if length <= maxSmallSize {
+		return length
+	}
+	cursor, probe := rangeCursor{extents: extents, offset: offset, remaining: length}, &prefetch{}
+	for probe.size < extent.BlockSize {
+		cursor.takeSpan(probe, extent.BlockSize, maxSmallSize)
+	}
+	return int64(probe.size)
+}
+
 // takeGroup moves whole stripes into p, up to the end of a group of adjacent parts.
 func (c *rangeCursor) takeGroup(p *prefetch, initialSet int) {
 	set := c.seekExtent().ResolveSet(initialSet)
